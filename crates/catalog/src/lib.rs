@@ -1,0 +1,1 @@
+//! Tables, their versions and their files.

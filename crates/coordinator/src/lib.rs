@@ -1,0 +1,1 @@
+//! A query's life, from admission to its last row.

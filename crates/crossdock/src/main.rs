@@ -1,0 +1,3 @@
+//! The command line: starts nodes and local clusters.
+
+fn main() {}

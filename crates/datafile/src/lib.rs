@@ -1,0 +1,1 @@
+//! Reads and writes a table's Parquet files.

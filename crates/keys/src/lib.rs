@@ -1,0 +1,1 @@
+//! When two values are the same key, and which sorts first.

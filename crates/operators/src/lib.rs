@@ -1,0 +1,1 @@
+//! Runs a plan on one thread within a memory share.

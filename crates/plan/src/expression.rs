@@ -1,0 +1,228 @@
+//! Values computed from a row, from a group of rows, or from a window of rows.
+//!
+//! Expressions are fully typed: every cast is explicit, and functions are named as the registry in
+//! `crossdock_expression` names them.
+
+use std::collections::BTreeSet;
+
+use arrow::datatypes::DataType;
+use datafusion_common::ScalarValue;
+use serde::{Deserialize, Serialize};
+
+use crate::Literal;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Expression {
+    pub kind: ExpressionKind,
+    pub operands: Vec<Expression>,
+    pub data_type: DataType,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ExpressionKind {
+    Column(usize),
+    Literal(Literal),
+    Unary(UnaryOperator),
+    Binary(BinaryOperator),
+    /// Converts its operand to the expression's type.
+    Cast {
+        null_on_failure: bool,
+    },
+    /// Operands are `when, then, when, then, ..., else`. A branch runs only on the rows that reach it.
+    Case,
+    /// Whether the first operand equals any of the others.
+    InList,
+    /// Operands are the text and the pattern, whose escape character is the backslash.
+    Like {
+        ignore_case: bool,
+    },
+    /// `volatile` functions, such as `random`, may differ from call to call.
+    Call {
+        function: String,
+        volatile: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum UnaryOperator {
+    Not,
+    Negate,
+    IsNull,
+    IsNotNull,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum BinaryOperator {
+    And,
+    Or,
+    Equal,
+    NotEqual,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+    IsDistinctFrom,
+    IsNotDistinctFrom,
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Remainder,
+    Concatenate,
+    BitwiseAnd,
+    BitwiseOr,
+    BitwiseXor,
+    ShiftLeft,
+    ShiftRight,
+}
+
+impl Expression {
+    pub fn column(index: usize, data_type: DataType) -> Self {
+        Self { kind: ExpressionKind::Column(index), operands: Vec::new(), data_type }
+    }
+
+    pub fn literal(value: ScalarValue) -> Self {
+        Self {
+            data_type: value.data_type(),
+            kind: ExpressionKind::Literal(Literal(value)),
+            operands: Vec::new(),
+        }
+    }
+
+    /// A comparison, or `AND` or `OR`.
+    pub fn predicate(left: Self, operator: BinaryOperator, right: Self) -> Self {
+        Self {
+            kind: ExpressionKind::Binary(operator),
+            operands: vec![left, right],
+            data_type: DataType::Boolean,
+        }
+    }
+
+    /// `None` if there are no predicates.
+    pub fn all_of(predicates: impl IntoIterator<Item = Self>) -> Option<Self> {
+        predicates.into_iter().reduce(|left, right| Self::predicate(left, BinaryOperator::And, right))
+    }
+
+    /// The inverse of [`Self::all_of`].
+    pub fn conjuncts(&self) -> Vec<&Self> {
+        match self.kind {
+            ExpressionKind::Binary(BinaryOperator::And) => {
+                self.operands.iter().flat_map(Self::conjuncts).collect()
+            }
+            _ => vec![self],
+        }
+    }
+
+    pub fn as_column(&self) -> Option<usize> {
+        match self.kind {
+            ExpressionKind::Column(index) => Some(index),
+            _ => None,
+        }
+    }
+
+    pub fn as_literal(&self) -> Option<&ScalarValue> {
+        match &self.kind {
+            ExpressionKind::Literal(Literal(value)) => Some(value),
+            _ => None,
+        }
+    }
+
+    pub fn is_volatile(&self) -> bool {
+        matches!(self.kind, ExpressionKind::Call { volatile: true, .. })
+            || self.operands.iter().any(Self::is_volatile)
+    }
+
+    /// The input columns that this reads.
+    pub fn columns(&self) -> BTreeSet<usize> {
+        self.as_column().into_iter().chain(self.operands.iter().flat_map(Self::columns)).collect()
+    }
+
+    /// The same expression over an input whose columns have moved.
+    pub fn with_columns_moved(&self, new_index: &impl Fn(usize) -> usize) -> Self {
+        self.with_columns_replaced(&|index, data_type| Self::column(new_index(index), data_type.clone()))
+    }
+
+    pub fn with_columns_replaced(&self, replacement: &impl Fn(usize, &DataType) -> Self) -> Self {
+        match self.kind {
+            ExpressionKind::Column(index) => replacement(index, &self.data_type),
+            _ => Self {
+                kind: self.kind.clone(),
+                operands: self
+                    .operands
+                    .iter()
+                    .map(|operand| operand.with_columns_replaced(replacement))
+                    .collect(),
+                data_type: self.data_type.clone(),
+            },
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SortKey {
+    pub column: usize,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AggregateCall {
+    pub function: String,
+    /// None at all for `count(*)`.
+    pub arguments: Vec<Expression>,
+    pub filter: Option<Expression>,
+    pub distinct: bool,
+    /// The order in which the function sees its rows, or its `WITHIN GROUP` order.
+    pub order: Vec<SortKey>,
+    pub data_type: DataType,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WindowCall {
+    pub function: WindowFunction,
+    pub frame: Frame,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum WindowFunction {
+    Aggregate(AggregateCall),
+    /// `row_number`, `rank`, `lag`, `first_value` and their kin.
+    Positional {
+        function: String,
+        arguments: Vec<Expression>,
+        ignore_nulls: bool,
+        data_type: DataType,
+    },
+}
+
+impl WindowCall {
+    pub fn data_type(&self) -> &DataType {
+        match &self.function {
+            WindowFunction::Aggregate(call) => &call.data_type,
+            WindowFunction::Positional { data_type, .. } => data_type,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Frame {
+    pub units: FrameUnits,
+    pub start: FrameBound,
+    pub end: FrameBound,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FrameUnits {
+    Rows,
+    Range,
+    Groups,
+}
+
+/// An offset is a `UInt64` for rows and groups. For a range it can be added to the one order column.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FrameBound {
+    Unbounded,
+    Preceding(Literal),
+    CurrentRow,
+    Following(Literal),
+}

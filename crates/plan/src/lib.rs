@@ -1,0 +1,28 @@
+//! What a query computes, as plain data.
+//!
+//! One tree type, [`Relation`], describes both a whole query and the fragment that a task runs.
+//! Columns are known by position and every expression carries its type, so a plan means the same
+//! wherever it is decoded. Nothing here evaluates anything.
+//!
+//! Types are Arrow's, in one spelling each: strings are `Utf8View`, bytes `BinaryView`, decimals
+//! `Decimal128`, timestamps and times microseconds, and dates `Date32`. There are no dictionaries.
+
+mod batches;
+mod display;
+mod expression;
+mod join;
+mod relation;
+mod table;
+mod task;
+mod values;
+
+pub use batches::{BATCH_ROWS, Batches, batch_of, schema_of};
+pub use expression::{
+    AggregateCall, BinaryOperator, Expression, ExpressionKind, Frame, FrameBound, FrameUnits, SortKey,
+    UnaryOperator, WindowCall, WindowFunction,
+};
+pub use join::{Join, JoinKey, JoinKind, Side};
+pub use relation::{Aggregate, AggregatePhase, Query, Recursion, Relation, SharedId, SourceId, Window};
+pub use table::{FileSplit, KeyFilter, Scan, TableColumn, TableRef, WriteTarget};
+pub use task::{KeyRange, Partitioning, Source, Task};
+pub use values::{Literal, Rows};

@@ -1,0 +1,1 @@
+//! Cuts a query into stages, and replans as sizes become known.

@@ -1,0 +1,150 @@
+//! The one error type. It keeps its kind across the wire, so the scheduler can tell whether a
+//! retry may help and a client gets the right SQLSTATE.
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub kind: ErrorKind,
+    pub message: String,
+    /// What the user could try.
+    pub hint: Option<String>,
+    /// Where in the statement the fault lies, in characters, from 1.
+    pub position: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ErrorKind {
+    // The statement is wrong.
+    Syntax,
+    UndefinedTable,
+    UndefinedColumn,
+    UndefinedFunction,
+    UndefinedObject,
+    AmbiguousColumn,
+    AlreadyExists,
+    Grouping,
+    TypeMismatch,
+    TooComplex,
+    Unsupported,
+
+    // The data does not suit the statement.
+    DivisionByZero,
+    OutOfRange,
+    InvalidText,
+    InvalidArgument,
+    Cardinality,
+    BadFile,
+
+    // The client is not allowed.
+    Authentication,
+    Forbidden,
+    Protocol,
+
+    // The query was stopped.
+    Cancelled,
+    OutOfMemory,
+    DiskFull,
+    Overloaded,
+    NotEnoughWorkers,
+    CrashesWorkers,
+
+    // The cluster is at fault.
+    /// A store did not answer, or answered with a passing error.
+    StoreUnavailable,
+    /// Stored bytes are missing, or fail their checks.
+    Corrupt,
+    /// A conditional write lost its race.
+    Conflict,
+    /// This coordinator has been replaced, or is shutting down.
+    Superseded,
+    Configuration,
+    Io,
+    /// A broken invariant: our bug.
+    Internal,
+}
+
+impl ErrorKind {
+    pub fn with(self, message: impl Into<String>) -> Error {
+        Error { kind: self, message: message.into(), hint: None, position: None }
+    }
+
+    pub fn sqlstate(self) -> &'static str {
+        match self {
+            Self::Syntax => "42601",
+            Self::UndefinedTable => "42P01",
+            Self::UndefinedColumn => "42703",
+            Self::UndefinedFunction => "42883",
+            Self::UndefinedObject => "42704",
+            Self::AmbiguousColumn => "42702",
+            Self::AlreadyExists => "42P07",
+            Self::Grouping => "42803",
+            Self::TypeMismatch => "42804",
+            Self::TooComplex => "54001",
+            Self::Unsupported => "0A000",
+            Self::DivisionByZero => "22012",
+            Self::OutOfRange => "22003",
+            Self::InvalidText => "22P02",
+            Self::InvalidArgument => "22023",
+            Self::Cardinality => "21000",
+            Self::BadFile => "22P04",
+            Self::Authentication => "28P01",
+            Self::Forbidden => "42501",
+            Self::Protocol => "08P01",
+            Self::Cancelled => "57014",
+            Self::OutOfMemory => "53200",
+            Self::DiskFull => "53100",
+            Self::Overloaded => "53300",
+            Self::NotEnoughWorkers => "53000",
+            Self::CrashesWorkers => "58000",
+            Self::StoreUnavailable | Self::Io => "58030",
+            Self::Corrupt => "XX001",
+            Self::Conflict => "40001",
+            Self::Superseded => "57P01",
+            Self::Configuration => "F0000",
+            Self::Internal => "XX000",
+        }
+    }
+
+    /// Whether the same work may succeed later, elsewhere or with more room.
+    pub fn retry_may_help(self) -> bool {
+        use ErrorKind::*;
+        match self {
+            OutOfMemory | DiskFull | StoreUnavailable | Corrupt | Conflict | Io | Overloaded => true,
+            Syntax | UndefinedTable | UndefinedColumn | UndefinedFunction | UndefinedObject
+            | AmbiguousColumn | AlreadyExists | Grouping | TypeMismatch | TooComplex | Unsupported
+            | DivisionByZero | OutOfRange | InvalidText | InvalidArgument | Cardinality | BadFile
+            | Authentication | Forbidden | Protocol | Cancelled | NotEnoughWorkers | CrashesWorkers
+            | Superseded | Configuration | Internal => false,
+        }
+    }
+}
+
+impl Error {
+    pub fn with_hint(mut self, hint: impl Into<String>) -> Self {
+        self.hint = Some(hint.into());
+        self
+    }
+
+    /// Says where the error happened, keeping its kind.
+    pub fn context(mut self, context: impl std::fmt::Display) -> Self {
+        self.message = format!("{context}: {}", self.message);
+        self
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+        match error.downcast::<Error>() {
+            Ok(ours) => ours,
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                ErrorKind::DiskFull.with(error.to_string())
+            }
+            Err(error) => ErrorKind::Io.with(error.to_string()),
+        }
+    }
+}

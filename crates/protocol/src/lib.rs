@@ -1,0 +1,16 @@
+//! The vocabulary that nodes share: typed ids, typed errors, manifests and control messages.
+//!
+//! This crate is plain data. It does no I/O and knows nothing about plans or how they run.
+
+mod error;
+#[cfg(feature = "columnar")]
+mod foreign_errors;
+mod ids;
+mod manifest;
+pub mod messages;
+mod secret;
+
+pub use error::{Error, ErrorKind, Result};
+pub use ids::{AttemptId, ClusterId, Epoch, QueryId, SegmentId, StageId, TaskId, WorkerId};
+pub use manifest::{Extent, Manifest, Piece, Segment};
+pub use secret::Secret;

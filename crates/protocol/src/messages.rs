@@ -1,0 +1,93 @@
+//! What a worker and the coordinator say to each other, over one ordered connection.
+//!
+//! The connection is the registration: when it closes, the worker stops its attempts and the
+//! coordinator runs them elsewhere. Because it is ordered, a worker cannot get a fresh lease
+//! without also getting every stop that was sent before it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{AttemptId, ClusterId, Epoch, Error, Manifest, WorkerId};
+
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Counted on the worker's clock, from when it *sent* the heartbeat that was answered.
+pub const LEASE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToCoordinator {
+    /// Always first.
+    Register(Registration),
+    Heartbeat(Heartbeat),
+    /// Sent once for every `Start`, stopped or not, after the attempt has given back its memory.
+    /// Success means that the output is durable.
+    Finished {
+        attempt: AttemptId,
+        outcome: Result<Manifest, Error>,
+        usage: Usage,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToWorker {
+    Welcome(Welcome),
+    Refused(Error),
+    Lease { heartbeat: u64 },
+    Start(Assignment),
+    Stop { attempt: AttemptId },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Registration {
+    pub host: String,
+    /// Random for each process, so that a reconnection replaces the registration before it.
+    pub incarnation: u64,
+    pub cores: u32,
+    /// The ceiling on resident memory.
+    pub budget_bytes: u64,
+    /// The part of the budget that the coordinator may grant to attempts.
+    pub grantable_bytes: u64,
+    /// The cluster that this worker last served.
+    pub cluster: Option<ClusterId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Welcome {
+    pub worker: WorkerId,
+    pub cluster: ClusterId,
+    pub epoch: Epoch,
+    pub stores: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub number: u64,
+    pub resident_bytes: u64,
+    pub reaches_stores: bool,
+    /// The worker is finishing what it has, and wants no more.
+    pub draining: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    pub attempt: AttemptId,
+    /// An encoded `crossdock_plan::Task`.
+    pub task: Bytes,
+    pub memory_bytes: u64,
+    /// An output no larger than this rides in `Finished`.
+    pub inline_bytes: u32,
+    /// The attempt belongs to a query that has already had much CPU, and yields cores to others.
+    pub background: bool,
+}
+
+/// What an attempt consumed, whatever its outcome.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub cpu: Duration,
+    pub input_rows: u64,
+    pub input_bytes: u64,
+    pub spilled_bytes: u64,
+    pub peak_memory_bytes: u64,
+}

@@ -1,0 +1,126 @@
+//! What one piece of running work may use: memory, scratch disk and time.
+//!
+//! Work runs on a thread of its own and pulls batches synchronously. It reserves memory before
+//! allocating it, checks for a stop between batches, and waits for I/O only through
+//! [`Resources::wait`], so a stop reaches it wherever it is. This crate knows nothing of plans.
+
+mod memory;
+mod scratch;
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use crossdock_protocol::{Error, ErrorKind, Result, messages::Usage};
+pub use memory::Reservation;
+use memory::Share;
+pub use scratch::{Scratch, ScratchFile};
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+pub use tokio_util::task::AbortOnDropHandle;
+
+/// Starts a task that ends when its handle is dropped.
+pub fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> AbortOnDropHandle<T> {
+    AbortOnDropHandle::new(Handle::current().spawn(future))
+}
+
+/// A cheap handle; clones share everything.
+#[derive(Clone)]
+pub struct Resources(Arc<Inner>);
+
+struct Inner {
+    share: Arc<Share>,
+    scratch: Arc<Scratch>,
+    io: Handle,
+    stopped: CancellationToken,
+    stop_reason: OnceLock<Error>,
+    input_rows: AtomicU64,
+    input_bytes: AtomicU64,
+    spilled_bytes: Arc<AtomicU64>,
+}
+
+impl Resources {
+    /// `io` must be a multi-threaded runtime, since the caller's thread does not drive it.
+    pub fn new(memory_bytes: usize, scratch: Arc<Scratch>, io: Handle) -> Self {
+        Self(Arc::new(Inner {
+            share: Share::new(memory_bytes),
+            scratch,
+            io,
+            stopped: CancellationToken::new(),
+            stop_reason: OnceLock::new(),
+            input_rows: AtomicU64::new(0),
+            input_bytes: AtomicU64::new(0),
+            spilled_bytes: Arc::default(),
+        }))
+    }
+
+    /// For work outside any node, such as a tool's or a test's: it spills to the system's folder.
+    pub fn standalone(memory_bytes: usize) -> Self {
+        static IO: OnceLock<tokio::runtime::Runtime> = OnceLock::new();
+        let io = IO.get_or_init(|| {
+            let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+            runtime.expect("the system can start two threads")
+        });
+        let folder: PathBuf = std::env::temp_dir();
+        Self::new(memory_bytes, Scratch::new(folder, u64::MAX), io.handle().clone())
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.0.share.limit()
+    }
+
+    /// Registers a consumer of memory. Do so before any rows flow, so that others leave it room.
+    pub fn reservation(&self, consumer: &'static str) -> Reservation {
+        self.0.share.register(consumer)
+    }
+
+    pub fn scratch_file(&self) -> Result<ScratchFile> {
+        self.0.scratch.create(self.0.spilled_bytes.clone())
+    }
+
+    /// Makes every later `check` and `wait` fail. The first reason stands.
+    pub fn stop(&self, reason: Error) {
+        self.0.stop_reason.get_or_init(|| reason);
+        self.0.stopped.cancel();
+    }
+
+    /// Call this in every loop that may run for more than a few milliseconds.
+    pub fn check(&self) -> Result<()> {
+        self.0.stop_reason.get().map_or(Ok(()), |reason| Err(reason.clone()))
+    }
+
+    /// Blocks this thread until `future` is done or the work is stopped.
+    pub fn wait<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
+        let outcome = self.0.io.block_on(self.0.stopped.run_until_cancelled(future));
+        self.check()?;
+        outcome.unwrap_or_else(|| Err(ErrorKind::Internal.with("stopped without a reason")))
+    }
+
+    /// Starts I/O in the background, to be collected with [`Self::join`].
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> AbortOnDropHandle<T> {
+        AbortOnDropHandle::new(self.0.io.spawn(future))
+    }
+
+    pub fn join<T>(&self, handle: AbortOnDropHandle<Result<T>>) -> Result<T> {
+        self.wait(async { handle.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))? })
+    }
+
+    pub fn record_input(&self, rows: u64, bytes: u64) {
+        self.0.input_rows.fetch_add(rows, Relaxed);
+        self.0.input_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    /// Everything but CPU time, which only the owner of the thread can measure.
+    pub fn usage(&self) -> Usage {
+        Usage {
+            input_rows: self.0.input_rows.load(Relaxed),
+            input_bytes: self.0.input_bytes.load(Relaxed),
+            spilled_bytes: self.0.spilled_bytes.load(Relaxed),
+            peak_memory_bytes: self.0.share.peak() as u64,
+            ..Usage::default()
+        }
+    }
+}

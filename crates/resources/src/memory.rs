@@ -1,0 +1,119 @@
+//! Divides one memory share among the operators of a pipeline.
+//!
+//! An operator cannot make another spill, so the first to grow must not take everything. Half of
+//! the share is split evenly into floors, which only their owners may grow into. The other half
+//! goes to whoever asks first.
+
+use std::sync::Arc;
+
+use crossdock_protocol::{ErrorKind, Result};
+use parking_lot::Mutex;
+
+pub(crate) struct Share {
+    limit: usize,
+    ledger: Mutex<Ledger>,
+}
+
+#[derive(Default)]
+struct Ledger {
+    /// Bytes held by each consumer; `None` once it is gone.
+    held: Vec<Option<usize>>,
+    peak: usize,
+}
+
+impl Share {
+    pub(crate) fn new(limit: usize) -> Arc<Self> {
+        Arc::new(Self { limit, ledger: Mutex::default() })
+    }
+
+    pub(crate) fn limit(&self) -> usize {
+        self.limit
+    }
+
+    pub(crate) fn peak(&self) -> usize {
+        self.ledger.lock().peak
+    }
+
+    pub(crate) fn register(self: &Arc<Self>, consumer: &'static str) -> Reservation {
+        let held = &mut self.ledger.lock().held;
+        let slot = held.iter().position(Option::is_none).unwrap_or_else(|| {
+            held.push(None);
+            held.len() - 1
+        });
+        held[slot] = Some(0);
+        Reservation { share: self.clone(), slot, consumer, bytes: 0 }
+    }
+}
+
+impl Ledger {
+    /// What is left for `slot` if every other consumer takes at least `floor`.
+    fn room(&self, slot: usize, limit: usize, floor: usize) -> usize {
+        let others = self.held.iter().enumerate().filter(|&(other, _)| other != slot);
+        limit.saturating_sub(others.filter_map(|(_, held)| *held).map(|held| held.max(floor)).sum())
+    }
+
+    fn floor(&self, limit: usize) -> usize {
+        limit / (2 * self.held.iter().flatten().count())
+    }
+}
+
+/// One consumer's memory, given back when dropped.
+pub struct Reservation {
+    share: Arc<Share>,
+    slot: usize,
+    consumer: &'static str,
+    bytes: usize,
+}
+
+impl Reservation {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The largest size that `try_resize` would grant now.
+    pub fn available(&self) -> usize {
+        let ledger = self.share.ledger.lock();
+        ledger.room(self.slot, self.share.limit, ledger.floor(self.share.limit)).max(self.bytes)
+    }
+
+    /// For memory that the consumer can do without. On `false`, nothing changed: spill or flush.
+    #[must_use]
+    pub fn try_resize(&mut self, bytes: usize) -> bool {
+        let granted = bytes <= self.available();
+        if granted {
+            self.record(bytes);
+        }
+        granted
+    }
+
+    /// For memory that the consumer cannot go on without. It may take from the others' floors.
+    pub fn resize(&mut self, bytes: usize) -> Result<()> {
+        let room = self.share.ledger.lock().room(self.slot, self.share.limit, 0);
+        if bytes > room.max(self.bytes) {
+            let (needed, room) = (bytes.div_ceil(1 << 20), room >> 20);
+            let message =
+                format!("out of memory: {} needs {needed} MiB and can have {room} MiB", self.consumer);
+            let hint = "Make single values and groups smaller, or give workers more --memory.";
+            return Err(ErrorKind::OutOfMemory.with(message).with_hint(hint));
+        }
+        self.record(bytes);
+        Ok(())
+    }
+
+    pub fn release(&mut self) {
+        self.record(0);
+    }
+
+    fn record(&mut self, bytes: usize) {
+        let mut ledger = self.share.ledger.lock();
+        self.bytes = bytes;
+        ledger.held[self.slot] = Some(bytes);
+        ledger.peak = ledger.peak.max(ledger.held.iter().flatten().sum());
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.share.ledger.lock().held[self.slot] = None;
+    }
+}

@@ -1,0 +1,1 @@
+//! Decides which worker runs what, and which attempt wins.

@@ -1,0 +1,1 @@
+//! The engine's view of the object stores.

@@ -1,0 +1,1 @@
+//! Runs attempts under a lease and a memory budget.
