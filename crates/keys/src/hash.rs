@@ -1,0 +1,107 @@
+//! Hashes that are the same on every node, and well mixed in all 64 bits.
+
+use arrow::array::{Array, ArrayRef, AsArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{ArrowNativeType, ByteViewType, DataType, Decimal128Type, Float32Type, Float64Type};
+use crossdock_protocol::Result;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{KeyEncoder, floats};
+
+const NULL: u64 = 0x6c62_272e_07bb_0142;
+
+/// Replaces `hashes` by one hash for each row of `columns`, of which there is at least one.
+///
+/// Keys that are not distinct get the same hash, even as integers or floats of different widths.
+/// Hashes under different seeds are unrelated, so rows that one seed put together, another spreads.
+pub fn hash_columns(columns: &[ArrayRef], seed: u64, hashes: &mut Vec<u64>) -> Result<()> {
+    hashes.clear();
+    hashes.resize(columns.first().map_or(0, |column| column.len()), mix(seed ^ 0x9e37_79b9_7f4a_7c15));
+    columns.iter().try_for_each(|column| add_column(column, hashes))
+}
+
+fn add_column(column: &ArrayRef, hashes: &mut [u64]) -> Result<()> {
+    use DataType::*;
+    let nulls = column.logical_nulls().filter(|nulls| nulls.null_count() > 0);
+    let target = Target { hashes, nulls: nulls.as_ref() };
+    match column.data_type() {
+        Boolean => target.add(column.as_boolean().values().iter().map(u64::from)),
+        Int8 => target.add_integers::<i8>(column, |value| value as u64),
+        Int16 => target.add_integers::<i16>(column, |value| value as u64),
+        Int32 | Date32 | Time32(_) => target.add_integers::<i32>(column, |value| value as u64),
+        Int64 | Date64 | Time64(_) | Timestamp(..) | Duration(_) => {
+            target.add_integers::<i64>(column, |value| value as u64);
+        }
+        UInt8 => target.add_integers::<u8>(column, u64::from),
+        UInt16 => target.add_integers::<u16>(column, u64::from),
+        UInt32 => target.add_integers::<u32>(column, u64::from),
+        UInt64 => target.add_integers::<u64>(column, u64::from),
+        Float32 => {
+            let values = column.as_primitive::<Float32Type>().values();
+            target.add(values.iter().map(|&value| floats::double(value.into()).to_bits()));
+        }
+        Float64 => {
+            let values = column.as_primitive::<Float64Type>().values();
+            target.add(values.iter().map(|&value| floats::double(value).to_bits()));
+        }
+        Decimal128(..) => {
+            let values = column.as_primitive::<Decimal128Type>().values();
+            target.add(values.iter().map(|&value| halve(value as u128)));
+        }
+        Utf8View => target.add_views(column.as_string_view()),
+        BinaryView => target.add_views(column.as_binary_view()),
+        other => {
+            let encoder = KeyEncoder::equality(std::slice::from_ref(other))?;
+            let rows = encoder.encode(std::slice::from_ref(column))?;
+            target.add(rows.iter().map(|row| xxh3_64(row.data())));
+        }
+    }
+    Ok(())
+}
+
+struct Target<'a> {
+    hashes: &'a mut [u64],
+    nulls: Option<&'a NullBuffer>,
+}
+
+impl Target<'_> {
+    fn add(self, words: impl Iterator<Item = u64>) {
+        let pairs = self.hashes.iter_mut().zip(words);
+        match self.nulls {
+            None => pairs.for_each(|(hash, word)| *hash = mix(*hash ^ word)),
+            Some(nulls) => pairs.zip(nulls).for_each(|((hash, word), valid)| {
+                *hash = mix(*hash ^ if valid { word } else { NULL });
+            }),
+        }
+    }
+
+    fn add_integers<T: ArrowNativeType>(self, column: &ArrayRef, widen: impl Fn(T) -> u64) {
+        let data = column.to_data();
+        self.add(data.buffer::<T>(0)[..data.len()].iter().map(|&value| widen(value)));
+    }
+
+    /// A short value lies wholly in its view, padded with zeros, so the view can stand for it.
+    fn add_views<T: ByteViewType>(self, array: &GenericByteViewArray<T>) {
+        let buffers = array.data_buffers();
+        self.add(array.views().iter().map(|&view| {
+            let length = view as u32;
+            if length <= MAX_INLINE_VIEW_LEN {
+                return halve(view);
+            }
+            let (buffer, offset) = ((view >> 64) as u32 as usize, (view >> 96) as usize);
+            let bytes = buffers.get(buffer).and_then(|buffer| buffer.get(offset..offset + length as usize));
+            xxh3_64(bytes.unwrap_or_default())
+        }));
+    }
+}
+
+fn halve(value: u128) -> u64 {
+    value as u64 ^ mix((value >> 64) as u64)
+}
+
+/// The finaliser of SplitMix64: a bijection in which every input bit reaches every output bit.
+fn mix(mut word: u64) -> u64 {
+    word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ (word >> 31)
+}
