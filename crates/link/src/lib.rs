@@ -1,1 +1,114 @@
-//! Authenticated connections between nodes.
+//! Ordered, typed connections between nodes that share a secret.
+//!
+//! Every connection is TLS with a key derived from the secret (see [`tls`]). The two ends then
+//! compare versions, and only after that does either decode a message. This crate does not know
+//! what the messages mean, and never reconnects: a closed connection is news that its owner needs.
+
+mod frames;
+mod handshake;
+pub mod tls;
+
+use std::marker::PhantomData;
+use std::net::SocketAddr;
+
+use crossdock_protocol::{Error, ErrorKind, Result, Secret};
+pub use frames::{MAX_MESSAGE_BYTES, Receiver, Sender};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+/// Strangers cannot hold more sockets than this, and each only until its handshake times out.
+const MAX_HANDSHAKES: usize = 1024;
+
+type Stream = TlsStream<TcpStream>;
+
+/// A proven peer, to which we send `Out` and from which we receive `In`.
+pub struct Connection<Out, In> {
+    pub sender: Sender<Out>,
+    pub receiver: Receiver<In>,
+    pub peer: SocketAddr,
+}
+
+impl<Out, In> Connection<Out, In> {
+    fn new(stream: Stream, peer: SocketAddr) -> Self {
+        let (reader, writer) = tokio::io::split(stream);
+        Self { sender: Sender::new(writer), receiver: Receiver::new(reader), peer }
+    }
+}
+
+/// Connects to `address`, a `host:port`.
+///
+/// A wrong secret is an `Authentication` error and another version a `Configuration` error.
+/// Anything that may pass, silence included, is an `Io` error.
+pub async fn connect<Out, In>(address: &str, secret: &Secret) -> Result<Connection<Out, In>> {
+    let connector = TlsConnector::from(tls::client_config(secret));
+    let opened = handshake::open(address, &connector).await;
+    let (stream, peer) = opened.map_err(|error| error.context(format!("cannot connect to {address}")))?;
+    Ok(Connection::new(stream, peer))
+}
+
+pub struct Listener<Out, In> {
+    socket: TcpListener,
+    address: SocketAddr,
+    acceptor: TlsAcceptor,
+    handshakes: JoinSet<(Result<Stream>, SocketAddr)>,
+    messages: PhantomData<fn(Out) -> In>,
+}
+
+impl<Out, In> Listener<Out, In> {
+    pub async fn bind(address: SocketAddr, secret: Secret) -> Result<Self> {
+        let socket = listen(address).await?;
+        Ok(Self {
+            address: socket.local_addr()?,
+            socket,
+            acceptor: TlsAcceptor::from(tls::server_config(&secret)),
+            handshakes: JoinSet::new(),
+            messages: PhantomData,
+        })
+    }
+
+    /// With the real port, if port 0 was asked for.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// The next peer that proves the secret. Others are logged and dropped, and a slow one delays
+    /// nobody. Safe to cancel.
+    pub async fn accept(&mut self) -> Connection<Out, In> {
+        loop {
+            tokio::select! {
+                accepted = self.socket.accept(), if self.handshakes.len() < MAX_HANDSHAKES => match accepted {
+                    Ok((socket, peer)) => {
+                        let acceptor = self.acceptor.clone();
+                        self.handshakes.spawn(async move { (handshake::answer(socket, &acceptor).await, peer) });
+                    }
+                    Err(error) => {
+                        // Usually the process is out of file descriptors, which takes a moment to pass.
+                        tracing::warn!(%error, "cannot accept a connection");
+                        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+                    }
+                },
+                Some(Ok((outcome, peer))) = self.handshakes.join_next() => match outcome {
+                    Ok(stream) => return Connection::new(stream, peer),
+                    Err(error) => tracing::warn!(%peer, %error, "refused a connection"),
+                },
+            }
+        }
+    }
+}
+
+/// Binds a port, with an error that an operator can act on.
+pub async fn listen(address: SocketAddr) -> Result<TcpListener> {
+    TcpListener::bind(address).await.map_err(|error| cannot_listen(address, &error))
+}
+
+fn cannot_listen(address: SocketAddr, error: &std::io::Error) -> Error {
+    let refusal = ErrorKind::Configuration.with(format!("cannot listen on {address}: {error}"));
+    match error.kind() {
+        std::io::ErrorKind::AddrInUse => refusal.with_hint("Stop what uses that port, or choose another."),
+        std::io::ErrorKind::AddrNotAvailable => {
+            refusal.with_hint("--host must be an address of this machine.")
+        }
+        _ => refusal,
+    }
+}

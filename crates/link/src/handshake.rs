@@ -1,0 +1,68 @@
+//! From a bare socket to a peer that holds the secret and runs our version.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use crossdock_protocol::{Error, ErrorKind, Result};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::rustls::{self, AlertDescription, pki_types::ServerName};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::Stream;
+
+/// Messages do not describe themselves, so only nodes of one release can understand each other.
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+/// Shorter than the kernel's back-off, so that a healed network is noticed at once.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) async fn open(address: &str, connector: &TlsConnector) -> Result<(Stream, SocketAddr)> {
+    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await.map_err(|_| silence())??;
+    let peer = socket.peer_addr()?;
+    socket.set_nodelay(true)?;
+    let handshake = async {
+        let stream = connector.connect(ServerName::from(peer.ip()), socket).await.map_err(explain)?;
+        compare_versions(stream.into()).await
+    };
+    Ok((timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| silence())??, peer))
+}
+
+pub(crate) async fn answer(socket: TcpStream, acceptor: &TlsAcceptor) -> Result<Stream> {
+    socket.set_nodelay(true)?;
+    let handshake = async { compare_versions(acceptor.accept(socket).await.map_err(explain)?.into()).await };
+    timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| silence())?
+}
+
+/// Each end sends a length byte and its version. This much must never change between releases.
+async fn compare_versions(mut stream: Stream) -> Result<Stream> {
+    stream.write_all(&[&[VERSION.len() as u8], VERSION.as_bytes()].concat()).await?;
+    stream.flush().await?;
+    let mut theirs = vec![0; stream.read_u8().await.map_err(explain)?.into()];
+    stream.read_exact(&mut theirs).await?;
+    if theirs != VERSION.as_bytes() {
+        let theirs = String::from_utf8_lossy(&theirs);
+        let message = format!("the other node runs Crossdock {theirs}, and this one {VERSION}");
+        return Err(ErrorKind::Configuration.with(message).with_hint("Run one version on every node."));
+    }
+    Ok(stream)
+}
+
+fn silence() -> Error {
+    ErrorKind::Io.with("no answer in time")
+}
+
+fn explain(error: std::io::Error) -> Error {
+    match error.get_ref().and_then(|inner| inner.downcast_ref::<rustls::Error>()) {
+        Some(
+            rustls::Error::InvalidCertificate(_)
+            | rustls::Error::AlertReceived(AlertDescription::AccessDenied),
+        ) => ErrorKind::Authentication
+            .with("the other node has a different secret")
+            .with_hint("Give every node the same CROSSDOCK_SECRET."),
+        Some(other) => ErrorKind::Protocol.with(format!("the other end is not a Crossdock node: {other}")),
+        None => error.into(),
+    }
+}

@@ -1,0 +1,128 @@
+//! Who gets through a handshake, and what arrives afterwards.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crossdock_link::{Connection, Listener, MAX_MESSAGE_BYTES, connect, tls};
+use crossdock_protocol::{ErrorKind, Result, Secret};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::rustls::ClientConfig;
+use tokio_rustls::{TlsAcceptor, TlsConnector, client::TlsStream};
+
+type Link = Connection<Bytes, Bytes>;
+
+fn secret() -> Secret {
+    Secret::new("the right secret")
+}
+
+async fn listener() -> Listener<Bytes, Bytes> {
+    Listener::bind("127.0.0.1:0".parse().unwrap(), secret()).await.unwrap()
+}
+
+async fn pair(listener: &mut Listener<Bytes, Bytes>) -> (Link, Link) {
+    let (address, secret) = (listener.address().to_string(), secret());
+    let (client, server) = tokio::join!(connect(&address, &secret), listener.accept());
+    (client.unwrap(), server)
+}
+
+/// Runs `visitor` while the listener is accepting, and fails if the listener lets it in.
+async fn refused<T>(listener: &mut Listener<Bytes, Bytes>, visitor: impl Future<Output = T>) -> T {
+    tokio::select! {
+        _ = listener.accept() => panic!("the visitor was let in"),
+        outcome = visitor => outcome,
+    }
+}
+
+async fn greet(address: std::net::SocketAddr, config: Arc<ClientConfig>) -> TlsStream<TcpStream> {
+    let socket = TcpStream::connect(address).await.unwrap();
+    let mut stream = TlsConnector::from(config).connect(address.ip().into(), socket).await.unwrap();
+    let version = env!("CARGO_PKG_VERSION");
+    stream.write_all(&[&[version.len() as u8], version.as_bytes()].concat()).await.unwrap();
+    stream
+}
+
+#[tokio::test]
+async fn messages_arrive_whole_and_in_order_until_the_close() {
+    let (mut client, mut server) = pair(&mut listener().await).await;
+    let messages: Vec<Bytes> =
+        [0, 1, 40_000, 3, 5 << 20, 9].into_iter().map(|bytes| vec![bytes as u8; bytes].into()).collect();
+    let send = async {
+        client.sender.send_all(&messages).await.unwrap();
+        drop(client);
+    };
+    let receive = async {
+        for message in &messages {
+            assert!(server.receiver.receive().await.unwrap() == message);
+        }
+        assert_eq!(server.receiver.receive().await.unwrap_err().kind, ErrorKind::Io);
+    };
+    tokio::join!(send, receive);
+}
+
+#[tokio::test]
+async fn a_wrong_secret_is_named() {
+    let mut listener = listener().await;
+    let address = listener.address().to_string();
+    let outcome: Result<Link> = refused(&mut listener, connect(&address, &Secret::new("a guess"))).await;
+    assert_eq!(outcome.err().unwrap().kind, ErrorKind::Authentication);
+}
+
+#[tokio::test]
+async fn a_client_that_trusts_the_server_must_still_prove_the_secret() {
+    let mut listener = listener().await;
+    let address = listener.address();
+    let mut impostor = ClientConfig::clone(&tls::client_config(&secret()));
+    impostor.client_auth_cert_resolver =
+        tls::client_config(&Secret::new("a guess")).client_auth_cert_resolver.clone();
+    let visit = async { greet(address, Arc::new(impostor)).await.read_u8().await };
+    assert!(refused(&mut listener, visit).await.is_err());
+}
+
+#[tokio::test]
+async fn another_version_is_refused_by_name() {
+    let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, secret) = (socket.local_addr().unwrap().to_string(), secret());
+    let old_node = async {
+        let acceptor = TlsAcceptor::from(tls::server_config(&secret));
+        let mut stream = acceptor.accept(socket.accept().await.unwrap().0).await.unwrap();
+        stream.write_all(b"\x050.0.7").await.unwrap();
+        stream
+    };
+    let (outcome, _stream): (Result<Link>, _) = tokio::join!(connect(&address, &secret), old_node);
+    let error = outcome.err().unwrap();
+    assert_eq!(error.kind, ErrorKind::Configuration);
+    assert!(error.message.contains("0.0.7"), "{error}");
+}
+
+#[tokio::test]
+async fn garbage_and_silence_keep_nobody_out() {
+    let mut listener = listener().await;
+    let _silent = TcpStream::connect(listener.address()).await.unwrap();
+    let mut noisy = TcpStream::connect(listener.address()).await.unwrap();
+    noisy.write_all(&[0xff; 4096]).await.unwrap();
+    let (mut client, mut server) = pair(&mut listener).await;
+    client.sender.send(&Bytes::from("hello")).await.unwrap();
+    assert_eq!(server.receiver.receive().await.unwrap(), "hello");
+}
+
+#[tokio::test]
+async fn an_oversized_message_is_neither_sent_nor_awaited() {
+    let mut listener = listener().await;
+    let (mut client, _server) = pair(&mut listener).await;
+    let error = client.sender.send(&vec![0; MAX_MESSAGE_BYTES].into()).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Protocol);
+
+    let address = listener.address();
+    let (mut raw, mut server) =
+        tokio::join!(greet(address, tls::client_config(&secret())), listener.accept());
+    raw.write_all(&u32::MAX.to_be_bytes()).await.unwrap();
+    assert_eq!(server.receiver.receive().await.unwrap_err().kind, ErrorKind::Protocol);
+}
+
+#[tokio::test]
+async fn a_port_in_use_is_explained() {
+    let first = listener().await;
+    let error = Listener::<Bytes, Bytes>::bind(first.address(), secret()).await.err().unwrap();
+    assert!(error.message.contains(&first.address().to_string()) && error.hint.is_some(), "{error}");
+}
