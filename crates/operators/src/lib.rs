@@ -1,1 +1,48 @@
 //! Runs a plan on one thread within a memory share.
+//!
+//! [`execute`] turns a [`Relation`] into a tree of iterators, one module for each kind. The whole
+//! tree is opened before any row flows, so every operator has registered for memory before the first
+//! one starts to grow. An operator that holds rows reserves them, and spills when it is refused.
+//!
+//! This crate never knows that there is a cluster: rows come from, and files go to, its [`Leaves`].
+
+mod aggregate;
+mod batch;
+mod expand;
+mod filter;
+mod join;
+mod limit;
+mod pipeline;
+mod project;
+mod recursion;
+mod series;
+mod sort;
+mod spill;
+mod union;
+mod unnest;
+mod values;
+mod window;
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{Batches, KeyFilter, Relation, Scan, SourceId, WriteTarget};
+use crossdock_protocol::Result;
+use crossdock_resources::Resources;
+
+/// Filters that a scan may apply, each with the number of the output column that it tests.
+pub type KeyFilters = Vec<(usize, Arc<dyn KeyFilter>)>;
+
+/// The world outside a plan. A leaf may be opened more than once, or never.
+pub trait Leaves: Send + Sync {
+    fn scan(&self, scan: &Scan, key_filters: KeyFilters) -> Result<Batches>;
+
+    fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches>;
+
+    fn write(&self, rows: Batches, target: &WriteTarget) -> Result<Batches>;
+}
+
+/// The rows of `relation`, in batches that are never empty. No work is done before the first pull.
+pub fn execute(relation: &Relation, leaves: Arc<dyn Leaves>, resources: &Resources) -> Result<Batches> {
+    pipeline::Pipeline::new(leaves, resources.clone()).open(relation)
+}

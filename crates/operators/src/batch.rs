@@ -1,0 +1,104 @@
+//! Measuring, copying and gathering batches, for operators that hold on to rows.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, GenericByteViewArray, RecordBatch, UInt32Array, make_array};
+use arrow::compute::{interleave, take};
+use arrow::datatypes::{ByteViewType, DataType, SchemaRef};
+use crossdock_plan::{BATCH_ROWS, batch_of};
+use crossdock_protocol::Result;
+
+/// The size that a batch should stay under, however wide its rows.
+pub(crate) const BATCH_BYTES: usize = 2 << 20;
+
+/// Roughly what an array costs beyond its buffers.
+const ARRAY_OVERHEAD_BYTES: usize = 160;
+
+/// What the batch would take if it had buffers of its own, as it has after [`detach`].
+pub(crate) fn bytes_of(batch: &RecordBatch) -> usize {
+    batch.columns().iter().map(|column| column_bytes(column)).sum()
+}
+
+pub(crate) fn column_bytes(column: &dyn Array) -> usize {
+    let rows = column.len();
+    let values = match column.data_type() {
+        DataType::Utf8View => 16 * rows + column.as_string_view().total_buffer_bytes_used(),
+        DataType::BinaryView => 16 * rows + column.as_binary_view().total_buffer_bytes_used(),
+        DataType::Boolean => rows / 8,
+        DataType::List(_) => {
+            let list = column.as_list::<i32>();
+            let (first, last) = (list.offsets()[0] as usize, list.offsets()[rows] as usize);
+            4 * rows + column_bytes(&list.values().slice(first, last - first))
+        }
+        DataType::Struct(_) => column.as_struct().columns().iter().map(|field| column_bytes(field)).sum(),
+        other => other.primitive_width().map_or_else(|| column.get_buffer_memory_size(), |width| width * rows),
+    };
+    ARRAY_OVERHEAD_BYTES + values + rows / 8
+}
+
+/// How many rows of this average width make a batch.
+pub(crate) fn rows_within(batch_bytes: usize, bytes: usize, rows: usize) -> usize {
+    (batch_bytes / (bytes / rows.max(1)).max(1)).clamp(1, BATCH_ROWS)
+}
+
+/// A copy that keeps nothing else alive. A slice, or a string view, may pin far more than it shows.
+pub(crate) fn detach(batch: &RecordBatch) -> Result<RecordBatch> {
+    let columns = batch.columns().iter().map(|column| detach_column(column)).collect::<Result<_>>()?;
+    batch_of(batch.schema_ref(), columns, batch.num_rows())
+}
+
+pub(crate) fn detach_column(column: &dyn Array) -> Result<ArrayRef> {
+    let (first, rest) = (column.slice(0, 0), column);
+    // Of a single array, `concat` returns a slice.
+    own_strings(arrow::compute::concat(&[first.as_ref(), rest])?)
+}
+
+/// Gives a freshly gathered column its own copy of the strings that it refers to.
+pub(crate) fn own_strings(column: ArrayRef) -> Result<ArrayRef> {
+    fn compacted<T: ByteViewType>(views: &GenericByteViewArray<T>) -> ArrayRef {
+        Arc::new(views.gc())
+    }
+    Ok(match column.data_type() {
+        DataType::Utf8View => compacted(column.as_string_view()),
+        DataType::BinaryView => compacted(column.as_binary_view()),
+        nested if nested.is_nested() => {
+            let data = column.to_data();
+            let children = data.child_data().iter().map(|child| Ok(own_strings(make_array(child.clone()))?.to_data()));
+            let children = children.collect::<Result<_>>()?;
+            make_array(data.into_builder().child_data(children).build()?)
+        }
+        _ => column,
+    })
+}
+
+/// The given rows of one batch. Strings are shared with it.
+pub(crate) fn take_rows(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch> {
+    let rows = UInt32Array::from(rows);
+    let columns = batch.columns().iter().map(|column| take(column, &rows, None)).collect::<Result<_, _>>()?;
+    batch_of(batch.schema_ref(), columns, rows.len())
+}
+
+/// The given (batch, row) pairs of several batches. Strings are shared with them.
+pub(crate) fn gather(schema: &SchemaRef, batches: &[RecordBatch], rows: &[(usize, usize)]) -> Result<RecordBatch> {
+    let column = |index: usize| {
+        let arrays: Vec<&dyn Array> = batches.iter().map(|batch| batch.column(index).as_ref()).collect();
+        interleave(&arrays, rows)
+    };
+    batch_of(schema, (0..schema.fields().len()).map(column).collect::<Result<_, _>>()?, rows.len())
+}
+
+/// Cuts a batch into slices of at most `limit_bytes`, or of one row, however uneven its rows are.
+pub(crate) fn split(batch: RecordBatch, limit_bytes: usize) -> Vec<RecordBatch> {
+    let rows = batch.num_rows();
+    let overhead = ARRAY_OVERHEAD_BYTES * batch.num_columns();
+    if rows <= 1 || bytes_of(&batch) <= limit_bytes + overhead {
+        return vec![batch];
+    }
+    let mut parts = split(batch.slice(0, rows / 2), limit_bytes);
+    parts.extend(split(batch.slice(rows / 2, rows - rows / 2), limit_bytes));
+    parts
+}
+
+pub(crate) fn pick(batch: &RecordBatch, columns: &[usize]) -> Vec<ArrayRef> {
+    columns.iter().map(|&column| batch.column(column).clone()).collect()
+}

@@ -1,0 +1,8 @@
+//! Passes each row through several projections.
+
+use arrow::datatypes::SchemaRef; use crossdock_resources::Resources; use crossdock_plan::{Expression, Batches};
+use crossdock_protocol::{ErrorKind, Result};
+
+pub(crate) fn open(_input: Batches, _projections: &[Vec<Expression>], _schema: SchemaRef, _resources: &Resources) -> Result<Batches> {
+    Err(ErrorKind::Unsupported.with("expand"))
+}

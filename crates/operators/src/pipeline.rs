@@ -1,0 +1,146 @@
+//! Opens the operator for each node of a plan, and joins them up.
+//!
+//! Every operator's output passes through a [`Guard`], so an operator that pulls from its input
+//! obeys a stop without checking for one, never sees an empty batch, and may pull past the end.
+
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::RecordBatch;
+use crossdock_plan::{Batches, KeyFilter, Relation, Scan};
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_resources::Resources;
+
+use crate::spill::RowStore;
+use crate::{
+    Leaves, aggregate, expand, filter, join, limit, project, recursion, series, sort, union, unnest, values,
+    window,
+};
+
+/// A key filter for one column, which a join above will fill in before it first pulls, or never.
+#[derive(Clone)]
+pub(crate) struct PromisedFilter {
+    pub column: usize,
+    pub filter: Arc<OnceLock<Arc<dyn KeyFilter>>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Pipeline {
+    leaves: Arc<dyn Leaves>,
+    pub resources: Resources,
+    previous_round: Option<Arc<RowStore>>,
+}
+
+impl Pipeline {
+    pub fn new(leaves: Arc<dyn Leaves>, resources: Resources) -> Self {
+        Self { leaves, resources, previous_round: None }
+    }
+
+    pub fn with_previous_round(&self, rows: Arc<RowStore>) -> Self {
+        Self { previous_round: Some(rows), ..self.clone() }
+    }
+
+    pub fn open(&self, relation: &Relation) -> Result<Batches> {
+        self.open_filtered(relation, Vec::new())
+    }
+
+    /// Rows that fail one of `filters` may be left out. Only operators for which that is the same
+    /// as leaving out rows of their input pass the filters on.
+    pub fn open_filtered(&self, relation: &Relation, filters: Vec<PromisedFilter>) -> Result<Batches> {
+        let resources = &self.resources;
+        let schema = relation.schema();
+        let operator = match relation {
+            Relation::Scan(scan) => self.open_scan(scan, filters),
+            Relation::Values(rows) => values::open(rows, schema),
+            Relation::Series { start, step, count } => series::open(*start, *step, *count, schema),
+            Relation::Shared { .. } => Err(ErrorKind::Internal.with("a shared relation was not planned")),
+            Relation::Exchange { source, types } => self.leaves.exchange(*source, types),
+            Relation::PreviousRound { .. } => match &self.previous_round {
+                Some(rows) => Ok(rows.read()),
+                None => Err(ErrorKind::Internal.with("a previous round outside a recursion")),
+            },
+            Relation::Filter { input, predicate } => {
+                filter::open(self.open_filtered(input, filters)?, predicate, resources)
+            }
+            Relation::Project { input, columns } => {
+                let filters = move_filters(filters, |column| columns[column].as_column());
+                project::open(self.open_filtered(input, filters)?, columns, schema, resources)
+            }
+            Relation::Expand { input, projections } => {
+                expand::open(self.open(input)?, projections, schema, resources)
+            }
+            Relation::Unnest { input, lists } => unnest::open(self.open(input)?, lists, schema, resources),
+            Relation::Join(plan) => join::open(plan, filters, schema, self),
+            Relation::Aggregate(plan) => aggregate::open(self.open(&plan.input)?, plan, schema, resources),
+            Relation::Window(plan) => window::open(self.open(&plan.input)?, plan, schema, resources),
+            Relation::Sort { input, keys, limit } => {
+                sort::open(self.open(input)?, keys, *limit, schema, resources)
+            }
+            Relation::Limit { input, skip, fetch } => limit::open(self.open(input)?, *skip, *fetch),
+            Relation::Union(inputs) => {
+                let inputs = inputs.iter().map(|input| self.open_filtered(input, filters.clone()));
+                union::open(inputs.collect::<Result<_>>()?)
+            }
+            Relation::Recursion(plan) => recursion::open(plan, schema, self),
+            Relation::Write { input, target } => self.leaves.write(self.open(input)?, target),
+        }?;
+        Ok(Box::new(Guard { operator: Some(operator), resources: resources.clone() }))
+    }
+
+    /// The scan starts at the first pull, when its filters are known. Until then a stand-in keeps
+    /// its place in the memory share.
+    fn open_scan(&self, scan: &Scan, filters: Vec<PromisedFilter>) -> Result<Batches> {
+        let (scan, leaves) = (scan.clone(), self.leaves.clone());
+        let stand_in = self.resources.reservation("scan");
+        Ok(deferred(move || {
+            drop(stand_in);
+            let known = |promised: &PromisedFilter| Some((promised.column, promised.filter.get()?.clone()));
+            leaves.scan(&scan, filters.iter().filter_map(known).collect())
+        }))
+    }
+}
+
+/// The filters whose column is a copy of an input column, renumbered for that input.
+pub(crate) fn move_filters(
+    filters: Vec<PromisedFilter>,
+    input_column: impl Fn(usize) -> Option<usize>,
+) -> Vec<PromisedFilter> {
+    let moved = |promised: PromisedFilter| {
+        Some(PromisedFilter { column: input_column(promised.column)?, filter: promised.filter })
+    };
+    filters.into_iter().filter_map(moved).collect()
+}
+
+/// Calls `start` at the first pull. For an operator that reads all its input before it emits.
+pub(crate) fn deferred(start: impl FnOnce() -> Result<Batches> + Send + 'static) -> Batches {
+    let start = || start().unwrap_or_else(|error| Box::new(std::iter::once(Err(error))));
+    Box::new(std::iter::once_with(start).flatten())
+}
+
+/// Makes a stream of a function that returns `None` at the end.
+pub(crate) fn stream(mut next: impl FnMut() -> Result<Option<RecordBatch>> + Send + 'static) -> Batches {
+    Box::new(std::iter::from_fn(move || next().transpose()))
+}
+
+/// Checks for a stop between batches, and frees an operator's memory and files as soon as it ends.
+struct Guard {
+    operator: Option<Batches>,
+    resources: Resources,
+}
+
+impl Iterator for Guard {
+    type Item = Result<RecordBatch>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        loop {
+            let operator = self.operator.as_mut()?;
+            match self.resources.check().and_then(|()| operator.next().transpose()) {
+                Ok(Some(batch)) if batch.num_rows() == 0 => {}
+                Ok(Some(batch)) => return Some(Ok(batch)),
+                ended => {
+                    self.operator = None;
+                    return ended.transpose();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! Computes columns.
+
+use arrow::datatypes::SchemaRef; use crossdock_resources::Resources; use crossdock_plan::{Expression, Batches};
+use crossdock_protocol::{ErrorKind, Result};
+
+pub(crate) fn open(_input: Batches, _columns: &[Expression], _schema: SchemaRef, _resources: &Resources) -> Result<Batches> {
+    Err(ErrorKind::Unsupported.with("project"))
+}
