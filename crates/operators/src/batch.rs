@@ -31,7 +31,9 @@ pub(crate) fn column_bytes(column: &dyn Array) -> usize {
             4 * rows + column_bytes(&list.values().slice(first, last - first))
         }
         DataType::Struct(_) => column.as_struct().columns().iter().map(|field| column_bytes(field)).sum(),
-        other => other.primitive_width().map_or_else(|| column.get_buffer_memory_size(), |width| width * rows),
+        other => {
+            other.primitive_width().map_or_else(|| column.get_buffer_memory_size(), |width| width * rows)
+        }
     };
     ARRAY_OVERHEAD_BYTES + values + rows / 8
 }
@@ -63,7 +65,8 @@ pub(crate) fn own_strings(column: ArrayRef) -> Result<ArrayRef> {
         DataType::BinaryView => compacted(column.as_binary_view()),
         nested if nested.is_nested() => {
             let data = column.to_data();
-            let children = data.child_data().iter().map(|child| Ok(own_strings(make_array(child.clone()))?.to_data()));
+            let children =
+                data.child_data().iter().map(|child| Ok(own_strings(make_array(child.clone()))?.to_data()));
             let children = children.collect::<Result<_>>()?;
             make_array(data.into_builder().child_data(children).build()?)
         }
@@ -79,7 +82,11 @@ pub(crate) fn take_rows(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBat
 }
 
 /// The given (batch, row) pairs of several batches. Strings are shared with them.
-pub(crate) fn gather(schema: &SchemaRef, batches: &[RecordBatch], rows: &[(usize, usize)]) -> Result<RecordBatch> {
+pub(crate) fn gather(
+    schema: &SchemaRef,
+    batches: &[RecordBatch],
+    rows: &[(usize, usize)],
+) -> Result<RecordBatch> {
     let column = |index: usize| {
         let arrays: Vec<&dyn Array> = batches.iter().map(|batch| batch.column(index).as_ref()).collect();
         interleave(&arrays, rows)

@@ -1,8 +1,15 @@
 //! Computes columns.
 
-use arrow::datatypes::SchemaRef; use crossdock_resources::Resources; use crossdock_plan::{Expression, Batches};
+use arrow::datatypes::SchemaRef;
+use crossdock_plan::{Batches, Expression};
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_resources::Resources;
 
-pub(crate) fn open(_input: Batches, _columns: &[Expression], _schema: SchemaRef, _resources: &Resources) -> Result<Batches> {
+pub(crate) fn open(
+    _input: Batches,
+    _columns: &[Expression],
+    _schema: SchemaRef,
+    _resources: &Resources,
+) -> Result<Batches> {
     Err(ErrorKind::Unsupported.with("project"))
 }

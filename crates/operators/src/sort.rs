@@ -1,8 +1,16 @@
 //! Sorts.
 
-use arrow::datatypes::SchemaRef; use crossdock_resources::Resources; use crossdock_plan::{SortKey, Batches};
+use arrow::datatypes::SchemaRef;
+use crossdock_plan::{Batches, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_resources::Resources;
 
-pub(crate) fn open(_input: Batches, _keys: &[SortKey], _limit: Option<u64>, _schema: SchemaRef, _resources: &Resources) -> Result<Batches> {
+pub(crate) fn open(
+    _input: Batches,
+    _keys: &[SortKey],
+    _limit: Option<u64>,
+    _schema: SchemaRef,
+    _resources: &Resources,
+) -> Result<Batches> {
     Err(ErrorKind::Unsupported.with("sort"))
 }

@@ -119,7 +119,13 @@ pub(crate) struct Partitions {
 impl Partitions {
     /// `level` counts how often these rows were partitioned before. Each level has a hash of its
     /// own, unrelated to the exchange's and to any hash table's. The caller reserves `buffer_bytes`.
-    pub fn new(schema: SchemaRef, count: usize, level: u32, buffer_bytes: usize, resources: &Resources) -> Self {
+    pub fn new(
+        schema: SchemaRef,
+        count: usize,
+        level: u32,
+        buffer_bytes: usize,
+        resources: &Resources,
+    ) -> Self {
         let first = Spill::new(schema, resources);
         Self {
             spills: (0..count).map(|_| first.sibling()).collect(),
@@ -174,7 +180,11 @@ pub(crate) struct RowStore {
 
 impl RowStore {
     pub fn new(schema: SchemaRef, consumer: &'static str, resources: &Resources) -> Self {
-        Self { held: Vec::new(), memory: resources.reservation(consumer), overflow: Spill::new(schema, resources) }
+        Self {
+            held: Vec::new(),
+            memory: resources.reservation(consumer),
+            overflow: Spill::new(schema, resources),
+        }
     }
 
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {

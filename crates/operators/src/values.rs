@@ -1,6 +1,7 @@
 //! Constant rows.
 
-use arrow::datatypes::SchemaRef; use crossdock_plan::{Rows, Batches};
+use arrow::datatypes::SchemaRef;
+use crossdock_plan::{Batches, Rows};
 use crossdock_protocol::{ErrorKind, Result};
 
 pub(crate) fn open(_rows: &Rows, _schema: SchemaRef) -> Result<Batches> {
