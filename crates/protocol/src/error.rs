@@ -43,6 +43,11 @@ pub enum ErrorKind {
     Authentication,
     Forbidden,
     Protocol,
+    UndefinedDatabase,
+    UndefinedStatement,
+    UndefinedCursor,
+    FailedTransaction,
+    ReadOnlyTransaction,
 
     // The query was stopped.
     Cancelled,
@@ -94,6 +99,11 @@ impl ErrorKind {
             Self::Authentication => "28P01",
             Self::Forbidden => "42501",
             Self::Protocol => "08P01",
+            Self::UndefinedDatabase => "3D000",
+            Self::UndefinedStatement => "26000",
+            Self::UndefinedCursor => "34000",
+            Self::FailedTransaction => "25P02",
+            Self::ReadOnlyTransaction => "25006",
             Self::Cancelled => "57014",
             Self::OutOfMemory => "53200",
             Self::DiskFull => "53100",
@@ -118,7 +128,8 @@ impl ErrorKind {
             | AmbiguousColumn | AlreadyExists | Grouping | TypeMismatch | TooComplex | Unsupported
             | DivisionByZero | OutOfRange | InvalidText | InvalidArgument | Cardinality | BadFile
             | Authentication | Forbidden | Protocol | Cancelled | NotEnoughWorkers | CrashesWorkers
-            | Superseded | Configuration | Internal => false,
+            | UndefinedDatabase | UndefinedStatement | UndefinedCursor | FailedTransaction
+            | ReadOnlyTransaction | Superseded | Configuration | Internal => false,
         }
     }
 }
