@@ -1,0 +1,53 @@
+//! Everything outside a statement's text that its meaning depends on.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::DataType;
+use chrono::{DateTime, Utc};
+use crossdock_plan::{TableColumn, TableRef};
+use datafusion_common::ScalarValue;
+
+#[derive(Clone, Debug, Default)]
+pub struct Context {
+    /// A table that is missing here does not exist.
+    pub tables: HashMap<TableRef, Table>,
+    /// The values of `$1`, `$2` and so on.
+    pub parameters: Vec<ScalarValue>,
+    pub now: DateTime<Utc>,
+    pub user: String,
+    /// More functions, by name. Each is the text of a SQL expression in which `$1`, `$2` and so on
+    /// stand for the arguments. They hide built-in functions of the same name.
+    pub functions: HashMap<String, String>,
+    /// For `INSERT`: the types that the result's columns are converted to.
+    pub result_types: Option<Vec<DataType>>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Table {
+    Stored {
+        columns: Vec<TableColumn>,
+        statistics: Arc<TableStatistics>,
+    },
+    /// Rows that are already in memory, with named columns.
+    Rows(RecordBatch),
+    /// The text of a query. The tables that it reads must be in the context too.
+    View(String),
+}
+
+/// Statistics only ever choose among equivalent plans, so wrong ones cannot change an answer.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct TableStatistics {
+    pub rows: u64,
+    /// In the order of the table's columns.
+    pub columns: Vec<ColumnStatistics>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ColumnStatistics {
+    pub min: Option<ScalarValue>,
+    pub max: Option<ScalarValue>,
+    pub nulls: Option<u64>,
+    pub distinct: Option<u64>,
+}

@@ -1,0 +1,78 @@
+//! Names, and the tables that a statement names.
+
+use std::ops::ControlFlow;
+
+use crossdock_plan::TableRef;
+use crossdock_protocol::{ErrorKind, Result};
+use sqlparser::ast::{self, Visit, Visitor};
+
+use crate::Statement;
+use crate::parse::VERSION_MARKER;
+
+const DATABASE: &str = "crossdock";
+
+/// Names are folded to lower case unless they are quoted.
+pub fn identifier(name: &ast::Ident) -> String {
+    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
+}
+
+pub(crate) fn name_parts(name: &ast::ObjectName) -> Vec<String> {
+    name.0.iter().filter_map(ast::ObjectNamePart::as_ident).map(identifier).collect()
+}
+
+/// A name without a schema is in `public`, or in `pg_catalog` if it starts with `pg_`.
+pub fn table_name(name: &ast::ObjectName) -> Result<TableRef> {
+    let parts = name_parts(name);
+    let (schema, name) = match parts.as_slice() {
+        [name] if name.starts_with("pg_") => ("pg_catalog", name),
+        [name] => ("public", name),
+        [schema, name] => (schema.as_str(), name),
+        [database, schema, name] if database == DATABASE => (schema.as_str(), name),
+        _ => {
+            return Err(
+                ErrorKind::Unsupported.with(format!("cross-database references are not supported: {name}"))
+            );
+        }
+    };
+    Ok(TableRef { schema: schema.to_owned(), name: name.clone(), version: None })
+}
+
+/// The version in `t FOR VERSION AS OF n`.
+pub(crate) fn requested_version(arguments: &ast::TableFunctionArgs) -> Option<i64> {
+    use ast::{Expr, FunctionArg::Unnamed, FunctionArgExpr::Expr as Argument};
+    match arguments.args.as_slice() {
+        [Unnamed(Argument(Expr::Identifier(marker))), version] if marker.value == VERSION_MARKER => {
+            version.to_string().parse().ok()
+        }
+        _ => None,
+    }
+}
+
+/// Every table that [`Statement::query`] may read, once each. Some may be the names of common table
+/// expressions, so it is no error if one does not exist.
+pub fn table_references(statement: &Statement) -> Vec<TableRef> {
+    let mut references = References(Vec::new());
+    if let Some(query) = statement.query() {
+        let ControlFlow::Continue(()) = query.visit(&mut references);
+    }
+    references.0
+}
+
+struct References(Vec<TableRef>);
+
+impl Visitor for References {
+    type Break = std::convert::Infallible;
+
+    fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<Self::Break> {
+        if let ast::TableFactor::Table { name, args, .. } = factor
+            && let Ok(table) = table_name(name)
+        {
+            let table = TableRef { version: args.as_ref().and_then(requested_version), ..table };
+            let is_function = args.is_some() && table.version.is_none();
+            if !is_function && !self.0.contains(&table) {
+                self.0.push(table);
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
