@@ -1,1 +1,196 @@
-//! The engine's view of the object stores.
+//! The engine's view of the object stores: one space of paths, spread over the stores by hash.
+//!
+//! Paths are relative to the cluster's root, with `/` between their parts, and a prefix is a whole
+//! number of parts. Every call rides out a short outage by itself, so an error is final for the
+//! caller: `StoreUnavailable` after the retries, `Corrupt` for an object that is missing or too
+//! short, `Conflict` for a lost race, `DiskFull`, or `Configuration`. Whatever is written outside
+//! `spool/` is on disk before it is acknowledged. This crate does not know what the objects hold.
+
+mod conditional;
+mod retry;
+mod shard;
+mod transport;
+mod upload;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+pub use conditional::Version;
+use crossdock_protocol::{Error, ErrorKind, Result, Secret};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutPayload};
+use shard::Shard;
+pub use shard::{BUCKET, secret_key};
+pub use upload::Upload;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// How many requests one call may have under way.
+const CONCURRENT_REQUESTS: usize = 16;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A cheap handle; clones share connections, which belong to the runtime that first used them.
+#[derive(Clone, Debug)]
+pub struct Storage {
+    shards: Arc<[Arc<Shard>]>,
+}
+
+/// An entry of a listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Object {
+    pub path: String,
+    pub bytes: u64,
+    /// By the store's clock.
+    pub modified: SystemTime,
+}
+
+impl Storage {
+    /// Each of `urls` is `http://host:port` for one of our stores, or `s3://bucket/prefix` for any
+    /// S3 service that the `AWS_*` environment describes. Their order decides where objects live.
+    /// No request is made yet.
+    pub fn connect(urls: &[String], secret: &Secret) -> Result<Self> {
+        if urls.is_empty() {
+            return Err(ErrorKind::Configuration.with("at least one store is needed"));
+        }
+        let shards = urls.iter().map(|url| Shard::connect(url, secret).map(Arc::new));
+        Ok(Self { shards: shards.collect::<Result<_>>()? })
+    }
+
+    /// For tests.
+    pub fn in_memory() -> Self {
+        Self { shards: Arc::new([Arc::new(Shard::in_memory())]) }
+    }
+
+    /// One handle for each store alone, in order, for what must be written to every one of them.
+    pub fn each_store(&self) -> impl Iterator<Item = Storage> {
+        self.shards.iter().map(|shard| Self { shards: Arc::new([shard.clone()]) })
+    }
+
+    /// The `s3://` address under which other tools find `path`.
+    pub fn url_of(&self, path: &str) -> String {
+        format!("{}/{path}", self.shard_of(path).root_url)
+    }
+
+    /// The inverse of [`Self::url_of`]. `None` if `url` lies outside the cluster.
+    pub fn path_of<'a>(&self, url: &'a str) -> Option<&'a str> {
+        self.shards.iter().find_map(|shard| url.strip_prefix(&shard.root_url)?.strip_prefix('/'))
+    }
+
+    /// The whole of an object that must exist. [`Self::get_versioned`] reads one that may not.
+    pub async fn get(&self, path: &str) -> Result<Bytes> {
+        Ok(self.get_versioned(path).await?.ok_or_else(|| missing(path))?.0)
+    }
+
+    /// Exactly the bytes asked for, or an error.
+    pub async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let (shard, location) = self.locate(path)?;
+        let bytes = shard.retry(path, || shard.objects.get_range(&location, range.clone())).await?;
+        if bytes.len() as u64 != range.end - range.start {
+            return Err(ErrorKind::Corrupt.with(format!("{path} is shorter than {} bytes", range.end)));
+        }
+        Ok(bytes)
+    }
+
+    /// Ranges of any number of objects, in the order asked for.
+    pub async fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Result<Vec<Bytes>> {
+        let reads: Vec<_> = ranges.iter().map(|(path, range)| self.get_range(path, range.clone())).collect();
+        stream::iter(reads).buffered(CONCURRENT_REQUESTS).try_collect().await
+    }
+
+    /// Readers see all of the object or none of it.
+    pub async fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
+        self.put_chunks(path, vec![bytes]).await
+    }
+
+    /// Like [`Self::put`] of the chunks joined together, without the copy.
+    pub async fn put_chunks(&self, path: &str, chunks: Vec<Bytes>) -> Result<()> {
+        let (shard, location) = self.locate(path)?;
+        let payload = PutPayload::from_iter(chunks);
+        shard.retry(path, || shard.objects.put(&location, payload.clone())).await.map(drop)
+    }
+
+    /// Every object under `prefix`, ordered by path.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<Object>> {
+        let location = &parse(prefix)?;
+        let listings = self.shards.iter().map(|shard| {
+            shard.retry(prefix, move || shard.objects.list(Some(location)).try_collect::<Vec<_>>())
+        });
+        let entries = try_join_all(listings).await?.into_iter().flatten();
+        let mut objects: Vec<_> = entries
+            .map(|entry| Object {
+                path: entry.location.into(),
+                bytes: entry.size,
+                modified: entry.last_modified.into(),
+            })
+            .collect();
+        objects.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+        Ok(objects)
+    }
+
+    /// The prefixes one part longer than `prefix` that hold any object, ordered, with no final `/`.
+    pub async fn list_folders(&self, prefix: &str) -> Result<Vec<String>> {
+        let location = &parse(prefix)?;
+        let listings = self
+            .shards
+            .iter()
+            .map(|shard| shard.retry(prefix, move || shard.objects.list_with_delimiter(Some(location))));
+        let listings = try_join_all(listings).await?.into_iter();
+        let mut folders: Vec<_> =
+            listings.flat_map(|listing| listing.common_prefixes).map(String::from).collect();
+        folders.sort_unstable();
+        folders.dedup();
+        Ok(folders)
+    }
+
+    /// Deleting what does not exist succeeds.
+    pub async fn delete(&self, path: &str) -> Result<()> {
+        let (shard, location) = self.locate(path)?;
+        shard.retry(path, || shard.objects.delete(&location)).await
+    }
+
+    /// Deletes what lies under `prefix` now. A store that is down does not hold up the others.
+    pub async fn delete_prefix(&self, prefix: &str) -> Result<()> {
+        let location = &parse(prefix)?;
+        let deletions = self.shards.iter().map(|shard| {
+            shard.retry(prefix, move || {
+                let paths = shard.objects.list(Some(location)).map_ok(|entry| entry.location);
+                shard.objects.delete_stream(paths.boxed()).try_for_each(|_| async { Ok(()) })
+            })
+        });
+        futures::future::join_all(deletions).await.into_iter().collect()
+    }
+
+    /// Whether every store answers, and accepts our credentials, within two seconds. No retries.
+    pub async fn probe(&self) -> Result<()> {
+        let probes = self.shards.iter().map(|shard| async move {
+            match tokio::time::timeout(PROBE_TIMEOUT, shard.objects.get(&Path::from("probe"))).await {
+                Ok(Ok(_) | Err(object_store::Error::NotFound { .. })) => Ok(()),
+                Ok(Err(error)) => Err(shard.explain("probe", &error)),
+                Err(_) => Err(ErrorKind::StoreUnavailable.with(format!("store {} is silent", shard.url))),
+            }
+        });
+        try_join_all(probes).await.map(drop)
+    }
+
+    fn shard_of(&self, path: &str) -> &Arc<Shard> {
+        &self.shards[(xxh3_64(path.as_bytes()) % self.shards.len() as u64) as usize]
+    }
+
+    fn locate(&self, path: &str) -> Result<(&Arc<Shard>, Path)> {
+        Ok((self.shard_of(path), parse(path)?))
+    }
+}
+
+fn parse(path: &str) -> Result<Path> {
+    Path::parse(path).map_err(|error| ErrorKind::InvalidArgument.with(error.to_string()))
+}
+
+fn missing(path: &str) -> Error {
+    ErrorKind::Corrupt.with(format!("{path} is missing from the store"))
+}

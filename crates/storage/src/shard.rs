@@ -1,0 +1,97 @@
+//! One store: where it is and how we prove who we are.
+
+use std::sync::Arc;
+
+use aws_lc_rs::hmac;
+use crossdock_protocol::{ErrorKind, Result, Secret};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::memory::InMemory;
+use object_store::multipart::MultipartStore;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, RetryConfig};
+use url::Url;
+
+use crate::transport::Transport;
+
+/// The only bucket of our own stores, and the only access key.
+pub const BUCKET: &str = "crossdock";
+
+/// The S3 secret key of our own stores. It does not give away the secret that the nodes share.
+pub fn secret_key(secret: &Secret) -> Secret {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, secret.reveal().as_bytes());
+    Secret::new(&hex::encode(hmac::sign(&key, b"crossdock store credentials")))
+}
+
+pub(crate) trait Objects: ObjectStore + MultipartStore {}
+
+impl<T: ObjectStore + MultipartStore> Objects for T {}
+
+pub(crate) struct Shard {
+    /// As the operator wrote it.
+    pub url: String,
+    /// The `s3://` address of the cluster's root.
+    pub root_url: String,
+    pub objects: Arc<dyn Objects>,
+    pub expires_uploads: bool,
+}
+
+impl Shard {
+    pub fn connect(url: &str, secret: &Secret) -> Result<Self> {
+        let invalid = |reason: &dyn std::fmt::Display| {
+            let error = ErrorKind::Configuration.with(format!("cannot use the store \"{url}\": {reason}"));
+            error
+                .with_hint("A store is http://HOST:PORT, or s3://BUCKET/PREFIX with the AWS_* variables set.")
+        };
+        let parsed = Url::parse(url).map_err(|error| invalid(&error))?;
+        let prefix = parsed.path().trim_matches('/');
+        let (bucket, builder) = match (parsed.scheme(), parsed.host_str()) {
+            ("http", Some(_)) if prefix.is_empty() => (BUCKET, our_store(url, secret)?),
+            ("s3", Some(bucket)) => (bucket, other_service()?),
+            _ => return Err(invalid(&"it is not an address of a known form")),
+        };
+        // We retry for ourselves, because we must know whether a conditional write was sent twice.
+        let no_retries = RetryConfig { max_retries: 0, ..RetryConfig::default() };
+        let service = builder.with_bucket_name(bucket).with_allow_http(true).with_retry(no_retries);
+        let service = service.build().map_err(|error| invalid(&error))?;
+        Ok(Self {
+            url: url.to_owned(),
+            root_url: format!("s3://{bucket}/{prefix}").trim_end_matches('/').to_owned(),
+            objects: Arc::new(PrefixStore::new(service, crate::parse(prefix)?)),
+            expires_uploads: parsed.scheme() == "http",
+        })
+    }
+
+    pub fn in_memory() -> Self {
+        Self {
+            url: "memory".into(),
+            root_url: format!("s3://{BUCKET}"),
+            objects: Arc::new(InMemory::new()),
+            expires_uploads: false,
+        }
+    }
+}
+
+/// Payloads go unsigned: hashing them would cost more than moving them, and blocks have checksums.
+fn our_store(url: &str, secret: &Secret) -> Result<AmazonS3Builder> {
+    Ok(AmazonS3Builder::new()
+        .with_endpoint(url.trim_end_matches('/'))
+        .with_access_key_id(BUCKET)
+        .with_secret_access_key(secret_key(secret).reveal())
+        .with_unsigned_payload(true)
+        .with_http_connector(Transport::direct()?))
+}
+
+fn other_service() -> Result<AmazonS3Builder> {
+    let builder = AmazonS3Builder::from_env();
+    let plain_http = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint]
+        .iter()
+        .any(|key| builder.get_config_value(key).is_some_and(|endpoint| endpoint.starts_with("http://")));
+    Ok(builder.with_unsigned_payload(!plain_http).with_http_connector(Transport::public()?))
+}
+
+/// Leaves out the client, which holds credentials.
+impl std::fmt::Debug for Shard {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.url)
+    }
+}

@@ -1,0 +1,98 @@
+//! The HTTP client under `object_store`: it notices a dead path quickly and keeps errors typed.
+//!
+//! A timer on the request cannot tell lost packets from a busy or paused store, but the kernel can:
+//! a live machine acknowledges data and keep-alives whatever its processes do. So the short limit
+//! is TCP's, and the request's own is generous.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use http::StatusCode;
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+};
+
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long sent data or a keep-alive may go unacknowledged.
+pub(crate) const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(3);
+pub(crate) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a store whose machine is alive may say nothing.
+pub(crate) const SILENCE_LIMIT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Transport(reqwest::Client);
+
+impl Transport {
+    /// For our own stores, which need neither a proxy nor the system's certificates.
+    pub fn direct() -> Result<Self> {
+        Self::new(reqwest::Client::builder().no_proxy().tls_certs_only([]))
+    }
+
+    pub fn public() -> Result<Self> {
+        Self::new(reqwest::Client::builder())
+    }
+
+    fn new(builder: reqwest::ClientBuilder) -> Result<Self> {
+        let builder = builder
+            .http1_only()
+            .connect_timeout(CONNECT_TIMEOUT)
+            .read_timeout(SILENCE_LIMIT)
+            .pool_idle_timeout(Duration::from_secs(10))
+            .pool_max_idle_per_host(32)
+            .tcp_keepalive(KEEP_ALIVE_INTERVAL)
+            .tcp_keepalive_interval(KEEP_ALIVE_INTERVAL);
+        #[cfg(target_os = "linux")]
+        let builder = builder.tcp_user_timeout(UNACKNOWLEDGED_LIMIT);
+        let failed = |error| ErrorKind::Configuration.with(format!("cannot make an HTTP client: {error}"));
+        builder.build().map(Self).map_err(failed)
+    }
+}
+
+impl HttpConnector for Transport {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait]
+impl HttpService for Transport {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let response = self.0.call(request).await?;
+        let status = response.status();
+        if !status.is_client_error() && !status.is_server_error() {
+            return Ok(response);
+        }
+        let (head, body) = response.into_parts();
+        let body = body.bytes().await?;
+        match refusal(status, &String::from_utf8_lossy(&body)) {
+            Some(error) => Err(HttpError::new(HttpErrorKind::Unknown, error)),
+            None => Ok(HttpResponse::from_parts(head, body.into())),
+        }
+    }
+}
+
+/// `None` for the answers that `object_store` has a type for: no such object, and a failed condition.
+fn refusal(status: StatusCode, body: &str) -> Option<Error> {
+    let element = |name: &str| Some(body.split_once(&format!("<{name}>"))?.1.split_once('<')?.0);
+    let code = element("Code").unwrap_or_default();
+    let detail = element("Message").or(element("Code")).unwrap_or(status.as_str());
+    Some(match status {
+        StatusCode::NOT_FOUND if code != "NoSuchBucket" => return None,
+        StatusCode::PRECONDITION_FAILED => return None,
+        StatusCode::INSUFFICIENT_STORAGE => ErrorKind::DiskFull.with(detail),
+        StatusCode::RANGE_NOT_SATISFIABLE => ErrorKind::Corrupt.with("the object is shorter than expected"),
+        StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => ErrorKind::Configuration
+            .with(format!("the credentials were refused: {detail}"))
+            .with_hint("All nodes need the same CROSSDOCK_SECRET, and clocks within 15 minutes."),
+        StatusCode::REQUEST_TIMEOUT | StatusCode::CONFLICT | StatusCode::TOO_MANY_REQUESTS => {
+            ErrorKind::StoreUnavailable.with(detail)
+        }
+        _ if status.is_server_error() || matches!(code, "RequestTimeout" | "IncompleteBody") => {
+            ErrorKind::StoreUnavailable.with(detail)
+        }
+        _ if code == "InvalidPart" => ErrorKind::Corrupt.with(detail),
+        _ => ErrorKind::Configuration.with(detail),
+    })
+}

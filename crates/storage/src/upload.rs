@@ -1,0 +1,162 @@
+//! Writes an object of any size while holding only a part or two of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use crossdock_protocol::{ErrorKind, Result};
+use object_store::multipart::PartId;
+use object_store::path::Path;
+use object_store::{MultipartId, ObjectStoreExt, PutPayload};
+use tokio::runtime::Handle;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Storage;
+use crate::shard::Shard;
+
+/// S3's least size of a part. It grows as the object does, since S3 also allows only 10,000 parts.
+const PART_BYTES: usize = 5 << 20;
+const PARTS_OF_EACH_SIZE: usize = 1000;
+/// Our stores drop an upload that nobody has touched for a while, taking its writer for dead.
+/// Writing the last possible part, empty and never used, is such a touch.
+const TOUCH_INTERVAL: Duration = Duration::from_secs(10);
+const TOUCHED_PART: usize = 9999;
+
+/// Nothing is visible before [`Self::finish`], and dropping the upload removes its parts. It holds
+/// about 10 MiB: one part being filled and one being sent.
+pub struct Upload {
+    shard: Arc<Shard>,
+    location: Path,
+    pending: Vec<Bytes>,
+    pending_bytes: usize,
+    total_bytes: u64,
+    /// `None` while the object may yet fit one request.
+    multipart: Option<Multipart>,
+}
+
+struct Multipart {
+    id: MultipartId,
+    parts: Vec<PartId>,
+    sending: Option<AbortOnDropHandle<Result<PartId>>>,
+    finished: CancellationToken,
+    _dropped: DropGuard,
+}
+
+impl Storage {
+    pub fn upload(&self, path: &str) -> Result<Upload> {
+        let (shard, location) = self.locate(path)?;
+        let shard = shard.clone();
+        Ok(Upload { shard, location, pending: Vec::new(), pending_bytes: 0, total_bytes: 0, multipart: None })
+    }
+}
+
+impl Upload {
+    pub async fn write(&mut self, mut bytes: Bytes) -> Result<()> {
+        self.total_bytes += bytes.len() as u64;
+        while !bytes.is_empty() {
+            let parts = self.multipart.as_ref().map_or(0, |multipart| multipart.parts.len());
+            let part_bytes = PART_BYTES << (parts / PARTS_OF_EACH_SIZE);
+            if self.pending_bytes == part_bytes {
+                self.send_part().await?;
+                continue;
+            }
+            let taken = bytes.split_to(bytes.len().min(part_bytes - self.pending_bytes));
+            self.pending_bytes += taken.len();
+            self.pending.push(taken);
+        }
+        Ok(())
+    }
+
+    /// Returns the object's size.
+    pub async fn finish(mut self) -> Result<u64> {
+        if self.multipart.is_some() {
+            self.send_part().await?;
+        }
+        let (objects, location, path) = (&self.shard.objects, &self.location, self.location.as_ref());
+        let Some(multipart) = &mut self.multipart else {
+            let payload = PutPayload::from_iter(self.pending);
+            self.shard.retry(path, || objects.put(location, payload.clone())).await?;
+            return Ok(self.total_bytes);
+        };
+        multipart.collect_part().await?;
+        let mut tries = 0;
+        let complete = || {
+            tries += 1;
+            objects.complete_multipart(location, &multipart.id, multipart.parts.clone())
+        };
+        if let Err(error) = self.shard.retry(path, complete).await {
+            // The upload is also gone if an earlier try completed it and its answer was lost.
+            let maybe_landed = error.kind == ErrorKind::Corrupt && tries > 1;
+            if !maybe_landed
+                || self.shard.retry(path, || objects.head(location)).await?.size != self.total_bytes
+            {
+                return Err(error);
+            }
+        }
+        multipart.finished.cancel();
+        Ok(self.total_bytes)
+    }
+
+    async fn send_part(&mut self) -> Result<()> {
+        let multipart = match &mut self.multipart {
+            Some(multipart) => multipart,
+            none => none.insert(Multipart::begin(&self.shard, &self.location).await?),
+        };
+        multipart.collect_part().await?;
+        let payload = PutPayload::from_iter(self.pending.drain(..));
+        self.pending_bytes = 0;
+        let (shard, location) = (self.shard.clone(), self.location.clone());
+        let (id, index) = (multipart.id.clone(), multipart.parts.len());
+        multipart.sending = Some(AbortOnDropHandle::new(Handle::current().spawn(async move {
+            let send = || shard.objects.put_part(&location, &id, index, payload.clone());
+            shard.retry(location.as_ref(), send).await
+        })));
+        Ok(())
+    }
+}
+
+impl Multipart {
+    async fn begin(shard: &Arc<Shard>, location: &Path) -> Result<Self> {
+        let id = shard.retry(location.as_ref(), || shard.objects.create_multipart(location)).await?;
+        let (finished, dropped) = (CancellationToken::new(), CancellationToken::new());
+        // This task outlives its owner by one request, which is the point of it.
+        Handle::current().spawn(tend(
+            shard.clone(),
+            location.clone(),
+            id.clone(),
+            finished.clone(),
+            dropped.clone(),
+        ));
+        Ok(Self { id, parts: Vec::new(), sending: None, finished, _dropped: dropped.drop_guard() })
+    }
+
+    async fn collect_part(&mut self) -> Result<()> {
+        if let Some(sending) = self.sending.take() {
+            self.parts.push(sending.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))??);
+        }
+        Ok(())
+    }
+}
+
+/// Keeps an upload alive, and aborts it if it is dropped unfinished. Failures are left to the
+/// store, which drops idle uploads.
+async fn tend(
+    shard: Arc<Shard>,
+    location: Path,
+    id: MultipartId,
+    finished: CancellationToken,
+    dropped: CancellationToken,
+) {
+    let touch = async {
+        while shard.expires_uploads {
+            tokio::time::sleep(TOUCH_INTERVAL).await;
+            let _ = shard.objects.put_part(&location, &id, TOUCHED_PART, PutPayload::new()).await;
+        }
+        std::future::pending::<()>().await;
+    };
+    dropped.run_until_cancelled(touch).await;
+    if !finished.is_cancelled() {
+        let _ = shard.objects.abort_multipart(&location, &id).await;
+    }
+}
