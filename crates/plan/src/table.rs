@@ -23,9 +23,17 @@ pub struct TableRef {
 pub struct TableColumn {
     /// Iceberg's id, which outlasts a rename.
     pub field_id: i32,
-    /// The name to look for in a file that carries no ids.
     pub name: String,
     pub data_type: DataType,
+    /// The names to look for in a file that carries no ids. A rename adds one.
+    pub stored_names: Vec<String>,
+}
+
+impl TableColumn {
+    pub fn new(field_id: i32, name: impl Into<String>, data_type: DataType) -> Self {
+        let name = name.into();
+        Self { field_id, stored_names: vec![name.clone()], name, data_type }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,4 +73,24 @@ pub trait KeyFilter: Debug + Send + Sync {
 pub struct WriteTarget {
     pub folder: String,
     pub columns: Vec<TableColumn>,
+    /// All the rows of a file have the same value for each of these.
+    pub partitioning: Vec<PartitionKey>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionKey {
+    pub column: usize,
+    pub transform: Transform,
+}
+
+/// Iceberg's functions from a column's value to its partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Transform {
+    Identity,
+    Year,
+    Month,
+    Day,
+    Hour,
+    Bucket(u32),
+    Truncate(u32),
 }
