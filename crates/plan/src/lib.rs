@@ -23,6 +23,6 @@ pub use expression::{
 };
 pub use join::{Join, JoinKey, JoinKind, Side};
 pub use relation::{Aggregate, AggregatePhase, Query, Recursion, Relation, SharedId, SourceId, Window};
-pub use table::{PartitionKey, Transform, FileSplit, KeyFilter, Scan, TableColumn, TableRef, WriteTarget};
+pub use table::{FileSplit, KeyFilter, PartitionKey, Scan, TableColumn, TableRef, Transform, WriteTarget};
 pub use task::{KeyRange, Partitioning, Source, Task};
 pub use values::{Literal, Rows};
