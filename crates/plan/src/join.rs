@@ -101,6 +101,13 @@ impl Join {
         }
     }
 
+    pub fn side_mut(&mut self, side: Side) -> &mut Relation {
+        match side {
+            Side::Left => &mut self.left,
+            Side::Right => &mut self.right,
+        }
+    }
+
     pub fn key_columns(&self, side: Side) -> Vec<usize> {
         self.keys.iter().map(|key| key.column(side)).collect()
     }

@@ -1,1 +1,26 @@
-//! Cuts a query into stages, and replans as sizes become known.
+//! Cuts a query into stages, one step at a time, as the real sizes of earlier stages become known.
+//!
+//! There is no plan made up front and patched later. [`StageGraph`] keeps the part of the query
+//! that has not started, and each [`StageGraph::advance`] walks it afresh:
+//!
+//! 1. `placement` works out, from the leaves up, how each subtree could be spread over tasks (its
+//!    `flow`). Where an operator needs its rows arranged differently, the subtree below it becomes
+//!    a stage, and an `Exchange` leaf takes its place.
+//! 2. `division` turns a stage's flow into tasks: it merges small partitions, splits hot ones, and
+//!    picks the ranges of a sort.
+//!
+//! The planner does no I/O and knows nothing of workers or attempts. A stage never changes once
+//! it has been handed out, so every attempt at a task reads the same input.
+
+mod division;
+mod estimate;
+mod flow;
+mod graph;
+mod leaf;
+mod placement;
+mod shape;
+mod stage;
+
+pub use graph::StageGraph;
+pub use shape::ClusterShape;
+pub use stage::Stage;

@@ -1,0 +1,112 @@
+//! Guesses at sizes. They only decide which stage runs first and how finely it is partitioned:
+//! whatever would be costly to get wrong waits for a finished stage's real size.
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Join, JoinKind, UnaryOperator};
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Estimate {
+    pub rows: f64,
+    /// The share of the underlying tables' rows that filters have kept. Joining to this relation
+    /// keeps about the same share of the other side.
+    pub kept: f64,
+    /// Real bytes over those that the types suggest, where a finished stage has shown them.
+    pub bulk: f64,
+}
+
+impl Estimate {
+    pub fn of(rows: u64) -> Self {
+        Self { rows: rows as f64, kept: 1.0, bulk: 1.0 }
+    }
+
+    pub fn bytes(&self, types: &[DataType]) -> u64 {
+        (self.rows * self.bulk * row_bytes(types) as f64) as u64
+    }
+
+    pub fn corrected(self, rows: u64, decoded_bytes: u64, types: &[DataType]) -> Self {
+        let kept = (self.kept * rows as f64 / self.rows.max(1.0)).min(1.0);
+        Self { rows: rows as f64, kept, bulk: decoded_bytes as f64 / (rows.max(1) * row_bytes(types)) as f64 }
+    }
+
+    pub fn filtered(self, predicate: &Expression) -> Self {
+        self.keeping(selectivity(predicate))
+    }
+
+    pub fn keeping(self, share: f64) -> Self {
+        Self { rows: self.rows * share, kept: self.kept * share, ..self }
+    }
+
+    pub fn times(self, factor: f64) -> Self {
+        Self { rows: self.rows * factor, ..self }
+    }
+
+    pub fn at_most(self, rows: u64) -> Self {
+        self.keeping((rows as f64 / self.rows.max(1.0)).min(1.0))
+    }
+
+    pub fn grouped(self, keys: usize) -> Self {
+        if keys == 0 { Self::of(1) } else { self.times(0.25) }
+    }
+
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            rows: self.rows + other.rows,
+            kept: self.kept.max(other.kept),
+            bulk: self.bulk.max(other.bulk),
+        }
+    }
+
+    /// Takes the side with the smaller table under it to hold the unique key, as most joins do.
+    pub fn joined(join: &Join, left: Self, right: Self) -> Self {
+        let unfiltered = |side: Self| side.rows / side.kept.max(1e-9);
+        let matches = match () {
+            _ if join.keys.is_empty() => left.times(right.rows),
+            _ if unfiltered(left) >= unfiltered(right) => left.keeping(right.kept),
+            _ => right.keeping(left.kept),
+        };
+        let matches = join.residual.as_ref().map_or(matches, |residual| matches.filtered(residual));
+        let at_least = |side: Self| if side.rows > matches.rows { side } else { matches };
+        match join.kind {
+            JoinKind::Inner => matches,
+            JoinKind::Left => at_least(left),
+            JoinKind::Right => at_least(right),
+            JoinKind::Full => at_least(left.plus(right)),
+            JoinKind::Semi => left.at_most(matches.rows as u64),
+            JoinKind::Anti => left.keeping(0.5),
+            JoinKind::Mark | JoinKind::Single => left,
+        }
+    }
+}
+
+pub(crate) fn row_bytes(types: &[DataType]) -> u64 {
+    let value_bytes = |data_type: &DataType| match data_type {
+        DataType::Null | DataType::Boolean => 1,
+        DataType::Utf8View | DataType::BinaryView => 28,
+        other => other.primitive_width().unwrap_or(64) as u64,
+    };
+    types.iter().map(value_bytes).sum::<u64>().max(1)
+}
+
+fn selectivity(predicate: &Expression) -> f64 {
+    let operands = predicate.operands.iter().map(selectivity);
+    match predicate.kind {
+        ExpressionKind::Binary(BinaryOperator::And) => operands.product(),
+        ExpressionKind::Binary(BinaryOperator::Or) => operands.sum::<f64>().min(1.0),
+        ExpressionKind::Unary(UnaryOperator::Not) => 1.0 - operands.product::<f64>().min(0.9),
+        ExpressionKind::Binary(BinaryOperator::Equal | BinaryOperator::IsNotDistinctFrom)
+        | ExpressionKind::Unary(UnaryOperator::IsNull)
+        | ExpressionKind::Like { .. } => 0.1,
+        ExpressionKind::InList => (0.05 * predicate.operands.len() as f64).min(0.5),
+        ExpressionKind::Binary(BinaryOperator::NotEqual | BinaryOperator::IsDistinctFrom) => 0.9,
+        ExpressionKind::Unary(UnaryOperator::IsNotNull) => 1.0,
+        _ => 0.5,
+    }
+}
+
+pub(crate) fn describe_bytes(bytes: u64) -> String {
+    match bytes {
+        0..1_000_000 => format!("{} kB", bytes.div_ceil(1000)),
+        1_000_000..10_000_000_000 => format!("{} MB", bytes / 1_000_000),
+        _ => format!("{} GB", bytes / 1_000_000_000),
+    }
+}

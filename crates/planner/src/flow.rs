@@ -1,0 +1,158 @@
+//! How a subtree would be spread over tasks if it became a stage now.
+//!
+//! Each task runs the whole fragment. It reads a slice of the *driving* leaves and all of every
+//! other leaf, so a broadcast is simply a leaf that does not drive. Any flow can therefore collapse
+//! to one task that reads everything, which is the query's meaning on one machine.
+
+use std::sync::Arc;
+
+use crossdock_plan::{Partitioning, SourceId};
+
+use crate::estimate::Estimate;
+use crate::leaf::{Leaf, StageOutput};
+use crate::shape::ClusterShape;
+
+#[derive(Clone)]
+pub(crate) struct Flow {
+    pub spread: Spread,
+    pub size: Estimate,
+    /// Shared out among the tasks.
+    pub work_bytes: u64,
+    /// Repeated by every task.
+    pub broadcast_bytes: u64,
+    /// Held in memory by the tasks together, if nothing spills.
+    pub held_bytes: u64,
+    /// Whether the tasks' outputs, end to end, are in an order that the query asked for.
+    pub ordered: bool,
+    /// The decisions behind this flow, for `EXPLAIN`.
+    pub notes: Vec<String>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Spread {
+    Single,
+    /// The driving leaves may be dealt out in any way.
+    Scattered(Vec<(SourceId, Leaf)>),
+    Hashed(Hashed),
+    /// Each task takes a range of the keys of sorted runs.
+    Ranged(SourceId, Arc<StageOutput>),
+}
+
+/// Each task takes the same partitions of every input.
+#[derive(Clone)]
+pub(crate) struct Hashed {
+    /// For each hashed key, the columns that still hold it.
+    pub keys: Vec<Vec<usize>>,
+    pub inputs: Vec<HashedInput>,
+}
+
+#[derive(Clone)]
+pub(crate) struct HashedInput {
+    pub source: SourceId,
+    pub output: Arc<StageOutput>,
+    /// Whether one partition may be dealt out to several tasks, each with all of the other inputs'.
+    pub splittable: bool,
+}
+
+impl Flow {
+    pub fn single(size: Estimate, work_bytes: u64) -> Self {
+        let (spread, notes) = (Spread::Single, Vec::new());
+        Self { spread, size, work_bytes, broadcast_bytes: 0, held_bytes: 0, ordered: false, notes }
+    }
+
+    pub fn reading(source: SourceId, leaf: &Leaf, size: Estimate) -> Self {
+        let mut flow = Self::single(size, leaf.work_bytes());
+        flow.spread = Spread::Scattered(vec![(source, leaf.clone())]);
+        if let Leaf::Output(output) = leaf {
+            flow.ordered = output.ordered;
+            if let Partitioning::Hash { columns, .. } = &output.partitioning {
+                let keys = columns.iter().map(|&column| vec![column]).collect();
+                let inputs = vec![HashedInput { source, output: output.clone(), splittable: true }];
+                flow.spread = Spread::Hashed(Hashed { keys, inputs });
+            }
+        }
+        flow
+    }
+
+    pub fn collapsed(self) -> Self {
+        let work_bytes = self.work_bytes.saturating_add(self.broadcast_bytes);
+        Self { spread: Spread::Single, work_bytes, broadcast_bytes: 0, ..self }
+    }
+
+    /// About how many tasks this is worth.
+    pub fn tasks(&self, shape: &ClusterShape) -> u64 {
+        let worthwhile = self.work_bytes / self.broadcast_bytes.saturating_mul(8).max(1);
+        let wanted = shape.tasks_for(self.work_bytes).min(worthwhile.max(shape.cores.into()));
+        match &self.spread {
+            Spread::Single => 1,
+            Spread::Scattered(leaves)
+                if leaves.iter().map(|(_, leaf)| leaf.unit_count()).sum::<usize>() <= 1 =>
+            {
+                1
+            }
+            Spread::Hashed(_) => wanted.max(self.held_bytes / (shape.attempt_memory_bytes / 3).max(1)),
+            _ => wanted,
+        }
+    }
+
+    /// Follows the keys through an operator whose output column `n` is input column `origins[n]`.
+    pub fn with_columns(mut self, origins: impl IntoIterator<Item = Option<usize>>) -> Self {
+        if let Spread::Hashed(hashed) = &mut self.spread {
+            let origins: Vec<_> = origins.into_iter().collect();
+            for columns in &mut hashed.keys {
+                let holds_key =
+                    |&column: &usize| origins[column].is_some_and(|origin| columns.contains(&origin));
+                *columns = (0..origins.len()).filter(holds_key).collect();
+            }
+        }
+        self
+    }
+
+    pub fn hashed(&self) -> Option<&Hashed> {
+        match &self.spread {
+            Spread::Hashed(hashed) => Some(hashed),
+            _ => None,
+        }
+    }
+
+    /// This flow, bound to keep rows that agree on `columns` in one task; or `None` if it does not.
+    pub fn clustered_by(&self, columns: &[usize], shape: &ClusterShape) -> Option<Self> {
+        let mut flow = self.clone();
+        match &mut flow.spread {
+            Spread::Hashed(hashed) if hashed.positions_in(columns).is_some() => {
+                hashed.forbid_splitting();
+                Some(flow)
+            }
+            _ => (self.tasks(shape) == 1).then(|| flow.collapsed()),
+        }
+    }
+}
+
+impl Hashed {
+    pub fn partitions(&self) -> u32 {
+        self.inputs[0].output.partition_bytes.len() as u32
+    }
+
+    /// Where each hashed key stands in `columns`, if all of them do.
+    pub fn positions_in(&self, columns: &[usize]) -> Option<Vec<usize>> {
+        self.keys.iter().map(|holders| columns.iter().position(|column| holders.contains(column))).collect()
+    }
+
+    pub fn forbid_splitting(&mut self) {
+        self.inputs.iter_mut().for_each(|input| input.splittable = false);
+    }
+
+    /// The work in each partition, over all inputs.
+    pub fn partition_bytes(&self) -> Vec<u64> {
+        let total = |partition| self.inputs.iter().map(|input| input.output.partition_bytes[partition]).sum();
+        (0..self.partitions() as usize).map(total).collect()
+    }
+
+    /// Whether the largest partition would keep the cluster waiting for it.
+    pub fn is_skewed(&self, shape: &ClusterShape) -> bool {
+        let sizes = self.partition_bytes();
+        let (largest, total) = (sizes.iter().copied().max().unwrap_or(0), sizes.iter().sum::<u64>());
+        let fair_share = total / u64::from(shape.cores.min(self.partitions()));
+        largest > 2 * fair_share.max(shape.task_bytes)
+    }
+}

@@ -1,0 +1,234 @@
+//! The state of one query's plan: what has not started yet, what is running and what has finished.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use crossdock_plan::{FileSplit, Partitioning, Query, Relation, SharedId, SourceId};
+use crossdock_protocol::{ErrorKind, Manifest, QueryId, Result, StageId};
+
+use crate::division::divide;
+use crate::estimate::row_bytes;
+use crate::flow::Flow;
+use crate::leaf::{Leaf, Series, StageOutput};
+use crate::{ClusterShape, Stage};
+
+pub struct StageGraph {
+    id: QueryId,
+    pub(crate) shape: ClusterShape,
+    /// What is left to start. `None` once the result stage has.
+    root: Option<Relation>,
+    /// A shared relation stays here, and is a bare exchange once it has started.
+    pub(crate) shared: Vec<Relation>,
+    /// Leaves that can be read now.
+    pub(crate) leaves: BTreeMap<SourceId, Leaf>,
+    /// The stage behind each exchange.
+    producers: BTreeMap<SourceId, StageId>,
+    running: BTreeMap<StageId, Arc<Stage>>,
+    /// Finished, and not yet released.
+    finished: BTreeMap<StageId, Arc<StageOutput>>,
+    newly_started: Vec<Arc<Stage>>,
+    stage_count: u32,
+    source_count: u32,
+}
+
+impl StageGraph {
+    /// `files` holds the pruned splits of each scan.
+    pub fn new(
+        id: QueryId,
+        query: Query,
+        mut files: HashMap<SourceId, Vec<FileSplit>>,
+        shape: ClusterShape,
+    ) -> Self {
+        let leaves = query.scans().filter_map(|scan| {
+            let types: Vec<_> = scan.columns.iter().map(|column| column.data_type.clone()).collect();
+            let splits = files.remove(&scan.source)?.into();
+            Some((scan.source, Leaf::Files { splits, row_bytes: row_bytes(&types) }))
+        });
+        Self {
+            id,
+            shape,
+            leaves: leaves.collect(),
+            source_count: query.scans().map(|scan| scan.source.0 + 1).max().unwrap_or(0),
+            root: Some(query.root),
+            shared: query.shared,
+            producers: BTreeMap::new(),
+            running: BTreeMap::new(),
+            finished: BTreeMap::new(),
+            newly_started: Vec::new(),
+            stage_count: 0,
+        }
+    }
+
+    /// The stages that can start now. Call it first, and again after each [`Self::finish`].
+    pub fn advance(&mut self) -> Result<Vec<Arc<Stage>>> {
+        let Some(mut root) = self.root.take() else { return Ok(Vec::new()) };
+        match self.place(&mut root) {
+            Some(flow) => {
+                let stage = Stage { is_result: true, ..self.stage(root, flow, Partitioning::Whole) };
+                self.start(stage);
+            }
+            None if self.running.is_empty() => {
+                return Err(ErrorKind::Internal.with("the plan has a leaf with no source"));
+            }
+            None => self.root = Some(root),
+        }
+        Ok(std::mem::take(&mut self.newly_started))
+    }
+
+    /// Takes the winners' manifests, in task order. A stage that had `enough_rows` may bring fewer.
+    pub fn finish(&mut self, stage: StageId, manifests: Vec<Arc<Manifest>>) {
+        let Some(stage) = self.running.remove(&stage) else { return };
+        let total =
+            |measure: fn(&Manifest) -> u64| manifests.iter().map(|manifest| measure(manifest)).sum::<u64>();
+        let decoded_bytes = total(|manifest| manifest.decoded_bytes);
+        let mut output = StageOutput {
+            size: stage.size.corrected(total(Manifest::rows), decoded_bytes, &stage.fragment.types()),
+            encoded_bytes: total(Manifest::bytes),
+            manifests,
+            ..empty_output(&stage, decoded_bytes)
+        };
+        output.measure_partitions();
+        if !stage.is_result {
+            self.publish(output);
+        }
+    }
+
+    /// Finished stages that no running or future stage reads. Each is returned once, and its
+    /// output can then be deleted.
+    pub fn release(&mut self) -> Vec<StageId> {
+        let mut needed: BTreeSet<_> = self.running.values().flat_map(|stage| stage.inputs.clone()).collect();
+        let (mut pending, mut seen): (Vec<_>, _) = (self.root.iter().collect(), BTreeSet::new());
+        while let Some(relation) = pending.pop() {
+            for node in relation.nodes() {
+                match node {
+                    Relation::Exchange { source, .. } => needed.extend(self.producers.get(source)),
+                    Relation::Shared { id: SharedId(id), .. } if seen.insert(*id) => {
+                        pending.push(&self.shared[*id])
+                    }
+                    _ => {}
+                }
+            }
+        }
+        let released: Vec<_> =
+            self.finished.keys().copied().filter(|stage| !needed.contains(stage)).collect();
+        self.finished.retain(|stage, _| needed.contains(stage));
+        self.leaves
+            .retain(|_, leaf| !matches!(leaf, Leaf::Output(output) if released.contains(&output.stage)));
+        released
+    }
+
+    /// The stages that would run if every estimate came true, for `EXPLAIN`.
+    pub fn preview(mut self) -> Result<Vec<Arc<Stage>>> {
+        let mut stages = Vec::new();
+        while self.root.is_some() {
+            stages.extend(self.advance()?);
+            for stage in std::mem::take(&mut self.running).into_values() {
+                let mut output = empty_output(&stage, stage.size.bytes(&stage.fragment.types()));
+                if let Partitioning::Hash { count, .. } = stage.output {
+                    output.partition_bytes = vec![output.decoded_bytes / u64::from(count); count as usize];
+                }
+                self.publish(output);
+            }
+        }
+        Ok(stages)
+    }
+
+    /// Starts `relation` as a stage, and leaves an exchange in its place.
+    pub(crate) fn cut(&mut self, relation: &mut Relation, flow: Flow, output: Partitioning) {
+        self.cut_early(relation, flow, output, None);
+    }
+
+    pub(crate) fn cut_early(
+        &mut self,
+        relation: &mut Relation,
+        flow: Flow,
+        output: Partitioning,
+        enough_rows: Option<u64>,
+    ) {
+        let (source, types) = (self.new_source(), relation.types());
+        let fragment = std::mem::replace(relation, Relation::Exchange { source, types });
+        let stage = Stage { enough_rows, ..self.stage(fragment, flow, output) };
+        self.producers.insert(source, stage.id);
+        self.start(stage);
+    }
+
+    /// Another reader of what `exchange` reads, which can be sliced independently of it.
+    pub(crate) fn reopen(&mut self, exchange: &Relation) -> Option<Relation> {
+        let Relation::Exchange { source: original, types } = exchange else { return None };
+        let (stage, source) = (*self.producers.get(original)?, self.new_source());
+        self.producers.insert(source, stage);
+        self.leaves.extend(self.finished.get(&stage).map(|output| (source, Leaf::Output(output.clone()))));
+        Some(Relation::Exchange { source, types: types.clone() })
+    }
+
+    /// A series is dealt out like any other leaf, so until a task is spelled out it poses as an exchange.
+    pub(crate) fn add_series(&mut self, series: Series) -> SourceId {
+        let source = self.new_source();
+        self.leaves.insert(source, Leaf::Series(series));
+        source
+    }
+
+    /// The finished stage that `relation` reads, if that is all it does.
+    pub(crate) fn output_behind(&self, relation: &Relation) -> Option<(SourceId, Arc<StageOutput>)> {
+        let Relation::Exchange { source, .. } = relation else { return None };
+        Some((*source, self.finished.get(self.producers.get(source)?)?.clone()))
+    }
+
+    fn new_source(&mut self) -> SourceId {
+        self.source_count += 1;
+        SourceId(self.source_count - 1)
+    }
+
+    fn stage(&mut self, fragment: Relation, mut flow: Flow, output: Partitioning) -> Stage {
+        let sources = fragment.nodes().filter_map(|node| match node {
+            Relation::Scan(scan) => Some(scan.source),
+            Relation::Exchange { source, .. } => Some(*source),
+            _ => None,
+        });
+        let leaves: BTreeMap<_, _> = sources.map(|source| (source, self.leaves[&source].clone())).collect();
+        let inputs: BTreeSet<_> =
+            leaves.keys().filter_map(|source| self.producers.get(source).copied()).collect();
+        let portions = divide(&mut flow, &self.shape);
+        self.stage_count += 1;
+        Stage {
+            id: self.id.stage(self.stage_count),
+            inputs: inputs.into_iter().collect(),
+            is_result: false,
+            enough_rows: None,
+            ordered: flow.ordered && output == Partitioning::Whole,
+            fragment,
+            output,
+            notes: flow.notes,
+            work_bytes: flow.work_bytes,
+            leaves,
+            portions,
+            size: flow.size,
+        }
+    }
+
+    fn start(&mut self, stage: Stage) {
+        let stage = Arc::new(stage);
+        self.running.insert(stage.id, stage.clone());
+        self.newly_started.push(stage);
+    }
+
+    fn publish(&mut self, output: StageOutput) {
+        let output = Arc::new(output);
+        let readers = self.producers.iter().filter(|&(_, &stage)| stage == output.stage);
+        self.leaves.extend(readers.map(|(&source, _)| (source, Leaf::Output(output.clone()))));
+        self.finished.insert(output.stage, output);
+    }
+}
+
+fn empty_output(stage: &Stage, decoded_bytes: u64) -> StageOutput {
+    StageOutput {
+        stage: stage.id,
+        partitioning: stage.output.clone(),
+        ordered: stage.ordered,
+        manifests: Vec::new(),
+        size: stage.size,
+        decoded_bytes,
+        encoded_bytes: 0,
+        partition_bytes: Vec::new(),
+    }
+}

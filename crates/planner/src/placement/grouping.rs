@@ -1,0 +1,103 @@
+//! Aggregates and windows, which need all rows with the same keys in one task.
+
+use crossdock_expression::aggregate::state_types;
+use crossdock_plan::{Aggregate, AggregatePhase, Partitioning, Relation, SortKey, Window};
+
+use super::take;
+use crate::StageGraph;
+use crate::flow::Flow;
+
+impl StageGraph {
+    pub(super) fn place_aggregate(&mut self, aggregate: &mut Aggregate) -> Option<Flow> {
+        let flow = self.place(&mut aggregate.input)?;
+        let groups = flow.size.grouped(aggregate.keys.len());
+        let states = aggregate.calls.iter().map(state_types).collect::<Option<Vec<_>>>();
+        let states = states.filter(|_| aggregate.phase == AggregatePhase::Complete);
+
+        // Rows that are already together can be aggregated in place, but then a hot partition
+        // cannot be split. Two phases cost less than waiting for it.
+        let skewed = flow.hashed().is_some_and(|hashed| hashed.is_skewed(&self.shape));
+        let in_place = flow.clustered_by(&aggregate.keys, &self.shape).is_some() && !skewed;
+        if let Some(states) = states.filter(|_| !in_place) {
+            self.start_partial_phase(aggregate, Flow { size: groups, ..flow }, states.concat());
+            return None;
+        }
+        let mut flow = self.cluster(&mut aggregate.input, flow, &aggregate.keys)?;
+        flow.held_bytes = flow.held_bytes.saturating_add(groups.bytes(&aggregate.types()));
+        Some(Flow {
+            size: groups,
+            ordered: false,
+            ..flow.with_columns(aggregate.keys.iter().copied().map(Some))
+        })
+    }
+
+    fn start_partial_phase(
+        &mut self,
+        aggregate: &mut Aggregate,
+        flow: Flow,
+        state_types: Vec<arrow::datatypes::DataType>,
+    ) {
+        let final_keys: Vec<_> = (0..aggregate.keys.len()).collect();
+        aggregate.phase = AggregatePhase::Final;
+        aggregate.input = Relation::Aggregate(Box::new(Aggregate {
+            input: take(&mut aggregate.input),
+            keys: std::mem::replace(&mut aggregate.keys, final_keys),
+            calls: aggregate.calls.clone(),
+            phase: AggregatePhase::Partial { state_types },
+        }));
+        self.cut_by_keys(&mut aggregate.input, Flow { ordered: false, ..flow }, &aggregate.keys);
+    }
+
+    pub(super) fn place_window(&mut self, window: &mut Window) -> Option<Flow> {
+        if window.partition.is_empty() {
+            let flow = self.place(&mut window.input)?;
+            return self.gather(&mut window.input, flow);
+        }
+        // This sort is for the window's sake, so each task sorts only its own rows.
+        if let Relation::Sort { input, limit: None, .. } = &mut window.input {
+            let flow = self.place(input)?;
+            let flow = self.cluster(input, flow, &window.partition)?;
+            let held_bytes = flow.held_bytes.saturating_add(flow.size.bytes(&input.types()));
+            return Some(Flow { held_bytes, ordered: false, ..flow });
+        }
+        let flow = self.place(&mut window.input)?;
+        flow.clustered_by(&window.partition, &self.shape).or_else(|| {
+            let partition = window.partition.iter().map(|&column| SortKey {
+                column,
+                descending: false,
+                nulls_first: false,
+            });
+            let keys = partition.chain(window.order.iter().copied()).collect();
+            window.input = Relation::Sort { input: Box::new(take(&mut window.input)), keys, limit: None };
+            self.place_window(window)
+        })
+    }
+
+    /// Brings rows that agree on `columns` to one task.
+    fn cluster(&mut self, input: &mut Relation, flow: Flow, columns: &[usize]) -> Option<Flow> {
+        if columns.is_empty() {
+            return self.gather(input, flow);
+        }
+        // Partitions made for fewer keys may be far less even than these keys would give.
+        let too_coarse = flow
+            .hashed()
+            .is_some_and(|hashed| hashed.keys.len() < columns.len() && hashed.is_skewed(&self.shape));
+        let clustered = flow.clustered_by(columns, &self.shape).filter(|_| !too_coarse);
+        if clustered.is_none() {
+            self.cut_by_keys(input, flow, columns);
+        }
+        clustered
+    }
+
+    fn cut_by_keys(&mut self, input: &mut Relation, flow: Flow, columns: &[usize]) {
+        let bytes = flow.size.bytes(&input.types());
+        let output = match columns {
+            [] => Partitioning::Whole,
+            _ => Partitioning::Hash {
+                columns: columns.to_vec(),
+                count: self.shape.partitions_for(bytes, bytes),
+            },
+        };
+        self.cut(input, flow, output);
+    }
+}

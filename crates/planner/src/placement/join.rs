@@ -1,0 +1,225 @@
+//! Joins: in one task, by broadcast, or partition by partition.
+//!
+//! The side that looks smaller runs first, hash-partitioned so that it can serve either way. Its
+//! real size then decides whether the larger side is partitioned too, or never moves at all.
+
+use crossdock_plan::{Join, JoinKey, JoinKind, Partitioning, Relation, Side};
+
+use super::{is_repeatable, side_by_side, take};
+use crate::StageGraph;
+use crate::estimate::{Estimate, describe_bytes};
+use crate::flow::{Flow, Hashed, Spread};
+
+/// One input of a join.
+struct Input {
+    side: Side,
+    flow: Flow,
+    bytes: u64,
+    /// Whether `bytes` is a finished stage's real size.
+    measured: bool,
+}
+
+/// Hash partitions that one input already has, and that the other could match.
+#[derive(PartialEq)]
+struct Scheme {
+    /// Indexes into the join's keys.
+    keys: Vec<usize>,
+    count: u32,
+}
+
+impl StageGraph {
+    pub(super) fn place_join(&mut self, join: &mut Join) -> Option<Flow> {
+        let (left, right) = (self.place(&mut join.left), self.place(&mut join.right));
+        let (left, right) = (self.input(join, Side::Left, left?), self.input(join, Side::Right, right?));
+        let mut size = Estimate::joined(join, left.flow.size, right.flow.size);
+        size.bulk = left.flow.size.bulk.max(right.flow.size.bulk);
+        let pairs =
+            if join.keys.is_empty() { (left.flow.size.rows * right.flow.size.rows) as u64 } else { 0 };
+        let (small, mut large) = if left.bytes < right.bytes { (left, right) } else { (right, left) };
+        large.flow.work_bytes = large.flow.work_bytes.saturating_add(pairs);
+
+        join.build = small.side;
+        let flow = if small.flow.tasks(&self.shape) == 1 && large.flow.tasks(&self.shape) == 1 {
+            side_by_side(&[small.flow, large.flow]).collapsed()
+        } else if join.keys.is_empty() {
+            self.without_keys(join, small, large)?
+        } else {
+            self.with_keys(join, small, large)?
+        };
+        Some(Flow { size, ordered: false, ..flow.with_columns(join.output.iter().copied().map(Some)) })
+    }
+
+    fn input(&self, join: &Join, side: Side, flow: Flow) -> Input {
+        let relation = join.side(side);
+        Input {
+            side,
+            bytes: flow.size.bytes(&relation.types()),
+            measured: self.output_behind(relation).is_some(),
+            flow,
+        }
+    }
+
+    /// Every row must meet every other, so one side is broadcast however large it is.
+    fn without_keys(&mut self, join: &mut Join, small: Input, large: Input) -> Option<Flow> {
+        if join.kind == JoinKind::Full {
+            let small = self.gather(join.side_mut(small.side), small.flow);
+            let large = self.gather(join.side_mut(large.side), large.flow);
+            return Some(side_by_side(&[small?, large?]));
+        }
+        let (whole, driving) =
+            if join.kind.may_replicate(small.side) { (small, large) } else { (large, small) };
+        if self.is_cheap_to_repeat(join, &whole) {
+            return Some(broadcast(join, whole, driving));
+        }
+        self.cut(join.side_mut(whole.side), whole.flow, Partitioning::Whole);
+        None
+    }
+
+    fn with_keys(&mut self, join: &mut Join, small: Input, mut large: Input) -> Option<Flow> {
+        let count = self.shape.partitions_for(small.bytes.saturating_add(large.bytes), small.bytes);
+        let (small_scheme, large_scheme) = (self.scheme(join, &small), self.scheme(join, &large));
+        if small_scheme.is_some() && small_scheme == large_scheme {
+            return Some(partitioned(join, small, large));
+        }
+        let worth_broadcasting =
+            self.is_cheap_to_repeat(join, &small) && self.broadcast_pays(small.bytes, &large);
+        if worth_broadcasting && join.kind.may_replicate(small.side) {
+            return Some(broadcast(join, small, large));
+        }
+
+        let fine_enough = |scheme: &Scheme| scheme.count >= count / 4;
+        if let Some(scheme) = large_scheme.filter(fine_enough) {
+            self.partition(join, small, &scheme);
+            return None;
+        }
+        // A side that is only guessed to be too large to broadcast is measured first.
+        let least_bytes = if small.flow.size.kept < 1.0 || !is_plain(join.side(small.side)) {
+            small.bytes / 100
+        } else {
+            small.bytes
+        };
+        let may_yet_broadcast = !small.measured && self.broadcast_pays(least_bytes, &large);
+        match small_scheme.filter(fine_enough) {
+            Some(scheme) if !may_yet_broadcast => {
+                if worth_broadcasting {
+                    self.reduce(join, &small, &mut large);
+                }
+                self.partition(join, large, &scheme);
+            }
+            _ => {
+                let scheme = Scheme { keys: (0..join.keys.len()).collect(), count };
+                self.partition(join, small, &scheme);
+                if !may_yet_broadcast && !worth_broadcasting {
+                    self.partition(join, large, &scheme);
+                }
+            }
+        }
+        None
+    }
+
+    /// Whether every task may simply read, or compute, this input for itself.
+    fn is_cheap_to_repeat(&self, join: &Join, input: &Input) -> bool {
+        let work_bytes = input.flow.work_bytes.saturating_add(input.flow.broadcast_bytes);
+        input.measured
+            || (work_bytes <= self.shape.least_task_bytes() / 8 && is_repeatable(join.side(input.side)))
+    }
+
+    /// A broadcast is built once on every core, and saves moving the large side.
+    fn broadcast_pays(&self, bytes: u64, large: &Input) -> bool {
+        let copies = large.flow.tasks(&self.shape).min(self.shape.cores.into());
+        let fits = bytes.saturating_add(large.flow.broadcast_bytes) <= self.shape.broadcast_bytes;
+        fits && bytes.saturating_mul(copies) <= large.bytes.saturating_mul(2).max(self.shape.task_bytes)
+    }
+
+    fn scheme(&self, join: &Join, input: &Input) -> Option<Scheme> {
+        let hashed = input.flow.hashed()?;
+        let columns = join.key_columns(input.side);
+        // The keys that were hashed for this very join may name one column twice.
+        let in_order = hashed.keys.len() == columns.len()
+            && hashed.keys.iter().zip(&columns).all(|(holders, column)| holders.contains(column));
+        let keys = if in_order { (0..columns.len()).collect() } else { hashed.positions_in(&columns)? };
+        let splittable = hashed.inputs.iter().all(|input| input.splittable);
+        let usable = input.measured || splittable || !hashed.is_skewed(&self.shape);
+        usable.then(|| Scheme { keys, count: hashed.partitions() })
+    }
+
+    fn partition(&mut self, join: &mut Join, input: Input, scheme: &Scheme) {
+        let columns = scheme.keys.iter().map(|&key| join.keys[key].column(input.side)).collect();
+        self.cut(join.side_mut(input.side), input.flow, Partitioning::Hash { columns, count: scheme.count });
+    }
+
+    /// The small side cannot be broadcast to this kind of join, but it can be to a semi join that
+    /// drops the large side's useless rows before they move.
+    fn reduce(&mut self, join: &mut Join, small: &Input, large: &mut Input) {
+        if join.kind.keeps_unmatched(large.side) || small.flow.size.kept > 0.5 {
+            return;
+        }
+        let Some(right) = self.reopen(join.side(small.side)) else { return };
+        let key =
+            |key: &JoinKey| JoinKey { left: key.column(large.side), right: key.column(small.side), ..*key };
+        let keys = join.keys.iter().map(key).collect();
+        let target = join.side_mut(large.side);
+        let (output, left) = ((0..target.types().len()).collect(), take(target));
+        *target = Relation::Join(Box::new(Join {
+            left,
+            right,
+            kind: JoinKind::Semi,
+            keys,
+            residual: None,
+            build: Side::Right,
+            output,
+        }));
+        large.flow.size = large.flow.size.keeping(small.flow.size.kept);
+        large.flow.broadcast_bytes += small.bytes;
+        large.flow.notes.push(format!("filtered by the other side's keys, {}", describe_bytes(small.bytes)));
+    }
+}
+
+/// Whether a relation is as large as its table.
+fn is_plain(relation: &Relation) -> bool {
+    relation.nodes().all(|node| matches!(node, Relation::Scan(_) | Relation::Project { .. }))
+}
+
+fn broadcast(join: &Join, whole: Input, driving: Input) -> Flow {
+    let mut flow = driving.flow;
+    if let Spread::Hashed(hashed) = &mut flow.spread {
+        hashed.keys = joined_keys(join, driving.side, hashed);
+    }
+    flow.broadcast_bytes = flow.broadcast_bytes.saturating_add(whole.bytes);
+    flow.notes.push(format!("broadcast one side of a join, {}", describe_bytes(whole.bytes)));
+    flow
+}
+
+fn partitioned(join: &Join, small: Input, large: Input) -> Flow {
+    let mut both = Hashed { keys: Vec::new(), inputs: Vec::new() };
+    for input in [&small, &large] {
+        let Some(mut hashed) = input.flow.hashed().cloned() else { continue };
+        // Splitting this side means computing the other in several tasks.
+        let other = input.side.other();
+        if !join.kind.may_replicate(other) || !is_repeatable(join.side(other)) {
+            hashed.forbid_splitting();
+        }
+        both.keys.resize(hashed.keys.len(), Vec::new());
+        both.keys
+            .iter_mut()
+            .zip(joined_keys(join, input.side, &hashed))
+            .for_each(|(all, more)| all.extend(more));
+        both.inputs.extend(hashed.inputs);
+    }
+    let mut flow = side_by_side(&[small.flow, large.flow]);
+    flow.held_bytes = flow.held_bytes.saturating_add(small.bytes);
+    Flow { spread: Spread::Hashed(both), ..flow }
+}
+
+/// Where one side's hashed keys stand among the joined columns.
+fn joined_keys(join: &Join, side: Side, hashed: &Hashed) -> Vec<Vec<usize>> {
+    let left_width = join.left.types().len();
+    let emitted =
+        side == Side::Left || !matches!(join.kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark);
+    // Nulls that pad the other side's unmatched rows appear in every partition.
+    let survives = emitted && !join.kind.keeps_unmatched(side.other());
+    let offset = if side == Side::Left { 0 } else { left_width };
+    let moved =
+        |holders: &Vec<usize>| holders.iter().filter(|_| survives).map(|column| column + offset).collect();
+    hashed.keys.iter().map(moved).collect()
+}

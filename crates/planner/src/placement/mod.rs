@@ -1,0 +1,171 @@
+//! Decides, from the leaves up, where each operator runs and where stages are cut.
+//!
+//! Every function here returns the flow of a subtree, or `None` while the subtree waits for a stage,
+//! perhaps one that the call has just started. A walk changes the tree only to start a stage, and
+//! the next walk must find nothing more to do at that spot than to read the stage's output.
+
+mod grouping;
+mod join;
+mod order;
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{AggregatePhase, Expression, Partitioning, Relation, Rows, SharedId};
+
+use crate::StageGraph;
+use crate::estimate::Estimate;
+use crate::flow::{Flow, Spread};
+use crate::leaf::{Leaf, Series};
+
+impl StageGraph {
+    pub(crate) fn place(&mut self, relation: &mut Relation) -> Option<Flow> {
+        match relation {
+            Relation::Scan(_) | Relation::Exchange { .. } => self.place_leaf(relation),
+            Relation::Values(rows) => {
+                let size = Estimate::of(rows.0.num_rows() as u64);
+                Some(Flow::single(size, size.bytes(&relation.types())))
+            }
+            &mut Relation::Series { start, step, count } => {
+                let source = self.add_series(Series { start, step, count });
+                *relation = Relation::Exchange { source, types: vec![DataType::Int64] };
+                self.place(relation)
+            }
+            &mut Relation::Shared { id, .. } => {
+                *relation = self.start_shared(id)?;
+                self.place(relation)
+            }
+            Relation::PreviousRound { .. } => Some(Flow::single(Estimate::of(1), 0)),
+            Relation::Filter { input, predicate } => {
+                self.place(input).map(|flow| Flow { size: flow.size.filtered(predicate), ..flow })
+            }
+            Relation::Project { input, columns } => {
+                Some(self.place(input)?.with_columns(columns.iter().map(Expression::as_column)))
+            }
+            Relation::Expand { input, projections } => {
+                let flow = self.place(input)?.with_columns([]);
+                Some(Flow { size: flow.size.times(projections.len() as f64), ..flow })
+            }
+            Relation::Unnest { input, .. } | Relation::Write { input, .. } => {
+                Some(self.place(input)?.with_columns([]))
+            }
+            Relation::Join(join) => self.place_join(join),
+            Relation::Aggregate(aggregate) => self.place_aggregate(aggregate),
+            Relation::Window(window) => self.place_window(window),
+            Relation::Sort { .. } => self.place_sort(relation),
+            Relation::Limit { input, skip, fetch } => self.place_limit(input, *skip, *fetch),
+            Relation::Union(inputs) => self.place_union(inputs),
+            Relation::Recursion(_) => self.place_in_one_task(relation),
+        }
+    }
+
+    fn place_leaf(&self, relation: &Relation) -> Option<Flow> {
+        let (source, filter) = match relation {
+            Relation::Scan(scan) => (scan.source, scan.filter.as_ref()),
+            Relation::Exchange { source, .. } => (*source, None),
+            _ => return None,
+        };
+        let leaf = self.leaves.get(&source)?;
+        let size = match leaf {
+            Leaf::Files { splits, .. } => Estimate::of(splits.iter().map(|split| split.rows).sum()),
+            Leaf::Series(series) => Estimate::of(series.count),
+            Leaf::Output(output) => output.size,
+        };
+        let mut flow = Flow::reading(source, leaf, filter.map_or(size, |filter| size.filtered(filter)));
+        flow.ordered |= matches!(leaf, Leaf::Series(_));
+        Some(flow)
+    }
+
+    /// Returns a new reader of the shared relation, once that has started.
+    fn start_shared(&mut self, SharedId(id): SharedId) -> Option<Relation> {
+        let mut shared = take(&mut self.shared[id]);
+        let reader = self.reopen(&shared).or_else(|| {
+            let flow = self.place(&mut shared)?;
+            self.cut(&mut shared, flow, Partitioning::Whole);
+            self.reopen(&shared)
+        });
+        self.shared[id] = shared;
+        reader
+    }
+
+    /// Brings all of `relation`'s rows to one task, in order.
+    fn gather(&mut self, relation: &mut Relation, flow: Flow) -> Option<Flow> {
+        if flow.tasks(&self.shape) == 1 || self.output_behind(relation).is_some() {
+            return Some(flow.collapsed());
+        }
+        self.cut(relation, flow, Partitioning::Whole);
+        None
+    }
+
+    /// A task of a union runs every branch, on no input for all but one or two. That is right only
+    /// for scattered branches, which make nothing from nothing, so the others are run first.
+    fn place_union(&mut self, inputs: &mut [Relation]) -> Option<Flow> {
+        let flows: Vec<_> = inputs.iter_mut().map(|input| self.place(input)).collect();
+        let flows: Vec<_> = flows.into_iter().collect::<Option<_>>()?;
+        let mut union = side_by_side(&flows);
+        if self.shape.tasks_for(union.work_bytes) == 1 {
+            return Some(union.collapsed());
+        }
+        let (mut leaves, mut waiting) = (Vec::new(), false);
+        for (input, flow) in inputs.iter_mut().zip(flows) {
+            match (self.output_behind(input), &flow.spread) {
+                (Some((source, output)), _) => leaves.push((source, Leaf::Output(output))),
+                (None, Spread::Scattered(more)) => leaves.extend_from_slice(more),
+                (None, _) => {
+                    self.cut(input, flow, Partitioning::Whole);
+                    waiting = true;
+                }
+            }
+        }
+        union.spread = Spread::Scattered(leaves);
+        (!waiting).then_some(union)
+    }
+
+    /// For a recursion. Only the parts that do not depend on the previous round are distributed.
+    fn place_in_one_task(&mut self, relation: &mut Relation) -> Option<Flow> {
+        let loops = |node: &Relation| matches!(node, Relation::PreviousRound { .. } | Relation::Recursion(_));
+        if !relation.nodes().any(loops) {
+            let flow = self.place(relation)?;
+            return self.gather(relation, flow);
+        }
+        let flows: Vec<_> =
+            relation.inputs_mut().into_iter().map(|input| self.place_in_one_task(input)).collect();
+        Some(side_by_side(&flows.into_iter().collect::<Option<Vec<_>>>()?))
+    }
+}
+
+/// The totals of several flows, in one task.
+fn side_by_side(flows: &[Flow]) -> Flow {
+    flows.iter().fold(Flow::single(Estimate::of(0), 0), |mut total, flow| {
+        total.size = total.size.plus(flow.size);
+        total.work_bytes = total.work_bytes.saturating_add(flow.work_bytes);
+        total.broadcast_bytes = total.broadcast_bytes.saturating_add(flow.broadcast_bytes);
+        total.held_bytes = total.held_bytes.saturating_add(flow.held_bytes);
+        total.notes.extend_from_slice(&flow.notes);
+        total
+    })
+}
+
+/// Whether several tasks that each compute `relation` from the same input get the same rows.
+fn is_repeatable(relation: &Relation) -> bool {
+    let steady = |expression: &Expression| !expression.is_volatile();
+    relation.nodes().all(|node| match node {
+        Relation::Values(_) | Relation::Exchange { .. } | Relation::Union(_) | Relation::Unnest { .. } => {
+            true
+        }
+        Relation::Scan(scan) => scan.filter.iter().all(steady),
+        Relation::Filter { predicate, .. } => steady(predicate),
+        Relation::Project { columns, .. } => columns.iter().all(steady),
+        Relation::Join(join) => join.residual.iter().all(steady),
+        Relation::Aggregate(aggregate) => aggregate.calls.iter().all(|call| {
+            let ignores_order = matches!(call.function.as_str(), "count" | "sum" | "avg" | "min" | "max");
+            ignores_order
+                && (aggregate.phase == AggregatePhase::Final
+                    || call.arguments.iter().chain(&call.filter).all(steady))
+        }),
+        _ => false,
+    })
+}
+
+/// Moves a subtree out, to be put back inside a new parent.
+fn take(relation: &mut Relation) -> Relation {
+    std::mem::replace(relation, Relation::Values(Rows::empty(Vec::new())))
+}

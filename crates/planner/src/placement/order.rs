@@ -1,0 +1,63 @@
+//! Sorts and limits.
+//!
+//! A large sort takes one exchange: producers sort what they have and report evenly spaced keys,
+//! and each consumer merges one range of keys from all of them.
+
+use crossdock_plan::{Partitioning, Relation};
+
+use super::take;
+use crate::StageGraph;
+use crate::flow::{Flow, Spread};
+
+/// Up to this limit, one task merges the best rows of all the others.
+const TOP_ROWS_MAX: u64 = 100_000;
+
+impl StageGraph {
+    pub(super) fn place_sort(&mut self, relation: &mut Relation) -> Option<Flow> {
+        let Relation::Sort { input, keys, limit } = relation else { return None };
+        let flow = self.place(input)?;
+        let size = limit.map_or(flow.size, |limit| flow.size.at_most(limit));
+        let runs = self.output_behind(input).filter(|(_, output)| {
+            matches!(&output.partitioning, Partitioning::Sorted { keys: run_keys, .. } if run_keys == keys)
+        });
+        let few_rows = runs.is_some() && limit.is_some_and(|limit| limit <= TOP_ROWS_MAX);
+        if few_rows || keys.is_empty() || flow.tasks(&self.shape) == 1 {
+            return self.gather(input, flow).map(|flow| Flow { size, ordered: true, ..flow });
+        }
+        let Some((source, output)) = runs else {
+            let count = self.shape.extents_for(size.bytes(&input.types()));
+            **input = Relation::Sort { input: Box::new(take(input)), keys: keys.clone(), limit: *limit };
+            self.cut(input, Flow { size, ..flow }, Partitioning::Sorted { keys: keys.clone(), count });
+            return None;
+        };
+        if let Some(fetch) = limit.take() {
+            *relation = Relation::Limit { input: Box::new(take(relation)), skip: 0, fetch: Some(fetch) };
+            return self.place(relation);
+        }
+        Some(Flow { spread: Spread::Ranged(source, output), ordered: true, ..flow })
+    }
+
+    pub(super) fn place_limit(
+        &mut self,
+        input: &mut Relation,
+        skip: u64,
+        fetch: Option<u64>,
+    ) -> Option<Flow> {
+        let flow = self.place(input)?;
+        let Some(fetch) = fetch else { return self.gather(input, flow) };
+        let needed = skip.saturating_add(fetch);
+        if flow.tasks(&self.shape) == 1 || self.output_behind(input).is_some() {
+            return Some(Flow { size: flow.size.at_most(fetch), ..flow.collapsed() });
+        }
+        // With no order asked for, the first tasks to finish are as good as any.
+        let enough_rows = (!flow.ordered).then_some(needed);
+        *input = Relation::Limit { input: Box::new(take(input)), skip: 0, fetch: Some(needed) };
+        self.cut_early(
+            input,
+            Flow { size: flow.size.at_most(needed), ..flow },
+            Partitioning::Whole,
+            enough_rows,
+        );
+        None
+    }
+}
