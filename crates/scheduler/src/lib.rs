@@ -1,1 +1,190 @@
 //! Decides which worker runs what, and which attempt wins.
+//!
+//! The scheduler is a state machine: [`Event`]s and the time go in, [`Command`]s come out. It does
+//! no I/O and reads no clock, so the same events always give the same commands.
+//!
+//! Its invariants:
+//! - A task has at most one winner, the first attempt to report success, and it never changes.
+//!   Every other attempt is stopped and its output is never named to anyone, so running a task
+//!   twice is always safe. That makes a duplicate the answer to every doubt about a worker.
+//! - An attempt holds its slot and memory until it reports or its worker is gone, so the grants on
+//!   a worker never add up to more than it offered.
+//! - A stage's output is deleted only when nothing can need it again.
+//!
+//! `dispatch` places tasks, in the order that `fairness` chooses and where `pool` has room.
+//! `outcomes` decides what follows an attempt, and `timers` what follows from time passing.
+
+mod dispatch;
+mod fairness;
+mod interface;
+mod outcomes;
+mod pool;
+mod query;
+mod timers;
+mod worker;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+use crossdock_protocol::{Error, QueryId, StageId, TaskId, WorkerId};
+use fairness::{Lane, Turns};
+pub use interface::{
+    AttemptCause, AttemptState, Capacity, Command, Event, StageSpec, UserId, WorkerLoad, WorkerSpec,
+    WorkerState,
+};
+use pool::Pool;
+use query::{Query, Stage};
+pub use timers::TICK;
+
+pub struct Scheduler {
+    now: Instant,
+    last_tick: Instant,
+    pool: Pool,
+    queries: BTreeMap<QueryId, Query>,
+    /// Whose turn it is, in each lane.
+    turns: [Turns; 2],
+    /// Tasks that wait out a pause before their next attempt.
+    delayed: BTreeSet<(Instant, TaskId)>,
+    /// The last time that any worker could take tasks.
+    last_staffed: Instant,
+    /// The last time that a responsive worker's connection closed.
+    last_loss: Option<Instant>,
+    commands: Vec<Command>,
+}
+
+impl Scheduler {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            now,
+            last_tick: now,
+            pool: Pool::default(),
+            queries: BTreeMap::new(),
+            turns: Default::default(),
+            delayed: BTreeSet::new(),
+            last_staffed: now,
+            last_loss: None,
+            commands: Vec::new(),
+        }
+    }
+
+    /// Events about workers, queries and attempts that are unknown or over are ignored, so a late
+    /// or repeated one is harmless. The commands must be carried out in order.
+    pub fn handle(&mut self, now: Instant, event: Event) -> Vec<Command> {
+        self.now = now;
+        match event {
+            Event::Tick => self.tick(),
+            Event::WorkerJoined(spec) => self.pool.add(spec, now),
+            Event::WorkerLeft(worker) => self.lose_worker(worker),
+            Event::Heartbeat { worker, reaches_stores, draining } => {
+                self.hear(worker, reaches_stores, draining)
+            }
+            Event::Finished { worker, attempt, outcome, cpu } => self.finish(worker, attempt, outcome, cpu),
+            Event::QueryStarted { query, user } => {
+                self.queries.entry(query).or_insert_with(|| Query::new(user, now));
+            }
+            Event::StageAdded(spec) => self.add_stage(spec),
+            Event::StageReleased(stage) => self.change_stage(stage, |stage| stage.released = true),
+            Event::Consumed { stage, tasks } => self.change_stage(stage, |stage| stage.consume(tasks)),
+            Event::QueryEnded(query) => self.end_query(query),
+        }
+        self.dispatch();
+        std::mem::take(&mut self.commands)
+    }
+
+    pub fn capacity(&self) -> Capacity {
+        self.pool.capacity()
+    }
+
+    pub fn workers(&self) -> impl Iterator<Item = WorkerLoad> {
+        self.pool.iter().map(worker::Worker::load)
+    }
+
+    /// Whether nothing is remembered of any query.
+    pub fn is_idle(&self) -> bool {
+        self.queries.is_empty() && self.turns.iter().all(Turns::is_empty)
+    }
+
+    fn add_stage(&mut self, spec: StageSpec) {
+        let (id, cores) = (spec.id, self.pool.capacity().cores);
+        let Some(query) = self.live_query(id.query) else { return };
+        let previous = query.stages.insert(id.number, Stage::new(spec, cores));
+        assert!(previous.is_none(), "stage {id} was added twice");
+        self.complete_if_due(id);
+        self.requeue(id.query);
+    }
+
+    fn change_stage(&mut self, id: StageId, change: impl FnOnce(&mut Stage)) {
+        if let Some(stage) = self.live_query(id.query).and_then(|query| query.stages.get_mut(&id.number)) {
+            change(stage);
+            self.delete_unneeded(id.query);
+            self.requeue(id.query);
+        }
+    }
+
+    /// Announces a stage that has what it needs, and stops whatever of it still runs.
+    fn complete_if_due(&mut self, id: StageId) {
+        let stage = self.live_query(id.query).and_then(|query| query.stages.get_mut(&id.number));
+        let Some((tasks, unneeded)) = stage.and_then(Stage::complete) else { return };
+        self.commands.push(Command::StageComplete { stage: id, tasks });
+        unneeded.into_values().for_each(|task| self.stop_attempts(task));
+        self.delete_unneeded(id.query);
+    }
+
+    fn delete_unneeded(&mut self, id: QueryId) {
+        let Some(query) = self.queries.get_mut(&id) else { return };
+        while let Some(number) = query.take_unneeded_stage() {
+            self.commands.push(Command::Delete(id.stage(number)));
+        }
+    }
+
+    fn stop_attempts(&mut self, task: query::Task) {
+        let stops = task.running.into_iter().map(|(attempt, worker)| Command::Stop { worker, attempt });
+        self.commands.extend(stops);
+    }
+
+    fn fail_query(&mut self, query: QueryId, error: Error) {
+        self.commands.push(Command::Fail { query, error });
+        self.end_query(query);
+    }
+
+    fn end_query(&mut self, id: QueryId) {
+        let Some(query) = self.live_query(id) else { return };
+        query.ended = true;
+        let (user, stages) = (query.user, std::mem::take(&mut query.stages));
+        self.turns.iter_mut().for_each(|turns| turns.remove(user, id));
+        for stage in stages.into_values() {
+            stage.unsettled.into_values().for_each(|task| self.stop_attempts(task));
+        }
+        self.forget_if_drained(id);
+    }
+
+    fn forget_if_drained(&mut self, id: QueryId) {
+        if self.queries.get(&id).is_some_and(|query| query.ended && query.running == 0) {
+            self.queries.remove(&id);
+            self.commands.push(Command::Drained(id));
+        }
+    }
+
+    /// Puts a query in line, or takes it out, after anything that may change what it can start.
+    fn requeue(&mut self, id: QueryId) {
+        let Some(query) = self.queries.get_mut(&id).filter(|query| !query.ended) else { return };
+        if query.lane == Lane::Express && query.is_heavy() {
+            query.lane = Lane::Bulk;
+            self.turns[Lane::Express as usize].remove(query.user, id);
+        }
+        self.turns[query.lane as usize].set_waiting(query.user, id, query.has_work());
+    }
+
+    fn live_query(&mut self, id: QueryId) -> Option<&mut Query> {
+        self.queries.get_mut(&id).filter(|query| !query.ended)
+    }
+
+    /// `None` once the task has a winner, or is no longer wanted.
+    fn task(&mut self, id: TaskId) -> Option<&mut query::Task> {
+        self.queries.get_mut(&id.stage.query)?.task(id)
+    }
+
+    fn worker_ids(&self) -> Vec<WorkerId> {
+        self.pool.iter().map(|worker| worker.spec.id).collect()
+    }
+}

@@ -1,0 +1,110 @@
+//! Snapshots of workers and queries, for system tables and the console. Plain data.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use crossdock_protocol::messages::Usage;
+use crossdock_protocol::{AttemptId, Error, QueryId, WorkerId};
+use crossdock_scheduler::{AttemptCause, AttemptState, WorkerState};
+use serde::Serialize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum QueryState {
+    Planning,
+    /// Waiting for admission.
+    Queued,
+    Running,
+    Finished,
+    Failed,
+    Cancelled,
+}
+
+impl QueryState {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Planning => "planning",
+            Self::Queued => "queued",
+            Self::Running => "running",
+            Self::Finished => "finished",
+            Self::Failed => "failed",
+            Self::Cancelled => "cancelled",
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct WorkerStatus {
+    pub id: WorkerId,
+    pub host: String,
+    pub state: WorkerState,
+    pub cores: u32,
+    pub running_attempts: u32,
+    pub budget_bytes: u64,
+    pub granted_bytes: u64,
+    pub resident_bytes: u64,
+    pub joined: SystemTime,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct QueryStatus {
+    pub id: QueryId,
+    pub user: Arc<str>,
+    pub sql: Arc<str>,
+    pub state: QueryState,
+    pub submitted: SystemTime,
+    /// The part of `elapsed` that was spent waiting for admission.
+    pub queued: Duration,
+    pub elapsed: Duration,
+    /// Of the stages that are planned so far.
+    pub tasks: u32,
+    pub committed_tasks: u32,
+    pub attempts: u32,
+    /// From 0 to 1: a guess that allows for the stages still to be planned.
+    pub progress: f32,
+    /// Summed over attempts, but for peak memory, which is the largest attempt's.
+    pub usage: Usage,
+    pub spooled_bytes: u64,
+    pub result_rows: u64,
+    pub error: Option<Error>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct QueryDetail {
+    pub status: QueryStatus,
+    pub stages: Vec<StageStatus>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct StageStatus {
+    pub number: u32,
+    /// The numbers of the stages that it reads.
+    pub inputs: Vec<u32>,
+    /// As `EXPLAIN` shows it.
+    pub plan: String,
+    pub tasks: u32,
+    pub committed_tasks: u32,
+    /// Counted from the query's submission.
+    pub started: Duration,
+    pub ended: Option<Duration>,
+    pub usage: Usage,
+    pub output_rows: u64,
+    pub output_bytes: u64,
+    pub attempts: Vec<AttemptStatus>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct AttemptStatus {
+    pub id: AttemptId,
+    pub worker: WorkerId,
+    pub cause: AttemptCause,
+    pub state: AttemptState,
+    pub memory_bytes: u64,
+    /// Counted from the query's submission.
+    pub started: Duration,
+    pub ended: Option<Duration>,
+    pub usage: Usage,
+    pub output_rows: u64,
+    pub output_bytes: u64,
+    pub error: Option<Box<Error>>,
+}

@@ -1,0 +1,126 @@
+//! Starts waiting tasks wherever there is room.
+//!
+//! A task that needs more room than any worker has free, or that must avoid the workers that have
+//! room, claims a worker and starts when that one has drained enough. Attempts never wait for each
+//! other, so every claim is met in the end.
+
+use std::cmp::Reverse;
+
+use crossdock_protocol::{TaskId, WorkerId};
+
+use crate::fairness::Lane;
+use crate::worker::{Attempt, Claim, Grant, Need, Worker};
+use crate::{AttemptCause, Command, Scheduler, WorkerState};
+
+impl Scheduler {
+    pub(crate) fn dispatch(&mut self) {
+        for lane in Lane::ALL {
+            while self.pool.has_room(lane) {
+                let Some(query) = self.turns[lane as usize].next() else { break };
+                let task = self.live_query(query).and_then(|query| query.take_work());
+                let task = task.expect("a query in line has work");
+                if self.still_wanted(task) {
+                    self.place(task, lane);
+                }
+                self.requeue(query);
+            }
+        }
+    }
+
+    /// Asks for another attempt, unless one is on its way or a sound one is running.
+    pub(crate) fn retry(&mut self, id: TaskId, cause: AttemptCause) {
+        if self.want(id, cause) {
+            self.enqueue(id);
+        }
+    }
+
+    /// Whether the caller must now see to it that the task is enqueued.
+    pub(crate) fn want(&mut self, id: TaskId, cause: AttemptCause) -> bool {
+        let task = self.task(id).filter(|task| task.wanted.is_none());
+        task.map(|task| task.wanted = Some(cause)).is_some() && self.still_wanted(id)
+    }
+
+    pub(crate) fn enqueue(&mut self, id: TaskId) {
+        if let Some(query) = self.live_query(id.stage.query) {
+            query.retries.push_back(id);
+            self.requeue(id.stage.query);
+        }
+    }
+
+    /// A task may get its winner while it waits, or its silent worker may speak again.
+    fn still_wanted(&mut self, id: TaskId) -> bool {
+        let Some(task) = self.queries.get_mut(&id.stage.query).and_then(|query| query.task(id)) else {
+            return false;
+        };
+        if task.running.iter().any(|&(_, worker)| self.pool.get(worker).is_some_and(Worker::is_responsive)) {
+            task.wanted = None;
+        }
+        task.wanted.is_some()
+    }
+
+    /// There is room in `lane`.
+    fn place(&mut self, id: TaskId, lane: Lane) {
+        let stage = &self.queries[&id.stage.query].stages[&id.stage.number];
+        let task = &stage.unsettled[&id.number];
+        let need = task.need.unwrap_or(Need::Usual(lane));
+        let chosen = if task.need.is_none() && task.failed_on.is_empty() {
+            let home = stage.affinity(id.number).and_then(|affinity| self.pool.home(affinity, lane));
+            home.or_else(|| self.pool.open(lane).next())
+        } else {
+            // This is rare, so it may look at every worker.
+            let free = self.pool.iter().filter(|worker| worker.state == WorkerState::Active);
+            free.filter(|worker| worker.claim.is_none()).min_by_key(|worker| {
+                let failures = task.failed_on.iter().filter(|&&failed| failed == worker.spec.id).count();
+                let grant = worker.grant_for(need);
+                // A query is refused for memory only by the largest worker.
+                let size = Reverse(if grant.alone { grant.bytes } else { u64::MAX });
+                (failures, size, !worker.has_room(grant), worker.attempts.len())
+            })
+        };
+        let Some(worker) = chosen else {
+            self.delayed.insert((self.now, id));
+            return;
+        };
+        let (worker_id, grant) = (worker.spec.id, worker.grant_for(need));
+        if worker.has_room(grant) {
+            self.start(id, worker_id, grant);
+        } else {
+            self.pool.change(worker_id, |worker| worker.claim = Some(Claim { task: id, need }));
+        }
+    }
+
+    /// Meets, drops or passes on a worker's claim, if it has one and the time has come.
+    pub(crate) fn review_claim(&mut self, id: WorkerId) {
+        let Some(worker) = self.pool.get(id) else { return };
+        let Some(Claim { task, need }) = worker.claim else { return };
+        let (grant, active) = (worker.grant_for(need), worker.state == WorkerState::Active);
+        let has_room = worker.has_room(grant);
+        let wanted = self.still_wanted(task);
+        if wanted && active && !has_room {
+            return;
+        }
+        self.pool.change(id, |worker| worker.claim = None);
+        if wanted && active {
+            self.start(task, id, grant);
+        } else if wanted {
+            self.enqueue(task);
+        }
+    }
+
+    pub(crate) fn start(&mut self, id: TaskId, worker: WorkerId, grant: Grant) {
+        let query = self.queries.get_mut(&id.stage.query).expect("the task is wanted");
+        let prepaid = query.stages[&id.stage.number].cpu_per_task();
+        let task = query.task(id).expect("the task is wanted");
+        let (attempt, cause) = (id.attempt(task.attempts), task.wanted.take().expect("the task is wanted"));
+        task.attempts += 1;
+        task.running.push((attempt, worker));
+        query.running += 1;
+        self.turns[query.lane as usize].charge(query.user, id.stage.query, prepaid, Default::default());
+        self.pool.change(worker, |worker| {
+            assert!(worker.has_room(grant), "{attempt} does not fit on {}", worker.spec.id);
+            worker.attempts.push(Attempt { id: attempt, grant, started: self.now, prepaid });
+        });
+        let (memory_bytes, background) = (grant.bytes, query.lane == Lane::Bulk);
+        self.commands.push(Command::Start { worker, attempt, cause, memory_bytes, background });
+    }
+}

@@ -1,0 +1,171 @@
+//! What follows when an attempt ends: a winner, another attempt, or the end of the query.
+//!
+//! Each way of ending has a budget of its own, so that trouble of one kind never uses up the
+//! patience meant for another.
+
+use std::time::Duration;
+
+use crossdock_protocol::{AttemptId, Error, ErrorKind, TaskId, WorkerId};
+
+use crate::timers::STORE_PATIENCE;
+use crate::worker::{Attempt, Need};
+use crate::{AttemptCause, AttemptState, Command, Scheduler};
+
+/// Of errors that may be the worker's own, such as a full disk. Each is tried on another worker.
+const MAX_FAILURES: usize = 4;
+
+/// A task that has seen this many workers die is run alone, so that the next death is its own doing.
+const SUSPECT_LOSSES: u32 = 2;
+
+/// This many deaths end its query. On a cluster that cannot spare them, one fewer does.
+const MAX_LOSSES: u32 = 4;
+
+/// Deaths closer together than this have a common cause. A suspect waits longer than this before it
+/// runs again, so a death that it causes stands apart.
+const MASS_FAILURE: Duration = Duration::from_millis(400);
+
+const STORE_BACKOFF: Duration = Duration::from_millis(250);
+
+/// The bound on attempts whose endings no other budget counts.
+const MAX_ATTEMPTS: u32 = 1000;
+
+impl Scheduler {
+    pub(crate) fn finish(
+        &mut self,
+        worker: WorkerId,
+        id: AttemptId,
+        outcome: Result<u64, Error>,
+        cpu: Duration,
+    ) {
+        let taken = self.pool.change(worker, |worker| {
+            let index = worker.attempts.iter().position(|attempt| attempt.id == id)?;
+            Some(worker.attempts.swap_remove(index))
+        });
+        let Some(attempt) = taken.flatten() else { return };
+        let state = match &outcome {
+            _ if self.task(id.task).is_none() => AttemptState::Stopped,
+            Ok(_) => AttemptState::Committed,
+            // We did not stop it, so its worker did: the lease ran out, or it is shutting down.
+            Err(error) if matches!(error.kind, ErrorKind::Cancelled | ErrorKind::Superseded) => {
+                AttemptState::Lost
+            }
+            Err(_) => AttemptState::Failed,
+        };
+        self.close(&attempt, state, cpu);
+        match (state, outcome) {
+            (AttemptState::Committed, Ok(rows)) => self.commit(&attempt, rows, cpu),
+            (AttemptState::Failed, Err(error)) => self.recover(&attempt, worker, error),
+            (AttemptState::Lost, _) => self.retry_lost(id.task),
+            _ => {}
+        }
+        self.review_claim(worker);
+        self.requeue(id.query());
+    }
+
+    pub(crate) fn lose_worker(&mut self, id: WorkerId) {
+        let Some(worker) = self.pool.remove(id) else { return };
+        // A worker that fell silent first was paused or cut off. No task is to blame for that.
+        let died = worker.state == crate::WorkerState::Active;
+        let stands_apart = self.last_loss.is_none_or(|loss| self.now - loss > MASS_FAILURE);
+        if died {
+            self.last_loss = Some(self.now);
+        }
+        for attempt in &worker.attempts {
+            self.close(attempt, AttemptState::Lost, attempt.prepaid);
+            if died {
+                self.blame(attempt, stands_apart);
+            } else {
+                self.retry_lost(attempt.id.task);
+            }
+        }
+        if let Some(claim) = worker.claim {
+            self.enqueue(claim.task);
+        }
+    }
+
+    /// Takes an attempt that has left its worker off the books.
+    fn close(&mut self, attempt: &Attempt, state: AttemptState, cpu: Duration) {
+        let id = attempt.id;
+        self.commands.push(Command::Ended { attempt: id, state });
+        let query = self.queries.get_mut(&id.query()).expect("a query outlasts its attempts");
+        query.running -= 1;
+        query.cpu += cpu;
+        self.turns[query.lane as usize].charge(query.user, id.query(), cpu, attempt.prepaid);
+        if let Some(task) = query.task(id.task) {
+            task.running.retain(|&(running, _)| running != id);
+        }
+        self.forget_if_drained(id.query());
+    }
+
+    fn commit(&mut self, attempt: &Attempt, rows: u64, cpu: Duration) {
+        let (id, elapsed) = (attempt.id.task, self.now - attempt.started);
+        let stage = self.live_query(id.stage.query).and_then(|query| query.stages.get_mut(&id.stage.number));
+        let task = stage.expect("the task is unsettled").commit(id.number, rows, cpu, elapsed);
+        self.stop_attempts(task);
+        self.complete_if_due(id.stage);
+    }
+
+    fn recover(&mut self, attempt: &Attempt, worker: WorkerId, error: Error) {
+        let (id, now) = (attempt.id.task, self.now);
+        let task = self.task(id).expect("the task is unsettled");
+        match error.kind {
+            ErrorKind::OutOfMemory if !attempt.grant.alone => {
+                if task.need != Some(Need::Alone) {
+                    task.need = Some(Need::MoreThan(attempt.grant.bytes));
+                }
+                return self.retry(id, AttemptCause::OutOfMemory);
+            }
+            ErrorKind::OutOfMemory => {}
+            ErrorKind::StoreUnavailable => {
+                if now - *task.store_failing_since.get_or_insert(now) < STORE_PATIENCE {
+                    return self.retry_after(STORE_BACKOFF, id, AttemptCause::StoreUnreachable);
+                }
+            }
+            kind if kind.retry_may_help() => {
+                task.failed_on.push(worker);
+                if task.failed_on.len() < MAX_FAILURES {
+                    return self.retry(id, AttemptCause::Failure);
+                }
+            }
+            // The statement or its data is at fault, and where that showed is of no interest.
+            _ => return self.fail_query(id.stage.query, error),
+        }
+        self.fail_query(id.stage.query, error.context(format!("stage {}", id.stage.number)));
+    }
+
+    fn retry_lost(&mut self, id: TaskId) {
+        if self.task(id).is_some_and(|task| task.attempts >= MAX_ATTEMPTS) {
+            let message =
+                format!("task {id} was started {MAX_ATTEMPTS} times, and no worker lasted through it");
+            return self.fail_query(id.stage.query, ErrorKind::NotEnoughWorkers.with(message));
+        }
+        self.retry(id, AttemptCause::WorkerLost);
+    }
+
+    /// The attempt's worker died under it.
+    fn blame(&mut self, attempt: &Attempt, stands_apart: bool) {
+        let (id, survivors) = (attempt.id.task, self.pool.capacity().workers);
+        let Some(task) = self.task(id) else { return };
+        if task.losses < SUSPECT_LOSSES || (attempt.grant.alone && stands_apart) {
+            task.losses += 1;
+        }
+        let losses = task.losses;
+        if losses < SUSPECT_LOSSES {
+            self.retry_lost(id);
+        } else if losses < MAX_LOSSES && (losses == SUSPECT_LOSSES || survivors > losses) {
+            task.need = Some(Need::Alone);
+            self.retry_after(MASS_FAILURE + crate::TICK, id, AttemptCause::WorkerLost);
+        } else {
+            let message =
+                format!("{losses} workers died while running task {id}, the last with nothing beside it");
+            let error = ErrorKind::CrashesWorkers.with(message).with_hint("The workers' logs may say why.");
+            self.fail_query(id.stage.query, error);
+        }
+    }
+
+    fn retry_after(&mut self, pause: Duration, id: TaskId, cause: AttemptCause) {
+        if self.want(id, cause) {
+            self.delayed.insert((self.now + pause, id));
+        }
+    }
+}

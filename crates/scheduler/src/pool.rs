@@ -1,0 +1,110 @@
+//! The connected workers, indexed so that finding room never means looking at them all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+use crossdock_protocol::WorkerId;
+
+use crate::fairness::Lane;
+use crate::worker::Worker;
+use crate::{Capacity, WorkerSpec};
+
+/// Each worker's points on the ring. More of them spread files more evenly.
+const RING_POINTS: u64 = 32;
+
+#[derive(Default)]
+pub(crate) struct Pool {
+    workers: BTreeMap<WorkerId, Entry>,
+    /// By lane: the workers that have room, least crowded first.
+    open: [BTreeSet<(u64, WorkerId)>; 2],
+    /// Consistent hashing, so that few files change their worker when one joins or leaves.
+    ring: BTreeSet<(u64, WorkerId)>,
+    cores: u32,
+    share_bytes: u64,
+}
+
+struct Entry {
+    worker: Worker,
+    /// By lane: its key in `open`.
+    crowding: [Option<u64>; 2],
+}
+
+impl Pool {
+    pub(crate) fn add(&mut self, spec: WorkerSpec, now: Instant) {
+        let (id, worker) = (spec.id, Worker::new(spec, now));
+        self.ring.extend(ring_points(&worker.spec));
+        self.cores += worker.spec.cores;
+        self.share_bytes += worker.bulk_share_bytes();
+        let previous = self.workers.insert(id, Entry { worker, crowding: [None; 2] });
+        assert!(previous.is_none(), "{id} joined twice");
+        self.change(id, |_| ());
+    }
+
+    pub(crate) fn remove(&mut self, id: WorkerId) -> Option<Worker> {
+        let Entry { worker, crowding } = self.workers.remove(&id)?;
+        for (open, crowding) in self.open.iter_mut().zip(crowding) {
+            crowding.map(|crowding| open.remove(&(crowding, id)));
+        }
+        for point in ring_points(&worker.spec) {
+            self.ring.remove(&point);
+        }
+        self.cores -= worker.spec.cores;
+        self.share_bytes -= worker.bulk_share_bytes();
+        Some(worker)
+    }
+
+    /// The only way to change a worker, since it keeps the index true.
+    pub(crate) fn change<T>(&mut self, id: WorkerId, change: impl FnOnce(&mut Worker) -> T) -> Option<T> {
+        let entry = self.workers.get_mut(&id)?;
+        let result = change(&mut entry.worker);
+        for lane in Lane::ALL {
+            let (open, after) = (&mut self.open[lane as usize], entry.worker.crowding(lane));
+            let before = std::mem::replace(&mut entry.crowding[lane as usize], after);
+            if before != after {
+                before.map(|crowding| open.remove(&(crowding, id)));
+                after.map(|crowding| open.insert((crowding, id)));
+            }
+        }
+        Some(result)
+    }
+
+    pub(crate) fn get(&self, id: WorkerId) -> Option<&Worker> {
+        self.workers.get(&id).map(|entry| &entry.worker)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Worker> {
+        self.workers.values().map(|entry| &entry.worker)
+    }
+
+    pub(crate) fn has_room(&self, lane: Lane) -> bool {
+        !self.open[lane as usize].is_empty()
+    }
+
+    /// The workers that have room in `lane`, least crowded first.
+    pub(crate) fn open(&self, lane: Lane) -> impl Iterator<Item = &Worker> {
+        self.open[lane as usize].iter().map(|(_, id)| &self.workers[id].worker)
+    }
+
+    /// The worker that tasks of this affinity prefer, if one would not have to wait there.
+    pub(crate) fn home(&self, affinity: u64, lane: Lane) -> Option<&Worker> {
+        let (_, id) = self.ring.range((mix(affinity), WorkerId(0))..).next().or(self.ring.first())?;
+        let Entry { worker, crowding } = &self.workers[id];
+        (crowding[lane as usize].is_some() && worker.has_idle_core(lane)).then_some(worker)
+    }
+
+    pub(crate) fn capacity(&self) -> Capacity {
+        let workers = self.workers.len() as u32;
+        Capacity { workers, cores: self.cores, share_bytes: self.share_bytes / u64::from(workers.max(1)) }
+    }
+}
+
+fn ring_points(spec: &WorkerSpec) -> impl Iterator<Item = (u64, WorkerId)> {
+    (0..RING_POINTS).map(|point| (mix(mix(spec.home).wrapping_add(point)), spec.id))
+}
+
+/// Spreads neighbouring numbers over the whole ring.
+fn mix(number: u64) -> u64 {
+    const ODD: u64 = 0x9E37_79B9_7F4A_7C15;
+    let round = |number: u64| (number ^ (number >> 32)).wrapping_mul(ODD);
+    round(round(number.wrapping_add(ODD)))
+}

@@ -1,0 +1,175 @@
+//! What follows from time passing: silence, stragglers, and waits that have gone on too long.
+
+use std::time::Duration;
+
+use crossdock_protocol::messages::LEASE;
+use crossdock_protocol::{ErrorKind, TaskId, WorkerId};
+
+use crate::fairness::Lane;
+use crate::worker::{Attempt, Need};
+use crate::{AttemptCause, Command, Scheduler, WorkerState};
+
+pub const TICK: Duration = Duration::from_millis(50);
+
+/// A duplicate is always safe, so suspicion can be quick: a false alarm costs only some CPU.
+const SILENT_AFTER: Duration = Duration::from_millis(500);
+
+/// By now the worker's lease has run out, so it has stopped its attempts or will when it wakes.
+const EXPEL_AFTER: Duration = LEASE.saturating_add(Duration::from_secs(2));
+
+/// A longer gap between ticks means that we stood still ourselves, which is not the workers' silence.
+const OWN_STALL: Duration = Duration::from_millis(250);
+
+/// An express attempt that runs for this long was misjudged, and gives its slot back.
+const EXPRESS_OVERSTAY: Duration = Duration::from_secs(2);
+
+/// A straggler has taken this many times as long as its stage's winners, and `STRAGGLER_SLACK` more.
+const STRAGGLER_FACTOR: u32 = 3;
+const STRAGGLER_SLACK: Duration = Duration::from_millis(500);
+
+/// How long any attempt may take before it is duplicated, when there are no winners to compare with.
+const STRAGGLER_WITHOUT_PEERS: Duration = Duration::from_secs(10);
+
+/// How long queries wait with no worker at all.
+const WORKER_PATIENCE: Duration = Duration::from_secs(30);
+
+/// How long queries wait for a store.
+pub(crate) const STORE_PATIENCE: Duration = Duration::from_secs(120);
+
+impl Scheduler {
+    pub(crate) fn hear(&mut self, id: WorkerId, reaches_stores: bool, draining: bool) {
+        self.pool.change(id, |worker| worker.last_heard = self.now);
+        let state = match (reaches_stores, draining) {
+            (false, _) => WorkerState::CutOff,
+            (true, true) => WorkerState::Draining,
+            (true, false) => WorkerState::Active,
+        };
+        self.set_state(id, state);
+    }
+
+    pub(crate) fn tick(&mut self) {
+        let gap = self.now - std::mem::replace(&mut self.last_tick, self.now);
+        for id in self.worker_ids() {
+            if gap > OWN_STALL {
+                self.pool.change(id, |worker| worker.last_heard = self.now.min(worker.last_heard + gap));
+            }
+            self.check_silence(id);
+            self.review_claim(id);
+        }
+        while let Some(&(_, task)) = self.delayed.first().filter(|(due, _)| *due <= self.now) {
+            self.delayed.pop_first();
+            self.enqueue(task);
+        }
+        self.demote_overstayers();
+        // Cores are idle only if they stay so after every waiting task has had its chance.
+        self.dispatch();
+        self.duplicate_stragglers();
+        self.fail_the_unserved();
+    }
+
+    fn check_silence(&mut self, id: WorkerId) {
+        let Some(worker) = self.pool.get(id) else { return };
+        let silence = self.now - worker.last_heard;
+        if silence > SILENT_AFTER {
+            self.set_state(id, WorkerState::Silent);
+        }
+        if silence > EXPEL_AFTER {
+            self.commands.push(Command::Expel(id));
+            self.lose_worker(id);
+        }
+    }
+
+    /// The attempts of a worker in doubt keep running and may still win, but each gets a duplicate.
+    fn set_state(&mut self, id: WorkerId, state: WorkerState) {
+        let Some(worker) = self.pool.get(id).filter(|worker| worker.state != state) else { return };
+        let tasks: Vec<TaskId> = worker.attempts.iter().map(|attempt| attempt.id.task).collect();
+        self.pool.change(id, |worker| worker.state = state);
+        self.review_claim(id);
+        let cause = match state {
+            WorkerState::Active | WorkerState::Draining => return,
+            WorkerState::Silent => AttemptCause::WorkerSilent,
+            WorkerState::CutOff => AttemptCause::StoreUnreachable,
+        };
+        tasks.into_iter().for_each(|task| self.retry(task, cause));
+    }
+
+    fn demote_overstayers(&mut self) {
+        let now = self.now;
+        let overstays = |attempt: &Attempt| {
+            attempt.grant.lane == Lane::Express && now - attempt.started > EXPRESS_OVERSTAY
+        };
+        let hosts = self.pool.iter().filter(|worker| worker.attempts.iter().any(overstays));
+        for id in hosts.map(|worker| worker.spec.id).collect::<Vec<_>>() {
+            self.pool.change(id, |worker| {
+                for attempt in worker.attempts.iter_mut().filter(|attempt| overstays(attempt)) {
+                    attempt.grant.lane = Lane::Bulk;
+                }
+            });
+        }
+    }
+
+    fn duplicate_stragglers(&mut self) {
+        let has_idle_core = |worker: &&crate::worker::Worker| worker.has_idle_core(Lane::Bulk);
+        if !self.pool.open(Lane::Bulk).any(|worker| has_idle_core(&worker)) {
+            return;
+        }
+        let stragglers = self.pool.iter().flat_map(|worker| {
+            let late = worker.attempts.iter().filter(|attempt| self.is_straggler(attempt));
+            late.map(|attempt| (attempt.id.task, worker.spec.id))
+        });
+        for (id, slow) in stragglers.collect::<Vec<_>>() {
+            let others = self.pool.open(Lane::Bulk).filter(|worker| worker.spec.id != slow);
+            let Some(worker) = others.into_iter().find(has_idle_core) else { continue };
+            let (worker, grant) = (worker.spec.id, worker.grant_for(Need::Usual(Lane::Bulk)));
+            self.task(id).expect("a straggler is unsettled").wanted = Some(AttemptCause::Straggler);
+            self.start(id, worker, grant);
+        }
+    }
+
+    fn is_straggler(&self, attempt: &Attempt) -> bool {
+        let (id, elapsed) = (attempt.id.task, self.now - attempt.started);
+        if elapsed <= STRAGGLER_SLACK {
+            return false;
+        }
+        let Some(stage) = self.queries[&id.stage.query].stages.get(&id.stage.number) else { return false };
+        // A task that has had trouble is left alone: a duplicate would only meet the same trouble.
+        let is_plain = stage.unsettled.get(&id.number).is_some_and(|task| {
+            task.running.len() == 1
+                && task.wanted.is_none()
+                && task.need.is_none()
+                && task.failed_on.is_empty()
+        });
+        let limit = stage.usual_elapsed().map(|usual| usual * STRAGGLER_FACTOR + STRAGGLER_SLACK);
+        is_plain && elapsed > limit.unwrap_or(STRAGGLER_WITHOUT_PEERS)
+    }
+
+    fn fail_the_unserved(&mut self) {
+        if self.pool.iter().any(|worker| worker.state == WorkerState::Active) {
+            self.last_staffed = self.now;
+            return;
+        }
+        let (kind, patience, what, hint) =
+            if self.pool.iter().any(|worker| worker.state == WorkerState::CutOff) {
+                (
+                    ErrorKind::StoreUnavailable,
+                    STORE_PATIENCE,
+                    "reach the stores",
+                    "Check that the stores are running.",
+                )
+            } else {
+                (
+                    ErrorKind::NotEnoughWorkers,
+                    WORKER_PATIENCE,
+                    "take tasks",
+                    "Start workers, or see system.workers.",
+                )
+            };
+        let unserved = self.queries.iter().filter(|(_, query)| {
+            !query.ended && query.has_work() && self.now - self.last_staffed.max(query.started) > patience
+        });
+        for id in unserved.map(|(&id, _)| id).collect::<Vec<_>>() {
+            let message = format!("no worker has been able to {what} for {} s", patience.as_secs());
+            self.fail_query(id, kind.with(message).with_hint(hint));
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! One worker's slots and memory.
+//!
+//! Memory is divided so that neither lane can shut the other out: bulk attempts leave a reserve for
+//! express ones, and express attempts always leave one bulk share.
+
+use std::time::{Duration, Instant};
+
+use crossdock_protocol::{AttemptId, TaskId};
+
+use crate::fairness::Lane;
+use crate::{WorkerLoad, WorkerSpec, WorkerState};
+
+/// Operators are built to work in this much, spilling if they must.
+const MIN_SHARE_BYTES: u64 = 48 << 20;
+
+/// How much more memory an attempt gets each time that its task has run out.
+const GROWTH: u64 = 3;
+
+pub(crate) struct Worker {
+    pub(crate) spec: WorkerSpec,
+    pub(crate) state: WorkerState,
+    pub(crate) last_heard: Instant,
+    pub(crate) attempts: Vec<Attempt>,
+    /// A task that starts here as soon as there is room. Other bulk tasks stay away until then.
+    pub(crate) claim: Option<Claim>,
+    layout: Layout,
+}
+
+pub(crate) struct Attempt {
+    pub(crate) id: AttemptId,
+    pub(crate) grant: Grant,
+    pub(crate) started: Instant,
+    /// What its query was billed when it started.
+    pub(crate) prepaid: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Grant {
+    pub(crate) lane: Lane,
+    pub(crate) bytes: u64,
+    /// Nothing else runs on the worker meanwhile.
+    pub(crate) alone: bool,
+}
+
+/// What a task asks of a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// The lane's usual share.
+    Usual(Lane),
+    /// More than an earlier attempt's grant of this many bytes.
+    MoreThan(u64),
+    Alone,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Claim {
+    pub(crate) task: TaskId,
+    pub(crate) need: Need,
+}
+
+/// By lane.
+struct Layout {
+    slots: [usize; 2],
+    share_bytes: [u64; 2],
+    limit_bytes: [u64; 2],
+}
+
+impl Layout {
+    fn new(cores: u32, grantable: u64) -> Self {
+        let cores = u64::from(cores.max(1));
+        let least = MIN_SHARE_BYTES.min(grantable / 2).max(1);
+        // Attempts wait for I/O now and then, and a slot is empty for a round trip after each.
+        let bulk_slots = cores + cores.div_ceil(4);
+        // A worker too small for a reserve keeps its cores busy instead. Express tasks then go first.
+        let reserve = Some(grantable.saturating_sub(bulk_slots * least).min((grantable / 5).max(least)))
+            .filter(|&reserve| reserve >= least)
+            .unwrap_or(0);
+        let bulk_share = ((grantable - reserve) / bulk_slots).max(least);
+        let express_share = (reserve / cores).clamp(least, bulk_share);
+        Self {
+            slots: [2 * cores as usize, bulk_slots as usize],
+            share_bytes: [express_share, bulk_share],
+            limit_bytes: [grantable.saturating_sub(bulk_share), grantable - reserve],
+        }
+    }
+}
+
+impl Worker {
+    pub(crate) fn new(spec: WorkerSpec, now: Instant) -> Self {
+        let layout = Layout::new(spec.cores, spec.grantable_bytes);
+        Self { spec, state: WorkerState::Active, last_heard: now, attempts: Vec::new(), claim: None, layout }
+    }
+
+    pub(crate) fn load(&self) -> WorkerLoad {
+        let (attempts, granted_bytes) = (self.attempts.len() as u32, self.granted_bytes());
+        WorkerLoad { id: self.spec.id, state: self.state, attempts, granted_bytes }
+    }
+
+    pub(crate) fn bulk_share_bytes(&self) -> u64 {
+        self.layout.share_bytes[Lane::Bulk as usize]
+    }
+
+    /// Whether its attempts can be expected to finish.
+    pub(crate) fn is_responsive(&self) -> bool {
+        matches!(self.state, WorkerState::Active | WorkerState::Draining)
+    }
+
+    /// Whether an attempt of `lane` would have a core to itself. Bulk attempts yield to express ones.
+    pub(crate) fn has_idle_core(&self, lane: Lane) -> bool {
+        let rivals = match lane {
+            Lane::Express => self.in_lane(lane).0,
+            Lane::Bulk => self.attempts.len(),
+        };
+        rivals < self.spec.cores as usize
+    }
+
+    /// Lower is better. `None` if there is no room for a usual attempt of `lane`.
+    pub(crate) fn crowding(&self, lane: Lane) -> Option<u64> {
+        // Express attempts may pass a claim only while it waits for bulk attempts anyway.
+        let held = |claim: Claim| lane == Lane::Bulk || self.lane_has_room(self.grant_for(claim.need));
+        let open = self.state == WorkerState::Active && !self.claim.is_some_and(held);
+        let per_core = |attempts: usize| ((attempts as u64) << 10) / u64::from(self.spec.cores.max(1));
+        (open && self.has_room(self.grant_for(Need::Usual(lane))))
+            .then(|| (per_core(self.in_lane(lane).0) << 32) + per_core(self.attempts.len()))
+    }
+
+    pub(crate) fn grant_for(&self, need: Need) -> Grant {
+        let shared = |lane, bytes| Grant { lane, bytes, alone: false };
+        match need {
+            Need::Usual(lane) => shared(lane, self.layout.share_bytes[lane as usize]),
+            Need::MoreThan(bytes) if bytes * GROWTH <= self.layout.limit_bytes[Lane::Bulk as usize] => {
+                shared(Lane::Bulk, (bytes * GROWTH).max(self.bulk_share_bytes()))
+            }
+            Need::MoreThan(_) | Need::Alone => {
+                Grant { lane: Lane::Bulk, bytes: self.spec.grantable_bytes, alone: true }
+            }
+        }
+    }
+
+    pub(crate) fn has_room(&self, grant: Grant) -> bool {
+        self.lane_has_room(grant) && self.granted_bytes() + grant.bytes <= self.spec.grantable_bytes
+    }
+
+    fn lane_has_room(&self, grant: Grant) -> bool {
+        let ((attempts, bytes), lane) = (self.in_lane(grant.lane), grant.lane as usize);
+        if grant.alone {
+            return attempts == 0;
+        }
+        attempts < self.layout.slots[lane] && bytes + grant.bytes <= self.layout.limit_bytes[lane]
+    }
+
+    /// The number of attempts, and their memory.
+    fn in_lane(&self, lane: Lane) -> (usize, u64) {
+        let grants = self.attempts.iter().map(|attempt| attempt.grant).filter(|grant| grant.lane == lane);
+        grants.fold((0, 0), |(attempts, bytes), grant| (attempts + 1, bytes + grant.bytes))
+    }
+
+    fn granted_bytes(&self) -> u64 {
+        self.attempts.iter().map(|attempt| attempt.grant.bytes).sum()
+    }
+}
