@@ -149,11 +149,12 @@ async fn tend(
     dropped: CancellationToken,
 ) {
     let touch = async {
-        while shard.expires_uploads {
+        loop {
             tokio::time::sleep(TOUCH_INTERVAL).await;
-            let _ = shard.objects.put_part(&location, &id, TOUCHED_PART, PutPayload::new()).await;
+            if shard.expires_uploads {
+                let _ = shard.objects.put_part(&location, &id, TOUCHED_PART, PutPayload::new()).await;
+            }
         }
-        std::future::pending::<()>().await;
     };
     dropped.run_until_cancelled(touch).await;
     if !finished.is_cancelled() {

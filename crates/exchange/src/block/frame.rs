@@ -1,0 +1,92 @@
+//! What every block begins with, in little-endian order:
+//!
+//! ```text
+//! checksum: u64    XXH3 of all that follows, XOR the block's place
+//! length:   u32    of the whole block
+//! rows:     u32
+//! ```
+//!
+//! The place names a segment and an offset in it. So a sound block fails its check if it is
+//! repeated, moved, or served from another attempt's output. It is mixed in last, because a block
+//! is hashed while it is still in cache, long before the blocks in front of it are known.
+
+use std::ops::Range;
+
+use crossdock_protocol::{ErrorKind, Result, SegmentId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::damaged;
+
+pub const HEADER_BYTES: usize = 16;
+const CHECKSUM_BYTES: usize = 8;
+/// Leaves room for other blocks in a segment, whose offsets have 32 bits.
+const MOST_BYTES: usize = 1 << 31;
+
+#[derive(Clone, Copy)]
+pub struct Place(u64);
+
+impl Place {
+    /// Where every block is until it is [bound](bind).
+    pub const NOWHERE: Self = Self(0);
+
+    pub fn start_of(segment: SegmentId) -> Self {
+        let (attempt, task) = (segment.attempt, segment.attempt.task);
+        let query = task.stage.query;
+        let numbers = [task.stage.number, task.number, attempt.number, segment.number].map(u64::from);
+        let words = [query.epoch.0, query.number, numbers[0], numbers[1], numbers[2], numbers[3]];
+        Self(xxh3_64(words.map(u64::to_le_bytes).as_flattened()))
+    }
+
+    pub fn after(self, bytes: usize) -> Self {
+        Self(self.0.wrapping_add(bytes as u64))
+    }
+}
+
+/// A block that has passed its check.
+pub struct Frame<'a> {
+    pub rows: usize,
+    pub body: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    /// `block` must be as long as [`length`] says.
+    pub fn open(block: &'a [u8], place: Place) -> Result<Self> {
+        let (header, body) =
+            block.split_first_chunk::<HEADER_BYTES>().ok_or_else(|| damaged("it is too short"))?;
+        let header = u128::from_le_bytes(*header);
+        if header as u64 != xxh3_64(&block[CHECKSUM_BYTES..]) ^ place.0 {
+            return Err(damaged("its checksum is wrong"));
+        }
+        Ok(Self { rows: (header >> 96) as usize, body })
+    }
+}
+
+/// The length that the block at the start of `bytes` claims. `None` if its header is not all there.
+pub fn length(bytes: &[u8]) -> Option<usize> {
+    bytes.first_chunk().map(|header| (u128::from_le_bytes(*header) >> 64) as u32 as usize)
+}
+
+/// Makes room for a header, and returns where the block starts. The body goes after it.
+pub fn begin(output: &mut Vec<u8>) -> usize {
+    output.extend_from_slice(&[0; HEADER_BYTES]);
+    output.len() - HEADER_BYTES
+}
+
+/// Fills in the header, and returns where the block lies.
+pub fn end(output: &mut [u8], start: usize, rows: usize) -> Result<Range<usize>> {
+    let block = &mut output[start..];
+    let length = block.len();
+    if length > MOST_BYTES {
+        return Err(ErrorKind::OutOfRange.with("a batch of rows is larger than 2 GiB"));
+    }
+    block[8..12].copy_from_slice(&(length as u32).to_le_bytes());
+    block[12..16].copy_from_slice(&(rows as u32).to_le_bytes());
+    let checksum = xxh3_64(&block[CHECKSUM_BYTES..]);
+    block[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
+    Ok(start..start + length)
+}
+
+/// Moves a block from nowhere to `place`.
+pub fn bind(block: &mut [u8], place: Place) {
+    block.iter_mut().zip(place.0.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+}

@@ -1,0 +1,84 @@
+//! Fetches the bytes of spooled pieces in order, a bounded distance ahead of the decoder.
+//!
+//! Small pieces share a fetch and large ones span several, so every fetch is about the same size.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use crossdock_protocol::{ErrorKind, Piece, Result, SegmentId};
+use crossdock_resources::{AbortOnDropHandle, Resources};
+use crossdock_storage::Storage;
+
+use crate::spool;
+
+const FETCHES_AHEAD: usize = 3;
+const FEWEST_FETCH_BYTES: usize = 64 << 10;
+const MOST_FETCH_BYTES: usize = 2 << 20;
+const MOST_FETCH_RANGES: usize = 256;
+
+pub struct Fetcher {
+    storage: Storage,
+    resources: Resources,
+    fetch_bytes: u64,
+    total_bytes: u64,
+    wanted: VecDeque<(SegmentId, Range<u64>)>,
+    under_way: VecDeque<AbortOnDropHandle<Result<Vec<Bytes>>>>,
+    arrived: std::vec::IntoIter<Bytes>,
+}
+
+impl Fetcher {
+    pub fn new(pieces: &[Piece], storage: Storage, resources: Resources) -> Self {
+        let spooled = pieces.iter().filter(|piece| piece.inline.is_none() && piece.size.bytes > 0);
+        let range =
+            |piece: &Piece| u64::from(piece.offset)..u64::from(piece.offset) + u64::from(piece.size.bytes);
+        let wanted: VecDeque<_> = spooled.map(|piece| (piece.segment, range(piece))).collect();
+        Self {
+            storage,
+            fetch_bytes: (resources.memory_bytes() / 64).clamp(FEWEST_FETCH_BYTES, MOST_FETCH_BYTES) as u64,
+            total_bytes: wanted.iter().map(|(_, range)| range.end - range.start).sum(),
+            resources,
+            wanted,
+            under_way: VecDeque::new(),
+            arrived: Vec::new().into_iter(),
+        }
+    }
+
+    /// The most that is ever held: the fetches under way, and the one being decoded.
+    pub fn memory_bytes(&self) -> usize {
+        self.total_bytes.min((FETCHES_AHEAD as u64 + 1) * self.fetch_bytes) as usize
+    }
+
+    /// The next bytes, which are never empty and never reach into a second piece.
+    pub fn next(&mut self) -> Result<Bytes> {
+        loop {
+            if let Some(bytes) = self.arrived.next() {
+                return Ok(bytes);
+            }
+            while self.under_way.len() <= FETCHES_AHEAD && !self.wanted.is_empty() {
+                let (storage, ranges) = (self.storage.clone(), self.next_ranges());
+                self.under_way
+                    .push_back(self.resources.spawn(async move { storage.get_ranges(&ranges).await }));
+            }
+            let fetch = self.under_way.pop_front().ok_or_else(|| ErrorKind::Corrupt.with("it ends early"))?;
+            self.arrived = self.resources.join(fetch)?.into_iter();
+        }
+    }
+
+    fn next_ranges(&mut self) -> Vec<(String, Range<u64>)> {
+        let (mut ranges, mut room) = (Vec::new(), self.fetch_bytes);
+        while let Some((segment, range)) = self.wanted.front_mut() {
+            let end = range.end.min(range.start + room);
+            ranges.push((spool::segment_path(*segment), range.start..end));
+            room -= end - range.start;
+            range.start = end;
+            if range.is_empty() {
+                self.wanted.pop_front();
+            }
+            if room == 0 || ranges.len() == MOST_FETCH_RANGES {
+                break;
+            }
+        }
+        ranges
+    }
+}

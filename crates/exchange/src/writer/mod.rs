@@ -1,0 +1,169 @@
+//! Turns one attempt's rows into segments, within a bounded amount of memory.
+//!
+//! Rows pass three buffers. They are gathered until a *chunk* has enough for every extent to get a
+//! block of useful size, while still fitting a cache. The chunk is then encoded into the open
+//! *segment*. A full segment is uploaded while the next one fills. When memory is short, each step
+//! happens sooner, so segments get smaller and nothing spills.
+
+mod routing;
+mod segment;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, SchemaRef};
+use bytes::Bytes;
+use crossdock_plan::{BATCH_ROWS, Partitioning, batch_of, schema_of};
+use crossdock_protocol::{AttemptId, Manifest, Result};
+use crossdock_resources::{AbortOnDropHandle, Reservation, Resources};
+use crossdock_storage::Storage;
+pub use routing::FENCE_BYTES;
+use routing::Router;
+use segment::OpenSegment;
+
+use crate::block::Encoder;
+use crate::spool;
+
+/// Larger segments mean fewer pieces for consumers, but a longer upload after the last row.
+const MOST_SEGMENT_BYTES: usize = 32 << 20;
+const MOST_CHUNK_BYTES: usize = 32 << 20;
+/// Keeps a segment's row counts within 32 bits, even if its rows take no bytes.
+const MOST_SEGMENT_ROWS: usize = 1 << 31;
+
+pub struct Writer {
+    attempt: AttemptId,
+    schema: SchemaRef,
+    inline_bytes: usize,
+    storage: Storage,
+    resources: Resources,
+    reservation: Reservation,
+    router: Router,
+    chunk: Encoder,
+    segment: OpenSegment,
+    upload: Option<Upload>,
+    manifest: Manifest,
+}
+
+struct Upload {
+    task: AbortOnDropHandle<Result<()>>,
+    bytes: usize,
+}
+
+impl Writer {
+    /// If the whole output takes at most `inline_bytes`, it rides in the manifest and the store is
+    /// never touched.
+    pub fn new(
+        attempt: AttemptId,
+        types: &[DataType],
+        partitioning: &Partitioning,
+        inline_bytes: u32,
+        storage: Storage,
+        resources: Resources,
+    ) -> Result<Self> {
+        let schema = schema_of(types.iter().cloned());
+        Ok(Self {
+            attempt,
+            inline_bytes: inline_bytes as usize,
+            storage,
+            reservation: resources.reservation("the exchange's writer"),
+            resources,
+            router: Router::new(partitioning, types)?,
+            chunk: Encoder::new(&schema),
+            schema,
+            segment: OpenSegment::default(),
+            upload: None,
+            manifest: Manifest::default(),
+        })
+    }
+
+    pub fn write(&mut self, batch: &RecordBatch) -> Result<()> {
+        // Encoding trusts the types, so a batch of others must stop here.
+        let batch = batch_of(&self.schema, batch.columns().to_vec(), batch.num_rows())?;
+        for start in (0..batch.num_rows()).step_by(2 * BATCH_ROWS) {
+            self.resources.check()?;
+            let rows = batch.slice(start, (batch.num_rows() - start).min(2 * BATCH_ROWS));
+            self.router.route(&rows)?;
+            self.chunk.push(&rows)?;
+            self.make_room()?;
+        }
+        Ok(())
+    }
+
+    /// Returns once the store has every segment.
+    pub fn finish(mut self) -> Result<Manifest> {
+        self.encode_chunk()?;
+        if self.manifest.segments.is_empty()
+            && self.segment.rows() > 0
+            && self.segment.bytes() <= self.inline_bytes
+        {
+            let (mut segment, blocks) = self.segment.close(self.attempt.segment(0), &self.router);
+            segment.inline = Some(Bytes::from(blocks.concat()));
+            self.manifest.segments.push(segment);
+            return Ok(self.manifest);
+        }
+        self.start_upload()?;
+        self.finish_upload()?;
+        Ok(self.manifest)
+    }
+
+    fn make_room(&mut self) -> Result<()> {
+        let share = self.resources.memory_bytes();
+        if self.upload.as_ref().is_some_and(|upload| upload.task.is_finished()) {
+            self.finish_upload()?;
+        }
+        if self.chunk.rows() >= self.router.chunk_rows()
+            || self.chunk.memory_bytes() >= (share / 12).min(MOST_CHUNK_BYTES)
+        {
+            self.encode_chunk()?;
+        }
+        if self.segment.memory_bytes() >= (share / 10).min(MOST_SEGMENT_BYTES)
+            || self.segment.rows() >= MOST_SEGMENT_ROWS
+        {
+            self.start_upload()?;
+        }
+        if !self.reservation.try_resize(self.memory_bytes()) {
+            self.finish_upload()?;
+        }
+        if !self.reservation.try_resize(self.memory_bytes()) {
+            self.encode_chunk()?;
+            self.start_upload()?;
+        }
+        self.reservation.resize(self.memory_bytes())
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let uploading = self.upload.as_ref().map_or(0, |upload| upload.bytes);
+        self.router.memory_bytes() + self.chunk.memory_bytes() + self.segment.memory_bytes() + uploading
+    }
+
+    fn encode_chunk(&mut self) -> Result<()> {
+        if self.chunk.rows() == 0 {
+            return Ok(());
+        }
+        self.manifest.decoded_bytes += self.chunk.decoded_bytes() as u64;
+        let row_bytes = self.chunk.decoded_bytes() / self.chunk.rows();
+        let (rows, labels) = self.router.cut(row_bytes);
+        let mut bytes = Vec::new();
+        let spans = self.chunk.encode(&rows, &mut bytes)?;
+        self.segment.add(bytes, spans, labels);
+        Ok(())
+    }
+
+    fn start_upload(&mut self) -> Result<()> {
+        if self.segment.rows() == 0 {
+            return Ok(());
+        }
+        self.finish_upload()?;
+        let id = self.attempt.segment(self.manifest.segments.len() as u32);
+        let bytes = self.segment.memory_bytes();
+        let (segment, blocks) = self.segment.close(id, &self.router);
+        self.manifest.segments.push(segment);
+        let storage = self.storage.clone();
+        let task =
+            self.resources.spawn(async move { storage.put_chunks(&spool::segment_path(id), blocks).await });
+        self.upload = Some(Upload { task, bytes });
+        Ok(())
+    }
+
+    fn finish_upload(&mut self) -> Result<()> {
+        self.upload.take().map_or(Ok(()), |upload| self.resources.join(upload.task))
+    }
+}

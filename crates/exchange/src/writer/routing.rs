@@ -1,0 +1,201 @@
+//! Decides which rows of a chunk go into which block.
+
+use arrow::array::{RecordBatch, UInt32Array};
+use arrow::compute::take;
+use arrow::datatypes::DataType;
+use bytes::Bytes;
+use crossdock_keys::{KeyEncoder, hash_columns};
+use crossdock_plan::{BATCH_ROWS, Partitioning, SortKey};
+use crossdock_protocol::{ErrorKind, Result};
+
+use crate::block::EFFICIENT_ROWS;
+
+/// A fence is a sort key cut to this length. As range bounds are fences too, a key is on the same
+/// side of any bound as its own fence is.
+pub const FENCE_BYTES: usize = 64;
+
+/// No operator uses this seed, so the rows of one partition still spread over a hash table.
+const SEED: u64 = 0x6578_6368_616e_6765;
+/// A reader cannot make a batch smaller than a block.
+const MOST_BLOCK_BYTES: usize = 1 << 20;
+const FEWEST_SORTED_BLOCK_ROWS: usize = 32;
+
+/// What a segment needs to know about one block.
+pub struct Label {
+    /// Zero unless the output is hashed.
+    pub partition: u16,
+    pub rows: usize,
+    /// Sorted output only, and only where an extent may begin: the first row's fence.
+    pub first: Option<Bytes>,
+    /// Sorted output only, and at least on a chunk's last block: the last row's fence.
+    pub last: Option<Bytes>,
+}
+
+pub struct Router {
+    pub rule: Rule,
+    rows: usize,
+    /// The chunk's row numbers, block after block.
+    order: Vec<u32>,
+}
+
+pub enum Rule {
+    Whole,
+    Hash(Hashed),
+    Sorted(Sorted),
+}
+
+pub struct Hashed {
+    columns: Vec<usize>,
+    pub count: usize,
+    hashes: Vec<u64>,
+    /// One for each row of the chunk.
+    partitions: Vec<u16>,
+}
+
+pub struct Sorted {
+    columns: Vec<usize>,
+    encoder: KeyEncoder,
+    pub count: usize,
+    rows_seen: usize,
+    /// The rows of the chunk at which a block begins, with their fences.
+    starts: Vec<(usize, Bytes)>,
+    last: Option<Bytes>,
+}
+
+impl Router {
+    pub fn new(partitioning: &Partitioning, types: &[DataType]) -> Result<Self> {
+        let checked = |count: u32| match u16::try_from(count) {
+            Ok(1..) => Ok(count as usize),
+            _ => Err(ErrorKind::Internal.with(format!("cannot write {count} partitions"))),
+        };
+        let rule = match partitioning {
+            Partitioning::Whole => Rule::Whole,
+            Partitioning::Hash { columns, count } => Rule::Hash(Hashed {
+                columns: columns.clone(),
+                count: checked(*count)?,
+                hashes: Vec::new(),
+                partitions: Vec::new(),
+            }),
+            Partitioning::Sorted { keys, count } => Rule::Sorted(Sorted::new(keys, checked(*count)?, types)?),
+        };
+        Ok(Self { rule, rows: 0, order: Vec::new() })
+    }
+
+    pub fn chunk_rows(&self) -> usize {
+        match &self.rule {
+            Rule::Hash(hashed) => (hashed.count * EFFICIENT_ROWS).max(BATCH_ROWS),
+            Rule::Whole | Rule::Sorted(_) => BATCH_ROWS / 2,
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.rows.max(self.order.capacity()) * (size_of::<u32>() + size_of::<u16>())
+    }
+
+    /// Takes note of rows that are about to join the chunk. There is at least one.
+    pub fn route(&mut self, batch: &RecordBatch) -> Result<()> {
+        match &mut self.rule {
+            Rule::Whole => {}
+            Rule::Hash(hashed) => hashed.route(batch)?,
+            Rule::Sorted(sorted) => sorted.route(batch, self.rows)?,
+        }
+        self.rows += batch.num_rows();
+        Ok(())
+    }
+
+    /// Ends the chunk, and returns each block's rows and its label. No block is empty.
+    pub fn cut(&mut self, row_bytes: usize) -> (Vec<&[u32]>, Vec<Label>) {
+        let rows = std::mem::take(&mut self.rows);
+        let run = |partition, rows, first| Label { partition, rows, first, last: None };
+        self.order.clear();
+        self.order.extend(0..rows as u32);
+        let runs: Vec<Label> = match &mut self.rule {
+            Rule::Whole => vec![run(0, rows, None)],
+            Rule::Hash(hashed) => hashed
+                .sort(&mut self.order)
+                .into_iter()
+                .zip(0..)
+                .map(|(rows, number)| run(number, rows, None))
+                .collect(),
+            Rule::Sorted(sorted) => {
+                let starts = std::mem::take(&mut sorted.starts);
+                let ends = starts.iter().skip(1).map(|(start, _)| *start).chain([rows]);
+                starts
+                    .iter()
+                    .zip(ends)
+                    .map(|((start, fence), end)| run(0, end - start, Some(fence.clone())))
+                    .collect()
+            }
+        };
+        let most_rows = (MOST_BLOCK_BYTES / row_bytes.max(1)).clamp(1, BATCH_ROWS);
+        let (mut blocks, mut labels, mut rest) = (Vec::new(), Vec::new(), self.order.as_slice());
+        for mut label in runs {
+            for block in rest[..label.rows].chunks(most_rows) {
+                blocks.push(block);
+                labels.push(run(label.partition, block.len(), label.first.take()));
+            }
+            rest = &rest[label.rows..];
+        }
+        if let (Rule::Sorted(sorted), Some(label)) = (&mut self.rule, labels.last_mut()) {
+            label.last = sorted.last.take();
+        }
+        (blocks, labels)
+    }
+}
+
+impl Hashed {
+    fn route(&mut self, batch: &RecordBatch) -> Result<()> {
+        if self.count == 1 || self.columns.is_empty() {
+            self.partitions.resize(self.partitions.len() + batch.num_rows(), 0);
+            return Ok(());
+        }
+        let keys: Vec<_> = self.columns.iter().map(|&column| batch.column(column).clone()).collect();
+        hash_columns(&keys, SEED, &mut self.hashes)?;
+        let count = self.count as u32;
+        let partition_of = |hash: &u64| (((hash >> 32) * u64::from(count)) >> 32) as u16;
+        self.partitions.extend(self.hashes.iter().map(partition_of));
+        Ok(())
+    }
+
+    /// A stable counting sort of the row numbers by partition. Returns each partition's size.
+    fn sort(&mut self, order: &mut [u32]) -> Vec<usize> {
+        let mut sizes = vec![0; self.count];
+        self.partitions.iter().for_each(|&partition| sizes[usize::from(partition)] += 1);
+        let start = |total: &mut usize, size: &usize| Some(std::mem::replace(total, *total + size));
+        let mut next: Vec<usize> = sizes.iter().scan(0, start).collect();
+        for (row, &partition) in self.partitions.iter().enumerate() {
+            let next = &mut next[usize::from(partition)];
+            order[*next] = row as u32;
+            *next += 1;
+        }
+        self.partitions.clear();
+        sizes
+    }
+}
+
+impl Sorted {
+    fn new(keys: &[SortKey], count: usize, types: &[DataType]) -> Result<Self> {
+        let columns: Vec<usize> = keys.iter().map(|key| key.column).collect();
+        let key_types: Vec<_> = columns.iter().map(|&column| types[column].clone()).collect();
+        let keys: Vec<_> = keys.iter().enumerate().map(|(column, key)| SortKey { column, ..*key }).collect();
+        let encoder = KeyEncoder::sorting(&keys, &key_types)?;
+        Ok(Self { columns, encoder, count, rows_seen: 0, starts: Vec::new(), last: None })
+    }
+
+    /// The total is not known yet, so blocks grow with the rows seen: there are always several for
+    /// each extent, and only their first rows need a key.
+    fn route(&mut self, batch: &RecordBatch, first_row: usize) -> Result<()> {
+        self.rows_seen += batch.num_rows();
+        let step = (self.rows_seen / (4 * self.count)).clamp(FEWEST_SORTED_BLOCK_ROWS, BATCH_ROWS / 8);
+        let starts = (0..batch.num_rows()).step_by(step);
+        let rows =
+            UInt32Array::from_iter_values(starts.clone().chain([batch.num_rows() - 1]).map(|row| row as u32));
+        let keys = self.columns.iter().map(|&column| take(batch.column(column), &rows, None));
+        let keys = self.encoder.encode(&keys.collect::<Result<Vec<_>, _>>()?)?;
+        let mut fences =
+            keys.iter().map(|key| Bytes::copy_from_slice(&key.data()[..key.data().len().min(FENCE_BYTES)]));
+        self.last = fences.next_back();
+        self.starts.extend(starts.map(|start| first_row + start).zip(fences));
+        Ok(())
+    }
+}
