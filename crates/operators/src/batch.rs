@@ -3,13 +3,19 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, GenericByteViewArray, RecordBatch, UInt32Array, make_array};
-use arrow::compute::{interleave, take};
+use arrow::compute::{concat, interleave, take};
 use arrow::datatypes::{ByteViewType, DataType, SchemaRef};
 use crossdock_plan::{BATCH_ROWS, batch_of};
 use crossdock_protocol::Result;
+use crossdock_resources::Resources;
 
 /// The size that a batch should stay under, however wide its rows.
 pub(crate) const BATCH_BYTES: usize = 2 << 20;
+
+/// [`BATCH_BYTES`], or less in a share so small that such batches would crowd it.
+pub(crate) fn batch_bytes(resources: &Resources) -> usize {
+    BATCH_BYTES.min(resources.memory_bytes() / 16)
+}
 
 /// Roughly what an array costs beyond its buffers.
 const ARRAY_OVERHEAD_BYTES: usize = 160;
@@ -43,16 +49,20 @@ pub(crate) fn rows_within(batch_bytes: usize, bytes: usize, rows: usize) -> usiz
     (batch_bytes / (bytes / rows.max(1)).max(1)).clamp(1, BATCH_ROWS)
 }
 
-/// A copy that keeps nothing else alive. A slice, or a string view, may pin far more than it shows.
+/// The same rows, keeping little else alive. A slice, or a string view, may pin far more than it shows.
 pub(crate) fn detach(batch: &RecordBatch) -> Result<RecordBatch> {
-    let columns = batch.columns().iter().map(|column| detach_column(column)).collect::<Result<_>>()?;
+    let columns = batch.columns().iter().map(detach_column).collect::<Result<_>>()?;
     batch_of(batch.schema_ref(), columns, batch.num_rows())
 }
 
-pub(crate) fn detach_column(column: &dyn Array) -> Result<ArrayRef> {
-    let (first, rest) = (column.slice(0, 0), column);
-    // Of a single array, `concat` returns a slice.
-    own_strings(arrow::compute::concat(&[first.as_ref(), rest])?)
+pub(crate) fn detach_column(column: &ArrayRef) -> Result<ArrayRef> {
+    let column = own_strings(column.clone())?;
+    let bytes = column_bytes(&column);
+    if column.get_buffer_memory_size() <= bytes + bytes / 16 {
+        return Ok(column);
+    }
+    // Of a single array, `concat` would make no copy.
+    own_strings(concat(&[&column.slice(0, 0), &column])?)
 }
 
 /// Gives a freshly gathered column its own copy of the strings that it refers to.
@@ -108,4 +118,9 @@ pub(crate) fn split(batch: RecordBatch, limit_bytes: usize) -> Vec<RecordBatch> 
 
 pub(crate) fn pick(batch: &RecordBatch, columns: &[usize]) -> Vec<ArrayRef> {
     columns.iter().map(|&column| batch.column(column).clone()).collect()
+}
+
+/// `bytes`, as [`bytes_of`] gave them, without the overhead that does not grow with the rows.
+pub(crate) fn value_bytes(batch: &RecordBatch, bytes: usize) -> usize {
+    bytes.saturating_sub(ARRAY_OVERHEAD_BYTES * batch.num_columns())
 }

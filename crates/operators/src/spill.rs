@@ -72,6 +72,10 @@ impl Spill {
         self.rows
     }
 
+    pub fn blocks(&self) -> usize {
+        self.blocks.len()
+    }
+
     /// What all the rows would take in memory.
     pub fn bytes(&self) -> usize {
         self.bytes
@@ -148,8 +152,10 @@ impl Partitions {
             self.waiting_rows[(((hash >> 32) * count) >> 32) as usize].push((self.waiting.len(), row));
         }
         let index_bytes = 2 * size_of::<(usize, usize)>() * batch.num_rows();
-        self.waiting_bytes += batch.get_array_memory_size() + index_bytes;
-        self.waiting.push(batch.clone());
+        let bytes = batch::bytes_of(batch);
+        let pins_more = batch.get_array_memory_size() > 2 * bytes;
+        self.waiting.push(if pins_more { batch::detach(batch)? } else { batch.clone() });
+        self.waiting_bytes += bytes + index_bytes;
         if self.waiting_bytes >= self.buffer_bytes { self.flush() } else { Ok(()) }
     }
 

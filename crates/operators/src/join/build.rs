@@ -1,0 +1,93 @@
+//! Collects the build side within its reservation, and lays each column out in one piece.
+
+use arrow::array::{Array, ArrayRef, RecordBatch, new_empty_array};
+use arrow::compute::concat;
+use crossdock_plan::{Side, batch_of};
+use crossdock_protocol::Result;
+use crossdock_resources::{Reservation, Resources};
+
+use super::index::Index;
+use super::shape::Shape;
+use super::slots::MOST_ROWS;
+use crate::batch;
+
+#[derive(Default)]
+pub(super) struct BuildRows {
+    batches: Vec<RecordBatch>,
+    rows: usize,
+    bytes: usize,
+    set_aside_bytes: usize,
+}
+
+/// An indexed build side.
+pub(super) struct Build {
+    pub side: Side,
+    pub rows: RecordBatch,
+    pub index: Index,
+    pub bytes: usize,
+}
+
+impl BuildRows {
+    /// The index's room also serves, before the index is made, for the column being put together.
+    pub fn bytes_needed(bytes: usize, rows: usize) -> usize {
+        bytes + rows * (Index::MOST_BYTES_PER_ROW + size_of::<bool>())
+    }
+
+    /// Keeps `bytes` of the reservation for something else.
+    pub fn set_aside(&mut self, bytes: usize) {
+        self.set_aside_bytes = bytes;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rows == 0
+    }
+
+    /// The reservation is never made smaller, so that room won for one partition is kept for the next.
+    pub fn try_push(&mut self, batch: &RecordBatch, memory: &mut Reservation) -> Result<bool> {
+        let fits = self.rows + batch.num_rows() <= MOST_ROWS && self.needed_with(batch) <= memory.available();
+        if fits {
+            self.push(batch, memory)?;
+        }
+        Ok(fits)
+    }
+
+    pub fn push(&mut self, batch: &RecordBatch, memory: &mut Reservation) -> Result<()> {
+        memory.resize(self.needed_with(batch).max(memory.bytes()))?;
+        self.rows += batch.num_rows();
+        self.bytes += batch::bytes_of(batch);
+        self.batches.push(batch::detach(batch)?);
+        Ok(())
+    }
+
+    fn needed_with(&self, batch: &RecordBatch) -> usize {
+        self.set_aside_bytes
+            + Self::bytes_needed(self.bytes + batch::bytes_of(batch), self.rows + batch.num_rows())
+    }
+
+    pub fn into_batches(self) -> Vec<RecordBatch> {
+        self.batches
+    }
+
+    pub fn finish(self, shape: &Shape, side: Side, resources: &Resources) -> Result<Build> {
+        let schema = &shape.side(side).schema;
+        let mut parts: Vec<Vec<ArrayRef>> = vec![Vec::new(); schema.fields().len()];
+        for batch in self.batches {
+            parts.iter_mut().zip(batch.columns()).for_each(|(parts, column)| parts.push(column.clone()));
+        }
+        // Each column's parts are freed before the next is copied.
+        let columns = parts.into_iter().zip(schema.fields()).map(|(parts, field)| {
+            resources.check()?;
+            let parts: Vec<&dyn Array> = parts.iter().map(AsRef::as_ref).collect();
+            Ok(if parts.is_empty() { new_empty_array(field.data_type()) } else { concat(&parts)? })
+        });
+        let rows = batch_of(schema, columns.collect::<Result<_>>()?, self.rows)?;
+        let index = Index::new(&shape.keys(side, &rows), &shape.nulls_match, self.rows, resources)?;
+        Ok(Build { side, rows, index, bytes: self.bytes })
+    }
+}
+
+impl Build {
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes + self.index.memory_bytes() + self.rows.num_rows() * size_of::<bool>()
+    }
+}

@@ -1,0 +1,225 @@
+//! Finds the build rows that have a key.
+//!
+//! A lookup gives the first such row. If any key repeats, the rows of each key are also listed side
+//! by side, so that a key with a million rows is read in order rather than along a chain.
+
+use std::ops::Range;
+
+use arrow::array::{Array, ArrayRef, DynComparator, make_comparator};
+use arrow::buffer::NullBuffer;
+use arrow::compute::SortOptions;
+use crossdock_keys::{hash_columns, normalize};
+use crossdock_plan::BATCH_ROWS;
+use crossdock_protocol::Result;
+use crossdock_resources::Resources;
+
+use super::slots::{NO_ROW, Slots};
+use super::words::{NO_WORD, Packing, hash_word};
+
+const SEED: u64 = 0x6a09_e667_f3bc_c908;
+
+/// A direct table this small is worth having however few its rows.
+const SMALL_TABLE_WORDS: u64 = 1 << 14;
+
+pub(super) struct Index {
+    table: Table,
+    /// `None` if no key repeats.
+    pub groups: Option<Groups>,
+    // Buffers for a lookup.
+    words: Vec<u64>,
+    hashes: Vec<u64>,
+    found: Vec<u32>,
+}
+
+enum Table {
+    /// Integer keys in a narrow range, or no keys at all: the word is the place.
+    Direct { packing: Packing, rows: Vec<u32> },
+    /// Integer keys in a wide range.
+    Words { packing: Packing, words: Vec<u64>, slots: Slots },
+    /// Any keys. They are held normalised.
+    Columns { keys: Vec<ArrayRef>, slots: Slots },
+}
+
+pub(super) struct Groups {
+    /// For the first row of each key, where in `members` that key's rows are.
+    pub spans: Vec<Range<u32>>,
+    pub members: Vec<u32>,
+}
+
+/// The probe rows that found their key, in order, and the first build row for each.
+#[derive(Default)]
+pub(super) struct Hits {
+    pub probe: Vec<u32>,
+    pub first: Vec<u32>,
+}
+
+impl Index {
+    /// Slots and words, the groups, and each row's first row while the groups are made.
+    pub const MOST_BYTES_PER_ROW: usize = Slots::BYTES_PER_ROW + 8 + 12 + 4;
+
+    pub fn new(keys: &[ArrayRef], nulls_match: &[bool], rows: usize, resources: &Resources) -> Result<Self> {
+        let mut table = match Packing::new(keys, nulls_match) {
+            Some(packing) if packing.words <= SMALL_TABLE_WORDS.max(5 * rows as u64) => {
+                Table::Direct { rows: vec![NO_ROW; packing.words as usize], packing }
+            }
+            Some(packing) => {
+                Table::Words { packing, words: Vec::with_capacity(rows), slots: Slots::new(rows) }
+            }
+            None => Table::Columns { keys: keys.iter().map(normalize).collect(), slots: Slots::new(rows) },
+        };
+        let mut firsts = Vec::with_capacity(rows);
+        for start in (0..rows).step_by(BATCH_ROWS) {
+            resources.check()?;
+            let count = BATCH_ROWS.min(rows - start);
+            let keys: Vec<_> = keys.iter().map(|key| key.slice(start, count)).collect();
+            table.insert(&keys, nulls_match, start as u32..(start + count) as u32, &mut firsts)?;
+        }
+        let repeats = firsts.iter().zip(0..).any(|(&first, row)| first != row && first != NO_ROW);
+        let groups = repeats.then(|| Groups::new(&firsts, resources)).transpose()?;
+        Ok(Self { table, groups, words: Vec::new(), hashes: Vec::new(), found: Vec::new() })
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let table = match &self.table {
+            Table::Direct { rows, .. } => size_of_val(rows.as_slice()),
+            Table::Words { words, slots, .. } => size_of_val(words.as_slice()) + slots.memory_bytes(),
+            Table::Columns { keys, slots } => keys[0].len() * size_of::<f64>() + slots.memory_bytes(),
+        };
+        let groups =
+            self.groups.as_ref().map(|groups| size_of_val(&*groups.spans) + size_of_val(&*groups.members));
+        table + groups.unwrap_or(0)
+    }
+
+    pub fn find(&mut self, keys: &[ArrayRef], rows: usize) -> Result<Hits> {
+        let Self { words: wanted, hashes, found, .. } = self;
+        match &self.table {
+            Table::Direct { packing, rows: places } => {
+                packing.pack(keys, rows, wanted);
+                found.clear();
+                found.extend(wanted.iter().map(|&word| places.get(word as usize).copied().unwrap_or(NO_ROW)));
+            }
+            Table::Words { packing, words, slots } => {
+                packing.pack(keys, rows, wanted);
+                hashes.clear();
+                hashes.extend(wanted.iter().map(|&word| hash_word(word)));
+                slots.find(hashes, found, |position, row| wanted[position] == words[row as usize]);
+            }
+            Table::Columns { keys: held, slots } => {
+                hash_columns(keys, SEED, hashes)?;
+                let equality = Equality::new(keys, held)?;
+                slots.find(hashes, found, |position, row| equality.holds(position, row));
+            }
+        }
+        Ok(Hits::among(found))
+    }
+}
+
+impl Table {
+    /// Adds each row's first row to `firsts`. A row that can match nothing is left out of the
+    /// table, so a lookup need not treat nulls specially.
+    fn insert(
+        &mut self,
+        keys: &[ArrayRef],
+        nulls_match: &[bool],
+        rows: Range<u32>,
+        firsts: &mut Vec<u32>,
+    ) -> Result<()> {
+        let (mut packed, mut hashes) = (Vec::new(), Vec::new());
+        match self {
+            Self::Direct { packing, rows: places } => {
+                packing.pack(keys, rows.len(), &mut packed);
+                firsts.extend(packed.iter().zip(rows).map(|(&word, row)| {
+                    places.get_mut(word as usize).map_or(NO_ROW, |first| {
+                        *first = row.min(*first);
+                        *first
+                    })
+                }));
+            }
+            Self::Words { packing, words, slots } => {
+                packing.pack(keys, rows.len(), &mut packed);
+                words.extend_from_slice(&packed);
+                hashes.extend(packed.iter().map(|&word| hash_word(word)));
+                slots.warm(&hashes);
+                firsts.extend(packed.iter().zip(&hashes).zip(rows).map(|((&word, &hash), row)| match word {
+                    NO_WORD => NO_ROW,
+                    _ => slots.insert(hash, row, |other| words[other as usize] == word),
+                }));
+            }
+            Self::Columns { keys: held, slots } => {
+                hash_columns(keys, SEED, &mut hashes)?;
+                slots.warm(&hashes);
+                let equality = Equality::new(keys, held)?;
+                let strict = keys.iter().zip(nulls_match).filter(|(_, nulls_match)| !**nulls_match);
+                let nulls = strict.fold(None, |nulls, (key, _)| {
+                    NullBuffer::union(nulls.as_ref(), key.logical_nulls().as_ref())
+                });
+                firsts.extend(hashes.iter().zip(rows).enumerate().map(|(position, (&hash, row))| {
+                    if nulls.as_ref().is_some_and(|nulls| nulls.is_null(position)) {
+                        return NO_ROW;
+                    }
+                    slots.insert(hash, row, |other| equality.holds(position, other))
+                }));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Compares the keys of a batch with the build side's. Null equals null.
+struct Equality(Vec<DynComparator>);
+
+impl Equality {
+    fn new(keys: &[ArrayRef], held: &[ArrayRef]) -> Result<Self> {
+        let comparator =
+            |(key, held): (_, &ArrayRef)| make_comparator(&normalize(key), held, SortOptions::default());
+        Ok(Self(keys.iter().zip(held).map(comparator).collect::<Result<_, _>>()?))
+    }
+
+    fn holds(&self, position: usize, row: u32) -> bool {
+        self.0.iter().all(|compare| compare(position, row as usize).is_eq())
+    }
+}
+
+impl Groups {
+    /// A counting sort of the rows by their first rows.
+    fn new(firsts: &[u32], resources: &Resources) -> Result<Self> {
+        let mut spans = vec![0..0; firsts.len()];
+        for chunk in firsts.chunks(BATCH_ROWS) {
+            resources.check()?;
+            chunk.iter().filter(|&&first| first != NO_ROW).for_each(|&first| spans[first as usize].end += 1);
+        }
+        let mut total = 0;
+        for span in &mut spans {
+            total += std::mem::replace(span, total..total).end;
+        }
+        let mut members = vec![0; total as usize];
+        for (chunk, start) in firsts.chunks(BATCH_ROWS).zip((0..).step_by(BATCH_ROWS)) {
+            resources.check()?;
+            for (&first, row) in chunk.iter().zip(start..).filter(|&(&first, _)| first != NO_ROW) {
+                let span = &mut spans[first as usize];
+                members[span.end as usize] = row;
+                span.end += 1;
+            }
+        }
+        Ok(Self { spans, members })
+    }
+
+    pub fn of(&self, first: u32) -> &[u32] {
+        let span = &self.spans[first as usize];
+        &self.members[span.start as usize..span.end as usize]
+    }
+}
+
+impl Hits {
+    fn among(found: &[u32]) -> Self {
+        let (mut probe, mut first) = (vec![0; found.len()], vec![0; found.len()]);
+        let mut count = 0;
+        for (position, &row) in found.iter().enumerate() {
+            (probe[count], first[count]) = (position as u32, row);
+            count += usize::from(row != NO_ROW);
+        }
+        probe.truncate(count);
+        first.truncate(count);
+        Self { probe, first }
+    }
+}

@@ -1,0 +1,145 @@
+//! A summary of the build side's keys, with which a scan drops rows that cannot match.
+//!
+//! Integers in a narrow range get an exact bitmap, and anything else a Bloom filter. A filter that
+//! drops little costs more than it saves, so it then lets most batches through untested, and tests
+//! a few in case the data changes.
+
+use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use arrow::array::{Array, ArrayRef, BooleanArray};
+use arrow::buffer::BooleanBuffer;
+use crossdock_keys::hash_columns;
+use crossdock_plan::{BATCH_ROWS, KeyFilter};
+use crossdock_protocol::Result;
+use crossdock_resources::Resources;
+use datafusion_common::ScalarValue;
+
+use super::words::{hash_word, integers, range_of};
+
+const SEED: u64 = 0xbb67_ae85_84ca_a73b;
+
+/// With three bits set in one word, about 1% of absent keys pass.
+const BLOOM_BITS_PER_KEY: usize = 16;
+
+/// A bitmap this small stays in the cache, so it is used however few of its bits are set.
+const SMALL_BITMAP_BITS: u64 = 1 << 23;
+
+/// After a batch of which less than a quarter was dropped, this many rows are not tested.
+const REST_ROWS: usize = 16 * BATCH_ROWS;
+
+#[derive(Debug)]
+pub(super) struct BuildKeys {
+    bounds: Option<(ScalarValue, ScalarValue)>,
+    /// With it, `words` has a bit for each value from this one on. Without, it is a Bloom filter.
+    bitmap_start: Option<i64>,
+    words: Vec<u64>,
+    rows_to_rest: AtomicUsize,
+}
+
+impl BuildKeys {
+    /// `None` if it would take more than `room_bytes`.
+    pub fn new(keys: &ArrayRef, room_bytes: usize, resources: &Resources) -> Result<Option<Self>> {
+        let range = range_of(keys).filter(|range| !range.is_empty());
+        let most_bits = SMALL_BITMAP_BITS.max(64 * keys.len() as u64).min(8 * room_bytes as u64);
+        let narrow = range.clone().filter(|range| range.end().abs_diff(*range.start()) < most_bits);
+        let bits = match &narrow {
+            Some(range) => range.end().abs_diff(*range.start()) as usize,
+            None => keys.len() * BLOOM_BITS_PER_KEY,
+        };
+        if bits / 8 > room_bytes {
+            return Ok(None);
+        }
+        let mut filter = Self {
+            bounds: range.map(|range| bounds(keys, range)).transpose()?,
+            bitmap_start: narrow.map(|range| *range.start()),
+            words: vec![0; bits / 64 + 1],
+            rows_to_rest: AtomicUsize::new(0),
+        };
+        for start in (0..keys.len()).step_by(BATCH_ROWS) {
+            resources.check()?;
+            filter.insert(&keys.slice(start, BATCH_ROWS.min(keys.len() - start)))?;
+        }
+        Ok(Some(filter))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(self.words.as_slice())
+    }
+
+    /// Whatever lies under a null may be inserted too, which is harmless.
+    fn insert(&mut self, keys: &ArrayRef) -> Result<()> {
+        let length = self.words.len();
+        let mut set =
+            |(word, bits): (usize, u64)| self.words.get_mut(word).into_iter().for_each(|word| *word |= bits);
+        match self.bitmap_start.zip(integers(keys)) {
+            Some((start, values)) => values.iter().for_each(|&value| set(bitmap_place(value, start))),
+            None => hashes(keys)?.into_iter().for_each(|hash| set(bloom_place(hash, length))),
+        }
+        Ok(())
+    }
+
+    fn test(&self, keys: &ArrayRef) -> Result<BooleanBuffer> {
+        let words = self.words.as_slice();
+        let has = |(word, bits): (usize, u64)| words.get(word).copied().unwrap_or(0) & bits == bits;
+        Ok(match self.bitmap_start.and_then(|start| Some((start, integers(keys)?))) {
+            Some((start, values)) => {
+                BooleanBuffer::collect_bool(values.len(), |row| has(bitmap_place(values[row], start)))
+            }
+            None => {
+                let hashes = hashes(keys)?;
+                BooleanBuffer::collect_bool(hashes.len(), |row| has(bloom_place(hashes[row], words.len())))
+            }
+        })
+    }
+}
+
+impl KeyFilter for BuildKeys {
+    fn bounds(&self) -> Option<(ScalarValue, ScalarValue)> {
+        self.bounds.clone()
+    }
+
+    fn may_match(&self, keys: &ArrayRef) -> Result<BooleanArray> {
+        let rows_to_rest = self.rows_to_rest.load(Relaxed);
+        if rows_to_rest > 0 {
+            self.rows_to_rest.store(rows_to_rest.saturating_sub(keys.len()), Relaxed);
+            return Ok(BooleanArray::new(BooleanBuffer::new_set(keys.len()), None));
+        }
+        let mut passed = self.test(keys)?;
+        if let Some(nulls) = keys.logical_nulls() {
+            passed = &passed & nulls.inner();
+        }
+        if 4 * passed.count_set_bits() > 3 * keys.len() {
+            self.rows_to_rest.store(REST_ROWS.min(16 * keys.len()), Relaxed);
+        }
+        Ok(BooleanArray::new(passed, None))
+    }
+}
+
+fn bounds(keys: &ArrayRef, range: RangeInclusive<i64>) -> Result<(ScalarValue, ScalarValue)> {
+    let values = integers(keys).unwrap_or_default();
+    let scalar = |bound: i64| {
+        let row = (0..values.len()).find(|&row| values[row] == bound && keys.is_valid(row));
+        ScalarValue::try_from_array(keys, row.unwrap_or_default())
+    };
+    Ok((scalar(*range.start())?, scalar(*range.end())?))
+}
+
+fn hashes(keys: &ArrayRef) -> Result<Vec<u64>> {
+    if let Some(values) = integers(keys) {
+        return Ok(values.iter().map(|&value| hash_word(value as u64)).collect());
+    }
+    let mut hashes = Vec::new();
+    hash_columns(std::slice::from_ref(keys), SEED, &mut hashes)?;
+    Ok(hashes)
+}
+
+fn bitmap_place(value: i64, start: i64) -> (usize, u64) {
+    let offset = value.wrapping_sub(start) as u64;
+    ((offset / 64) as usize, 1 << (offset % 64))
+}
+
+fn bloom_place(hash: u64, words: usize) -> (usize, u64) {
+    let bit = |shift: u32| 1 << ((hash >> shift) % 64);
+    ((((hash >> 32) * words as u64) >> 32) as usize, bit(14) | bit(20) | bit(26))
+}

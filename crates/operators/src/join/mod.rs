@@ -1,0 +1,258 @@
+//! One hash join, for every kind of join, with or without keys.
+//!
+//! The build side is read into memory and indexed, and the probe side streams past it. If the build
+//! side does not fit, both sides are partitioned to disk, and each pair of partitions is joined in
+//! the same way, with whichever is smaller as its build side. A pair that still does not fit is
+//! partitioned again on a fresh hash. When that stops helping, because one key is large on both
+//! sides or there are no keys, the build side is taken a chunk at a time.
+
+mod build;
+mod candidates;
+mod index;
+mod key_filter;
+mod probe;
+mod shape;
+mod slots;
+mod words;
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use crossdock_plan::{Batches, Join, Side};
+use crossdock_protocol::Result;
+use crossdock_resources::{Reservation, Resources};
+
+use self::build::BuildRows;
+use self::probe::{Chunk, Probe};
+use self::shape::{Shape, Source};
+use crate::batch;
+use crate::pipeline::{Pipeline, PromisedFilter, move_filters, stream};
+use crate::spill::{Partitions, Spill};
+
+/// The number of partitions when the size of the input is not known, and the most when it is.
+const FAN_OUT: usize = 32;
+
+/// More than this makes the blocks of a partition no more efficient.
+const PARTITION_BUFFER_BYTES: usize = 8 << 20;
+
+pub(crate) fn open(
+    plan: &Join,
+    filters: Vec<PromisedFilter>,
+    schema: SchemaRef,
+    pipeline: &Pipeline,
+) -> Result<Batches> {
+    let shape = Arc::new(Shape::new(plan, schema)?);
+    let (build_side, probe_side) = (plan.build, plan.build.other());
+    // Dropping a row early must not turn a row of the other side into an unmatched one that is kept.
+    let inherited = |side: Side| {
+        move_filters(filters.clone(), |column| match shape.output[column] {
+            Source::Column(from, index) if from == side && !plan.kind.keeps_unmatched(side.other()) => {
+                Some(index)
+            }
+            _ => None,
+        })
+    };
+    let filtering_keys =
+        plan.keys.iter().filter(|key| !key.nulls_match && !plan.kind.keeps_unmatched(probe_side));
+    let promises: Vec<_> = filtering_keys
+        .map(|key| {
+            (
+                key.column(build_side),
+                PromisedFilter { column: key.column(probe_side), filter: Arc::default() },
+            )
+        })
+        .collect();
+    let mut probe_filters = inherited(probe_side);
+    probe_filters.extend(promises.iter().map(|(_, promise)| promise.clone()));
+
+    let inputs = Inputs {
+        build_side,
+        build: pipeline.open_filtered(plan.side(build_side), inherited(build_side))?,
+        probe: pipeline.open_filtered(plan.side(probe_side), probe_filters)?,
+        promises,
+    };
+    let mut join = HashJoin {
+        memory: pipeline.resources.reservation("join"),
+        resources: pipeline.resources.clone(),
+        shape,
+        inputs: Some(inputs),
+        pending: Vec::new(),
+        pair: None,
+        probe: None,
+        ready: Vec::new().into_iter(),
+    };
+    Ok(stream(move || join.next()))
+}
+
+struct HashJoin {
+    shape: Arc<Shape>,
+    resources: Resources,
+    memory: Reservation,
+    inputs: Option<Inputs>,
+    /// Partitions on disk that are yet to be joined.
+    pending: Vec<Pair>,
+    /// The pair whose build side is being taken in chunks, and its first block not yet taken.
+    pair: Option<(Pair, usize)>,
+    probe: Option<Probe>,
+    ready: std::vec::IntoIter<RecordBatch>,
+}
+
+struct Inputs {
+    build_side: Side,
+    build: Batches,
+    probe: Batches,
+    /// Filters for the probe side, each with the build column that it is to be made from.
+    promises: Vec<(usize, PromisedFilter)>,
+}
+
+/// The rows of both sides that have some range of hashes.
+struct Pair {
+    build_side: Side,
+    build: Spill,
+    probe: Spill,
+    /// How often these rows have been partitioned.
+    level: u32,
+    /// Whether the last partitioning made the build side clearly smaller.
+    shrank: bool,
+}
+
+impl HashJoin {
+    fn next(&mut self) -> Result<Option<RecordBatch>> {
+        loop {
+            if let Some(batch) = self.ready.next() {
+                return Ok(Some(batch));
+            }
+            if let Some(probe) = &mut self.probe
+                && let Some(batch) = probe.next()?
+            {
+                self.ready = batch::split(batch, batch::batch_bytes(&self.resources)).into_iter();
+                continue;
+            }
+            let chunk = self.probe.take().and_then(Probe::into_next_chunk);
+            if let Some(inputs) = self.inputs.take() {
+                self.start(inputs)?;
+            } else if let Some(((pair, block), chunk)) = self.pair.take().zip(chunk) {
+                self.start_chunk(pair, block, chunk)?;
+            } else if let Some(pair) = self.pending.pop() {
+                self.start_pair(pair)?;
+            } else {
+                return Ok(None);
+            }
+        }
+    }
+
+    fn start(&mut self, Inputs { build_side, mut build, probe, promises }: Inputs) -> Result<()> {
+        let mut rows = BuildRows::default();
+        while let Some(batch) = build.next().transpose()? {
+            if !rows.try_push(&batch, &mut self.memory)? {
+                let build = rows.into_batches().into_iter().chain([batch]).map(Ok).chain(build);
+                let count = if self.shape.nulls_match.is_empty() { 1 } else { FAN_OUT };
+                return self.partition(build_side, Box::new(build), probe, count, 0, usize::MAX);
+            }
+        }
+        if rows.is_empty() && !self.shape.kind.keeps_unmatched(build_side.other()) {
+            return Ok(());
+        }
+        let build = rows.finish(&self.shape, build_side, &self.resources)?;
+        let mut bytes = build.memory_bytes();
+        // A promise that nobody else holds did not reach a scan.
+        for (column, promise) in promises.iter().filter(|(_, promise)| Arc::strong_count(&promise.filter) > 1)
+        {
+            let keys = build.rows.column(*column);
+            let room = self.memory.available().saturating_sub(bytes);
+            if let Some(filter) = key_filter::BuildKeys::new(keys, room, &self.resources)? {
+                bytes += filter.memory_bytes();
+                promise.filter.get_or_init(|| Arc::new(filter));
+            }
+        }
+        let with_output = bytes + batch::batch_bytes(&self.resources);
+        self.memory.resize(with_output.min(self.memory.available()))?;
+        self.probe = Some(Probe::new(self.shape.clone(), build, probe, Chunk::only(), &self.resources));
+        Ok(())
+    }
+
+    fn start_pair(&mut self, pair: Pair) -> Result<()> {
+        let needed = BuildRows::bytes_needed(pair.build.bytes(), pair.build.rows());
+        let available = self.memory.available();
+        if needed <= available || !pair.shrank || pair.build.blocks() <= 1 {
+            return self.start_chunk(pair, 0, Chunk::only());
+        }
+        let count = (2 * needed / available.max(1)).clamp(2, FAN_OUT);
+        self.partition(
+            pair.build_side,
+            pair.build.read(),
+            pair.probe.read(),
+            count,
+            pair.level,
+            pair.build.bytes(),
+        )
+    }
+
+    /// Joins as much of the build side as fits, from `block` on, with the whole probe side.
+    fn start_chunk(&mut self, pair: Pair, mut block: usize, mut chunk: Chunk) -> Result<()> {
+        let mut rows = BuildRows::default();
+        if needs_flags(&pair, self.memory.available()) {
+            rows.set_aside(Chunk::memory_bytes(pair.probe.rows(), pair.probe.blocks()));
+        }
+        while block < pair.build.blocks() {
+            let batch = pair.build.block(block)?;
+            if rows.is_empty() {
+                rows.push(&batch, &mut self.memory)?;
+            } else if !rows.try_push(&batch, &mut self.memory)? {
+                break;
+            }
+            block += 1;
+        }
+        chunk.is_last = block == pair.build.blocks();
+        let build = rows.finish(&self.shape, pair.build_side, &self.resources)?;
+        self.probe = Some(Probe::new(self.shape.clone(), build, pair.probe.read(), chunk, &self.resources));
+        self.pair = Some((pair, block));
+        Ok(())
+    }
+
+    fn partition(
+        &mut self,
+        build_side: Side,
+        build: Batches,
+        probe: Batches,
+        count: usize,
+        level: u32,
+        build_bytes: usize,
+    ) -> Result<()> {
+        let build = self.partition_side(build_side, build, count, level)?;
+        let probe = self.partition_side(build_side.other(), probe, count, level)?;
+        for (build, probe) in build.into_iter().zip(probe) {
+            let cost = |spill: &Spill| BuildRows::bytes_needed(spill.bytes(), spill.rows());
+            let (build_side, build, probe) = if cost(&build) <= cost(&probe) {
+                (build_side, build, probe)
+            } else {
+                (build_side.other(), probe, build)
+            };
+            if build.rows() > 0 || (probe.rows() > 0 && self.shape.kind.keeps_unmatched(build_side.other())) {
+                let shrank = count > 1 && build.bytes() < build_bytes / 4 * 3;
+                self.pending.push(Pair { build_side, build, probe, level: level + 1, shrank });
+            }
+        }
+        Ok(())
+    }
+
+    fn partition_side(&mut self, side: Side, rows: Batches, count: usize, level: u32) -> Result<Vec<Spill>> {
+        let buffer_bytes = PARTITION_BUFFER_BYTES.min(self.memory.available() / 4);
+        let schema = self.shape.side(side).schema.clone();
+        let mut partitions = Partitions::new(schema, count, level, buffer_bytes, &self.resources);
+        self.memory.resize(self.memory.bytes().max(2 * buffer_bytes))?;
+        for batch in rows {
+            let batch = batch?;
+            partitions.push(&batch, &self.shape.keys(side, &batch))?;
+        }
+        // What the build rows took is now free for the operators that make the other side.
+        self.memory.resize(2 * buffer_bytes)?;
+        partitions.finish()
+    }
+}
+
+/// Whether the pair will take several chunks, between which its probe rows' matches are remembered.
+fn needs_flags(pair: &Pair, available: usize) -> bool {
+    BuildRows::bytes_needed(pair.build.bytes(), pair.build.rows()) > available
+}

@@ -1,0 +1,271 @@
+//! Streams the probe side past one indexed build side, or one chunk of it.
+//!
+//! Every kind of join takes the same steps. For each batch: find the candidate pairs, keep those
+//! that pass the residual, note which rows matched, emit the pairs, and then emit the probe rows
+//! that stand alone. After the last batch, emit the build rows that stand alone.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, UInt32Array, new_null_array};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::take;
+use arrow::datatypes::SchemaRef;
+use crossdock_plan::{BATCH_ROWS, Batches, JoinKind, Side, batch_of};
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_resources::Resources;
+
+use super::build::Build;
+use super::candidates::{Candidates, Pairs, Wanted};
+use super::index::Hits;
+use super::shape::{Alone, Shape, Source};
+use crate::batch;
+
+/// What one chunk of a build side hands to the next.
+pub(super) struct Chunk {
+    pub is_last: bool,
+    /// For each probe batch in turn, the rows that matched in an earlier chunk.
+    matched_before: VecDeque<BooleanBuffer>,
+}
+
+impl Chunk {
+    pub fn only() -> Self {
+        Self { is_last: true, matched_before: VecDeque::new() }
+    }
+
+    pub fn memory_bytes(probe_rows: usize, probe_batches: usize) -> usize {
+        probe_rows / 8 + probe_batches * 4 * size_of::<BooleanBuffer>()
+    }
+}
+
+pub(super) struct Probe {
+    shape: Arc<Shape>,
+    resources: Resources,
+    build: Build,
+    /// Empty if the kind does not ask. So too for the probe rows.
+    build_matched: Vec<bool>,
+    build_row_bytes: usize,
+    input: Batches,
+    current: Option<Current>,
+    chunk: Chunk,
+    matched_so_far: VecDeque<BooleanBuffer>,
+    /// The first build row not yet considered for standing alone.
+    next_build_row: usize,
+}
+
+struct Current {
+    rows: RecordBatch,
+    matched: Vec<bool>,
+    candidates: Candidates,
+    most_pairs: usize,
+}
+
+impl Probe {
+    pub fn new(shape: Arc<Shape>, build: Build, input: Batches, chunk: Chunk, resources: &Resources) -> Self {
+        Self {
+            build_matched: no_matches(&shape, build.side, &build.rows),
+            build_row_bytes: gathered_row_bytes(&build.rows, build.bytes),
+            resources: resources.clone(),
+            shape,
+            build,
+            input: Box::new(input.fuse()),
+            current: None,
+            chunk,
+            matched_so_far: VecDeque::new(),
+            next_build_row: 0,
+        }
+    }
+
+    pub fn into_next_chunk(self) -> Option<Chunk> {
+        (!self.chunk.is_last).then_some(Chunk { is_last: false, matched_before: self.matched_so_far })
+    }
+
+    pub fn next(&mut self) -> Result<Option<RecordBatch>> {
+        loop {
+            self.resources.check()?;
+            let output = if let Some(mut current) = self.current.take() {
+                let wanted = wanted(&self.shape, self.build.side, &self.build_matched, &current.matched);
+                match current.candidates.next(self.build.index.groups.as_mut(), wanted, current.most_pairs) {
+                    Some(pairs) => {
+                        let output = self.join_pairs(&mut current, pairs)?;
+                        self.current = Some(current);
+                        output
+                    }
+                    None => self.finish_batch(current)?,
+                }
+            } else if let Some(rows) = self.input.next().transpose()? {
+                self.current = Some(self.start_batch(rows)?);
+                None
+            } else if self.next_build_row < self.build_matched.len() {
+                let start = self.next_build_row;
+                self.next_build_row = self.build_matched.len().min(start + BATCH_ROWS);
+                let rows = self.build.rows.slice(start, self.next_build_row - start);
+                self.alone(self.build.side, &rows, &self.build_matched[start..self.next_build_row])?
+            } else {
+                return Ok(None);
+            };
+            if output.is_some() {
+                return Ok(output);
+            }
+        }
+    }
+
+    fn start_batch(&mut self, rows: RecordBatch) -> Result<Current> {
+        let side = self.build.side.other();
+        let mut matched = match self.chunk.matched_before.pop_front() {
+            Some(before) => before.iter().collect(),
+            None => no_matches(&self.shape, side, &rows),
+        };
+        let mut hits = self.build.index.find(&self.shape.keys(side, &rows), rows.num_rows())?;
+        if !self.shape.emits_pairs() && self.shape.residual.is_none() {
+            self.note_hits(&std::mem::take(&mut hits), &mut matched);
+        }
+        // A probe row that is gathered at most once makes the output no larger than the input.
+        let repeated = self.build.index.groups.is_some();
+        let row_bytes = if repeated { gathered_row_bytes(&rows, batch::bytes_of(&rows)) } else { 0 };
+        let most_pairs =
+            batch::rows_within(batch::batch_bytes(&self.resources), self.build_row_bytes + row_bytes, 1);
+        let candidates = Candidates::new(hits, wanted(&self.shape, self.build.side, &[], &[]));
+        Ok(Current { rows, matched, candidates, most_pairs })
+    }
+
+    /// With no residual, a key that is found is a match, and no pair need be listed.
+    fn note_hits(&mut self, hits: &Hits, probe_matched: &mut [bool]) {
+        if self.build.side == Side::Right {
+            return hits.probe.iter().for_each(|&row| probe_matched[row as usize] = true);
+        }
+        for &first in &hits.first {
+            let was_matched = std::mem::replace(&mut self.build_matched[first as usize], true);
+            if let (Some(groups), false) = (&self.build.index.groups, was_matched) {
+                groups.of(first).iter().for_each(|&row| self.build_matched[row as usize] = true);
+            }
+        }
+    }
+
+    fn join_pairs(&mut self, current: &mut Current, pairs: Pairs) -> Result<Option<RecordBatch>> {
+        let (mut probe, mut build) = (UInt32Array::from(pairs.probe), UInt32Array::from(pairs.build));
+        if let Some(residual) = &self.shape.residual {
+            let operands = self.gather(&residual.columns, &residual.schema, &current.rows, &probe, &build)?;
+            let passed = residual.evaluator.select(&operands)?;
+            if passed.true_count() < passed.len() {
+                let passed: Vec<usize> = passed.values().set_indices().collect();
+                let keep = |rows: &UInt32Array| {
+                    UInt32Array::from_iter_values(passed.iter().map(|&pair| rows.value(pair)))
+                };
+                (probe, build) = (keep(&probe), keep(&build));
+            }
+        }
+        note_matches(self.shape.kind, probe.values(), &mut current.matched)?;
+        note_matches(self.shape.kind, build.values(), &mut self.build_matched)?;
+        if probe.is_empty() || !self.shape.emits_pairs() {
+            return Ok(None);
+        }
+        self.gather(&self.shape.output, &self.shape.schema, &current.rows, &probe, &build).map(Some)
+    }
+
+    fn gather(
+        &self,
+        sources: &[Source],
+        schema: &SchemaRef,
+        probe_rows: &RecordBatch,
+        probe: &UInt32Array,
+        build: &UInt32Array,
+    ) -> Result<RecordBatch> {
+        let count = probe.len();
+        // Probe rows come in order, so if none repeats, the ends tell whether any is missing.
+        let unbroken = self.build.index.groups.is_none()
+            && count > 0
+            && (probe.value(count - 1) - probe.value(0)) as usize == count - 1;
+        let columns = sources.iter().map(|source| match *source {
+            Source::Column(side, index) if side == self.build.side => {
+                Ok(take(self.build.rows.column(index), build, None)?)
+            }
+            Source::Column(_, index) if unbroken => {
+                Ok(probe_rows.column(index).slice(probe.value(0) as usize, count))
+            }
+            Source::Column(_, index) => Ok(take(probe_rows.column(index), probe, None)?),
+            Source::Mark => Err(ErrorKind::Internal.with("a pair of rows has no mark")),
+        });
+        batch_of(schema, columns.collect::<Result<_>>()?, count)
+    }
+
+    fn finish_batch(&mut self, current: Current) -> Result<Option<RecordBatch>> {
+        if current.matched.is_empty() {
+            return Ok(None);
+        }
+        if !self.chunk.is_last {
+            self.matched_so_far.push_back(BooleanBuffer::from(current.matched));
+            return Ok(None);
+        }
+        self.alone(self.build.side.other(), &current.rows, &current.matched)
+    }
+
+    /// Those of `rows` that are emitted without a partner, with nulls in its place.
+    fn alone(&self, side: Side, rows: &RecordBatch, matched: &[bool]) -> Result<Option<RecordBatch>> {
+        let matched = BooleanBuffer::collect_bool(matched.len(), |row| matched[row]);
+        let chosen = match self.shape.alone(side) {
+            Alone::None => return Ok(None),
+            Alone::Matched => matched.clone(),
+            Alone::Unmatched => !&matched,
+            Alone::All => BooleanBuffer::new_set(matched.len()),
+        };
+        let count = chosen.count_set_bits();
+        if count == 0 {
+            return Ok(None);
+        }
+        let chosen =
+            (count < rows.num_rows()).then(|| UInt32Array::from_iter_values(chosen.set_indices_u32()));
+        let columns = self.shape.output.iter().zip(self.shape.schema.fields()).map(|(source, field)| {
+            Ok(match (*source, &chosen) {
+                (Source::Column(from, _), _) if from != side => new_null_array(field.data_type(), count),
+                (Source::Column(_, index), Some(chosen)) => take(rows.column(index), chosen, None)?,
+                (Source::Column(_, index), None) => rows.column(index).clone(),
+                (Source::Mark, _) => Arc::new(BooleanArray::new(matched.clone(), None)) as ArrayRef,
+            })
+        });
+        batch_of(&self.shape.schema, columns.collect::<Result<_>>()?, count).map(Some)
+    }
+}
+
+fn no_matches(shape: &Shape, side: Side, rows: &RecordBatch) -> Vec<bool> {
+    vec![false; if shape.alone(side) == Alone::None { 0 } else { rows.num_rows() }]
+}
+
+/// Of a scalar subquery only the left rows are tracked, and each may match once.
+fn note_matches(kind: JoinKind, rows: &[u32], matched: &mut [bool]) -> Result<()> {
+    if matched.is_empty() {
+        return Ok(());
+    }
+    let mut again = false;
+    for &row in rows {
+        again |= std::mem::replace(&mut matched[row as usize], true);
+    }
+    if again && kind == JoinKind::Single {
+        return Err(
+            ErrorKind::Cardinality.with("more than one row returned by a subquery used as an expression")
+        );
+    }
+    Ok(())
+}
+
+fn wanted<'a>(
+    shape: &Shape,
+    build_side: Side,
+    build_matched: &'a [bool],
+    probe_matched: &'a [bool],
+) -> Wanted<'a> {
+    match build_side {
+        _ if shape.emits_pairs() => Wanted::All,
+        Side::Left => Wanted::OfUnmatchedBuildRows(build_matched),
+        Side::Right => Wanted::OfUnmatchedProbeRows(probe_matched),
+    }
+}
+
+/// What to expect a gathered row to take. A long string is shared, and the batch can be cut up
+/// afterwards, but a long list is copied each time, so for those the largest counts.
+fn gathered_row_bytes(rows: &RecordBatch, bytes: usize) -> usize {
+    let nested = rows.columns().iter().filter(|column| column.data_type().is_nested());
+    let largest =
+        |column: &ArrayRef| (0..column.len()).map(|row| batch::column_bytes(&column.slice(row, 1))).max();
+    batch::value_bytes(rows, bytes) / rows.num_rows().max(1) + nested.filter_map(largest).sum::<usize>()
+}

@@ -1,0 +1,108 @@
+//! What a join's plan says, worked out once, in a form that treats both sides alike.
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::SchemaRef;
+use crossdock_expression::Evaluator;
+use crossdock_plan::{Join, JoinKind, Side, schema_of};
+use crossdock_protocol::Result;
+
+use crate::batch;
+
+pub(super) struct Shape {
+    pub kind: JoinKind,
+    /// One for each key.
+    pub nulls_match: Vec<bool>,
+    pub residual: Option<Residual>,
+    pub output: Vec<Source>,
+    pub schema: SchemaRef,
+    left: SideShape,
+    right: SideShape,
+}
+
+pub(super) struct SideShape {
+    pub schema: SchemaRef,
+    keys: Vec<usize>,
+}
+
+/// The test for a pair, over only the columns that it reads.
+pub(super) struct Residual {
+    pub evaluator: Evaluator,
+    pub columns: Vec<Source>,
+    pub schema: SchemaRef,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Source {
+    Column(Side, usize),
+    /// Whether the left row has a match.
+    Mark,
+}
+
+/// Which rows of a side are emitted by themselves, once all their matches are known.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Alone {
+    None,
+    Matched,
+    Unmatched,
+    All,
+}
+
+impl Shape {
+    pub fn new(plan: &Join, schema: SchemaRef) -> Result<Self> {
+        let side = |side| SideShape { schema: plan.side(side).schema(), keys: plan.key_columns(side) };
+        let (left, right) = (side(Side::Left), side(Side::Right));
+        let left_width = left.schema.fields().len();
+        let source = |column: usize| match column.checked_sub(left_width) {
+            None => Source::Column(Side::Left, column),
+            Some(index) => Source::Column(Side::Right, index),
+        };
+        let output = plan.output.iter().map(|&column| {
+            if plan.kind == JoinKind::Mark && column == left_width { Source::Mark } else { source(column) }
+        });
+        let residual = plan.residual.as_ref().map(|residual| -> Result<_> {
+            let read: Vec<usize> = residual.columns().into_iter().collect();
+            let fields: Vec<_> = left.schema.fields().iter().chain(right.schema.fields()).collect();
+            let narrowed =
+                residual.with_columns_moved(&|column| read.partition_point(|&other| other < column));
+            Ok(Residual {
+                evaluator: Evaluator::new(&narrowed)?,
+                columns: read.iter().map(|&column| source(column)).collect(),
+                schema: schema_of(read.iter().map(|&column| fields[column].data_type().clone())),
+            })
+        });
+        Ok(Self {
+            kind: plan.kind,
+            nulls_match: plan.keys.iter().map(|key| key.nulls_match).collect(),
+            residual: residual.transpose()?,
+            output: output.collect(),
+            schema,
+            left,
+            right,
+        })
+    }
+
+    pub fn side(&self, side: Side) -> &SideShape {
+        match side {
+            Side::Left => &self.left,
+            Side::Right => &self.right,
+        }
+    }
+
+    pub fn keys(&self, side: Side, rows: &RecordBatch) -> Vec<ArrayRef> {
+        batch::pick(rows, &self.side(side).keys)
+    }
+
+    /// Otherwise only the existence of a match matters.
+    pub fn emits_pairs(&self) -> bool {
+        !matches!(self.kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark)
+    }
+
+    pub fn alone(&self, side: Side) -> Alone {
+        match (self.kind, side) {
+            (JoinKind::Semi, Side::Left) => Alone::Matched,
+            (JoinKind::Mark, Side::Left) => Alone::All,
+            (kind, side) if kind.keeps_unmatched(side) => Alone::Unmatched,
+            _ => Alone::None,
+        }
+    }
+}
