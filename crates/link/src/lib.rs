@@ -102,7 +102,7 @@ pub async fn listen(address: SocketAddr) -> Result<TcpListener> {
     TcpListener::bind(address).await.map_err(|error| cannot_listen(address, &error))
 }
 
-fn cannot_listen(address: SocketAddr, error: &std::io::Error) -> Error {
+pub fn cannot_listen(address: SocketAddr, error: &std::io::Error) -> Error {
     let refusal = ErrorKind::Configuration.with(format!("cannot listen on {address}: {error}"));
     match error.kind() {
         std::io::ErrorKind::AddrInUse => refusal.with_hint("Stop what uses that port, or choose another."),

@@ -1,1 +1,95 @@
 //! Runs attempts under a lease and a memory budget.
+//!
+//! A worker has four kinds of thread:
+//!
+//! - the **control** thread talks to the coordinator and does nothing else, so neither a busy core
+//!   nor a slow store delays a heartbeat or a stop (`registration`, `lease`);
+//! - each **attempt** has a thread of its own (`attempts`, `task`);
+//! - a small **I/O** runtime moves their bytes to and from the stores (`stores`);
+//! - the **watchdog** deals with attempts that take too much memory or ignore a stop (`watchdog`).
+//!
+//! It holds nothing that cannot be lost, and never sees SQL text or the catalog.
+
+mod attempts;
+mod lease;
+mod memory;
+mod registration;
+mod stores;
+mod task;
+mod threads;
+mod watchdog;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use crossdock_protocol::{Error, Result, Secret};
+use crossdock_resources::Scratch;
+pub use memory::{Allocator, MINIMUM_MEMORY_BYTES};
+use tokio::runtime::{Builder, Handle};
+use tokio_util::sync::CancellationToken;
+
+use crate::{attempts::Attempts, memory::Budget};
+
+#[derive(Clone, Debug)]
+pub struct WorkerConfig {
+    /// How the worker is shown to operators. It listens on no port.
+    pub host: String,
+    pub folder: PathBuf,
+    /// `host:port`
+    pub coordinator: String,
+    /// The ceiling on the process's resident memory. It holds only if [`Allocator`] is installed.
+    pub memory_bytes: u64,
+    /// What all spill files may hold together. By default, most of the disk's free space.
+    pub spill_bytes: Option<u64>,
+    pub cores: u32,
+    pub secret: Secret,
+}
+
+/// Why [`run`] returned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Drained,
+    /// An attempt's thread cannot be stopped. Only replacing the process gets rid of it.
+    MustRestart,
+}
+
+/// What the parts of a worker share for its whole life.
+struct Worker {
+    config: WorkerConfig,
+    budget: Budget,
+    attempts: Arc<Attempts>,
+    io: Handle,
+    /// Cancelled when the worker should finish what it has and leave.
+    drain: CancellationToken,
+}
+
+/// Serves the coordinator and its successors until `drain` is cancelled. The calling thread becomes
+/// the control thread.
+pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
+    let budget = Budget::divide(config.memory_bytes)?;
+    let scratch = open_scratch(&config)?;
+    memory::exempt_this_thread();
+    let control = Builder::new_current_thread().enable_all().build()?;
+    let io = Builder::new_multi_thread()
+        .worker_threads(config.cores.div_ceil(2) as usize)
+        .thread_name("io")
+        .enable_all()
+        .build()?;
+    let attempts = Attempts::new(scratch, io.handle().clone());
+    let worker = Worker { config, budget, attempts, io: io.handle().clone(), drain: drain.child_token() };
+    let _watchdog = watchdog::start(worker.attempts.clone(), &worker.budget, worker.drain.clone())?;
+
+    let outcome = control.block_on(registration::serve(&worker));
+    io.shutdown_background();
+    let must_restart = worker.attempts.any_abandoned() && !drain.is_cancelled();
+    outcome.map(|()| if must_restart { Ending::MustRestart } else { Ending::Drained })
+}
+
+fn open_scratch(config: &WorkerConfig) -> Result<Arc<Scratch>> {
+    let folder = config.folder.join("spill");
+    let free_bytes = std::fs::create_dir_all(&folder)
+        .and_then(|()| Ok(rustix::fs::statvfs(&folder)?))
+        .map(|disk| disk.f_bavail * disk.f_frsize)
+        .map_err(|error| Error::from(error).context(format!("cannot use {}", folder.display())))?;
+    Ok(Scratch::new(folder, config.spill_bytes.unwrap_or(free_bytes / 10 * 9)))
+}

@@ -1,0 +1,142 @@
+//! The attempts that this worker is running, each on a thread of its own.
+//!
+//! Whoever takes an attempt out of the table reports it, so it is reported exactly once: by its own
+//! thread after its memory is free, or by the watchdog if that thread has to be abandoned.
+
+use std::any::Any;
+use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use crossdock_protocol::messages::{Assignment, ToCoordinator, Usage};
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, Result};
+use crossdock_resources::{Resources, Scratch};
+use parking_lot::Mutex;
+use tokio::{runtime::Handle, sync::mpsc};
+
+use crate::threads::{self, KernelThread};
+use crate::{memory::Account, stores::Clients, task};
+
+/// Plans and expressions are walked recursively. Only the pages that are touched take memory.
+const STACK_BYTES: usize = 32 << 20;
+
+pub(crate) struct Attempts {
+    running: Mutex<HashMap<AttemptId, Arc<Attempt>>>,
+    any_abandoned: AtomicBool,
+    scratch: Arc<Scratch>,
+    io: Handle,
+}
+
+pub(crate) struct Attempt {
+    pub(crate) id: AttemptId,
+    pub(crate) resources: Resources,
+    pub(crate) account: Account,
+    /// Set once the thread has begun.
+    pub(crate) thread: OnceLock<KernelThread>,
+    /// That of the registration which started it. A later one must not hear of it.
+    outbox: mpsc::Sender<ToCoordinator>,
+}
+
+impl Attempts {
+    pub(crate) fn new(scratch: Arc<Scratch>, io: Handle) -> Arc<Self> {
+        Arc::new(Self { running: Mutex::default(), any_abandoned: AtomicBool::new(false), scratch, io })
+    }
+
+    pub(crate) fn start(
+        self: &Arc<Self>,
+        assignment: Assignment,
+        clients: Arc<Clients>,
+        outbox: mpsc::Sender<ToCoordinator>,
+    ) -> Result<()> {
+        let id = assignment.attempt;
+        let resources =
+            Resources::new(assignment.memory_bytes as usize, self.scratch.clone(), self.io.clone());
+        let attempt =
+            Arc::new(Attempt { id, resources, account: Account::open()?, thread: OnceLock::new(), outbox });
+        self.running.lock().insert(id, attempt.clone());
+        let attempts = self.clone();
+        let builder = std::thread::Builder::new().name("attempt".into()).stack_size(STACK_BYTES);
+        let spawned = builder.spawn(move || {
+            let (outcome, usage) = attempt.run(assignment, clients);
+            drop(attempt);
+            attempts.report(id, outcome, usage);
+        });
+        if let Err(error) = spawned {
+            self.report(id, Err(Error::from(error).context("cannot start a thread")), Usage::default());
+        }
+        Ok(())
+    }
+
+    /// An attempt that has already ended is ignored: its report is on its way.
+    pub(crate) fn stop(&self, id: AttemptId) {
+        let attempt = self.running.lock().get(&id).cloned();
+        if let Some(attempt) = attempt {
+            attempt.resources.stop(ErrorKind::Cancelled.with("the coordinator stopped the attempt"));
+        }
+    }
+
+    pub(crate) fn stop_all(&self) {
+        for attempt in self.snapshot() {
+            attempt.resources.stop(ErrorKind::Cancelled.with("the worker lost its lease"));
+        }
+    }
+
+    /// Reports an attempt whose thread will not end.
+    pub(crate) fn abandon(&self, id: AttemptId, reason: Error) {
+        self.any_abandoned.store(true, SeqCst);
+        self.report(id, Err(reason), Usage::default());
+    }
+
+    pub(crate) fn any_abandoned(&self) -> bool {
+        self.any_abandoned.load(SeqCst)
+    }
+
+    pub(crate) fn snapshot(&self) -> Vec<Arc<Attempt>> {
+        self.running.lock().values().cloned().collect()
+    }
+
+    /// If so, every report is already in the outbox.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.running.lock().is_empty()
+    }
+
+    /// The watchdog bounds this wait.
+    pub(crate) async fn all_ended(&self) {
+        while !self.is_idle() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    fn report(&self, id: AttemptId, outcome: Result<Manifest>, usage: Usage) {
+        if let Err(error) = &outcome
+            && error.kind != ErrorKind::Cancelled
+        {
+            tracing::warn!(query = %id.query(), attempt = %id, kind = ?error.kind, %error, "an attempt failed");
+        }
+        let mut running = self.running.lock();
+        if let Some(attempt) = running.remove(&id) {
+            // The outbox is closed or full only if the registration is over, or is about to be.
+            let _ = attempt.outbox.try_send(ToCoordinator::Finished { attempt: id, outcome, usage });
+        }
+    }
+}
+
+impl Attempt {
+    fn run(&self, assignment: Assignment, clients: Arc<Clients>) -> (Result<Manifest>, Usage) {
+        let thread = *self.thread.get_or_init(KernelThread::current);
+        if assignment.background {
+            thread.yield_to_others();
+        }
+        let work = || self.account.charge(|| task::run(assignment, clients, &self.resources));
+        let outcome =
+            catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| Err(describe(panic.as_ref())));
+        (outcome, Usage { cpu: threads::own_cpu_time(), ..self.resources.usage() })
+    }
+}
+
+fn describe(panic: &(dyn Any + Send)) -> Error {
+    let text = panic.downcast_ref::<String>().map(String::as_str).or_else(|| panic.downcast_ref().copied());
+    ErrorKind::Internal.with(format!("an attempt panicked: {}", text.unwrap_or("no message")))
+}

@@ -1,0 +1,148 @@
+//! One registration, from its welcome to its end: heartbeats out, leases and orders in.
+//!
+//! A lease is counted on this worker's clock from when the answered heartbeat was *sent*, and is
+//! checked before anything is read. So a worker that is cut off stops by itself, and one that wakes
+//! from a pause stops before it obeys any order that waited in its socket.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crossdock_link::{Receiver, Sender};
+use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, Heartbeat, LEASE, ToCoordinator, ToWorker};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
+
+use crate::{Worker, memory, registration::Registered, stores::Stores};
+
+/// Far more than a worker's attempts and a lease's heartbeats can fill.
+const OUTBOX_MESSAGES: usize = 4096;
+
+/// How long running attempts get after SIGTERM: less than the 30 s that service managers allow.
+const DRAIN_LIMIT: Duration = Duration::from_secs(25);
+/// The same before a restart, when a thread that should have stopped is still running.
+const RESTART_LIMIT: Duration = Duration::from_secs(2);
+
+/// Returns `Ok` only once the worker has drained.
+pub(crate) async fn hold(worker: &Worker, registered: Registered, stores: &Stores) -> Result<()> {
+    let Registered { connection, asked_at, .. } = registered;
+    let (outbox, outgoing) = mpsc::channel(OUTBOX_MESSAGES);
+    let lease = Lease {
+        worker,
+        stores,
+        outbox,
+        expires_at: asked_at + LEASE,
+        next_heartbeat: 0,
+        unanswered: VecDeque::new(),
+        draining_since: None,
+    };
+    // Sending is apart from the rest, because it blocks for good when the network drops our packets.
+    tokio::select! {
+        biased;
+        outcome = lease.run(connection.receiver) => outcome,
+        error = send(outgoing, connection.sender) => Err(error),
+    }
+}
+
+async fn send(mut outgoing: mpsc::Receiver<ToCoordinator>, mut sender: Sender<ToCoordinator>) -> Error {
+    let mut messages = Vec::new();
+    while outgoing.recv_many(&mut messages, 64).await > 0 {
+        if let Err(error) = sender.send_all(&messages).await {
+            return error;
+        }
+        messages.clear();
+    }
+    ErrorKind::Internal.with("the outbox was closed")
+}
+
+struct Lease<'a> {
+    worker: &'a Worker,
+    stores: &'a Stores,
+    outbox: mpsc::Sender<ToCoordinator>,
+    expires_at: Instant,
+    next_heartbeat: u64,
+    /// Oldest first. Bounded, since the lease lapses if they stay unanswered.
+    unanswered: VecDeque<SentHeartbeat>,
+    draining_since: Option<Instant>,
+}
+
+struct SentHeartbeat {
+    number: u64,
+    at: Instant,
+    /// We were draining and had reported every attempt. The answer proves that the coordinator has
+    /// those reports and will send no more work.
+    is_farewell: bool,
+}
+
+impl Lease<'_> {
+    async fn run(mut self, mut receiver: Receiver<ToWorker>) -> Result<()> {
+        let mut ticks = interval(HEARTBEAT_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let message = tokio::select! {
+                biased;
+                () = sleep_until(self.expires_at) => None,
+                _ = ticks.tick() => None,
+                message = receiver.receive() => Some(message?),
+            };
+            if Instant::now() >= self.expires_at {
+                return Err(ErrorKind::Io.with("the lease lapsed"));
+            }
+            let has_drained = match message {
+                None => self.beat()?,
+                Some(message) => self.obey(message)?,
+            };
+            if has_drained {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns whether the time allowed for draining is over.
+    fn beat(&mut self) -> Result<bool> {
+        let (attempts, now) = (&self.worker.attempts, Instant::now());
+        let draining = self.worker.drain.is_cancelled();
+        let number = self.next_heartbeat;
+        self.next_heartbeat += 1;
+        self.unanswered.push_back(SentHeartbeat {
+            number,
+            at: now,
+            is_farewell: draining && attempts.is_idle(),
+        });
+        let heartbeat = Heartbeat {
+            number,
+            resident_bytes: memory::resident_bytes(),
+            reaches_stores: self.stores.are_reachable(),
+            draining,
+        };
+        self.outbox
+            .try_send(ToCoordinator::Heartbeat(heartbeat))
+            .map_err(|_| ErrorKind::Io.with("the coordinator is not reading"))?;
+        let limit = if attempts.any_abandoned() { RESTART_LIMIT } else { DRAIN_LIMIT };
+        Ok(draining && now >= *self.draining_since.get_or_insert(now) + limit)
+    }
+
+    /// Returns whether the coordinator has let a draining worker go.
+    fn obey(&mut self, message: ToWorker) -> Result<bool> {
+        match message {
+            ToWorker::Lease { heartbeat } => return Ok(self.renew(heartbeat)),
+            ToWorker::Start(assignment) => {
+                self.unanswered.iter_mut().for_each(|sent| sent.is_farewell = false);
+                self.worker.attempts.start(assignment, self.stores.clients(), self.outbox.clone())?;
+            }
+            ToWorker::Stop { attempt } => self.worker.attempts.stop(attempt),
+            ToWorker::Refused(error) => return Err(error),
+            ToWorker::Welcome(_) => return Err(ErrorKind::Protocol.with("a second welcome")),
+        }
+        Ok(false)
+    }
+
+    fn renew(&mut self, heartbeat: u64) -> bool {
+        let mut is_farewell = false;
+        while let Some(sent) = self.unanswered.pop_front_if(|sent| sent.number <= heartbeat) {
+            self.expires_at = sent.at + LEASE;
+            is_farewell = sent.is_farewell;
+        }
+        is_farewell
+    }
+}

@@ -1,0 +1,71 @@
+//! What one attempt has really allocated, whether or not it reserved it.
+//!
+//! Counting a thread's allocations and frees would drift, because buffers pass between attempts and
+//! the I/O threads. An arena does not: a block goes back to the arena that it came from.
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use crossdock_protocol::Result;
+use parking_lot::Mutex;
+
+use super::jemalloc::Arena;
+
+/// Last in, first out, so that an attempt finds pages that are already resident. There are never
+/// more than the most attempts that ran at once.
+static SPARE: Mutex<Vec<&'static Ledger>> = Mutex::new(Vec::new());
+
+thread_local! {
+    static CHARGED: Cell<Option<&'static Ledger>> = const { Cell::new(None) };
+}
+
+struct Ledger {
+    arena: Arena,
+    /// The allocation that the attempt's thread is waiting for, or zero.
+    wanted_bytes: AtomicU64,
+}
+
+pub(crate) struct Account(&'static Ledger);
+
+impl Account {
+    pub(crate) fn open() -> Result<Self> {
+        Ok(Self(match SPARE.lock().pop() {
+            Some(ledger) => ledger,
+            None => Box::leak(Box::new(Ledger { arena: Arena::create()?, wanted_bytes: AtomicU64::new(0) })),
+        }))
+    }
+
+    /// Runs `work`, charging what it allocates to this account.
+    pub(crate) fn charge<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        struct Discharge;
+        impl Drop for Discharge {
+            fn drop(&mut self) {
+                CHARGED.set(None);
+            }
+        }
+        self.0.arena.bind_this_thread()?;
+        CHARGED.set(Some(self.0));
+        let _discharge = Discharge;
+        work()
+    }
+
+    pub(crate) fn wanted_bytes(&self) -> u64 {
+        self.0.wanted_bytes.load(SeqCst)
+    }
+
+    /// What the attempt held at the last measurement, and what it is waiting for.
+    pub(crate) fn needed_bytes(&self) -> u64 {
+        self.0.arena.active_bytes().saturating_add(self.wanted_bytes())
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        SPARE.lock().push(self.0);
+    }
+}
+
+/// Records what this thread is waiting for. Returns whether it is an attempt's.
+pub(super) fn declare_wanted(bytes: u64) -> bool {
+    CHARGED.get().inspect(|ledger| ledger.wanted_bytes.store(bytes, SeqCst)).is_some()
+}

@@ -1,0 +1,136 @@
+//! Decides whether an allocation fits under the budget.
+//!
+//! This runs inside the allocator, under whatever locks its caller holds. So it takes no lock but
+//! its own, does not log, and leaves stopping an attempt to the watchdog.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{LazyLock, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::thread::Thread;
+use std::time::Duration;
+
+use super::{Budget, account, jemalloc};
+
+/// Close to a line, memory is measured again after no less than this has been allocated.
+const LEAST_HEADROOM_BYTES: u64 = 2 << 20;
+const WAIT_STEP: Duration = Duration::from_millis(5);
+
+static CEILING: OnceLock<Ceiling> = OnceLock::new();
+
+struct Ceiling {
+    stop_line_bytes: u64,
+    wait_line_bytes: u64,
+    /// Admitted, but perhaps not yet seen by the allocator.
+    pending_bytes: AtomicU64,
+    state: Mutex<State>,
+    watchdog: Thread,
+}
+
+#[derive(Default)]
+struct State {
+    /// What may still be allocated before memory is measured again.
+    headroom_bytes: u64,
+    /// The last measurement was over the stop line.
+    is_short: bool,
+}
+
+/// Closes the gate. A process has one ceiling, so only the first call counts.
+pub(crate) fn enforce(budget: &Budget, watchdog: Thread) {
+    LazyLock::force(&STATM);
+    CEILING.get_or_init(|| Ceiling {
+        stop_line_bytes: budget.stop_line_bytes,
+        wait_line_bytes: budget.wait_line_bytes,
+        pending_bytes: AtomicU64::new(0),
+        state: Mutex::default(),
+        watchdog,
+    });
+}
+
+/// Held until the allocation has been made.
+pub(super) struct Admission(&'static Ceiling, u64);
+
+impl Drop for Admission {
+    fn drop(&mut self) {
+        self.0.pending_bytes.fetch_sub(self.1, SeqCst);
+    }
+}
+
+/// Returns once `bytes` fit. Only attempts are made to wait: the I/O threads work within their
+/// reservations, and are needed for stopped attempts to let go of theirs.
+#[cold]
+pub(super) fn admit(bytes: u64) -> Option<Admission> {
+    let ceiling = CEILING.get()?;
+    loop {
+        let mut state = ceiling.lock();
+        let fits = if bytes <= state.headroom_bytes {
+            state.headroom_bytes -= bytes;
+            true
+        } else {
+            ceiling.measure(&mut state, bytes) <= ceiling.wait_line_bytes
+        };
+        let can_wait = account::declare_wanted(if fits { 0 } else { bytes });
+        if state.is_short || !fits {
+            ceiling.watchdog.unpark();
+        }
+        if fits || !can_wait {
+            ceiling.pending_bytes.fetch_add(bytes, SeqCst);
+            return Some(Admission(ceiling, bytes));
+        }
+        drop(state);
+        std::thread::sleep(WAIT_STEP);
+    }
+}
+
+/// Whether an attempt has to go, given that waiting ones want `wanted_bytes` more. If so, the
+/// accounts have just been brought up to date.
+pub(crate) fn is_short(wanted_bytes: u64) -> bool {
+    CEILING.get().is_some_and(|ceiling| {
+        let mut state = ceiling.lock();
+        (state.is_short || wanted_bytes > 0)
+            && ceiling.measure(&mut state, wanted_bytes) > ceiling.stop_line_bytes
+    })
+}
+
+impl Ceiling {
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The footprint with `bytes` more, after giving free pages back if that is needed.
+    fn measure(&self, state: &mut State, bytes: u64) -> u64 {
+        let total =
+            || self.pending_bytes.load(SeqCst).saturating_add(bytes).saturating_add(footprint_bytes());
+        let mut total_bytes = total();
+        if total_bytes > self.stop_line_bytes {
+            jemalloc::purge();
+            total_bytes = total();
+        }
+        state.is_short = total_bytes > self.stop_line_bytes;
+        state.headroom_bytes = (self.stop_line_bytes.saturating_sub(total_bytes).max(LEAST_HEADROOM_BYTES))
+            .min(self.wait_line_bytes.saturating_sub(total_bytes));
+        total_bytes
+    }
+}
+
+/// What would be resident if every page already allocated were touched.
+fn footprint_bytes() -> u64 {
+    let (resident, code) = kernel_bytes();
+    resident.max(code + jemalloc::resident_bytes())
+}
+
+pub(crate) fn resident_bytes() -> u64 {
+    kernel_bytes().0
+}
+
+static STATM: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
+
+/// All resident bytes, and those of them that are backed by files.
+fn kernel_bytes() -> (u64, u64) {
+    let mut buffer = [0; 128];
+    let length = STATM.as_ref().and_then(|file| file.read_at(&mut buffer, 0).ok()).unwrap_or(0);
+    let mut fields = str::from_utf8(&buffer[..length]).unwrap_or_default().split(' ').skip(1);
+    let mut next = || fields.next().and_then(|field| field.parse::<u64>().ok()).unwrap_or(0);
+    let page_bytes = rustix::param::page_size() as u64;
+    (next() * page_bytes, next() * page_bytes)
+}

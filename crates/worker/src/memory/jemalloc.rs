@@ -1,0 +1,53 @@
+//! jemalloc's settings, and the few of its controls that we use.
+
+use std::ffi::{CStr, c_uint};
+use std::ptr::null_mut;
+
+use crossdock_protocol::{Error, ErrorKind, Result};
+use tikv_jemalloc_ctl::{epoch, raw, stats};
+
+/// A page fault costs more than filling the page, so freed pages are kept for reuse: large blocks
+/// too (`oversize_threshold`), and a large free block may be split for a small request
+/// (`lg_extent_max_active_fit`). One background thread returns those that stay unused.
+#[unsafe(export_name = "malloc_conf")]
+static SETTINGS: &u8 = &c"background_thread:true,max_background_threads:1,narenas:4,\
+    oversize_threshold:0,lg_extent_max_active_fit:63"
+    .to_bytes_with_nul()[0];
+
+/// Everything that jemalloc has handed out or keeps for reuse. Brings all statistics up to date.
+pub(super) fn resident_bytes() -> u64 {
+    epoch::advance().and_then(|_| stats::resident::read()).unwrap_or(0) as u64
+}
+
+/// Gives every arena's free pages back to the kernel.
+pub(super) fn purge() {
+    const ALL_ARENAS: &CStr = c"arena.4096.purge";
+    // SAFETY: this control takes and gives no value.
+    unsafe { tikv_jemalloc_sys::mallctl(ALL_ARENAS.as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
+}
+
+pub(super) struct Arena(c_uint);
+
+impl Arena {
+    pub(super) fn create() -> Result<Self> {
+        // SAFETY: this control's value is an `unsigned`.
+        unsafe { raw::read(b"arenas.create\0") }.map(Self).map_err(failed)
+    }
+
+    pub(super) fn bind_this_thread(&self) -> Result<()> {
+        // SAFETY: this control's value is an `unsigned`.
+        unsafe { raw::write(b"thread.arena\0", self.0) }.map_err(failed)
+    }
+
+    /// As of the last call to [`resident_bytes`].
+    pub(super) fn active_bytes(&self) -> u64 {
+        let name = format!("stats.arenas.{}.pactive\0", self.0);
+        // SAFETY: this control's value is a `size_t`.
+        let pages: usize = unsafe { raw::read(name.as_bytes()) }.unwrap_or(0);
+        (pages * rustix::param::page_size()) as u64
+    }
+}
+
+fn failed(error: tikv_jemalloc_ctl::Error) -> Error {
+    ErrorKind::Internal.with(format!("cannot set up an attempt's memory: {error}"))
+}

@@ -1,0 +1,60 @@
+//! Keeps the process's resident memory under its budget, as the kernel measures it.
+//!
+//! Operators reserve memory and spill, but that is voluntary and leaves out libraries, the network
+//! and the allocator's own waste. So underneath it every allocation passes a gate (`allocator`),
+//! which compares what the process could have resident with two lines (`ceiling`):
+//!
+//! ```text
+//! budget     ─────  never reached
+//! wait line  ─────  an attempt's allocation waits until it fits
+//! stop line  ─────  free pages go back to the kernel; failing that, the watchdog stops an attempt
+//! grantable  ─────  what the coordinator may share among attempts
+//! ```
+//!
+//! To tell which attempt to stop, each allocates from an arena of its own (`account`).
+
+mod account;
+mod allocator;
+mod ceiling;
+mod jemalloc;
+
+pub(crate) use account::Account;
+pub use allocator::Allocator;
+pub(crate) use allocator::exempt_this_thread;
+pub(crate) use ceiling::{enforce, is_short, resident_bytes};
+use crossdock_protocol::{ErrorKind, Result};
+
+const MIB: u64 = 1 << 20;
+
+pub const MINIMUM_MEMORY_BYTES: u64 = 192 * MIB;
+
+/// The program's code, its stacks and its idle connections.
+const FIXED_BYTES: u64 = 56 * MIB;
+
+/// How a worker's `--memory` is divided.
+pub(crate) struct Budget {
+    pub(crate) grantable_bytes: u64,
+    /// For Parquet footers and pages.
+    pub(crate) cache_bytes: u64,
+    stop_line_bytes: u64,
+    wait_line_bytes: u64,
+}
+
+impl Budget {
+    pub(crate) fn divide(bytes: u64) -> Result<Self> {
+        if bytes < MINIMUM_MEMORY_BYTES {
+            let message = format!("a worker needs at least {} MiB of memory", MINIMUM_MEMORY_BYTES / MIB);
+            return Err(ErrorKind::Configuration.with(message));
+        }
+        let margin = 8 * MIB + bytes / 64;
+        let stop_line_bytes = bytes - 2 * margin;
+        let usable = stop_line_bytes - FIXED_BYTES;
+        Ok(Self {
+            // The rest is for what attempts hold without reserving it, and for free pages kept for reuse.
+            grantable_bytes: usable / 100 * 75,
+            cache_bytes: usable / 100 * 8,
+            stop_line_bytes,
+            wait_line_bytes: bytes - margin,
+        })
+    }
+}

@@ -1,0 +1,67 @@
+//! What an attempt does: runs its task's fragment over its sources, and writes the output.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use crossdock_exchange::Writer;
+use crossdock_operators::{KeyFilters, Leaves};
+use crossdock_plan::{Batches, Scan, Source, SourceId, Task, WriteTarget};
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, Result, messages::Assignment};
+use crossdock_resources::Resources;
+
+use crate::stores::Clients;
+
+/// When this returns a manifest, the output is durable.
+pub(crate) fn run(assignment: Assignment, clients: Arc<Clients>, resources: &Resources) -> Result<Manifest> {
+    let Assignment { attempt, task: encoded, inline_bytes, .. } = assignment;
+    let Task { fragment, sources, output } = Task::decode(&encoded)?;
+    drop(encoded);
+    let storage = clients.storage.clone();
+    let mut writer =
+        Writer::new(attempt, &fragment.types(), &output, inline_bytes, storage, resources.clone())?;
+    let leaves = TaskLeaves { attempt, sources, clients, resources: resources.clone() };
+    for batch in crossdock_operators::execute(&fragment, Arc::new(leaves), resources)? {
+        writer.write(&batch?)?;
+    }
+    writer.finish()
+}
+
+struct TaskLeaves {
+    attempt: AttemptId,
+    sources: BTreeMap<SourceId, Source>,
+    clients: Arc<Clients>,
+    resources: Resources,
+}
+
+impl Leaves for TaskLeaves {
+    fn scan(&self, scan: &Scan, key_filters: KeyFilters) -> Result<Batches> {
+        let Some(Source::Files(splits)) = self.sources.get(&scan.source) else {
+            return Err(missing(scan.source));
+        };
+        self.clients.reader.scan(scan, splits.clone(), key_filters, self.resources.clone())
+    }
+
+    fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches> {
+        let Some(Source::Pieces { pieces, range }) = self.sources.get(&source) else {
+            return Err(missing(source));
+        };
+        let storage = self.clients.storage.clone();
+        Ok(crossdock_exchange::read(pieces.clone(), range.clone(), types, storage, self.resources.clone()))
+    }
+
+    fn write(&self, rows: Batches, target: &WriteTarget) -> Result<Batches> {
+        crossdock_datafile::write(
+            rows,
+            target,
+            self.attempt,
+            self.clients.storage.clone(),
+            self.resources.clone(),
+        )
+    }
+}
+
+/// A source that was not given is never an empty one.
+fn missing(source: SourceId) -> Error {
+    ErrorKind::Internal.with(format!("the task was not given its {source:?}"))
+}

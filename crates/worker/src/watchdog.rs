@@ -1,0 +1,98 @@
+//! Deals with attempts that do not keep to the rules by themselves.
+//!
+//! - One that has used much CPU yields cores to those that have not.
+//! - When the process nears its ceiling, the one furthest over its share is stopped.
+//! - One that is stopped but does not end is abandoned, and the worker drains and restarts: a thread
+//!   cannot be killed, and an allocation cannot be refused without aborting the process.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossdock_protocol::{AttemptId, ErrorKind, Result};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::attempts::{Attempt, Attempts};
+use crate::memory::{self, Budget};
+
+const PATROL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// More than any task of an interactive query takes.
+const FOREGROUND_CPU: Duration = Duration::from_millis(300);
+
+/// What a stopped attempt may still use. CPU time is the test, since on a busy machine an obedient
+/// thread can wait long for a core.
+const STOPPED_CPU: Duration = Duration::from_millis(1500);
+const STOPPED_WAITING_FOR_MEMORY: Duration = Duration::from_millis(500);
+const STOPPED_AT_ALL: Duration = Duration::from_secs(30);
+
+/// The watchdog ends when the guard is dropped.
+pub(crate) fn start(attempts: Arc<Attempts>, budget: &Budget, drain: CancellationToken) -> Result<DropGuard> {
+    let ended = CancellationToken::new();
+    let guard = ended.clone().drop_guard();
+    let mut watchdog = Watchdog { attempts, drain, stopped: HashMap::new() };
+    let thread = std::thread::Builder::new().name("watchdog".into()).spawn(move || {
+        memory::exempt_this_thread();
+        while !ended.is_cancelled() {
+            std::thread::park_timeout(PATROL_INTERVAL);
+            watchdog.patrol();
+        }
+    })?;
+    memory::enforce(budget, thread.thread().clone());
+    Ok(guard)
+}
+
+struct Watchdog {
+    attempts: Arc<Attempts>,
+    drain: CancellationToken,
+    /// When each stopped attempt was first seen so, and its CPU time then.
+    stopped: HashMap<AttemptId, (Instant, Duration)>,
+}
+
+impl Watchdog {
+    fn patrol(&mut self) {
+        let attempts = self.attempts.snapshot();
+        self.stopped.retain(|id, _| attempts.iter().any(|attempt| attempt.id == *id));
+        relieve_memory(&attempts);
+        for attempt in &attempts {
+            let Some(thread) = attempt.thread.get() else { continue };
+            let cpu = thread.cpu_time();
+            match attempt.resources.check() {
+                Ok(()) if cpu >= FOREGROUND_CPU => thread.yield_to_others(),
+                Ok(()) => {}
+                Err(reason) if self.will_not_end(attempt, cpu) => {
+                    tracing::error!(attempt = %attempt.id, "an attempt cannot be stopped: restarting");
+                    self.attempts.abandon(attempt.id, reason);
+                    self.drain.cancel();
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn will_not_end(&mut self, attempt: &Attempt, cpu: Duration) -> bool {
+        let (since, cpu_then) = *self.stopped.entry(attempt.id).or_insert((Instant::now(), cpu));
+        let is_waiting = attempt.account.wanted_bytes() > 0;
+        let limit = if is_waiting { STOPPED_WAITING_FOR_MEMORY } else { STOPPED_AT_ALL };
+        since.elapsed() >= limit || cpu.saturating_sub(cpu_then) >= STOPPED_CPU
+    }
+}
+
+fn relieve_memory(attempts: &[Arc<Attempt>]) {
+    let wanted_bytes =
+        attempts.iter().map(|attempt| attempt.account.wanted_bytes()).fold(0, u64::saturating_add);
+    if !memory::is_short(wanted_bytes) {
+        return;
+    }
+    let needs = attempts.iter().map(|attempt| (attempt, attempt.account.needed_bytes()));
+    let excess = |&(attempt, needed): &(&Arc<Attempt>, u64)| {
+        (needed.saturating_sub(attempt.resources.memory_bytes() as u64), needed)
+    };
+    // If it is already stopped this does nothing, and rightly: its memory is on the way back.
+    if let Some((attempt, needed)) = needs.max_by_key(excess) {
+        let (needed, share) = (needed.div_ceil(1 << 20), attempt.resources.memory_bytes() >> 20);
+        let message = format!("out of memory: the task needs {needed} MiB or more, and can have {share} MiB");
+        let hint = "Make single values and groups smaller, or give workers more --memory.";
+        attempt.resources.stop(ErrorKind::OutOfMemory.with(message).with_hint(hint));
+    }
+}
