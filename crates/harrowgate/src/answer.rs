@@ -1,0 +1,116 @@
+//! The main job's answer, straight from the definition of the rows: no files, no join and no SQL.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+
+use anyhow::{Result, ensure};
+use chrono::DateTime;
+use parking_lot::Mutex;
+
+use crate::DataSet;
+use crate::parallel::{for_each, ranges};
+use crate::rows::{Event, Order};
+
+const EVENTS_IN_A_JOB: i64 = 500_000;
+
+/// A customer and a service level.
+type Group = (i64, &'static str);
+
+/// The rows that [`crate::RECONCILIATION`] must return, in order.
+pub struct Answer(Vec<(Group, Totals)>);
+
+#[derive(Clone, Copy)]
+struct Totals {
+    first_ordered_at: i64,
+    events: i64,
+    charged: Option<i64>,
+    quoted_on_delivery: i64,
+    late: i64,
+    misrouted: i64,
+    mislabelled: i64,
+    excess_weight: i64,
+}
+
+impl Answer {
+    /// `progress` hears of events as they are counted.
+    pub fn compute(data: DataSet, progress: impl Fn(u64) + Sync) -> Result<Self> {
+        let all = Mutex::new(HashMap::new());
+        for_each(ranges(0..data.events(), EVENTS_IN_A_JOB), |numbers| {
+            let mut groups = HashMap::new();
+            for event in numbers.clone().map(|number| Event::new(data.row(number))) {
+                if let Some(order) = event.order.filter(|order| order.exists()) {
+                    add(&mut groups, (order.customer(), order.service_level()), Totals::of(event, order));
+                }
+            }
+            let mut all = all.lock();
+            groups.into_iter().for_each(|(group, totals)| add(&mut all, group, totals));
+            progress((numbers.end - numbers.start) as u64);
+            Ok(())
+        })?;
+        let mut rows: Vec<_> = all.into_inner().into_iter().collect();
+        rows.sort_unstable_by_key(|&(group, totals)| (Reverse(totals.charged), group));
+        Ok(Self(rows))
+    }
+
+    /// Compares a whole result, given as PostgreSQL's text for each value.
+    pub fn check<'a, Values>(&self, rows: impl ExactSizeIterator<Item = Values>) -> Result<()>
+    where
+        Values: Iterator<Item = Option<&'a str>>,
+    {
+        ensure!(
+            rows.len() == self.0.len(),
+            "the result has {} rows, and should have {}",
+            rows.len(),
+            self.0.len()
+        );
+        for (number, (row, (group, totals))) in rows.zip(&self.0).enumerate() {
+            let got: Vec<_> = row.map(|value| value.unwrap_or("NULL")).collect();
+            let (got, expected) = (got.join(", "), totals.text(*group));
+            ensure!(got == expected, "row {} is ({got}), and should be ({expected})", number + 1);
+        }
+        Ok(())
+    }
+}
+
+fn add(groups: &mut HashMap<Group, Totals>, group: Group, more: Totals) {
+    groups.entry(group).and_modify(|totals| totals.add(more)).or_insert(more);
+}
+
+impl Totals {
+    fn of(event: Event, order: Order) -> Self {
+        let delivered = event.kind() == "delivered";
+        Self {
+            first_ordered_at: order.ordered_at(),
+            events: 1,
+            charged: event.charged(),
+            quoted_on_delivery: if delivered { order.quoted() } else { 0 },
+            late: (delivered && event.occurred_at() > order.promised_at()).into(),
+            misrouted: (delivered && event.depot() != order.destination()).into(),
+            mislabelled: (event.scanned_tracking() != Some(order.tracking())).into(),
+            excess_weight: event.excess_weight(),
+        }
+    }
+
+    fn add(&mut self, more: Self) {
+        self.first_ordered_at = self.first_ordered_at.min(more.first_ordered_at);
+        self.events += more.events;
+        self.charged = self.charged.into_iter().chain(more.charged).reduce(|left, right| left + right);
+        self.quoted_on_delivery += more.quoted_on_delivery;
+        self.late += more.late;
+        self.misrouted += more.misrouted;
+        self.mislabelled += more.mislabelled;
+        self.excess_weight += more.excess_weight;
+    }
+
+    fn text(&self, (customer, service_level): Group) -> String {
+        let Self { events, late, misrouted, mislabelled, .. } = self;
+        let first = DateTime::from_timestamp(self.first_ordered_at, 0).unwrap_or_default().naive_utc();
+        let money = |hundredths: i64| format!("{}.{:02}", hundredths / 100, hundredths % 100);
+        let (charged, quoted) = (self.charged.map_or("NULL".into(), money), money(self.quoted_on_delivery));
+        let excess = format!("{}.{:03}", self.excess_weight / 1000, self.excess_weight % 1000);
+        format!(
+            "{customer}, {service_level}, {first}, {events}, {charged}, {quoted}, {late}, {misrouted}, \
+             {mislabelled}, {excess}"
+        )
+    }
+}

@@ -1,0 +1,218 @@
+"""A cluster of real processes. Each node has a loopback address of its own, so clusters never clash."""
+import os
+import random
+import secrets
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+
+import psycopg
+
+from .waiting import wait_until
+
+ROOT = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "release/crossdock"
+
+
+def base_environment():
+    """Ours, without proxies or settings that a developer has exported."""
+    return {name: value for name, value in os.environ.items()
+            if "proxy" not in name.lower() and not name.startswith("CROSSDOCK_")}
+
+
+def crossdock(*arguments, environment=None, **options):
+    """Run a command to its end, and return it with its output as text."""
+    return subprocess.run([BINARY, *map(str, arguments)], env=base_environment() | (environment or {}),
+                          capture_output=True, text=True, **options)
+
+
+def free_ports(host, count):
+    """From below the ephemeral range, so that no client takes one while its node restarts."""
+    ports = set()
+    while len(ports) < count:
+        with suppress(OSError), socket.create_server((host, random.SystemRandom().randrange(10000, 30000))) as probe:
+            ports.add(probe.getsockname()[1])
+    return list(ports)
+
+
+class Node:
+    """One process. `options` and `environment` may be changed between its lives."""
+
+    def __init__(self, name, role, host, folder, options, environment):
+        self.name, self.role, self.host, self.options = name, role, host, options
+        self.dir, self.log_path, self.environment = folder / name, folder / f"{name}.log", dict(environment)
+        self.process, self.should_run, self.peak_bytes = None, False, 0
+
+    def start(self):
+        command = [BINARY, self.role, "--host", self.host, "--dir", self.dir, *map(str, self.options)]
+        with open(self.log_path, "a") as log:
+            self.process = subprocess.Popen(command, env=self.environment, stdin=subprocess.DEVNULL,
+                                            stdout=log, stderr=log)
+        self.should_run = True
+        return self
+
+    def is_running(self):
+        return self.process is not None and self.process.poll() is None
+
+    def kill(self, wipe_disk=False):
+        self.peak_memory()
+        self.process.kill()
+        self.wait()
+        if wipe_disk:
+            shutil.rmtree(self.dir, ignore_errors=True)
+
+    def terminate(self):
+        """Send SIGTERM. Follow it with `wait`."""
+        self.should_run = False
+        self.process.terminate()
+
+    def wait(self, timeout_s=60):
+        """Wait for an exit that the test expects, and return its code."""
+        self.should_run = False
+        return self.process.wait(timeout_s)
+
+    def restart(self, wipe_disk=False):
+        self.kill(wipe_disk)
+        self.start()
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    def log(self):
+        return self.log_path.read_text(errors="replace")
+
+    def peak_memory(self):
+        """The kernel's high-water mark of resident bytes, over every life of this node."""
+        with suppress(OSError):
+            for line in Path(f"/proc/{self.process.pid}/status").read_text().splitlines():
+                if line.startswith("VmHWM"):
+                    self.peak_bytes = max(self.peak_bytes, int(line.split()[1]) * 1024)
+        return self.peak_bytes
+
+    def attempt_threads(self):
+        """How many attempts a worker is running, as the kernel sees it."""
+        names = []
+        for path in Path(f"/proc/{self.process.pid}/task").glob("*/comm"):
+            with suppress(OSError):
+                names.append(path.read_text())
+        return names.count("attempt\n")
+
+
+class Cluster:
+    """Stores, a coordinator and workers. `store_urls` names S3 services to use instead of our stores."""
+
+    def __init__(self, folder, workers=2, cores=2, memory_mib=512, stores=1, store_urls=None,
+                 coordinator_options=(), worker_options=(), environment=None):
+        self.dir, self.nodes, self.workers = Path(folder), [], []
+        self.cores, self.memory_mib, self.worker_options = cores, memory_mib, worker_options
+        self.secret, self.password = secrets.token_hex(24), secrets.token_hex(12)
+        self.environment = (base_environment() | (environment or {})
+                            | {"CROSSDOCK_SECRET": self.secret, "CROSSDOCK_PASSWORD": self.password})
+        self._network = f"127.{128 + secrets.randbelow(127)}.{secrets.randbelow(256)}"
+        self.host = f"{self._network}.1"
+        ports = free_ports(self.host, 5)
+        self.postgres_port, self.http_port, self.flight_port, self.worker_port, self.store_port = ports
+        self.http_url = f"http://{self.host}:{self.http_port}"
+        self.store_urls = store_urls or [f"http://{self._network}.{n + 2}:{self.store_port}" for n in range(stores)]
+        self.coordinator = self.add_node("coordinator", [
+            "--store", ",".join(self.store_urls), "--postgres-port", self.postgres_port,
+            "--http-port", self.http_port, "--flight-port", self.flight_port, "--worker-port", self.worker_port,
+            *coordinator_options])
+        self.stores = [] if store_urls else [self.add_node("store", ["--port", self.store_port]) for _ in range(stores)]
+        for _ in range(workers):
+            self.add_worker()
+
+    def add_node(self, role, options):
+        """The node is not started."""
+        name = f"{role}{sum(node.role == role for node in self.nodes)}"
+        host = f"{self._network}.{len(self.nodes) + 1}"
+        self.nodes.append(Node(name, role, host, self.dir, options, self.environment))
+        return self.nodes[-1]
+
+    def add_worker(self, coordinator=None):
+        """The worker is not started."""
+        self.workers.append(self.add_node("worker", [
+            "--coordinator", coordinator or f"{self.host}:{self.worker_port}", "--cores", self.cores,
+            "--memory", f"{self.memory_mib}MiB", *self.worker_options]))
+        return self.workers[-1]
+
+    def restore(self):
+        """Start every node that is not running, and wait until all workers can take tasks."""
+        for node in self.nodes:
+            if not node.is_running():
+                node.start()
+        self.wait_for_workers(len(self.workers))
+        return self
+
+    def wait_for_workers(self, count):
+        def are_active():
+            self.check_no_node_crashed()
+            with suppress(psycopg.OperationalError):
+                return self.value("SELECT count(*) FROM system.workers WHERE state = 'active'") == count
+
+        wait_until(are_active, f"{count} active workers (logs in {self.dir})")
+
+    def url(self, user="admin", password=None):
+        return f"postgresql://{user}:{password or self.password}@{self.host}:{self.postgres_port}/crossdock"
+
+    def connect(self, user="admin", password=None, **options):
+        return psycopg.connect(self.url(user, password), **{"autocommit": True, "connect_timeout": 30} | options)
+
+    def query(self, sql, parameters=None):
+        """Run one statement on a fresh connection. Return its rows, or None if it has none."""
+        with self.connect() as connection:
+            cursor = connection.execute(sql, parameters)
+            return cursor.fetchall() if cursor.description else None
+
+    def value(self, sql, parameters=None):
+        [(value,)] = self.query(sql, parameters)
+        return value
+
+    def command(self, *arguments, **options):
+        """Run a `crossdock` command with this cluster's credentials."""
+        return crossdock(*arguments, environment=self.environment, **options)
+
+    def load(self, table, *paths):
+        done = self.command("load", "--server", self.http_url, table, *paths)
+        assert done.returncode == 0, done.stderr
+
+    def load_folders(self, data):
+        """Load each folder under `data` as a table of its name."""
+        for folder in sorted(filter(Path.is_dir, data.iterdir())):
+            self.load(folder.name, folder)
+        return self
+
+    def load_from(self, reference, table, files=1):
+        """Copy one of DuckDB's tables into the cluster, spread over several files."""
+        with tempfile.TemporaryDirectory(dir=self.dir) as folder:
+            for number in range(files):
+                reference.db.execute(f"COPY (FROM {table} WHERE rowid % {files} = {number})"
+                                     f" TO '{folder}/{number}.parquet'")
+            self.load(table, folder)
+
+    def spool_files(self):
+        return [Path(folder, name) for store in self.stores for folder, _, names in os.walk(store.dir)
+                if "spool" in Path(folder).relative_to(store.dir).parts for name in names]
+
+    def check_no_node_crashed(self):
+        for node in self.nodes:
+            assert node.is_running() or not node.should_run, f"{node.name} exited by itself:\n{node.log()[-3000:]}"
+
+    def stop(self):
+        """End every process, after checking what must hold in every test."""
+        try:
+            self.check_no_node_crashed()
+            for worker in filter(lambda worker: worker.process, self.workers):
+                assert worker.peak_memory() <= self.memory_mib << 20, f"{worker.name} went over its memory budget"
+        finally:
+            for node in filter(Node.is_running, self.nodes):
+                node.kill()
+            for node in self.nodes:
+                shutil.rmtree(node.dir, ignore_errors=True)
