@@ -3,7 +3,7 @@
 use arrow::array::ArrayRef;
 use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
-use arrow::row::{Row, RowConverter, Rows, SortField};
+use arrow::row::{Row, RowConverter, RowParser, Rows, SortField};
 use crossdock_plan::SortKey;
 use crossdock_protocol::Result;
 
@@ -46,6 +46,11 @@ impl KeyEncoder {
 
     pub fn empty_rows(&self) -> Rows {
         self.converter.empty_rows(0, 0)
+    }
+
+    /// Makes rows, for [`Self::decode`], of bytes that this encoder gave earlier.
+    pub fn parser(&self) -> RowParser {
+        self.converter.parser()
     }
 
     /// One normalised array for each key.

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, GenericByteViewArray, RecordBatch, UInt32Array, make_array};
-use arrow::compute::{concat, interleave, take};
+use arrow::compute::{concat, concat_batches, interleave, take};
 use arrow::datatypes::{ByteViewType, DataType, SchemaRef};
-use crossdock_plan::{BATCH_ROWS, batch_of};
+use crossdock_plan::{BATCH_ROWS, Batches, batch_of};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
+
+use crate::pipeline::stream;
 
 /// The size that a batch should stay under, however wide its rows.
 pub(crate) const BATCH_BYTES: usize = 2 << 20;
@@ -104,11 +106,12 @@ pub(crate) fn gather(
     batch_of(schema, (0..schema.fields().len()).map(column).collect::<Result<_, _>>()?, rows.len())
 }
 
-/// Cuts a batch into slices of at most `limit_bytes`, or of one row, however uneven its rows are.
+/// Cuts a batch into slices of at most [`BATCH_ROWS`] rows and `limit_bytes`, or of one row, however
+/// uneven its rows are.
 pub(crate) fn split(batch: RecordBatch, limit_bytes: usize) -> Vec<RecordBatch> {
     let rows = batch.num_rows();
     let overhead = ARRAY_OVERHEAD_BYTES * batch.num_columns();
-    if rows <= 1 || bytes_of(&batch) <= limit_bytes + overhead {
+    if rows <= 1 || (rows <= BATCH_ROWS && bytes_of(&batch) <= limit_bytes + overhead) {
         return vec![batch];
     }
     let mut parts = split(batch.slice(0, rows / 2), limit_bytes);
@@ -123,4 +126,28 @@ pub(crate) fn pick(batch: &RecordBatch, columns: &[usize]) -> Vec<ArrayRef> {
 /// `bytes`, as [`bytes_of`] gave them, without the overhead that does not grow with the rows.
 pub(crate) fn value_bytes(batch: &RecordBatch, bytes: usize) -> usize {
     bytes.saturating_sub(ARRAY_OVERHEAD_BYTES * batch.num_columns())
+}
+
+/// The same rows in detached batches of at most [`BATCH_ROWS`] rows and about `limit_bytes`, with
+/// small neighbours joined up.
+pub(crate) fn evened(mut input: Batches, limit_bytes: usize) -> Batches {
+    let mut parts = Vec::new().into_iter().peekable();
+    stream(move || {
+        let (mut taken, mut rows, mut bytes) = (Vec::<RecordBatch>::new(), 0, 0);
+        while rows < BATCH_ROWS / 2 && bytes < limit_bytes / 2 {
+            let Some(part) = parts.next_if(|part: &RecordBatch| rows + part.num_rows() <= BATCH_ROWS) else {
+                if parts.peek().is_some() {
+                    break;
+                }
+                let Some(batch) = input.next().transpose()? else { break };
+                parts = split(batch, limit_bytes).into_iter().peekable();
+                continue;
+            };
+            rows += part.num_rows();
+            bytes += bytes_of(&part);
+            taken.push(detach(&part)?);
+        }
+        let Some(first) = taken.first() else { return Ok(None) };
+        Ok(Some(concat_batches(first.schema_ref(), &taken)?))
+    })
 }

@@ -70,7 +70,10 @@ impl Pipeline {
             }
             Relation::Unnest { input, lists } => unnest::open(self.open(input)?, lists, schema, resources),
             Relation::Join(plan) => join::open(plan, filters, schema, self),
-            Relation::Aggregate(plan) => aggregate::open(self.open(&plan.input)?, plan, schema, resources),
+            Relation::Aggregate(plan) => {
+                let filters = move_filters(filters, |column| plan.keys.get(column).copied());
+                aggregate::open(self.open_filtered(&plan.input, filters)?, plan, schema, resources)
+            }
             Relation::Window(plan) => window::open(self.open(&plan.input)?, plan, schema, resources),
             Relation::Sort { input, keys, limit } => {
                 sort::open(self.open(input)?, keys, *limit, schema, resources)

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::SchemaRef;
+use crossdock_exchange::block;
 use crossdock_keys::hash_columns;
 use crossdock_plan::{BATCH_ROWS, Batches};
 use crossdock_protocol::Result;
@@ -210,15 +211,5 @@ impl RowStore {
         let store = self.clone();
         let held = (0..self.held.len()).map(move |index| Ok(store.held[index].clone()));
         Box::new(held.chain(self.overflow.read()))
-    }
-}
-
-mod block {
-    use super::*;
-    pub fn encode(_: &RecordBatch, _: &mut Vec<u8>) -> Result<()> {
-        Err(crossdock_protocol::ErrorKind::Unsupported.with("spilling"))
-    }
-    pub fn decode(_: bytes::Bytes, _: &SchemaRef) -> Result<RecordBatch> {
-        Err(crossdock_protocol::ErrorKind::Unsupported.with("spilling"))
     }
 }

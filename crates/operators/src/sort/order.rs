@@ -1,0 +1,187 @@
+//! Orders rows by byte-string keys, of which none is a prefix of another.
+//!
+//! Most bits of an encoded key are the same in every row: null markers, the high bits of integers,
+//! shared prefixes. So the first 96 bits that do differ are packed above the row's id in one 128-bit
+//! entry, and the entries are radix sorted as plain numbers. Rows that then tie are treated the same
+//! way from where the packing stopped. The cost hardly depends on the types or on the input's order.
+
+use std::ops::Range;
+
+use crossdock_plan::BATCH_ROWS;
+use crossdock_protocol::Result;
+use crossdock_resources::Resources;
+
+/// A row's id in the low 32 bits. The rest is this module's to use.
+pub(super) type Entry = u128;
+
+const PREFIX_BITS: u32 = 96;
+
+/// How far ahead one round looks for bits that differ.
+const WINDOW_WORDS: usize = 6;
+
+/// Up to this many rows are simply compared.
+const FEW_KEYS: usize = 16;
+const FEW_ENTRIES: usize = 32;
+
+/// More buckets than this would not all stay in the first-level cache.
+const MOST_RADIX_BITS: u32 = 10;
+
+pub(super) fn sort<'a>(
+    entries: &mut [Entry],
+    key: impl Fn(u32) -> &'a [u8],
+    resources: &Resources,
+) -> Result<()> {
+    let mut scratch = vec![0; entries.len()];
+    // Ranges of entries whose keys agree before some offset.
+    let mut tied: Vec<(Range<usize>, usize)> = vec![(0..entries.len(), 0)];
+    while let Some((range, offset)) = tied.pop() {
+        let entries = &mut entries[range.clone()];
+        let (window, longest) = Window::survey(entries, offset, &key, resources)?;
+        for chunk in entries.chunks_mut(BATCH_ROWS) {
+            resources.check()?;
+            chunk.iter_mut().for_each(|entry| {
+                *entry = window.prefix(key(*entry as u32)) << 32 | (*entry as u32 as Entry)
+            });
+        }
+        radix_sort(entries, &mut scratch[..range.len()], resources)?;
+        if window.end >= longest {
+            continue;
+        }
+        let mut start = range.start;
+        for tie in entries.chunk_by_mut(|left, right| left >> 32 == right >> 32) {
+            if tie.len() > FEW_KEYS {
+                tied.push((start..start + tie.len(), window.end));
+            } else if tie.len() > 1 {
+                resources.check()?;
+                tie.sort_unstable_by_key(|&entry| key(entry as u32));
+            }
+            start += tie.len();
+        }
+    }
+    Ok(())
+}
+
+/// The bits of a stretch of the keys that go into the entries.
+struct Window {
+    /// The offset of each word that has any, and a mask of them.
+    words: Vec<(usize, u64)>,
+    /// Keys with equal prefixes agree before this offset.
+    end: usize,
+}
+
+impl Window {
+    /// Also returns the length of the longest key.
+    fn survey<'a>(
+        entries: &[Entry],
+        offset: usize,
+        key: impl Fn(u32) -> &'a [u8],
+        resources: &Resources,
+    ) -> Result<(Self, usize)> {
+        let first_key = entries.first().map_or(&[][..], |&entry| key(entry as u32));
+        let first: [u64; WINDOW_WORDS] = std::array::from_fn(|index| word_at(first_key, offset + 8 * index));
+        let (mut differing, mut longest) = ([0; WINDOW_WORDS], 0);
+        for chunk in entries.chunks(BATCH_ROWS) {
+            resources.check()?;
+            for key in chunk.iter().map(|&entry| key(entry as u32)) {
+                longest = key.len().max(longest);
+                for index in 0..key.len().saturating_sub(offset).div_ceil(8).min(WINDOW_WORDS) {
+                    differing[index] |= word_at(key, offset + 8 * index) ^ first[index];
+                }
+            }
+        }
+        Ok((Self::choose(differing, offset), longest))
+    }
+
+    fn choose(differing: [u64; WINDOW_WORDS], offset: usize) -> Self {
+        let mut window = Self { words: Vec::new(), end: offset + 8 * WINDOW_WORDS };
+        let mut room = PREFIX_BITS;
+        for (all, offset) in differing.into_iter().zip((offset..).step_by(8)).filter(|&(all, _)| all != 0) {
+            let mut mask = all;
+            while mask.count_ones() > room {
+                mask &= mask - 1;
+            }
+            room -= mask.count_ones();
+            window.words.push((offset, mask));
+            if mask != all {
+                window.end = offset + (all ^ mask).leading_zeros() as usize / 8;
+                break;
+            }
+        }
+        window
+    }
+
+    fn prefix(&self, key: &[u8]) -> u128 {
+        self.words.iter().fold(0, |prefix, &(offset, mask)| {
+            prefix << mask.count_ones() | u128::from(extract_bits(word_at(key, offset), mask))
+        })
+    }
+}
+
+/// Big-endian, and padded with zeros past the key's end.
+#[inline]
+fn word_at(key: &[u8], offset: usize) -> u64 {
+    let rest = key.get(offset..).unwrap_or_default();
+    match (rest.first_chunk(), key.last_chunk()) {
+        (Some(word), _) => u64::from_be_bytes(*word),
+        (None, Some(last)) => u64::from_be_bytes(*last).unbounded_shl(8 * (8 - rest.len() as u32)),
+        (None, None) => rest
+            .iter()
+            .zip((0..8).rev())
+            .fold(0, |word, (&byte, place)| word | u64::from(byte) << (8 * place)),
+    }
+}
+
+/// The bits of `word` that `mask` selects, moved together at the low end.
+#[cfg(all(target_arch = "x86_64", target_feature = "bmi2"))]
+fn extract_bits(word: u64, mask: u64) -> u64 {
+    // SAFETY: this is compiled only for processors that have the instruction.
+    unsafe { std::arch::x86_64::_pext_u64(word, mask) }
+}
+
+#[cfg(not(all(target_arch = "x86_64", target_feature = "bmi2")))]
+fn extract_bits(word: u64, mut mask: u64) -> u64 {
+    let (mut bits, mut filled) = (0, 0);
+    while mask != 0 {
+        let start = mask.trailing_zeros();
+        let length = (mask >> start).trailing_ones();
+        let stretch = u64::MAX >> (64 - length);
+        bits |= (word >> start & stretch) << filled;
+        filled += length;
+        mask &= !(stretch << start);
+    }
+    bits
+}
+
+/// Most significant digit first. Scattering keeps the order within a bucket, so a bucket that came
+/// sorted, as the rows of a hot key often do, is not touched again.
+fn radix_sort(entries: &mut [Entry], scratch: &mut [Entry], resources: &Resources) -> Result<()> {
+    if entries.len() <= FEW_ENTRIES {
+        entries.sort_unstable();
+        return Ok(());
+    }
+    if entries.is_sorted_by_key(|entry| entry >> 32) {
+        return Ok(());
+    }
+    let differing = entries.iter().fold(0, |differing, entry| differing | (entry ^ entries[0]));
+    let bits = MOST_RADIX_BITS.min(entries.len().ilog2() - 2);
+    let shift = (differing.ilog2() + 1).saturating_sub(bits);
+    let bucket = |entry: Entry| (entry >> shift) as usize & ((1 << bits) - 1);
+    let mut ends = vec![0_u32; 1 << bits];
+    entries.iter().for_each(|&entry| ends[bucket(entry)] += 1);
+    ends.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+    for chunk in entries.chunks(BATCH_ROWS) {
+        resources.check()?;
+        for &entry in chunk {
+            let end = &mut ends[bucket(entry)];
+            scratch[*end as usize] = entry;
+            *end += 1;
+        }
+    }
+    let mut start = 0;
+    for end in ends.into_iter().map(|end| end as usize) {
+        entries[start..end].copy_from_slice(&scratch[start..end]);
+        radix_sort(&mut entries[start..end], &mut scratch[start..end], resources)?;
+        start = end;
+    }
+    Ok(())
+}
