@@ -1,1 +1,39 @@
-//! The client protocols and the console.
+//! The doors that clients come in by: the PostgreSQL wire protocol and HTTP.
+//!
+//! Each finds out who is asking, opens a `crossdock_session::Session` for them, and translates.
+//! What a statement means, and who may run it, is decided there and not here.
+
+mod http;
+mod postgres;
+mod sockets;
+
+use std::net::{IpAddr, SocketAddr};
+
+use crossdock_coordinator::Coordinator;
+use crossdock_protocol::{Result, Secret};
+use crossdock_session::Database;
+pub use sockets::Tls;
+
+pub struct FrontendConfig {
+    pub host: IpAddr,
+    pub postgres_port: u16,
+    pub http_port: u16,
+    pub flight_port: u16,
+    /// Needed, and used, only by a cluster's first coordinator.
+    pub admin_password: Option<Secret>,
+    /// With a certificate, every port requires TLS.
+    pub tls: Option<Tls>,
+}
+
+/// Serves until it is dropped, which closes every connection and so cancels their queries.
+pub async fn serve(config: FrontendConfig, coordinator: Coordinator) -> Result<()> {
+    let database = Database::open(coordinator, config.admin_password.as_ref()).await?;
+    let listen = |port| crossdock_link::listen(SocketAddr::new(config.host, port));
+    let (postgres, http) = (listen(config.postgres_port).await?, listen(config.http_port).await?);
+    tracing::info!(postgres = %postgres.local_addr()?, http = %http.local_addr()?, "serving clients");
+    tokio::join!(
+        postgres::serve(postgres, database.clone(), config.tls.clone()),
+        http::serve(http, database, config.tls),
+    );
+    Ok(())
+}

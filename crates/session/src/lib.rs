@@ -1,1 +1,34 @@
-//! Runs a user's statements.
+//! Runs a logged-in user's statements: who they are, what they may do, and what each statement means.
+//!
+//! Every client protocol opens a [`Session`] on the one [`Database`], and gets [`Outcome`]s back.
+//! This crate knows nothing of sockets or message formats, nor of tasks beyond showing them.
+
+mod database;
+mod query;
+mod rows;
+mod session;
+mod settings;
+mod statement;
+mod system;
+mod table_builder;
+mod transaction;
+mod types;
+mod users;
+mod verifier;
+
+use crossdock_protocol::{ErrorKind, Result};
+pub use database::{DATABASE_NAME, Database};
+pub use query::{Canceller, Description};
+pub use rows::{Column, Rows};
+pub use session::{Outcome, Session};
+pub use statement::Statement;
+pub use transaction::TransactionState;
+pub use types::{PostgresType, ScalarType};
+pub use users::{Role, User, Users, wrong_password};
+pub use verifier::Verifier;
+
+/// Runs a computation off the I/O threads. If it panics, only its statement fails.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    let work = crossdock_resources::AbortOnDropHandle::new(tokio::task::spawn_blocking(work));
+    work.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))?
+}

@@ -6,6 +6,7 @@
 mod context;
 mod parse;
 mod references;
+mod users;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::Query;
@@ -15,6 +16,7 @@ pub use sqlparser::ast;
 pub use context::{ColumnStatistics, Context, Table, TableStatistics};
 pub use parse::{Statement, StatementKind, parse};
 pub use references::{identifier, table_name, table_references};
+pub use users::UserChange;
 
 #[derive(Clone, Debug)]
 pub struct Bound {

@@ -10,6 +10,8 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
+use crate::users::{UserChange, parse_user_statement};
+
 const MAX_TEXT_BYTES: usize = 4 << 20;
 /// Brackets and subqueries inside each other.
 const MAX_NESTING: usize = 200;
@@ -35,6 +37,10 @@ pub enum StatementKind {
     Sql(Arc<ast::Statement>),
     /// `CANCEL QUERY 'id'`.
     CancelQuery(String),
+    User {
+        name: String,
+        change: UserChange,
+    },
 }
 
 impl Statement {
@@ -47,7 +53,7 @@ impl Statement {
     pub fn query(&self) -> Option<&ast::Query> {
         match &self.kind {
             StatementKind::Sql(statement) => query_of(statement),
-            StatementKind::CancelQuery(_) => None,
+            StatementKind::CancelQuery(_) | StatementKind::User { .. } => None,
         }
     }
 }
@@ -105,6 +111,8 @@ fn parse_statement(parser: &mut Parser) -> Result<StatementKind, ParserError> {
         parser.next_token();
         parser.expect_keyword_is(Keyword::QUERY)?;
         StatementKind::CancelQuery(parser.parse_literal_string()?)
+    } else if let Some(kind) = parse_user_statement(parser)? {
+        kind
     } else {
         StatementKind::Sql(Arc::new(parser.parse_statement()?))
     };

@@ -1,0 +1,158 @@
+//! A logged-in connection: one request at a time, each under watch for a cancel or a hang-up.
+
+use std::collections::HashMap;
+
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_session::{Outcome, Session, TransactionState};
+use pgwire::messages::PgWireFrontendMessage as Request;
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
+
+use super::cancel::Cancels;
+use super::extended::Extended;
+use super::results::{Cursor, describe_rows, wire_columns};
+use super::wire::{Input, Output, Wire};
+
+pub struct Connection {
+    pub session: Session,
+    pub output: Output,
+    pub extended: Extended,
+    /// What the client was last told of each setting that it follows.
+    reported: HashMap<&'static str, String>,
+}
+
+impl Connection {
+    pub async fn run(wire: Wire, session: Session, mut cancels: Cancels<'_>) -> Result<()> {
+        let Wire { mut input, output } = wire;
+        let mut this = Self { session, output, extended: Extended::default(), reported: HashMap::new() };
+        this.output.send(BackendKeyData::new(cancels.key.process, SecretKey::I32(cancels.key.secret)))?;
+        this.ready()?;
+        this.output.flush().await?;
+
+        let mut skipping_to_sync = false;
+        loop {
+            let request = match cancels.ignored_during(input.next()).await {
+                Ok(request) => request,
+                Err(error) => return this.output.refuse(error).await,
+            };
+            let flush = match request {
+                Request::Terminate(_) => return Ok(()),
+                Request::Flush(_) => true,
+                Request::Sync(_) => {
+                    skipping_to_sync = false;
+                    this.ready()?;
+                    true
+                }
+                _ if skipping_to_sync => false,
+                request => {
+                    let simple = !request.is_extended_query();
+                    let outcome = this.answer_under_watch(request, &mut input, &mut cancels).await?;
+                    if let Err(error) = &outcome {
+                        this.fail(error)?;
+                        skipping_to_sync = !simple;
+                    }
+                    if simple {
+                        this.ready()?;
+                    }
+                    simple || outcome.is_err()
+                }
+            };
+            if flush || this.output.is_full() {
+                cancels.ignored_during(this.output.flush()).await?;
+            }
+        }
+    }
+
+    /// The outer error ends the connection; the inner one only the request. Abandoning an answer
+    /// drops its query, which cancels it.
+    async fn answer_under_watch(
+        &mut self,
+        request: Request,
+        input: &mut Input,
+        cancels: &mut Cancels<'_>,
+    ) -> Result<Result<()>> {
+        let canceller = self.session.canceller();
+        let mut answer = std::pin::pin!(self.answer(request));
+        loop {
+            tokio::select! {
+                biased;
+                outcome = &mut answer => return Ok(outcome),
+                error = input.hung_up() => return Err(error),
+                () = cancels.next() => {
+                    let reason = ErrorKind::Cancelled.with("canceling statement due to user request");
+                    if !canceller.interrupt(reason.clone()) {
+                        return Ok(Err(reason));
+                    }
+                }
+            }
+        }
+    }
+
+    async fn answer(&mut self, request: Request) -> Result<()> {
+        match request {
+            Request::Query(query) => self.simple_query(query.query).await,
+            Request::Parse(parse) => self.parse(parse).await,
+            Request::Bind(bind) => self.bind(bind).await,
+            Request::Describe(describe) => self.describe(describe).await,
+            Request::Execute(execute) => self.execute(execute).await,
+            Request::Close(close) => self.close(close),
+            _ => Err(ErrorKind::Protocol.with("that message is out of place here")),
+        }
+    }
+
+    async fn simple_query(&mut self, text: String) -> Result<()> {
+        let statements = self.session.parse(text).await?;
+        if statements.is_empty() {
+            self.output.send(EmptyQueryResponse::new())?;
+        }
+        for statement in &statements {
+            match self.session.execute(statement, Vec::new()).await? {
+                Outcome::Rows(rows) => {
+                    let columns = wire_columns(rows.columns(), &[])?;
+                    self.output.send(describe_rows(&columns))?;
+                    Cursor::new(rows, columns)?.send(&mut self.output, None).await?;
+                }
+                outcome => self.complete(outcome)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends a statement that has no rows.
+    pub fn complete(&mut self, outcome: Outcome) -> Result<()> {
+        let tag = match outcome {
+            Outcome::Done(tag) => tag,
+            Outcome::Deallocate { statement, tag } => {
+                self.extended.deallocate(statement.as_deref())?;
+                tag.to_owned()
+            }
+            Outcome::Rows(_) => return Err(ErrorKind::Internal.with("a command returned rows")),
+        };
+        self.session.take_warnings().iter().try_for_each(|warning| self.output.send_warning(warning))?;
+        self.output.send(CommandComplete::new(tag))
+    }
+
+    fn fail(&mut self, error: &Error) -> Result<()> {
+        self.session.fail_transaction();
+        self.extended.close_portals();
+        self.output.send_error(error)
+    }
+
+    fn ready(&mut self) -> Result<()> {
+        for (name, value) in self.session.reported_settings() {
+            if self.reported.get(name).is_none_or(|reported| reported != value) {
+                self.output.send(ParameterStatus::new(name.to_owned(), value.to_owned()))?;
+                self.reported.insert(name, value.to_owned());
+            }
+        }
+        let status = match self.session.transaction_state() {
+            TransactionState::Idle => TransactionStatus::Idle,
+            TransactionState::Open => TransactionStatus::Transaction,
+            TransactionState::Failed => TransactionStatus::Error,
+        };
+        if status == TransactionStatus::Idle {
+            self.extended.close_portals();
+        }
+        self.output.send(ReadyForQuery::new(status))
+    }
+}

@@ -1,0 +1,223 @@
+//! The extended protocol: prepared statements, and the portals that run them with parameters.
+
+use std::collections::HashMap;
+
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_session::{Column, Outcome, PostgresType, Statement};
+use datafusion_common::ScalarValue;
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{
+    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
+    TARGET_TYPE_BYTE_STATEMENT,
+};
+use pgwire::messages::response::EmptyQueryResponse;
+
+use super::connection::Connection;
+use super::parameters;
+use super::results::{Cursor, Format, describe_rows, wire_columns};
+
+const MAX_STATEMENTS: usize = 4096;
+const MAX_STATEMENT_BYTES: usize = 32 << 20;
+const MAX_PORTALS: usize = 64;
+
+/// The type of a parameter that the client leaves to us.
+const UNSPECIFIED: u32 = 0;
+
+/// The unnamed statement and portal are under the empty name.
+#[derive(Default)]
+pub struct Extended {
+    statements: HashMap<String, Prepared>,
+    portals: HashMap<String, Portal>,
+}
+
+struct Prepared {
+    /// `None` for an empty query.
+    statement: Option<Statement>,
+    text_bytes: usize,
+    parameter_types: Vec<u32>,
+    /// Once the client has been told these, every execution must keep to them.
+    described: Option<Vec<Column>>,
+}
+
+enum Portal {
+    Empty,
+    Bound {
+        statement: Statement,
+        values: Vec<ScalarValue>,
+        described: Option<Vec<Column>>,
+        formats: Vec<i16>,
+    },
+    Open(Cursor),
+}
+
+impl Extended {
+    /// With no name, forgets every statement.
+    pub fn deallocate(&mut self, name: Option<&str>) -> Result<()> {
+        match name {
+            Some(name) => drop(self.statements.remove(name).ok_or_else(|| no_statement(name))?),
+            None => self.statements.retain(|name, _| name.is_empty()),
+        }
+        Ok(())
+    }
+
+    /// Cancels whatever they were still running.
+    pub fn close_portals(&mut self) {
+        self.portals.clear();
+    }
+
+    fn statement(&mut self, name: &str) -> Result<&mut Prepared> {
+        self.statements.get_mut(name).ok_or_else(|| no_statement(name))
+    }
+
+    fn take_portal(&mut self, name: &str) -> Result<Portal> {
+        let missing = || ErrorKind::UndefinedCursor.with(format!("portal \"{name}\" does not exist"));
+        self.portals.remove(name).ok_or_else(missing)
+    }
+}
+
+impl Connection {
+    pub async fn parse(&mut self, parse: Parse) -> Result<()> {
+        let (name, text_bytes) = (parse.name.unwrap_or_default(), parse.query.len());
+        let statements = &mut self.extended.statements;
+        if name.is_empty() {
+            statements.remove("");
+        } else if statements.contains_key(&name) {
+            return Err(
+                ErrorKind::AlreadyExists.with(format!("prepared statement \"{name}\" already exists"))
+            );
+        }
+        let held_bytes: usize = statements.values().map(|prepared| prepared.text_bytes).sum();
+        if statements.len() >= MAX_STATEMENTS || held_bytes + text_bytes > MAX_STATEMENT_BYTES {
+            let error = ErrorKind::TooComplex.with("this connection has too many prepared statements");
+            return Err(error.with_hint("Close some, or run DEALLOCATE ALL."));
+        }
+
+        let mut parsed = self.session.parse(parse.query).await?;
+        if parsed.len() > 1 {
+            return Err(ErrorKind::Syntax.with("cannot insert multiple commands into a prepared statement"));
+        }
+        let (statement, mut parameter_types) = (parsed.pop(), parse.type_oids);
+        let count = statement.as_ref().map_or(0, Statement::parameter_count).max(parameter_types.len());
+        parameter_types.resize(count, UNSPECIFIED);
+        let prepared = Prepared { statement, text_bytes, parameter_types, described: None };
+        self.extended.statements.insert(name, prepared);
+        self.output.send(ParseComplete::new())
+    }
+
+    pub async fn bind(&mut self, bind: Bind) -> Result<()> {
+        let name = bind.statement_name.unwrap_or_default();
+        if self.extended.statement(&name)?.parameter_types.contains(&UNSPECIFIED) {
+            self.infer_types(&name).await?;
+        }
+        let prepared = self.extended.statement(&name)?;
+        let (given, wanted) = (bind.parameters.len(), prepared.parameter_types.len());
+        if given != wanted {
+            return Err(
+                ErrorKind::Protocol.with(format!("{given} parameters were given for {wanted} places"))
+            );
+        }
+        let formats = Format::for_each(&bind.parameter_format_codes, given)?;
+        let values = (0..given).map(|index| {
+            let bytes = bind.parameters[index].as_deref();
+            parameters::decode(bytes, prepared.parameter_types[index], formats[index])
+                .map_err(|error| error.context(format_args!("parameter ${}", index + 1)))
+        });
+        let values = values.collect::<Result<_>>()?;
+        let portal = prepared.statement.clone().map_or(Portal::Empty, |statement| Portal::Bound {
+            statement,
+            values,
+            described: prepared.described.clone(),
+            formats: bind.result_column_format_codes,
+        });
+        if self.extended.portals.len() >= MAX_PORTALS {
+            return Err(ErrorKind::TooComplex.with("this connection has too many open portals"));
+        }
+        self.extended.portals.insert(bind.portal_name.unwrap_or_default(), portal);
+        self.output.send(BindComplete::new())
+    }
+
+    pub async fn describe(&mut self, describe: Describe) -> Result<()> {
+        let name = describe.name.unwrap_or_default();
+        if describe.target_type == TARGET_TYPE_BYTE_STATEMENT {
+            let columns = self.infer_types(&name).await?;
+            let prepared = self.extended.statement(&name)?;
+            self.output.send(ParameterDescription::new(prepared.parameter_types.clone()))?;
+            prepared.described.clone_from(&columns);
+            return match columns {
+                Some(columns) => self.output.send(describe_rows(&wire_columns(&columns, &[])?)),
+                None => self.output.send(NoData::new()),
+            };
+        }
+        // Drivers describe every portal just before they execute it. Starting it now saves binding
+        // it twice, and is harmless, since a statement that returns rows changes nothing.
+        let portal = self.extended.take_portal(&name)?;
+        let portal = self.open(portal).await?;
+        match &portal {
+            Portal::Open(cursor) => self.output.send(describe_rows(cursor.columns()))?,
+            _ => self.output.send(NoData::new())?,
+        }
+        self.extended.portals.insert(name, portal);
+        Ok(())
+    }
+
+    pub async fn execute(&mut self, execute: Execute) -> Result<()> {
+        let name = execute.name.unwrap_or_default();
+        let portal = self.extended.take_portal(&name)?;
+        match self.open(portal).await? {
+            Portal::Empty => self.output.send(EmptyQueryResponse::new()),
+            Portal::Bound { statement, values, .. } => {
+                let outcome = self.session.execute(&statement, values).await?;
+                self.complete(outcome)
+            }
+            Portal::Open(mut cursor) => {
+                let limit = usize::try_from(execute.max_rows).ok().filter(|&rows| rows > 0);
+                cursor.send(&mut self.output, limit).await?;
+                self.extended.portals.insert(name, Portal::Open(cursor));
+                Ok(())
+            }
+        }
+    }
+
+    pub fn close(&mut self, close: Close) -> Result<()> {
+        let name = close.name.unwrap_or_default();
+        match close.target_type {
+            TARGET_TYPE_BYTE_STATEMENT => drop(self.extended.statements.remove(&name)),
+            _ => drop(self.extended.portals.remove(&name)),
+        }
+        self.output.send(CloseComplete::new())
+    }
+
+    /// Starts a bound portal, if it returns rows.
+    async fn open(&mut self, portal: Portal) -> Result<Portal> {
+        match portal {
+            Portal::Bound { statement, values, described, formats } if statement.returns_rows() => {
+                let Outcome::Rows(rows) = self.session.execute(&statement, values).await? else {
+                    return Err(ErrorKind::Internal.with("a query returned no result"));
+                };
+                let columns = wire_columns(described.as_deref().unwrap_or(rows.columns()), &formats)?;
+                Ok(Portal::Open(Cursor::new(rows, columns)?))
+            }
+            portal => Ok(portal),
+        }
+    }
+
+    /// Gives every parameter of a statement a type, and returns its columns.
+    async fn infer_types(&mut self, name: &str) -> Result<Option<Vec<Column>>> {
+        let prepared = self.extended.statement(name)?;
+        let Some(statement) = &prepared.statement else { return Ok(None) };
+        let known = |&oid| (oid != UNSPECIFIED).then(|| PostgresType::from_oid(oid).data_type());
+        let description =
+            self.session.describe(statement, prepared.parameter_types.iter().map(known).collect());
+        let description = description.await?;
+        for (index, oid) in prepared.parameter_types.iter_mut().enumerate() {
+            if *oid == UNSPECIFIED {
+                *oid = description.parameters.get(index).map_or(PostgresType::TEXT, PostgresType::of).oid();
+            }
+        }
+        Ok(description.columns)
+    }
+}
+
+fn no_statement(name: &str) -> Error {
+    ErrorKind::UndefinedStatement.with(format!("prepared statement \"{name}\" does not exist"))
+}

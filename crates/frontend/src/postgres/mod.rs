@@ -1,0 +1,80 @@
+//! The PostgreSQL wire protocol.
+//!
+//! `pgwire` frames the messages and checks SCRAM proofs. The conversation itself is ours, because
+//! it must keep listening for a cancel or a hang-up while it is blocked on a write, and must write
+//! rows a batch at a time.
+
+mod binary;
+mod cancel;
+mod connection;
+mod extended;
+mod login;
+mod parameters;
+mod results;
+mod rows;
+mod text;
+mod wire;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_session::Database;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
+
+use self::cancel::CancelKeys;
+use self::connection::Connection;
+use self::login::Greeting;
+use crate::sockets::{Tls, accept};
+
+const MAX_SESSIONS: usize = 4096;
+
+/// Counted apart from sessions, so that a cancel request gets in when the server is full.
+const MAX_LOGINS: usize = 1024;
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
+
+struct Server {
+    database: Database,
+    tls: Option<Tls>,
+    cancel_keys: CancelKeys,
+    sessions: Semaphore,
+}
+
+/// Serves until dropped, which closes every connection.
+pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>) {
+    let sessions = Semaphore::new(MAX_SESSIONS);
+    let server = Arc::new(Server { database, tls, cancel_keys: CancelKeys::default(), sessions });
+    let logins = Arc::new(Semaphore::new(MAX_LOGINS));
+    let mut connections = JoinSet::new();
+    while let Ok(login) = logins.clone().acquire_owned().await {
+        let (socket, peer) = accept(&listener).await;
+        while connections.try_join_next().is_some() {}
+        let server = server.clone();
+        connections.spawn(async move {
+            if let Err(error) = server.attend(socket, login).await {
+                tracing::debug!(%peer, %error, "a PostgreSQL connection ended");
+            }
+        });
+    }
+}
+
+impl Server {
+    async fn attend(&self, socket: TcpStream, login: OwnedSemaphorePermit) -> Result<()> {
+        let greeting = tokio::time::timeout(LOGIN_TIMEOUT, login::greet(self, socket)).await;
+        let greeting = greeting.map_err(|_| ErrorKind::Protocol.with("the client did not log in"))??;
+        let (mut wire, session) = match greeting {
+            Greeting::Session(wire, session) => (wire, session),
+            Greeting::Cancel(key, _open_until_delivered) => {
+                self.cancel_keys.cancel(key).await;
+                return Ok(());
+            }
+        };
+        let Ok(_place) = self.sessions.try_acquire() else {
+            return wire.output.refuse(ErrorKind::Overloaded.with("too many clients already")).await;
+        };
+        drop(login);
+        Connection::run(wire, *session, self.cancel_keys.register()).await
+    }
+}

@@ -1,0 +1,212 @@
+//! Reads the values that a client binds to `$1`, `$2` and so on. The bytes may be anything.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, ListArray, StringViewArray, new_empty_array};
+use arrow::buffer::OffsetBuffer;
+use arrow::compute::kernels::cast_utils::parse_decimal;
+use arrow::datatypes::{DataType, Decimal128Type, Field, IntervalMonthDayNano};
+use bytes::Buf;
+use crossdock_expression::cast;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_session::{PostgresType, ScalarType};
+use datafusion_common::ScalarValue;
+
+use super::binary::{EPOCH_DAYS, EPOCH_MICROSECONDS, NUMERIC_NEGATIVE, NUMERIC_POSITIVE};
+use super::results::Format;
+
+const UUID_OID: u32 = 2950;
+
+pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format) -> Result<ScalarValue> {
+    let postgres_type = PostgresType::from_oid(oid);
+    let Some(bytes) = bytes else { return Ok(ScalarValue::try_new_null(&postgres_type.data_type())?) };
+    let element = PostgresType { is_array: false, ..postgres_type };
+    match (format, postgres_type.is_array) {
+        (Format::Text, false) => from_text(utf8(bytes)?, element),
+        (Format::Text, true) => {
+            let texts = array_elements(utf8(bytes)?).ok_or_else(|| invalid("array"))?;
+            let values =
+                texts.iter().map(|text| decode(text.as_deref().map(str::as_bytes), element.oid(), format));
+            list(values.collect::<Result<_>>()?, element)
+        }
+        (Format::Binary, false) if oid == UUID_OID => {
+            let uuid = uuid::Uuid::from_slice(bytes).map_err(|_| invalid("uuid"))?;
+            Ok(ScalarValue::Utf8View(Some(uuid.to_string())))
+        }
+        (Format::Binary, false) => from_binary(bytes, element.scalar),
+        (Format::Binary, true) => {
+            let (element_oid, items) = binary_array_elements(bytes).ok_or_else(|| invalid("array"))?;
+            if PostgresType::from_oid(element_oid) != element {
+                return Err(invalid("array"));
+            }
+            list(
+                items.into_iter().map(|item| decode(item, element_oid, format)).collect::<Result<_>>()?,
+                element,
+            )
+        }
+    }
+}
+
+fn from_text(text: &str, postgres_type: PostgresType) -> Result<ScalarValue> {
+    let text = match postgres_type.scalar {
+        ScalarType::Text => return Ok(ScalarValue::Utf8View(Some(text.to_owned()))),
+        ScalarType::Numeric => return numeric(text.trim()),
+        ScalarType::Bytes => {
+            let bytes = text.strip_prefix("\\x").map_or(Ok(text.into()), hex::decode);
+            return Ok(ScalarValue::BinaryView(Some(bytes.map_err(|_| invalid("bytea"))?)));
+        }
+        // JDBC adds its time zone to everything, and PostgreSQL ignores it where the type has none.
+        ScalarType::Date => text.split_ascii_whitespace().next().unwrap_or_default(),
+        ScalarType::Time | ScalarType::Timestamp => without_offset(text.trim()),
+        _ => text.trim(),
+    };
+    let array: ArrayRef = Arc::new(StringViewArray::from(vec![text]));
+    Ok(ScalarValue::try_from_array(&cast(&array, &postgres_type.data_type())?, 0)?)
+}
+
+fn without_offset(text: &str) -> &str {
+    let clock = text.find(':').unwrap_or(text.len());
+    text[clock..].find(['+', '-']).map_or(text, |sign| text[..clock + sign].trim_end())
+}
+
+/// Keeps every digit that was written, or fails: a rounded parameter would match the wrong rows.
+fn numeric(text: &str) -> Result<ScalarValue> {
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let exponent: i16 = exponent.parse().map_err(|_| invalid("numeric"))?;
+    let decimals = mantissa.split_once('.').map_or(0, |(_, fraction)| fraction.len() as i64);
+    let too_long = || ErrorKind::OutOfRange.with("a numeric value may have at most 38 digits");
+    let scale = i8::try_from((decimals - i64::from(exponent)).max(0)).ok().filter(|&scale| scale <= 38);
+    let scale = scale.ok_or_else(too_long)?;
+    let value = parse_decimal::<Decimal128Type>(text, 38, scale)?;
+    let digits = value.unsigned_abs().checked_ilog10().map_or(1, |log| log as u8 + 1);
+    Ok(ScalarValue::Decimal128(Some(value), digits.max(scale as u8), scale))
+}
+
+fn from_binary(bytes: &[u8], scalar: ScalarType) -> Result<ScalarValue> {
+    let too_late = || ErrorKind::OutOfRange.with("the value is out of range");
+    Ok(match scalar {
+        ScalarType::Boolean => ScalarValue::Boolean(Some(exactly::<1>(bytes)? != [0])),
+        ScalarType::Int2 => ScalarValue::Int16(Some(i16::from_be_bytes(exactly(bytes)?))),
+        ScalarType::Int4 => ScalarValue::Int32(Some(i32::from_be_bytes(exactly(bytes)?))),
+        // An `oid` is read as a `bigint`, and has half its bytes.
+        ScalarType::Int8 if bytes.len() == 4 => {
+            ScalarValue::Int64(Some(u32::from_be_bytes(exactly(bytes)?).into()))
+        }
+        ScalarType::Int8 => ScalarValue::Int64(Some(i64::from_be_bytes(exactly(bytes)?))),
+        ScalarType::Float4 => ScalarValue::Float32(Some(f32::from_be_bytes(exactly(bytes)?))),
+        ScalarType::Float8 => ScalarValue::Float64(Some(f64::from_be_bytes(exactly(bytes)?))),
+        ScalarType::Numeric => numeric(&numeric_text(bytes).ok_or_else(|| invalid("numeric"))?)?,
+        ScalarType::Text => ScalarValue::Utf8View(Some(utf8(bytes)?.to_owned())),
+        ScalarType::Bytes => ScalarValue::BinaryView(Some(bytes.to_vec())),
+        ScalarType::Date => {
+            let days = i32::from_be_bytes(exactly(bytes)?).checked_add(EPOCH_DAYS);
+            ScalarValue::Date32(Some(days.ok_or_else(too_late)?))
+        }
+        ScalarType::Time => ScalarValue::Time64Microsecond(Some(i64::from_be_bytes(exactly(bytes)?))),
+        ScalarType::Timestamp | ScalarType::TimestampTz => {
+            let microseconds = i64::from_be_bytes(exactly(bytes)?).checked_add(EPOCH_MICROSECONDS);
+            let plain = ScalarValue::TimestampMicrosecond(Some(microseconds.ok_or_else(too_late)?), None);
+            plain.cast_to(&PostgresType { scalar, is_array: false }.data_type())?
+        }
+        ScalarType::Interval => {
+            let mut fields = &exactly::<16>(bytes)?[..];
+            let nanoseconds = fields.get_i64().checked_mul(1000).ok_or_else(too_late)?;
+            let (days, months) = (fields.get_i32(), fields.get_i32());
+            ScalarValue::IntervalMonthDayNano(Some(IntervalMonthDayNano { months, days, nanoseconds }))
+        }
+    })
+}
+
+fn numeric_text(mut bytes: &[u8]) -> Option<String> {
+    const MAX_DIGITS: i16 = 32;
+    let (count, weight) = (bytes.try_get_i16().ok()?, bytes.try_get_i16().ok()?);
+    let (sign, scale) = (bytes.try_get_u16().ok()?, usize::from(bytes.try_get_u16().ok()?));
+    let digits = (0..count).map(|_| bytes.try_get_u16().ok().filter(|&digit| digit < 10_000));
+    let digits: Vec<u16> = digits.collect::<Option<_>>()?;
+    if !(-MAX_DIGITS..MAX_DIGITS).contains(&weight) || scale > 4 * MAX_DIGITS as usize {
+        return None;
+    }
+    let digit_at =
+        |power: i16| usize::try_from(weight - power).ok().and_then(|index| digits.get(index)).unwrap_or(&0);
+    let mut text = String::from(match sign {
+        NUMERIC_POSITIVE => "0",
+        NUMERIC_NEGATIVE => "-0",
+        _ => return None,
+    });
+    (0..=weight).rev().try_for_each(|power| write!(text, "{:04}", digit_at(power))).ok()?;
+    if scale > 0 {
+        let end = text.len() + 1 + scale;
+        text.push('.');
+        (1..=scale.div_ceil(4) as i16).try_for_each(|place| write!(text, "{:04}", digit_at(-place))).ok()?;
+        text.truncate(end);
+    }
+    Some(text)
+}
+
+/// The elements of `{a,"b c",NULL}`. `None` unless it is an array of one dimension.
+fn array_elements(text: &str) -> Option<Vec<Option<String>>> {
+    let inside = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
+    let (mut elements, mut characters) = (Vec::new(), inside.chars());
+    let (mut element, mut in_quotes, mut was_quoted) = (String::new(), false, false);
+    while !inside.is_empty() {
+        match (characters.next(), in_quotes) {
+            (Some('\\'), _) => element.push(characters.next()?),
+            (Some('"'), _) => (in_quotes, was_quoted) = (!in_quotes, true),
+            (None, true) | (Some('{' | '}'), false) => return None,
+            (Some(' '), false) if element.is_empty() || was_quoted => {}
+            (end @ (Some(',') | None), false) => {
+                let text = if was_quoted { &element } else { element.trim_end() };
+                elements.push((was_quoted || !text.eq_ignore_ascii_case("null")).then(|| text.to_owned()));
+                if end.is_none() {
+                    break;
+                }
+                (element, was_quoted) = (String::new(), false);
+            }
+            (Some(character), _) => element.push(character),
+        }
+    }
+    Some(elements)
+}
+
+/// The type of an array's elements, and their bytes. `None` unless it has one dimension or is empty.
+fn binary_array_elements(mut bytes: &[u8]) -> Option<(u32, Vec<Option<&[u8]>>)> {
+    let mut word = || bytes.try_get_u32().ok();
+    let (dimensions, _has_nulls, element_oid) = (word()?, word()?, word()?);
+    let (length, _first_index) = match dimensions {
+        0 => (0, 1),
+        1 => (word()?, word()?),
+        _ => return None,
+    };
+    let elements = (0..length).map(|_| match usize::try_from(bytes.try_get_i32().ok()?) {
+        Ok(size) => bytes.split_off(..size).map(Some),
+        Err(_null) => Some(None),
+    });
+    Some((element_oid, elements.collect::<Option<_>>()?))
+}
+
+fn list(values: Vec<ScalarValue>, element: PostgresType) -> Result<ScalarValue> {
+    let scales = values.iter().filter_map(|value| match value {
+        ScalarValue::Decimal128(Some(_), _, scale) => Some(*scale),
+        _ => None,
+    });
+    let data_type = scales.max().map_or_else(|| element.data_type(), |scale| DataType::Decimal128(38, scale));
+    let values = values.iter().map(|value| value.cast_to(&data_type)).collect::<Result<Vec<_>, _>>()?;
+    let offsets = OffsetBuffer::from_lengths([values.len()]);
+    let array =
+        if values.is_empty() { new_empty_array(&data_type) } else { ScalarValue::iter_to_array(values)? };
+    let field = Arc::new(Field::new_list_field(data_type, true));
+    Ok(ScalarValue::List(Arc::new(ListArray::try_new(field, offsets, array, None)?)))
+}
+
+fn exactly<const BYTES: usize>(bytes: &[u8]) -> Result<[u8; BYTES]> {
+    bytes.try_into().map_err(|_| invalid("binary"))
+}
+
+fn utf8(bytes: &[u8]) -> Result<&str> {
+    str::from_utf8(bytes).map_err(|_| invalid("UTF-8"))
+}
+
+fn invalid(what: &str) -> Error {
+    ErrorKind::InvalidText.with(format!("invalid {what} value"))
+}

@@ -1,0 +1,176 @@
+//! The two directions of a connection. Any wait here may be abandoned without losing a byte.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes, BytesMut};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use pgwire::error::PgWireError;
+use pgwire::messages::response::{ErrorResponse, NoticeResponse};
+use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVersion};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+
+use crate::sockets::Socket;
+
+const MAX_MESSAGE_BYTES: usize = 16 << 20;
+const READ_BYTES: usize = 8 << 10;
+
+/// Less than this is copied beside the messages around it, to share their system call.
+const SHARED_WRITE_BYTES: usize = 64 << 10;
+
+pub struct Wire {
+    pub input: Input,
+    pub output: Output,
+}
+
+impl Wire {
+    pub fn new(socket: Socket) -> Self {
+        let (reader, writer) = tokio::io::split(socket);
+        let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
+        context.authentication_in_progress = true;
+        Self {
+            input: Input { reader, buffer: BytesMut::new(), context },
+            output: Output { writer, queue: VecDeque::new(), tail: BytesMut::new() },
+        }
+    }
+
+    /// Takes the socket back, to encrypt it. Bytes that came early could be an attacker's.
+    pub fn into_socket(self) -> Result<Socket> {
+        if !self.input.buffer.is_empty() {
+            return Err(ErrorKind::Protocol.with("unencrypted data followed the request for TLS"));
+        }
+        Ok(self.input.reader.unsplit(self.output.writer))
+    }
+}
+
+pub struct Input {
+    reader: ReadHalf<Socket>,
+    buffer: BytesMut,
+    pub context: DecodeContext,
+}
+
+impl Input {
+    pub async fn next(&mut self) -> Result<PgWireFrontendMessage> {
+        loop {
+            if let Some(&[_, a, b, c, d]) = self.buffer.first_chunk()
+                && !self.context.awaiting_frontend_startup
+                && u32::from_be_bytes([a, b, c, d]) as usize > MAX_MESSAGE_BYTES
+            {
+                let limit = MAX_MESSAGE_BYTES >> 20;
+                return Err(ErrorKind::Protocol.with(format!("a message may not be larger than {limit} MiB")));
+            }
+            match PgWireFrontendMessage::decode(&mut self.buffer, &self.context).map_err(malformed)? {
+                Some(message) => return Ok(message),
+                None => self.read().await?,
+            }
+        }
+    }
+
+    /// Resolves when the client goes away. What it sends meanwhile is kept for [`Self::next`].
+    pub async fn hung_up(&mut self) -> Error {
+        while self.buffer.len() < MAX_MESSAGE_BYTES {
+            if let Err(error) = self.read().await {
+                return error;
+            }
+        }
+        std::future::pending().await
+    }
+
+    async fn read(&mut self) -> Result<()> {
+        if self.buffer.is_empty() && self.buffer.capacity() > 16 * READ_BYTES {
+            self.buffer = BytesMut::new();
+        }
+        self.buffer.reserve(READ_BYTES);
+        match self.reader.read_buf(&mut self.buffer).await? {
+            0 => Err(ErrorKind::Io.with("the client closed the connection")),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Holds whole messages only, so an error can always follow whatever has been queued.
+pub struct Output {
+    writer: WriteHalf<Socket>,
+    queue: VecDeque<Bytes>,
+    /// Comes after everything in `queue`.
+    tail: BytesMut,
+}
+
+impl Output {
+    pub fn send(&mut self, message: impl Message) -> Result<()> {
+        let start = self.tail.len();
+        message.encode(&mut self.tail).map_err(|error| {
+            self.tail.truncate(start);
+            ErrorKind::TooComplex.with(format!("the answer does not fit the protocol: {error}"))
+        })
+    }
+
+    pub fn send_encoded(&mut self, messages: Bytes) {
+        if messages.len() < SHARED_WRITE_BYTES {
+            self.tail.extend_from_slice(&messages);
+        } else {
+            self.queue.extend([self.tail.split().freeze(), messages]);
+        }
+    }
+
+    pub fn send_error(&mut self, error: &Error) -> Result<()> {
+        self.send(ErrorResponse::new(error_fields("ERROR", error)))
+    }
+
+    pub fn send_warning(&mut self, message: &str) -> Result<()> {
+        self.send(NoticeResponse::new(fields("WARNING", "01000", message)))
+    }
+
+    /// Tells the client why its connection ends, and returns that reason.
+    pub async fn refuse<T>(&mut self, error: Error) -> Result<T> {
+        self.send(ErrorResponse::new(error_fields("FATAL", &error)))?;
+        self.flush().await?;
+        Err(error)
+    }
+
+    /// Whether enough is queued to be worth a write of its own.
+    pub fn is_full(&self) -> bool {
+        !self.queue.is_empty() || self.tail.len() >= SHARED_WRITE_BYTES
+    }
+
+    pub async fn flush(&mut self) -> Result<()> {
+        self.queue.push_back(self.tail.split().freeze());
+        while let Some(bytes) = self.queue.front_mut() {
+            while bytes.has_remaining() {
+                if self.writer.write_buf(bytes).await? == 0 {
+                    return Err(ErrorKind::Io.with("the client closed the connection"));
+                }
+            }
+            self.queue.pop_front();
+        }
+        Ok(self.writer.flush().await?)
+    }
+}
+
+pub fn malformed(error: PgWireError) -> Error {
+    ErrorKind::Protocol.with(error.to_string())
+}
+
+fn error_fields(severity: &str, error: &Error) -> Vec<(u8, String)> {
+    let mut fields = fields(severity, error.kind.sqlstate(), &error.message);
+    fields.extend(error.hint.as_deref().map(|hint| (b'H', printable(hint))));
+    fields.extend(error.position.map(|position| (b'P', position.to_string())));
+    fields
+}
+
+fn fields(severity: &str, sqlstate: &str, message: &str) -> Vec<(u8, String)> {
+    vec![
+        (b'S', severity.into()),
+        (b'V', severity.into()),
+        (b'C', sqlstate.into()),
+        (b'M', printable(message)),
+    ]
+}
+
+/// A message may quote a value of any size, and a zero byte in it would end the field early.
+fn printable(text: &str) -> String {
+    const MAX_CHARACTERS: usize = 3000;
+    text.chars()
+        .take(MAX_CHARACTERS)
+        .map(|c| if c == '\0' { char::REPLACEMENT_CHARACTER } else { c })
+        .collect()
+}

@@ -1,0 +1,86 @@
+//! Accepting clients' connections, and encrypting them.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossdock_protocol::{Error, ErrorKind, Result};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::{ServerConfig, crypto};
+
+/// A client whose machine vanishes is given up, and its query cancelled, after half a minute.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(15))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(3);
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
+
+/// A connection, encrypted or not.
+pub(crate) type Socket = Box<dyn Duplex>;
+
+/// Outlasts errors such as running out of file descriptors.
+pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        let accepted = listener.accept().await.and_then(|(socket, peer)| {
+            socket.set_nodelay(true)?;
+            SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+            Ok((socket, peer))
+        });
+        match accepted {
+            Ok(accepted) => return accepted,
+            Err(error) => tracing::warn!(%error, "cannot accept a client"),
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// The certificate that clients are shown, and its key.
+#[derive(Clone)]
+pub struct Tls {
+    config: Arc<ServerConfig>,
+    certificate_pem: Arc<[u8]>,
+}
+
+impl Tls {
+    /// Both files are PEM. The first holds the whole chain, starting with the server's certificate.
+    pub fn load(certificate: &Path, key: &Path) -> Result<Self> {
+        fn unusable(path: &Path, error: impl std::fmt::Display) -> Error {
+            ErrorKind::Configuration.with(format!("cannot use {} for TLS: {error}", path.display()))
+        }
+        let pem = std::fs::read(certificate).map_err(|error| unusable(certificate, error))?;
+        let chain = CertificateDer::pem_slice_iter(&pem).collect::<Result<Vec<_>, _>>();
+        let chain = chain.map_err(|error| unusable(certificate, error))?;
+        let private_key = PrivateKeyDer::from_pem_file(key).map_err(|error| unusable(key, error))?;
+        let config = ServerConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()))
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, private_key))
+            .map_err(|error| unusable(certificate, error))?;
+        Ok(Self { config: Arc::new(config), certificate_pem: pem.into() })
+    }
+
+    pub(crate) fn certificate_pem(&self) -> &[u8] {
+        &self.certificate_pem
+    }
+
+    /// Naming the `protocol` keeps a client that was sent to the wrong port from going on.
+    pub(crate) async fn encrypt(&self, socket: Socket, protocol: &[u8]) -> Result<Socket> {
+        let mut config = ServerConfig::clone(&self.config);
+        config.alpn_protocols = vec![protocol.to_vec()];
+        let handshake =
+            tokio::time::timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(Arc::new(config)).accept(socket));
+        let stream =
+            handshake.await.map_err(|_| ErrorKind::Protocol.with("the TLS handshake took too long"))??;
+        Ok(Box::new(stream))
+    }
+}

@@ -1,0 +1,59 @@
+//! What all sessions share, and the one place that decides whose queries a user may see.
+
+use crossdock_coordinator::{Coordinator, QueryDetail, QueryStatus};
+use crossdock_protocol::{ErrorKind, QueryId, Result, Secret};
+
+use crate::{Role, Session, User, Users};
+
+pub const DATABASE_NAME: &str = "crossdock";
+
+/// A cheap handle; clones share everything.
+#[derive(Clone)]
+pub struct Database {
+    coordinator: Coordinator,
+    users: Users,
+}
+
+impl Database {
+    /// `admin_password` is needed, and used, only by a cluster's first coordinator.
+    pub async fn open(coordinator: Coordinator, admin_password: Option<&Secret>) -> Result<Self> {
+        let users = Users::open(coordinator.catalog().clone(), admin_password).await?;
+        Ok(Self { coordinator, users })
+    }
+
+    pub fn coordinator(&self) -> &Coordinator {
+        &self.coordinator
+    }
+
+    pub fn users(&self) -> &Users {
+        &self.users
+    }
+
+    pub fn session(&self, user: User) -> Session {
+        Session::new(self.clone(), user)
+    }
+
+    /// Oldest first.
+    pub fn queries(&self, user: &User) -> Vec<QueryStatus> {
+        let mut queries = self.coordinator.queries();
+        queries.retain(|query| sees(user, query));
+        queries
+    }
+
+    /// Another user's query gets the same error as one that never was.
+    pub fn query(&self, user: &User, id: QueryId) -> Result<QueryDetail> {
+        let query = self.coordinator.query(id).filter(|query| sees(user, &query.status));
+        query.ok_or_else(|| ErrorKind::UndefinedObject.with(format!("query {id} does not exist")))
+    }
+
+    /// Returns whether the query was still in flight.
+    pub fn cancel(&self, user: &User, id: QueryId) -> Result<bool> {
+        self.query(user, id)?;
+        let reason = format!("canceling statement at the request of {}", user.name);
+        Ok(self.coordinator.cancel(id, ErrorKind::Cancelled.with(reason)))
+    }
+}
+
+fn sees(user: &User, query: &QueryStatus) -> bool {
+    user.role == Role::Administer || query.user == user.name
+}

@@ -1,0 +1,200 @@
+//! From a statement to a running query: make it visible, pin its tables, bind it, and hand it over.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use crossdock_coordinator::{Pinned, QueryControl, QueryHandle};
+use crossdock_plan::TableRef;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_resources::{AbortOnDropHandle, spawn};
+use crossdock_sql::{Bound, ColumnStatistics, Context, Table, TableStatistics, ast};
+use datafusion_common::ScalarValue;
+use futures::StreamExt;
+use parking_lot::Mutex;
+
+use crate::table_builder::TableBuilder;
+use crate::{Column, Rows, Session, Statement, blocking, system};
+
+/// Counting those that views read.
+const MAX_TABLES: usize = 1000;
+
+const PLAN_COLUMN: &str = "QUERY PLAN";
+
+pub struct Description {
+    pub parameters: Vec<DataType>,
+    /// `None` if the statement returns no rows.
+    pub columns: Option<Vec<Column>>,
+}
+
+/// Enforces `statement_timeout` for as long as it is held.
+pub(crate) type Deadline = Option<AbortOnDropHandle<()>>;
+
+impl Session {
+    /// `declared` has the type of each parameter that the client has chosen one for.
+    pub async fn describe(
+        &self,
+        statement: &Statement,
+        declared: Vec<Option<DataType>>,
+    ) -> Result<Description> {
+        self.database.users().refresh(&self.user)?;
+        self.check_transaction(statement)?;
+        if let Some(ast::Statement::ShowVariable { variable }) = statement.syntax() {
+            let columns = Some(Column::all_of(&self.show(variable)?));
+            return Ok(Description { parameters: Vec::new(), columns });
+        }
+        if statement.parsed.query().is_none() {
+            return Ok(Description { parameters: Vec::new(), columns: None });
+        }
+        let nulls = declared
+            .iter()
+            .map(|declared| ScalarValue::try_new_null(declared.as_ref().unwrap_or(&DataType::Null)));
+        let (context, _) = self.context(statement, nulls.collect::<Result<_, _>>()?).await?;
+        let parsed = statement.parsed.clone();
+        let found = blocking(move || crossdock_sql::describe(&parsed, &context)).await?;
+        let columns = match statement.syntax() {
+            Some(ast::Statement::Query(_)) => Some(Column::zip(found.column_names, found.column_types)),
+            Some(ast::Statement::Explain { .. }) => {
+                Some(Column::zip(vec![PLAN_COLUMN.into()], vec![DataType::Utf8View]))
+            }
+            _ => None,
+        };
+        Ok(Description { parameters: found.parameter_types, columns })
+    }
+
+    pub(crate) async fn select(&self, statement: &Statement, parameters: Vec<ScalarValue>) -> Result<Rows> {
+        let (handle, deadline) = self.begin_query(statement)?;
+        let (bound, pinned) = handle.attend(self.bind(statement, parameters)).await?;
+        let (query, columns) = (Some(handle.id()), Column::zip(bound.column_names, bound.query.root.types()));
+        let batches = handle.run(bound.query, pinned).inspect(move |_| {
+            let _held_until_the_last_row = &deadline;
+        });
+        Ok(Rows { command: "SELECT", columns, query, batches: batches.boxed() })
+    }
+
+    pub(crate) async fn explain(
+        &self,
+        statement: &Statement,
+        parameters: Vec<ScalarValue>,
+        analyze: bool,
+    ) -> Result<Rows> {
+        let (handle, _deadline) = self.begin_query(statement)?;
+        let (bound, pinned) = handle.attend(self.bind(statement, parameters)).await?;
+        let lines = match analyze {
+            true => handle.explain_analyze(bound.query, pinned).await?,
+            false => handle.explain(bound.query, pinned).await?,
+        };
+        Ok(Rows::of_batch("EXPLAIN", TableBuilder::new(&lines).text(PLAN_COLUMN, String::clone).finish()?))
+    }
+
+    /// From here on the statement shows in `system.queries`, and every kind of cancel reaches it.
+    pub(crate) fn begin_query(&self, statement: &Statement) -> Result<(QueryHandle, Deadline)> {
+        let mut handle = self.database.coordinator().begin(&self.user.name, statement.parsed.text())?;
+        handle.tune(self.settings.tuning());
+        *self.canceller.0.lock() = Activity::Executing(Some(handle.control()));
+        let deadline = self.settings.statement_timeout().map(|timeout| {
+            let control = handle.control();
+            spawn(async move {
+                tokio::time::sleep(timeout).await;
+                control.cancel(ErrorKind::Cancelled.with("canceling statement due to statement timeout"));
+            })
+        });
+        Ok((handle, deadline))
+    }
+
+    pub(crate) async fn bind(
+        &self,
+        statement: &Statement,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<(Bound, Pinned)> {
+        let (context, pinned) = self.context(statement, parameters).await?;
+        let parsed = statement.parsed.clone();
+        Ok((blocking(move || crossdock_sql::bind(&parsed, &context)).await?, pinned))
+    }
+
+    /// Pins each table once, however often the statement and its views name it.
+    pub(crate) async fn context(
+        &self,
+        statement: &Statement,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<(Context, Pinned)> {
+        let (now, user) = (chrono::Utc::now(), self.user.name.to_string());
+        let mut context = Context { parameters, now, user, ..Context::default() };
+        let mut pinned = Pinned::new();
+        let mut pending = crossdock_sql::table_references(&statement.parsed);
+        while let Some(name) = pending.pop() {
+            if context.tables.contains_key(&name) {
+                continue;
+            }
+            if context.tables.len() >= MAX_TABLES {
+                return Err(
+                    ErrorKind::TooComplex.with(format!("a query may read at most {MAX_TABLES} tables"))
+                );
+            }
+            let Some(table) = self.look_up(&name, &mut pinned).await? else { continue };
+            if let Table::View(text) = &table {
+                pending.extend(crossdock_sql::parse(text)?.iter().flat_map(crossdock_sql::table_references));
+            }
+            context.tables.insert(name, table);
+        }
+        Ok((context, pinned))
+    }
+
+    async fn look_up(&self, name: &TableRef, pinned: &mut Pinned) -> Result<Option<Table>> {
+        if name.schema == system::SCHEMA {
+            let (database, user, name) = (self.database.clone(), self.user.clone(), name.name.clone());
+            return blocking(move || Ok(system::table(&name, &database, &user)?.map(Table::Rows))).await;
+        }
+        let catalog = self.database.coordinator().catalog();
+        if let Some(text) = catalog.view(name) {
+            return Ok(Some(Table::View(text)));
+        }
+        let Some(table) = catalog.pin(name).await? else { return Ok(None) };
+        let columns = table.statistics().columns.iter().map(|column| ColumnStatistics {
+            min: column.min.clone(),
+            max: column.max.clone(),
+            nulls: column.nulls,
+            distinct: None,
+        });
+        let statistics =
+            Arc::new(TableStatistics { rows: table.statistics().rows, columns: columns.collect() });
+        let stored = Table::Stored { columns: table.columns().to_vec(), statistics };
+        pinned.insert(name.clone(), table);
+        Ok(Some(stored))
+    }
+}
+
+/// Reaches the statement that a session is executing, from outside.
+#[derive(Clone, Default)]
+pub struct Canceller(Arc<Mutex<Activity>>);
+
+#[derive(Default)]
+enum Activity {
+    #[default]
+    Idle,
+    Executing(Option<QueryControl>),
+}
+
+impl Canceller {
+    /// Returns whether [`Session::execute`] is under way. If so, await it: it ends soon, and only
+    /// it knows whether a write was stopped in time. If not, there is nothing to stop but [`Rows`].
+    pub fn interrupt(&self, reason: Error) -> bool {
+        let Activity::Executing(query) = &*self.0.lock() else { return false };
+        if let Some(query) = query {
+            query.cancel(reason);
+        }
+        true
+    }
+
+    pub(crate) fn executing(&self) -> Executing {
+        *self.0.lock() = Activity::Executing(None);
+        Executing(self.clone())
+    }
+}
+
+pub(crate) struct Executing(Canceller);
+
+impl Drop for Executing {
+    fn drop(&mut self) {
+        *self.0.0.lock() = Activity::Idle;
+    }
+}

@@ -1,0 +1,68 @@
+//! A statement's result.
+
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::DataType;
+use crossdock_protocol::{QueryId, Result};
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Column {
+    pub name: String,
+    pub data_type: DataType,
+}
+
+impl Column {
+    pub(crate) fn zip(names: Vec<String>, types: Vec<DataType>) -> Vec<Self> {
+        names.into_iter().zip(types).map(|(name, data_type)| Self { name, data_type }).collect()
+    }
+
+    pub(crate) fn all_of(batch: &RecordBatch) -> Vec<Self> {
+        let fields = batch.schema_ref().fields().iter();
+        fields
+            .map(|field| Self { name: field.name().clone(), data_type: field.data_type().clone() })
+            .collect()
+    }
+}
+
+/// Rows in order. The stream ends without an error only if the whole statement succeeded, and
+/// dropping it before then cancels the statement.
+pub struct Rows {
+    pub(crate) command: &'static str,
+    pub(crate) columns: Vec<Column>,
+    pub(crate) query: Option<QueryId>,
+    pub(crate) batches: BoxStream<'static, Result<RecordBatch>>,
+}
+
+impl Rows {
+    /// Rows that are already at hand, with named columns.
+    pub(crate) fn of_batch(command: &'static str, batch: RecordBatch) -> Self {
+        let columns = Column::all_of(&batch);
+        Self { command, columns, query: None, batches: futures::stream::iter([Ok(batch)]).boxed() }
+    }
+
+    /// Such as `SELECT` or `SHOW`.
+    pub fn command(&self) -> &'static str {
+        self.command
+    }
+
+    pub fn columns(&self) -> &[Column] {
+        &self.columns
+    }
+
+    /// The query that is still making the rows, if there is one.
+    pub fn query(&self) -> Option<QueryId> {
+        self.query
+    }
+}
+
+impl Stream for Rows {
+    type Item = Result<RecordBatch>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.batches.poll_next_unpin(context)
+    }
+}

@@ -1,0 +1,157 @@
+//! One client's state, and the dispatch of each kind of statement to the code that runs it.
+
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_sql::{StatementKind, UserChange, ast, identifier};
+use datafusion_common::ScalarValue;
+
+use crate::settings::Settings;
+use crate::transaction::Block;
+use crate::{Canceller, Database, Role, Rows, Statement, User, blocking};
+
+/// Shorter text is parsed sooner than another thread would wake.
+const INLINE_PARSE_BYTES: usize = 256;
+
+pub struct Session {
+    pub(crate) database: Database,
+    pub(crate) user: User,
+    pub(crate) settings: Settings,
+    /// Present between `BEGIN` and its end.
+    pub(crate) block: Option<Block>,
+    pub(crate) canceller: Canceller,
+    pub(crate) warnings: Vec<String>,
+}
+
+pub enum Outcome {
+    Rows(Rows),
+    /// PostgreSQL's command tag, such as `SET` or `INSERT 0 12`.
+    Done(String),
+    /// Prepared statements belong to the protocol, which should forget this one, or all of them.
+    Deallocate {
+        statement: Option<String>,
+        tag: &'static str,
+    },
+}
+
+impl Outcome {
+    pub(crate) fn done(tag: impl Into<String>) -> Result<Self> {
+        Ok(Self::Done(tag.into()))
+    }
+}
+
+impl Session {
+    pub(crate) fn new(database: Database, user: User) -> Self {
+        let (settings, canceller) = (Settings::new(&user), Canceller::default());
+        Self { database, user, settings, block: None, canceller, warnings: Vec::new() }
+    }
+
+    pub fn canceller(&self) -> Canceller {
+        self.canceller.clone()
+    }
+
+    /// What the last statement had to say beside its outcome.
+    pub fn take_warnings(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.warnings)
+    }
+
+    pub async fn parse(&self, text: String) -> Result<Vec<Statement>> {
+        if text.len() <= INLINE_PARSE_BYTES {
+            return Statement::parse_all(&text);
+        }
+        blocking(move || Statement::parse_all(&text)).await
+    }
+
+    /// Dropping the future cancels the statement.
+    pub async fn execute(&mut self, statement: &Statement, parameters: Vec<ScalarValue>) -> Result<Outcome> {
+        let _executing = self.canceller.executing();
+        self.warnings.clear();
+        self.user = self.database.users().refresh(&self.user)?;
+        self.check_transaction(statement)?;
+        match &statement.parsed.kind {
+            StatementKind::Sql(syntax) => self.execute_standard(statement, syntax, parameters).await,
+            StatementKind::CancelQuery(id) => {
+                if !self.database.cancel(&self.user, id.parse()?)? {
+                    self.warnings.push(format!("query {id} had already ended"));
+                }
+                Outcome::done("CANCEL QUERY")
+            }
+            StatementKind::User { name, change } => self.change_user(name, change).await,
+        }
+    }
+
+    async fn execute_standard(
+        &mut self,
+        statement: &Statement,
+        syntax: &ast::Statement,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Outcome> {
+        use ast::Statement as Sql;
+        match syntax {
+            Sql::Query(_) => self.select(statement, parameters).await.map(Outcome::Rows),
+            Sql::Explain { analyze, options, statement: explained, .. }
+                if matches!(**explained, Sql::Query(_)) =>
+            {
+                let analyze = *analyze || options.iter().flatten().any(asks_to_analyze);
+                self.explain(statement, parameters, analyze).await.map(Outcome::Rows)
+            }
+
+            Sql::Set(ast::Set::SetTransaction { modes, session, .. }) => {
+                self.set_transaction(modes, *session)
+            }
+            Sql::Set(set) => self.set(set),
+            Sql::Reset(reset) => self.reset(&reset.reset),
+            Sql::ShowVariable { variable } => Ok(Outcome::Rows(Rows::of_batch("SHOW", self.show(variable)?))),
+
+            Sql::StartTransaction { modes, statements, .. } if statements.is_empty() => {
+                self.begin_block(modes)
+            }
+            Sql::Commit { chain: false, .. } => self.commit(),
+            Sql::Rollback { chain: false, savepoint: None } => self.roll_back(),
+            Sql::Rollback { chain: false, savepoint: Some(name) } => self.roll_back_to(&identifier(name)),
+            Sql::Savepoint { name } => self.savepoint(identifier(name)),
+            Sql::ReleaseSavepoint { name } => self.release(&identifier(name)),
+
+            Sql::Deallocate { name, .. } if identifier(name) == "all" => {
+                Ok(Outcome::Deallocate { statement: None, tag: "DEALLOCATE ALL" })
+            }
+            Sql::Deallocate { name, .. } => {
+                Ok(Outcome::Deallocate { statement: Some(identifier(name)), tag: "DEALLOCATE" })
+            }
+            Sql::Discard { object_type: ast::DiscardObject::ALL } => {
+                self.reset(&ast::Reset::ALL)?;
+                Ok(Outcome::Deallocate { statement: None, tag: "DISCARD ALL" })
+            }
+
+            _ => {
+                let words = statement.parsed.text().split_whitespace().take(2).collect::<Vec<_>>().join(" ");
+                Err(ErrorKind::Unsupported
+                    .with(format!("this kind of statement is not supported: {words} ...")))
+            }
+        }
+    }
+
+    /// These never enter the query history, since their text may hold a password.
+    async fn change_user(&mut self, name: &str, change: &UserChange) -> Result<Outcome> {
+        let own_password = name == &*self.user.name && matches!(change, UserChange::Alter { role: None, .. });
+        self.permit_change(if own_password { Role::Read } else { Role::Administer })?;
+        let users = self.database.users();
+        let tag = match change {
+            UserChange::Create { password, role } => {
+                let role = role.as_deref().map_or(Ok(Role::Read), str::parse)?;
+                users.create(name, password.as_ref(), role).await.map(|()| "CREATE ROLE")
+            }
+            UserChange::Alter { password, role } => {
+                let role = role.as_deref().map(str::parse).transpose()?;
+                users.alter(name, password.as_ref(), role).await.map(|()| "ALTER ROLE")
+            }
+            UserChange::Drop { if_exists } => users.remove(name, *if_exists).await.map(|()| "DROP ROLE"),
+        }?;
+        tracing::info!(by = %self.user.name, user = name, change = tag, "changed a user");
+        self.changed(tag)
+    }
+}
+
+fn asks_to_analyze(option: &ast::UtilityOption) -> bool {
+    let off =
+        |value: &ast::Expr| matches!(value.to_string().to_ascii_lowercase().as_str(), "false" | "off" | "0");
+    identifier(&option.name) == "analyze" && !option.arg.as_ref().is_some_and(off)
+}

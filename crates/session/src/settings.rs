@@ -1,0 +1,304 @@
+//! `SET`, `RESET` and `SHOW`. A value is accepted only if the server will then behave as it says.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use crossdock_coordinator::Tuning;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_sql::{ast, identifier};
+
+use crate::table_builder::TableBuilder;
+use crate::{Outcome, Session, User};
+
+/// The release of PostgreSQL whose protocol and catalog we follow. Clients choose their queries by it.
+pub(crate) const SERVER_VERSION: &str = concat!("16.0 (Crossdock ", env!("CARGO_PKG_VERSION"), ")");
+
+const MAX_VALUE_BYTES: usize = 256;
+
+/// Units, largest first, and what each is worth.
+type Units = &'static [(&'static str, u64)];
+const MILLISECONDS: Units = &[("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+const BYTES: Units = &[("TB", 1 << 40), ("GB", 1 << 30), ("MB", 1 << 20), ("kB", 1 << 10), ("B", 1)];
+
+enum Accepts {
+    Nothing,
+    /// Only other spellings of the default, in lower case and without spaces or quotes.
+    Only(&'static [&'static str]),
+    Anything,
+    Switch,
+    Amount(Units),
+}
+
+struct Definition {
+    name: &'static str,
+    default: &'static str,
+    accepts: Accepts,
+}
+
+const fn define(name: &'static str, default: &'static str, accepts: Accepts) -> Definition {
+    Definition { name, default, accepts }
+}
+
+const READ_COMMITTED: Accepts = Accepts::Only(&["readcommitted", "readuncommitted"]);
+const SEARCH_PATHS: &[&str] = &["public", "$user,public", "pg_catalog,public", "public,pg_catalog"];
+
+const DEFINITIONS: &[Definition] = &[
+    define("application_name", "", Accepts::Anything),
+    define("bytea_output", "hex", Accepts::Only(&["hex"])),
+    define("client_encoding", "UTF8", Accepts::Only(&["utf8", "utf-8", "unicode"])),
+    define("client_min_messages", "notice", Accepts::Only(&["notice", "warning"])),
+    define("crossdock.broadcast_bytes", "auto", Accepts::Amount(BYTES)),
+    define("crossdock.task_bytes", "auto", Accepts::Amount(BYTES)),
+    define("DateStyle", "ISO, MDY", Accepts::Only(&["iso", "iso,mdy", "iso,ymd"])),
+    define("default_transaction_isolation", "read committed", READ_COMMITTED),
+    define("default_transaction_read_only", "off", Accepts::Switch),
+    // Any of these asks PostgreSQL for the shortest text that reads back exactly.
+    define("extra_float_digits", "1", Accepts::Only(&["1", "2", "3"])),
+    define("in_hot_standby", "off", Accepts::Nothing),
+    define("integer_datetimes", "on", Accepts::Nothing),
+    define("IntervalStyle", "postgres", Accepts::Only(&["postgres"])),
+    // Nothing ever waits for a lock.
+    define("lock_timeout", "0", Accepts::Amount(MILLISECONDS)),
+    define("max_identifier_length", "63", Accepts::Nothing),
+    define("max_index_keys", "32", Accepts::Nothing),
+    define("search_path", "public", Accepts::Only(SEARCH_PATHS)),
+    define("server_encoding", "UTF8", Accepts::Nothing),
+    define("server_version", SERVER_VERSION, Accepts::Nothing),
+    define("server_version_num", "160000", Accepts::Nothing),
+    define("session_authorization", "", Accepts::Nothing),
+    define("standard_conforming_strings", "on", Accepts::Only(&["on", "true"])),
+    define("statement_timeout", "0", Accepts::Amount(MILLISECONDS)),
+    define("TimeZone", "UTC", Accepts::Only(&["utc", "etc/utc", "gmt", "0", "+00:00"])),
+    define("transaction_isolation", "read committed", READ_COMMITTED),
+    define("transaction_read_only", "off", Accepts::Nothing),
+];
+
+/// Clients are told these at the start, and whenever they change.
+const REPORTED: &[&str] = &[
+    "application_name",
+    "client_encoding",
+    "DateStyle",
+    "default_transaction_read_only",
+    "in_hot_standby",
+    "integer_datetimes",
+    "IntervalStyle",
+    "server_encoding",
+    "server_version",
+    "session_authorization",
+    "standard_conforming_strings",
+    "TimeZone",
+];
+
+/// Three layers over the defaults, each hiding the one before.
+#[derive(Clone, Default)]
+pub(crate) struct Settings {
+    at_login: BTreeMap<&'static str, String>,
+    for_session: BTreeMap<&'static str, String>,
+    for_block: BTreeMap<&'static str, String>,
+}
+
+impl Settings {
+    pub fn new(user: &User) -> Self {
+        Self { at_login: [("session_authorization", user.name.to_string())].into(), ..Self::default() }
+    }
+
+    pub fn statement_timeout(&self) -> Option<Duration> {
+        self.amount("statement_timeout", MILLISECONDS).filter(|&amount| amount > 0).map(Duration::from_millis)
+    }
+
+    pub fn tuning(&self) -> Tuning {
+        Tuning {
+            task_bytes: self.amount("crossdock.task_bytes", BYTES),
+            broadcast_bytes: self.amount("crossdock.broadcast_bytes", BYTES),
+        }
+    }
+
+    pub fn read_only_by_default(&self) -> bool {
+        self.get("default_transaction_read_only") == "on"
+    }
+
+    pub fn set_read_only_by_default(&mut self, read_only: bool) -> Result<()> {
+        self.set("default_transaction_read_only", Some(&read_only.to_string()), false)
+    }
+
+    pub fn end_block(&mut self) {
+        self.for_block.clear();
+    }
+
+    /// `None` for `auto`.
+    fn amount(&self, name: &str, units: Units) -> Option<u64> {
+        parse_amount(self.get(name), units)
+    }
+
+    fn get(&self, name: &str) -> &str {
+        let chosen = [&self.for_block, &self.for_session, &self.at_login]
+            .into_iter()
+            .find_map(|layer| layer.get(name));
+        chosen.map_or_else(|| definition(name).map_or("", |definition| definition.default), String::as_str)
+    }
+
+    /// With no value, returns to what the setting was at login.
+    fn set(&mut self, name: &str, value: Option<&str>, for_block: bool) -> Result<()> {
+        let definition = definition(name)?;
+        let value = match value {
+            Some(value) => definition.check(value)?,
+            None => self.at_login.get(definition.name).map_or(definition.default, String::as_str).to_owned(),
+        };
+        self.for_block.remove(definition.name);
+        if for_block { &mut self.for_block } else { &mut self.for_session }.insert(definition.name, value);
+        Ok(())
+    }
+}
+
+impl Session {
+    /// Takes one of the parameters that came with a login.
+    pub fn start_with(&mut self, name: &str, value: &str) -> Result<()> {
+        if matches!(name, "user" | "database") || name.starts_with("_pq_.") {
+            return Ok(());
+        }
+        let definition = definition(name)?;
+        match definition.check(value) {
+            Ok(value) => drop(self.settings.at_login.insert(definition.name, value)),
+            // Drivers send their machine's time zone and locale unasked, then follow what we report.
+            Err(_) if REPORTED.contains(&definition.name) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    pub fn reported_settings(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        REPORTED.iter().map(|&name| (name, self.settings.get(name)))
+    }
+
+    pub(crate) fn all_settings(&self) -> Vec<(&'static str, &str)> {
+        DEFINITIONS.iter().map(|definition| (definition.name, self.setting(definition))).collect()
+    }
+
+    fn setting(&self, definition: &Definition) -> &str {
+        match definition.name {
+            "transaction_read_only" => switch(self.is_read_only()),
+            name => self.settings.get(name),
+        }
+    }
+
+    pub(crate) fn set(&mut self, set: &ast::Set) -> Result<Outcome> {
+        let (name, value, local) = match set {
+            ast::Set::SingleAssignment { scope, variable, values, .. } => {
+                (variable.to_string(), text_of(values), *scope == Some(ast::ContextModifier::Local))
+            }
+            ast::Set::SetTimeZone { local, value } => {
+                ("TimeZone".into(), text_of(std::slice::from_ref(value)), *local)
+            }
+            ast::Set::SetNames { charset_name, .. } => {
+                ("client_encoding".into(), Some(charset_name.value.clone()), false)
+            }
+            _ => return Err(ErrorKind::Unsupported.with("this form of SET is not supported")),
+        };
+        if local && self.block.is_none() {
+            self.warnings.push("SET LOCAL can only be used in transaction blocks".into());
+        } else {
+            self.settings.set(&name, value.as_deref(), local)?;
+        }
+        Outcome::done("SET")
+    }
+
+    pub(crate) fn reset(&mut self, reset: &ast::Reset) -> Result<Outcome> {
+        match reset {
+            ast::Reset::ALL => {
+                self.settings.for_session.clear();
+                self.settings.for_block.clear();
+            }
+            ast::Reset::ConfigurationParameter(name) => self.settings.set(&name.to_string(), None, false)?,
+            ast::Reset::SessionAuthorization => {}
+        }
+        Outcome::done("RESET")
+    }
+
+    pub(crate) fn show(&self, words: &[ast::Ident]) -> Result<RecordBatch> {
+        let name = words.iter().map(identifier).collect::<Vec<_>>().join(".");
+        let definition = match name.as_str() {
+            "all" => {
+                let settings = self.all_settings();
+                return TableBuilder::new(&settings)
+                    .text("name", |row| row.0)
+                    .text("setting", |row| row.1)
+                    .finish();
+            }
+            "time.zone" => definition("TimeZone")?,
+            "transaction.isolation.level" => definition("transaction_isolation")?,
+            "session.authorization" => definition("session_authorization")?,
+            name => definition(name)?,
+        };
+        TableBuilder::new(&[definition]).text(definition.name, |definition| self.setting(definition)).finish()
+    }
+}
+
+impl Definition {
+    /// Returns the value as `SHOW` will spell it.
+    fn check(&self, value: &str) -> Result<String> {
+        let plain = value.to_ascii_lowercase().replace([' ', '"', '\''], "");
+        let accepted = match self.accepts {
+            Accepts::Nothing => {
+                return Err(
+                    ErrorKind::Forbidden.with(format!("parameter \"{}\" cannot be changed", self.name))
+                );
+            }
+            Accepts::Only(spellings) if spellings.contains(&plain.as_str()) => Some(self.default.to_owned()),
+            Accepts::Only(_) => {
+                let message = format!("{} can only be \"{}\" in Crossdock", self.name, self.default);
+                return Err(ErrorKind::Unsupported.with(message));
+            }
+            Accepts::Anything => Some(value[..value.floor_char_boundary(MAX_VALUE_BYTES)].replace('\0', "")),
+            Accepts::Switch => match plain.as_str() {
+                "on" | "true" | "yes" | "1" => Some(switch(true).to_owned()),
+                "off" | "false" | "no" | "0" => Some(switch(false).to_owned()),
+                _ => None,
+            },
+            Accepts::Amount(_) if plain == self.default => Some(plain),
+            Accepts::Amount(units) => parse_amount(&plain, units).map(|amount| format_amount(amount, units)),
+        };
+        let invalid = || format!("invalid value for parameter \"{}\": \"{value}\"", self.name);
+        accepted.ok_or_else(|| ErrorKind::InvalidArgument.with(invalid()))
+    }
+}
+
+fn definition(name: &str) -> Result<&'static Definition, Error> {
+    let name = name.trim_matches('"');
+    DEFINITIONS.iter().find(|definition| definition.name.eq_ignore_ascii_case(name)).ok_or_else(|| {
+        let error =
+            ErrorKind::UndefinedObject.with(format!("unrecognized configuration parameter \"{name}\""));
+        error.with_hint("SHOW ALL lists them.")
+    })
+}
+
+/// `None` for `DEFAULT`.
+fn text_of(values: &[ast::Expr]) -> Option<String> {
+    let texts = values.iter().map(|value| match value {
+        ast::Expr::Identifier(word) if word.quote_style.is_none() && identifier(word) == "default" => None,
+        ast::Expr::Identifier(word) => Some(identifier(word)),
+        ast::Expr::Value(literal) => {
+            Some(literal.value.clone().into_string().unwrap_or_else(|| literal.to_string()))
+        }
+        other => Some(other.to_string()),
+    });
+    Some(texts.collect::<Option<Vec<_>>>()?.join(", "))
+}
+
+fn switch(on: bool) -> &'static str {
+    if on { "on" } else { "off" }
+}
+
+/// A number without a unit counts the smallest. A fraction of that rounds up, never to "no limit".
+fn parse_amount(text: &str, units: Units) -> Option<u64> {
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let worth =
+        if unit.is_empty() { 1 } else { units.iter().find(|(name, _)| name.eq_ignore_ascii_case(unit))?.1 };
+    let amount = number.parse::<f64>().ok()? * worth as f64;
+    (0.0..1e15).contains(&amount).then_some(amount.ceil() as u64)
+}
+
+fn format_amount(amount: u64, units: Units) -> String {
+    let unit = units.iter().find(|&&(_, worth)| amount > 0 && amount.is_multiple_of(worth));
+    unit.map_or_else(|| amount.to_string(), |(name, worth)| format!("{}{name}", amount / worth))
+}

@@ -1,0 +1,62 @@
+//! A parsed statement, with what a protocol needs to know of it before it runs.
+
+use std::ops::ControlFlow;
+
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_sql::{StatementKind, ast};
+
+/// The wire protocol counts parameters in 16 bits.
+const MAX_PARAMETERS: usize = u16::MAX as usize;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Statement {
+    pub(crate) parsed: crossdock_sql::Statement,
+    parameter_count: usize,
+}
+
+impl Statement {
+    pub(crate) fn parse_all(text: &str) -> Result<Vec<Self>> {
+        crossdock_sql::parse(text)?.into_iter().map(Self::new).collect()
+    }
+
+    fn new(parsed: crossdock_sql::Statement) -> Result<Self> {
+        let mut parameter_count = 0;
+        if let Some(query) = parsed.query() {
+            let _: ControlFlow<()> = ast::visit_expressions(query, |expression| {
+                parameter_count = parameter_count.max(parameter_number(expression).unwrap_or(0));
+                ControlFlow::Continue(())
+            });
+        }
+        if parameter_count > MAX_PARAMETERS {
+            return Err(ErrorKind::TooComplex.with(format!("there is no parameter ${parameter_count}")));
+        }
+        Ok(Self { parsed, parameter_count })
+    }
+
+    /// The highest `$n` in it.
+    pub fn parameter_count(&self) -> usize {
+        self.parameter_count
+    }
+
+    /// A statement that returns rows changes nothing.
+    pub fn returns_rows(&self) -> bool {
+        use ast::Statement::{Explain, Query, ShowVariable};
+        matches!(self.syntax(), Some(Query(_) | Explain { .. } | ShowVariable { .. }))
+    }
+
+    /// `None` for the statements that are ours alone.
+    pub(crate) fn syntax(&self) -> Option<&ast::Statement> {
+        match &self.parsed.kind {
+            StatementKind::Sql(statement) => Some(statement),
+            _ => None,
+        }
+    }
+}
+
+fn parameter_number(expression: &ast::Expr) -> Option<usize> {
+    let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expression else {
+        return None;
+    };
+    name.strip_prefix('$')?.parse().ok()
+}

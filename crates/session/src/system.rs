@@ -1,0 +1,122 @@
+//! The `system` schema: the cluster's state as tables, as of the moment that a query is planned.
+
+use arrow::array::RecordBatch;
+use crossdock_coordinator::{AttemptStatus, QueryDetail, QueryStatus, StageStatus, WorkerStatus};
+use crossdock_protocol::{QueryId, Result};
+
+use crate::table_builder::TableBuilder;
+use crate::{Database, Role, User};
+
+pub(crate) const SCHEMA: &str = "system";
+
+pub(crate) fn table(name: &str, database: &Database, user: &User) -> Result<Option<RecordBatch>> {
+    let details = || -> Vec<QueryDetail> {
+        database.queries(user).iter().filter_map(|query| database.query(user, query.id).ok()).collect()
+    };
+    let table = match name {
+        "queries" => queries(&database.queries(user)),
+        "stages" => stages(&details()),
+        "tasks" => tasks(&details()),
+        "users" => {
+            let mut all = database.users().list();
+            all.retain(|other| user.role == Role::Administer || other.name == user.name);
+            users(&all)
+        }
+        "workers" => workers(&database.coordinator().workers()),
+        _ => return Ok(None),
+    };
+    table.map(Some)
+}
+
+fn workers(workers: &[WorkerStatus]) -> Result<RecordBatch> {
+    TableBuilder::new(workers)
+        .text("worker_id", |worker| worker.id)
+        .text("host", |worker| &worker.host)
+        .text("state", |worker| worker.state.name())
+        .integer("cores", |worker| worker.cores)
+        .integer("running_attempts", |worker| worker.running_attempts)
+        .integer("budget_bytes", |worker| worker.budget_bytes)
+        .integer("granted_bytes", |worker| worker.granted_bytes)
+        .integer("resident_bytes", |worker| worker.resident_bytes)
+        .time("joined_at", |worker| worker.joined)
+        .finish()
+}
+
+fn queries(queries: &[QueryStatus]) -> Result<RecordBatch> {
+    TableBuilder::new(queries)
+        .text("query_id", |query| query.id)
+        .text("user_name", |query| &query.user)
+        .text("state", |query| query.state.name())
+        .text("sql", |query| &query.sql)
+        .time("submitted_at", |query| query.submitted)
+        .seconds("queued_seconds", |query| query.queued)
+        .seconds("elapsed_seconds", |query| query.elapsed)
+        .seconds("cpu_seconds", |query| query.usage.cpu)
+        .float("progress", |query| Some((f64::from(query.progress) * 1000.0).round() / 1000.0))
+        .integer("tasks", |query| query.tasks)
+        .integer("committed_tasks", |query| query.committed_tasks)
+        .integer("attempts", |query| query.attempts)
+        .integer("input_rows", |query| query.usage.input_rows)
+        .integer("input_bytes", |query| query.usage.input_bytes)
+        .integer("spooled_bytes", |query| query.spooled_bytes)
+        .integer("spilled_bytes", |query| query.usage.spilled_bytes)
+        .integer("peak_memory_bytes", |query| query.usage.peak_memory_bytes)
+        .integer("result_rows", |query| query.result_rows)
+        .optional_text("sqlstate", |query| Some(query.error.as_ref()?.kind.sqlstate()))
+        .optional_text("error", |query| query.error.as_ref())
+        .finish()
+}
+
+fn stages(queries: &[QueryDetail]) -> Result<RecordBatch> {
+    let stages: Vec<(QueryId, &StageStatus)> =
+        queries.iter().flat_map(|query| query.stages.iter().map(|stage| (query.status.id, stage))).collect();
+    TableBuilder::new(&stages)
+        .text("query_id", |(query, _)| query)
+        .integer("stage", |(_, stage)| stage.number)
+        .integer("tasks", |(_, stage)| stage.tasks)
+        .integer("committed_tasks", |(_, stage)| stage.committed_tasks)
+        .integer("attempts", |(_, stage)| stage.attempts.len())
+        .seconds("started_seconds", |(_, stage)| stage.started)
+        .seconds("ended_seconds", |(_, stage)| stage.ended)
+        .seconds("cpu_seconds", |(_, stage)| stage.usage.cpu)
+        .integer("input_rows", |(_, stage)| stage.usage.input_rows)
+        .integer("input_bytes", |(_, stage)| stage.usage.input_bytes)
+        .integer("output_rows", |(_, stage)| stage.output_rows)
+        .integer("output_bytes", |(_, stage)| stage.output_bytes)
+        .integer("spilled_bytes", |(_, stage)| stage.usage.spilled_bytes)
+        .text("plan", |(_, stage)| &stage.plan)
+        .finish()
+}
+
+/// One row for each attempt at each task.
+fn tasks(queries: &[QueryDetail]) -> Result<RecordBatch> {
+    let attempts: Vec<&AttemptStatus> =
+        queries.iter().flat_map(|query| &query.stages).flat_map(|stage| &stage.attempts).collect();
+    TableBuilder::new(&attempts)
+        .text("query_id", |attempt| attempt.id.query())
+        .integer("stage", |attempt| attempt.id.task.stage.number)
+        .integer("task", |attempt| attempt.id.task.number)
+        .integer("attempt", |attempt| attempt.id.number)
+        .text("worker_id", |attempt| attempt.worker)
+        .text("state", |attempt| attempt.state.name())
+        .text("cause", |attempt| attempt.cause.name())
+        .seconds("started_seconds", |attempt| attempt.started)
+        .seconds("ended_seconds", |attempt| attempt.ended)
+        .seconds("cpu_seconds", |attempt| attempt.usage.cpu)
+        .integer("input_rows", |attempt| attempt.usage.input_rows)
+        .integer("input_bytes", |attempt| attempt.usage.input_bytes)
+        .integer("output_rows", |attempt| attempt.output_rows)
+        .integer("output_bytes", |attempt| attempt.output_bytes)
+        .integer("spilled_bytes", |attempt| attempt.usage.spilled_bytes)
+        .integer("granted_bytes", |attempt| attempt.memory_bytes)
+        .integer("peak_memory_bytes", |attempt| attempt.usage.peak_memory_bytes)
+        .optional_text("error", |attempt| attempt.error.as_ref())
+        .finish()
+}
+
+fn users(users: &[User]) -> Result<RecordBatch> {
+    TableBuilder::new(users)
+        .text("user_name", |user| &user.name)
+        .text("role", |user| user.role.name())
+        .finish()
+}

@@ -1,0 +1,236 @@
+//! Who may log in, and what each may do. Users are kept with the catalog, so they outlast the
+//! coordinator and a replaced coordinator cannot change them.
+
+use std::collections::BTreeMap;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use crossdock_catalog::Catalog;
+use crossdock_protocol::{Error, ErrorKind, Result, Secret};
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+
+use crate::{Verifier, blocking};
+
+const CATALOG_KEY: &str = "users";
+const FIRST_USER: &str = "admin";
+const MAX_USERS: usize = 10_000;
+const MAX_NAME_BYTES: usize = 63;
+
+/// Each role includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Queries every table. Sees and cancels only their own queries.
+    Read,
+    /// Creates, changes and drops tables.
+    Write,
+    /// Manages users. Sees and cancels everyone's queries.
+    Administer,
+}
+
+impl Role {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Read => "read",
+            Self::Write => "write",
+            Self::Administer => "administer",
+        }
+    }
+}
+
+impl FromStr for Role {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        [Self::Read, Self::Write, Self::Administer].into_iter().find(|role| role.name() == text).ok_or_else(
+            || {
+                let error = ErrorKind::UndefinedObject.with(format!("role \"{text}\" does not exist"));
+                error.with_hint("The roles are read, write and administer.")
+            },
+        )
+    }
+}
+
+/// Someone who has logged in.
+#[derive(Clone, Debug)]
+pub struct User {
+    pub name: Arc<str>,
+    pub role: Role,
+    pub(crate) id: u32,
+}
+
+impl User {
+    pub fn require(&self, role: Role) -> Result<()> {
+        if self.role < role {
+            let message = format!("permission denied: {} does not have the {} role", self.name, role.name());
+            return Err(ErrorKind::Forbidden.with(message));
+        }
+        Ok(())
+    }
+}
+
+/// Says the same whether or not the user exists.
+pub fn wrong_password(name: &str) -> Error {
+    ErrorKind::Authentication.with(format!("password authentication failed for user \"{name}\""))
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Directory {
+    /// Random, so that a stranger cannot tell a decoy's salt from a real one.
+    decoy_seed: String,
+    accounts: BTreeMap<String, Account>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Account {
+    /// Tells a user from an earlier one of the same name.
+    id: u32,
+    role: Role,
+    /// A user without one cannot log in.
+    verifier: Option<String>,
+}
+
+/// A cheap handle; clones share everything.
+#[derive(Clone)]
+pub struct Users {
+    catalog: Catalog,
+    /// The catalog's value, already parsed.
+    directory: Arc<RwLock<Directory>>,
+}
+
+impl Users {
+    pub(crate) async fn open(catalog: Catalog, admin_password: Option<&Secret>) -> Result<Self> {
+        let directory = Directory::parse(catalog.value(CATALOG_KEY).as_deref())?;
+        let is_new = directory.accounts.is_empty();
+        let users = Self { catalog, directory: Arc::new(RwLock::new(directory)) };
+        if is_new {
+            let password = admin_password.ok_or_else(|| {
+                let error =
+                    ErrorKind::Configuration.with("a new cluster needs a password for the user admin");
+                error.with_hint("Set CROSSDOCK_PASSWORD.")
+            })?;
+            users.create(FIRST_USER, Some(password), Role::Administer).await?;
+        }
+        Ok(users)
+    }
+
+    /// What a login as `name` must prove, and who it then is. An unknown name gets a decoy.
+    pub fn challenge(&self, name: &str) -> (Option<User>, Verifier) {
+        let directory = self.directory.read();
+        let account = directory.accounts.get(name);
+        match account.and_then(|account| Some((account, account.verifier.as_ref()?.parse().ok()?))) {
+            Some((account, verifier)) => (Some(account.user(name)), verifier),
+            None => (None, Verifier::decoy(format!("{}{name}", directory.decoy_seed).as_bytes())),
+        }
+    }
+
+    /// For protocols that send the password itself.
+    pub async fn log_in(&self, name: &str, password: Secret) -> Result<User> {
+        let (user, verifier) = self.challenge(name);
+        let accepted = blocking(move || Ok(verifier.accepts(password.reveal()))).await?;
+        user.filter(|_| accepted).ok_or_else(|| wrong_password(name))
+    }
+
+    /// The same user with the role that they have now. Fails if they have been dropped.
+    pub fn refresh(&self, user: &User) -> Result<User> {
+        match self.directory.read().accounts.get(&*user.name) {
+            Some(account) if account.id == user.id => Ok(User { role: account.role, ..user.clone() }),
+            _ => Err(ErrorKind::Authentication.with(format!("user \"{}\" has been dropped", user.name))),
+        }
+    }
+
+    pub(crate) fn list(&self) -> Vec<User> {
+        self.directory.read().accounts.iter().map(|(name, account)| account.user(name)).collect()
+    }
+
+    pub(crate) async fn create(&self, name: &str, password: Option<&Secret>, role: Role) -> Result<()> {
+        if name.is_empty()
+            || name.len() > MAX_NAME_BYTES
+            || name.contains(|c: char| c == ':' || c.is_control())
+        {
+            let message = format!("a user's name has 1 to {MAX_NAME_BYTES} bytes, and no colon");
+            return Err(ErrorKind::InvalidArgument.with(message));
+        }
+        let (id, verifier) = (rand::random_range(1 << 20..1 << 31), hash(password).await?);
+        self.change(|accounts| {
+            if accounts.len() >= MAX_USERS {
+                return Err(ErrorKind::TooComplex.with(format!("there may be at most {MAX_USERS} users")));
+            }
+            match accounts.insert(name.to_owned(), Account { id, role, verifier: verifier.clone() }) {
+                Some(_) => Err(ErrorKind::AlreadyExists.with(format!("user \"{name}\" already exists"))),
+                None => Ok(()),
+            }
+        })
+        .await
+    }
+
+    pub(crate) async fn alter(
+        &self,
+        name: &str,
+        password: Option<&Secret>,
+        role: Option<Role>,
+    ) -> Result<()> {
+        let verifier = hash(password).await?;
+        self.change(|accounts| {
+            let account = accounts.get_mut(name).ok_or_else(|| no_user(name))?;
+            account.role = role.unwrap_or(account.role);
+            account.verifier = verifier.clone().or(account.verifier.take());
+            Ok(())
+        })
+        .await
+    }
+
+    pub(crate) async fn remove(&self, name: &str, if_exists: bool) -> Result<()> {
+        self.change(|accounts| match accounts.remove(name) {
+            None if !if_exists => Err(no_user(name)),
+            _ => Ok(()),
+        })
+        .await
+    }
+
+    async fn change(
+        &self,
+        edit: impl Fn(&mut BTreeMap<String, Account>) -> Result<()> + Send + Sync,
+    ) -> Result<()> {
+        let outcome = self.catalog.update_value(CATALOG_KEY, |text| {
+            let mut directory = Directory::parse(text)?;
+            edit(&mut directory.accounts)?;
+            let administers =
+                |account: &Account| account.role == Role::Administer && account.verifier.is_some();
+            if !directory.accounts.values().any(administers) {
+                return Err(ErrorKind::Forbidden.with("someone must be left who can administer"));
+            }
+            serde_json::to_string(&directory).map_err(|error| ErrorKind::Internal.with(error.to_string()))
+        });
+        let outcome = outcome.await;
+        // Read under the lock, so that of two changes at once the later one stands.
+        let mut directory = self.directory.write();
+        *directory = Directory::parse(self.catalog.value(CATALOG_KEY).as_deref())?;
+        outcome
+    }
+}
+
+impl Directory {
+    fn parse(text: Option<&str>) -> Result<Self> {
+        let Some(text) = text else {
+            return Ok(Self { decoy_seed: format!("{:x}", rand::random::<u128>()), ..Self::default() });
+        };
+        serde_json::from_str(text).map_err(|_| ErrorKind::Corrupt.with("the list of users is damaged"))
+    }
+}
+
+impl Account {
+    fn user(&self, name: &str) -> User {
+        User { name: name.into(), role: self.role, id: self.id }
+    }
+}
+
+async fn hash(password: Option<&Secret>) -> Result<Option<String>> {
+    let Some(password) = password.cloned() else { return Ok(None) };
+    blocking(move || Ok(Some(Verifier::new(password.reveal())?.to_string()))).await
+}
+
+fn no_user(name: &str) -> Error {
+    ErrorKind::UndefinedObject.with(format!("user \"{name}\" does not exist"))
+}
