@@ -4,7 +4,7 @@
 
 use crossdock_protocol::{QueryId, SegmentId, StageId};
 
-pub const ROOT: &str = "spool";
+pub const ROOT: &str = crossdock_storage::wire::SPOOL;
 
 pub fn query_prefix(query: QueryId) -> String {
     format!("{ROOT}/{query}")

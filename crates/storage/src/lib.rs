@@ -11,6 +11,7 @@ mod retry;
 mod shard;
 mod transport;
 mod upload;
+pub mod wire;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,7 +25,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use shard::Shard;
-pub use shard::{BUCKET, secret_key};
 pub use upload::Upload;
 use xxhash_rust::xxh3::xxh3_64;
 

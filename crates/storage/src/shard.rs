@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use aws_lc_rs::hmac;
 use crossdock_protocol::{ErrorKind, Result, Secret};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::memory::InMemory;
@@ -12,15 +11,7 @@ use object_store::{ObjectStore, RetryConfig};
 use url::Url;
 
 use crate::transport::Transport;
-
-/// The only bucket of our own stores, and the only access key.
-pub const BUCKET: &str = "crossdock";
-
-/// The S3 secret key of our own stores. It does not give away the secret that the nodes share.
-pub fn secret_key(secret: &Secret) -> Secret {
-    let key = hmac::Key::new(hmac::HMAC_SHA256, secret.reveal().as_bytes());
-    Secret::new(&hex::encode(hmac::sign(&key, b"crossdock store credentials")))
-}
+use crate::wire::{BUCKET, secret_key};
 
 pub(crate) trait Objects: ObjectStore + MultipartStore {}
 

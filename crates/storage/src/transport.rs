@@ -4,15 +4,18 @@
 //! a live machine acknowledges data and keep-alives whatever its processes do. So the short limit
 //! is TCP's, and the request's own is generous.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use crossdock_protocol::{Error, ErrorKind, Result};
-use http::StatusCode;
+use http::{HeaderValue, StatusCode};
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
+
+use crate::wire::IDENTITY_HEADER;
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long sent data or a keep-alive may go unacknowledged.
@@ -22,7 +25,11 @@ pub(crate) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
-pub(crate) struct Transport(reqwest::Client);
+pub(crate) struct Transport {
+    client: reqwest::Client,
+    /// That of the first of our own stores to answer at this address.
+    identity: Arc<OnceLock<HeaderValue>>,
+}
 
 impl Transport {
     /// For our own stores, which need neither a proxy nor the system's certificates.
@@ -46,7 +53,7 @@ impl Transport {
         #[cfg(target_os = "linux")]
         let builder = builder.tcp_user_timeout(UNACKNOWLEDGED_LIMIT);
         let failed = |error| ErrorKind::Configuration.with(format!("cannot make an HTTP client: {error}"));
-        builder.build().map(Self).map_err(failed)
+        Ok(Self { client: builder.build().map_err(failed)?, identity: Arc::default() })
     }
 }
 
@@ -58,8 +65,14 @@ impl HttpConnector for Transport {
 
 #[async_trait]
 impl HttpService for Transport {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let response = self.0.call(request).await?;
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if let Some(identity) = self.identity.get() {
+            request.headers_mut().insert(IDENTITY_HEADER, identity.clone());
+        }
+        let response = self.client.call(request).await?;
+        if let Some(identity) = response.headers().get(IDENTITY_HEADER) {
+            self.identity.get_or_init(|| identity.clone());
+        }
         let status = response.status();
         if !status.is_client_error() && !status.is_server_error() {
             return Ok(response);
@@ -81,6 +94,9 @@ fn refusal(status: StatusCode, body: &str) -> Option<Error> {
     Some(match status {
         StatusCode::NOT_FOUND if code != "NoSuchBucket" => return None,
         StatusCode::PRECONDITION_FAILED => return None,
+        StatusCode::GONE => ErrorKind::Configuration
+            .with("it has come back empty, or with another store's disk")
+            .with_hint("Start that store again with its own --dir."),
         StatusCode::INSUFFICIENT_STORAGE => ErrorKind::DiskFull.with(detail),
         StatusCode::RANGE_NOT_SATISFIABLE => ErrorKind::Corrupt.with("the object is shorter than expected"),
         StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => ErrorKind::Configuration

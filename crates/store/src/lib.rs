@@ -1,1 +1,35 @@
-//! An S3-compatible file server.
+//! An S3-compatible file server with one bucket, whose credentials come from the cluster's secret.
+//!
+//! An object appears whole or not at all, and conditional writes are atomic. Everything outside
+//! `spool/` is on disk before it is acknowledged. The spool is left to the page cache: it outlasts
+//! this process, and if the machine fails too, its readers' checksums notice. The store knows
+//! nothing of SQL, and nothing of other stores.
+
+mod disk;
+mod s3;
+mod server;
+mod testing;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use crossdock_protocol::{Result, Secret};
+use server::Server;
+pub use testing::TestStore;
+use tokio_util::sync::CancellationToken;
+
+#[derive(Clone, Debug)]
+pub struct StoreConfig {
+    pub address: SocketAddr,
+    pub folder: PathBuf,
+    pub secret: Secret,
+}
+
+/// Serves until `shutdown`. Requests under way are then cut off, as in a crash, and clients retry.
+pub async fn serve(config: StoreConfig, shutdown: CancellationToken) -> Result<()> {
+    let listener = crossdock_link::listen(config.address).await?;
+    let server = Server::open(&config.folder, &config.secret, u64::MAX).await?;
+    tracing::info!(address = %config.address, folder = %config.folder.display(), "the store is ready");
+    server.run(listener, shutdown).await;
+    Ok(())
+}

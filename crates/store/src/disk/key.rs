@@ -1,0 +1,35 @@
+//! Names that are safe to use as paths.
+
+use crossdock_storage::wire::SPOOL;
+
+use super::{Failure, Outcome};
+
+const MOST_KEY_BYTES: usize = 1024;
+const MOST_PART_BYTES: usize = 255;
+
+/// Joined to a folder, a key always names something inside that folder.
+#[derive(Clone, Debug)]
+pub struct Key(String);
+
+impl Key {
+    pub fn parse(text: String) -> Outcome<Self> {
+        let plain = |part: &str| !matches!(part, "" | "." | "..") && part.len() <= MOST_PART_BYTES;
+        if text.len() <= MOST_KEY_BYTES && !text.contains(char::is_control) && text.split('/').all(plain) {
+            return Ok(Self(text));
+        }
+        Err(Failure::Invalid("each part of a key must be a file name, and neither '.' nor '..'"))
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// The folder right under the spool that this key is in: there is one for each query.
+    pub fn spool_owner(&self) -> Option<&str> {
+        self.0.strip_prefix(SPOOL)?.strip_prefix('/')?.split('/').next()
+    }
+
+    pub fn must_last(&self) -> bool {
+        self.spool_owner().is_none()
+    }
+}

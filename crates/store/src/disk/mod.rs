@@ -1,0 +1,288 @@
+//! Objects as files. Everything here blocks, and nothing here knows HTTP.
+//!
+//! ```text
+//! objects/KEY      one file for each object; a folder exists only while it holds one
+//! incoming/        files being written, which a rename publishes; emptied at start
+//! uploads/ID/N     the parts of multipart uploads
+//! identity         a random number, chosen when the folder is first used
+//! ```
+
+mod failure;
+mod key;
+mod listing;
+mod multipart;
+mod space;
+
+use std::fs::{self, File, Metadata, TryLockError};
+use std::io::{self, ErrorKind::*, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+pub use failure::{Failure, Outcome};
+pub use key::Key;
+pub use listing::Entry;
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use space::{Claim, Space};
+use tempfile::NamedTempFile;
+use xxhash_rust::xxh3::xxh3_64;
+
+const KEY_LOCKS: usize = 1024;
+/// The last owner of the folder may still be on its way out.
+const FOLDER_LOCK_PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct Disk {
+    objects: PathBuf,
+    incoming: PathBuf,
+    uploads: PathBuf,
+    identity: u64,
+    space: Arc<Space>,
+    /// Whoever replaces or deletes an object holds its key's lock, which makes conditions atomic.
+    key_locks: Vec<Mutex<()>>,
+    /// Shared while a file is moved into a folder; exclusive while empty folders are removed.
+    folders: RwLock<()>,
+    /// Each write gets a later time than the one before, so no two versions have the same tag.
+    last_write: Mutex<SystemTime>,
+    /// Keeps a second process out of the folder.
+    _lock: File,
+}
+
+/// One version of an object.
+pub struct Stamp {
+    pub bytes: u64,
+    pub modified: SystemTime,
+    pub tag: String,
+}
+
+pub enum Condition {
+    Always,
+    Absent,
+    Present,
+    Unchanged { tag: String },
+}
+
+/// An object that nobody can see yet. Dropping it removes it.
+pub struct Draft {
+    pub file: NamedTempFile,
+    key: Key,
+    claim: Claim,
+}
+
+impl Disk {
+    pub fn open(folder: &Path, spool_limit_bytes: u64) -> Outcome<Self> {
+        fs::create_dir_all(folder)?;
+        let folder = folder.canonicalize()?;
+        let lock = lock_folder(&folder)?;
+        let [objects, incoming, uploads] = ["objects", "incoming", "uploads"].map(|name| folder.join(name));
+        ignore_missing(fs::remove_dir_all(&incoming))?;
+        [&objects, &incoming, &uploads].into_iter().try_for_each(fs::create_dir_all)?;
+        let disk = Self {
+            identity: identity_of(&folder, &incoming)?,
+            space: Space::new(folder, spool_limit_bytes),
+            objects,
+            incoming,
+            uploads,
+            key_locks: (0..KEY_LOCKS).map(|_| Mutex::new(())).collect(),
+            folders: RwLock::new(()),
+            last_write: Mutex::new(SystemTime::UNIX_EPOCH),
+            _lock: lock,
+        };
+        disk.recover()?;
+        Ok(disk)
+    }
+
+    pub fn identity(&self) -> u64 {
+        self.identity
+    }
+
+    /// Runs `work` where it may block. It runs to its end even if the caller stops waiting.
+    pub async fn run<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> Outcome<T> + Send + 'static,
+    ) -> Outcome<T> {
+        let disk = self.clone();
+        blocking(move || work(&disk)).await
+    }
+
+    /// The file goes on holding this version, whatever happens to the key.
+    pub fn read(&self, key: &Key) -> Outcome<(File, Stamp)> {
+        let file = ignore_missing(File::open(self.path_of(key)))?.ok_or(Failure::NoSuchKey)?;
+        let metadata = file.metadata()?;
+        if metadata.is_file() { Ok((file, Stamp::of(&metadata))) } else { Err(Failure::NoSuchKey) }
+    }
+
+    /// Begins an object that will take `bytes`.
+    pub fn draft(&self, key: Key, bytes: u64) -> Outcome<Draft> {
+        let claim = self.space.claim(&key, bytes)?;
+        Ok(Draft { file: NamedTempFile::new_in(&self.incoming)?, key, claim })
+    }
+
+    pub fn publish(&self, draft: Draft, condition: &Condition) -> Outcome<Stamp> {
+        let Draft { file, key, claim } = draft;
+        file.as_file().set_modified(self.next_write_time())?;
+        if key.must_last() {
+            file.as_file().sync_all()?;
+        }
+        let (stamp, path) = (Stamp::of(&file.as_file().metadata()?), self.path_of(&key));
+        let _guard = self.lock(&key);
+        let current = stamp_at(&path)?;
+        if !condition.holds(current.as_ref()) {
+            // The client may conclude that its own earlier try won, and we may have crashed in that one.
+            if current.is_some() {
+                self.sync_folders(&key)?;
+            }
+            return Err(Failure::ConditionFailed);
+        }
+        self.move_into_place(file, &path).inspect_err(|_| self.prune_folders(&path))?;
+        claim.keep();
+        self.space.release(&key, current.map_or(0, |replaced| replaced.bytes));
+        self.sync_folders(&key)?;
+        Ok(stamp)
+    }
+
+    /// Deleting what does not exist succeeds.
+    pub fn delete(&self, key: &Key) -> Outcome<()> {
+        let (_guard, path) = (self.lock(key), self.path_of(key));
+        let Some(stamp) = stamp_at(&path)? else { return Ok(()) };
+        fs::remove_file(&path)?;
+        self.space.release(key, stamp.bytes);
+        self.prune_folders(&path);
+        self.sync_folders(key)
+    }
+
+    fn move_into_place(&self, file: NamedTempFile, path: &Path) -> Outcome<()> {
+        let _guard = self.folders.read();
+        let moved = fs::create_dir_all(path.parent().unwrap_or(&self.objects))
+            .and_then(|()| file.persist(path).map(drop).map_err(|failed| failed.error));
+        moved.map_err(|error| match error.kind() {
+            AlreadyExists | NotADirectory | IsADirectory | DirectoryNotEmpty => {
+                Failure::Invalid("a key cannot name both an object and a folder of others")
+            }
+            _ => error.into(),
+        })
+    }
+
+    fn prune_folders(&self, path: &Path) {
+        let _guard = self.folders.write();
+        let mut folders = path.ancestors().skip(1).take_while(|&folder| folder != self.objects);
+        // The first that is not empty ends it.
+        let _ = folders.try_for_each(|folder| ignore_missing(fs::remove_dir(folder)).map(drop));
+    }
+
+    /// All of them, since another request may have made one and not yet synced its parent.
+    fn sync_folders(&self, key: &Key) -> Outcome<()> {
+        if key.must_last() {
+            for folder in
+                self.path_of(key).ancestors().skip(1).take_while(|folder| folder.starts_with(&self.objects))
+            {
+                ignore_missing(sync_folder(folder))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the empty folders that a crash may have left, and counts what the spool holds.
+    fn recover(&self) -> Outcome<()> {
+        let (mut folders, mut next) = (vec![String::new()], 0);
+        while let Some(folder) = folders.get(next).cloned() {
+            for name in self.names_in(&folder)? {
+                if name.ends_with('/') {
+                    folders.push(name);
+                } else if let Some(key) = Key::parse(name).ok().filter(|key| !key.must_last()) {
+                    self.space.record(&key, fs::metadata(self.path_of(&key))?.len());
+                }
+            }
+            next += 1;
+        }
+        folders[1..].iter().rev().for_each(|folder| drop(fs::remove_dir(self.objects.join(folder))));
+        Ok(())
+    }
+
+    fn next_write_time(&self) -> SystemTime {
+        let mut last = self.last_write.lock();
+        *last = SystemTime::now().max(*last + Duration::from_micros(1));
+        *last
+    }
+
+    fn lock(&self, key: &Key) -> MutexGuard<'_, ()> {
+        // The spool has locks of its own, so that it never waits for another key's sync.
+        let half = KEY_LOCKS / 2;
+        let slot = xxh3_64(key.as_str().as_bytes()) as usize % half;
+        self.key_locks[slot + if key.must_last() { half } else { 0 }].lock()
+    }
+
+    fn path_of(&self, key: &Key) -> PathBuf {
+        self.objects.join(key.as_str())
+    }
+}
+
+impl Stamp {
+    fn of(metadata: &Metadata) -> Self {
+        let (seconds, nanoseconds) = (metadata.mtime(), metadata.mtime_nsec());
+        Self {
+            bytes: metadata.len(),
+            modified: metadata.modified().unwrap_or(SystemTime::UNIX_EPOCH),
+            // The dash tells S3 clients that this is not an MD5 of the contents.
+            tag: format!("{seconds:x}{nanoseconds:08x}{:x}-1", metadata.ino()),
+        }
+    }
+}
+
+impl Condition {
+    fn holds(&self, current: Option<&Stamp>) -> bool {
+        match self {
+            Self::Always => true,
+            Self::Absent => current.is_none(),
+            Self::Present => current.is_some(),
+            Self::Unchanged { tag } => current.is_some_and(|stamp| stamp.tag == *tag),
+        }
+    }
+}
+
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Outcome<T> + Send + 'static) -> Outcome<T> {
+    tokio::task::spawn_blocking(work).await.map_err(io::Error::other)?
+}
+
+fn lock_folder(folder: &Path) -> Outcome<File> {
+    let (lock, start) = (File::open(folder)?, std::time::Instant::now());
+    loop {
+        match lock.try_lock() {
+            Ok(()) => return Ok(lock),
+            Err(TryLockError::Error(error)) => return Err(error.into()),
+            Err(TryLockError::WouldBlock) if start.elapsed() > FOLDER_LOCK_PATIENCE => {
+                return Err(Failure::Invalid("another process is using that folder"));
+            }
+            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
+        }
+    }
+}
+
+fn identity_of(folder: &Path, incoming: &Path) -> Outcome<u64> {
+    let path = folder.join("identity");
+    if let Some(text) = ignore_missing(fs::read_to_string(&path))? {
+        return text.trim().parse().map_err(|_| Failure::Invalid("its identity file is damaged"));
+    }
+    let identity = xxh3_64(uuid::Uuid::new_v4().as_bytes());
+    let mut file = NamedTempFile::new_in(incoming)?;
+    writeln!(file, "{identity}")?;
+    file.as_file().sync_all()?;
+    file.persist(path).map_err(|failed| failed.error)?;
+    folder.ancestors().take(2).try_for_each(sync_folder)?;
+    Ok(identity)
+}
+
+fn stamp_at(path: &Path) -> io::Result<Option<Stamp>> {
+    Ok(ignore_missing(fs::metadata(path))?.filter(Metadata::is_file).as_ref().map(Stamp::of))
+}
+
+fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(None),
+        other => other.map(Some),
+    }
+}

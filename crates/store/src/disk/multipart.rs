@@ -1,0 +1,93 @@
+//! Multipart uploads. They outlast a restart of the store, but not their writer.
+//!
+//! Parts are not synced. Instead a part's tag is a hash of its bytes, which is checked when the
+//! parts are joined, so one that a power cut damaged cannot get into an object.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use uuid::Uuid;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+use super::{Condition, Disk, Draft, Failure, Key, Outcome, Stamp, ignore_missing};
+
+/// An upload that gets no part for this long is taken to be abandoned.
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(45);
+const COPY_BYTES: usize = 256 << 10;
+
+impl Disk {
+    pub fn begin_upload(&self, key: &Key) -> Outcome<String> {
+        let id = Uuid::new_v4().simple().to_string();
+        fs::create_dir(self.upload_folder(key, &id)?)?;
+        Ok(id)
+    }
+
+    /// Takes `draft` as a part. Its bytes went through `hash`, from which comes the tag returned.
+    pub fn keep_part(&self, draft: Draft, id: &str, number: i32, hash: &Xxh3Default) -> Outcome<String> {
+        let path = self.upload_folder(&draft.key, id)?.join(number.to_string());
+        let kept = draft.file.persist(path).map_err(|failed| failed.error);
+        ignore_missing(kept)?.ok_or(Failure::NoSuchUpload)?;
+        Ok(part_tag(hash))
+    }
+
+    /// `parts` are numbers and tags, in order.
+    pub fn complete_upload(
+        &self,
+        key: Key,
+        id: &str,
+        parts: &[(i32, String)],
+        condition: &Condition,
+    ) -> Outcome<Stamp> {
+        let folder = self.upload_folder(&key, id)?;
+        let handle = ignore_missing(File::open(&folder))?.ok_or(Failure::NoSuchUpload)?;
+        let path_of = |number: &i32| folder.join(number.to_string());
+        let size_of = |number| {
+            ignore_missing(fs::metadata(path_of(number)))?.map(|part| part.len()).ok_or(Failure::BadPart)
+        };
+        let bytes = parts.iter().map(|(number, _)| size_of(number)).sum::<Outcome<u64>>()?;
+        let (mut draft, mut buffer) = (self.draft(key, bytes)?, vec![0; COPY_BYTES]);
+        for (number, tag) in parts {
+            handle.set_modified(std::time::SystemTime::now())?;
+            let mut part = ignore_missing(File::open(path_of(number)))?.ok_or(Failure::BadPart)?;
+            let mut hash = Xxh3Default::new();
+            while let length @ 1.. = part.read(&mut buffer)? {
+                hash.update(&buffer[..length]);
+                draft.file.write_all(&buffer[..length])?;
+            }
+            if part_tag(&hash) != *tag {
+                return Err(Failure::BadPart);
+            }
+        }
+        let stamp = self.publish(draft, condition)?;
+        // The object is published whatever happens here, and what is left will expire.
+        drop(fs::remove_dir_all(folder));
+        Ok(stamp)
+    }
+
+    pub fn abort_upload(&self, key: &Key, id: &str) -> Outcome<()> {
+        ignore_missing(fs::remove_dir_all(self.upload_folder(key, id)?))?.ok_or(Failure::NoSuchUpload)
+    }
+
+    pub fn expire_uploads(&self) -> Outcome<()> {
+        for entry in fs::read_dir(&self.uploads)? {
+            let folder = entry?.path();
+            let touched = ignore_missing(fs::metadata(&folder).and_then(|folder| folder.modified()))?;
+            if touched.is_some_and(|touched| touched.elapsed().is_ok_and(|idle| idle > UPLOAD_PATIENCE)) {
+                ignore_missing(fs::remove_dir_all(folder))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The key is part of the name, so an upload cannot be completed under another.
+    fn upload_folder(&self, key: &Key, id: &str) -> Outcome<PathBuf> {
+        let id = Uuid::try_parse(id).map_err(|_| Failure::NoSuchUpload)?;
+        Ok(self.uploads.join(format!("{}-{:016x}", id.simple(), xxh3_64(key.as_str().as_bytes()))))
+    }
+}
+
+fn part_tag(hash: &Xxh3Default) -> String {
+    format!("{:016x}-1", hash.digest())
+}

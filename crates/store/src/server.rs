@@ -1,0 +1,115 @@
+//! Accepts connections and serves HTTP on them.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossdock_protocol::{Result, Secret};
+use crossdock_storage::wire::{BUCKET, IDENTITY_HEADER, secret_key};
+use http::{HeaderValue, Request, Response, StatusCode};
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use s3s::auth::SimpleAuth;
+use s3s::service::{S3Service, S3ServiceBuilder};
+use s3s::{Body, HttpError};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use crate::disk::Disk;
+use crate::s3::Bucket;
+
+/// With [`CONNECTION_BUFFER_BYTES`], this bounds the store's memory. Further clients wait.
+const MOST_CONNECTIONS: usize = 16_384;
+const CONNECTION_BUFFER_BYTES: usize = 512 << 10;
+/// How long a client may keep a connection without using it, or stall in the middle of a request.
+pub(crate) const CLIENT_PATIENCE: Duration = Duration::from_secs(20);
+const UPLOAD_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Clone)]
+pub(crate) struct Server {
+    disk: Arc<Disk>,
+    identity: HeaderValue,
+    service: S3Service,
+}
+
+impl Server {
+    pub async fn open(folder: &Path, secret: &Secret, spool_limit_bytes: u64) -> Result<Self> {
+        let (path, context) = (folder.to_owned(), format!("cannot use {} as a store", folder.display()));
+        let disk = crate::disk::blocking(move || Disk::open(&path, spool_limit_bytes)).await;
+        let disk = Arc::new(disk.map_err(|error| error.into_error().context(context))?);
+        let mut service = S3ServiceBuilder::new(Bucket::new(disk.clone()));
+        service.set_auth(SimpleAuth::from_single(BUCKET, secret_key(secret).reveal()));
+        Ok(Self { identity: disk.identity().into(), disk, service: service.build() })
+    }
+
+    pub async fn run(self, listener: TcpListener, shutdown: CancellationToken) {
+        let mut tasks = JoinSet::new();
+        tasks.spawn(expire_uploads(self.disk.clone()));
+        loop {
+            tokio::select! {
+                () = shutdown.cancelled() => break,
+                _ = tasks.join_next() => {}
+                accepted = listener.accept(), if tasks.len() <= MOST_CONNECTIONS => match accepted {
+                    Ok((socket, _)) => drop(tasks.spawn(self.clone().serve_connection(socket))),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a connection");
+                        tokio::time::sleep(Duration::from_millis(100)).await;
+                    }
+                },
+            }
+        }
+        tasks.shutdown().await;
+    }
+
+    async fn serve_connection(self, socket: TcpStream) {
+        if let Err(error) = tune(&socket) {
+            return tracing::debug!(%error, "a connection closed at once");
+        }
+        let served = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(CLIENT_PATIENCE)
+            .max_buf_size(CONNECTION_BUFFER_BYTES)
+            .serve_connection(TokioIo::new(socket), service_fn(|request| self.answer(request)));
+        if let Err(error) = served.await {
+            tracing::debug!(%error, "a connection ended badly");
+        }
+    }
+
+    /// A client says which store it spoke to before, so one that comes back empty is never used.
+    async fn answer(&self, request: Request<Incoming>) -> Result<Response<Body>, HttpError> {
+        let mut response =
+            if request.headers().get(IDENTITY_HEADER).is_some_and(|known| known != self.identity) {
+                let mut refusal = Response::new(Body::empty());
+                *refusal.status_mut() = StatusCode::GONE;
+                refusal
+            } else {
+                self.service.call(request.map(Body::from)).await?
+            };
+        response.headers_mut().insert(IDENTITY_HEADER, self.identity.clone());
+        Ok(response)
+    }
+}
+
+/// A client that dies or is cut off must not hold a connection, or half an upload, for long.
+fn tune(socket: &TcpStream) -> std::io::Result<()> {
+    let socket = SockRef::from(socket);
+    socket.set_tcp_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(CLIENT_PATIENCE))?;
+    socket.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(CLIENT_PATIENCE / 2).with_interval(CLIENT_PATIENCE / 4),
+    )
+}
+
+async fn expire_uploads(disk: Arc<Disk>) {
+    loop {
+        if let Err(error) = disk.run(|disk| disk.expire_uploads()).await {
+            tracing::warn!(%error, "cannot remove abandoned uploads");
+        }
+        tokio::time::sleep(UPLOAD_SWEEP_INTERVAL).await;
+    }
+}
