@@ -1,22 +1,50 @@
 //! A query's life, from admission to its last row.
+//!
+//! The coordinator gives the scheduler real sockets and a real clock. Its parts run in two places:
+//!
+//! - **On control threads of its own:** `connections` talk to workers, and feed `control`, which
+//!   holds the scheduler and every winner's manifest behind one lock. Nothing waits while it is held.
+//! - **On the client's task:** `handle` is a statement as its owner sees it. `distributed` plans it
+//!   stage by stage and reads the result, or `local` runs it here if it needs no worker.
+//!
+//! `record` and `registry` remember what happened, and `janitor` deletes what is no longer needed.
+//! Nothing that must last is kept on this node's disk. This crate never knows a client protocol.
 
+mod connections;
+mod control;
+mod distributed;
+mod explain;
+mod handle;
+mod identity;
+mod janitor;
+mod local;
+mod record;
+mod registry;
+mod rows;
+mod run;
 mod status;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::time::Duration;
 
-use arrow::array::RecordBatch;
+use connections::{ControlThreads, Reception};
+use control::Control;
 use crossdock_catalog::{Catalog, Table};
-use crossdock_plan::{Query, TableRef};
+use crossdock_plan::TableRef;
 use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, QueryId, Result, Secret};
+use crossdock_resources::{AbortOnDropHandle, Scratch};
 pub use crossdock_scheduler::{AttemptCause, AttemptState, WorkerState};
 use crossdock_storage::Storage;
-use futures::Stream;
+pub use handle::{QueryControl, QueryHandle, Results};
+use identity::Identity;
 pub use status::{AttemptStatus, QueryDetail, QueryState, QueryStatus, StageStatus, WorkerStatus};
+use tokio::sync::Semaphore;
+
+/// The time that a clean shutdown gives the stores. A successor deletes whatever is left.
+const LAST_SWEEP: Duration = Duration::from_secs(2);
 
 pub struct CoordinatorConfig {
     /// Where workers connect.
@@ -29,7 +57,7 @@ pub struct CoordinatorConfig {
 /// The version of each table that a query reads.
 pub type Pinned = HashMap<TableRef, Arc<Table>>;
 
-/// Overrides of the planner's sizes, for one query.
+/// Overrides of the usual sizes, for one query.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tuning {
     pub task_bytes: Option<u64>,
@@ -38,154 +66,111 @@ pub struct Tuning {
 
 /// A cheap handle. The coordinator stops when the last one is dropped.
 #[derive(Clone)]
-pub struct Coordinator {
+pub struct Coordinator(Arc<Parts>);
+
+struct Parts {
     catalog: Catalog,
     storage: Storage,
-    cluster: ClusterId,
-    epoch: Epoch,
     address: SocketAddr,
-}
-
-fn not_built<T>() -> Result<T> {
-    Err(ErrorKind::Unsupported.with("the coordinator cannot run queries yet"))
+    control: Arc<Control>,
+    scratch: Arc<Scratch>,
+    local_slots: Arc<Semaphore>,
+    _janitor: AbortOnDropHandle<()>,
+    _threads: ControlThreads,
 }
 
 impl Coordinator {
     /// Waits for the stores, takes the next epoch, and starts listening for workers.
-    pub async fn start(_config: CoordinatorConfig) -> Result<Self> {
-        not_built()
+    pub async fn start(config: CoordinatorConfig) -> Result<Self> {
+        let CoordinatorConfig { address, folder, stores, secret } = config;
+        let storage = Storage::connect(&stores, &secret)?;
+        let identity = Identity::in_folder(&folder)?;
+        let threads = ControlThreads::new()?;
+        let mut reception = threads.run(Reception::open(address, secret)).await??;
+        let address = reception.address();
+
+        let mut remembered = identity.recall()?;
+        identity::wait_for_stores(&storage).await?;
+        if remembered.is_none() {
+            (remembered, reception) = threads.run(reception.ask_first_worker()).await?;
+        }
+        let catalog = Catalog::open(storage.clone(), remembered).await?;
+        identity.remember(catalog.cluster())?;
+        tracing::info!(cluster = %catalog.cluster(), epoch = %catalog.epoch(), %address, "coordinating");
+
+        let (chores, to_do) = janitor::chores();
+        let control = Arc::new(Control::new(catalog.epoch(), chores));
+        threads.serve(reception, control.clone(), catalog.clone(), stores, identity);
+        let janitor = janitor::work(to_do, control.clone(), catalog.clone(), storage.clone());
+        Ok(Self(Arc::new(Parts {
+            catalog,
+            storage,
+            address,
+            control,
+            scratch: Scratch::new(folder, local::SPILL_BYTES),
+            local_slots: Arc::new(Semaphore::new(local::SLOTS)),
+            _janitor: crossdock_resources::spawn(janitor),
+            _threads: threads,
+        })))
     }
 
     pub fn catalog(&self) -> &Catalog {
-        &self.catalog
+        &self.0.catalog
     }
 
     pub fn storage(&self) -> &Storage {
-        &self.storage
+        &self.0.storage
     }
 
     pub fn cluster(&self) -> ClusterId {
-        self.cluster
+        self.0.catalog.cluster()
     }
 
     pub fn epoch(&self) -> Epoch {
-        self.epoch
+        self.0.catalog.epoch()
     }
 
     /// Where workers connect, with the port filled in if it was 0.
     pub fn address(&self) -> SocketAddr {
-        self.address
+        self.0.address
     }
 
-    /// Makes a statement visible and cancellable. Fails at once if the queue is full.
-    pub fn begin(&self, _user: &str, _sql: &str) -> Result<QueryHandle> {
-        not_built()
+    /// Makes a statement visible and cancellable.
+    pub fn begin(&self, user: &str, sql: &str) -> Result<QueryHandle> {
+        Ok(QueryHandle::new(self.clone(), self.0.control.registry.begin(user, sql)?))
     }
 
     /// Ends a query with `reason`. Returns whether it was still in flight.
-    pub fn cancel(&self, _query: QueryId, _reason: Error) -> bool {
-        false
+    pub fn cancel(&self, query: QueryId, reason: Error) -> bool {
+        let control = &self.0.control;
+        control.registry.find(query).is_some_and(|record| control.end(&record, Err(reason)))
     }
 
     pub fn workers(&self) -> Vec<WorkerStatus> {
-        Vec::new()
+        self.0.control.workers()
     }
 
     /// Those in flight and the most recent of those that have ended, oldest first.
     pub fn queries(&self) -> Vec<QueryStatus> {
-        Vec::new()
+        self.0.control.registry.all().iter().map(|record| record.status()).collect()
     }
 
-    pub fn query(&self, _query: QueryId) -> Option<QueryDetail> {
-        None
+    pub fn query(&self, query: QueryId) -> Option<QueryDetail> {
+        self.0.control.registry.find(query).map(|record| record.detail())
     }
 
     /// Resolves if this coordinator must stop serving: it was replaced, or the stores lost their data.
     pub async fn deposed(&self) -> Error {
-        std::future::pending().await
+        self.0.control.registry.closed().await
     }
 
     /// Fails the queries in flight, and deletes what they spooled.
-    pub async fn shut_down(&self) {}
-}
-
-/// One statement. Dropping it before it has ended cancels it.
-pub struct QueryHandle {
-    control: QueryControl,
-}
-
-impl QueryHandle {
-    pub fn id(&self) -> QueryId {
-        self.control.id
-    }
-
-    pub fn control(&self) -> QueryControl {
-        self.control.clone()
-    }
-
-    /// Awaits a step of the statement, such as pinning or binding, unless it is cancelled first.
-    /// An error ends the statement.
-    pub async fn attend<T>(&self, step: impl Future<Output = Result<T>>) -> Result<T> {
-        step.await
-    }
-
-    pub fn tune(&mut self, _tuning: Tuning) {}
-
-    /// Ends a statement that had no plan to run.
-    pub fn succeed(self) {}
-
-    /// Starts the query. It ends when its results do.
-    pub fn run(self, _query: Query, _tables: Pinned) -> Results {
-        Results { control: self.control }
-    }
-
-    /// The lines of `EXPLAIN`.
-    pub async fn explain(self, _query: Query, _tables: Pinned) -> Result<Vec<String>> {
-        not_built()
-    }
-
-    /// Runs the query, drops its rows, and returns the lines of `EXPLAIN ANALYZE`.
-    pub async fn explain_analyze(self, _query: Query, _tables: Pinned) -> Result<Vec<String>> {
-        not_built()
-    }
-}
-
-/// Watches or cancels a query without owning it.
-#[derive(Clone)]
-pub struct QueryControl {
-    id: QueryId,
-}
-
-impl QueryControl {
-    pub fn id(&self) -> QueryId {
-        self.id
-    }
-
-    /// Does nothing if the query has already ended.
-    pub fn cancel(&self, _reason: Error) {}
-
-    /// Resolves once the query has failed or been cancelled, and never if it succeeds.
-    pub async fn failed(&self) -> Error {
-        std::future::pending().await
-    }
-}
-
-/// A query's rows, in order. The stream ends without an error only if the whole query succeeded.
-/// Dropping it early cancels the query.
-pub struct Results {
-    control: QueryControl,
-}
-
-impl Results {
-    pub fn control(&self) -> QueryControl {
-        self.control.clone()
-    }
-}
-
-impl Stream for Results {
-    type Item = Result<RecordBatch>;
-
-    fn poll_next(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        Poll::Ready(Some(not_built()))
+    pub async fn shut_down(&self) {
+        let Parts { control, catalog, storage, .. } = &*self.0;
+        control.close(ErrorKind::Superseded.with("the coordinator is shutting down"));
+        let swept = tokio::time::timeout(LAST_SWEEP, janitor::sweep(control, catalog, storage)).await;
+        if !matches!(swept, Ok(Ok(()))) {
+            tracing::warn!("leaving spooled data for the next coordinator to delete");
+        }
     }
 }

@@ -84,6 +84,8 @@ pub struct StageStatus {
     pub plan: String,
     pub tasks: u32,
     pub committed_tasks: u32,
+    /// `attempts` lists them all, unless the query has had tens of thousands.
+    pub started_attempts: u32,
     /// Counted from the query's submission.
     pub started: Duration,
     pub ended: Option<Duration>,

@@ -1,0 +1,251 @@
+//! Talks to workers, on threads that do nothing else, so that a heartbeat never waits behind
+//! planning or a client's rows.
+
+use std::net::SocketAddr;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossdock_catalog::Catalog;
+use crossdock_link::{Listener, MAX_MESSAGE_BYTES, Receiver, Sender};
+use crossdock_planner::Stage;
+use crossdock_protocol::messages::{Assignment, Registration, ToCoordinator, ToWorker, Usage, Welcome};
+use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, Result, Secret, WorkerId};
+use crossdock_scheduler::TICK;
+use tokio::runtime::Runtime;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::control::Control;
+use crate::identity::Identity;
+
+const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Workers that have lost their coordinator try again well within this.
+const FIRST_WORKER_WAIT: Duration = Duration::from_millis(500);
+
+/// Encoding a task recurses through its plan. Only the pages that are used cost memory.
+const STACK_BYTES: usize = 64 << 20;
+
+const MESSAGES_AT_ONCE: usize = 16;
+
+type Connection = crossdock_link::Connection<ToWorker, ToCoordinator>;
+
+/// Something to send. A task is spelled out only now, outside the scheduler's lock.
+pub(crate) enum Outgoing {
+    Message(ToWorker),
+    /// The assignment's `task` is still empty.
+    Start(Assignment, Arc<Stage>),
+}
+
+pub(crate) struct ControlThreads(Option<Runtime>);
+
+impl ControlThreads {
+    pub(crate) fn new() -> Result<Self> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads((cores / 8).clamp(2, 8))
+            .thread_name("control")
+            .thread_stack_size(STACK_BYTES)
+            .enable_all()
+            .build()?;
+        Ok(Self(Some(runtime)))
+    }
+
+    fn runtime(&self) -> &Runtime {
+        self.0.as_ref().expect("the runtime is taken only on drop")
+    }
+
+    /// A socket belongs to the threads that made it, so those of workers must be made here.
+    pub(crate) async fn run<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Result<T> {
+        self.runtime().spawn(work).await.map_err(|error| ErrorKind::Internal.with(error.to_string()))
+    }
+
+    pub(crate) fn serve(
+        &self,
+        reception: Reception,
+        control: Arc<Control>,
+        catalog: Catalog,
+        stores: Vec<String>,
+        identity: Identity,
+    ) {
+        self.runtime().spawn(keep_time(control.clone()));
+        self.runtime().spawn(reception.serve(Arc::new(Host { control, catalog, stores, identity })));
+    }
+}
+
+impl Drop for ControlThreads {
+    fn drop(&mut self) {
+        // An ordinary drop would block, which is not allowed on another runtime's thread.
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+async fn keep_time(control: Arc<Control>) {
+    let mut ticks = tokio::time::interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        ticks.tick().await;
+        control.tick();
+    }
+}
+
+/// The workers' port.
+pub(crate) struct Reception {
+    listener: Listener<ToWorker, ToCoordinator>,
+    /// A worker that came before the catalog was open.
+    early: Option<(Connection, Registration)>,
+}
+
+impl Reception {
+    pub(crate) async fn open(address: SocketAddr, secret: Secret) -> Result<Self> {
+        Ok(Self { listener: Listener::bind(address, secret).await?, early: None })
+    }
+
+    pub(crate) fn address(&self) -> SocketAddr {
+        self.listener.address()
+    }
+
+    /// A coordinator with an empty disk cannot tell new stores from emptied ones, but a worker can.
+    pub(crate) async fn ask_first_worker(mut self) -> (Option<ClusterId>, Self) {
+        let first = async { registration(self.listener.accept().await).await };
+        self.early = timeout(FIRST_WORKER_WAIT, first).await.ok().flatten();
+        (self.early.as_ref().and_then(|(_, registration)| registration.cluster), self)
+    }
+
+    async fn serve(mut self, host: Arc<Host>) {
+        let mut workers = JoinSet::new();
+        if let Some((connection, registration)) = self.early.take() {
+            workers.spawn(host.clone().attend(connection, registration));
+        }
+        loop {
+            tokio::select! {
+                connection = self.listener.accept() => {
+                    let host = host.clone();
+                    workers.spawn(async move {
+                        if let Some((connection, registration)) = registration(connection).await {
+                            host.attend(connection, registration).await;
+                        }
+                    });
+                }
+                Some(_) = workers.join_next() => {}
+                // Closing every connection sends the workers looking for our successor.
+                _ = host.control.registry.closed() => return,
+            }
+        }
+    }
+}
+
+async fn registration(mut connection: Connection) -> Option<(Connection, Registration)> {
+    match timeout(REGISTRATION_TIMEOUT, connection.receiver.receive()).await {
+        Ok(Ok(ToCoordinator::Register(registration))) => Some((connection, registration)),
+        _ => None,
+    }
+}
+
+struct Host {
+    control: Arc<Control>,
+    catalog: Catalog,
+    stores: Vec<String>,
+    identity: Identity,
+}
+
+impl Host {
+    /// Lasts as long as the worker's registration.
+    async fn attend(self: Arc<Self>, connection: Connection, registration: Registration) {
+        let Connection { mut sender, receiver, peer } = connection;
+        let (cluster, epoch) = (self.catalog.cluster(), self.catalog.epoch());
+        if let Some(other) = registration.cluster.filter(|&other| other != cluster) {
+            let refusal = another_cluster(cluster, other);
+            tracing::error!(%peer, %refusal, "refused a worker");
+            // Whether or not it hears why, the worker is not let in.
+            sender.send(&ToWorker::Refused(refusal.clone())).await.ok();
+            return self.doubt_the_stores(other, refusal);
+        }
+        // Room for a start and a stop in every slot, and for the leases of a worker that is not reading.
+        let (outbox, outgoing) = mpsc::channel(256 + 16 * registration.cores.min(4096) as usize);
+        let expelled = CancellationToken::new();
+        let welcome = |worker| Welcome { worker, cluster, epoch, stores: self.stores.clone() };
+        let worker = self.control.join(registration, outbox, expelled.clone(), welcome);
+        tracing::info!(%worker, %peer, "a worker joined");
+        let reason = tokio::select! {
+            error = self.listen(worker, receiver) => error,
+            error = self.speak(worker, sender, outgoing) => error,
+            () = expelled.cancelled() => ErrorKind::Io.with("it was silent for too long, or has reconnected"),
+        };
+        self.control.leave(worker);
+        tracing::warn!(%worker, %peer, %reason, "a worker left");
+    }
+
+    /// If this coordinator founded the cluster and nothing has been saved since, the worker's memory
+    /// is the better evidence: the stores were not new, but emptied.
+    fn doubt_the_stores(&self, remembered: ClusterId, refusal: Error) {
+        if self.catalog.epoch() == Epoch(1) && self.catalog.tables().is_empty() {
+            if let Err(error) = self.identity.remember(remembered) {
+                tracing::warn!(%error, "cannot record the cluster's id");
+            }
+            self.control.close(refusal);
+        }
+    }
+
+    async fn listen(&self, worker: WorkerId, mut receiver: Receiver<ToCoordinator>) -> Error {
+        loop {
+            match receiver.receive().await {
+                Ok(ToCoordinator::Heartbeat(heartbeat)) => self.control.hear(worker, heartbeat),
+                Ok(ToCoordinator::Finished { attempt, outcome, usage }) => {
+                    self.control.finish(worker, attempt, outcome, usage);
+                }
+                Ok(ToCoordinator::Register(_)) => return ErrorKind::Protocol.with("it registered twice"),
+                Err(error) => return error,
+            }
+        }
+    }
+
+    async fn speak(
+        &self,
+        worker: WorkerId,
+        mut sender: Sender<ToWorker>,
+        mut outgoing: mpsc::Receiver<Outgoing>,
+    ) -> Error {
+        let mut waiting = Vec::new();
+        while outgoing.recv_many(&mut waiting, MESSAGES_AT_ONCE).await > 0 {
+            let messages: Vec<_> = waiting.drain(..).filter_map(|next| self.prepare(worker, next)).collect();
+            if let Err(error) = sender.send_all(&messages).await {
+                return error;
+            }
+        }
+        ErrorKind::Io.with("it was silent for too long, or has reconnected")
+    }
+
+    /// A task that cannot be sent fails as if it had run.
+    fn prepare(&self, worker: WorkerId, outgoing: Outgoing) -> Option<ToWorker> {
+        match outgoing {
+            Outgoing::Message(message) => Some(message),
+            Outgoing::Start(assignment, stage) => {
+                let attempt = assignment.attempt;
+                let filled = fill_in(assignment, &stage);
+                let fail = |error| self.control.finish(worker, attempt, Err(error), Usage::default());
+                filled.map(ToWorker::Start).map_err(fail).ok()
+            }
+        }
+    }
+}
+
+fn fill_in(assignment: Assignment, stage: &Stage) -> Result<Assignment> {
+    let id = assignment.attempt.task;
+    let encoded = catch_unwind(AssertUnwindSafe(|| stage.task(id.number).encode()));
+    let task = encoded.unwrap_or_else(|_| Err(ErrorKind::Internal.with(format!("cannot spell out task {id}"))))?;
+    if task.len() + size_of::<Assignment>() > MAX_MESSAGE_BYTES {
+        let message = format!("task {id} takes {} MiB to describe, too much to send", task.len() >> 20);
+        return Err(ErrorKind::TooComplex.with(message));
+    }
+    Ok(Assignment { task, ..assignment })
+}
+
+fn another_cluster(ours: ClusterId, theirs: ClusterId) -> Error {
+    let message = format!("the stores hold cluster {ours}, but a worker remembers cluster {theirs}");
+    let hint = "Restore the stores' data. To start afresh instead, empty the folders of the other nodes too.";
+    ErrorKind::Configuration.with(message).with_hint(hint)
+}

@@ -1,0 +1,158 @@
+//! Runs a query on workers: plans each stage as the ones before it end, then reads the result.
+//!
+//! The result is read from the winners of the last stage, in task order, as soon as each is known.
+//! Rows are sent only from committed output, so no retry can repeat or withdraw one.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::DataType;
+use crossdock_plan::{FileSplit, Query, Scan, SourceId};
+use crossdock_planner::{ClusterShape, Stage, StageGraph};
+use crossdock_protocol::{ErrorKind, Manifest, Result, StageId};
+use crossdock_resources::Resources;
+use crossdock_scheduler::Capacity;
+use futures::future::try_join_all;
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+
+use crate::record::Record;
+use crate::rows::Rows;
+use crate::run::{Delivery, Run};
+use crate::{Coordinator, Pinned, QueryHandle};
+
+/// What to plan for while no worker is connected.
+const ASSUMED_CAPACITY: Capacity = Capacity { workers: 1, cores: 8, share_bytes: 48 << 20 };
+
+/// What one query may have in the spool at a time. It grows with the cluster, as honest queries do.
+const SPOOL_BYTES_PER_CORE: u64 = 4 << 30;
+const LEAST_SPOOL_BYTES: u64 = 64 << 30;
+
+/// For reading one client's result. It sizes the reader's buffers, and only a huge row needs it all.
+const READER_MEMORY_BYTES: usize = 48 << 20;
+
+/// Result tasks that are read together, so that the reads overlap.
+const TASKS_AT_ONCE: u32 = 8;
+
+/// The stages that would run if every estimate came true.
+pub(crate) async fn preview(handle: &QueryHandle, query: Query, tables: &Pinned) -> Result<Vec<Arc<Stage>>> {
+    let files = files(&query, tables).await?;
+    StageGraph::new(handle.id(), query, files, shape(handle)).preview()
+}
+
+/// Returns once the last stage has been planned.
+pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> Result<Delivering> {
+    let (files, shape) = (files(&query, &tables).await?, shape(handle));
+    let plan_bytes = files.values().map(|splits| size_of_val(splits.as_slice()) as u64).sum();
+    let spool_bytes = (u64::from(shape.cores) * SPOOL_BYTES_PER_CORE).max(LEAST_SPOOL_BYTES);
+    let run = Run::new(handle.record.clone(), plan_bytes, spool_bytes);
+    let watch = Watch { coordinator: handle.coordinator.clone(), record: handle.record.clone(), news: run.news.clone() };
+    handle.coordinator.0.control.admit(run)?;
+    handle.record.set_queued(true);
+    let result = watch.plan(StageGraph::new(handle.id(), query, files, shape)).await?;
+    let (stage, types) = (result.id, result.fragment.types());
+    Ok(Delivering { watch, stage, types, next_task: 0, reading: None, _tables: tables })
+}
+
+async fn files(query: &Query, tables: &Pinned) -> Result<HashMap<SourceId, Vec<FileSplit>>> {
+    let scans: Vec<_> = query.scans().map(|scan| splits(scan, tables)).collect();
+    Ok(try_join_all(scans).await?.into_iter().collect())
+}
+
+async fn splits(scan: &Scan, tables: &Pinned) -> Result<(SourceId, Vec<FileSplit>)> {
+    let unpinned = || ErrorKind::Internal.with(format!("table {} was not pinned", scan.table.name));
+    Ok((scan.source, tables.get(&scan.table).ok_or_else(unpinned)?.splits(scan).await?))
+}
+
+fn shape(handle: &QueryHandle) -> ClusterShape {
+    let capacity = Some(handle.coordinator.0.control.capacity()).filter(|capacity| capacity.workers > 0);
+    let Capacity { cores, share_bytes, .. } = capacity.unwrap_or(ASSUMED_CAPACITY);
+    let mut shape = ClusterShape::new(cores, share_bytes);
+    shape.task_bytes = handle.tuning.task_bytes.unwrap_or(shape.task_bytes);
+    shape.broadcast_bytes = handle.tuning.broadcast_bytes.unwrap_or(shape.broadcast_bytes);
+    shape
+}
+
+/// The client's end of a `Run`.
+struct Watch {
+    coordinator: Coordinator,
+    record: Arc<Record>,
+    news: Arc<Notify>,
+}
+
+impl Watch {
+    /// Waits until `take` finds something.
+    async fn until<T>(&self, mut take: impl FnMut(&mut Run) -> Option<T>) -> Result<T> {
+        loop {
+            match self.coordinator.0.control.with_run(self.record.id, &mut take) {
+                Some(Some(taken)) => return Ok(taken),
+                Some(None) => self.news.notified().await,
+                None => return Err(self.record.failed().await),
+            }
+        }
+    }
+
+    /// Returns the result stage.
+    async fn plan(&self, mut graph: StageGraph) -> Result<Arc<Stage>> {
+        let (control, mut unreleased) = (&self.coordinator.0.control, BTreeSet::new());
+        loop {
+            let stages = graph.advance()?;
+            for stage in &stages {
+                self.record.stage_added(stage);
+                control.add_stage(stage.clone());
+            }
+            stages.iter().for_each(|stage| self.record.describe_stage(stage));
+            unreleased.extend(stages.iter().filter(|stage| !stage.is_result).map(|stage| stage.id));
+            if let Some(result) = stages.into_iter().find(|stage| stage.is_result) {
+                // No more will be planned. The scheduler keeps what the result stage still reads.
+                unreleased.into_iter().for_each(|stage| control.release(stage));
+                return Ok(result);
+            }
+            for stage in graph.release() {
+                unreleased.remove(&stage);
+                control.release(stage);
+            }
+            for (stage, manifests) in self.until(Run::take_completed).await? {
+                graph.finish(stage, manifests);
+            }
+        }
+    }
+}
+
+/// A query whose result stage is under way.
+pub(crate) struct Delivering {
+    watch: Watch,
+    stage: StageId,
+    types: Vec<DataType>,
+    next_task: u32,
+    reading: Option<(Rows, Vec<Arc<Manifest>>)>,
+    /// Keeps the files of the pinned versions from being deleted.
+    _tables: Pinned,
+}
+
+impl Delivering {
+    pub(crate) async fn next(&mut self) -> Result<Option<RecordBatch>> {
+        loop {
+            if let Some((rows, outputs)) = &mut self.reading {
+                if let Some(batch) = rows.next().await? {
+                    return Ok(Some(batch));
+                }
+                self.watch.coordinator.0.control.consume(self.stage, self.next_task, outputs);
+                self.reading = None;
+            }
+            let delivery = self.watch.until(|run| run.take_results(self.stage, self.next_task, TASKS_AT_ONCE));
+            let Delivery::Outputs(outputs) = delivery.await? else { return Ok(None) };
+            self.next_task += outputs.len() as u32;
+            self.reading = Some((self.read(&outputs), outputs));
+        }
+    }
+
+    fn read(&self, outputs: &[Arc<Manifest>]) -> Rows {
+        let parts = &self.watch.coordinator.0;
+        let resources = Resources::new(READER_MEMORY_BYTES, parts.scratch.clone(), Handle::current());
+        let pieces = outputs.iter().flat_map(|manifest| manifest.pieces()).collect();
+        let batches = crossdock_exchange::read(pieces, None, &self.types, parts.storage.clone(), resources.clone());
+        Rows::new(resources, || Ok(batches))
+    }
+}

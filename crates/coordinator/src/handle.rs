@@ -1,0 +1,179 @@
+//! A statement as its owner sees it: something to run, to read rows from, and to cancel.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use arrow::array::RecordBatch;
+use crossdock_plan::Query;
+use crossdock_protocol::{Error, ErrorKind, QueryId, Result};
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+
+use crate::control::Control;
+use crate::distributed::{self, Delivering};
+use crate::record::Record;
+use crate::rows::Rows;
+use crate::{Coordinator, Pinned, Tuning, explain, local};
+
+/// One statement. Dropping it before it has ended cancels it.
+pub struct QueryHandle {
+    pub(crate) coordinator: Coordinator,
+    pub(crate) record: Arc<Record>,
+    pub(crate) tuning: Tuning,
+}
+
+impl QueryHandle {
+    pub(crate) fn new(coordinator: Coordinator, record: Arc<Record>) -> Self {
+        Self { coordinator, record, tuning: Tuning::default() }
+    }
+
+    pub fn id(&self) -> QueryId {
+        self.record.id
+    }
+
+    pub fn control(&self) -> QueryControl {
+        QueryControl { control: self.coordinator.0.control.clone(), record: self.record.clone() }
+    }
+
+    pub fn tune(&mut self, tuning: Tuning) {
+        self.tuning = tuning;
+    }
+
+    /// Awaits a step of the statement, such as pinning or binding, unless it is cancelled first.
+    /// An error ends the statement.
+    pub async fn attend<T>(&self, step: impl Future<Output = Result<T>>) -> Result<T> {
+        let outcome = tokio::select! {
+            biased;
+            error = self.record.failed() => Err(error),
+            outcome = step => outcome,
+        };
+        outcome.map_err(|error| {
+            // If it had already failed, that is the cause, and this error may be only an effect.
+            self.end(Err(error.clone())).err().unwrap_or(error)
+        })
+    }
+
+    /// Ends a statement that had no plan to run.
+    pub fn succeed(self) {
+        self.coordinator.0.control.end(&self.record, Ok(()));
+    }
+
+    /// Returns the outcome that stands, which is the first.
+    fn end(&self, outcome: Result<()>) -> Result<()> {
+        self.coordinator.0.control.end(&self.record, outcome);
+        self.record.check()
+    }
+
+    /// The query starts when its results are first polled, and ends when they do.
+    pub fn run(self, query: Query, tables: Pinned) -> Results {
+        let control = self.control();
+        let opened = async move {
+            let source = self.attend(Source::open(&self, query, tables)).await?;
+            Ok::<_, Error>(stream::try_unfold((self, source), Self::next_batch))
+        };
+        Results { control, batches: stream::once(opened).try_flatten().fuse().boxed() }
+    }
+
+    async fn next_batch((handle, mut source): (Self, Source)) -> Result<Option<(RecordBatch, (Self, Source))>> {
+        let Some(batch) = handle.attend(source.next()).await? else {
+            return handle.end(Ok(())).map(|()| None);
+        };
+        handle.record.add_result_rows(batch.num_rows());
+        Ok(Some((batch, (handle, source))))
+    }
+
+    /// The lines of `EXPLAIN`.
+    pub async fn explain(self, query: Query, tables: Pinned) -> Result<Vec<String>> {
+        let lines = match local::suits(&query) {
+            true => explain::local(&query),
+            false => explain::stages(&self.attend(distributed::preview(&self, query, &tables)).await?),
+        };
+        self.end(Ok(())).map(|()| lines)
+    }
+
+    /// Runs the query, drops its rows, and returns the lines of `EXPLAIN ANALYZE`.
+    pub async fn explain_analyze(self, query: Query, tables: Pinned) -> Result<Vec<String>> {
+        let mut lines = if local::suits(&query) { explain::local(&query) } else { Vec::new() };
+        let record = self.record.clone();
+        self.run(query, tables).try_for_each(async |_| Ok(())).await?;
+        lines.extend(explain::analysis(&record.detail()));
+        Ok(lines)
+    }
+}
+
+impl Drop for QueryHandle {
+    fn drop(&mut self) {
+        let abandoned = ErrorKind::Cancelled.with("the client abandoned the query");
+        self.coordinator.0.control.end(&self.record, Err(abandoned));
+    }
+}
+
+/// Where a running query's rows come from.
+enum Source {
+    Local(Rows),
+    Workers(Box<Delivering>),
+}
+
+impl Source {
+    async fn open(handle: &QueryHandle, query: Query, tables: Pinned) -> Result<Self> {
+        if local::suits(&query)
+            && let Some(slot) = local::slot(&handle.coordinator).await
+        {
+            handle.record.set_queued(false);
+            return Ok(Self::Local(local::run(handle, query, slot)));
+        }
+        Ok(Self::Workers(Box::new(distributed::run(handle, query, tables).await?)))
+    }
+
+    async fn next(&mut self) -> Result<Option<RecordBatch>> {
+        match self {
+            Self::Local(rows) => rows.next().await,
+            Self::Workers(delivering) => delivering.next().await,
+        }
+    }
+}
+
+/// Watches or cancels a query without owning it.
+#[derive(Clone)]
+pub struct QueryControl {
+    control: Arc<Control>,
+    record: Arc<Record>,
+}
+
+impl QueryControl {
+    pub fn id(&self) -> QueryId {
+        self.record.id
+    }
+
+    /// Does nothing if the query has already ended.
+    pub fn cancel(&self, reason: Error) {
+        self.control.end(&self.record, Err(reason));
+    }
+
+    /// Resolves once the query has failed or been cancelled, and never if it succeeds.
+    pub async fn failed(&self) -> Error {
+        self.record.failed().await
+    }
+}
+
+/// A query's rows, in order. The stream ends without an error only if the whole query succeeded.
+/// Dropping it early cancels the query.
+pub struct Results {
+    control: QueryControl,
+    batches: BoxStream<'static, Result<RecordBatch>>,
+}
+
+impl Results {
+    pub fn control(&self) -> QueryControl {
+        self.control.clone()
+    }
+}
+
+impl Stream for Results {
+    type Item = Result<RecordBatch>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.batches.poll_next_unpin(context)
+    }
+}

@@ -1,0 +1,261 @@
+//! What has happened to one statement, and how it ended. The outcome is set once and never changes.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant, SystemTime};
+
+use crossdock_planner::Stage;
+use crossdock_protocol::messages::Usage;
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, QueryId, Result, StageId, WorkerId};
+use crossdock_scheduler::{AttemptCause, AttemptState};
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use crate::run::spooled_bytes;
+use crate::{AttemptStatus, QueryDetail, QueryState, QueryStatus, StageStatus};
+
+/// Later attempts are counted in their stage's totals, but not listed.
+const MAX_LISTED_ATTEMPTS: u32 = 50_000;
+
+/// Of a statement's text, and of each stage's plan.
+const MAX_TEXT_BYTES: usize = 64 << 10;
+
+/// What a worker says of an attempt that has ended.
+pub(crate) struct Report {
+    pub(crate) outcome: Result<Arc<Manifest>>,
+    pub(crate) usage: Usage,
+}
+
+pub(crate) struct Record {
+    pub(crate) id: QueryId,
+    pub(crate) user: Arc<str>,
+    sql: Arc<str>,
+    submitted: (SystemTime, Instant),
+    ending: OnceLock<(Result<()>, Duration)>,
+    failed: CancellationToken,
+    progress: Mutex<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// When the present wait for the cluster began.
+    queued_since: Option<Duration>,
+    queued: Duration,
+    running: bool,
+    has_result_stage: bool,
+    attempts: u32,
+    spooled_bytes: u64,
+    result_rows: u64,
+    stages: BTreeMap<u32, StageStatus>,
+    /// Where each running attempt is in its stage's list.
+    listed: HashMap<AttemptId, usize>,
+}
+
+impl Record {
+    pub(crate) fn new(id: QueryId, user: &str, sql: &str) -> Self {
+        Self {
+            id,
+            user: user.into(),
+            sql: shortened(sql).into(),
+            submitted: (SystemTime::now(), Instant::now()),
+            ending: OnceLock::new(),
+            failed: CancellationToken::new(),
+            progress: Mutex::default(),
+        }
+    }
+
+    fn age(&self) -> Duration {
+        self.submitted.1.elapsed()
+    }
+
+    /// Returns whether this was the first ending.
+    pub(crate) fn end(&self, outcome: Result<()>) -> bool {
+        let failed = outcome.is_err();
+        let first = self.ending.set((outcome, self.age())).is_ok();
+        if first && failed {
+            self.failed.cancel();
+        }
+        first
+    }
+
+    /// Fails if the query has.
+    pub(crate) fn check(&self) -> Result<()> {
+        self.ending.get().map_or(Ok(()), |(outcome, _)| outcome.clone())
+    }
+
+    pub(crate) async fn failed(&self) -> Error {
+        self.failed.cancelled().await;
+        self.check().expect_err("only a failure cancels the token")
+    }
+
+    pub(crate) fn set_queued(&self, queued: bool) {
+        self.progress.lock().set_queued(queued, self.age());
+    }
+
+    pub(crate) fn add_result_rows(&self, rows: usize) {
+        self.progress.lock().result_rows += rows as u64;
+    }
+
+    pub(crate) fn stage_added(&self, stage: &Stage) {
+        let status = StageStatus {
+            number: stage.id.number,
+            inputs: stage.inputs.iter().map(|input| input.number).collect(),
+            plan: String::new(),
+            tasks: stage.task_count(),
+            committed_tasks: 0,
+            started_attempts: 0,
+            started: self.age(),
+            ended: None,
+            usage: Usage::default(),
+            output_rows: 0,
+            output_bytes: 0,
+            attempts: Vec::new(),
+        };
+        let mut progress = self.progress.lock();
+        progress.has_result_stage |= stage.is_result;
+        progress.stages.insert(stage.id.number, status);
+    }
+
+    /// Apart from `stage_added`, so that the stage's tasks need not wait for it.
+    pub(crate) fn describe_stage(&self, stage: &Stage) {
+        let plan = shortened(&stage.to_string()).into();
+        self.progress.lock().stages.entry(stage.id.number).and_modify(|stage| stage.plan = plan);
+    }
+
+    pub(crate) fn stage_ended(&self, id: StageId) {
+        self.progress.lock().stages.entry(id.number).and_modify(|stage| stage.ended = Some(self.age()));
+    }
+
+    pub(crate) fn attempt_started(&self, id: AttemptId, worker: WorkerId, cause: AttemptCause, memory_bytes: u64) {
+        let (progress, started) = (&mut *self.progress.lock(), self.age());
+        progress.set_queued(false, started);
+        progress.attempts += 1;
+        let Some(stage) = progress.stages.get_mut(&id.task.stage.number) else { return };
+        stage.started_attempts += 1;
+        if progress.attempts <= MAX_LISTED_ATTEMPTS {
+            progress.listed.insert(id, stage.attempts.len());
+            stage.attempts.push(AttemptStatus {
+                id,
+                worker,
+                cause,
+                state: AttemptState::Running,
+                memory_bytes,
+                started,
+                ended: None,
+                usage: Usage::default(),
+                output_rows: 0,
+                output_bytes: 0,
+                error: None,
+            });
+        }
+    }
+
+    /// There is no report from a worker that is gone.
+    pub(crate) fn attempt_ended(&self, id: AttemptId, state: AttemptState, report: Option<&Report>) {
+        let progress = &mut *self.progress.lock();
+        let Some(stage) = progress.stages.get_mut(&id.task.stage.number) else { return };
+        let (usage, outcome) = (report.map(|r| r.usage).unwrap_or_default(), report.map(|r| &r.outcome));
+        let manifest = outcome.and_then(|outcome| outcome.as_ref().ok());
+        let (rows, bytes) = manifest.map_or((0, 0), |manifest| (manifest.rows(), manifest.bytes()));
+        stage.usage = combined(stage.usage, usage);
+        if state == AttemptState::Committed {
+            stage.committed_tasks += 1;
+            stage.output_rows += rows;
+            stage.output_bytes += bytes;
+            progress.spooled_bytes += manifest.map_or(0, |manifest| spooled_bytes(manifest));
+        }
+        if let Some(index) = progress.listed.remove(&id) {
+            let attempt = &mut stage.attempts[index];
+            (attempt.state, attempt.ended, attempt.usage) = (state, Some(self.age()), usage);
+            (attempt.output_rows, attempt.output_bytes) = (rows, bytes);
+            let error = outcome.and_then(|outcome| outcome.as_ref().err());
+            attempt.error = error.filter(|_| state != AttemptState::Stopped).cloned().map(Box::new);
+        }
+    }
+
+    /// Roughly what keeping this record costs.
+    pub(crate) fn bytes(&self) -> usize {
+        let of_stage = |stage: &StageStatus| stage.plan.len() + size_of_val(stage.attempts.as_slice());
+        self.sql.len() + self.progress.lock().stages.values().map(of_stage).sum::<usize>()
+    }
+
+    pub(crate) fn status(&self) -> QueryStatus {
+        let (progress, ending) = (self.progress.lock(), self.ending.get());
+        let elapsed = ending.map_or_else(|| self.age(), |(_, elapsed)| *elapsed);
+        let error = ending.and_then(|(outcome, _)| outcome.clone().err());
+        let state = match &error {
+            Some(error) if error.kind == ErrorKind::Cancelled => QueryState::Cancelled,
+            Some(_) => QueryState::Failed,
+            None if ending.is_some() => QueryState::Finished,
+            None if progress.queued_since.is_some() => QueryState::Queued,
+            None if progress.running => QueryState::Running,
+            None => QueryState::Planning,
+        };
+        let stages = || progress.stages.values();
+        QueryStatus {
+            id: self.id,
+            user: self.user.clone(),
+            sql: self.sql.clone(),
+            state,
+            submitted: self.submitted.0,
+            queued: progress.queued + elapsed.saturating_sub(progress.queued_since.unwrap_or(elapsed)),
+            elapsed,
+            tasks: stages().map(|stage| stage.tasks).sum(),
+            committed_tasks: stages().map(|stage| stage.committed_tasks).sum(),
+            attempts: progress.attempts,
+            progress: if state == QueryState::Finished { 1.0 } else { progress.fraction() },
+            usage: stages().map(|stage| stage.usage).fold(Usage::default(), combined),
+            spooled_bytes: progress.spooled_bytes,
+            result_rows: progress.result_rows,
+            error,
+        }
+    }
+
+    pub(crate) fn detail(&self) -> QueryDetail {
+        let stages = self.progress.lock().stages.values().cloned().collect();
+        QueryDetail { status: self.status(), stages }
+    }
+}
+
+impl Progress {
+    fn set_queued(&mut self, queued: bool, now: Duration) {
+        self.queued += now.saturating_sub(self.queued_since.unwrap_or(now));
+        self.queued_since = queued.then_some(now);
+        self.running = true;
+    }
+
+    /// Later stages are planned only when earlier ones end, so their size is unknown. Each round of
+    /// stages is taken to do half of what remains, which at least never goes backwards.
+    fn fraction(&self) -> f32 {
+        let (mut depths, mut rounds) = (HashMap::new(), Vec::<(u32, u32)>::new());
+        for stage in self.stages.values() {
+            let depth = stage.inputs.iter().filter_map(|input| depths.get(input)).max().map_or(0, |depth| depth + 1);
+            depths.insert(stage.number, depth);
+            rounds.resize(rounds.len().max(depth + 1), (0, 0));
+            rounds[depth].0 += if stage.ended.is_some() { stage.tasks } else { stage.committed_tasks };
+            rounds[depth].1 += stage.tasks;
+        }
+        let (mut fraction, mut remaining) = (0.0, 1.0);
+        for (depth, &(done, tasks)) in rounds.iter().enumerate() {
+            let is_last = self.has_result_stage && depth + 1 == rounds.len();
+            let weight = if is_last { remaining } else { remaining / 2.0 };
+            fraction += weight * done as f32 / tasks.max(1) as f32;
+            remaining -= weight;
+        }
+        fraction
+    }
+}
+
+fn combined(left: Usage, right: Usage) -> Usage {
+    Usage {
+        cpu: left.cpu + right.cpu,
+        input_rows: left.input_rows + right.input_rows,
+        input_bytes: left.input_bytes + right.input_bytes,
+        spilled_bytes: left.spilled_bytes + right.spilled_bytes,
+        peak_memory_bytes: left.peak_memory_bytes.max(right.peak_memory_bytes),
+    }
+}
+
+fn shortened(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_TEXT_BYTES)]
+}

@@ -1,0 +1,83 @@
+//! Every statement in flight, and a bounded history of those that have ended.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, OnceLock};
+
+use crossdock_protocol::{Epoch, Error, QueryId, Result};
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use crate::record::Record;
+
+const HISTORY_QUERIES: usize = 1000;
+const HISTORY_BYTES: usize = 64 << 20;
+
+pub(crate) struct Registry {
+    epoch: Epoch,
+    entries: Mutex<Entries>,
+    close_reason: OnceLock<Error>,
+    closed: CancellationToken,
+}
+
+#[derive(Default)]
+struct Entries {
+    begun: u64,
+    records: BTreeMap<QueryId, Arc<Record>>,
+    /// Those that have ended, in that order, and their sizes.
+    history: VecDeque<(QueryId, usize)>,
+    history_bytes: usize,
+}
+
+impl Registry {
+    pub(crate) fn new(epoch: Epoch) -> Self {
+        Self { epoch, entries: Mutex::default(), close_reason: OnceLock::new(), closed: CancellationToken::new() }
+    }
+
+    pub(crate) fn begin(&self, user: &str, sql: &str) -> Result<Arc<Record>> {
+        let mut entries = self.entries.lock();
+        if let Some(reason) = self.close_reason.get() {
+            return Err(reason.clone());
+        }
+        entries.begun += 1;
+        let record = Arc::new(Record::new(QueryId { epoch: self.epoch, number: entries.begun }, user, sql));
+        entries.records.insert(record.id, record.clone());
+        Ok(record)
+    }
+
+    /// Returns whether this was the first ending.
+    pub(crate) fn end(&self, record: &Record, outcome: Result<()>) -> bool {
+        if !record.end(outcome) {
+            return false;
+        }
+        let (bytes, mut entries) = (record.bytes(), self.entries.lock());
+        entries.history.push_back((record.id, bytes));
+        entries.history_bytes += bytes;
+        while (entries.history.len() > HISTORY_QUERIES || entries.history_bytes > HISTORY_BYTES)
+            && let Some((oldest, bytes)) = entries.history.pop_front()
+        {
+            entries.history_bytes -= bytes;
+            entries.records.remove(&oldest);
+        }
+        true
+    }
+
+    pub(crate) fn find(&self, id: QueryId) -> Option<Arc<Record>> {
+        self.entries.lock().records.get(&id).cloned()
+    }
+
+    pub(crate) fn all(&self) -> Vec<Arc<Record>> {
+        self.entries.lock().records.values().cloned().collect()
+    }
+
+    /// Refuses statements from now on, and returns every one that may still be in flight.
+    pub(crate) fn close(&self, reason: Error) -> Vec<Arc<Record>> {
+        self.close_reason.get_or_init(|| reason);
+        self.closed.cancel();
+        self.all()
+    }
+
+    pub(crate) async fn closed(&self) -> Error {
+        self.closed.cancelled().await;
+        self.close_reason.get().expect("the reason is set first").clone()
+    }
+}
