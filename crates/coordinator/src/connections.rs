@@ -59,7 +59,10 @@ impl ControlThreads {
     }
 
     /// A socket belongs to the threads that made it, so those of workers must be made here.
-    pub(crate) async fn run<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Result<T> {
+    pub(crate) async fn run<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T> {
         self.runtime().spawn(work).await.map_err(|error| ErrorKind::Internal.with(error.to_string()))
     }
 
@@ -236,7 +239,8 @@ impl Host {
 fn fill_in(assignment: Assignment, stage: &Stage) -> Result<Assignment> {
     let id = assignment.attempt.task;
     let encoded = catch_unwind(AssertUnwindSafe(|| stage.task(id.number).encode()));
-    let task = encoded.unwrap_or_else(|_| Err(ErrorKind::Internal.with(format!("cannot spell out task {id}"))))?;
+    let task =
+        encoded.unwrap_or_else(|_| Err(ErrorKind::Internal.with(format!("cannot spell out task {id}"))))?;
     if task.len() + size_of::<Assignment>() > MAX_MESSAGE_BYTES {
         let message = format!("task {id} takes {} MiB to describe, too much to send", task.len() >> 20);
         return Err(ErrorKind::TooComplex.with(message));

@@ -115,7 +115,13 @@ impl Control {
         self.apply(state, Event::Heartbeat { worker, reaches_stores, draining }, None);
     }
 
-    pub(crate) fn finish(&self, worker: WorkerId, attempt: AttemptId, outcome: Result<Manifest>, usage: Usage) {
+    pub(crate) fn finish(
+        &self,
+        worker: WorkerId,
+        attempt: AttemptId,
+        outcome: Result<Manifest>,
+        usage: Usage,
+    ) {
         let rows = outcome.as_ref().map(Manifest::rows).map_err(Error::clone);
         let event = Event::Finished { worker, attempt, outcome: rows, cpu: usage.cpu };
         let state = &mut *self.state.lock();
@@ -231,7 +237,8 @@ impl Control {
             && let Some((&largest, run)) = state.runs.iter().max_by_key(|(_, run)| run.held_bytes())
         {
             let needs = run.held_bytes() >> 20;
-            let message = format!("out of memory: the coordinator holds {needs} MiB to keep track of this query");
+            let message =
+                format!("out of memory: the coordinator holds {needs} MiB to keep track of this query");
             let hint = "Read fewer files, or try again when fewer large queries are running.";
             self.fail(state, largest, ErrorKind::OutOfMemory.with(message).with_hint(hint));
         }
@@ -249,15 +256,22 @@ impl Control {
                     let (stage, inline_bytes) = run.stage_of(attempt);
                     run.record.attempt_started(attempt, worker, cause, memory_bytes);
                     let inline_bytes = if may_inline { inline_bytes } else { 0 };
-                    let assignment =
-                        Assignment { attempt, task: Default::default(), memory_bytes, inline_bytes, background };
+                    let assignment = Assignment {
+                        attempt,
+                        task: Default::default(),
+                        memory_bytes,
+                        inline_bytes,
+                        background,
+                    };
                     state.send(worker, Outgoing::Start(assignment, stage));
                 }
                 Command::Stop { worker, attempt } => {
                     state.send(worker, Outgoing::Message(ToWorker::Stop { attempt }));
                 }
                 Command::Expel(worker) => drop(state.peers.remove(&worker)),
-                Command::Ended { attempt, state: ending } => state.attempt_ended(attempt, ending, report.take()),
+                Command::Ended { attempt, state: ending } => {
+                    state.attempt_ended(attempt, ending, report.take())
+                }
                 Command::StageComplete { stage, tasks } => {
                     state.change_run(stage.query, |run| run.complete_stage(stage, tasks));
                 }
@@ -304,7 +318,8 @@ impl State {
     fn attempt_ended(&mut self, attempt: AttemptId, ending: AttemptState, report: Option<Report>) {
         let Some(run) = self.runs.get(&attempt.query()) else { return };
         run.record.attempt_ended(attempt, ending, report.as_ref());
-        let winner = report.filter(|_| ending == AttemptState::Committed).and_then(|report| report.outcome.ok());
+        let winner =
+            report.filter(|_| ending == AttemptState::Committed).and_then(|report| report.outcome.ok());
         self.change_run(attempt.query(), |run| run.attempt_ended(attempt, winner));
     }
 }

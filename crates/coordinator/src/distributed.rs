@@ -47,7 +47,11 @@ pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> R
     let plan_bytes = files.values().map(|splits| size_of_val(splits.as_slice()) as u64).sum();
     let spool_bytes = (u64::from(shape.cores) * SPOOL_BYTES_PER_CORE).max(LEAST_SPOOL_BYTES);
     let run = Run::new(handle.record.clone(), plan_bytes, spool_bytes);
-    let watch = Watch { coordinator: handle.coordinator.clone(), record: handle.record.clone(), news: run.news.clone() };
+    let watch = Watch {
+        coordinator: handle.coordinator.clone(),
+        record: handle.record.clone(),
+        news: run.news.clone(),
+    };
     handle.coordinator.0.control.admit(run)?;
     handle.record.set_queued(true);
     let result = watch.plan(StageGraph::new(handle.id(), query, files, shape)).await?;
@@ -141,7 +145,8 @@ impl Delivering {
                 self.watch.coordinator.0.control.consume(self.stage, self.next_task, outputs);
                 self.reading = None;
             }
-            let delivery = self.watch.until(|run| run.take_results(self.stage, self.next_task, TASKS_AT_ONCE));
+            let delivery =
+                self.watch.until(|run| run.take_results(self.stage, self.next_task, TASKS_AT_ONCE));
             let Delivery::Outputs(outputs) = delivery.await? else { return Ok(None) };
             self.next_task += outputs.len() as u32;
             self.reading = Some((self.read(&outputs), outputs));
@@ -152,7 +157,8 @@ impl Delivering {
         let parts = &self.watch.coordinator.0;
         let resources = Resources::new(READER_MEMORY_BYTES, parts.scratch.clone(), Handle::current());
         let pieces = outputs.iter().flat_map(|manifest| manifest.pieces()).collect();
-        let batches = crossdock_exchange::read(pieces, None, &self.types, parts.storage.clone(), resources.clone());
+        let batches =
+            crossdock_exchange::read(pieces, None, &self.types, parts.storage.clone(), resources.clone());
         Rows::new(resources, || Ok(batches))
     }
 }

@@ -10,7 +10,8 @@ use crossdock_planner::Stage;
 use crate::{AttemptCause, QueryDetail, StageStatus};
 
 pub(crate) fn local(query: &Query) -> Vec<String> {
-    let shared = query.shared.iter().enumerate().map(|(index, relation)| (format!("Shared {index}"), relation));
+    let shared =
+        query.shared.iter().enumerate().map(|(index, relation)| (format!("Shared {index}"), relation));
     let mut lines = Vec::new();
     for (heading, relation) in shared.chain([("On the coordinator".into(), &query.root)]) {
         lines.push(heading);

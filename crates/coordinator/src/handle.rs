@@ -75,7 +75,9 @@ impl QueryHandle {
         Results { control, batches: stream::once(opened).try_flatten().fuse().boxed() }
     }
 
-    async fn next_batch((handle, mut source): (Self, Source)) -> Result<Option<(RecordBatch, (Self, Source))>> {
+    async fn next_batch(
+        (handle, mut source): (Self, Source),
+    ) -> Result<Option<(RecordBatch, (Self, Source))>> {
         let Some(batch) = handle.attend(source.next()).await? else {
             return handle.end(Ok(())).map(|()| None);
         };

@@ -44,7 +44,12 @@ pub(crate) fn chores() -> (Chores, mpsc::Receiver<Chore>) {
     (Chores(sender), receiver)
 }
 
-pub(crate) async fn work(mut to_do: mpsc::Receiver<Chore>, control: Arc<Control>, catalog: Catalog, storage: Storage) {
+pub(crate) async fn work(
+    mut to_do: mpsc::Receiver<Chore>,
+    control: Arc<Control>,
+    catalog: Catalog,
+    storage: Storage,
+) {
     let chores = stream::poll_fn(|context| to_do.poll_recv(context));
     let chores = chores.for_each_concurrent(DELETIONS_AT_ONCE, |chore| delete(&storage, chore));
     tokio::select! {
@@ -73,9 +78,12 @@ pub(crate) async fn sweep(control: &Control, catalog: &Catalog, storage: &Storag
     // already been admitted.
     let folders = storage.list_folders(spool::ROOT).await?;
     catalog.confirm_current().await?;
-    let is_dead = |query: &QueryId| query.epoch <= catalog.epoch() && control.with_run(*query, |_| ()).is_none();
+    let is_dead =
+        |query: &QueryId| query.epoch <= catalog.epoch() && control.with_run(*query, |_| ()).is_none();
     let dead: Vec<_> = folders.iter().filter_map(|folder| spool::parse(folder)).filter(is_dead).collect();
-    stream::iter(dead).for_each_concurrent(DELETIONS_AT_ONCE, |query| delete(storage, Chore::Query(query))).await;
+    stream::iter(dead)
+        .for_each_concurrent(DELETIONS_AT_ONCE, |query| delete(storage, Chore::Query(query)))
+        .await;
     Ok(())
 }
 

@@ -24,7 +24,9 @@ const MEMORY_BYTES: usize = 128 << 20;
 const SLOT_WAIT: Duration = Duration::from_millis(500);
 
 pub(crate) fn suits(query: &Query) -> bool {
-    !query.nodes().any(|node| matches!(node, Relation::Scan(_) | Relation::Series { .. } | Relation::Write { .. }))
+    !query
+        .nodes()
+        .any(|node| matches!(node, Relation::Scan(_) | Relation::Series { .. } | Relation::Write { .. }))
 }
 
 pub(crate) async fn slot(coordinator: &Coordinator) -> Option<OwnedSemaphorePermit> {
@@ -45,7 +47,8 @@ pub(crate) fn run(handle: &QueryHandle, query: Query, slot: OwnedSemaphorePermit
                 reservation.resize(reservation.bytes() + 2 * batch.get_array_memory_size())?;
                 batches.push(batch);
             }
-            shared.push(Relation::Values(crossdock_plan::Rows(concat_batches(&relation.schema(), &batches)?)));
+            shared
+                .push(Relation::Values(crossdock_plan::Rows(concat_batches(&relation.schema(), &batches)?)));
         }
         let mut root = query.root;
         substitute(&mut root, &shared);

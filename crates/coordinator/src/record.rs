@@ -126,7 +126,13 @@ impl Record {
         self.progress.lock().stages.entry(id.number).and_modify(|stage| stage.ended = Some(self.age()));
     }
 
-    pub(crate) fn attempt_started(&self, id: AttemptId, worker: WorkerId, cause: AttemptCause, memory_bytes: u64) {
+    pub(crate) fn attempt_started(
+        &self,
+        id: AttemptId,
+        worker: WorkerId,
+        cause: AttemptCause,
+        memory_bytes: u64,
+    ) {
         let (progress, started) = (&mut *self.progress.lock(), self.age());
         progress.set_queued(false, started);
         progress.attempts += 1;
@@ -229,7 +235,8 @@ impl Progress {
     fn fraction(&self) -> f32 {
         let (mut depths, mut rounds) = (HashMap::new(), Vec::<(u32, u32)>::new());
         for stage in self.stages.values() {
-            let depth = stage.inputs.iter().filter_map(|input| depths.get(input)).max().map_or(0, |depth| depth + 1);
+            let depth =
+                stage.inputs.iter().filter_map(|input| depths.get(input)).max().map_or(0, |depth| depth + 1);
             depths.insert(stage.number, depth);
             rounds.resize(rounds.len().max(depth + 1), (0, 0));
             rounds[depth].0 += if stage.ended.is_some() { stage.tasks } else { stage.committed_tasks };

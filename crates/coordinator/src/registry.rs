@@ -30,7 +30,12 @@ struct Entries {
 
 impl Registry {
     pub(crate) fn new(epoch: Epoch) -> Self {
-        Self { epoch, entries: Mutex::default(), close_reason: OnceLock::new(), closed: CancellationToken::new() }
+        Self {
+            epoch,
+            entries: Mutex::default(),
+            close_reason: OnceLock::new(),
+            closed: CancellationToken::new(),
+        }
     }
 
     pub(crate) fn begin(&self, user: &str, sql: &str) -> Result<Arc<Record>> {

@@ -35,7 +35,8 @@ impl Rows {
         while self.ready.is_empty()
             && let Some(pulling) = &mut self.pulling
         {
-            let (ready, rest) = pulling.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))??;
+            let (ready, rest) =
+                pulling.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))??;
             self.ready = ready;
             self.pulling = rest.map(|rest| tokio::task::spawn_blocking(|| step(rest)));
         }

@@ -85,7 +85,8 @@ impl Run {
         if self.stages.values().map(|stage| stage.spooled_bytes).sum::<u64>() <= self.spool_limit_bytes {
             return Ok(());
         }
-        let message = format!("the query has spooled more than its limit of {} MiB", self.spool_limit_bytes >> 20);
+        let message =
+            format!("the query has spooled more than its limit of {} MiB", self.spool_limit_bytes >> 20);
         Err(ErrorKind::DiskFull.with(message).with_hint("Check that every join has its condition."))
     }
 
@@ -159,7 +160,8 @@ impl Run {
 
 fn held_bytes(manifest: &Manifest) -> u64 {
     let of_segment = |segment: &Segment| {
-        let loose = segment.fences.iter().chain(&segment.inline).map(|bytes| size_of_val(bytes) + bytes.len());
+        let loose =
+            segment.fences.iter().chain(&segment.inline).map(|bytes| size_of_val(bytes) + bytes.len());
         size_of::<Segment>() + segment.ends.len() * size_of::<Extent>() + loose.sum::<usize>()
     };
     (size_of::<Manifest>() + manifest.segments.iter().map(of_segment).sum::<usize>()) as u64
