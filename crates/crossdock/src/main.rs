@@ -1,3 +1,53 @@
-//! The command line: starts nodes and local clusters.
+//! The command line: starts nodes and local clusters, and is their simplest client.
+//!
+//! Each command is a module with its `Options` and a `run`. None of them knows how queries run.
 
-fn main() {}
+mod generate;
+mod node;
+mod process;
+mod progress;
+mod settings;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: crossdock_worker::Allocator = crossdock_worker::Allocator;
+
+/// A distributed SQL engine that is always fault-tolerant.
+#[derive(Parser)]
+#[command(name = "crossdock", version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a store, which keeps tables and the exchange spool
+    Store(node::StoreOptions),
+    /// Run the coordinator, which serves clients and schedules their queries
+    Coordinator(node::CoordinatorOptions),
+    /// Run a worker
+    Worker(node::WorkerOptions),
+    /// Write the Harrowgate data set as Parquet files
+    Generate(generate::Options),
+}
+
+fn main() -> ExitCode {
+    let outcome = match CommandLine::parse().command {
+        Command::Store(options) => node::store(options),
+        Command::Coordinator(options) => node::coordinator(options),
+        Command::Worker(options) => node::worker(options),
+        Command::Generate(options) => generate::run(options),
+    };
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    eprintln!("error: {error:#}");
+    if let Some(hint) =
+        error.downcast_ref::<crossdock_protocol::Error>().and_then(|error| error.hint.as_ref())
+    {
+        eprintln!("hint: {hint}");
+    }
+    ExitCode::FAILURE
+}

@@ -1,0 +1,205 @@
+//! The three kinds of node. Each is one process in the foreground, which logs to standard error,
+//! writes only under its folder, and leaves in good order on SIGTERM.
+
+use std::fs::{File, TryLockError};
+use std::net::{IpAddr, SocketAddr};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use crossdock_coordinator::{Coordinator, CoordinatorConfig};
+use crossdock_frontend::FrontendConfig;
+use crossdock_protocol::Secret;
+use crossdock_store::StoreConfig;
+use crossdock_worker::{Ending, WorkerConfig};
+use tokio::runtime::Runtime;
+use tokio_util::sync::CancellationToken;
+
+use crate::process::{self, LogFormat};
+use crate::settings::{self, parse_bytes};
+
+const SECRET_HELP: &str = "Every node needs the same CROSSDOCK_SECRET in its environment.";
+
+#[derive(Args)]
+struct NodeOptions {
+    /// The address to listen on, and by which others know this node
+    #[arg(long, env = "CROSSDOCK_HOST", value_name = "IP", default_value = "127.0.0.1")]
+    host: IpAddr,
+    /// The only folder that this node writes to
+    #[arg(long, env = "CROSSDOCK_DIR")]
+    dir: PathBuf,
+    /// What to log: a level, or a list such as info,crossdock_worker=debug
+    #[arg(long, env = "CROSSDOCK_LOG", value_name = "FILTER", default_value = "info")]
+    log: String,
+    #[arg(long, env = "CROSSDOCK_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Args)]
+#[command(after_help = SECRET_HELP)]
+pub struct StoreOptions {
+    #[command(flatten)]
+    node: NodeOptions,
+    /// The port of the S3 API
+    #[arg(long, env = "CROSSDOCK_STORE_PORT", default_value_t = 9000)]
+    port: u16,
+}
+
+#[derive(Args)]
+#[command(after_help = format!("{SECRET_HELP} A cluster's first coordinator also needs CROSSDOCK_PASSWORD, \
+    which becomes the password of the user admin."))]
+pub struct CoordinatorOptions {
+    #[command(flatten)]
+    node: NodeOptions,
+    /// The stores, always in the same order: http://IP:9000 or s3://bucket/prefix
+    #[arg(long, env = "CROSSDOCK_STORE", value_name = "URL,...", value_delimiter = ',', required = true)]
+    store: Vec<String>,
+    /// For PostgreSQL clients
+    #[arg(long, env = "CROSSDOCK_POSTGRES_PORT", value_name = "PORT", default_value_t = 5432)]
+    postgres_port: u16,
+    /// For the console, loading, metrics and health checks
+    #[arg(long, env = "CROSSDOCK_HTTP_PORT", value_name = "PORT", default_value_t = 8080)]
+    http_port: u16,
+    /// For Arrow Flight SQL clients
+    #[arg(long, env = "CROSSDOCK_FLIGHT_PORT", value_name = "PORT", default_value_t = 8815)]
+    flight_port: u16,
+    /// For workers
+    #[arg(long, env = "CROSSDOCK_WORKER_PORT", value_name = "PORT", default_value_t = 7400)]
+    worker_port: u16,
+}
+
+#[derive(Args)]
+#[command(after_help = SECRET_HELP)]
+pub struct WorkerOptions {
+    #[command(flatten)]
+    node: NodeOptions,
+    /// The coordinator's port for workers, such as 10.0.0.1:7400
+    #[arg(long, env = "CROSSDOCK_COORDINATOR", value_name = "HOST:PORT", value_parser = parse_host_and_port)]
+    coordinator: String,
+    /// The ceiling on this process's resident memory
+    #[arg(long, env = "CROSSDOCK_MEMORY", value_name = "SIZE", default_value = "2GiB", value_parser = parse_bytes)]
+    memory: u64,
+    /// How many cores to keep busy [default: all]
+    #[arg(long, env = "CROSSDOCK_CORES", value_parser = clap::value_parser!(u32).range(1..=1024))]
+    cores: Option<u32>,
+    /// What spill files may take together [default: nine tenths of the free disk]
+    #[arg(long, env = "CROSSDOCK_SPILL_LIMIT", value_name = "SIZE", value_parser = parse_bytes)]
+    spill_limit: Option<u64>,
+}
+
+pub fn store(options: StoreOptions) -> Result<()> {
+    let node = Node::prepare(&options.node, "store")?;
+    let address = SocketAddr::new(options.node.host, options.port);
+    let config = StoreConfig { address, folder: options.node.dir, secret: node.secret.clone() };
+    Ok(Runtime::new()?.block_on(crossdock_store::serve(config, node.shutdown.clone()))?)
+}
+
+pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
+    let node = Node::prepare(&options.node, "coordinator")?;
+    let CoordinatorOptions {
+        node: NodeOptions { host, dir, .. }, postgres_port, http_port, flight_port, ..
+    } = options;
+    // Starting deposes the coordinator before this one, so a start that is bound to fail must not.
+    for port in [postgres_port, http_port, flight_port, options.worker_port] {
+        let address = SocketAddr::new(host, port);
+        std::net::TcpListener::bind(address)
+            .map_err(|error| crossdock_link::cannot_listen(address, &error))?;
+    }
+    let address = SocketAddr::new(host, options.worker_port);
+    let config =
+        CoordinatorConfig { address, folder: dir, stores: options.store, secret: node.secret.clone() };
+    let frontend = FrontendConfig {
+        host,
+        postgres_port,
+        http_port,
+        flight_port,
+        admin_password: settings::password(),
+        tls: None,
+    };
+    let runtime = Runtime::new()?;
+    let outcome = runtime.block_on(coordinate(config, frontend, &node.shutdown));
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn coordinate(
+    config: CoordinatorConfig,
+    frontend: FrontendConfig,
+    shutdown: &CancellationToken,
+) -> Result<()> {
+    let Some(coordinator) = shutdown.run_until_cancelled(Coordinator::start(config)).await.transpose()?
+    else {
+        return Ok(());
+    };
+    // Clients are still served during the shutdown, so that they hear why their queries failed.
+    let leave = async {
+        shutdown.cancelled().await;
+        coordinator.shut_down().await;
+    };
+    tokio::select! {
+        () = leave => Ok(()),
+        error = coordinator.deposed() => Err(error.into()),
+        outcome = crossdock_frontend::serve(frontend, coordinator.clone()) => Ok(outcome?),
+    }
+}
+
+pub fn worker(options: WorkerOptions) -> Result<()> {
+    let node = Node::prepare(&options.node, "worker")?;
+    let config = WorkerConfig {
+        host: options.node.host.to_string(),
+        folder: options.node.dir,
+        coordinator: options.coordinator,
+        memory_bytes: options.memory,
+        spill_bytes: options.spill_limit,
+        cores: options.cores.unwrap_or(std::thread::available_parallelism()?.get() as u32),
+        secret: node.secret.clone(),
+    };
+    match crossdock_worker::run(config, &node.shutdown)? {
+        Ending::Drained => Ok(()),
+        Ending::MustRestart => restart(),
+    }
+}
+
+/// Replaces this process with a fresh copy under the same id, so no supervisor is needed.
+fn restart() -> Result<()> {
+    let mut arguments = std::env::args_os();
+    let name = arguments.next().unwrap_or_default();
+    // Unlike the program's path, this still leads to our own version during an upgrade.
+    let error = std::process::Command::new("/proc/self/exe").arg0(name).args(arguments).exec();
+    Err(error).context("cannot restart")
+}
+
+/// What every kind of node sets up first.
+struct Node {
+    secret: Secret,
+    shutdown: CancellationToken,
+    _folder_lock: File,
+}
+
+impl Node {
+    fn prepare(options: &NodeOptions, role: &str) -> Result<Self> {
+        let secret = settings::secret()?;
+        process::start_logging(&options.log, options.log_format)?;
+        process::raise_open_file_limit()?;
+        let folder = options.dir.display();
+        let folder_lock = std::fs::create_dir_all(&options.dir)
+            .and_then(|()| File::open(&options.dir))
+            .with_context(|| format!("cannot use the folder {folder}"))?;
+        // A file system that cannot lock folders is let through: the lock only catches a mistake.
+        if let Err(TryLockError::WouldBlock) = folder_lock.try_lock() {
+            bail!("another node is using the folder {folder}");
+        }
+        tracing::info!(role, version = env!("CARGO_PKG_VERSION"), host = %options.host, %folder, "starting");
+        Ok(Self { secret, shutdown: process::shutdown_signal()?, _folder_lock: folder_lock })
+    }
+}
+
+fn parse_host_and_port(text: &str) -> Result<String, &'static str> {
+    match text.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
+            Ok(text.into())
+        }
+        _ => Err("expected a host and a port, such as 10.0.0.1:7400"),
+    }
+}

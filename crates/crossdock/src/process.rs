@@ -1,0 +1,63 @@
+//! This process's dealings with the operating system: logs, signals and limits.
+
+use std::io::IsTerminal;
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+use tracing_subscriber::EnvFilter;
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum LogFormat {
+    /// One line of `key=value` fields for each event
+    Text,
+    /// One JSON object for each event
+    Json,
+}
+
+pub fn start_logging(filter: &str, format: LogFormat) -> Result<()> {
+    let filter = EnvFilter::try_new(filter).with_context(|| format!("cannot understand --log {filter}"))?;
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // A full disk must not take a node down through its log.
+    let logger = logger.log_internal_errors(false);
+    match format {
+        LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
+    Ok(())
+}
+
+/// A token that SIGTERM or Ctrl-C cancels. A second signal ends the process at once.
+pub fn shutdown_signal() -> Result<CancellationToken> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let (mut terminate, mut interrupt) = {
+        let _on_runtime = runtime.enter();
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
+    };
+    let shutdown = CancellationToken::new();
+    let signalled = shutdown.clone();
+    let mut next_signal = move || {
+        runtime.block_on(async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+        })
+    };
+    std::thread::Builder::new().name("signals".into()).spawn(move || {
+        next_signal();
+        signalled.cancel();
+        next_signal();
+        std::process::exit(1);
+    })?;
+    Ok(shutdown)
+}
+
+/// The usual soft limit of 1024 is too few for 600 workers' sockets, or one sort's spill files.
+pub fn raise_open_file_limit() -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("cannot raise the open-file limit")
+}

@@ -1,0 +1,44 @@
+//! Values that several commands read: sizes, and secrets.
+//!
+//! Secrets come only from the environment, since any user of a machine can read its command lines.
+
+use crossdock_protocol::{ErrorKind, Result, Secret};
+
+pub const SECRET_VARIABLE: &str = "CROSSDOCK_SECRET";
+pub const PASSWORD_VARIABLE: &str = "CROSSDOCK_PASSWORD";
+
+/// Whoever can reach a node can test guesses at the secret offline, so it must not be guessable.
+const LEAST_SECRET_BYTES: usize = 16;
+
+/// The secret that nodes share.
+pub fn secret() -> Result<Secret> {
+    let problem = match std::env::var(SECRET_VARIABLE) {
+        Ok(text) if text.len() >= LEAST_SECRET_BYTES => return Ok(Secret::new(&text)),
+        Ok(_) => format!("{SECRET_VARIABLE} is shorter than {LEAST_SECRET_BYTES} characters"),
+        Err(_) => format!("{SECRET_VARIABLE} is not set"),
+    };
+    let hint = "Give every node the same random secret, such as the output of `openssl rand -hex 24`.";
+    Err(ErrorKind::Configuration.with(problem).with_hint(hint))
+}
+
+pub fn password() -> Option<Secret> {
+    std::env::var(PASSWORD_VARIABLE).ok().filter(|text| !text.is_empty()).map(|text| Secret::new(&text))
+}
+
+/// Reads `512MiB`, `1.5GiB` or `8GB`. The unit is required: a bare `2048` is too easily meant as MiB.
+pub fn parse_bytes(text: &str) -> Result<u64, String> {
+    let (number, unit) = text.split_at(text.find(|c: char| c.is_ascii_alphabetic()).unwrap_or(text.len()));
+    let unit_bytes: Option<u64> = match unit.to_ascii_lowercase().as_str() {
+        "mib" => Some(1 << 20),
+        "gib" => Some(1 << 30),
+        "tib" => Some(1 << 40),
+        "mb" => Some(1_000_000),
+        "gb" => Some(1_000_000_000),
+        "tb" => Some(1_000_000_000_000),
+        _ => None,
+    };
+    match (number.trim().parse::<f64>(), unit_bytes) {
+        (Ok(number), Some(unit_bytes)) if number > 0.0 => Ok((number * unit_bytes as f64) as u64),
+        _ => Err("expected a size with a unit, such as 512MiB, 2GiB or 8GB".into()),
+    }
+}
