@@ -1,0 +1,287 @@
+//! Any aggregate function over any frames, with the same accumulators as `GROUP BY`.
+//!
+//! Each distinct frame of a batch is a group. Neighbouring frames mostly overlap, so they are paired
+//! off into a tree, in which a node stands for the rows that all frames below it share. Going down,
+//! a node's state is its parent's, merged with the few rows on either side that the parent lacks.
+//! A level is computed for all its nodes at once, and a row is read about once for every two levels.
+//! A stretch of many whole blocks is not read at all, but merged from a state kept for each block.
+
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::compute::{concat, take};
+use arrow::datatypes::DataType;
+use crossdock_expression::aggregate::{Accumulator, accumulator, inputs, state_types};
+use crossdock_plan::{AggregateCall, BATCH_ROWS, Frame};
+use crossdock_protocol::Result;
+use crossdock_resources::{Reservation, Resources};
+
+use super::Current;
+use super::derived::{Column, Derived};
+use super::frames::Frames;
+use super::tape::Tape;
+use crate::batch;
+
+/// A guess at what a function such as `median` or `array_agg` takes for each row that it keeps.
+pub(super) const BYTES_PER_KEPT_ROW: usize = 32;
+
+/// Fewer shared rows than this are cheaper to read again than to merge.
+const FEWEST_SHARED_ROWS: usize = 8;
+
+const FEWEST_SUMMARISED_BLOCKS: usize = 4;
+
+pub(super) struct Aggregate {
+    frames: Frames,
+    reader: Reader,
+    /// Whether a state is as large as its rows, so that sharing states would save nothing.
+    keeps_rows: bool,
+    data_type: DataType,
+    summaries: Option<Summaries>,
+    /// The last frame and its result, which in a large partition often serves the next batch too.
+    last: Option<(Range<usize>, ArrayRef)>,
+    batch_bytes: usize,
+}
+
+/// A state for each block that lies wholly within one partition.
+struct Summaries {
+    partition: Range<usize>,
+    blocks: Vec<Range<usize>>,
+    states: Vec<ArrayRef>,
+}
+
+impl Aggregate {
+    pub fn new(call: &AggregateCall, frame: &Frame, derived: &mut Derived, resources: &Resources) -> Result<Self> {
+        let columns = inputs(call, &derived.input_types).into_iter().map(|input| derived.add(Column::Value(input)));
+        let reader = Reader {
+            columns: columns.collect::<Result<_>>()?,
+            filter: call.filter.clone().map(|filter| derived.add(Column::Value(filter))).transpose()?,
+            accumulator: accumulator(call, &derived.input_types)?,
+            memory: resources.reservation("window aggregate"),
+            other_bytes: 0,
+            block: None,
+            rows: Vec::new(),
+            groups: Vec::new(),
+        };
+        Ok(Self {
+            frames: Frames::new(frame, derived)?,
+            reader,
+            keeps_rows: state_types(call).is_none(),
+            data_type: call.data_type.clone(),
+            summaries: None,
+            last: None,
+            batch_bytes: batch::batch_bytes(resources),
+        })
+    }
+
+    /// Whether one result may be as large as all the rows of its frame.
+    pub fn result_grows(&self) -> bool {
+        self.keeps_rows && self.data_type.primitive_width().is_none()
+    }
+
+    pub fn evaluate(&mut self, current: &Current, tape: &mut Tape) -> Result<ArrayRef> {
+        let mut frames = self.frames.of(current, tape)?;
+        let mut choices = vec![0; frames.len()];
+        let mut distinct = 0;
+        for position in 1..frames.len() {
+            distinct += usize::from(frames[position] != frames[distinct]);
+            frames[distinct] = frames[position].clone();
+            choices[position] = distinct as u32;
+        }
+        frames.truncate(distinct + 1);
+        let results = match &self.last {
+            Some((frame, result)) if distinct == 0 && *frame == frames[0] => result.clone(),
+            _ if self.keeps_rows => self.results_separately(&frames, tape)?,
+            _ => self.results_shared(&frames, current, tape)?,
+        };
+        self.last = Some((frames[distinct].clone(), results.slice(distinct, 1)));
+        Ok(if results.len() == choices.len() { results } else { take(&results, &UInt32Array::from(choices), None)? })
+    }
+
+    fn results_separately(&mut self, mut frames: &[Range<usize>], tape: &mut Tape) -> Result<ArrayRef> {
+        let mut parts = Vec::new();
+        while !frames.is_empty() {
+            let mut bytes = 0;
+            let fitting = frames.iter().take_while(|frame| {
+                bytes += frame.len() * BYTES_PER_KEPT_ROW;
+                bytes <= self.batch_bytes
+            });
+            let (now, later) = frames.split_at(fitting.count().max(1));
+            self.reader.start(now.len());
+            for (frame, group) in now.iter().zip(0..) {
+                self.reader.add(frame.clone(), group, tape)?;
+            }
+            parts.push(self.reader.finish()?.results(0..now.len())?);
+            frames = later;
+        }
+        self.reader.release();
+        Ok(concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
+    }
+
+    fn results_shared(&mut self, frames: &[Range<usize>], current: &Current, tape: &mut Tape) -> Result<ArrayRef> {
+        self.summarise(frames, current, tape)?;
+        let mut levels = vec![frames.to_vec()];
+        while let Some(parents) = levels.last().and_then(|nodes| parents_of(nodes)) {
+            levels.push(parents);
+        }
+        let (mut parents, mut parent_states): (&[Range<usize>], _) = (&[], Vec::new());
+        for (depth, nodes) in levels.iter().enumerate().rev() {
+            self.accumulate_level(nodes, parents, &parent_states, tape)?;
+            if depth > 0 {
+                (parents, parent_states) = (nodes, self.reader.finish()?.states(0..nodes.len())?);
+            }
+        }
+        let results = self.reader.finish()?.results(0..frames.len());
+        self.reader.release();
+        results
+    }
+
+    /// Each node takes its rows in order: those before its parent's, its parent's, and those after.
+    fn accumulate_level(
+        &mut self,
+        nodes: &[Range<usize>],
+        parents: &[Range<usize>],
+        parent_states: &[ArrayRef],
+        tape: &mut Tape,
+    ) -> Result<()> {
+        let parent_of = |group: u32| parents.get(group as usize / 2).filter(|parent| !parent.is_empty());
+        self.reader.start(nodes.len());
+        for (node, group) in nodes.iter().zip(0..) {
+            self.add(node.start..parent_of(group).map_or(node.end, |parent| parent.start), group, tape)?;
+        }
+        if parents.is_empty() {
+            return Ok(());
+        }
+        let heirs: Vec<u32> = (0..nodes.len() as u32).filter(|&group| parent_of(group).is_some()).collect();
+        let theirs = UInt32Array::from_iter_values(heirs.iter().map(|group| group / 2));
+        let inherited = parent_states.iter().map(|state| take(state, &theirs, None));
+        self.reader.finish()?.merge(&inherited.collect::<Result<Vec<_>, _>>()?, &heirs)?;
+        for group in heirs {
+            self.add(parents[group as usize / 2].end..nodes[group as usize].end, group, tape)?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn add(&mut self, rows: Range<usize>, group: u32, tape: &mut Tape) -> Result<()> {
+        let Some(Summaries { blocks, states, .. }) = self.summaries.as_ref().filter(|_| rows.len() > FEWEST_SHARED_ROWS) else {
+            return self.reader.add(rows, group, tape);
+        };
+        let first = blocks.partition_point(|block| block.start < rows.start);
+        let count = blocks.partition_point(|block| block.end <= rows.end).saturating_sub(first);
+        if count == 0 {
+            return self.reader.add(rows, group, tape);
+        }
+        self.reader.add(rows.start..blocks[first].start, group, tape)?;
+        let states: Vec<_> = states.iter().map(|state| state.slice(first, count)).collect();
+        self.reader.finish()?.merge(&states, &vec![group; count])?;
+        self.reader.add(blocks[first + count - 1].end..rows.end, group, tape)
+    }
+
+    /// Makes summaries for the partition of the longest frame, if that is long enough to need them.
+    fn summarise(&mut self, frames: &[Range<usize>], current: &Current, tape: &mut Tape) -> Result<()> {
+        let longest = frames.iter().max_by_key(|frame| frame.len()).cloned().unwrap_or_default();
+        self.summaries.take_if(|summaries| summaries.partition.end <= current.first_row);
+        if tape.blocks_within(longest.clone()).len() < FEWEST_SUMMARISED_BLOCKS {
+            return Ok(());
+        }
+        let position = current.partitions.partition_point(|partition| partition.end <= longest.start);
+        let partition = current.partitions[position].clone();
+        if self.summaries.as_ref().is_some_and(|summaries| summaries.partition == partition) {
+            return Ok(());
+        }
+        // Those of an earlier partition are still needed for this batch's first rows.
+        let mut blocks: Vec<_> = tape.blocks_within(partition.clone()).collect();
+        self.reader.start(blocks.len());
+        for (block, group) in blocks.iter().zip(0..) {
+            self.reader.add(block.clone(), group, tape)?;
+        }
+        let mut states = self.reader.finish()?.states(0..blocks.len())?;
+        if let Some(earlier) = self.summaries.take().filter(|earlier| earlier.partition.end <= partition.start) {
+            let kept = earlier.blocks.partition_point(|block| block.start < current.partitions[0].start);
+            let count = earlier.blocks.len() - kept;
+            blocks.splice(0..0, earlier.blocks.into_iter().skip(kept));
+            for (state, earlier) in states.iter_mut().zip(&earlier.states) {
+                *state = concat(&[&earlier.slice(kept, count), state])?;
+            }
+        }
+        let state_bytes: usize = states.iter().map(|state| batch::column_bytes(state)).sum();
+        self.reader.other_bytes = state_bytes + size_of_val(blocks.as_slice());
+        self.summaries = Some(Summaries { partition, blocks, states });
+        Ok(())
+    }
+}
+
+/// For each two neighbours, the rows that they share. `None` if no two share enough.
+fn parents_of(nodes: &[Range<usize>]) -> Option<Vec<Range<usize>>> {
+    let shared = |pair: &[Range<usize>]| {
+        let (first, last) = (&pair[0], &pair[pair.len() - 1]);
+        let shared = first.start.max(last.start)..first.end.min(last.end);
+        if shared.len() < FEWEST_SHARED_ROWS { 0..0 } else { shared }
+    };
+    nodes.chunks_exact(2).any(|pair| !shared(pair).is_empty()).then(|| nodes.chunks(2).map(shared).collect())
+}
+
+/// Feeds stretches of the tape to an accumulator's groups, many stretches to a call.
+struct Reader {
+    columns: Vec<usize>,
+    filter: Option<usize>,
+    accumulator: Box<dyn Accumulator>,
+    memory: Reservation,
+    other_bytes: usize,
+    /// The block being read and its first row's number, then the rows of it that wait, and their groups.
+    block: Option<(usize, RecordBatch)>,
+    rows: Vec<u32>,
+    groups: Vec<u32>,
+}
+
+impl Reader {
+    fn start(&mut self, groups: usize) {
+        self.accumulator.clear();
+        self.accumulator.grow(groups);
+    }
+
+    #[inline]
+    fn add(&mut self, mut rows: Range<usize>, group: u32, tape: &mut Tape) -> Result<()> {
+        while !rows.is_empty() {
+            let within = self.block.as_ref().map_or(0..0, |(start, block)| *start..start + block.num_rows());
+            if !within.contains(&rows.start) || self.rows.len() >= BATCH_ROWS {
+                self.finish()?;
+                self.block = Some(tape.block(rows.start)?);
+                continue;
+            }
+            let end = rows.end.min(within.end);
+            self.rows.extend((rows.start - within.start) as u32..(end - within.start) as u32);
+            self.groups.resize(self.rows.len(), group);
+            rows.start = end;
+        }
+        Ok(())
+    }
+
+    /// The accumulator, once it has seen every row added so far.
+    fn finish(&mut self) -> Result<&mut dyn Accumulator> {
+        if let (Some((_, block)), Some(&first)) = (&self.block, self.rows.first()) {
+            let unbroken = self.rows.iter().zip(first..).fold(true, |all, (&row, next)| all & (row == next));
+            let scattered = (!unbroken).then(|| UInt32Array::from(self.rows.clone()));
+            let read = |&column: &usize| match &scattered {
+                Some(rows) => take(block.column(column), rows, None),
+                None => Ok(block.column(column).slice(first as usize, self.rows.len())),
+            };
+            let inputs: Vec<_> = self.columns.iter().map(read).collect::<Result<_, _>>()?;
+            let filter = self.filter.as_ref().map(read).transpose()?.map(|filter| match filter.nulls() {
+                Some(nulls) => filter.as_boolean().values() & nulls.inner(),
+                None => filter.as_boolean().values().clone(),
+            });
+            self.accumulator.update(&inputs, &self.groups, filter.as_ref())?;
+            self.rows.clear();
+            self.groups.clear();
+            self.memory.resize(self.other_bytes + self.accumulator.memory_bytes())?;
+        }
+        Ok(self.accumulator.as_mut())
+    }
+
+    fn release(&mut self) {
+        self.accumulator.clear();
+        self.block = None;
+        let _shrinks = self.memory.try_resize(self.other_bytes);
+    }
+}

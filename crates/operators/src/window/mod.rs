@@ -1,0 +1,155 @@
+//! Window functions over sorted rows, in bounded memory however large a partition is.
+//!
+//! Batches go onto a [`Tape`], with a few derived columns. A batch is answered as soon as the
+//! partition of its last row has ended, and forgotten when no unanswered row shares a partition with
+//! it. So with small partitions the tape is a few batches long, and a batch of thousands of
+//! partitions is answered at once. A large partition overflows to disk, and is read back in order.
+
+mod aggregate;
+mod coordinates;
+mod derived;
+mod frames;
+mod positional;
+mod tape;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::SchemaRef;
+use crossdock_plan::{Batches, Window, WindowCall, WindowFunction, batch_of};
+use crossdock_protocol::Result;
+use crossdock_resources::Resources;
+
+use self::aggregate::Aggregate;
+use self::derived::Derived;
+use self::positional::Positional;
+use self::tape::Tape;
+use crate::batch;
+use crate::pipeline::stream;
+
+pub(crate) fn open(input: Batches, plan: &Window, schema: SchemaRef, resources: &Resources) -> Result<Batches> {
+    let mut derived = Derived::new(plan);
+    let calls = plan.calls.iter().map(|call| Call::new(call, &mut derived, resources)).collect::<Result<_>>()?;
+    let mut window = Windowing {
+        input: batch::evened(input, batch::batch_bytes(resources) / 2),
+        tape: Tape::new(derived.schema(), resources),
+        derived,
+        calls,
+        schema,
+        resources: resources.clone(),
+        partition_starts: VecDeque::new(),
+        next_row: 0,
+    };
+    Ok(stream(move || window.next()))
+}
+
+/// Consecutive rows that are being answered. Rows are numbered from the start of the input.
+struct Current {
+    /// With the derived columns.
+    batch: RecordBatch,
+    first_row: usize,
+    /// The partition of each row.
+    partitions: Vec<Range<usize>>,
+}
+
+impl Current {
+    /// Each row's number and partition.
+    fn rows(&self) -> impl Iterator<Item = (usize, Range<usize>)> {
+        (self.first_row..).zip(self.partitions.iter().cloned())
+    }
+}
+
+enum Call {
+    Aggregate(Box<Aggregate>),
+    Positional(Box<Positional>),
+}
+
+impl Call {
+    fn new(call: &WindowCall, derived: &mut Derived, resources: &Resources) -> Result<Self> {
+        Ok(match &call.function {
+            WindowFunction::Aggregate(aggregate) => {
+                Self::Aggregate(Box::new(Aggregate::new(aggregate, &call.frame, derived, resources)?))
+            }
+            WindowFunction::Positional { function, arguments, ignore_nulls, data_type } => {
+                let positional = Positional::new(function, arguments, *ignore_nulls, data_type, &call.frame, derived)?;
+                Self::Positional(Box::new(positional))
+            }
+        })
+    }
+
+    fn evaluate(&mut self, current: &Current, tape: &mut Tape) -> Result<ArrayRef> {
+        match self {
+            Self::Aggregate(aggregate) => aggregate.evaluate(current, tape),
+            Self::Positional(positional) => positional.evaluate(current, tape),
+        }
+    }
+}
+
+struct Windowing {
+    input: Batches,
+    derived: Derived,
+    calls: Vec<Call>,
+    schema: SchemaRef,
+    resources: Resources,
+    tape: Tape,
+    /// From the partition of `next_row` on. Once the input has ended, its length is the last of them.
+    partition_starts: VecDeque<usize>,
+    next_row: usize,
+}
+
+impl Windowing {
+    fn next(&mut self) -> Result<Option<RecordBatch>> {
+        while !self.is_ready() {
+            let Some(batch) = self.input.next().transpose()? else {
+                if self.next_row == self.tape.end() {
+                    return Ok(None);
+                }
+                self.partition_starts.push_back(self.tape.end());
+                break;
+            };
+            let (extended, starts) = self.derived.extend(&batch)?;
+            self.partition_starts.extend(starts.set_indices().map(|row| self.tape.end() + row));
+            self.tape.push(extended)?;
+        }
+        let current = self.take_current()?;
+        let mut columns = current.batch.columns()[..self.schema.fields().len() - self.calls.len()].to_vec();
+        for call in &mut self.calls {
+            columns.push(call.evaluate(&current, &mut self.tape)?);
+        }
+        self.tape.forget_before(self.partition_starts[0])?;
+        batch_of(&self.schema, columns, current.partitions.len()).map(Some)
+    }
+
+    fn is_ready(&self) -> bool {
+        let last_start = self.partition_starts.back().copied().unwrap_or(0);
+        self.next_row < self.tape.end() && self.tape.rows_of_block(self.next_row).end <= last_start
+    }
+
+    fn take_current(&mut self) -> Result<Current> {
+        let (block_start, block) = self.tape.block(self.next_row)?;
+        let first_row = self.next_row;
+        let mut end = block_start + block.num_rows();
+        if self.calls.iter().any(|call| matches!(call, Call::Aggregate(call) if call.result_grows())) {
+            end = first_row + self.rows_with_growing_results(end);
+        }
+        let mut partitions = Vec::with_capacity(end - first_row);
+        while self.next_row < end {
+            let partition = self.partition_starts[0]..self.partition_starts[1];
+            self.next_row = partition.end.min(end);
+            if self.next_row == partition.end {
+                self.partition_starts.pop_front();
+            }
+            partitions.resize(self.next_row - first_row, partition);
+        }
+        Ok(Current { batch: block.slice(first_row - block_start, end - first_row), first_row, partitions })
+    }
+
+    /// How many rows to answer at once, when each answer may be as large as its partition.
+    fn rows_with_growing_results(&self, end: usize) -> usize {
+        let bounds = self.partition_starts.iter().zip(self.partition_starts.iter().skip(1));
+        let longest = bounds.take_while(|&(&start, _)| start < end).map(|(start, next)| next - start).max();
+        let row_bytes = longest.unwrap_or(1) * aggregate::BYTES_PER_KEPT_ROW;
+        batch::rows_within(batch::batch_bytes(&self.resources), row_bytes, 1).min(end - self.next_row)
+    }
+}

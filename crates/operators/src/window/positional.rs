@@ -1,0 +1,214 @@
+//! Window functions that depend on where a row stands: ranks, and the values of other rows.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array};
+use arrow::compute::kernels::zip::zip;
+use arrow::datatypes::{DataType, Int64Type};
+use crossdock_expression::cast;
+use crossdock_plan::{Expression, Frame};
+use crossdock_protocol::{ErrorKind, Result};
+
+use super::Current;
+use super::derived::{Column, Derived};
+use super::frames::{Frames, Search};
+use super::tape::Tape;
+
+pub(super) struct Positional {
+    function: Function,
+    /// Their columns on the tape.
+    arguments: Vec<usize>,
+    data_type: DataType,
+}
+
+enum Function {
+    RowNumber,
+    Rank(Frames),
+    PercentRank(Frames),
+    CumulativeDistribution(Frames),
+    DenseRank(Search),
+    Tile,
+    /// `lead`, or with a direction of -1, `lag`.
+    Neighbour { direction: i64, counting: Counting },
+    /// `nth_value`, of which `first_value` and `last_value` are the first from either end.
+    Nth { frames: Frames, from_end: bool, counting: Counting },
+}
+
+impl Positional {
+    pub fn new(
+        name: &str,
+        arguments: &[Expression],
+        ignore_nulls: bool,
+        data_type: &DataType,
+        frame: &Frame,
+        derived: &mut Derived,
+    ) -> Result<Self> {
+        let arguments = arguments.iter().map(|argument| derived.add(Column::Value(argument.clone())));
+        let arguments: Vec<usize> = arguments.collect::<Result<_>>()?;
+        let counting = match arguments.first() {
+            Some(&value) if ignore_nulls => {
+                let column = derived.add(Column::ValuesSoFar(value))?;
+                Counting::Values(Box::new([column; 3].map(Search::new)))
+            }
+            _ => Counting::Rows,
+        };
+        let function = match (name, arguments.len()) {
+            ("row_number", _) => Function::RowNumber,
+            ("rank", _) => Function::Rank(Frames::of_peers(derived)?),
+            ("percent_rank", _) => Function::PercentRank(Frames::of_peers(derived)?),
+            ("cume_dist", _) => Function::CumulativeDistribution(Frames::of_peers(derived)?),
+            ("dense_rank", _) => Function::DenseRank(Search::new(derived.add(Column::PeerGroup)?)),
+            ("ntile", 1) => Function::Tile,
+            ("lead", 1..) => Function::Neighbour { direction: 1, counting },
+            ("lag", 1..) => Function::Neighbour { direction: -1, counting },
+            ("first_value" | "last_value", 1) | ("nth_value", 2) => {
+                Function::Nth { frames: Frames::new(frame, derived)?, from_end: name == "last_value", counting }
+            }
+            _ => return Err(ErrorKind::Unsupported.with(format!("the window function {name} is not supported"))),
+        };
+        Ok(Self { function, arguments, data_type: data_type.clone() })
+    }
+
+    pub fn evaluate(&mut self, current: &Current, tape: &mut Tape) -> Result<ArrayRef> {
+        let argument = |position: usize| self.arguments.get(position).map(|&column| current.batch.column(column));
+        let results = match &mut self.function {
+            Function::RowNumber => counts(current.rows().map(|(row, partition)| row - partition.start + 1)),
+            Function::Rank(peers) => {
+                let peers = peers.of(current, tape)?.into_iter().zip(&current.partitions);
+                counts(peers.map(|(peers, partition)| peers.start - partition.start + 1))
+            }
+            Function::PercentRank(peers) => {
+                let peers = peers.of(current, tape)?.into_iter().zip(&current.partitions);
+                fractions(peers.map(|(peers, partition)| (peers.start - partition.start, partition.len() - 1)))
+            }
+            Function::CumulativeDistribution(peers) => {
+                let peers = peers.of(current, tape)?.into_iter().zip(&current.partitions);
+                fractions(peers.map(|(peers, partition)| (peers.end - partition.start, partition.len())))
+            }
+            Function::DenseRank(search) => {
+                let groups = search.values_in(current).iter().zip(&current.partitions);
+                let ranks = groups.map(|(group, partition)| Ok((group - search.value(partition.start, tape)?) as usize + 1));
+                counts(ranks.collect::<Result<Vec<_>>>()?.into_iter())
+            }
+            Function::Tile => tiles(&integers(argument(0), current)?, current)?,
+            Function::Neighbour { direction, counting } => {
+                let distances = integers(argument(1), current)?;
+                let rows = neighbours(&distances, *direction, counting, current, tape)?;
+                let values = cast(&tape.gather(self.arguments[0], &rows)?, &self.data_type)?;
+                let Some(defaults) = argument(2) else { return Ok(values) };
+                let outside = rows.iter().zip(&distances).map(|(row, distance)| row.is_none() && distance.is_some());
+                zip(&outside.collect::<BooleanArray>(), &cast(defaults, &self.data_type)?, &values)?
+            }
+            Function::Nth { frames, from_end, counting } => {
+                let frames = frames.of(current, tape)?;
+                let rows = nths(&integers(argument(1), current)?, &frames, *from_end, counting, current, tape)?;
+                tape.gather(self.arguments[0], &rows)?
+            }
+        };
+        cast(&results, &self.data_type)
+    }
+}
+
+/// Which rows count when stepping from one row to another.
+enum Counting {
+    Rows,
+    /// For `IGNORE NULLS`. The searches are for the two ends of a range, and for the row in between.
+    Values(Box<[Search; 3]>),
+}
+
+impl Counting {
+    /// The `n`th row that counts in `rows`, which lie in `partition`, from one end and from one.
+    fn nth(&mut self, rows: Range<usize>, n: u64, from_end: bool, partition: &Range<usize>, tape: &mut Tape) -> Result<Option<usize>> {
+        if n > rows.len() as u64 {
+            return Ok(None);
+        }
+        let Self::Values(searches) = self else {
+            return Ok(Some(if from_end { rows.end - n as usize } else { rows.start + n as usize - 1 }));
+        };
+        let [at_start, at_end, between] = &mut **searches;
+        let before = at_start.value(rows.start, tape)? >> 1;
+        let through = (at_end.value(rows.end - 1, tape)? + 1) >> 1;
+        let ordinal = if from_end { through + 1 - i128::from(n) } else { before + i128::from(n) };
+        if ordinal <= before || ordinal > through {
+            return Ok(None);
+        }
+        between.find(2 * ordinal - 1, partition.clone(), tape).map(Some)
+    }
+}
+
+fn neighbours(
+    distances: &Int64Array,
+    direction: i64,
+    counting: &mut Counting,
+    current: &Current,
+    tape: &mut Tape,
+) -> Result<Vec<Option<usize>>> {
+    let mut rows = Vec::with_capacity(distances.len());
+    for ((row, partition), distance) in current.rows().zip(distances) {
+        rows.push(match distance.map(|distance| distance.saturating_mul(direction)) {
+            None => None,
+            Some(0) => Some(row),
+            Some(back @ ..0) => counting.nth(partition.start..row, back.unsigned_abs(), true, &partition, tape)?,
+            Some(ahead) => counting.nth(row + 1..partition.end, ahead.unsigned_abs(), false, &partition, tape)?,
+        });
+    }
+    Ok(rows)
+}
+
+fn nths(
+    ordinals: &Int64Array,
+    frames: &[Range<usize>],
+    from_end: bool,
+    counting: &mut Counting,
+    current: &Current,
+    tape: &mut Tape,
+) -> Result<Vec<Option<usize>>> {
+    let mut rows = Vec::with_capacity(frames.len());
+    for ((frame, partition), ordinal) in frames.iter().zip(&current.partitions).zip(ordinals) {
+        rows.push(match ordinal {
+            None => None,
+            Some(n) => counting.nth(frame.clone(), positive(n, "nth_value")?, from_end, partition, tape)?,
+        });
+    }
+    Ok(rows)
+}
+
+/// The first tiles each take one of the rows that are left over.
+fn tiles(counts: &Int64Array, current: &Current) -> Result<ArrayRef> {
+    let tile = |count: i64, row: usize, partition: Range<usize>| -> Result<i64> {
+        let (count, position) = (positive(count, "ntile")? as usize, row - partition.start);
+        let (size, left_over) = (partition.len() / count, partition.len() % count);
+        let in_larger_tiles = left_over * (size + 1);
+        let tile = match position.checked_sub(in_larger_tiles) {
+            None => position / (size + 1),
+            Some(beyond) => left_over + beyond / size,
+        };
+        Ok(tile as i64 + 1)
+    };
+    let tiles = counts.iter().zip(current.rows()).map(|(count, (row, partition))| {
+        count.map(|count| tile(count, row, partition)).transpose()
+    });
+    Ok(Arc::new(tiles.collect::<Result<Int64Array>>()?))
+}
+
+fn positive(value: i64, function: &str) -> Result<u64> {
+    let error = || ErrorKind::InvalidArgument.with(format!("argument of {function} must be greater than zero"));
+    u64::try_from(value).ok().filter(|&value| value > 0).ok_or_else(error)
+}
+
+/// An argument that is one if it is left out.
+fn integers(argument: Option<&ArrayRef>, current: &Current) -> Result<Int64Array> {
+    match argument {
+        Some(argument) => Ok(cast(argument, &DataType::Int64)?.as_primitive::<Int64Type>().clone()),
+        None => Ok(Int64Array::from_value(1, current.partitions.len())),
+    }
+}
+
+fn counts(counts: impl Iterator<Item = usize>) -> ArrayRef {
+    Arc::new(Int64Array::from(counts.map(|count| count as i64).collect::<Vec<_>>()))
+}
+
+fn fractions(fractions: impl Iterator<Item = (usize, usize)>) -> ArrayRef {
+    Arc::new(Float64Array::from_iter_values(fractions.map(|(part, whole)| part as f64 / whole.max(1) as f64)))
+}
