@@ -50,8 +50,14 @@ struct Summaries {
 }
 
 impl Aggregate {
-    pub fn new(call: &AggregateCall, frame: &Frame, derived: &mut Derived, resources: &Resources) -> Result<Self> {
-        let columns = inputs(call, &derived.input_types).into_iter().map(|input| derived.add(Column::Value(input)));
+    pub fn new(
+        call: &AggregateCall,
+        frame: &Frame,
+        derived: &mut Derived,
+        resources: &Resources,
+    ) -> Result<Self> {
+        let columns =
+            inputs(call, &derived.input_types).into_iter().map(|input| derived.add(Column::Value(input)));
         let reader = Reader {
             columns: columns.collect::<Result<_>>()?,
             filter: call.filter.clone().map(|filter| derived.add(Column::Value(filter))).transpose()?,
@@ -94,7 +100,11 @@ impl Aggregate {
             _ => self.results_shared(&frames, current, tape)?,
         };
         self.last = Some((frames[distinct].clone(), results.slice(distinct, 1)));
-        Ok(if results.len() == choices.len() { results } else { take(&results, &UInt32Array::from(choices), None)? })
+        Ok(if results.len() == choices.len() {
+            results
+        } else {
+            take(&results, &UInt32Array::from(choices), None)?
+        })
     }
 
     fn results_separately(&mut self, mut frames: &[Range<usize>], tape: &mut Tape) -> Result<ArrayRef> {
@@ -117,7 +127,12 @@ impl Aggregate {
         Ok(concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
     }
 
-    fn results_shared(&mut self, frames: &[Range<usize>], current: &Current, tape: &mut Tape) -> Result<ArrayRef> {
+    fn results_shared(
+        &mut self,
+        frames: &[Range<usize>],
+        current: &Current,
+        tape: &mut Tape,
+    ) -> Result<ArrayRef> {
         self.summarise(frames, current, tape)?;
         let mut levels = vec![frames.to_vec()];
         while let Some(parents) = levels.last().and_then(|nodes| parents_of(nodes)) {
@@ -163,7 +178,9 @@ impl Aggregate {
 
     #[inline]
     fn add(&mut self, rows: Range<usize>, group: u32, tape: &mut Tape) -> Result<()> {
-        let Some(Summaries { blocks, states, .. }) = self.summaries.as_ref().filter(|_| rows.len() > FEWEST_SHARED_ROWS) else {
+        let Some(Summaries { blocks, states, .. }) =
+            self.summaries.as_ref().filter(|_| rows.len() > FEWEST_SHARED_ROWS)
+        else {
             return self.reader.add(rows, group, tape);
         };
         let first = blocks.partition_point(|block| block.start < rows.start);
@@ -196,7 +213,9 @@ impl Aggregate {
             self.reader.add(block.clone(), group, tape)?;
         }
         let mut states = self.reader.finish()?.states(0..blocks.len())?;
-        if let Some(earlier) = self.summaries.take().filter(|earlier| earlier.partition.end <= partition.start) {
+        if let Some(earlier) =
+            self.summaries.take().filter(|earlier| earlier.partition.end <= partition.start)
+        {
             let kept = earlier.blocks.partition_point(|block| block.start < current.partitions[0].start);
             let count = earlier.blocks.len() - kept;
             blocks.splice(0..0, earlier.blocks.into_iter().skip(kept));

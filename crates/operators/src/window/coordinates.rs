@@ -23,7 +23,12 @@ pub(super) fn coordinates(values: &ArrayRef, key: SortKey) -> Result<Vec<i128>> 
 }
 
 /// The coordinates of the values that lie `offset` after, or before, each of `values` in the order.
-pub(super) fn shifted(values: &ArrayRef, key: SortKey, offset: &ScalarValue, after: bool) -> Result<Vec<i128>> {
+pub(super) fn shifted(
+    values: &ArrayRef,
+    key: SortKey,
+    offset: &ScalarValue,
+    after: bool,
+) -> Result<Vec<i128>> {
     let upwards = after != key.descending;
     let offset = offset.to_array()?;
     let places = match (values.data_type(), offset.data_type()) {
@@ -31,8 +36,12 @@ pub(super) fn shifted(values: &ArrayRef, key: SortKey, offset: &ScalarValue, aft
             let offset = cast(&offset, &DataType::Float64)?.as_primitive::<Float64Type>().value(0);
             let offset = if upwards { offset } else { -offset };
             // Infinity less infinity reaches all the way.
-            let shift = |value: f64| if (value + offset).is_nan() && !value.is_nan() { offset } else { value + offset };
-            let shifted = cast(values, &DataType::Float64)?.as_primitive::<Float64Type>().unary::<_, Float64Type>(shift);
+            let shift = |value: f64| {
+                if (value + offset).is_nan() && !value.is_nan() { offset } else { value + offset }
+            };
+            let shifted = cast(values, &DataType::Float64)?
+                .as_primitive::<Float64Type>()
+                .unary::<_, Float64Type>(shift);
             ascending(&(Arc::new(shifted) as ArrayRef))?
         }
         (DataType::Date32 | DataType::Timestamp(..), DataType::Interval(_)) => {
@@ -45,7 +54,9 @@ pub(super) fn shifted(values: &ArrayRef, key: SortKey, offset: &ScalarValue, aft
         }
         (value_type, _) => {
             let distance = match value_type {
-                DataType::Decimal128(_, scale) => ascending(&cast(&offset, &DataType::Decimal128(38, *scale))?)?[0],
+                DataType::Decimal128(_, scale) => {
+                    ascending(&cast(&offset, &DataType::Decimal128(38, *scale))?)?[0]
+                }
                 DataType::Date32 => ascending(&offset)?[0] * MICROSECONDS_PER_DAY,
                 _ => ascending(&offset)?[0],
             };
@@ -71,7 +82,12 @@ fn oriented(mut places: Vec<i128>, values: &ArrayRef, key: SortKey) -> Vec<i128>
 fn ascending(values: &ArrayRef) -> Result<Vec<i128>> {
     let integers = |unit: i128| -> Result<Vec<i128>> {
         let integers = cast(values, &DataType::Int64)?;
-        Ok(integers.as_primitive::<Int64Type>().values().iter().map(|&value| i128::from(value) * unit).collect())
+        Ok(integers
+            .as_primitive::<Int64Type>()
+            .values()
+            .iter()
+            .map(|&value| i128::from(value) * unit)
+            .collect())
     };
     match values.data_type() {
         DataType::Null => Ok(vec![0; values.len()]),
@@ -87,12 +103,15 @@ fn ascending(values: &ArrayRef) -> Result<Vec<i128>> {
         }
         DataType::Interval(_) => {
             let intervals = cast(values, &DataType::Interval(IntervalUnit::MonthDayNano))?;
-            let places = intervals.as_primitive::<IntervalMonthDayNanoType>().values().iter().map(|interval| {
-                let days = i128::from(interval.months) * 30 + i128::from(interval.days);
-                days * MICROSECONDS_PER_DAY + i128::from(interval.nanoseconds / 1000)
-            });
+            let places =
+                intervals.as_primitive::<IntervalMonthDayNanoType>().values().iter().map(|interval| {
+                    let days = i128::from(interval.months) * 30 + i128::from(interval.days);
+                    days * MICROSECONDS_PER_DAY + i128::from(interval.nanoseconds / 1000)
+                });
             Ok(places.collect())
         }
-        other => Err(ErrorKind::Unsupported.with(format!("RANGE with an offset is not supported for {other}"))),
+        other => {
+            Err(ErrorKind::Unsupported.with(format!("RANGE with an offset is not supported for {other}")))
+        }
     }
 }

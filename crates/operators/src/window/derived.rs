@@ -61,7 +61,9 @@ impl Derived {
 
     /// The number that `column` has on the tape.
     pub fn add(&mut self, column: Column) -> Result<usize> {
-        if let Some(index) = self.columns.iter().position(|slot| slot.column == column && !is_volatile(&column)) {
+        if let Some(index) =
+            self.columns.iter().position(|slot| slot.column == column && !is_volatile(&column))
+        {
             return Ok(self.input_types.len() + index);
         }
         let evaluator = match &column {
@@ -99,7 +101,9 @@ impl Derived {
                     Some(nulls) => values_so_far(nulls.iter(), count),
                     None => values_so_far(std::iter::repeat_n(true, batch.num_rows()), count),
                 },
-                (Column::Value(_), None) => return Err(ErrorKind::Internal.with("an argument has no evaluator")),
+                (Column::Value(_), None) => {
+                    return Err(ErrorKind::Internal.with("an argument has no evaluator"));
+                }
             };
             columns.push(Arc::new(Decimal128Array::new(values, None)));
         }

@@ -32,7 +32,8 @@ impl Frames {
 
     /// The frame that holds a row's peers.
     pub fn of_peers(derived: &mut Derived) -> Result<Self> {
-        let frame = Frame { units: FrameUnits::Groups, start: FrameBound::CurrentRow, end: FrameBound::CurrentRow };
+        let frame =
+            Frame { units: FrameUnits::Groups, start: FrameBound::CurrentRow, end: FrameBound::CurrentRow };
         Self::new(&frame, derived)
     }
 
@@ -54,7 +55,9 @@ enum Bound {
 impl Bound {
     fn new(bound: &FrameBound, units: FrameUnits, is_end: bool, derived: &mut Derived) -> Result<Self> {
         let (offset, after) = match bound {
-            FrameBound::Unbounded => return Ok(if is_end { Self::PartitionEnd } else { Self::PartitionStart }),
+            FrameBound::Unbounded => {
+                return Ok(if is_end { Self::PartitionEnd } else { Self::PartitionStart });
+            }
             FrameBound::CurrentRow => (None, true),
             FrameBound::Preceding(offset) => (Some(&offset.0), false),
             FrameBound::Following(offset) => (Some(&offset.0), true),
@@ -65,9 +68,13 @@ impl Bound {
                 let search = Search::new(derived.add(Column::Coordinate(key))?);
                 return Ok(Self::Range { key, offset: offset.clone(), after, is_end, search });
             }
-            (Some(ScalarValue::UInt64(Some(count))), FrameUnits::Rows | FrameUnits::Groups, _) => i128::from(*count),
+            (Some(ScalarValue::UInt64(Some(count))), FrameUnits::Rows | FrameUnits::Groups, _) => {
+                i128::from(*count)
+            }
             (Some(offset), ..) => {
-                return Err(ErrorKind::InvalidArgument.with(format!("{offset} is not a valid offset for this frame")));
+                return Err(
+                    ErrorKind::InvalidArgument.with(format!("{offset} is not a valid offset for this frame"))
+                );
             }
         };
         let distance = if after { count } else { -count } + i128::from(is_end);
@@ -85,7 +92,9 @@ impl Bound {
             Self::Rows { distance } => {
                 let distance = (*distance).clamp(isize::MIN as i128, isize::MAX as i128) as isize;
                 let rows = current.rows();
-                Ok(rows.map(|(row, rows)| row.saturating_add_signed(distance).clamp(rows.start, rows.end)).collect())
+                Ok(rows
+                    .map(|(row, rows)| row.saturating_add_signed(distance).clamp(rows.start, rows.end))
+                    .collect())
             }
             Self::Groups { distance, search } => {
                 let targets = search.values_in(current).iter().map(|group| group + *distance);
@@ -94,10 +103,14 @@ impl Bound {
             Self::Range { key, offset, after, is_end, search } => {
                 let targets = shifted(current.batch.column(key.column), *key, offset, *after)?;
                 // No coordinate is past the greatest, which only nulls have.
-                let past_nulls: Vec<_> = targets.iter().map(|&target| *is_end && target == i128::MAX).collect();
+                let past_nulls: Vec<_> =
+                    targets.iter().map(|&target| *is_end && target == i128::MAX).collect();
                 let targets = targets.into_iter().map(|target| target.saturating_add(i128::from(*is_end)));
-                let rows = search.find_each(targets, current, tape)?.into_iter().zip(partitions).zip(past_nulls);
-                Ok(rows.map(|((row, partition), past_nulls)| if past_nulls { partition.end } else { row }).collect())
+                let rows =
+                    search.find_each(targets, current, tape)?.into_iter().zip(partitions).zip(past_nulls);
+                Ok(rows
+                    .map(|((row, partition), past_nulls)| if past_nulls { partition.end } else { row })
+                    .collect())
             }
         }
     }
@@ -134,11 +147,17 @@ impl Search {
     #[cold]
     fn value_in_another_block(&mut self, row: usize, tape: &mut Tape) -> Result<i128> {
         let (start, block) = tape.block(row)?;
-        (self.start, self.values) = (start, block.column(self.column).as_primitive::<Decimal128Type>().values().clone());
+        (self.start, self.values) =
+            (start, block.column(self.column).as_primitive::<Decimal128Type>().values().clone());
         Ok(self.values[row - start])
     }
 
-    fn find_each(&mut self, targets: impl Iterator<Item = i128>, current: &Current, tape: &mut Tape) -> Result<Vec<usize>> {
+    fn find_each(
+        &mut self,
+        targets: impl Iterator<Item = i128>,
+        current: &Current,
+        tape: &mut Tape,
+    ) -> Result<Vec<usize>> {
         let mut rows = Vec::with_capacity(current.partitions.len());
         for (target, partition) in targets.zip(&current.partitions) {
             rows.push(self.find(target, partition.clone(), tape)?);

@@ -28,9 +28,15 @@ use self::tape::Tape;
 use crate::batch;
 use crate::pipeline::stream;
 
-pub(crate) fn open(input: Batches, plan: &Window, schema: SchemaRef, resources: &Resources) -> Result<Batches> {
+pub(crate) fn open(
+    input: Batches,
+    plan: &Window,
+    schema: SchemaRef,
+    resources: &Resources,
+) -> Result<Batches> {
     let mut derived = Derived::new(plan);
-    let calls = plan.calls.iter().map(|call| Call::new(call, &mut derived, resources)).collect::<Result<_>>()?;
+    let calls =
+        plan.calls.iter().map(|call| Call::new(call, &mut derived, resources)).collect::<Result<_>>()?;
     let mut window = Windowing {
         input: batch::evened(input, batch::batch_bytes(resources) / 2),
         tape: Tape::new(derived.schema(), resources),
@@ -72,7 +78,8 @@ impl Call {
                 Self::Aggregate(Box::new(Aggregate::new(aggregate, &call.frame, derived, resources)?))
             }
             WindowFunction::Positional { function, arguments, ignore_nulls, data_type } => {
-                let positional = Positional::new(function, arguments, *ignore_nulls, data_type, &call.frame, derived)?;
+                let positional =
+                    Positional::new(function, arguments, *ignore_nulls, data_type, &call.frame, derived)?;
                 Self::Positional(Box::new(positional))
             }
         })

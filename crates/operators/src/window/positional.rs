@@ -30,9 +30,16 @@ enum Function {
     DenseRank(Search),
     Tile,
     /// `lead`, or with a direction of -1, `lag`.
-    Neighbour { direction: i64, counting: Counting },
+    Neighbour {
+        direction: i64,
+        counting: Counting,
+    },
     /// `nth_value`, of which `first_value` and `last_value` are the first from either end.
-    Nth { frames: Frames, from_end: bool, counting: Counting },
+    Nth {
+        frames: Frames,
+        from_end: bool,
+        counting: Counting,
+    },
 }
 
 impl Positional {
@@ -62,16 +69,23 @@ impl Positional {
             ("ntile", 1) => Function::Tile,
             ("lead", 1..) => Function::Neighbour { direction: 1, counting },
             ("lag", 1..) => Function::Neighbour { direction: -1, counting },
-            ("first_value" | "last_value", 1) | ("nth_value", 2) => {
-                Function::Nth { frames: Frames::new(frame, derived)?, from_end: name == "last_value", counting }
+            ("first_value" | "last_value", 1) | ("nth_value", 2) => Function::Nth {
+                frames: Frames::new(frame, derived)?,
+                from_end: name == "last_value",
+                counting,
+            },
+            _ => {
+                return Err(
+                    ErrorKind::Unsupported.with(format!("the window function {name} is not supported"))
+                );
             }
-            _ => return Err(ErrorKind::Unsupported.with(format!("the window function {name} is not supported"))),
         };
         Ok(Self { function, arguments, data_type: data_type.clone() })
     }
 
     pub fn evaluate(&mut self, current: &Current, tape: &mut Tape) -> Result<ArrayRef> {
-        let argument = |position: usize| self.arguments.get(position).map(|&column| current.batch.column(column));
+        let argument =
+            |position: usize| self.arguments.get(position).map(|&column| current.batch.column(column));
         let results = match &mut self.function {
             Function::RowNumber => counts(current.rows().map(|(row, partition)| row - partition.start + 1)),
             Function::Rank(peers) => {
@@ -80,7 +94,9 @@ impl Positional {
             }
             Function::PercentRank(peers) => {
                 let peers = peers.of(current, tape)?.into_iter().zip(&current.partitions);
-                fractions(peers.map(|(peers, partition)| (peers.start - partition.start, partition.len() - 1)))
+                fractions(
+                    peers.map(|(peers, partition)| (peers.start - partition.start, partition.len() - 1)),
+                )
             }
             Function::CumulativeDistribution(peers) => {
                 let peers = peers.of(current, tape)?.into_iter().zip(&current.partitions);
@@ -88,7 +104,9 @@ impl Positional {
             }
             Function::DenseRank(search) => {
                 let groups = search.values_in(current).iter().zip(&current.partitions);
-                let ranks = groups.map(|(group, partition)| Ok((group - search.value(partition.start, tape)?) as usize + 1));
+                let ranks = groups.map(|(group, partition)| {
+                    Ok((group - search.value(partition.start, tape)?) as usize + 1)
+                });
                 counts(ranks.collect::<Result<Vec<_>>>()?.into_iter())
             }
             Function::Tile => tiles(&integers(argument(0), current)?, current)?,
@@ -97,12 +115,14 @@ impl Positional {
                 let rows = neighbours(&distances, *direction, counting, current, tape)?;
                 let values = cast(&tape.gather(self.arguments[0], &rows)?, &self.data_type)?;
                 let Some(defaults) = argument(2) else { return Ok(values) };
-                let outside = rows.iter().zip(&distances).map(|(row, distance)| row.is_none() && distance.is_some());
+                let outside =
+                    rows.iter().zip(&distances).map(|(row, distance)| row.is_none() && distance.is_some());
                 zip(&outside.collect::<BooleanArray>(), &cast(defaults, &self.data_type)?, &values)?
             }
             Function::Nth { frames, from_end, counting } => {
                 let frames = frames.of(current, tape)?;
-                let rows = nths(&integers(argument(1), current)?, &frames, *from_end, counting, current, tape)?;
+                let rows =
+                    nths(&integers(argument(1), current)?, &frames, *from_end, counting, current, tape)?;
                 tape.gather(self.arguments[0], &rows)?
             }
         };
@@ -119,7 +139,14 @@ enum Counting {
 
 impl Counting {
     /// The `n`th row that counts in `rows`, which lie in `partition`, from one end and from one.
-    fn nth(&mut self, rows: Range<usize>, n: u64, from_end: bool, partition: &Range<usize>, tape: &mut Tape) -> Result<Option<usize>> {
+    fn nth(
+        &mut self,
+        rows: Range<usize>,
+        n: u64,
+        from_end: bool,
+        partition: &Range<usize>,
+        tape: &mut Tape,
+    ) -> Result<Option<usize>> {
         if n > rows.len() as u64 {
             return Ok(None);
         }
@@ -149,8 +176,12 @@ fn neighbours(
         rows.push(match distance.map(|distance| distance.saturating_mul(direction)) {
             None => None,
             Some(0) => Some(row),
-            Some(back @ ..0) => counting.nth(partition.start..row, back.unsigned_abs(), true, &partition, tape)?,
-            Some(ahead) => counting.nth(row + 1..partition.end, ahead.unsigned_abs(), false, &partition, tape)?,
+            Some(back @ ..0) => {
+                counting.nth(partition.start..row, back.unsigned_abs(), true, &partition, tape)?
+            }
+            Some(ahead) => {
+                counting.nth(row + 1..partition.end, ahead.unsigned_abs(), false, &partition, tape)?
+            }
         });
     }
     Ok(rows)
@@ -186,14 +217,16 @@ fn tiles(counts: &Int64Array, current: &Current) -> Result<ArrayRef> {
         };
         Ok(tile as i64 + 1)
     };
-    let tiles = counts.iter().zip(current.rows()).map(|(count, (row, partition))| {
-        count.map(|count| tile(count, row, partition)).transpose()
-    });
+    let tiles = counts
+        .iter()
+        .zip(current.rows())
+        .map(|(count, (row, partition))| count.map(|count| tile(count, row, partition)).transpose());
     Ok(Arc::new(tiles.collect::<Result<Int64Array>>()?))
 }
 
 fn positive(value: i64, function: &str) -> Result<u64> {
-    let error = || ErrorKind::InvalidArgument.with(format!("argument of {function} must be greater than zero"));
+    let error =
+        || ErrorKind::InvalidArgument.with(format!("argument of {function} must be greater than zero"));
     u64::try_from(value).ok().filter(|&value| value > 0).ok_or_else(error)
 }
 

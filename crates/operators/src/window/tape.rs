@@ -138,7 +138,8 @@ impl Tape {
             let (start, block) = self.block(row)?;
             let within = start..start + block.num_rows();
             let count = rows.iter().take_while(|row| row.is_none_or(|row| within.contains(&row))).count();
-            let indices: UInt32Array = rows[..count].iter().map(|row| row.map(|row| (row - start) as u32)).collect();
+            let indices: UInt32Array =
+                rows[..count].iter().map(|row| row.map(|row| (row - start) as u32)).collect();
             let part = take(block.column(column), &indices, None)?;
             // A few strings from each of many blocks must not keep all those blocks alive.
             parts.push(if parts.len() < CACHED_BLOCKS { part } else { batch::own_strings(part)? });
