@@ -3,20 +3,27 @@
 //! Nothing here does I/O or waits. The caller looks up the [`table_references`] of a parsed
 //! statement, puts what it found in a [`Context`], and calls [`bind`].
 
+mod bind;
 mod context;
+mod lower;
+mod optimize;
 mod parse;
 mod references;
 mod users;
+mod sugar;
+mod tree;
+mod typing;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::Query;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::Result;
 pub use sqlparser::ast;
 
 pub use context::{ColumnStatistics, Context, Table, TableStatistics};
 pub use parse::{Statement, StatementKind, parse};
 pub use references::{identifier, table_name, table_references};
 pub use users::UserChange;
+pub use typing::names::data_type;
 
 #[derive(Clone, Debug)]
 pub struct Bound {
@@ -33,18 +40,18 @@ pub struct Description {
 }
 
 /// Plans [`Statement::query`].
-pub fn bind(_statement: &Statement, _context: &Context) -> Result<Bound> {
-    Err(ErrorKind::Unsupported.with("queries are not supported"))
+pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
+    let (mut tree, column_names) = bind::bind(statement, context)?;
+    optimize::optimize(&mut tree)?;
+    Ok(Bound { query: lower::lower(tree)?, column_names })
 }
 
 /// Finds the types of the parameters and columns of [`Statement::query`]. A parameter whose type
 /// the client has declared is given in the context as a null of that type; any other is left out,
 /// or given as `ScalarValue::Null`.
-pub fn describe(_statement: &Statement, _context: &Context) -> Result<Description> {
-    Err(ErrorKind::Unsupported.with("queries are not supported"))
+pub fn describe(statement: &Statement, context: &Context) -> Result<Description> {
+    let (tree, column_names) = bind::bind(statement, context)?;
+    let parameter_types = context.parameters.iter().map(datafusion_common::ScalarValue::data_type).collect();
+    Ok(Description { parameter_types, column_names, column_types: tree.columns.types_of(&tree.root.columns) })
 }
 
-/// The type that stands for a SQL type name, as in `CREATE TABLE`.
-pub fn data_type(name: &ast::DataType) -> Result<DataType> {
-    Err(ErrorKind::Unsupported.with(format!("type {name} is not supported")))
-}

@@ -1,0 +1,293 @@
+//! From the optimised tree to a [`Query`]: columns get positions, and each operator emits only
+//! those that are needed above it.
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{
+    Aggregate, AggregateCall, AggregatePhase, Expression, Join, JoinKey, JoinKind, Query, Recursion, Relation, Rows,
+    Scan, SortKey, SourceId, Window, WindowCall, WindowFunction, batch_of, schema_of,
+};
+use crossdock_protocol::{ErrorKind, Result};
+use itertools::Itertools;
+
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, scalar};
+
+pub fn lower(tree: Tree) -> Result<Query> {
+    let shared_types = tree.shared.iter().map(|shared| tree.columns.types_of(&shared.output.columns)).collect();
+    let mut lowering = Lowering { columns: tree.columns, shared_types, scans: 0 };
+    let shared = tree.shared.into_iter().map(|shared| lowering.output(shared.output)).try_collect()?;
+    Ok(Query { shared, root: lowering.output(tree.root)? })
+}
+
+struct Lowering {
+    columns: Columns,
+    shared_types: Vec<Vec<DataType>>,
+    scans: u32,
+}
+
+/// The column at each position.
+#[derive(Clone, PartialEq)]
+struct Layout(Vec<Column>);
+
+struct Lowered {
+    relation: Relation,
+    layout: Layout,
+}
+
+impl Layout {
+    fn position(&self, column: Column) -> Result<usize> {
+        let position = self.0.iter().position(|&other| other == column);
+        position.ok_or_else(|| ErrorKind::Internal.with("the plan reads a column that is out of its reach"))
+    }
+
+    fn positions(&self, columns: &[Column]) -> Result<Vec<usize>> {
+        columns.iter().map(|&column| self.position(column)).collect()
+    }
+
+    fn place(&self, expression: &mut Expression) -> Result<()> {
+        if let Some(column) = expression.identity() {
+            *expression = Expression::column(self.position(column)?, expression.data_type.clone());
+        }
+        expression.operands.iter_mut().try_for_each(|operand| self.place(operand))
+    }
+
+    fn placed(&self, mut expression: Expression) -> Result<Expression> {
+        self.place(&mut expression).map(|()| expression)
+    }
+
+    fn sort_keys(&self, keys: &[SortKey]) -> Result<Vec<SortKey>> {
+        keys.iter().map(|key| Ok(SortKey { column: self.position(Column(key.column))?, ..*key })).collect()
+    }
+
+    fn place_call(&self, call: &mut AggregateCall) -> Result<()> {
+        call.order = self.sort_keys(&call.order)?;
+        call.arguments.iter_mut().chain(&mut call.filter).try_for_each(|argument| self.place(argument))
+    }
+
+    fn kept(&self, needed: &ColumnSet) -> Vec<Column> {
+        self.0.iter().copied().filter(|column| needed.contains(column)).unique().collect()
+    }
+}
+
+impl Lowering {
+    fn output(&mut self, output: Output) -> Result<Relation> {
+        let lowered = self.node(output.node, &output.columns.iter().copied().collect())?;
+        Ok(self.pick(lowered, output.columns)?.relation)
+    }
+
+    /// Exactly `columns`, in that order.
+    fn pick(&self, input: Lowered, columns: Vec<Column>) -> Result<Lowered> {
+        let layout = Layout(columns);
+        if layout == input.layout {
+            return Ok(input);
+        }
+        let positions = input.layout.positions(&layout.0)?;
+        fn picked<T: Clone>(items: &[T], positions: &[usize]) -> Vec<T> {
+            positions.iter().map(|&position| items[position].clone()).collect()
+        }
+        let repeats = !positions.iter().all_unique();
+        let relation = match input.relation {
+            Relation::Scan(scan) if !repeats => Relation::Scan(Scan { output: picked(&scan.output, &positions), ..scan }),
+            Relation::Join(join) if !repeats => Relation::Join(Box::new(Join { output: picked(&join.output, &positions), ..*join })),
+            Relation::Project { input, columns } if !repeats => Relation::Project { input, columns: picked(&columns, &positions) },
+            relation => {
+                let types = self.columns.types_of(&layout.0);
+                let columns = positions.into_iter().zip(types).map(|(position, data_type)| Expression::column(position, data_type));
+                Relation::Project { input: Box::new(relation), columns: columns.collect() }
+            }
+        };
+        Ok(Lowered { relation, layout })
+    }
+
+    /// Emits those of `needed` that `node` has, and no others.
+    fn node(&mut self, node: Node, needed: &ColumnSet) -> Result<Lowered> {
+        let lowered = self.operator(node, needed)?;
+        let kept = lowered.layout.kept(needed);
+        self.pick(lowered, kept)
+    }
+
+    fn operator(&mut self, node: Node, needed: &ColumnSet) -> Result<Lowered> {
+        let mut below = node.operator.reads();
+        if !matches!(node.operator, Operator::Aggregate { .. }) {
+            below.extend(needed);
+        }
+        match node.operator {
+            Operator::Read { source, columns } => self.read(source, columns),
+            Operator::Join { .. } => self.join(node, needed),
+            Operator::Union(_) | Operator::Recursion { .. } => self.union(node),
+            Operator::Window { .. } => self.window(node, &below),
+            _ => {
+                let (operator, [input]) = node.into_parts();
+                let input = self.node(input, &below)?;
+                self.unary(operator, input, needed)
+            }
+        }
+    }
+
+    fn read(&mut self, source: Source, columns: Vec<(Column, usize)>) -> Result<Lowered> {
+        let (mut layout, positions): (Vec<_>, Vec<_>) = columns.iter().copied().unzip();
+        let relation = match source {
+            Source::Table(table) => {
+                self.scans += 1;
+                Relation::Scan(Scan {
+                    source: SourceId(self.scans - 1),
+                    table: table.name.clone(),
+                    columns: positions.iter().map(|&position| table.columns[position].clone()).collect(),
+                    filter: None,
+                    output: (0..layout.len()).collect(),
+                })
+            }
+            Source::Rows(rows) => {
+                let arrays = positions.iter().map(|&position| rows.column(position).clone()).collect();
+                Relation::Values(Rows(batch_of(&schema_of(self.columns.types_of(&layout)), arrays, rows.num_rows())?))
+            }
+            Source::Series { start, step, count } => {
+                layout.resize_with(1, || self.columns.add(DataType::Int64));
+                Relation::Series { start, step, count }
+            }
+            Source::Shared(id) => {
+                let types = self.shared_types[id.0].clone();
+                layout = types.iter().map(|data_type| self.columns.add(data_type.clone())).collect();
+                columns.iter().for_each(|&(column, position)| layout[position] = column);
+                Relation::Shared { id, types }
+            }
+            Source::PreviousRound => Relation::PreviousRound { types: self.columns.types_of(&layout) },
+        };
+        Ok(Lowered { relation, layout: Layout(layout) })
+    }
+
+    fn unary(&mut self, operator: Operator, input: Lowered, needed: &ColumnSet) -> Result<Lowered> {
+        let Lowered { relation, layout } = input;
+        let relation = match operator {
+            Operator::Filter(conditions) => filter(relation, layout.placed(scalar::all(conditions))?),
+            Operator::Sort(keys) => Relation::Sort { input: Box::new(relation), keys: layout.sort_keys(&keys)?, limit: None },
+            Operator::Limit { skip, fetch } => limit(relation, skip, fetch),
+            Operator::Map(added) => return self.map(Lowered { relation, layout }, added, needed),
+            Operator::Unnest(lists) => {
+                let count = lists.len();
+                let Lowered { relation, layout } = self.map(Lowered { relation, layout }, lists, needed)?;
+                let lists = (layout.0.len() - count..layout.0.len()).collect();
+                return Ok(Lowered { relation: Relation::Unnest { input: Box::new(relation), lists }, layout });
+            }
+            Operator::Expand(added) => {
+                let mut kept = layout.kept(needed);
+                let projection = |copy: usize| {
+                    let values = added.iter().map(|(_, values)| values[copy].clone());
+                    self.columns.values(&kept).into_iter().chain(values).map(|value| layout.placed(value)).collect()
+                };
+                let projections = (0..added[0].1.len()).map(projection).collect::<Result<_>>()?;
+                kept.extend(added.iter().map(|(column, _)| column));
+                return Ok(Lowered { relation: Relation::Expand { input: Box::new(relation), projections }, layout: Layout(kept) });
+            }
+            Operator::Aggregate { keys, calls } => {
+                let (results, mut calls): (Vec<_>, Vec<_>) = calls.into_iter().unzip();
+                calls.iter_mut().try_for_each(|call| layout.place_call(call))?;
+                let aggregate = Aggregate { input: relation, keys: layout.positions(&keys)?, calls, phase: AggregatePhase::Complete };
+                return Ok(Lowered { relation: Relation::Aggregate(Box::new(aggregate)), layout: Layout([keys, results].concat()) });
+            }
+            _ => unreachable!("the other operators are lowered with their inputs"),
+        };
+        Ok(Lowered { relation, layout })
+    }
+
+    /// The needed columns of `input`, then the added ones.
+    fn map(&self, input: Lowered, added: Vec<(Column, Expression)>, needed: &ColumnSet) -> Result<Lowered> {
+        let kept = input.layout.kept(needed);
+        let (added, values): (Vec<_>, Vec<_>) = added.into_iter().unzip();
+        let columns = self.columns.values(&kept).into_iter().chain(values).map(|value| input.layout.placed(value));
+        let relation = Relation::Project { columns: columns.try_collect()?, input: Box::new(input.relation) };
+        Ok(Lowered { relation, layout: Layout([kept, added].concat()) })
+    }
+
+    fn union(&mut self, node: Node) -> Result<Lowered> {
+        let (Operator::Union(columns) | Operator::Recursion { columns, .. }) = &node.operator else {
+            unreachable!("only unions and recursions come here");
+        };
+        let layout = Layout(columns.iter().map(|(column, _)| *column).collect());
+        let inputs = node.inputs.into_iter().enumerate().map(|(index, node)| {
+            self.output(Output { node, columns: columns.iter().map(|(_, sources)| sources[index]).collect() })
+        });
+        let mut inputs: Vec<_> = inputs.try_collect()?;
+        let relation = match node.operator {
+            Operator::Recursion { distinct, .. } => {
+                Relation::Recursion(Box::new(Recursion { step: inputs.remove(1), seed: inputs.remove(0), distinct }))
+            }
+            _ => Relation::Union(inputs),
+        };
+        Ok(Lowered { relation, layout })
+    }
+
+    fn window(&mut self, node: Node, below: &ColumnSet) -> Result<Lowered> {
+        let (Operator::Window { partition, order, calls }, [input]) = node.into_parts() else {
+            unreachable!("only windows come here");
+        };
+        let Lowered { mut relation, mut layout } = self.node(input, below)?;
+        let (partition, order) = (layout.positions(&partition)?, layout.sort_keys(&order)?);
+        let ascending = partition.iter().map(|&column| SortKey { column, descending: false, nulls_first: false });
+        let keys: Vec<_> = ascending.chain(order.iter().copied()).unique_by(|key| key.column).collect();
+        if !keys.is_empty() {
+            relation = Relation::Sort { input: Box::new(relation), keys, limit: None };
+        }
+        let (results, mut calls): (Vec<Column>, Vec<WindowCall>) = calls.into_iter().unzip();
+        for call in &mut calls {
+            match &mut call.function {
+                WindowFunction::Aggregate(call) => layout.place_call(call)?,
+                WindowFunction::Positional { arguments, .. } => arguments.iter_mut().try_for_each(|argument| layout.place(argument))?,
+            }
+        }
+        layout.0.extend(results);
+        Ok(Lowered { relation: Relation::Window(Box::new(Window { input: relation, partition, order, calls })), layout })
+    }
+
+    fn join(&mut self, node: Node, needed: &ColumnSet) -> Result<Lowered> {
+        let (Operator::Join { kind, conditions, mark, build }, [mut left, mut right]) = node.into_parts() else {
+            unreachable!("only joins come here");
+        };
+        let left_columns = left.defined();
+        let (keys, residual): (Vec<_>, Vec<_>) = conditions.into_iter().partition_map(|condition| match condition.as_join_key(&left_columns) {
+            Some((left, right, nulls_match)) => itertools::Either::Left((left.clone(), right.clone(), nulls_match)),
+            None => itertools::Either::Right(condition),
+        });
+        let left_keys = self.columns.compute(&mut left, keys.iter().map(|key| key.0.clone()));
+        let right_keys = self.columns.compute(&mut right, keys.iter().map(|key| key.1.clone()));
+        let mut below = needed.clone();
+        below.extend(left_keys.iter().chain(&right_keys));
+        residual.iter().for_each(|condition| condition.add_reads(&mut below));
+        let (left, right) = (self.node(left, &below)?, self.node(right, &below)?);
+
+        let keys = itertools::izip!(left.layout.positions(&left_keys)?, right.layout.positions(&right_keys)?, keys)
+            .map(|(left, right, (_, _, nulls_match))| JoinKey { left, right, nulls_match })
+            .collect();
+        let pair = Layout([left.layout.0.as_slice(), &right.layout.0].concat());
+        let residual = (!residual.is_empty()).then(|| pair.placed(scalar::all(residual))).transpose()?;
+        let layout = match kind {
+            JoinKind::Semi | JoinKind::Anti | JoinKind::Mark => Layout(left.layout.0.into_iter().chain(mark).collect()),
+            _ => pair,
+        };
+        let output = (0..layout.0.len()).collect();
+        let join = Join { left: left.relation, right: right.relation, kind, keys, residual, build, output };
+        Ok(Lowered { relation: Relation::Join(Box::new(join)), layout })
+    }
+}
+
+fn filter(input: Relation, predicate: Expression) -> Relation {
+    match input {
+        // A scan may evaluate its filter more than once, first to skip data.
+        Relation::Scan(scan) if scan.filter.is_none() && !predicate.is_volatile() => {
+            let filter = Some(predicate.with_columns_moved(&|position| scan.output[position]));
+            Relation::Scan(Scan { filter, ..scan })
+        }
+        input => Relation::Filter { input: Box::new(input), predicate },
+    }
+}
+
+/// A sort below the limit need only keep the first rows.
+fn limit(input: Relation, skip: u64, fetch: Option<u64>) -> Relation {
+    match (input, fetch) {
+        (Relation::Project { input, columns }, _) => Relation::Project { input: Box::new(limit(*input, skip, fetch)), columns },
+        (Relation::Sort { input, keys, limit: None }, Some(count)) => {
+            let sort = Relation::Sort { input, keys, limit: Some(skip.saturating_add(count)) };
+            if skip == 0 { sort } else { Relation::Limit { input: Box::new(sort), skip, fetch } }
+        }
+        (input, _) => Relation::Limit { input: Box::new(input), skip, fetch },
+    }
+}

@@ -1,0 +1,269 @@
+//! Turns joins whose right side reads the left into ordinary joins.
+//!
+//! Most correlation is a condition that can simply move up into the join. The rest is removed as
+//! in Neumann and Kemper's "Unnesting Arbitrary Queries": the right side is computed at once for
+//! the whole *domain*, every distinct value of the columns that it reads, by carrying those values
+//! through it as extra columns; the left side then joins on them. Where the right side equates
+//! each such column to a value of its own, that value serves instead and no domain is needed.
+
+use std::collections::HashMap;
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{AggregateCall, BinaryOperator, Expression, JoinKind};
+use crossdock_protocol::{ErrorKind, Result};
+use itertools::Itertools;
+
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Tree, scalar};
+
+/// Each level of correlation can copy the levels around it.
+const MAX_COLUMNS: usize = 100_000;
+
+pub fn decorrelate(tree: &mut Tree) -> Result<()> {
+    for id in super::sharing::readers_first(tree) {
+        let node = tree.shared[id.0].output.node.take();
+        tree.shared[id.0].output.node = rewrite(node, tree)?;
+    }
+    tree.root.node = rewrite(tree.root.node.take(), tree)?;
+    Ok(())
+}
+
+fn rewrite(mut node: Node, tree: &mut Tree) -> Result<Node> {
+    node.inputs = node.inputs.into_iter().map(|input| rewrite(input, tree)).try_collect()?;
+    if tree.columns.count() > MAX_COLUMNS {
+        return Err(ErrorKind::TooComplex.with("subqueries are correlated too deeply"));
+    }
+    match node.operator {
+        Operator::Join { .. } if !node.inputs[1].free().is_empty() => join(node, tree),
+        _ => Ok(node),
+    }
+}
+
+fn join(node: Node, tree: &mut Tree) -> Result<Node> {
+    let (Operator::Join { kind, mut conditions, mark, build }, [left, mut right]) = node.into_parts() else {
+        unreachable!("only joins come here");
+    };
+    let correlated = |right: &Node| -> ColumnSet { right.free().intersection(&left.defined()).copied().collect() };
+    let outer = correlated(&right);
+    if !outer.is_empty() && kind == JoinKind::Inner {
+        match &right.operator {
+            Operator::Map(_) | Operator::Unnest(_) => {
+                let (operator, [input]) = right.into_parts();
+                return Ok(join(left.join(kind, input, Vec::new()), tree)?.under(operator).filter(conditions));
+            }
+            Operator::Aggregate { keys, .. } if keys.is_empty() => {
+                return Ok(join_totals(left, right, outer, tree)?.filter(conditions));
+            }
+            _ => {}
+        }
+    }
+    let mut hoisted = right.clone();
+    let mut found = Vec::new();
+    hoist(&mut hoisted, &outer, &mut found);
+    let left = if correlated(&hoisted).is_empty() {
+        right = hoisted;
+        conditions.extend(found);
+        left
+    } else {
+        let mut domain = Domain::new(left, outer, tree);
+        let carried = domain.carry(right)?;
+        conditions.extend(domain.matches(&carried));
+        right = carried.node;
+        domain.left
+    };
+    Ok(Node { operator: Operator::Join { kind, conditions, mark, build }, inputs: vec![left, right] })
+}
+
+/// Takes out of `node` the conditions on `outer` that could as well be applied after it.
+fn hoist(node: &mut Node, outer: &ColumnSet, found: &mut Vec<Expression>) {
+    let inputs = match &mut node.operator {
+        Operator::Filter(conditions) | Operator::Join { kind: JoinKind::Inner, conditions, .. } => {
+            found.extend(conditions.extract_if(.., |condition| condition.reads_some_of(outer)));
+            node.inputs.as_mut_slice()
+        }
+        Operator::Join { kind: JoinKind::Full, .. } => return,
+        Operator::Join { .. } | Operator::Map(_) | Operator::Unnest(_) => &mut node.inputs[..1],
+        _ => return,
+    };
+    inputs.iter_mut().for_each(|input| hoist(input, outer, found));
+}
+
+/// An aggregate without keys has a row even for the left rows that match nothing.
+fn join_totals(left: Node, totals: Node, outer: ColumnSet, tree: &mut Tree) -> Result<Node> {
+    let mut domain = Domain::new(left, outer, tree);
+    let (groups, defaults) = domain.carry_totals(totals)?;
+    let conditions = domain.matches(&groups);
+    Ok(domain.left.join(JoinKind::Left, groups.node, conditions).map(defaults))
+}
+
+struct Domain<'a> {
+    left: Node,
+    /// The columns of `left` that the right side reads.
+    outer: Vec<Column>,
+    tree: &'a mut Tree,
+}
+
+/// In every `Output` here, the columns are those that carry the values of `outer`.
+impl<'a> Domain<'a> {
+    fn new(left: Node, outer: ColumnSet, tree: &'a mut Tree) -> Self {
+        Self { left, outer: outer.into_iter().collect(), tree }
+    }
+
+    fn columns(&mut self) -> &mut Columns {
+        &mut self.tree.columns
+    }
+
+    fn matches(&self, carried: &Output) -> Vec<Expression> {
+        self.pairwise(&self.outer, &carried.columns)
+    }
+
+    fn pairwise(&self, left: &[Column], right: &[Column]) -> Vec<Expression> {
+        let (left, right) = (self.tree.columns.values(left), self.tree.columns.values(right));
+        left.into_iter().zip(right).map(|(left, right)| scalar::not_distinct(left, right)).collect()
+    }
+
+    fn is_read_by(&self, node: &Node) -> bool {
+        node.nodes().any(|node| node.operator.reads().iter().any(|column| self.outer.contains(column)))
+    }
+
+    /// The distinct values of `outer`.
+    fn values(&mut self) -> Output {
+        if self.left.is_unrepeatable() && self.left.can_be_shared() {
+            self.share_left();
+        }
+        let copy = Output { node: self.left.clone(), columns: self.outer.clone() }.copy(self.columns());
+        Output { node: copy.node.distinct(&copy.columns), columns: copy.columns }
+    }
+
+    /// The domain must be of the very rows that the join sees.
+    fn share_left(&mut self) {
+        let visible = self.left.visible();
+        let definition = Output { node: self.left.take(), columns: visible.clone() }.copy(self.columns());
+        let source = crate::tree::Source::Shared(self.tree.share(definition, true));
+        self.left = Node { operator: Operator::Read { source, columns: visible.into_iter().zip(0..).collect() }, inputs: Vec::new() };
+    }
+
+    /// Makes `operator` read the carried values in place of `outer`.
+    fn redirect(&self, operator: &mut Operator, carried: &[Column]) {
+        operator.rename(&self.outer.iter().copied().zip(carried.iter().copied()).collect::<HashMap<_, _>>());
+    }
+
+    /// Computes `node` for every value of the domain at once.
+    fn carry(&mut self, mut node: Node) -> Result<Output> {
+        if !self.is_read_by(&node) {
+            let values = self.values();
+            return Ok(Output { node: node.join(JoinKind::Inner, values.node, Vec::new()), columns: values.columns });
+        }
+        if let Some(output) = self.substitute(&node) {
+            return Ok(output);
+        }
+        match &node.operator {
+            Operator::Join { .. } => self.carry_join(node),
+            Operator::Union(_) => self.carry_union(node),
+            Operator::Limit { .. } => self.carry_limit(node),
+            Operator::Sort(_) => self.carry(node.inputs.remove(0)),
+            Operator::Recursion { .. } => Err(ErrorKind::Unsupported.with("a recursive query that reads an outer query is not supported")),
+            Operator::Aggregate { keys, .. } if keys.is_empty() => {
+                let (groups, defaults) = self.carry_totals(node)?;
+                let values = self.values();
+                let conditions = self.pairwise(&values.columns, &groups.columns);
+                Ok(Output { node: values.node.join(JoinKind::Left, groups.node, conditions).map(defaults), columns: values.columns })
+            }
+            _ => self.carry_unary(node),
+        }
+    }
+
+    fn carry_unary(&mut self, node: Node) -> Result<Output> {
+        let (mut operator, [input]) = node.into_parts();
+        let Output { node, columns } = self.carry(input)?;
+        self.redirect(&mut operator, &columns);
+        if let Operator::Aggregate { keys, .. } | Operator::Window { partition: keys, .. } = &mut operator {
+            *keys = keys.iter().chain(&columns).copied().unique().collect();
+        }
+        Ok(Output { node: node.under(operator), columns })
+    }
+
+    /// Succeeds if `node` reads `outer` only in conditions, and those equate all of it.
+    fn substitute(&mut self, node: &Node) -> Option<Output> {
+        let outer: ColumnSet = self.outer.iter().copied().collect();
+        let (mut node, mut conditions) = (node.clone(), Vec::new());
+        hoist(&mut node, &outer, &mut conditions);
+        if self.is_read_by(&node) {
+            return None;
+        }
+        let equated = |column: Column| {
+            conditions.iter().filter_map(|condition| condition.as_join_key(&outer)).find_map(|(ours, theirs, _)| {
+                (ours.identity() == Some(column)).then(|| theirs.clone())
+            })
+        };
+        let values: Vec<_> = self.outer.iter().map(|&column| equated(column)).collect::<Option<_>>()?;
+        let columns = self.columns().compute(&mut node, values.clone());
+        let value_of = |column| self.outer.iter().position(|&other| other == column).map(|index| values[index].clone());
+        let conditions = conditions.iter().map(|condition| condition.substituted(&value_of)).filter_map(|condition| {
+            match condition.as_equality() {
+                Some((left, right, nulls_match)) if left == right => (!nulls_match).then(|| scalar::is_not_null(left.clone())),
+                _ => Some(condition),
+            }
+        });
+        Some(Output { node: node.filter(conditions.collect()), columns })
+    }
+
+    /// The groups, and the results that must be patched where a value has no group.
+    fn carry_totals(&mut self, mut node: Node) -> Result<(Output, Vec<(Column, Expression)>)> {
+        let mut defaults = Vec::new();
+        if let Operator::Aggregate { calls, .. } = &mut node.operator {
+            defaults.extend(calls.iter_mut().filter_map(|call| self.default_result(call)));
+        }
+        Ok((self.carry_unary(node)?, defaults))
+    }
+
+    fn default_result(&mut self, (result, call): &mut (Column, AggregateCall)) -> Option<(Column, Expression)> {
+        let default = scalar::result_of_no_rows(call)?;
+        let raw = self.columns().add_like(*result);
+        Some((std::mem::replace(result, raw), scalar::coalesce(self.columns().value(raw), default)))
+    }
+
+    fn carry_join(&mut self, node: Node) -> Result<Output> {
+        let (mut operator, [mut left, mut right]) = node.into_parts();
+        let Operator::Join { kind, .. } = operator else { unreachable!("only joins come here") };
+        if kind == JoinKind::Inner && !self.is_read_by(&left) {
+            std::mem::swap(&mut left, &mut right);
+        }
+        let left = self.carry(left)?;
+        self.redirect(&mut operator, &left.columns);
+        if kind != JoinKind::Full && !self.is_read_by(&right) {
+            return Ok(Output { node: Node { operator, inputs: vec![left.node, right] }, columns: left.columns });
+        }
+        let right = self.carry(right)?;
+        if let Operator::Join { conditions, .. } = &mut operator {
+            conditions.extend(self.pairwise(&left.columns, &right.columns));
+        }
+        let node = Node { operator, inputs: vec![left.node, right.node] };
+        if kind != JoinKind::Full {
+            return Ok(Output { node, columns: left.columns });
+        }
+        let either = self.columns().values(&left.columns).into_iter().zip(self.columns().values(&right.columns));
+        Ok(self.columns().project(node, either.map(|(left, right)| scalar::coalesce(left, right))))
+    }
+
+    fn carry_union(&mut self, node: Node) -> Result<Output> {
+        let Operator::Union(mut sources) = node.operator else { unreachable!("only unions come here") };
+        let inputs: Vec<_> = node.inputs.into_iter().map(|input| self.carry(input)).try_collect()?;
+        let carried = self.columns().union_columns(&inputs);
+        let columns = carried.iter().map(|(column, _)| *column).collect();
+        sources.extend(carried);
+        let inputs = inputs.into_iter().map(|input| input.node).collect();
+        Ok(Output { node: Node { operator: Operator::Union(sources), inputs }, columns })
+    }
+
+    /// Each value of the domain gets a limit of its own, by numbering its rows.
+    fn carry_limit(&mut self, node: Node) -> Result<Output> {
+        let (Operator::Limit { skip, fetch }, [input]) = node.into_parts() else { unreachable!("only limits come here") };
+        let order = input.order().to_vec();
+        let Output { mut node, columns } = self.carry(input)?;
+        let number = Expression::column(self.columns().number_rows(&mut node, columns.clone(), order).0, DataType::Int64);
+        let bound = |operator, rows: u64| Expression::predicate(number.clone(), operator, scalar::bigint(rows.try_into().unwrap_or(i64::MAX)));
+        let first = (skip > 0).then(|| bound(BinaryOperator::Greater, skip));
+        let last = fetch.map(|fetch| bound(BinaryOperator::LessOrEqual, skip.saturating_add(fetch)));
+        Ok(Output { node: node.filter(first.into_iter().chain(last).collect()), columns })
+    }
+}

@@ -1,0 +1,32 @@
+//! Rewrites a tree into a cheaper one with the same meaning, in a fixed sequence of passes.
+
+mod decorrelate;
+mod distinct;
+mod filters;
+mod prune;
+mod sharing;
+mod simplify;
+
+use crossdock_protocol::Result;
+
+use crate::tree::{Columns, Node, Tree};
+pub use distinct::combiner;
+
+pub fn optimize(tree: &mut Tree) -> Result<()> {
+    // Simplifying first shows which subqueries are never looked at.
+    each_node(tree, |node, _| simplify::simplify(node));
+    prune::prune(tree);
+    decorrelate::decorrelate(tree)?;
+    sharing::inline(tree)?;
+    each_node(tree, filters::push_down);
+    each_node(tree, distinct::split_distinct_calls);
+    prune::prune(tree);
+    sharing::compact(tree);
+    Ok(())
+}
+
+fn each_node(tree: &mut Tree, mut pass: impl FnMut(Node, &mut Columns) -> Node) {
+    for output in tree.shared.iter_mut().map(|shared| &mut shared.output).chain([&mut tree.root]) {
+        output.node = pass(output.node.take(), &mut tree.columns);
+    }
+}

@@ -1,0 +1,109 @@
+//! Removes the columns that nothing reads, and the joins, windows and sorts that then do nothing.
+
+use std::collections::BTreeSet;
+
+use crossdock_plan::JoinKind;
+
+use crate::tree::{Column, ColumnSet, Node, Operator, Output, Source, Tree, depends_on_order};
+
+pub fn prune(tree: &mut Tree) {
+    let mut pruning = Pruning { needed: ColumnSet::new(), shared: vec![BTreeSet::new(); tree.shared.len()] };
+    pruning.output(&mut tree.root, true);
+    for index in super::sharing::readers_first(tree) {
+        let output = &mut tree.shared[index.0].output;
+        let kept = pruning.shared[index.0].clone();
+        output.columns = kept.iter().map(|&position| output.columns[position]).collect();
+        pruning.output(output, false);
+    }
+    for output in tree.shared.iter_mut().map(|shared| &mut shared.output).chain([&mut tree.root]) {
+        output.node.for_each_operator(&mut |operator| {
+            if let Operator::Read { source: Source::Shared(id), columns } = operator {
+                columns.iter_mut().for_each(|(_, position)| *position = pruning.shared[id.0].range(..*position).count());
+            }
+        });
+    }
+}
+
+struct Pruning {
+    /// One set serves the whole walk, since every reader of a column is met before its definition.
+    needed: ColumnSet,
+    /// The positions that are read of each shared definition.
+    shared: Vec<BTreeSet<usize>>,
+}
+
+impl Pruning {
+    fn output(&mut self, output: &mut Output, ordered: bool) {
+        self.needed.extend(&output.columns);
+        output.node = self.node(output.node.take(), ordered);
+    }
+
+    /// `ordered` says whether anything above can tell the order of the rows.
+    fn node(&mut self, mut node: Node, ordered: bool) -> Node {
+        self.drop_unneeded(&mut node.operator);
+        if let Some(survivor) = self.survivor(&mut node, ordered) {
+            return self.node(survivor, ordered);
+        }
+        inherit_order(&mut node);
+        self.needed.extend(node.operator.reads());
+        let ordered = match node.operator {
+            Operator::Limit { .. } => true,
+            Operator::Filter(_) | Operator::Map(_) | Operator::Unnest(_) => ordered,
+            Operator::Window { ref partition, ref order, .. } => partition.is_empty() && order.is_empty(),
+            _ => false,
+        };
+        // Right to left, since a correlated input reads the one before it.
+        for input in node.inputs.iter_mut().rev() {
+            *input = self.node(input.take(), ordered);
+        }
+        node
+    }
+
+    fn drop_unneeded(&mut self, operator: &mut Operator) {
+        let needed = |column: &Column| self.needed.contains(column);
+        match operator {
+            Operator::Read { source: Source::PreviousRound, .. } => {}
+            Operator::Read { source, columns } => {
+                columns.retain(|(column, _)| needed(column));
+                if let Source::Shared(id) = source {
+                    self.shared[id.0].extend(columns.iter().map(|(_, position)| position));
+                }
+            }
+            Operator::Map(columns) => columns.retain(|(column, _)| needed(column)),
+            Operator::Aggregate { calls, .. } => calls.retain(|(column, _)| needed(column)),
+            Operator::Window { calls, .. } => calls.retain(|(column, _)| needed(column)),
+            Operator::Union(columns) => columns.retain(|(column, _)| needed(column)),
+            _ => {}
+        }
+    }
+
+    /// What can stand in for `node`, if its operator makes no difference.
+    fn survivor(&self, node: &mut Node, ordered: bool) -> Option<Node> {
+        let unread = |input: &Node| input.defined().is_disjoint(&self.needed);
+        let survivor = match &node.operator {
+            Operator::Map(columns) if columns.is_empty() => 0,
+            Operator::Window { calls, .. } if calls.is_empty() => 0,
+            Operator::Sort(_) if !ordered => 0,
+            Operator::Aggregate { keys, calls } if keys.is_empty() && calls.is_empty() => return Some(Node::default()),
+            Operator::Join { mark: Some(mark), .. } if !self.needed.contains(mark) => 0,
+            Operator::Join { kind: JoinKind::Single, .. } if unread(&node.inputs[1]) => 0,
+            Operator::Join { kind: JoinKind::Inner, conditions, .. } if conditions.is_empty() => {
+                let idle = |input: &Node| input.has_exactly_one_row() && unread(input);
+                match node.inputs.as_slice() {
+                    [_, right] if idle(right) => 0,
+                    [left, right] if idle(left) && right.free().is_empty() => 1,
+                    _ => return None,
+                }
+            }
+            _ => return None,
+        };
+        Some(node.inputs[survivor].take())
+    }
+}
+
+/// PostgreSQL's users sort a subquery to order a `string_agg` over it. Here the rows are split
+/// among tasks, so the call must ask for that order itself.
+fn inherit_order(node: &mut Node) {
+    let Operator::Aggregate { calls, .. } = &mut node.operator else { return };
+    let unordered = calls.iter_mut().filter(|(_, call)| depends_on_order(call) && call.order.is_empty() && !call.distinct);
+    unordered.for_each(|(_, call)| call.order = node.inputs[0].order().to_vec());
+}

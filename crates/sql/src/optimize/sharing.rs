@@ -1,0 +1,105 @@
+//! Decides which shared definitions are computed once, and which are copied into their readers.
+//!
+//! A copy can be filtered and reordered with the query around it, and needs no exchange. But a
+//! definition that is costly, or that could differ between two runs, must be computed once.
+
+use std::collections::HashMap;
+
+use crossdock_plan::SharedId;
+use crossdock_protocol::{ErrorKind, Result};
+
+use crate::tree::{Column, Node, Operator, Output, Source, Tree};
+
+/// Copying definitions that read each other can double a plan at every step.
+const MAX_COLUMNS: usize = 200_000;
+
+fn shared_reads(node: &Node) -> impl Iterator<Item = SharedId> {
+    node.nodes().filter_map(|node| match node.operator {
+        Operator::Read { source: Source::Shared(id), .. } => Some(id),
+        _ => None,
+    })
+}
+
+/// The definitions that the root depends on, each before all those that it reads.
+pub fn readers_first(tree: &Tree) -> Vec<SharedId> {
+    fn visit(tree: &Tree, node: &Node, finished: &mut Vec<SharedId>) {
+        for id in shared_reads(node) {
+            if !finished.contains(&id) {
+                visit(tree, &tree.shared[id.0].output.node, finished);
+                finished.push(id);
+            }
+        }
+    }
+    let mut finished = Vec::new();
+    visit(tree, &tree.root.node, &mut finished);
+    finished.reverse();
+    finished
+}
+
+pub fn inline(tree: &mut Tree) -> Result<()> {
+    let live = readers_first(tree);
+    let nodes = live.iter().map(|id| &tree.shared[id.0].output.node).chain([&tree.root.node]);
+    let mut readers: HashMap<SharedId, usize> = HashMap::new();
+    for node in nodes {
+        // The step of a recursion runs many times.
+        let steps = node.nodes().filter(|node| matches!(node.operator, Operator::Recursion { .. }));
+        let repeated = steps.flat_map(|recursion| shared_reads(&recursion.inputs[1]));
+        shared_reads(node).chain(repeated).for_each(|id| *readers.entry(id).or_default() += 1);
+    }
+    let mut copied = HashMap::new();
+    for &id in live.iter().rev() {
+        let mut output = std::mem::take(&mut tree.shared[id.0].output);
+        copy_in(&mut output, &copied, tree)?;
+        if !tree.shared[id.0].materialized && (readers[&id] == 1 || is_cheap(&output.node)) {
+            copied.insert(id, output);
+        } else {
+            tree.shared[id.0].output = output;
+        }
+    }
+    let mut root = std::mem::take(&mut tree.root);
+    copy_in(&mut root, &copied, tree)?;
+    tree.root = root;
+    Ok(())
+}
+
+/// Scanning a table again costs about as much as reading a spooled copy of it.
+fn is_cheap(node: &Node) -> bool {
+    const MAX_OPERATORS: usize = 12;
+    let is_simple = |node: &Node| matches!(node.operator, Operator::Read { .. } | Operator::Filter(_) | Operator::Map(_) | Operator::Union(_));
+    node.nodes().all(is_simple) && node.nodes().count() <= MAX_OPERATORS && !node.is_unrepeatable()
+}
+
+fn copy_in(output: &mut Output, copied: &HashMap<SharedId, Output>, tree: &mut Tree) -> Result<()> {
+    let mut renamed: HashMap<Column, Column> = HashMap::new();
+    output.node = output.node.take().rewrite(&mut |node| match &node.operator {
+        Operator::Read { source: Source::Shared(id), columns } if copied.contains_key(id) && tree.columns.count() <= MAX_COLUMNS => {
+            let copy = copied[id].copy(&mut tree.columns);
+            renamed.extend(columns.iter().map(|&(column, position)| (column, copy.columns[position])));
+            copy.node
+        }
+        _ => node,
+    });
+    if tree.columns.count() > MAX_COLUMNS {
+        return Err(ErrorKind::TooComplex.with("statement is too large once its common table expressions are expanded"));
+    }
+    if !renamed.is_empty() {
+        output.node.for_each_operator(&mut |operator| operator.rename(&renamed));
+        output.columns.iter_mut().for_each(|column| *column = renamed.get(column).copied().unwrap_or(*column));
+    }
+    Ok(())
+}
+
+/// Drops the definitions that nothing reads, and puts each of the rest after those that it reads.
+pub fn compact(tree: &mut Tree) {
+    let order: Vec<_> = readers_first(tree).into_iter().rev().collect();
+    let mut definitions: Vec<_> = tree.shared.drain(..).map(Some).collect();
+    tree.shared = order.iter().filter_map(|id| definitions[id.0].take()).collect();
+    let new_ids: HashMap<_, _> = order.into_iter().zip((0..).map(SharedId)).collect();
+    for output in tree.shared.iter_mut().map(|shared| &mut shared.output).chain([&mut tree.root]) {
+        output.node.for_each_operator(&mut |operator| {
+            if let Operator::Read { source: Source::Shared(id), .. } = operator {
+                *id = new_ids[id];
+            }
+        });
+    }
+}

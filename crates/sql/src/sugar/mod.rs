@@ -1,0 +1,5 @@
+//! SQL constructs that have no operator of their own, spelled out with those that exist.
+
+pub mod grouping_sets;
+pub mod sets;
+pub mod subqueries;

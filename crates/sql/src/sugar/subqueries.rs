@@ -1,0 +1,110 @@
+//! Subqueries as joins. Each function joins a subquery to `input`, and returns the expression that
+//! stands for it.
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{BinaryOperator, Expression, JoinKind};
+use crossdock_protocol::{ErrorKind, Result};
+
+use crate::tree::{Node, Output, Tree, scalar};
+use crate::typing::{calls, operators};
+
+pub fn scalar_value(tree: &mut Tree, input: &mut Node, subquery: Output) -> Result<Expression> {
+    let [column] = subquery.columns[..] else {
+        return Err(ErrorKind::Syntax.with("subquery must return only one column"));
+    };
+    let kind = if subquery.node.has_exactly_one_row() { JoinKind::Inner } else { JoinKind::Single };
+    *input = input.take().join(kind, subquery.node, Vec::new());
+    Ok(tree.columns.value(column))
+}
+
+pub fn exists(tree: &mut Tree, input: &mut Node, subquery: Node, conditions: Vec<Expression>) -> Expression {
+    let mark = tree.columns.add(DataType::Boolean);
+    *input = input.take().mark_join(mark, subquery, conditions);
+    tree.columns.value(mark)
+}
+
+/// `values operator ANY (subquery)`, of which `IN` is one case and `ALL` the negation of another.
+///
+/// It is true if some row compares true, else null if some row compares null. The two questions
+/// are asked separately, so where null counts as false the second is pruned away.
+pub fn any(tree: &mut Tree, input: &mut Node, values: Vec<Expression>, operator: BinaryOperator, subquery: Output) -> Result<Expression> {
+    if values.len() != subquery.columns.len() {
+        let amount = if values.len() < subquery.columns.len() { "many" } else { "few" };
+        return Err(ErrorKind::Syntax.with(format!("subquery has too {amount} columns")));
+    }
+    let values = values.into_iter().map(|value| once(tree, input, value)).collect::<Vec<_>>();
+    let compare = |tree: &Tree, rows: &Output| compare_rows(values.clone(), operator, tree.columns.values(&rows.columns));
+    let (is_true, is_unknown) = match values.as_slice() {
+        [value] if operator != BinaryOperator::Equal => compare_with_extremes(tree, input, value, operator, subquery)?,
+        [value] => {
+            let [matching, counted] = tree.duplicate(subquery);
+            let condition = compare(tree, &matching)?;
+            let is_true = exists(tree, input, matching.node, vec![condition]);
+            (is_true, summarize(tree, input, value, counted, &[])?.0)
+        }
+        _ => {
+            let [matching, doubtful] = tree.duplicate(subquery);
+            let (matches, may_match) = (compare(tree, &matching)?, scalar::is_null(compare(tree, &doubtful)?));
+            (exists(tree, input, matching.node, vec![matches]), exists(tree, input, doubtful.node, vec![may_match]))
+        }
+    };
+    Ok(scalar::any([is_true, scalar::all([is_unknown, scalar::null(&DataType::Boolean)])]))
+}
+
+/// A value that may be used twice.
+pub fn once(tree: &mut Tree, input: &mut Node, value: Expression) -> Expression {
+    if !value.is_volatile() {
+        return value;
+    }
+    let column = tree.columns.compute(input, [value])[0];
+    tree.columns.value(column)
+}
+
+/// Some row is less than a value if the least one is, so no row need meet every other.
+fn compare_with_extremes(tree: &mut Tree, input: &mut Node, value: &Expression, operator: BinaryOperator, subquery: Output) -> Result<(Expression, Expression)> {
+    let functions: &[&str] = match operator {
+        BinaryOperator::Less | BinaryOperator::LessOrEqual => &["max"],
+        BinaryOperator::Greater | BinaryOperator::GreaterOrEqual => &["min"],
+        _ => &["min", "max"],
+    };
+    let (is_unknown, extremes) = summarize(tree, input, value, subquery, functions)?;
+    let comparisons = extremes.into_iter().map(|extreme| operators::binary(value.clone(), operator, extreme));
+    let is_true = scalar::any(comparisons.collect::<Result<Vec<_>>>()?);
+    Ok((scalar::coalesce(is_true, scalar::boolean(false)), is_unknown))
+}
+
+/// Whether comparing `value` with some row gives null, and the result of each of `functions`.
+fn summarize(tree: &mut Tree, input: &mut Node, value: &Expression, subquery: Output, functions: &[&str]) -> Result<(Expression, Vec<Expression>)> {
+    let compared = tree.columns.values(&subquery.columns);
+    let mut calls = vec![calls::aggregate_call("count", Vec::new())?, calls::aggregate_call("count", compared.clone())?];
+    for function in functions {
+        calls.push(calls::aggregate_call(function, compared.clone())?);
+    }
+    let calls: Vec<_> = calls.into_iter().map(|call| (tree.columns.add(call.data_type.clone()), call)).collect();
+    let mut results: Vec<_> = calls.iter().map(|(column, _)| tree.columns.value(*column)).collect();
+    *input = input.take().join(JoinKind::Inner, subquery.node.aggregate(&[], calls), Vec::new());
+    let (rows, known) = (results.remove(0), results.remove(0));
+    let has_rows = Expression::predicate(rows.clone(), BinaryOperator::Greater, scalar::bigint(0));
+    let has_nulls = Expression::predicate(rows, BinaryOperator::Greater, known);
+    Ok((scalar::any([has_nulls, scalar::all([has_rows, scalar::is_null(value.clone())])]), results))
+}
+
+/// Compares two rows field by field, the first difference deciding.
+pub fn compare_rows(left: Vec<Expression>, operator: BinaryOperator, right: Vec<Expression>) -> Result<Expression> {
+    use BinaryOperator::*;
+    if left.len() != right.len() {
+        return Err(ErrorKind::Syntax.with("unequal number of entries in row expressions"));
+    }
+    let each = |operator| -> Result<Vec<_>> {
+        left.iter().zip(&right).map(|(left, right)| operators::binary(left.clone(), operator, right.clone())).collect()
+    };
+    let strict = match operator {
+        Equal | IsNotDistinctFrom => return each(operator).map(scalar::all),
+        NotEqual | IsDistinctFrom => return each(operator).map(scalar::any),
+        Less | LessOrEqual => Less,
+        _ => Greater,
+    };
+    let last = each(operator)?.pop().unwrap_or_else(|| scalar::boolean(false));
+    let earlier = each(strict)?.into_iter().zip(each(Equal)?).rev().skip(1);
+    Ok(earlier.fold(last, |rest, (decides, ties)| scalar::any([decides, scalar::all([ties, rest])])))
+}

@@ -1,0 +1,57 @@
+//! The identity and type of every column in a statement.
+
+use std::collections::BTreeSet;
+
+use arrow::datatypes::DataType;
+use crossdock_plan::Expression;
+
+use super::{Node, Operator, Output, Source};
+
+/// Until a tree is lowered, its expressions and sort keys hold these in place of positions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Column(pub usize);
+
+pub type ColumnSet = BTreeSet<Column>;
+
+#[derive(Default)]
+pub struct Columns {
+    types: Vec<DataType>,
+}
+
+impl Columns {
+    pub fn add(&mut self, data_type: DataType) -> Column {
+        self.types.push(data_type);
+        Column(self.types.len() - 1)
+    }
+
+    pub fn add_like(&mut self, column: Column) -> Column {
+        self.add(self.type_of(column).clone())
+    }
+
+    pub fn count(&self) -> usize {
+        self.types.len()
+    }
+
+    pub fn type_of(&self, column: Column) -> &DataType {
+        &self.types[column.0]
+    }
+
+    pub fn types_of(&self, columns: &[Column]) -> Vec<DataType> {
+        columns.iter().map(|&column| self.type_of(column).clone()).collect()
+    }
+
+    pub fn value(&self, column: Column) -> Expression {
+        Expression::column(column.0, self.type_of(column).clone())
+    }
+
+    pub fn values(&self, columns: &[Column]) -> Vec<Expression> {
+        columns.iter().map(|&column| self.value(column)).collect()
+    }
+
+    /// A leaf that gives every column of `source`.
+    pub fn read(&mut self, source: Source, types: impl IntoIterator<Item = DataType>) -> Output {
+        let columns: Vec<_> = types.into_iter().map(|data_type| self.add(data_type)).collect();
+        let operator = Operator::Read { source, columns: columns.iter().copied().zip(0..).collect() };
+        Output { node: Node { operator, inputs: Vec::new() }, columns }
+    }
+}

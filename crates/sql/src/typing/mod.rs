@@ -1,0 +1,141 @@
+//! PostgreSQL's typing rules: which types go together, and what an operator or function gives.
+//!
+//! Every function here takes typed operands and returns an expression with its casts spelled out.
+
+pub mod calls;
+pub mod literals;
+pub mod names;
+pub mod operators;
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalUnit, TimeUnit};
+use crossdock_expression::{Evaluator, canonical_type};
+use crossdock_plan::{Expression, batch_of, schema_of};
+use crossdock_protocol::{ErrorKind, Result};
+use datafusion_common::ScalarValue;
+
+use crate::tree::{Scalar, scalar};
+use names::type_name;
+
+pub const TEXT: DataType = DataType::Utf8View;
+pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+pub const TIME: DataType = DataType::Time64(TimeUnit::Microsecond);
+pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+
+pub fn timestamp_with_zone() -> DataType {
+    canonical_type(&DataType::Timestamp(TimeUnit::Microsecond, Some(Arc::from("UTC"))))
+}
+
+pub fn list_of(element: DataType) -> DataType {
+    canonical_type(&DataType::new_list(element, true))
+}
+
+/// The precision and scale that hold every value of an exact numeric type.
+pub fn digits(data_type: &DataType) -> Option<(u8, i8)> {
+    Some(match data_type {
+        DataType::Int8 | DataType::UInt8 => (3, 0),
+        DataType::Int16 | DataType::UInt16 => (5, 0),
+        DataType::Int32 | DataType::UInt32 => (10, 0),
+        DataType::Int64 => (19, 0),
+        DataType::UInt64 => (20, 0),
+        DataType::Decimal128(precision, scale) => (*precision, *scale),
+        _ => return None,
+    })
+}
+
+/// Past 38 digits the scale is kept, so a value that does not fit is an error and never rounded.
+pub fn decimal(whole_digits: i32, scale: i8) -> DataType {
+    DataType::Decimal128((whole_digits + i32::from(scale)).clamp(1, DECIMAL128_MAX_PRECISION.into()) as u8, scale)
+}
+
+pub fn whole_digits((precision, scale): (u8, i8)) -> i32 {
+    i32::from(precision) - i32::from(scale)
+}
+
+/// The type that values of both types are compared and stored as.
+pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
+    use DataType::*;
+    Some(match (left, right) {
+        _ if left == right => left.clone(),
+        (Null, other) | (other, Null) => other.clone(),
+        (List(left), List(right)) => list_of(common_type(left.data_type(), right.data_type())?),
+        (Date32, moment @ Timestamp(..)) | (moment @ Timestamp(..), Date32) => moment.clone(),
+        (Timestamp(..), Timestamp(..)) => timestamp_with_zone(),
+        _ if !left.is_numeric() || !right.is_numeric() => return None,
+        _ if left.is_floating() || right.is_floating() => Float64,
+        _ if left.is_signed_integer() && right.is_signed_integer() => {
+            if left.primitive_width() < right.primitive_width() { right.clone() } else { left.clone() }
+        }
+        _ if left.is_integer() && right.is_integer() && ![left, right].contains(&&UInt64) => Int64,
+        _ => {
+            let (left, right) = (digits(left)?, digits(right)?);
+            decimal(whole_digits(left).max(whole_digits(right)), left.1.max(right.1))
+        }
+    })
+}
+
+/// A quoted literal takes its type from its surroundings.
+pub fn untyped_text(value: &Expression) -> Option<&str> {
+    match value.as_literal()? {
+        ScalarValue::Utf8View(Some(text)) => Some(text),
+        _ => None,
+    }
+}
+
+pub fn is_untyped(value: &Expression) -> bool {
+    value.data_type == DataType::Null || untyped_text(value).is_some()
+}
+
+/// Converts `values` to one type. `construct` names what needs that, for the error.
+pub fn unify(mut values: Vec<Expression>, construct: &str) -> Result<Vec<Expression>> {
+    if values.iter().any(|value| value.data_type.is_decimal()) {
+        values.iter_mut().try_for_each(literals::read_as_number)?;
+    }
+    let mut common = DataType::Null;
+    for value in values.iter().filter(|value| !is_untyped(value)) {
+        common = common_type(&common, &value.data_type).ok_or_else(|| {
+            let (left, right) = (type_name(&common), type_name(&value.data_type));
+            ErrorKind::TypeMismatch.with(format!("{construct} types {left} and {right} cannot be matched"))
+        })?;
+    }
+    if common == DataType::Null && values.iter().any(|value| value.data_type == TEXT) {
+        common = TEXT;
+    }
+    values.into_iter().map(|value| convert(value, &common)).collect()
+}
+
+/// A cast. A quoted literal is read at once, so that a bad one is reported even if no row reaches it.
+pub fn convert(value: Expression, data_type: &DataType) -> Result<Expression> {
+    if value.is_null_literal() {
+        Ok(scalar::null(data_type))
+    } else if untyped_text(&value).is_some() && *data_type != TEXT {
+        evaluate(&scalar::cast(value, data_type)).map(Expression::literal)
+    } else if arrow::compute::can_cast_types(&value.data_type, data_type) || *data_type == TEXT {
+        Ok(scalar::cast(value, data_type))
+    } else {
+        let (from, to) = (type_name(&value.data_type), type_name(data_type));
+        Err(ErrorKind::TypeMismatch.with(format!("cannot cast type {from} to {to}")))
+    }
+}
+
+pub fn condition(value: Expression, construct: &str) -> Result<Expression> {
+    if value.data_type != DataType::Boolean && !is_untyped(&value) {
+        let found = type_name(&value.data_type);
+        return Err(ErrorKind::TypeMismatch.with(format!("argument of {construct} must be type boolean, not type {found}")));
+    }
+    convert(value, &DataType::Boolean)
+}
+
+/// The value of an expression that reads no column.
+pub fn evaluate(constant: &Expression) -> Result<ScalarValue> {
+    if let Some(value) = constant.as_literal() {
+        return Ok(value.clone());
+    }
+    let values = Evaluator::new(constant)?.evaluate(&batch_of(&schema_of([]), Vec::new(), 1)?)?;
+    Ok(ScalarValue::try_from_array(&values, 0)?)
+}
+
+pub fn is_constant(value: &Expression) -> bool {
+    !value.reads_any(&|_| true) && !value.is_volatile()
+}

@@ -1,0 +1,84 @@
+//! The SQL names of types, in both directions.
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use crossdock_protocol::{ErrorKind, Result};
+use sqlparser::ast::{self, ArrayElemTypeDef, ExactNumberInfo, TimezoneInfo};
+
+use super::{INTERVAL, TEXT, TIME, TIMESTAMP, list_of, timestamp_with_zone};
+use crate::references::name_parts;
+
+/// Stands in for PostgreSQL's `numeric` without a precision, whose scale varies from value to value.
+pub const NUMERIC: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, 16);
+
+/// The type that stands for a SQL type name.
+pub fn data_type(name: &ast::DataType) -> Result<DataType> {
+    use ast::DataType as Sql;
+    let unsupported = || ErrorKind::Unsupported.with(format!("type {name} is not supported"));
+    Ok(match name {
+        Sql::Bool | Sql::Boolean => DataType::Boolean,
+        Sql::TinyInt(_) | Sql::SmallInt(_) | Sql::Int2(_) => DataType::Int16,
+        Sql::Int(_) | Sql::Integer(_) | Sql::Int4(_) => DataType::Int32,
+        Sql::BigInt(_) | Sql::Int8(_) => DataType::Int64,
+        Sql::Real | Sql::Float4 | Sql::Float(ExactNumberInfo::Precision(..=24)) => DataType::Float32,
+        Sql::Float(_) | Sql::Float8 | Sql::Double(_) | Sql::DoublePrecision => DataType::Float64,
+        Sql::Numeric(digits) | Sql::Decimal(digits) | Sql::Dec(digits) => decimal(digits)?,
+        Sql::Text | Sql::String(_) | Sql::Varchar(_) | Sql::CharacterVarying(_) | Sql::CharVarying(_) | Sql::Char(_) | Sql::Character(_) => TEXT,
+        Sql::Bytea | Sql::Blob(_) => DataType::BinaryView,
+        Sql::Date => DataType::Date32,
+        Sql::Time(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => TIME,
+        Sql::Timestamp(_, TimezoneInfo::WithTimeZone | TimezoneInfo::Tz) => timestamp_with_zone(),
+        Sql::Timestamp(..) | Sql::Datetime(_) => TIMESTAMP,
+        Sql::Interval { .. } => INTERVAL,
+        Sql::Array(
+            ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::Qualified(element, _) | ArrayElemTypeDef::AngleBracket(element),
+        ) => list_of(data_type(element)?),
+        Sql::Custom(custom, _) => match name_parts(custom).last().map_or("", String::as_str) {
+            "text" | "name" | "char" | "bpchar" | "varchar" => TEXT,
+            "bool" => DataType::Boolean,
+            "int2" => DataType::Int16,
+            "int4" | "oid" => DataType::Int32,
+            "int8" => DataType::Int64,
+            "float4" => DataType::Float32,
+            "float8" => DataType::Float64,
+            _ => return Err(unsupported()),
+        },
+        _ => return Err(unsupported()),
+    })
+}
+
+fn decimal(digits: &ExactNumberInfo) -> Result<DataType> {
+    let (precision, scale) = match *digits {
+        ExactNumberInfo::None => return Ok(NUMERIC),
+        ExactNumberInfo::Precision(precision) => (precision, 0),
+        ExactNumberInfo::PrecisionAndScale(precision, scale) => (precision, scale),
+    };
+    if !(1..=DECIMAL128_MAX_PRECISION.into()).contains(&precision) || !(0..=precision as i64).contains(&scale) {
+        return Err(ErrorKind::Unsupported
+            .with(format!("type numeric({precision},{scale}) is not supported"))
+            .with_hint("The precision may be from 1 to 38, and the scale from 0 to the precision."));
+    }
+    Ok(DataType::Decimal128(precision as u8, scale as i8))
+}
+
+pub fn type_name(data_type: &DataType) -> String {
+    let name = match data_type {
+        DataType::Null => "unknown",
+        DataType::Boolean => "boolean",
+        DataType::Int8 | DataType::Int16 => "smallint",
+        DataType::Int32 => "integer",
+        DataType::Int64 => "bigint",
+        DataType::Float32 => "real",
+        DataType::Float64 => "double precision",
+        DataType::Decimal128(..) => "numeric",
+        DataType::Utf8View => "text",
+        DataType::BinaryView => "bytea",
+        DataType::Date32 => "date",
+        DataType::Time64(_) => "time without time zone",
+        DataType::Timestamp(_, None) => "timestamp without time zone",
+        DataType::Timestamp(_, Some(_)) => "timestamp with time zone",
+        DataType::Interval(_) => "interval",
+        DataType::List(element) => return format!("{}[]", type_name(element.data_type())),
+        other => return other.to_string(),
+    };
+    name.to_owned()
+}
