@@ -9,10 +9,10 @@ mod lower;
 mod optimize;
 mod parse;
 mod references;
-mod users;
 mod sugar;
 mod tree;
 mod typing;
+mod users;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::Query;
@@ -22,8 +22,8 @@ pub use sqlparser::ast;
 pub use context::{ColumnStatistics, Context, Table, TableStatistics};
 pub use parse::{Statement, StatementKind, parse};
 pub use references::{identifier, table_name, table_references};
-pub use users::UserChange;
 pub use typing::names::data_type;
+pub use users::UserChange;
 
 #[derive(Clone, Debug)]
 pub struct Bound {
@@ -54,4 +54,3 @@ pub fn describe(statement: &Statement, context: &Context) -> Result<Description>
     let parameter_types = context.parameters.iter().map(datafusion_common::ScalarValue::data_type).collect();
     Ok(Description { parameter_types, column_names, column_types: tree.columns.types_of(&tree.root.columns) })
 }
-

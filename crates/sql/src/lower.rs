@@ -3,8 +3,8 @@
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{
-    Aggregate, AggregateCall, AggregatePhase, Expression, Join, JoinKey, JoinKind, Query, Recursion, Relation, Rows,
-    Scan, SortKey, SourceId, Window, WindowCall, WindowFunction, batch_of, schema_of,
+    Aggregate, AggregateCall, AggregatePhase, Expression, Join, JoinKey, JoinKind, Query, Recursion,
+    Relation, Rows, Scan, SortKey, SourceId, Window, WindowCall, WindowFunction, batch_of, schema_of,
 };
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
@@ -12,7 +12,8 @@ use itertools::Itertools;
 use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, scalar};
 
 pub fn lower(tree: Tree) -> Result<Query> {
-    let shared_types = tree.shared.iter().map(|shared| tree.columns.types_of(&shared.output.columns)).collect();
+    let shared_types =
+        tree.shared.iter().map(|shared| tree.columns.types_of(&shared.output.columns)).collect();
     let mut lowering = Lowering { columns: tree.columns, shared_types, scans: 0 };
     let shared = tree.shared.into_iter().map(|shared| lowering.output(shared.output)).try_collect()?;
     Ok(Query { shared, root: lowering.output(tree.root)? })
@@ -86,12 +87,21 @@ impl Lowering {
         }
         let repeats = !positions.iter().all_unique();
         let relation = match input.relation {
-            Relation::Scan(scan) if !repeats => Relation::Scan(Scan { output: picked(&scan.output, &positions), ..scan }),
-            Relation::Join(join) if !repeats => Relation::Join(Box::new(Join { output: picked(&join.output, &positions), ..*join })),
-            Relation::Project { input, columns } if !repeats => Relation::Project { input, columns: picked(&columns, &positions) },
+            Relation::Scan(scan) if !repeats => {
+                Relation::Scan(Scan { output: picked(&scan.output, &positions), ..scan })
+            }
+            Relation::Join(join) if !repeats => {
+                Relation::Join(Box::new(Join { output: picked(&join.output, &positions), ..*join }))
+            }
+            Relation::Project { input, columns } if !repeats => {
+                Relation::Project { input, columns: picked(&columns, &positions) }
+            }
             relation => {
                 let types = self.columns.types_of(&layout.0);
-                let columns = positions.into_iter().zip(types).map(|(position, data_type)| Expression::column(position, data_type));
+                let columns = positions
+                    .into_iter()
+                    .zip(types)
+                    .map(|(position, data_type)| Expression::column(position, data_type));
                 Relation::Project { input: Box::new(relation), columns: columns.collect() }
             }
         };
@@ -138,7 +148,11 @@ impl Lowering {
             }
             Source::Rows(rows) => {
                 let arrays = positions.iter().map(|&position| rows.column(position).clone()).collect();
-                Relation::Values(Rows(batch_of(&schema_of(self.columns.types_of(&layout)), arrays, rows.num_rows())?))
+                Relation::Values(Rows(batch_of(
+                    &schema_of(self.columns.types_of(&layout)),
+                    arrays,
+                    rows.num_rows(),
+                )?))
             }
             Source::Series { start, step, count } => {
                 layout.resize_with(1, || self.columns.add(DataType::Int64));
@@ -159,30 +173,51 @@ impl Lowering {
         let Lowered { relation, layout } = input;
         let relation = match operator {
             Operator::Filter(conditions) => filter(relation, layout.placed(scalar::all(conditions))?),
-            Operator::Sort(keys) => Relation::Sort { input: Box::new(relation), keys: layout.sort_keys(&keys)?, limit: None },
+            Operator::Sort(keys) => {
+                Relation::Sort { input: Box::new(relation), keys: layout.sort_keys(&keys)?, limit: None }
+            }
             Operator::Limit { skip, fetch } => limit(relation, skip, fetch),
             Operator::Map(added) => return self.map(Lowered { relation, layout }, added, needed),
             Operator::Unnest(lists) => {
                 let count = lists.len();
                 let Lowered { relation, layout } = self.map(Lowered { relation, layout }, lists, needed)?;
                 let lists = (layout.0.len() - count..layout.0.len()).collect();
-                return Ok(Lowered { relation: Relation::Unnest { input: Box::new(relation), lists }, layout });
+                return Ok(Lowered {
+                    relation: Relation::Unnest { input: Box::new(relation), lists },
+                    layout,
+                });
             }
             Operator::Expand(added) => {
                 let mut kept = layout.kept(needed);
                 let projection = |copy: usize| {
                     let values = added.iter().map(|(_, values)| values[copy].clone());
-                    self.columns.values(&kept).into_iter().chain(values).map(|value| layout.placed(value)).collect()
+                    self.columns
+                        .values(&kept)
+                        .into_iter()
+                        .chain(values)
+                        .map(|value| layout.placed(value))
+                        .collect()
                 };
                 let projections = (0..added[0].1.len()).map(projection).collect::<Result<_>>()?;
                 kept.extend(added.iter().map(|(column, _)| column));
-                return Ok(Lowered { relation: Relation::Expand { input: Box::new(relation), projections }, layout: Layout(kept) });
+                return Ok(Lowered {
+                    relation: Relation::Expand { input: Box::new(relation), projections },
+                    layout: Layout(kept),
+                });
             }
             Operator::Aggregate { keys, calls } => {
                 let (results, mut calls): (Vec<_>, Vec<_>) = calls.into_iter().unzip();
                 calls.iter_mut().try_for_each(|call| layout.place_call(call))?;
-                let aggregate = Aggregate { input: relation, keys: layout.positions(&keys)?, calls, phase: AggregatePhase::Complete };
-                return Ok(Lowered { relation: Relation::Aggregate(Box::new(aggregate)), layout: Layout([keys, results].concat()) });
+                let aggregate = Aggregate {
+                    input: relation,
+                    keys: layout.positions(&keys)?,
+                    calls,
+                    phase: AggregatePhase::Complete,
+                };
+                return Ok(Lowered {
+                    relation: Relation::Aggregate(Box::new(aggregate)),
+                    layout: Layout([keys, results].concat()),
+                });
             }
             _ => unreachable!("the other operators are lowered with their inputs"),
         };
@@ -193,7 +228,8 @@ impl Lowering {
     fn map(&self, input: Lowered, added: Vec<(Column, Expression)>, needed: &ColumnSet) -> Result<Lowered> {
         let kept = input.layout.kept(needed);
         let (added, values): (Vec<_>, Vec<_>) = added.into_iter().unzip();
-        let columns = self.columns.values(&kept).into_iter().chain(values).map(|value| input.layout.placed(value));
+        let columns =
+            self.columns.values(&kept).into_iter().chain(values).map(|value| input.layout.placed(value));
         let relation = Relation::Project { columns: columns.try_collect()?, input: Box::new(input.relation) };
         Ok(Lowered { relation, layout: Layout([kept, added].concat()) })
     }
@@ -208,9 +244,11 @@ impl Lowering {
         });
         let mut inputs: Vec<_> = inputs.try_collect()?;
         let relation = match node.operator {
-            Operator::Recursion { distinct, .. } => {
-                Relation::Recursion(Box::new(Recursion { step: inputs.remove(1), seed: inputs.remove(0), distinct }))
-            }
+            Operator::Recursion { distinct, .. } => Relation::Recursion(Box::new(Recursion {
+                step: inputs.remove(1),
+                seed: inputs.remove(0),
+                distinct,
+            })),
             _ => Relation::Union(inputs),
         };
         Ok(Lowered { relation, layout })
@@ -222,7 +260,8 @@ impl Lowering {
         };
         let Lowered { mut relation, mut layout } = self.node(input, below)?;
         let (partition, order) = (layout.positions(&partition)?, layout.sort_keys(&order)?);
-        let ascending = partition.iter().map(|&column| SortKey { column, descending: false, nulls_first: false });
+        let ascending =
+            partition.iter().map(|&column| SortKey { column, descending: false, nulls_first: false });
         let keys: Vec<_> = ascending.chain(order.iter().copied()).unique_by(|key| key.column).collect();
         if !keys.is_empty() {
             relation = Relation::Sort { input: Box::new(relation), keys, limit: None };
@@ -231,22 +270,31 @@ impl Lowering {
         for call in &mut calls {
             match &mut call.function {
                 WindowFunction::Aggregate(call) => layout.place_call(call)?,
-                WindowFunction::Positional { arguments, .. } => arguments.iter_mut().try_for_each(|argument| layout.place(argument))?,
+                WindowFunction::Positional { arguments, .. } => {
+                    arguments.iter_mut().try_for_each(|argument| layout.place(argument))?
+                }
             }
         }
         layout.0.extend(results);
-        Ok(Lowered { relation: Relation::Window(Box::new(Window { input: relation, partition, order, calls })), layout })
+        Ok(Lowered {
+            relation: Relation::Window(Box::new(Window { input: relation, partition, order, calls })),
+            layout,
+        })
     }
 
     fn join(&mut self, node: Node, needed: &ColumnSet) -> Result<Lowered> {
-        let (Operator::Join { kind, conditions, mark, build }, [mut left, mut right]) = node.into_parts() else {
+        let (Operator::Join { kind, conditions, mark, build }, [mut left, mut right]) = node.into_parts()
+        else {
             unreachable!("only joins come here");
         };
         let left_columns = left.defined();
-        let (keys, residual): (Vec<_>, Vec<_>) = conditions.into_iter().partition_map(|condition| match condition.as_join_key(&left_columns) {
-            Some((left, right, nulls_match)) => itertools::Either::Left((left.clone(), right.clone(), nulls_match)),
-            None => itertools::Either::Right(condition),
-        });
+        let (keys, residual): (Vec<_>, Vec<_>) =
+            conditions.into_iter().partition_map(|condition| match condition.as_join_key(&left_columns) {
+                Some((left, right, nulls_match)) => {
+                    itertools::Either::Left((left.clone(), right.clone(), nulls_match))
+                }
+                None => itertools::Either::Right(condition),
+            });
         let left_keys = self.columns.compute(&mut left, keys.iter().map(|key| key.0.clone()));
         let right_keys = self.columns.compute(&mut right, keys.iter().map(|key| key.1.clone()));
         let mut below = needed.clone();
@@ -254,13 +302,16 @@ impl Lowering {
         residual.iter().for_each(|condition| condition.add_reads(&mut below));
         let (left, right) = (self.node(left, &below)?, self.node(right, &below)?);
 
-        let keys = itertools::izip!(left.layout.positions(&left_keys)?, right.layout.positions(&right_keys)?, keys)
-            .map(|(left, right, (_, _, nulls_match))| JoinKey { left, right, nulls_match })
-            .collect();
+        let keys =
+            itertools::izip!(left.layout.positions(&left_keys)?, right.layout.positions(&right_keys)?, keys)
+                .map(|(left, right, (_, _, nulls_match))| JoinKey { left, right, nulls_match })
+                .collect();
         let pair = Layout([left.layout.0.as_slice(), &right.layout.0].concat());
         let residual = (!residual.is_empty()).then(|| pair.placed(scalar::all(residual))).transpose()?;
         let layout = match kind {
-            JoinKind::Semi | JoinKind::Anti | JoinKind::Mark => Layout(left.layout.0.into_iter().chain(mark).collect()),
+            JoinKind::Semi | JoinKind::Anti | JoinKind::Mark => {
+                Layout(left.layout.0.into_iter().chain(mark).collect())
+            }
             _ => pair,
         };
         let output = (0..layout.0.len()).collect();
@@ -283,7 +334,9 @@ fn filter(input: Relation, predicate: Expression) -> Relation {
 /// A sort below the limit need only keep the first rows.
 fn limit(input: Relation, skip: u64, fetch: Option<u64>) -> Relation {
     match (input, fetch) {
-        (Relation::Project { input, columns }, _) => Relation::Project { input: Box::new(limit(*input, skip, fetch)), columns },
+        (Relation::Project { input, columns }, _) => {
+            Relation::Project { input: Box::new(limit(*input, skip, fetch)), columns }
+        }
         (Relation::Sort { input, keys, limit: None }, Some(count)) => {
             let sort = Relation::Sort { input, keys, limit: Some(skip.saturating_add(count)) };
             if skip == 0 { sort } else { Relation::Limit { input: Box::new(sort), skip, fetch } }

@@ -42,13 +42,16 @@ fn join(node: Node, tree: &mut Tree) -> Result<Node> {
     let (Operator::Join { kind, mut conditions, mark, build }, [left, mut right]) = node.into_parts() else {
         unreachable!("only joins come here");
     };
-    let correlated = |right: &Node| -> ColumnSet { right.free().intersection(&left.defined()).copied().collect() };
+    let correlated =
+        |right: &Node| -> ColumnSet { right.free().intersection(&left.defined()).copied().collect() };
     let outer = correlated(&right);
     if !outer.is_empty() && kind == JoinKind::Inner {
         match &right.operator {
             Operator::Map(_) | Operator::Unnest(_) => {
                 let (operator, [input]) = right.into_parts();
-                return Ok(join(left.join(kind, input, Vec::new()), tree)?.under(operator).filter(conditions));
+                return Ok(join(left.join(kind, input, Vec::new()), tree)?
+                    .under(operator)
+                    .filter(conditions));
             }
             Operator::Aggregate { keys, .. } if keys.is_empty() => {
                 return Ok(join_totals(left, right, outer, tree)?.filter(conditions));
@@ -139,7 +142,10 @@ impl<'a> Domain<'a> {
         let visible = self.left.visible();
         let definition = Output { node: self.left.take(), columns: visible.clone() }.copy(self.columns());
         let source = crate::tree::Source::Shared(self.tree.share(definition, true));
-        self.left = Node { operator: Operator::Read { source, columns: visible.into_iter().zip(0..).collect() }, inputs: Vec::new() };
+        self.left = Node {
+            operator: Operator::Read { source, columns: visible.into_iter().zip(0..).collect() },
+            inputs: Vec::new(),
+        };
     }
 
     /// Makes `operator` read the carried values in place of `outer`.
@@ -151,7 +157,10 @@ impl<'a> Domain<'a> {
     fn carry(&mut self, mut node: Node) -> Result<Output> {
         if !self.is_read_by(&node) {
             let values = self.values();
-            return Ok(Output { node: node.join(JoinKind::Inner, values.node, Vec::new()), columns: values.columns });
+            return Ok(Output {
+                node: node.join(JoinKind::Inner, values.node, Vec::new()),
+                columns: values.columns,
+            });
         }
         if let Some(output) = self.substitute(&node) {
             return Ok(output);
@@ -161,12 +170,18 @@ impl<'a> Domain<'a> {
             Operator::Union(_) => self.carry_union(node),
             Operator::Limit { .. } => self.carry_limit(node),
             Operator::Sort(_) => self.carry(node.inputs.remove(0)),
-            Operator::Recursion { .. } => Err(ErrorKind::Unsupported.with("a recursive query that reads an outer query is not supported")),
+            Operator::Recursion { .. } => {
+                Err(ErrorKind::Unsupported
+                    .with("a recursive query that reads an outer query is not supported"))
+            }
             Operator::Aggregate { keys, .. } if keys.is_empty() => {
                 let (groups, defaults) = self.carry_totals(node)?;
                 let values = self.values();
                 let conditions = self.pairwise(&values.columns, &groups.columns);
-                Ok(Output { node: values.node.join(JoinKind::Left, groups.node, conditions).map(defaults), columns: values.columns })
+                Ok(Output {
+                    node: values.node.join(JoinKind::Left, groups.node, conditions).map(defaults),
+                    columns: values.columns,
+                })
             }
             _ => self.carry_unary(node),
         }
@@ -191,19 +206,24 @@ impl<'a> Domain<'a> {
             return None;
         }
         let equated = |column: Column| {
-            conditions.iter().filter_map(|condition| condition.as_join_key(&outer)).find_map(|(ours, theirs, _)| {
-                (ours.identity() == Some(column)).then(|| theirs.clone())
-            })
+            conditions
+                .iter()
+                .filter_map(|condition| condition.as_join_key(&outer))
+                .find_map(|(ours, theirs, _)| (ours.identity() == Some(column)).then(|| theirs.clone()))
         };
         let values: Vec<_> = self.outer.iter().map(|&column| equated(column)).collect::<Option<_>>()?;
         let columns = self.columns().compute(&mut node, values.clone());
-        let value_of = |column| self.outer.iter().position(|&other| other == column).map(|index| values[index].clone());
-        let conditions = conditions.iter().map(|condition| condition.substituted(&value_of)).filter_map(|condition| {
-            match condition.as_equality() {
-                Some((left, right, nulls_match)) if left == right => (!nulls_match).then(|| scalar::is_not_null(left.clone())),
-                _ => Some(condition),
-            }
-        });
+        let value_of =
+            |column| self.outer.iter().position(|&other| other == column).map(|index| values[index].clone());
+        let conditions =
+            conditions.iter().map(|condition| condition.substituted(&value_of)).filter_map(|condition| {
+                match condition.as_equality() {
+                    Some((left, right, nulls_match)) if left == right => {
+                        (!nulls_match).then(|| scalar::is_not_null(left.clone()))
+                    }
+                    _ => Some(condition),
+                }
+            });
         Some(Output { node: node.filter(conditions.collect()), columns })
     }
 
@@ -216,7 +236,10 @@ impl<'a> Domain<'a> {
         Ok((self.carry_unary(node)?, defaults))
     }
 
-    fn default_result(&mut self, (result, call): &mut (Column, AggregateCall)) -> Option<(Column, Expression)> {
+    fn default_result(
+        &mut self,
+        (result, call): &mut (Column, AggregateCall),
+    ) -> Option<(Column, Expression)> {
         let default = scalar::result_of_no_rows(call)?;
         let raw = self.columns().add_like(*result);
         Some((std::mem::replace(result, raw), scalar::coalesce(self.columns().value(raw), default)))
@@ -231,7 +254,10 @@ impl<'a> Domain<'a> {
         let left = self.carry(left)?;
         self.redirect(&mut operator, &left.columns);
         if kind != JoinKind::Full && !self.is_read_by(&right) {
-            return Ok(Output { node: Node { operator, inputs: vec![left.node, right] }, columns: left.columns });
+            return Ok(Output {
+                node: Node { operator, inputs: vec![left.node, right] },
+                columns: left.columns,
+            });
         }
         let right = self.carry(right)?;
         if let Operator::Join { conditions, .. } = &mut operator {
@@ -241,7 +267,8 @@ impl<'a> Domain<'a> {
         if kind != JoinKind::Full {
             return Ok(Output { node, columns: left.columns });
         }
-        let either = self.columns().values(&left.columns).into_iter().zip(self.columns().values(&right.columns));
+        let either =
+            self.columns().values(&left.columns).into_iter().zip(self.columns().values(&right.columns));
         Ok(self.columns().project(node, either.map(|(left, right)| scalar::coalesce(left, right))))
     }
 
@@ -257,11 +284,22 @@ impl<'a> Domain<'a> {
 
     /// Each value of the domain gets a limit of its own, by numbering its rows.
     fn carry_limit(&mut self, node: Node) -> Result<Output> {
-        let (Operator::Limit { skip, fetch }, [input]) = node.into_parts() else { unreachable!("only limits come here") };
+        let (Operator::Limit { skip, fetch }, [input]) = node.into_parts() else {
+            unreachable!("only limits come here")
+        };
         let order = input.order().to_vec();
         let Output { mut node, columns } = self.carry(input)?;
-        let number = Expression::column(self.columns().number_rows(&mut node, columns.clone(), order).0, DataType::Int64);
-        let bound = |operator, rows: u64| Expression::predicate(number.clone(), operator, scalar::bigint(rows.try_into().unwrap_or(i64::MAX)));
+        let number = Expression::column(
+            self.columns().number_rows(&mut node, columns.clone(), order).0,
+            DataType::Int64,
+        );
+        let bound = |operator, rows: u64| {
+            Expression::predicate(
+                number.clone(),
+                operator,
+                scalar::bigint(rows.try_into().unwrap_or(i64::MAX)),
+            )
+        };
         let first = (skip > 0).then(|| bound(BinaryOperator::Greater, skip));
         let last = fetch.map(|fetch| bound(BinaryOperator::LessOrEqual, skip.saturating_add(fetch)));
         Ok(Output { node: node.filter(first.into_iter().chain(last).collect()), columns })

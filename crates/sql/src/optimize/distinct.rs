@@ -16,7 +16,9 @@ pub fn split_distinct_calls(node: Node, columns: &mut Columns) -> Node {
             call.distinct &= !["min", "max", "bool_and", "bool_or"].contains(&call.function.as_str());
         }
         // A list cannot be picked out of the first level by `max`.
-        if !calls.iter().any(|(_, call)| can_split(call)) || calls.iter().any(|(_, call)| call.data_type.is_nested()) {
+        if !calls.iter().any(|(_, call)| can_split(call))
+            || calls.iter().any(|(_, call)| call.data_type.is_nested())
+        {
             return node;
         }
         let (distinct, plain): (Calls, Calls) = calls.drain(..).partition(|(_, call)| can_split(call));
@@ -74,10 +76,12 @@ impl Levels {
     fn expanded(mut self, input: Node, columns: &mut Columns) -> Node {
         let copies = self.values.len() + usize::from(!self.plain.is_empty());
         let mut only_in = |copy: usize, value: &Expression| {
-            let values = (0..copies).map(|other| if other == copy { value.clone() } else { scalar::null(&value.data_type) });
+            let values = (0..copies)
+                .map(|other| if other == copy { value.clone() } else { scalar::null(&value.data_type) });
             (columns.add(value.data_type.clone()), values.collect())
         };
-        let mut added: Vec<(Column, Vec<_>)> = self.values.iter().enumerate().map(|(copy, value)| only_in(copy, value)).collect();
+        let mut added: Vec<(Column, Vec<_>)> =
+            self.values.iter().enumerate().map(|(copy, value)| only_in(copy, value)).collect();
         let value_columns: Vec<_> = added.iter().map(|(column, _)| *column).collect();
         if !self.plain.is_empty() {
             let (is_plain, values) = only_in(copies - 1, &scalar::boolean(true));
@@ -102,7 +106,11 @@ impl Levels {
         }
         for (result, call) in self.plain {
             let part = columns.add_like(result);
-            let combined = scalar::aggregate(combiner(&call).unwrap_or("max"), vec![columns.value(part)], call.data_type.clone());
+            let combined = scalar::aggregate(
+                combiner(&call).unwrap_or("max"),
+                vec![columns.value(part)],
+                call.data_type.clone(),
+            );
             match scalar::result_of_no_rows(&call).filter(|_| self.keys.is_empty()) {
                 Some(zero) => {
                     let total = columns.add_like(result);
@@ -113,6 +121,9 @@ impl Levels {
             }
             first.push((part, call));
         }
-        input.aggregate(&[&self.keys, value_columns].concat(), first).aggregate(&self.keys, second).map(results)
+        input
+            .aggregate(&[&self.keys, value_columns].concat(), first)
+            .aggregate(&self.keys, second)
+            .map(results)
     }
 }

@@ -28,19 +28,28 @@ fn push(mut node: Node, mut conditions: Vec<Expression>, columns: &Columns) -> N
         Operator::Union(sources) => {
             let inputs = node.inputs.into_iter().enumerate().map(|(index, input)| {
                 let renamed = sources.iter().map(|(column, sources)| (*column, sources[index])).collect();
-                push(input, conditions.iter().map(|condition| with_names(condition, &renamed)).collect(), columns)
+                push(
+                    input,
+                    conditions.iter().map(|condition| with_names(condition, &renamed)).collect(),
+                    columns,
+                )
             });
             node.inputs = inputs.collect();
             return node;
         }
         Operator::Map(added) => {
-            let value_of = |column| added.iter().find(|(added, _)| *added == column).map(|(_, value)| value.clone());
+            let value_of =
+                |column| added.iter().find(|(added, _)| *added == column).map(|(_, value)| value.clone());
             let mut passing = Vec::new();
             conditions.retain(|condition| {
                 let inlined = condition.substituted(&value_of);
                 let stays = inlined.is_volatile() || inlined.size() > condition.size() + MAX_GROWTH;
                 if !stays {
-                    passing.extend(if inlined == *condition { vec![inlined] } else { conditions_of(inlined) });
+                    passing.extend(if inlined == *condition {
+                        vec![inlined]
+                    } else {
+                        conditions_of(inlined)
+                    });
                 }
                 stays
             });
@@ -84,9 +93,15 @@ fn push_into_join(node: Node, mut above: Vec<Expression>, columns: &Columns) -> 
     let (left_columns, right_columns) = (left.defined(), right.defined());
     let rejects = |side: &ColumnSet| above.iter().any(|condition| rejects_nulls(condition, side));
     match kind {
-        JoinKind::Left if rejects(&right_columns) => return push(left.join(JoinKind::Inner, right, conditions), above, columns),
-        JoinKind::Full if rejects(&left_columns) => return push(left.join(JoinKind::Left, right, conditions), above, columns),
-        JoinKind::Full if rejects(&right_columns) => return push(left.join(JoinKind::Right, right, conditions), above, columns),
+        JoinKind::Left if rejects(&right_columns) => {
+            return push(left.join(JoinKind::Inner, right, conditions), above, columns);
+        }
+        JoinKind::Full if rejects(&left_columns) => {
+            return push(left.join(JoinKind::Left, right, conditions), above, columns);
+        }
+        JoinKind::Full if rejects(&right_columns) => {
+            return push(left.join(JoinKind::Right, right, conditions), above, columns);
+        }
         JoinKind::Inner => conditions.append(&mut above),
         _ => {}
     }
@@ -117,12 +132,15 @@ fn push_into_join(node: Node, mut above: Vec<Expression>, columns: &Columns) -> 
             left = push(left, news, columns);
         }
     }
-    Node { operator: Operator::Join { kind, conditions, mark, build }, inputs: vec![left, right] }.filter(above)
+    Node { operator: Operator::Join { kind, conditions, mark, build }, inputs: vec![left, right] }
+        .filter(above)
 }
 
 /// Removes the conditions that read only `side`, and adds what the others imply about it.
 fn take_conditions_on(side: &ColumnSet, conditions: &mut Vec<Expression>) -> Vec<Expression> {
-    let mut taken: Vec<_> = conditions.extract_if(.., |condition| condition.reads_only(side) && !condition.is_volatile()).collect();
+    let mut taken: Vec<_> = conditions
+        .extract_if(.., |condition| condition.reads_only(side) && !condition.is_volatile())
+        .collect();
     taken.extend(conditions.iter().filter_map(|condition| share_of(condition, side)));
     taken
 }
@@ -143,7 +161,10 @@ pub fn cannot_fail(condition: &Expression) -> bool {
         ExpressionKind::Column(_) | ExpressionKind::Literal(_) | ExpressionKind::InList => true,
         ExpressionKind::Like { .. } => condition.operands[1].as_literal().is_some(),
         ExpressionKind::Unary(operator) => operator != UnaryOperator::Negate,
-        ExpressionKind::Binary(operator) => matches!(operator, BinaryOperator::And | BinaryOperator::Or) || scalar::negated(operator).is_some(),
+        ExpressionKind::Binary(operator) => {
+            matches!(operator, BinaryOperator::And | BinaryOperator::Or)
+                || scalar::negated(operator).is_some()
+        }
         _ => false,
     };
     is_safe && condition.operands.iter().all(cannot_fail)
@@ -168,7 +189,9 @@ fn facts(node: &Node, column: Column) -> Vec<Expression> {
     let mut found: Vec<_> = inputs.iter().flat_map(|input| facts(input, column)).collect();
     if let Operator::Filter(conditions) = &node.operator {
         let is_fact = |condition: &&Expression| {
-            condition.reads_any(&|read| read == column) && !condition.reads_any(&|read| read != column) && cannot_fail(condition)
+            condition.reads_any(&|read| read == column)
+                && !condition.reads_any(&|read| read != column)
+                && cannot_fail(condition)
         };
         found.extend(conditions.iter().filter(is_fact).cloned());
     }

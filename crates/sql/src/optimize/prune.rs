@@ -18,7 +18,9 @@ pub fn prune(tree: &mut Tree) {
     for output in tree.shared.iter_mut().map(|shared| &mut shared.output).chain([&mut tree.root]) {
         output.node.for_each_operator(&mut |operator| {
             if let Operator::Read { source: Source::Shared(id), columns } = operator {
-                columns.iter_mut().for_each(|(_, position)| *position = pruning.shared[id.0].range(..*position).count());
+                columns
+                    .iter_mut()
+                    .for_each(|(_, position)| *position = pruning.shared[id.0].range(..*position).count());
             }
         });
     }
@@ -83,7 +85,9 @@ impl Pruning {
             Operator::Map(columns) if columns.is_empty() => 0,
             Operator::Window { calls, .. } if calls.is_empty() => 0,
             Operator::Sort(_) if !ordered => 0,
-            Operator::Aggregate { keys, calls } if keys.is_empty() && calls.is_empty() => return Some(Node::default()),
+            Operator::Aggregate { keys, calls } if keys.is_empty() && calls.is_empty() => {
+                return Some(Node::default());
+            }
             Operator::Join { mark: Some(mark), .. } if !self.needed.contains(mark) => 0,
             Operator::Join { kind: JoinKind::Single, .. } if unread(&node.inputs[1]) => 0,
             Operator::Join { kind: JoinKind::Inner, conditions, .. } if conditions.is_empty() => {
@@ -104,6 +108,8 @@ impl Pruning {
 /// among tasks, so the call must ask for that order itself.
 fn inherit_order(node: &mut Node) {
     let Operator::Aggregate { calls, .. } = &mut node.operator else { return };
-    let unordered = calls.iter_mut().filter(|(_, call)| depends_on_order(call) && call.order.is_empty() && !call.distinct);
+    let unordered = calls
+        .iter_mut()
+        .filter(|(_, call)| depends_on_order(call) && call.order.is_empty() && !call.distinct);
     unordered.for_each(|(_, call)| call.order = node.inputs[0].order().to_vec());
 }

@@ -65,14 +65,21 @@ pub fn inline(tree: &mut Tree) -> Result<()> {
 /// Scanning a table again costs about as much as reading a spooled copy of it.
 fn is_cheap(node: &Node) -> bool {
     const MAX_OPERATORS: usize = 12;
-    let is_simple = |node: &Node| matches!(node.operator, Operator::Read { .. } | Operator::Filter(_) | Operator::Map(_) | Operator::Union(_));
+    let is_simple = |node: &Node| {
+        matches!(
+            node.operator,
+            Operator::Read { .. } | Operator::Filter(_) | Operator::Map(_) | Operator::Union(_)
+        )
+    };
     node.nodes().all(is_simple) && node.nodes().count() <= MAX_OPERATORS && !node.is_unrepeatable()
 }
 
 fn copy_in(output: &mut Output, copied: &HashMap<SharedId, Output>, tree: &mut Tree) -> Result<()> {
     let mut renamed: HashMap<Column, Column> = HashMap::new();
     output.node = output.node.take().rewrite(&mut |node| match &node.operator {
-        Operator::Read { source: Source::Shared(id), columns } if copied.contains_key(id) && tree.columns.count() <= MAX_COLUMNS => {
+        Operator::Read { source: Source::Shared(id), columns }
+            if copied.contains_key(id) && tree.columns.count() <= MAX_COLUMNS =>
+        {
             let copy = copied[id].copy(&mut tree.columns);
             renamed.extend(columns.iter().map(|&(column, position)| (column, copy.columns[position])));
             copy.node
@@ -80,11 +87,15 @@ fn copy_in(output: &mut Output, copied: &HashMap<SharedId, Output>, tree: &mut T
         _ => node,
     });
     if tree.columns.count() > MAX_COLUMNS {
-        return Err(ErrorKind::TooComplex.with("statement is too large once its common table expressions are expanded"));
+        return Err(ErrorKind::TooComplex
+            .with("statement is too large once its common table expressions are expanded"));
     }
     if !renamed.is_empty() {
         output.node.for_each_operator(&mut |operator| operator.rename(&renamed));
-        output.columns.iter_mut().for_each(|column| *column = renamed.get(column).copied().unwrap_or(*column));
+        output
+            .columns
+            .iter_mut()
+            .for_each(|column| *column = renamed.get(column).copied().unwrap_or(*column));
     }
     Ok(())
 }

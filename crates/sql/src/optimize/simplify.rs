@@ -5,7 +5,9 @@
 
 use arrow::datatypes::DataType;
 use crossdock_expression::fold;
-use crossdock_plan::BinaryOperator::{self, And, Equal, Greater, GreaterOrEqual, Less, LessOrEqual, NotEqual, Or};
+use crossdock_plan::BinaryOperator::{
+    self, And, Equal, Greater, GreaterOrEqual, Less, LessOrEqual, NotEqual, Or,
+};
 use crossdock_plan::{Expression, ExpressionKind, UnaryOperator};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -81,7 +83,9 @@ fn factor(branches: Vec<Expression>) -> Expression {
     if common.is_empty() {
         return scalar::any(branches);
     }
-    let rest = branches.into_iter().map(|branch| scalar::all(branch.into_terms(And).into_iter().filter(|term| !common.contains(term))));
+    let rest = branches
+        .into_iter()
+        .map(|branch| scalar::all(branch.into_terms(And).into_iter().filter(|term| !common.contains(term))));
     let rest = connect(Or, rest.collect::<Vec<_>>().into_iter());
     connect(And, common.into_iter().chain([rest]))
 }
@@ -92,9 +96,10 @@ fn negate(mut predicate: Expression) -> Expression {
         ExpressionKind::Unary(UnaryOperator::Not) => predicate.operands.remove(0),
         ExpressionKind::Unary(UnaryOperator::IsNull) => scalar::is_not_null(predicate.operands.remove(0)),
         ExpressionKind::Unary(UnaryOperator::IsNotNull) => scalar::is_null(predicate.operands.remove(0)),
-        ExpressionKind::Binary(operator @ (And | Or)) => {
-            connect(if operator == And { Or } else { And }, predicate.into_terms(operator).into_iter().map(negate))
-        }
+        ExpressionKind::Binary(operator @ (And | Or)) => connect(
+            if operator == And { Or } else { And },
+            predicate.into_terms(operator).into_iter().map(negate),
+        ),
         ExpressionKind::Binary(operator) => match scalar::negated(operator) {
             Some(opposite) => Expression { kind: ExpressionKind::Binary(opposite), ..predicate },
             None => scalar::not(predicate),
@@ -107,7 +112,9 @@ fn compare(left: Expression, operator: BinaryOperator, right: Expression) -> Exp
     if left.is_null_literal() || right.is_null_literal() {
         return scalar::null(&DataType::Boolean);
     }
-    if let (Some(_), None, Some(mirrored)) = (left.as_literal(), right.as_literal(), scalar::mirrored(operator)) {
+    if let (Some(_), None, Some(mirrored)) =
+        (left.as_literal(), right.as_literal(), scalar::mirrored(operator))
+    {
         return compare(right, mirrored, left);
     }
     if let Some(narrow) = widened(&left)
@@ -123,10 +130,17 @@ fn widened(expression: &Expression) -> Option<&Expression> {
     let ExpressionKind::Cast { .. } = expression.kind else { return None };
     let operand = &expression.operands[0];
     let is_exact = match (&operand.data_type, &expression.data_type) {
-        (DataType::Date32, DataType::Timestamp(..)) | (DataType::Timestamp(..), DataType::Timestamp(..)) => true,
-        (from, to) if from.is_signed_integer() && to.is_signed_integer() => from.primitive_width() < to.primitive_width(),
-        (from, DataType::Decimal128(precision, scale)) => digits(from)
-            .is_some_and(|(from_precision, from_scale)| from_scale <= *scale && from_precision as i8 - from_scale <= *precision as i8 - scale),
+        (DataType::Date32, DataType::Timestamp(..)) | (DataType::Timestamp(..), DataType::Timestamp(..)) => {
+            true
+        }
+        (from, to) if from.is_signed_integer() && to.is_signed_integer() => {
+            from.primitive_width() < to.primitive_width()
+        }
+        (from, DataType::Decimal128(precision, scale)) => {
+            digits(from).is_some_and(|(from_precision, from_scale)| {
+                from_scale <= *scale && from_precision as i8 - from_scale <= *precision as i8 - scale
+            })
+        }
         _ => false,
     };
     is_exact.then_some(operand)
@@ -136,7 +150,8 @@ fn widened(expression: &Expression) -> Option<&Expression> {
 pub fn narrowed(constant: &Expression, data_type: &DataType) -> Option<Expression> {
     constant.as_literal()?;
     let narrow = fold(&scalar::cast(constant.clone(), data_type));
-    (narrow.as_literal().is_some() && fold(&scalar::cast(narrow.clone(), &constant.data_type)) == *constant).then_some(narrow)
+    (narrow.as_literal().is_some() && fold(&scalar::cast(narrow.clone(), &constant.data_type)) == *constant)
+        .then_some(narrow)
 }
 
 fn narrow_list(list: Expression) -> Expression {
@@ -152,7 +167,8 @@ fn narrow_list(list: Expression) -> Expression {
 
 /// `CAST(moment AS DATE) = day` becomes a range of moments.
 fn compare_day(left: &Expression, operator: BinaryOperator, right: &Expression) -> Option<Expression> {
-    let (ExpressionKind::Cast { .. }, ScalarValue::Date32(Some(day))) = (&left.kind, right.as_literal()?) else {
+    let (ExpressionKind::Cast { .. }, ScalarValue::Date32(Some(day))) = (&left.kind, right.as_literal()?)
+    else {
         return None;
     };
     let moment = &left.operands[0];
@@ -160,7 +176,10 @@ fn compare_day(left: &Expression, operator: BinaryOperator, right: &Expression) 
         return None;
     }
     let bound = |operator, days_later: i32| {
-        let midnight = narrowed(&Expression::literal(ScalarValue::Date32(day.checked_add(days_later))), &moment.data_type)?;
+        let midnight = narrowed(
+            &Expression::literal(ScalarValue::Date32(day.checked_add(days_later))),
+            &moment.data_type,
+        )?;
         Some(Expression::predicate(moment.clone(), operator, midnight)).filter(|_| *day < i32::MAX)
     };
     match operator {

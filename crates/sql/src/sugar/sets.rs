@@ -10,11 +10,15 @@ use crate::typing;
 pub fn align(columns: &mut Columns, inputs: Vec<Output>, construct: &str) -> Result<Vec<Output>> {
     let width = inputs[0].columns.len();
     if inputs.iter().any(|input| input.columns.len() != width) {
-        return Err(ErrorKind::Syntax.with(format!("each {construct} query must have the same number of columns")));
+        return Err(
+            ErrorKind::Syntax.with(format!("each {construct} query must have the same number of columns"))
+        );
     }
     let mut values = vec![Vec::new(); inputs.len()];
     for position in 0..width {
-        let unaligned = inputs.iter().map(|input| literal_behind(input, position).unwrap_or(columns.value(input.columns[position])));
+        let unaligned = inputs
+            .iter()
+            .map(|input| literal_behind(input, position).unwrap_or(columns.value(input.columns[position])));
         for (row, value) in values.iter_mut().zip(typing::unify(unaligned.collect(), construct)?) {
             row.push(value);
         }
@@ -31,7 +35,13 @@ pub fn literal_behind(output: &Output, position: usize) -> Option<crossdock_plan
 
 /// `kind` is `Semi` for `INTERSECT` and `Anti` for `EXCEPT`. With `ALL`, the nth copy of a row
 /// matches only the nth copy on the other side.
-pub fn intersect_or_except(columns: &mut Columns, mut left: Output, kind: JoinKind, mut right: Output, all: bool) -> Output {
+pub fn intersect_or_except(
+    columns: &mut Columns,
+    mut left: Output,
+    kind: JoinKind,
+    mut right: Output,
+    all: bool,
+) -> Output {
     let result = left.columns.clone();
     if all {
         for side in [&mut left, &mut right] {

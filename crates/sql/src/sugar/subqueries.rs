@@ -27,15 +27,25 @@ pub fn exists(tree: &mut Tree, input: &mut Node, subquery: Node, conditions: Vec
 ///
 /// It is true if some row compares true, else null if some row compares null. The two questions
 /// are asked separately, so where null counts as false the second is pruned away.
-pub fn any(tree: &mut Tree, input: &mut Node, values: Vec<Expression>, operator: BinaryOperator, subquery: Output) -> Result<Expression> {
+pub fn any(
+    tree: &mut Tree,
+    input: &mut Node,
+    values: Vec<Expression>,
+    operator: BinaryOperator,
+    subquery: Output,
+) -> Result<Expression> {
     if values.len() != subquery.columns.len() {
         let amount = if values.len() < subquery.columns.len() { "many" } else { "few" };
         return Err(ErrorKind::Syntax.with(format!("subquery has too {amount} columns")));
     }
     let values = values.into_iter().map(|value| once(tree, input, value)).collect::<Vec<_>>();
-    let compare = |tree: &Tree, rows: &Output| compare_rows(values.clone(), operator, tree.columns.values(&rows.columns));
+    let compare = |tree: &Tree, rows: &Output| {
+        compare_rows(values.clone(), operator, tree.columns.values(&rows.columns))
+    };
     let (is_true, is_unknown) = match values.as_slice() {
-        [value] if operator != BinaryOperator::Equal => compare_with_extremes(tree, input, value, operator, subquery)?,
+        [value] if operator != BinaryOperator::Equal => {
+            compare_with_extremes(tree, input, value, operator, subquery)?
+        }
         [value] => {
             let [matching, counted] = tree.duplicate(subquery);
             let condition = compare(tree, &matching)?;
@@ -44,8 +54,12 @@ pub fn any(tree: &mut Tree, input: &mut Node, values: Vec<Expression>, operator:
         }
         _ => {
             let [matching, doubtful] = tree.duplicate(subquery);
-            let (matches, may_match) = (compare(tree, &matching)?, scalar::is_null(compare(tree, &doubtful)?));
-            (exists(tree, input, matching.node, vec![matches]), exists(tree, input, doubtful.node, vec![may_match]))
+            let (matches, may_match) =
+                (compare(tree, &matching)?, scalar::is_null(compare(tree, &doubtful)?));
+            (
+                exists(tree, input, matching.node, vec![matches]),
+                exists(tree, input, doubtful.node, vec![may_match]),
+            )
         }
     };
     Ok(scalar::any([is_true, scalar::all([is_unknown, scalar::null(&DataType::Boolean)])]))
@@ -61,7 +75,13 @@ pub fn once(tree: &mut Tree, input: &mut Node, value: Expression) -> Expression 
 }
 
 /// Some row is less than a value if the least one is, so no row need meet every other.
-fn compare_with_extremes(tree: &mut Tree, input: &mut Node, value: &Expression, operator: BinaryOperator, subquery: Output) -> Result<(Expression, Expression)> {
+fn compare_with_extremes(
+    tree: &mut Tree,
+    input: &mut Node,
+    value: &Expression,
+    operator: BinaryOperator,
+    subquery: Output,
+) -> Result<(Expression, Expression)> {
     let functions: &[&str] = match operator {
         BinaryOperator::Less | BinaryOperator::LessOrEqual => &["max"],
         BinaryOperator::Greater | BinaryOperator::GreaterOrEqual => &["min"],
@@ -74,13 +94,21 @@ fn compare_with_extremes(tree: &mut Tree, input: &mut Node, value: &Expression, 
 }
 
 /// Whether comparing `value` with some row gives null, and the result of each of `functions`.
-fn summarize(tree: &mut Tree, input: &mut Node, value: &Expression, subquery: Output, functions: &[&str]) -> Result<(Expression, Vec<Expression>)> {
+fn summarize(
+    tree: &mut Tree,
+    input: &mut Node,
+    value: &Expression,
+    subquery: Output,
+    functions: &[&str],
+) -> Result<(Expression, Vec<Expression>)> {
     let compared = tree.columns.values(&subquery.columns);
-    let mut calls = vec![calls::aggregate_call("count", Vec::new())?, calls::aggregate_call("count", compared.clone())?];
+    let mut calls =
+        vec![calls::aggregate_call("count", Vec::new())?, calls::aggregate_call("count", compared.clone())?];
     for function in functions {
         calls.push(calls::aggregate_call(function, compared.clone())?);
     }
-    let calls: Vec<_> = calls.into_iter().map(|call| (tree.columns.add(call.data_type.clone()), call)).collect();
+    let calls: Vec<_> =
+        calls.into_iter().map(|call| (tree.columns.add(call.data_type.clone()), call)).collect();
     let mut results: Vec<_> = calls.iter().map(|(column, _)| tree.columns.value(*column)).collect();
     *input = input.take().join(JoinKind::Inner, subquery.node.aggregate(&[], calls), Vec::new());
     let (rows, known) = (results.remove(0), results.remove(0));
@@ -90,13 +118,20 @@ fn summarize(tree: &mut Tree, input: &mut Node, value: &Expression, subquery: Ou
 }
 
 /// Compares two rows field by field, the first difference deciding.
-pub fn compare_rows(left: Vec<Expression>, operator: BinaryOperator, right: Vec<Expression>) -> Result<Expression> {
+pub fn compare_rows(
+    left: Vec<Expression>,
+    operator: BinaryOperator,
+    right: Vec<Expression>,
+) -> Result<Expression> {
     use BinaryOperator::*;
     if left.len() != right.len() {
         return Err(ErrorKind::Syntax.with("unequal number of entries in row expressions"));
     }
     let each = |operator| -> Result<Vec<_>> {
-        left.iter().zip(&right).map(|(left, right)| operators::binary(left.clone(), operator, right.clone())).collect()
+        left.iter()
+            .zip(&right)
+            .map(|(left, right)| operators::binary(left.clone(), operator, right.clone()))
+            .collect()
     };
     let strict = match operator {
         Equal | IsNotDistinctFrom => return each(operator).map(scalar::all),

@@ -3,8 +3,8 @@
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::DataType;
 use crossdock_plan::{
-    AggregateCall, Expression, Frame, FrameBound, FrameUnits, JoinKind, Side, SortKey, WindowCall, WindowFunction,
-    schema_of,
+    AggregateCall, Expression, Frame, FrameBound, FrameUnits, JoinKind, Side, SortKey, WindowCall,
+    WindowFunction, schema_of,
 };
 use itertools::Itertools;
 
@@ -16,7 +16,10 @@ impl Node {
         let options = RecordBatchOptions::new().with_row_count(Some(count));
         let rows = RecordBatch::try_new_with_options(schema_of([]), Vec::new(), &options)
             .expect("a batch without columns is valid when it has a row count");
-        Self { operator: Operator::Read { source: Source::Rows(rows), columns: Vec::new() }, inputs: Vec::new() }
+        Self {
+            operator: Operator::Read { source: Source::Rows(rows), columns: Vec::new() },
+            inputs: Vec::new(),
+        }
     }
 
     pub fn under(self, operator: Operator) -> Self {
@@ -52,11 +55,15 @@ impl Node {
         if kind == JoinKind::Right {
             return right.join(JoinKind::Left, self, conditions);
         }
-        Self { operator: Operator::Join { kind, conditions, mark: None, build: Side::Right }, inputs: vec![self, right] }
+        Self {
+            operator: Operator::Join { kind, conditions, mark: None, build: Side::Right },
+            inputs: vec![self, right],
+        }
     }
 
     pub fn mark_join(self, mark: Column, right: Self, conditions: Vec<Expression>) -> Self {
-        let operator = Operator::Join { kind: JoinKind::Mark, conditions, mark: Some(mark), build: Side::Right };
+        let operator =
+            Operator::Join { kind: JoinKind::Mark, conditions, mark: Some(mark), build: Side::Right };
         Self { operator, inputs: vec![self, right] }
     }
 
@@ -76,8 +83,10 @@ impl Columns {
         let mut own = None;
         let mut column_for = |value: Expression| {
             // A column of an enclosing query is a constant here, and cannot serve as a key.
-            let existing = value.identity().filter(|column| own.get_or_insert_with(|| node.defined()).contains(column));
-            let repeated = || added.iter().find(|(_, other)| *other == value && !value.is_volatile()).map(|pair| pair.0);
+            let existing =
+                value.identity().filter(|column| own.get_or_insert_with(|| node.defined()).contains(column));
+            let repeated =
+                || added.iter().find(|(_, other)| *other == value && !value.is_volatile()).map(|pair| pair.0);
             existing.or_else(repeated).unwrap_or_else(|| {
                 let column = self.add(value.data_type.clone());
                 added.push((column, value));
@@ -104,7 +113,12 @@ impl Columns {
 
     pub fn union_columns(&mut self, inputs: &[Output]) -> Vec<(Column, Vec<Column>)> {
         let sources = |position: usize| inputs.iter().map(|input| input.columns[position]).collect();
-        inputs[0].columns.iter().enumerate().map(|(position, &first)| (self.add_like(first), sources(position))).collect()
+        inputs[0]
+            .columns
+            .iter()
+            .enumerate()
+            .map(|(position, &first)| (self.add_like(first), sources(position)))
+            .collect()
     }
 
     /// Numbers the rows of each partition from 1.
@@ -112,17 +126,28 @@ impl Columns {
         self.rank_rows("row_number", node, partition, order)
     }
 
-    pub fn rank_rows(&mut self, function: &str, node: &mut Node, partition: Vec<Column>, order: Vec<SortKey>) -> Column {
+    pub fn rank_rows(
+        &mut self,
+        function: &str,
+        node: &mut Node,
+        partition: Vec<Column>,
+        order: Vec<SortKey>,
+    ) -> Column {
         let function = WindowFunction::Positional {
             function: function.to_owned(),
             arguments: Vec::new(),
             ignore_nulls: false,
             data_type: DataType::Int64,
         };
-        let frame = Frame { units: FrameUnits::Rows, start: FrameBound::Unbounded, end: FrameBound::CurrentRow };
+        let frame =
+            Frame { units: FrameUnits::Rows, start: FrameBound::Unbounded, end: FrameBound::CurrentRow };
         let number = self.add(DataType::Int64);
         let partition = partition.into_iter().unique().collect();
-        *node = node.take().under(Operator::Window { partition, order, calls: vec![(number, WindowCall { function, frame })] });
+        *node = node.take().under(Operator::Window {
+            partition,
+            order,
+            calls: vec![(number, WindowCall { function, frame })],
+        });
         number
     }
 }

@@ -16,7 +16,8 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use crossdock_plan::{
-    AggregateCall, Expression, JoinKind, SharedId, Side, SortKey, TableColumn, TableRef, WindowCall, WindowFunction,
+    AggregateCall, Expression, JoinKind, SharedId, Side, SortKey, TableColumn, TableRef, WindowCall,
+    WindowFunction,
 };
 
 use crate::TableStatistics;
@@ -61,7 +62,10 @@ pub struct StoredTable {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Operator {
     /// A leaf. Each column comes with its position in the source.
-    Read { source: Source, columns: Vec<(Column, usize)> },
+    Read {
+        source: Source,
+        columns: Vec<(Column, usize)>,
+    },
     /// Keeps the rows for which all hold.
     Filter(Vec<Expression>),
     /// Adds columns. They cannot read each other.
@@ -71,16 +75,34 @@ pub enum Operator {
     /// Adds the elements of lists, side by side.
     Unnest(Vec<(Column, Expression)>),
     /// `mark` is there for a `Mark` join alone. `Right` joins are written as `Left`.
-    Join { kind: JoinKind, conditions: Vec<Expression>, mark: Option<Column>, build: Side },
+    Join {
+        kind: JoinKind,
+        conditions: Vec<Expression>,
+        mark: Option<Column>,
+        build: Side,
+    },
     /// The keys keep their identity.
-    Aggregate { keys: Vec<Column>, calls: Vec<(Column, AggregateCall)> },
-    Window { partition: Vec<Column>, order: Vec<SortKey>, calls: Vec<(Column, WindowCall)> },
+    Aggregate {
+        keys: Vec<Column>,
+        calls: Vec<(Column, AggregateCall)>,
+    },
+    Window {
+        partition: Vec<Column>,
+        order: Vec<SortKey>,
+        calls: Vec<(Column, WindowCall)>,
+    },
     Sort(Vec<SortKey>),
-    Limit { skip: u64, fetch: Option<u64> },
+    Limit {
+        skip: u64,
+        fetch: Option<u64>,
+    },
     /// Each column comes with the column of each input that it is made from.
     Union(Vec<(Column, Vec<Column>)>),
     /// Like a union of its two inputs, the seed and the step.
-    Recursion { columns: Vec<(Column, Vec<Column>)>, distinct: bool },
+    Recursion {
+        columns: Vec<(Column, Vec<Column>)>,
+        distinct: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -125,7 +147,9 @@ impl Operator {
                 read.extend(keys);
                 read.extend(calls.iter().flat_map(|(_, call)| sorted(&call.order)));
             }
-            Self::Window { partition, order, .. } => read.extend(partition.iter().copied().chain(sorted(order))),
+            Self::Window { partition, order, .. } => {
+                read.extend(partition.iter().copied().chain(sorted(order)))
+            }
             Self::Sort(keys) => read.extend(sorted(keys)),
             Self::Union(columns) | Self::Recursion { columns, .. } => {
                 read.extend(columns.iter().flat_map(|(_, sources)| sources));
@@ -139,11 +163,14 @@ impl Operator {
     /// Gives a new identity to the columns in `renamed`, where this defines or reads them.
     pub fn rename(&mut self, renamed: &HashMap<Column, Column>) {
         let rename = |column: &mut Column| *column = renamed.get(column).copied().unwrap_or(*column);
-        let rename_key = |key: &mut SortKey| key.column = renamed.get(&Column(key.column)).map_or(key.column, |new| new.0);
+        let rename_key =
+            |key: &mut SortKey| key.column = renamed.get(&Column(key.column)).map_or(key.column, |new| new.0);
         self.expressions_mut().into_iter().for_each(|expression| expression.rename(renamed));
         match self {
             Self::Read { columns, .. } => columns.iter_mut().for_each(|(column, _)| rename(column)),
-            Self::Map(columns) | Self::Unnest(columns) => columns.iter_mut().for_each(|(column, _)| rename(column)),
+            Self::Map(columns) | Self::Unnest(columns) => {
+                columns.iter_mut().for_each(|(column, _)| rename(column))
+            }
             Self::Expand(columns) => columns.iter_mut().for_each(|(column, _)| rename(column)),
             Self::Join { mark, .. } => mark.iter_mut().for_each(rename),
             Self::Aggregate { keys, calls } => {
@@ -159,7 +186,10 @@ impl Operator {
             }
             Self::Sort(keys) => keys.iter_mut().for_each(rename_key),
             Self::Union(columns) | Self::Recursion { columns, .. } => {
-                columns.iter_mut().flat_map(|(column, sources)| sources.iter_mut().chain([column])).for_each(rename);
+                columns
+                    .iter_mut()
+                    .flat_map(|(column, sources)| sources.iter_mut().chain([column]))
+                    .for_each(rename);
             }
             Self::Filter(_) | Self::Limit { .. } => {}
         }
@@ -235,7 +265,9 @@ impl Node {
         let mut visible = match &self.operator {
             Operator::Aggregate { keys, .. } => keys.clone(),
             Operator::Union(_) | Operator::Recursion { .. } => Vec::new(),
-            Operator::Join { kind: JoinKind::Semi | JoinKind::Anti | JoinKind::Mark, .. } => self.inputs[0].visible(),
+            Operator::Join { kind: JoinKind::Semi | JoinKind::Anti | JoinKind::Mark, .. } => {
+                self.inputs[0].visible()
+            }
             _ => self.inputs.iter().flat_map(Node::visible).collect(),
         };
         visible.extend(self.operator.defines());
@@ -254,7 +286,10 @@ impl Node {
     /// The columns that this reads from an enclosing query.
     pub fn free(&self) -> ColumnSet {
         let defined = self.defined();
-        self.nodes().flat_map(|node| node.operator.reads()).filter(|column| !defined.contains(column)).collect()
+        self.nodes()
+            .flat_map(|node| node.operator.reads())
+            .filter(|column| !defined.contains(column))
+            .collect()
     }
 
     /// A copy with columns of its own, and the new identity of each.
@@ -278,10 +313,13 @@ impl Node {
         match &self.operator {
             Operator::Read { source: Source::Rows(rows), .. } => rows.num_rows() == 1,
             Operator::Aggregate { keys, .. } => keys.is_empty(),
-            Operator::Map(_) | Operator::Sort(_) | Operator::Window { .. } | Operator::Limit { skip: 0, fetch: Some(1..) } => {
+            Operator::Map(_)
+            | Operator::Sort(_)
+            | Operator::Window { .. }
+            | Operator::Limit { skip: 0, fetch: Some(1..) } => self.inputs[0].has_exactly_one_row(),
+            Operator::Join { kind: JoinKind::Single | JoinKind::Mark, .. } => {
                 self.inputs[0].has_exactly_one_row()
             }
-            Operator::Join { kind: JoinKind::Single | JoinKind::Mark, .. } => self.inputs[0].has_exactly_one_row(),
             Operator::Join { kind: JoinKind::Inner, conditions, .. } => {
                 conditions.is_empty() && self.inputs.iter().all(Node::has_exactly_one_row)
             }
@@ -291,7 +329,8 @@ impl Node {
 }
 
 pub fn depends_on_order(call: &AggregateCall) -> bool {
-    ["array_agg", "string_agg", "first_value", "last_value", "nth_value", "any_value"].contains(&call.function.as_str())
+    ["array_agg", "string_agg", "first_value", "last_value", "nth_value", "any_value"]
+        .contains(&call.function.as_str())
 }
 
 impl Output {

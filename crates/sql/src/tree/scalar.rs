@@ -103,9 +103,15 @@ impl Scalar for Expression {
     fn as_join_key(&self, left: &ColumnSet) -> Option<(&Self, &Self, bool)> {
         let (first, second, nulls_match) = self.as_equality().filter(|_| !self.is_volatile())?;
         let fits = |(ours, theirs): &(&Self, &Self)| {
-            ours.reads_some_of(left) && ours.reads_only(left) && theirs.reads_any(&|_| true) && !theirs.reads_some_of(left)
+            ours.reads_some_of(left)
+                && ours.reads_only(left)
+                && theirs.reads_any(&|_| true)
+                && !theirs.reads_some_of(left)
         };
-        [(first, second), (second, first)].into_iter().find(fits).map(|(ours, theirs)| (ours, theirs, nulls_match))
+        [(first, second), (second, first)]
+            .into_iter()
+            .find(fits)
+            .map(|(ours, theirs)| (ours, theirs, nulls_match))
     }
 }
 
@@ -130,7 +136,11 @@ pub fn cast(value: Expression, data_type: &DataType) -> Expression {
     if value.data_type == *data_type {
         return value;
     }
-    Expression { kind: ExpressionKind::Cast { null_on_failure: false }, operands: vec![value], data_type: data_type.clone() }
+    Expression {
+        kind: ExpressionKind::Cast { null_on_failure: false },
+        operands: vec![value],
+        data_type: data_type.clone(),
+    }
 }
 
 fn test(operator: UnaryOperator, value: Expression) -> Expression {
@@ -175,11 +185,19 @@ pub fn chain(operator: BinaryOperator, mut terms: Vec<Expression>) -> Expression
 }
 
 pub fn when(condition: Expression, then: Expression, otherwise: Expression) -> Expression {
-    Expression { data_type: then.data_type.clone(), kind: ExpressionKind::Case, operands: vec![condition, then, otherwise] }
+    Expression {
+        data_type: then.data_type.clone(),
+        kind: ExpressionKind::Case,
+        operands: vec![condition, then, otherwise],
+    }
 }
 
 pub fn call(function: &str, operands: Vec<Expression>, data_type: DataType) -> Expression {
-    Expression { kind: ExpressionKind::Call { function: function.to_owned(), volatile: false }, operands, data_type }
+    Expression {
+        kind: ExpressionKind::Call { function: function.to_owned(), volatile: false },
+        operands,
+        data_type,
+    }
 }
 
 pub fn coalesce(value: Expression, fallback: Expression) -> Expression {
@@ -188,7 +206,14 @@ pub fn coalesce(value: Expression, fallback: Expression) -> Expression {
 }
 
 pub fn aggregate(function: &str, arguments: Vec<Expression>, data_type: DataType) -> AggregateCall {
-    AggregateCall { function: function.to_owned(), arguments, filter: None, distinct: false, order: Vec::new(), data_type }
+    AggregateCall {
+        function: function.to_owned(),
+        arguments,
+        filter: None,
+        distinct: false,
+        order: Vec::new(),
+        data_type,
+    }
 }
 
 /// What a call gives for no rows, if that is not null.

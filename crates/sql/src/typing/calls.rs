@@ -33,10 +33,17 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
     let function = functions().scalar.get(name).ok_or_else(|| undefined(name, &arguments))?;
     let operands: Vec<_> = coerce(name, function.as_ref(), arguments)?.iter().map(fold).collect();
     let constants: Vec<_> = operands.iter().map(Expression::as_literal).collect();
-    let field = function.return_field_from_args(ReturnFieldArgs { arg_fields: &fields(&operands), scalar_arguments: &constants });
+    let field = function.return_field_from_args(ReturnFieldArgs {
+        arg_fields: &fields(&operands),
+        scalar_arguments: &constants,
+    });
     let data_type = canonical_type(field.map_err(|error| refused(name, &operands, error))?.data_type());
     let volatile = function.signature().volatility == Volatility::Volatile;
-    Ok(signed(Expression { kind: ExpressionKind::Call { function: function.name().to_owned(), volatile }, operands, data_type }))
+    Ok(signed(Expression {
+        kind: ExpressionKind::Call { function: function.name().to_owned(), volatile },
+        operands,
+        data_type,
+    }))
 }
 
 /// PostgreSQL has no unsigned types.
@@ -54,8 +61,11 @@ pub fn aggregate_call(name: &str, arguments: Vec<Expression>) -> Result<Aggregat
     }
     let function = functions().aggregate.get(name).ok_or_else(|| undefined(name, &arguments))?;
     let arguments: Vec<_> = coerce(name, function.as_ref(), arguments)?.iter().map(fold).collect();
-    let field = function.return_field(&fields(&arguments)).map_err(|error| refused(name, &arguments, error))?;
-    let data_type = if field.data_type().is_unsigned_integer() && !arguments.iter().any(|value| value.data_type.is_unsigned_integer()) {
+    let field =
+        function.return_field(&fields(&arguments)).map_err(|error| refused(name, &arguments, error))?;
+    let data_type = if field.data_type().is_unsigned_integer()
+        && !arguments.iter().any(|value| value.data_type.is_unsigned_integer())
+    {
         DataType::Int64
     } else {
         canonical_type(field.data_type())
@@ -64,7 +74,11 @@ pub fn aggregate_call(name: &str, arguments: Vec<Expression>) -> Result<Aggregat
 }
 
 /// `None` if no window function has this name.
-pub fn positional_call(name: &str, arguments: &[Expression], ignore_nulls: bool) -> Result<Option<WindowFunction>> {
+pub fn positional_call(
+    name: &str,
+    arguments: &[Expression],
+    ignore_nulls: bool,
+) -> Result<Option<WindowFunction>> {
     let count = |value: &Expression| match value.data_type.is_integer() || is_untyped(value) {
         true => convert(value.clone(), &DataType::Int64).map(|count| fold(&count)),
         false => Err(undefined(name, arguments)),
@@ -73,8 +87,12 @@ pub fn positional_call(name: &str, arguments: &[Expression], ignore_nulls: bool)
         ("row_number" | "rank" | "dense_rank", []) => (vec![], DataType::Int64),
         ("percent_rank" | "cume_dist", []) => (vec![], DataType::Float64),
         ("ntile", [tiles]) => (vec![count(tiles)?], DataType::Int64),
-        ("lag" | "lead" | "first_value" | "last_value", [value]) => (vec![value.clone()], value.data_type.clone()),
-        ("lag" | "lead" | "nth_value", [value, offset]) => (vec![value.clone(), count(offset)?], value.data_type.clone()),
+        ("lag" | "lead" | "first_value" | "last_value", [value]) => {
+            (vec![value.clone()], value.data_type.clone())
+        }
+        ("lag" | "lead" | "nth_value", [value, offset]) => {
+            (vec![value.clone(), count(offset)?], value.data_type.clone())
+        }
         ("lag" | "lead", [value, offset, default]) => {
             let mut values = unify(vec![value.clone(), default.clone()], name)?;
             let data_type = values[0].data_type.clone();
@@ -94,13 +112,19 @@ fn fields(arguments: &[Expression]) -> Vec<FieldRef> {
 fn coerce(name: &str, function: &impl UDFCoercionExt, arguments: Vec<Expression>) -> Result<Vec<Expression>> {
     // A literal or parameter without a type is tried as it is, and then as each likely type.
     let as_if = |guess: &DataType| {
-        let typed = arguments.iter().map(|value| if is_untyped(value) { scalar::null(guess) } else { value.clone() });
+        let typed =
+            arguments.iter().map(|value| if is_untyped(value) { scalar::null(guess) } else { value.clone() });
         fields_with_udf(&fields(&typed.collect::<Vec<_>>()), function).ok()
     };
     let guesses = [TEXT, DataType::Float64, DataType::Int64];
-    let wanted = fields_with_udf(&fields(&arguments), function).ok().or_else(|| guesses.iter().find_map(as_if));
+    let wanted =
+        fields_with_udf(&fields(&arguments), function).ok().or_else(|| guesses.iter().find_map(as_if));
     let wanted = wanted.ok_or_else(|| undefined(name, &arguments))?;
-    arguments.into_iter().zip(wanted).map(|(argument, field)| convert(argument, &canonical_type(field.data_type()))).collect()
+    arguments
+        .into_iter()
+        .zip(wanted)
+        .map(|(argument, field)| convert(argument, &canonical_type(field.data_type())))
+        .collect()
 }
 
 pub fn undefined(name: &str, arguments: &[Expression]) -> Error {

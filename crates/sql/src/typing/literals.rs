@@ -14,11 +14,15 @@ pub fn number(written: &str) -> Result<Expression> {
         .or_else(|| exact(&text))
         .or_else(|| text.parse().map(|value| ScalarValue::Float64(Some(value))).ok());
     match value {
-        Some(ScalarValue::Float64(Some(value))) if value.is_infinite() && text.contains(|c: char| c.is_ascii_digit()) => {
+        Some(ScalarValue::Float64(Some(value)))
+            if value.is_infinite() && text.contains(|c: char| c.is_ascii_digit()) =>
+        {
             Err(ErrorKind::OutOfRange.with(format!("{written} is out of range")))
         }
         Some(value) => Ok(Expression::literal(value)),
-        None => Err(ErrorKind::InvalidText.with(format!("invalid input syntax for type numeric: \"{written}\""))),
+        None => {
+            Err(ErrorKind::InvalidText.with(format!("invalid input syntax for type numeric: \"{written}\"")))
+        }
     }
 }
 
@@ -30,7 +34,11 @@ fn exact(text: &str) -> Option<ScalarValue> {
     let unscaled = unscaled.checked_mul(10_i128.checked_pow(scale.min(0).unsigned_abs())?)?;
     let scale = u8::try_from(scale.max(0)).ok()?;
     let precision = scale.max(unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) as u8 + 1);
-    (precision <= DECIMAL128_MAX_PRECISION).then_some(ScalarValue::Decimal128(Some(unscaled), precision, scale as i8))
+    (precision <= DECIMAL128_MAX_PRECISION).then_some(ScalarValue::Decimal128(
+        Some(unscaled),
+        precision,
+        scale as i8,
+    ))
 }
 
 /// A quoted number keeps all its digits, whatever the scale of the decimal beside it.

@@ -46,7 +46,10 @@ pub fn digits(data_type: &DataType) -> Option<(u8, i8)> {
 
 /// Past 38 digits the scale is kept, so a value that does not fit is an error and never rounded.
 pub fn decimal(whole_digits: i32, scale: i8) -> DataType {
-    DataType::Decimal128((whole_digits + i32::from(scale)).clamp(1, DECIMAL128_MAX_PRECISION.into()) as u8, scale)
+    DataType::Decimal128(
+        (whole_digits + i32::from(scale)).clamp(1, DECIMAL128_MAX_PRECISION.into()) as u8,
+        scale,
+    )
 }
 
 pub fn whole_digits((precision, scale): (u8, i8)) -> i32 {
@@ -122,7 +125,8 @@ pub fn convert(value: Expression, data_type: &DataType) -> Result<Expression> {
 pub fn condition(value: Expression, construct: &str) -> Result<Expression> {
     if value.data_type != DataType::Boolean && !is_untyped(&value) {
         let found = type_name(&value.data_type);
-        return Err(ErrorKind::TypeMismatch.with(format!("argument of {construct} must be type boolean, not type {found}")));
+        return Err(ErrorKind::TypeMismatch
+            .with(format!("argument of {construct} must be type boolean, not type {found}")));
     }
     convert(value, &DataType::Boolean)
 }

@@ -22,7 +22,13 @@ pub fn data_type(name: &ast::DataType) -> Result<DataType> {
         Sql::Real | Sql::Float4 | Sql::Float(ExactNumberInfo::Precision(..=24)) => DataType::Float32,
         Sql::Float(_) | Sql::Float8 | Sql::Double(_) | Sql::DoublePrecision => DataType::Float64,
         Sql::Numeric(digits) | Sql::Decimal(digits) | Sql::Dec(digits) => decimal(digits)?,
-        Sql::Text | Sql::String(_) | Sql::Varchar(_) | Sql::CharacterVarying(_) | Sql::CharVarying(_) | Sql::Char(_) | Sql::Character(_) => TEXT,
+        Sql::Text
+        | Sql::String(_)
+        | Sql::Varchar(_)
+        | Sql::CharacterVarying(_)
+        | Sql::CharVarying(_)
+        | Sql::Char(_)
+        | Sql::Character(_) => TEXT,
         Sql::Bytea | Sql::Blob(_) => DataType::BinaryView,
         Sql::Date => DataType::Date32,
         Sql::Time(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => TIME,
@@ -30,7 +36,9 @@ pub fn data_type(name: &ast::DataType) -> Result<DataType> {
         Sql::Timestamp(..) | Sql::Datetime(_) => TIMESTAMP,
         Sql::Interval { .. } => INTERVAL,
         Sql::Array(
-            ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::Qualified(element, _) | ArrayElemTypeDef::AngleBracket(element),
+            ArrayElemTypeDef::SquareBracket(element, _)
+            | ArrayElemTypeDef::Qualified(element, _)
+            | ArrayElemTypeDef::AngleBracket(element),
         ) => list_of(data_type(element)?),
         Sql::Custom(custom, _) => match name_parts(custom).last().map_or("", String::as_str) {
             "text" | "name" | "char" | "bpchar" | "varchar" => TEXT,
@@ -52,7 +60,8 @@ fn decimal(digits: &ExactNumberInfo) -> Result<DataType> {
         ExactNumberInfo::Precision(precision) => (precision, 0),
         ExactNumberInfo::PrecisionAndScale(precision, scale) => (precision, scale),
     };
-    if !(1..=DECIMAL128_MAX_PRECISION.into()).contains(&precision) || !(0..=precision as i64).contains(&scale) {
+    if !(1..=DECIMAL128_MAX_PRECISION.into()).contains(&precision) || !(0..=precision as i64).contains(&scale)
+    {
         return Err(ErrorKind::Unsupported
             .with(format!("type numeric({precision},{scale}) is not supported"))
             .with_hint("The precision may be from 1 to 38, and the scale from 0 to the precision."));

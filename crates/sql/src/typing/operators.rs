@@ -7,7 +7,10 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
 use super::names::type_name;
-use super::{INTERVAL, TEXT, TIMESTAMP, calls, common_type, condition, convert, decimal, digits, is_untyped, literals, unify, whole_digits};
+use super::{
+    INTERVAL, TEXT, TIMESTAMP, calls, common_type, condition, convert, decimal, digits, is_untyped, literals,
+    unify, whole_digits,
+};
 use crate::tree::scalar;
 
 /// PostgreSQL gives a quotient at least 16 significant digits. A column has one scale, so ours
@@ -20,20 +23,31 @@ pub fn binary(left: Expression, operator: BinaryOperator, right: Expression) -> 
     let types = (left.data_type.clone(), right.data_type.clone());
     let result = match operator {
         And | Or => {
-            return Ok(Expression::predicate(condition(left, symbol(operator))?, operator, condition(right, symbol(operator))?));
+            return Ok(Expression::predicate(
+                condition(left, symbol(operator))?,
+                operator,
+                condition(right, symbol(operator))?,
+            ));
         }
         Add | Subtract | Multiply | Divide | Remainder => arithmetic(left, operator, right),
         Concatenate => concatenate(left, right),
-        BitwiseAnd | BitwiseOr | BitwiseXor | ShiftLeft | ShiftRight => {
-            unify(vec![left, right], "").and_then(|operands| match operands[0].data_type.clone() {
-                data_type if data_type.is_integer() => Ok(Expression { kind: ExpressionKind::Binary(operator), operands, data_type }),
+        BitwiseAnd | BitwiseOr | BitwiseXor | ShiftLeft | ShiftRight => unify(vec![left, right], "")
+            .and_then(|operands| match operands[0].data_type.clone() {
+                data_type if data_type.is_integer() => {
+                    Ok(Expression { kind: ExpressionKind::Binary(operator), operands, data_type })
+                }
                 _ => Err(mismatch()),
-            })
-        }
-        _ => comparable(vec![left, right]).map(|operands| Expression { kind: ExpressionKind::Binary(operator), operands, data_type: DataType::Boolean }),
+            }),
+        _ => comparable(vec![left, right]).map(|operands| Expression {
+            kind: ExpressionKind::Binary(operator),
+            operands,
+            data_type: DataType::Boolean,
+        }),
     };
     result.map_err(|error| match error.kind {
-        ErrorKind::TypeMismatch => undefined(format!("{} {} {}", type_name(&types.0), symbol(operator), type_name(&types.1))),
+        ErrorKind::TypeMismatch => {
+            undefined(format!("{} {} {}", type_name(&types.0), symbol(operator), type_name(&types.1)))
+        }
         _ => error,
     })
 }
@@ -43,7 +57,9 @@ fn mismatch() -> Error {
 }
 
 fn undefined(operation: String) -> Error {
-    ErrorKind::UndefinedFunction.with(format!("operator does not exist: {operation}")).with_hint("You might need to add explicit type casts.")
+    ErrorKind::UndefinedFunction
+        .with(format!("operator does not exist: {operation}"))
+        .with_hint("You might need to add explicit type casts.")
 }
 
 fn comparable(operands: Vec<Expression>) -> Result<Vec<Expression>> {
@@ -55,12 +71,20 @@ fn comparable(operands: Vec<Expression>) -> Result<Vec<Expression>> {
 }
 
 pub fn in_list(operands: Vec<Expression>) -> Result<Expression> {
-    Ok(Expression { kind: ExpressionKind::InList, operands: comparable(operands)?, data_type: DataType::Boolean })
+    Ok(Expression {
+        kind: ExpressionKind::InList,
+        operands: comparable(operands)?,
+        data_type: DataType::Boolean,
+    })
 }
 
 pub fn like(text: Expression, pattern: Expression, ignore_case: bool) -> Result<Expression> {
     if [&text, &pattern].iter().any(|operand| operand.data_type != TEXT && !is_untyped(operand)) {
-        return Err(undefined(format!("{} LIKE {}", type_name(&text.data_type), type_name(&pattern.data_type))));
+        return Err(undefined(format!(
+            "{} LIKE {}",
+            type_name(&text.data_type),
+            type_name(&pattern.data_type)
+        )));
     }
     let operands = vec![convert(text, &TEXT)?, convert(pattern, &TEXT)?];
     Ok(Expression { kind: ExpressionKind::Like { ignore_case }, operands, data_type: DataType::Boolean })
@@ -72,7 +96,11 @@ pub fn negate(value: Expression) -> Result<Expression> {
         data_type if data_type.is_numeric() || *data_type == INTERVAL => value,
         data_type => return Err(undefined(format!("- {}", type_name(data_type)))),
     };
-    Ok(Expression { kind: ExpressionKind::Unary(UnaryOperator::Negate), data_type: value.data_type.clone(), operands: vec![value] })
+    Ok(Expression {
+        kind: ExpressionKind::Unary(UnaryOperator::Negate),
+        data_type: value.data_type.clone(),
+        operands: vec![value],
+    })
 }
 
 pub fn case(branches: Vec<(Expression, Expression)>, otherwise: Option<Expression>) -> Result<Expression> {
@@ -89,7 +117,12 @@ pub fn case(branches: Vec<(Expression, Expression)>, otherwise: Option<Expressio
     Ok(Expression { kind: ExpressionKind::Case, operands, data_type })
 }
 
-fn operation(left: Expression, operator: BinaryOperator, right: Expression, data_type: DataType) -> Expression {
+fn operation(
+    left: Expression,
+    operator: BinaryOperator,
+    right: Expression,
+    data_type: DataType,
+) -> Expression {
     Expression { kind: ExpressionKind::Binary(operator), operands: vec![left, right], data_type }
 }
 
@@ -101,8 +134,14 @@ fn arithmetic(mut left: Expression, operator: BinaryOperator, mut right: Express
         [&mut left, &mut right].into_iter().try_for_each(literals::read_as_number)?;
         if let (Some(left_digits), Some(right_digits)) = (digits(&left.data_type), digits(&right.data_type)) {
             let data_type = decimal_result(left_digits, operator, right_digits);
-            let as_decimal = |value, (precision, scale)| scalar::cast(value, &DataType::Decimal128(precision, scale));
-            return Ok(operation(as_decimal(left, left_digits), operator, as_decimal(right, right_digits), data_type));
+            let as_decimal =
+                |value, (precision, scale)| scalar::cast(value, &DataType::Decimal128(precision, scale));
+            return Ok(operation(
+                as_decimal(left, left_digits),
+                operator,
+                as_decimal(right, right_digits),
+                data_type,
+            ));
         }
     }
     if left.data_type == DataType::Null && right.data_type == DataType::Null {
@@ -110,13 +149,20 @@ fn arithmetic(mut left: Expression, operator: BinaryOperator, mut right: Express
     }
     let operands = unify(vec![left, right], "")?;
     let data_type = operands[0].data_type.clone();
-    if data_type.is_numeric() { Ok(Expression { kind: ExpressionKind::Binary(operator), operands, data_type }) } else { Err(mismatch()) }
+    if data_type.is_numeric() {
+        Ok(Expression { kind: ExpressionKind::Binary(operator), operands, data_type })
+    } else {
+        Err(mismatch())
+    }
 }
 
 fn decimal_result(left: (u8, i8), operator: BinaryOperator, right: (u8, i8)) -> DataType {
     let scale = left.1.max(right.1);
     match operator {
-        Multiply => decimal(whole_digits(left) + whole_digits(right), (left.1 + right.1).min(scale.max(MAX_PRODUCT_SCALE))),
+        Multiply => decimal(
+            whole_digits(left) + whole_digits(right),
+            (left.1 + right.1).min(scale.max(MAX_PRODUCT_SCALE)),
+        ),
         Divide => DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale.max(QUOTIENT_SCALE)),
         _ => decimal(whole_digits(left).max(whole_digits(right)) + 1, scale),
     }
@@ -143,11 +189,19 @@ fn temporal(left: Expression, operator: BinaryOperator, right: Expression) -> Re
     }
     let days = |value| scalar::cast(value, &Int32);
     Ok(match (left.data_type.clone(), operator, right.data_type.clone()) {
-        (Date32, Add | Subtract, count) if count.is_integer() => scalar::cast(operation(days(left), operator, days(right), Int32), &Date32),
+        (Date32, Add | Subtract, count) if count.is_integer() => {
+            scalar::cast(operation(days(left), operator, days(right), Int32), &Date32)
+        }
         (Date32, Subtract, Date32) => operation(days(left), operator, days(right), Int32),
-        (Date32, Add | Subtract, Interval(_)) => operation(scalar::cast(left, &TIMESTAMP), operator, right, TIMESTAMP),
-        (moment @ (Timestamp(..) | Time64(_) | Interval(_)), Add | Subtract, Interval(_)) => operation(left, operator, right, moment),
-        (Interval(_), Multiply | Divide, factor) if factor.is_numeric() => operation(left, operator, scalar::cast(right, &Float64), INTERVAL),
+        (Date32, Add | Subtract, Interval(_)) => {
+            operation(scalar::cast(left, &TIMESTAMP), operator, right, TIMESTAMP)
+        }
+        (moment @ (Timestamp(..) | Time64(_) | Interval(_)), Add | Subtract, Interval(_)) => {
+            operation(left, operator, right, moment)
+        }
+        (Interval(_), Multiply | Divide, factor) if factor.is_numeric() => {
+            operation(left, operator, scalar::cast(right, &Float64), INTERVAL)
+        }
         (later, Subtract, earlier) => {
             let common = common_type(&later, &earlier).ok_or_else(mismatch)?;
             operation(scalar::cast(left, &common), operator, scalar::cast(right, &common), INTERVAL)
