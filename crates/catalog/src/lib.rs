@@ -1,110 +1,144 @@
-//! Tables, their versions and their files.
+//! Tables, their versions and their files, kept in the store as Apache Iceberg.
+//!
+//! One root document names every table's current metadata, and changes only by compare-and-swap.
+//! It also holds the coordinator's epoch, so taking over and committing are the same kind of write,
+//! and a coordinator that has been replaced can commit nothing. Everything else is written once,
+//! under a fresh name, and cached by that name. This crate knows nothing of queries.
+
+mod append;
+mod files;
+mod fit;
+mod manifest;
+mod root;
+mod stores;
+mod sweep;
+mod table;
+mod types;
+mod version;
 
 use std::sync::Arc;
 
-use crossdock_plan::{FileSplit, Scan, TableColumn, TableRef};
-use crossdock_protocol::{ClusterId, Epoch, ErrorKind, Result};
+pub use append::{Append, NewColumn, TableDefinition};
+use crossdock_datafile::{Cache, Reader};
+use crossdock_plan::TableRef;
+use crossdock_protocol::{ClusterId, Epoch, Result};
+use crossdock_resources::AbortOnDropHandle;
 use crossdock_storage::Storage;
-use datafusion_common::ScalarValue;
+use files::Files;
+use root::{Entry, Ledger};
+pub use table::{ColumnStatistics, Table, TableStatistics};
+use version::Version;
 
 pub const DEFAULT_SCHEMA: &str = "public";
 
+const VERSION_CACHE_BYTES: usize = 128 << 20;
+/// Only the part of a reader's cache that is for footers is used here.
+const READER_CACHE_BYTES: usize = 512 << 20;
+
 /// A cheap handle; clones share everything.
 #[derive(Clone)]
-pub struct Catalog {}
+pub struct Catalog {
+    shared: Arc<Shared>,
+    _sweeper: Arc<AbortOnDropHandle<()>>,
+}
+
+struct Shared {
+    ledger: Ledger,
+    files: Files,
+    /// By metadata file, and by the version asked for.
+    versions: Cache<(String, Option<i64>), Arc<Version>>,
+    /// Held from reading a table's metadata to replacing it, so that commits queue rather than race.
+    table_commits: tokio::sync::Mutex<()>,
+    writers: sweep::Writers,
+}
 
 impl Catalog {
     /// Takes the next epoch, after which no earlier coordinator can commit. Stores that are not
     /// those of the `remembered` cluster are refused with `Configuration`.
-    pub async fn open(_storage: Storage, _remembered: Option<ClusterId>) -> Result<Self> {
-        Ok(Self {})
+    pub async fn open(storage: Storage, remembered: Option<ClusterId>) -> Result<Self> {
+        let shared = Arc::new(Shared {
+            ledger: Ledger::take_over(&storage, remembered).await?,
+            files: Files::new(storage.clone(), Reader::new(storage, READER_CACHE_BYTES)),
+            versions: Cache::new(VERSION_CACHE_BYTES, |version| version.memory_bytes()),
+            table_commits: tokio::sync::Mutex::default(),
+            writers: sweep::Writers::default(),
+        });
+        let sweeper = crossdock_resources::spawn(sweep::run(shared.clone()));
+        Ok(Self { shared, _sweeper: Arc::new(sweeper) })
     }
 
     pub fn epoch(&self) -> Epoch {
-        Epoch(1)
+        self.shared.ledger.root().epoch
     }
 
     pub fn cluster(&self) -> ClusterId {
-        ClusterId(uuid::Uuid::nil())
+        self.shared.ledger.root().cluster
     }
 
     /// Fails with `Superseded` if another coordinator has opened the catalog, and with
     /// `Configuration` if a store has lost its data.
     pub async fn confirm_current(&self) -> Result<()> {
-        Ok(())
+        self.shared.ledger.confirm_current().await?;
+        stores::check(&self.shared.files.storage, self.cluster()).await
     }
 
     /// A small value that is kept with the catalog, from memory.
-    pub fn value(&self, _key: &str) -> Option<String> {
-        None
+    pub fn value(&self, key: &str) -> Option<String> {
+        self.shared.ledger.root().values.get(key).cloned()
     }
 
     /// Durably replaces a value by what `change` makes of it. `change` may run more than once.
     pub async fn update_value(
         &self,
-        _key: &str,
-        _change: impl Fn(Option<&str>) -> Result<String> + Send + Sync,
+        key: &str,
+        change: impl Fn(Option<&str>) -> Result<String> + Send + Sync,
     ) -> Result<()> {
-        Err(ErrorKind::Unsupported.with("the catalog is not built yet"))
+        let commit = self.shared.ledger.commit(|root| {
+            let value = change(root.values.get(key).map(String::as_str))?;
+            root.values.insert(key.to_owned(), value);
+            Ok(())
+        });
+        commit.await
     }
 
     pub fn schemas(&self) -> Vec<String> {
-        vec![DEFAULT_SCHEMA.into()]
+        self.shared.ledger.root().schemas.keys().cloned().collect()
     }
 
     pub fn tables(&self) -> Vec<TableRef> {
-        Vec::new()
+        self.names(|entry| matches!(entry, Entry::Table(_)))
     }
 
     pub fn views(&self) -> Vec<TableRef> {
-        Vec::new()
+        self.names(|entry| matches!(entry, Entry::View(_)))
     }
 
     /// A view's query.
-    pub fn view(&self, _name: &TableRef) -> Option<String> {
-        None
+    pub fn view(&self, name: &TableRef) -> Option<String> {
+        match self.shared.ledger.root().entry(name)? {
+            Entry::View(query) => Some(query.clone()),
+            Entry::Table(_) => None,
+        }
     }
 
-    /// One version of a table, whose files last for as long as the result is held.
-    pub async fn pin(&self, _name: &TableRef) -> Result<Option<Arc<Table>>> {
-        Ok(None)
-    }
-}
-
-pub struct Table {
-    columns: Vec<TableColumn>,
-    statistics: TableStatistics,
-}
-
-/// Estimates for planning. No answer may depend on them.
-#[derive(Clone, Debug)]
-pub struct TableStatistics {
-    pub rows: u64,
-    pub files: u64,
-    pub bytes: u64,
-    pub columns: Vec<ColumnStatistics>,
-}
-
-#[derive(Clone, Debug)]
-pub struct ColumnStatistics {
-    pub min: Option<ScalarValue>,
-    pub max: Option<ScalarValue>,
-    pub nulls: Option<u64>,
-    /// As stored, so compressed.
-    pub bytes: u64,
-}
-
-impl Table {
-    pub fn columns(&self) -> &[TableColumn] {
-        &self.columns
+    /// One version of a table, whose files last for as long as the result is held. It is never
+    /// older than a commit that has returned.
+    pub async fn pin(&self, name: &TableRef) -> Result<Option<Arc<Table>>> {
+        let Some(pointer) = self.shared.ledger.root().table(name).cloned() else {
+            return Ok(None);
+        };
+        let load = async { Version::load(&self.shared.files, &pointer.metadata, name.version).await.map(Arc::new) };
+        let version = self.shared.versions.get_or_load((pointer.metadata.clone(), name.version), load).await;
+        let version = version.map_err(|error| error.context(format_args!("table {}", root::quoted(name))))?;
+        Ok(Some(Arc::new(Table { version, files: self.shared.files.clone(), _pointer: pointer })))
     }
 
-    pub fn statistics(&self) -> &TableStatistics {
-        &self.statistics
-    }
-
-    /// The parts of files that may hold rows for `scan`.
-    pub async fn splits(&self, _scan: &Scan) -> Result<Vec<FileSplit>> {
-        Ok(Vec::new())
+    fn names(&self, wanted: impl Fn(&Entry) -> bool) -> Vec<TableRef> {
+        let root = self.shared.ledger.root();
+        let names = root.schemas.iter().flat_map(|(schema, entries)| {
+            let entries = entries.iter().filter(|(_, entry)| wanted(entry));
+            entries.map(|(name, _)| TableRef { schema: schema.clone(), name: name.clone(), version: None })
+        });
+        names.collect()
     }
 }

@@ -1,33 +1,62 @@
 //! Reads and writes a table's Parquet files.
+//!
+//! A scan skips what the files' statistics rule out, fetches the rest in windows of bounded size,
+//! and decodes a column only for the rows that have passed the filters so far. Files never change,
+//! so whatever is cached by path stays right. This crate does not know which files make a table.
 
+mod cache;
+mod footer;
+pub mod prune;
+mod scan;
+mod write;
+
+use std::ops::Range;
 use std::sync::Arc;
 
-use crossdock_plan::{Batches, FileSplit, KeyFilter, Scan, WriteTarget};
-use crossdock_protocol::{AttemptId, ErrorKind, Result};
+use bytes::Bytes;
+pub use cache::Cache;
+use crossdock_plan::{Batches, FileSplit, KeyFilter, Scan};
+use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
+pub use footer::Footer;
+pub use write::write;
+
+/// A file and a part of it.
+type Window = (Arc<str>, Range<u64>);
 
 /// One for each process. Clones share their caches.
 #[derive(Clone)]
-pub struct Reader {}
-
-impl Reader {
-    pub fn new(_storage: Storage, _cache_bytes: usize) -> Self {
-        Self {}
-    }
-
-    /// Each key filter names a column of the scan's output.
-    pub fn scan(
-        &self,
-        _scan: &Scan,
-        _splits: Vec<FileSplit>,
-        _key_filters: Vec<(usize, Arc<dyn KeyFilter>)>,
-        _resources: Resources,
-    ) -> Result<Batches> {
-        Err(ErrorKind::Unsupported.with("scans are not built yet"))
-    }
+pub struct Reader {
+    storage: Storage,
+    footers: Arc<Cache<Arc<str>, Arc<Footer>>>,
+    windows: Arc<Cache<Window, Bytes>>,
 }
 
-pub fn write(_: Batches, _: &WriteTarget, _: AttemptId, _: Storage, _: Resources) -> Result<Batches> {
-    Err(ErrorKind::Unsupported.with("writes are not built yet"))
+impl Reader {
+    /// The caches together hold at most `cache_bytes`.
+    pub fn new(storage: Storage, cache_bytes: usize) -> Self {
+        let footer_bytes = cache_bytes / 4;
+        Self {
+            storage,
+            footers: Arc::new(Cache::new(footer_bytes, |footer| footer.memory_bytes())),
+            windows: Arc::new(Cache::new(cache_bytes - footer_bytes, Bytes::len)),
+        }
+    }
+
+    pub async fn footer(&self, path: &Arc<str>, file_bytes: u64) -> Result<Arc<Footer>> {
+        let read = async { Footer::read(&self.storage, path.clone(), file_bytes).await.map(Arc::new) };
+        self.footers.get_or_load(path.clone(), read).await
+    }
+
+    /// Each key filter names a column of the scan's output. There is no I/O before the first pull.
+    pub fn scan(
+        &self,
+        scan: &Scan,
+        splits: Vec<FileSplit>,
+        key_filters: Vec<(usize, Arc<dyn KeyFilter>)>,
+        resources: Resources,
+    ) -> Result<Batches> {
+        Ok(Box::new(scan::Scanner::new(self.clone(), scan, splits, key_filters, resources)?))
+    }
 }

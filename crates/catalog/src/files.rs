@@ -1,0 +1,112 @@
+//! Iceberg's metadata files, read from and written to the store.
+//!
+//! The `iceberg` crate encodes them in memory, and never touches the store itself.
+
+use std::sync::Arc;
+
+use crossdock_datafile::{Cache, Reader};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_storage::Storage;
+use iceberg::io::FileIO;
+use iceberg::spec::{
+    DataFile, FormatVersion, ManifestFile, ManifestList, ManifestListWriter, ManifestWriterBuilder, PartitionSpec, SchemaRef,
+    Snapshot, TableMetadata,
+};
+use uuid::Uuid;
+
+use crate::manifest::Manifest;
+
+const MANIFEST_CACHE_BYTES: usize = 1 << 30;
+
+#[derive(Clone)]
+pub(crate) struct Files {
+    pub storage: Storage,
+    pub reader: Reader,
+    manifests: Arc<Cache<String, Arc<Manifest>>>,
+}
+
+impl Files {
+    pub fn new(storage: Storage, reader: Reader) -> Self {
+        let manifests = Cache::new(MANIFEST_CACHE_BYTES, |manifest: &Arc<Manifest>| manifest.memory_bytes());
+        Self { storage, reader, manifests: Arc::new(manifests) }
+    }
+
+    pub async fn metadata(&self, path: &str) -> Result<TableMetadata> {
+        serde_json::from_slice(&self.storage.get(path).await?).map_err(|error| damaged(path, error))
+    }
+
+    /// Returns the new file's path.
+    pub async fn write_metadata(&self, folder: &str, metadata: &TableMetadata) -> Result<String> {
+        let path = format!("{folder}/{:05}-{}.metadata.json", metadata.last_sequence_number(), Uuid::new_v4());
+        let bytes = serde_json::to_vec(metadata).map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
+        self.storage.put(&path, bytes.into()).await?;
+        Ok(path)
+    }
+
+    pub async fn manifest_list(&self, snapshot: &Snapshot, format: FormatVersion) -> Result<Vec<ManifestFile>> {
+        let path = path_of(&self.storage, snapshot.manifest_list())?;
+        let list = ManifestList::parse_with_version(&self.storage.get(path).await?, format);
+        Ok(list.map_err(|error| damaged(path, error))?.consume_entries().into_iter().collect())
+    }
+
+    pub async fn write_manifest_list(&self, snapshot: &Snapshot, manifests: Vec<ManifestFile>) -> Result<()> {
+        let (memory, url) = (FileIO::new_with_memory(), snapshot.manifest_list());
+        let encode = async {
+            let output = memory.new_output(url)?.writer().await?;
+            let (id, parent) = (snapshot.snapshot_id(), snapshot.parent_snapshot_id());
+            let mut writer = ManifestListWriter::v2(output, id, parent, snapshot.sequence_number());
+            writer.add_manifests(manifests.into_iter())?;
+            writer.close().await?;
+            memory.new_input(url)?.read().await
+        };
+        self.storage.put(path_of(&self.storage, url)?, encode.await.map_err(refused)?).await
+    }
+
+    pub async fn manifest(&self, url: &str) -> Result<Arc<Manifest>> {
+        let load = async {
+            let path = path_of(&self.storage, url)?;
+            let (bytes, storage) = (self.storage.get(path).await?, self.storage.clone());
+            let decoded = tokio::task::spawn_blocking(move || Manifest::decode(&bytes, &storage)).await;
+            let decoded = decoded.map_err(|error| damaged(path, error))?;
+            decoded.map(Arc::new).map_err(|error| error.context(format_args!("manifest {path}")))
+        };
+        self.manifests.get_or_load(url.to_owned(), load).await
+    }
+
+    /// Its files take their sequence number from whichever snapshot adds it.
+    pub async fn write_manifest(
+        &self,
+        folder: &str,
+        snapshot_id: i64,
+        schema: &SchemaRef,
+        spec: &PartitionSpec,
+        files: Vec<DataFile>,
+    ) -> Result<ManifestFile> {
+        let path = format!("{folder}/manifest-{}.avro", Uuid::new_v4());
+        let (memory, url) = (FileIO::new_with_memory(), self.storage.url_of(&path));
+        let builder = ManifestWriterBuilder::new(memory.new_output(&url).map_err(refused)?, Some(snapshot_id), schema.clone(), spec.clone());
+        let runtime = tokio::runtime::Handle::current();
+        let encode = async move {
+            let mut writer = builder.build_v2_data();
+            files.into_iter().try_for_each(|file| writer.add_file(file, -1))?;
+            Ok((writer.write_manifest_file().await?, memory.new_input(&url)?.read().await?))
+        };
+        let encoded = tokio::task::spawn_blocking(move || runtime.block_on(encode)).await;
+        let (manifest, bytes) = encoded.map_err(|error| ErrorKind::Internal.with(error.to_string()))?.map_err(refused)?;
+        self.storage.put(&path, bytes).await?;
+        Ok(manifest)
+    }
+}
+
+pub(crate) fn path_of<'a>(storage: &Storage, url: &'a str) -> Result<&'a str> {
+    storage.path_of(url).ok_or_else(|| ErrorKind::Unsupported.with(format!("{url} lies outside the cluster's store")))
+}
+
+/// For a change that Iceberg's rules do not allow.
+pub(crate) fn refused(error: iceberg::Error) -> Error {
+    ErrorKind::InvalidArgument.with(error.message())
+}
+
+fn damaged(path: &str, error: impl std::fmt::Display) -> Error {
+    ErrorKind::Corrupt.with(format!("{path} is damaged: {error}"))
+}

@@ -1,0 +1,94 @@
+//! Checks that a Parquet file fits a table, and describes it for a manifest.
+
+use std::collections::HashMap;
+
+use arrow::datatypes::DataType;
+use crossdock_datafile::Footer;
+use crossdock_plan::TableColumn;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use datafusion_common::ScalarValue;
+use iceberg::spec::{DataContentType, DataFile, DataFileBuilder, DataFileFormat, Schema, Struct};
+
+use crate::types::{from_iceberg, to_datum, to_iceberg};
+
+/// Longer bounds are left out of manifests, which hold two for every column of every file.
+const LONGEST_BOUND_BYTES: usize = 64;
+
+/// The file must have exactly the table's columns, in any order, each of the same or a narrower type.
+pub(crate) fn check(footer: &Footer, schema: &Schema, columns: &[TableColumn]) -> Result<()> {
+    let fields = footer.fields();
+    for (index, field) in fields.iter().enumerate() {
+        let name = field.name();
+        let column = columns.iter().find(|column| column.name == *name || column.stored_names.contains(name));
+        let column = column.ok_or_else(|| misfit(format!("the table has no column \"{name}\"")))?;
+        if footer.locate(column) != Some(index) {
+            return Err(misfit(match footer.field_id(index) {
+                Some(id) => format!("column \"{name}\" has field id {id} in the file and {} in the table", column.field_id),
+                None => format!("column \"{name}\" cannot be told apart from another"),
+            }));
+        }
+        let stored = to_iceberg(field.data_type(), &mut 0).map_err(|error| error.context(format_args!("column \"{name}\"")))?;
+        let declared = schema.field_by_id(column.field_id).ok_or_else(|| ErrorKind::Internal.with("a column has no field"))?;
+        if !field.data_type().is_null() && !widens(&from_iceberg(&stored)?, &column.data_type) {
+            return Err(misfit(format!("column \"{name}\" is {stored} in the file and {} in the table", declared.field_type)));
+        }
+        if declared.required && field.is_nullable() && footer.rows() > 0 && footer.nulls_of(index) != Some(0) {
+            return Err(misfit(format!("column \"{name}\" is NOT NULL, and the file may hold nulls in it")));
+        }
+    }
+    match columns.iter().find(|column| footer.locate(column).is_none()) {
+        Some(column) => Err(misfit(format!("the file has no column \"{}\"", column.name))),
+        None => Ok(()),
+    }
+}
+
+/// Iceberg's promotions, which every reader knows.
+fn widens(from: &DataType, to: &DataType) -> bool {
+    match (from, to) {
+        (DataType::Int32, DataType::Int64) | (DataType::Float32, DataType::Float64) => true,
+        (DataType::Decimal128(precision, scale), DataType::Decimal128(wider, same)) => precision <= wider && scale == same,
+        _ => from == to,
+    }
+}
+
+fn misfit(reason: String) -> Error {
+    ErrorKind::TypeMismatch.with(format!("the schema does not fit: {reason}"))
+}
+
+pub(crate) fn describe(footer: &Footer, url: String, schema: &Schema, columns: &[TableColumn], partition: Struct) -> Result<DataFile> {
+    let (mut sizes, mut values, mut nulls, mut nans) = (HashMap::new(), HashMap::new(), HashMap::new(), HashMap::new());
+    let (mut lower, mut upper) = (HashMap::new(), HashMap::new());
+    for (column, declared) in columns.iter().zip(schema.as_struct().fields()) {
+        let Some(field) = footer.locate(column).filter(|_| declared.field_type.is_primitive()) else {
+            continue;
+        };
+        let (id, bounds) = (column.field_id, footer.bounds(column).merged());
+        sizes.insert(id, footer.bytes_of(field));
+        values.insert(id, footer.rows());
+        nulls.extend(footer.nulls_of(field).map(|count| (id, count)));
+        let datum = |bound: Option<ScalarValue>| {
+            let is_short = |bound: &ScalarValue| bound.size() <= size_of::<ScalarValue>() + LONGEST_BOUND_BYTES;
+            Some((id, to_datum(&bound.filter(is_short)?, &declared.field_type)?))
+        };
+        lower.extend(datum(bounds.least().map(below_zero)));
+        upper.extend(datum(bounds.greatest()));
+        // A float column has a greatest value only if it is known to hold no NaN.
+        if column.data_type.is_floating() && upper.contains_key(&id) {
+            nans.insert(id, 0);
+        }
+    }
+    let mut file = DataFileBuilder::default();
+    file.content(DataContentType::Data).file_path(url).file_format(DataFileFormat::Parquet).partition(partition);
+    file.record_count(footer.rows()).file_size_in_bytes(footer.file_bytes).column_sizes(sizes);
+    file.value_counts(values).null_value_counts(nulls).nan_value_counts(nans).lower_bounds(lower).upper_bounds(upper);
+    file.build().map_err(|error| ErrorKind::Internal.with(error.to_string()))
+}
+
+/// To Iceberg, unlike to us, -0.0 is less than 0.0.
+fn below_zero(least: ScalarValue) -> ScalarValue {
+    match least {
+        ScalarValue::Float32(Some(0.0)) => ScalarValue::Float32(Some(-0.0)),
+        ScalarValue::Float64(Some(0.0)) => ScalarValue::Float64(Some(-0.0)),
+        other => other,
+    }
+}

@@ -1,0 +1,283 @@
+//! The root document, and the only code that changes it.
+//!
+//! Every change is a compare-and-swap against the version that this coordinator last saw. A
+//! successor's first act is such a change, so nothing that an older coordinator sends can land after
+//! it, however long that one was paused or its request was delayed.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use crossdock_plan::TableRef;
+use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, Result};
+use crossdock_storage::{Storage, Version};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::sweep::Chore;
+use crate::{DEFAULT_SCHEMA, stores};
+
+/// On the first store, whichever way other objects are spread.
+const PATH: &str = "catalog/root.json";
+const FORMAT: u32 = 1;
+/// A swap loses only to a rival that is starting too, or to a late write of our own.
+const TRIES: usize = 8;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Root {
+    format: u32,
+    pub cluster: ClusterId,
+    /// Zero until every store has been marked as this cluster's.
+    pub epoch: Epoch,
+    pub revision: u64,
+    /// Names the last commit, so that its author can tell whether a write landed. A successor leaves it.
+    commit: Uuid,
+    /// Makes rivals' documents differ even when they take the same epoch from the same root.
+    coordinator: Uuid,
+    pub schemas: BTreeMap<String, BTreeMap<String, Entry>>,
+    pub values: BTreeMap<String, String>,
+    /// Where there may be files to delete, by path.
+    pub chores: BTreeMap<String, Chore>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Entry {
+    Table(Arc<Pointer>),
+    View(String),
+}
+
+/// Whoever holds one keeps the files of that version from being swept.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pointer {
+    /// No other table ever has the same one.
+    pub folder: String,
+    pub metadata: String,
+    /// The root's revision when this pointer was set.
+    pub revision: u64,
+}
+
+impl Root {
+    fn first() -> Self {
+        Self {
+            format: FORMAT,
+            cluster: ClusterId(Uuid::new_v4()),
+            epoch: Epoch(0),
+            revision: 0,
+            commit: Uuid::nil(),
+            coordinator: Uuid::nil(),
+            schemas: BTreeMap::from([(DEFAULT_SCHEMA.to_owned(), BTreeMap::new())]),
+            values: BTreeMap::new(),
+            chores: BTreeMap::new(),
+        }
+    }
+
+    pub fn entry(&self, name: &TableRef) -> Option<&Entry> {
+        self.schemas.get(&name.schema)?.get(&name.name)
+    }
+
+    pub fn table(&self, name: &TableRef) -> Option<&Arc<Pointer>> {
+        self.entry(name)?.pointer()
+    }
+
+    pub fn schema_mut(&mut self, schema: &str) -> Result<&mut BTreeMap<String, Entry>> {
+        let missing = || ErrorKind::UndefinedObject.with(format!("schema \"{schema}\" does not exist"));
+        self.schemas.get_mut(schema).ok_or_else(missing)
+    }
+
+    /// Points `name` at new metadata, provided that it still has the pointer `expected`.
+    pub fn swap_table(&mut self, name: &TableRef, expected: Option<&Pointer>, folder: &str, metadata: &str) -> Result<()> {
+        match (self.entry(name), expected) {
+            (None, None) => {}
+            (Some(Entry::Table(current)), Some(expected)) if **current == *expected => {}
+            (Some(_), None) => return Err(already_exists(name)),
+            _ => return Err(ErrorKind::Conflict.with(format!("table {} was changed meanwhile", quoted(name)))),
+        }
+        let pointer = Pointer { folder: folder.to_owned(), metadata: metadata.to_owned(), revision: self.revision };
+        self.schema_mut(&name.schema)?.insert(name.name.clone(), Entry::Table(Arc::new(pointer)));
+        Ok(())
+    }
+
+    fn pointers(&self) -> impl Iterator<Item = &Arc<Pointer>> {
+        self.schemas.values().flat_map(BTreeMap::values).filter_map(Entry::pointer)
+    }
+
+    fn encode(&self) -> Result<bytes::Bytes> {
+        let failed = |error| ErrorKind::Internal.with(format!("cannot encode the catalog: {error}"));
+        serde_json::to_vec(self).map(Into::into).map_err(failed)
+    }
+}
+
+impl Entry {
+    fn pointer(&self) -> Option<&Arc<Pointer>> {
+        match self {
+            Self::Table(pointer) => Some(pointer),
+            Self::View(_) => None,
+        }
+    }
+}
+
+pub(crate) struct Ledger {
+    store: Storage,
+    seen: Mutex<Seen>,
+    /// The stored version of `seen.root`. Held for the whole of a commit.
+    version: tokio::sync::Mutex<Version>,
+}
+
+struct Seen {
+    root: Arc<Root>,
+    /// Pointers that have left the root, and that queries may still hold.
+    retired: Vec<Weak<Pointer>>,
+}
+
+impl Ledger {
+    pub async fn take_over(storage: &Storage, remembered: Option<ClusterId>) -> Result<Self> {
+        let store = storage.each_store().next().ok_or_else(|| ErrorKind::Internal.with("there is no store"))?;
+        for _ in 0..TRIES {
+            match Self::try_to_take_over(storage, &store, remembered).await {
+                Ok((root, version)) => {
+                    let seen = Seen { root: Arc::new(root), retired: Vec::new() };
+                    return Ok(Self { store, seen: Mutex::new(seen), version: version.into() });
+                }
+                Err(error) if error.kind == ErrorKind::Conflict => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Err(ErrorKind::Superseded.with("other coordinators keep opening the catalog"))
+    }
+
+    async fn try_to_take_over(storage: &Storage, store: &Storage, remembered: Option<ClusterId>) -> Result<(Root, Version)> {
+        // Marks are read first: they are written after the root, so marks without a root mean a loss.
+        let marked = stores::any_cluster(storage).await?;
+        let (mut root, version) = match (read(store).await?, remembered.or(marked)) {
+            (Some(found), _) => found,
+            (None, Some(cluster)) => return Err(stores::lost(0, cluster)),
+            (None, None) => {
+                let root = Root::first();
+                let version = store.put_if_absent(PATH, root.encode()?).await?;
+                (root, version)
+            }
+        };
+        if let Some(cluster) = remembered.filter(|&cluster| cluster != root.cluster) {
+            return Err(stores::foreign(0, root.cluster, cluster));
+        }
+        if root.epoch == Epoch(0) {
+            stores::mark(storage, root.cluster).await?;
+        }
+        stores::check(storage, root.cluster).await?;
+        root.epoch.0 += 1;
+        root.revision += 1;
+        root.coordinator = Uuid::new_v4();
+        root.chores.values_mut().for_each(Chore::abandon_if_open);
+        let version = store.put_if_unchanged(PATH, root.encode()?, &version).await?;
+        Ok((root, version))
+    }
+
+    pub fn root(&self) -> Arc<Root> {
+        self.seen.lock().root.clone()
+    }
+
+    /// Whether anyone holds a version of the table in `folder` from before `revision`.
+    pub fn is_pinned_before(&self, folder: &str, revision: u64) -> bool {
+        let seen = self.seen.lock();
+        seen.retired.iter().filter_map(Weak::upgrade).any(|held| held.folder == folder && held.revision < revision)
+    }
+
+    /// Applies `change` durably and at most once. If the store fails or this future is dropped, the
+    /// change may still land, up to the next commit that succeeds.
+    pub async fn commit<T>(&self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
+        let mut version = self.version.lock().await;
+        for _ in 0..TRIES {
+            let mut next = Root::clone(&self.root());
+            next.revision += 1;
+            next.commit = Uuid::new_v4();
+            let result = change(&mut next)?;
+            let failure = match self.store.put_if_unchanged(PATH, next.encode()?, &version).await {
+                Ok(written) => {
+                    *version = written;
+                    self.install(next);
+                    return Ok(result);
+                }
+                Err(failure) => failure,
+            };
+            let known = self.root();
+            let found = read(&self.store).await.map_err(|error| in_doubt(&failure, error))?;
+            let landed = found.as_ref().is_some_and(|(root, _)| root.commit == next.commit);
+            let (found, found_version) = match still_ours(&known, found) {
+                Ok(found) => found,
+                Err(_) if landed => return Ok(result),
+                Err(error) => return Err(in_doubt(&failure, error)),
+            };
+            *version = found_version;
+            self.install(found);
+            if landed {
+                return Ok(result);
+            } else if failure.kind != ErrorKind::Conflict {
+                return Err(in_doubt(&failure, failure.clone()));
+            }
+        }
+        Err(ErrorKind::Conflict.with("the catalog keeps changing"))
+    }
+
+    pub async fn confirm_current(&self) -> Result<()> {
+        let known = self.root();
+        still_ours(&known, read(&self.store).await?).map(drop)
+    }
+
+    fn install(&self, root: Root) {
+        let seen = &mut *self.seen.lock();
+        let kept: std::collections::HashSet<_> = root.pointers().map(Arc::as_ptr).collect();
+        seen.retired.retain(|pointer| pointer.strong_count() > 0);
+        let gone = seen.root.pointers().filter(|pointer| !kept.contains(&Arc::as_ptr(pointer)));
+        seen.retired.extend(gone.map(Arc::downgrade));
+        seen.root = Arc::new(root);
+    }
+}
+
+async fn read(store: &Storage) -> Result<Option<(Root, Version)>> {
+    #[derive(Deserialize)]
+    struct Header {
+        format: u32,
+    }
+    let Some((bytes, version)) = store.get_versioned(PATH).await? else {
+        return Ok(None);
+    };
+    let damaged = |error| ErrorKind::Corrupt.with(format!("{PATH} is damaged: {error}"));
+    let Header { format } = serde_json::from_slice(&bytes).map_err(damaged)?;
+    if format != FORMAT {
+        let message = format!("the catalog has format {format}, and this version of Crossdock reads {FORMAT}");
+        return Err(ErrorKind::Configuration.with(message));
+    }
+    Ok(Some((serde_json::from_slice(&bytes).map_err(damaged)?, version)))
+}
+
+/// Checks the stored root against one that was known before it was read.
+fn still_ours(known: &Root, found: Option<(Root, Version)>) -> Result<(Root, Version)> {
+    let (root, version) = found.ok_or_else(|| stores::lost(0, known.cluster))?;
+    if root.cluster != known.cluster {
+        Err(stores::foreign(0, root.cluster, known.cluster))
+    } else if root.epoch > known.epoch {
+        let message = format!("this coordinator (epoch {}) has been replaced by epoch {}", known.epoch, root.epoch);
+        Err(ErrorKind::Superseded.with(message))
+    } else if root.revision < known.revision || root.coordinator != known.coordinator {
+        Err(ErrorKind::Configuration.with("the first store has gone back to an older copy of the catalog"))
+    } else {
+        Ok((root, version))
+    }
+}
+
+/// Only a lost race is sure to have written nothing.
+fn in_doubt(failure: &Error, error: Error) -> Error {
+    match failure.kind {
+        ErrorKind::StoreUnavailable => error.with_hint("The change may have been saved. Look before you repeat it."),
+        _ => error,
+    }
+}
+
+pub(crate) fn quoted(name: &TableRef) -> String {
+    format!("\"{}.{}\"", name.schema, name.name)
+}
+
+pub(crate) fn already_exists(name: &TableRef) -> Error {
+    ErrorKind::AlreadyExists.with(format!("{} already exists", quoted(name)))
+}

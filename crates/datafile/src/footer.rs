@@ -1,0 +1,231 @@
+//! A file's footer: where its columns are, and what it says about their values.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::{Array, ArrayRef, BooleanArray};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::nullif;
+use arrow::datatypes::{DataType, Fields};
+use crossdock_expression::{canonical_type, cast};
+use crossdock_plan::{FileSplit, Scan, TableColumn};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_storage::Storage;
+use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use parquet::arrow::{ArrowBinaryType, ArrowStringType};
+use parquet::basic::{SortOrder, Type as PhysicalType};
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{
+    ColumnChunkMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
+};
+
+use crate::prune::{Bounds, Outcomes};
+
+/// Most footers fit in this, and then take one request.
+const FIRST_READ_BYTES: u64 = 64 << 10;
+const LARGEST_FOOTER_BYTES: u64 = 64 << 20;
+/// The magic number at the start of a file.
+const HEADER_BYTES: u64 = 4;
+
+pub struct Footer {
+    pub path: Arc<str>,
+    pub file_bytes: u64,
+    pub(crate) arrow: ArrowReaderMetadata,
+    /// For each top-level column, the Parquet leaves that hold it.
+    leaves: Vec<Range<usize>>,
+    /// For each top-level column, made when it is first asked for.
+    bounds: Vec<OnceLock<Bounds>>,
+}
+
+impl Footer {
+    pub(crate) async fn read(storage: &Storage, path: Arc<str>, file_bytes: u64) -> Result<Self> {
+        let last = |bytes: u64| storage.get_range(&path, file_bytes.saturating_sub(bytes)..file_bytes);
+        let mut tail = last(FIRST_READ_BYTES).await?;
+        let length = tail.last_chunk().and_then(|end| FooterTail::try_new(end).ok());
+        let length = length.ok_or_else(|| bad_file("it is not a Parquet file, or it is cut short"))?;
+        if length.is_encrypted_footer() {
+            return Err(ErrorKind::Unsupported.with("encrypted Parquet files cannot be read"));
+        }
+        let length = length.metadata_length() + FOOTER_SIZE;
+        if length as u64 > file_bytes.saturating_sub(HEADER_BYTES).min(LARGEST_FOOTER_BYTES) {
+            return Err(bad_file(format!("its footer claims to be {length} bytes long")));
+        }
+        if length > tail.len() {
+            tail = last(length as u64).await?;
+        }
+        Self::decode(path, file_bytes, &tail[tail.len() - length..tail.len() - FOOTER_SIZE])
+    }
+
+    fn decode(path: Arc<str>, file_bytes: u64, bytes: &[u8]) -> Result<Self> {
+        let damaged = |error| bad_file(format!("its footer is damaged: {error}"));
+        let metadata = ParquetMetaDataReader::decode_metadata(bytes).map_err(damaged)?;
+        check_layout(&metadata, file_bytes)?;
+        // A writer's Arrow schema would bring dictionaries and other spellings that we only undo.
+        let options = ArrowReaderOptions::new()
+            .with_skip_arrow_metadata(true)
+            .with_arrow_string_type(Some(ArrowStringType::Utf8View))
+            .with_arrow_binary_type(Some(ArrowBinaryType::BinaryView));
+        let arrow = ArrowReaderMetadata::try_new(Arc::new(metadata), options).map_err(damaged)?;
+        let schema = arrow.parquet_schema();
+        let roots: Vec<_> = (0..schema.num_columns()).map(|leaf| schema.get_column_root_idx(leaf)).collect();
+        let leaves: Vec<_> = (0..schema.root_schema().get_fields().len())
+            .map(|root| roots.partition_point(|&r| r < root)..roots.partition_point(|&r| r <= root))
+            .collect();
+        if leaves.len() != arrow.schema().fields().len() || leaves.iter().any(Range::is_empty) {
+            return Err(bad_file("one of its columns is a group with nothing in it"));
+        }
+        let bounds = leaves.iter().map(|_| OnceLock::new()).collect();
+        Ok(Self { path, file_bytes, arrow, leaves, bounds })
+    }
+
+    /// Counts the bounds as if all had been made.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.arrow.metadata().memory_size() + self.leaves.len() * (1024 + 64 * self.row_groups().len())
+    }
+
+    /// The top-level columns, typed as they are stored.
+    pub fn fields(&self) -> &Fields {
+        self.arrow.schema().fields()
+    }
+
+    /// Loaded files mostly have none.
+    pub fn field_id(&self, field: usize) -> Option<i32> {
+        let info = self.arrow.parquet_schema().root_schema().get_fields()[field].get_basic_info();
+        info.has_id().then(|| info.id())
+    }
+
+    /// `None` if the file is older than the column.
+    pub fn locate(&self, column: &TableColumn) -> Option<usize> {
+        (0..self.fields().len()).find(|&field| match self.field_id(field) {
+            Some(id) => id == column.field_id,
+            None => column.stored_names.contains(self.fields()[field].name()),
+        })
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.row_groups().iter().map(|group| group.num_rows() as u64).sum()
+    }
+
+    /// What `field` takes in the file.
+    pub fn bytes_of(&self, field: usize) -> u64 {
+        let chunks = (0..self.row_groups().len()).flat_map(|group| self.chunks(group, field));
+        chunks.map(|chunk| chunk.compressed_size() as u64).sum()
+    }
+
+    /// `None` unless every row group has counted them.
+    pub fn nulls_of(&self, field: usize) -> Option<u64> {
+        let leaf = self.plain_leaf(field)?;
+        self.row_groups().iter().try_fold(0u64, |sum, group| sum.checked_add(null_count(group.column(leaf))?))
+    }
+
+    /// One split for each row group that may hold rows for `scan`.
+    pub fn splits(&self, scan: &Scan) -> Vec<FileSplit> {
+        let bounds = |column: usize| self.bounds(&scan.columns[column]);
+        let count = self.row_groups().len();
+        let wanted = Outcomes::of_filter(scan.filter.as_ref(), count, &bounds).may_be_true;
+        let groups = wanted.set_indices().filter(|&group| self.row_groups()[group].num_rows() > 0);
+        groups
+            .map(|group| FileSplit {
+                path: self.path.clone(),
+                file_bytes: self.file_bytes,
+                range: span_of(&self.row_groups()[group]),
+                rows: self.row_groups()[group].num_rows() as u64,
+            })
+            .collect()
+    }
+
+    /// The row groups that belong to a split, leaving out empty ones.
+    pub(crate) fn row_groups_in(&self, range: &Range<u64>) -> impl Iterator<Item = usize> {
+        let groups = self.row_groups().iter().enumerate();
+        groups.filter(|(_, group)| group.num_rows() > 0 && range.contains(&span_of(group).start)).map(|(index, _)| index)
+    }
+
+    pub(crate) fn row_groups(&self) -> &[RowGroupMetaData] {
+        self.arrow.metadata().row_groups()
+    }
+
+    pub(crate) fn chunks(&self, group: usize, field: usize) -> &[ColumnChunkMetaData] {
+        &self.row_groups()[group].columns()[self.leaves[field].clone()]
+    }
+
+    /// For each row group, in the column's type.
+    pub fn bounds(&self, column: &TableColumn) -> Bounds {
+        let count = self.row_groups().len();
+        let Some(field) = self.locate(column) else {
+            return Bounds::only_nulls(&column.data_type, count);
+        };
+        let stored = self.bounds[field].get_or_init(|| {
+            let data_type = canonical_type(self.fields()[field].data_type());
+            self.read_bounds(field, &data_type).unwrap_or_else(|| Bounds::unknown(&data_type, count))
+        });
+        stored.widened_to(&column.data_type)
+    }
+
+    fn read_bounds(&self, field: usize, data_type: &DataType) -> Option<Bounds> {
+        let (leaf, groups) = (self.plain_leaf(field)?, self.row_groups());
+        let converter =
+            StatisticsConverter::from_column_index(leaf, &self.fields()[field], self.arrow.parquet_schema()).ok()?;
+        let each = |test: &dyn Fn(&ColumnChunkMetaData) -> bool| {
+            groups.iter().map(|group| test(group.column(leaf))).collect::<BooleanBuffer>()
+        };
+        let untrusted = BooleanArray::from(each(&has_misordered_bounds));
+        let convert = |values: ArrayRef| cast(&nullif(&values, &untrusted).ok()?, data_type).ok();
+        let bounds = Bounds {
+            min: convert(converter.row_group_mins(groups).ok()?)?,
+            max: convert(converter.row_group_maxes(groups).ok()?)?,
+            may_have_nulls: each(&|chunk| null_count(chunk) != Some(0)),
+            may_have_values: each(&|chunk| null_count(chunk) != Some(chunk.num_values() as u64)),
+        };
+        let may_have_nans = each(&|chunk| chunk.statistics().and_then(|found| found.nan_count_opt()) != Some(0));
+        (bounds.min.len() == groups.len()).then(|| bounds.allowing_for_nans(&may_have_nans))
+    }
+
+    /// The one leaf of a column that is not nested.
+    pub(crate) fn plain_leaf(&self, field: usize) -> Option<usize> {
+        (!self.fields()[field].data_type().is_nested()).then(|| self.leaves[field].start)
+    }
+}
+
+fn null_count(chunk: &ColumnChunkMetaData) -> Option<u64> {
+    if chunk.column_descr().max_def_level() == 0 { Some(0) } else { chunk.statistics()?.null_count_opt() }
+}
+
+/// Early writers compared everything as signed, bytes included.
+fn has_misordered_bounds(chunk: &ColumnChunkMetaData) -> bool {
+    let is_bytes = matches!(chunk.column_type(), PhysicalType::BYTE_ARRAY | PhysicalType::FIXED_LEN_BYTE_ARRAY);
+    let is_unsigned = chunk.column_descr().sort_order() == SortOrder::UNSIGNED;
+    (is_bytes || is_unsigned) && chunk.statistics().is_some_and(|found| found.is_min_max_deprecated())
+}
+
+/// Some writers give the dictionary's offset as zero when there is none.
+pub(crate) fn range_of(chunk: &ColumnChunkMetaData) -> Range<u64> {
+    let start = chunk.dictionary_page_offset().filter(|&offset| offset > 0).unwrap_or(chunk.data_page_offset());
+    start as u64..(start as u64).saturating_add(chunk.compressed_size() as u64)
+}
+
+fn span_of(group: &RowGroupMetaData) -> Range<u64> {
+    let ranges = group.columns().iter().map(range_of);
+    ranges.reduce(|all, one| all.start.min(one.start)..all.end.max(one.end)).unwrap_or_default()
+}
+
+/// Splits rely on this: each row group lies in a part of the file that no other shares.
+fn check_layout(metadata: &ParquetMetaData, file_bytes: u64) -> Result<()> {
+    let is_sound = |chunk: &ColumnChunkMetaData| {
+        let sizes = [chunk.data_page_offset(), chunk.compressed_size(), chunk.uncompressed_size(), chunk.num_values()];
+        sizes.iter().all(|&size| size >= 0) && range_of(chunk).end <= file_bytes && chunk.file_path().is_none()
+    };
+    let groups = metadata.row_groups();
+    let mut spans: Vec<_> = groups.iter().filter(|group| group.num_rows() > 0).map(span_of).collect();
+    spans.sort_unstable_by_key(|span| span.start);
+    let rows = groups.iter().try_fold(0i64, |sum, group| sum.checked_add(group.num_rows()));
+    let sound = groups.iter().all(|group| group.num_rows() >= 0 && group.columns().iter().all(is_sound))
+        && rows == Some(metadata.file_metadata().num_rows())
+        && spans.iter().all(|span| !span.is_empty())
+        && spans.is_sorted_by(|earlier, later| earlier.end <= later.start);
+    if sound { Ok(()) } else { Err(bad_file("its footer describes data that the file does not hold")) }
+}
+
+fn bad_file(reason: impl Into<String>) -> Error {
+    ErrorKind::BadFile.with(reason)
+}

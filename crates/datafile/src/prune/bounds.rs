@@ -1,0 +1,130 @@
+//! What is known of one column's values in each of several containers.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, make_comparator, new_null_array};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::{SortOptions, concat, nullif};
+use arrow::datatypes::{DataType, Float32Type, Float64Type};
+use crossdock_expression::cast;
+use crossdock_keys::normalize;
+use datafusion_common::ScalarValue;
+
+use super::Outcomes;
+
+/// `min` and `max` are inclusive, need not be values that occur, and are null where unknown.
+#[derive(Clone, Debug)]
+pub struct Bounds {
+    pub min: ArrayRef,
+    pub max: ArrayRef,
+    pub may_have_nulls: BooleanBuffer,
+    /// Whether any row may be other than null.
+    pub may_have_values: BooleanBuffer,
+}
+
+impl Bounds {
+    pub fn unknown(data_type: &DataType, count: usize) -> Self {
+        Self { may_have_values: BooleanBuffer::new_set(count), ..Self::only_nulls(data_type, count) }
+    }
+
+    pub fn only_nulls(data_type: &DataType, count: usize) -> Self {
+        Self::exactly(new_null_array(data_type, count))
+    }
+
+    /// Containers whose rows all have one value.
+    pub fn exactly(values: ArrayRef) -> Self {
+        let values = normalize(&values);
+        let valid = values.logical_nulls().map_or_else(|| BooleanBuffer::new_set(values.len()), |nulls| nulls.into_inner());
+        Self { min: values.clone(), max: values, may_have_nulls: !&valid, may_have_values: valid }
+    }
+
+    /// Writers leave NaN out of their bounds, or let it spoil them. To us it is the greatest number.
+    pub fn allowing_for_nans(self, may_have_nans: &BooleanBuffer) -> Self {
+        let is_nan = |values: &ArrayRef| match values.data_type() {
+            DataType::Float32 => Some(BooleanArray::from_unary(values.as_primitive::<Float32Type>(), f32::is_nan)),
+            DataType::Float64 => Some(BooleanArray::from_unary(values.as_primitive::<Float64Type>(), f64::is_nan)),
+            _ => None,
+        };
+        let (Some(min_is_nan), Some(max_is_nan)) = (is_nan(&self.min), is_nan(&self.max)) else {
+            return self;
+        };
+        let spoiled = min_is_nan.values() | max_is_nan.values();
+        let max = without(&normalize(&self.max), &(&spoiled | may_have_nans));
+        Self { min: without(&normalize(&self.min), &spoiled), max, ..self }
+    }
+
+    /// For a column whose type has been widened since the containers were written.
+    pub fn widened_to(&self, data_type: &DataType) -> Self {
+        if self.min.data_type() == data_type {
+            return self.clone();
+        }
+        let convert = |values: &ArrayRef| cast(values, data_type).unwrap_or_else(|_| new_null_array(data_type, values.len()));
+        Self { min: convert(&self.min), max: convert(&self.max), ..self.clone() }
+    }
+
+    /// The bounds of one container that holds all of these.
+    pub fn merged(&self) -> Self {
+        let any = |flags: &BooleanBuffer| BooleanBuffer::collect_bool(1, |_| flags.count_set_bits() > 0);
+        // An unknown bound sorts first, and so makes the merged one unknown.
+        let extreme = |values: &ArrayRef, descending: bool| {
+            let order = make_comparator(values, values, SortOptions { descending, nulls_first: true }).ok()?;
+            Some(values.slice(self.may_have_values.set_indices().min_by(|&a, &b| order(a, b))?, 1))
+        };
+        let unknown = || new_null_array(self.min.data_type(), 1);
+        Self {
+            min: extreme(&self.min, false).unwrap_or_else(unknown),
+            max: extreme(&self.max, true).unwrap_or_else(unknown),
+            may_have_nulls: any(&self.may_have_nulls),
+            may_have_values: any(&self.may_have_values),
+        }
+    }
+
+    /// The containers of all `parts`, in order.
+    pub fn joined(data_type: &DataType, parts: &[Self]) -> Self {
+        let values = |side: fn(&Self) -> &dyn Array| concat(&parts.iter().map(side).collect::<Vec<_>>()).ok();
+        let flags = |which: fn(&Self) -> &BooleanBuffer| parts.iter().flat_map(|part| which(part).iter()).collect();
+        match (values(|part| &part.min), values(|part| &part.max)) {
+            (Some(min), Some(max)) => Self {
+                min,
+                max,
+                may_have_nulls: flags(|part| &part.may_have_nulls),
+                may_have_values: flags(|part| &part.may_have_values),
+            },
+            _ => Self::unknown(data_type, parts.iter().map(|part| part.min.len()).sum()),
+        }
+    }
+
+    /// The first container's lower bound, if it is known.
+    pub fn least(&self) -> Option<ScalarValue> {
+        first_of(&self.min)
+    }
+
+    pub fn greatest(&self) -> Option<ScalarValue> {
+        first_of(&self.max)
+    }
+
+    /// Which containers may hold a value in `least..=greatest`.
+    pub fn may_overlap(&self, least: &ScalarValue, greatest: &ScalarValue) -> BooleanBuffer {
+        let count = self.min.len();
+        let constant = |value: &ScalarValue| value.to_array_of_size(count).ok().filter(|_| !value.is_null()).map(Self::exactly);
+        let overlap = || {
+            let outside = Outcomes::less(self, &constant(least)?)?.or(Outcomes::less(&constant(greatest)?, self)?);
+            Some(outside.may_be_false)
+        };
+        overlap().unwrap_or_else(|| BooleanBuffer::new_set(count))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.min.get_array_memory_size() + self.max.get_array_memory_size() + self.min.len() / 4
+    }
+}
+
+/// Makes `values` unknown wherever `unknown` is set.
+pub(super) fn without(values: &ArrayRef, unknown: &BooleanBuffer) -> ArrayRef {
+    nullif(values, &BooleanArray::from(unknown.clone()))
+        .unwrap_or_else(|_| Arc::new(new_null_array(values.data_type(), values.len())))
+}
+
+fn first_of(values: &ArrayRef) -> Option<ScalarValue> {
+    (!values.is_empty() && values.is_valid(0)).then(|| ScalarValue::try_from_array(values, 0).ok())?
+}

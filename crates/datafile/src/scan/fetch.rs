@@ -1,0 +1,136 @@
+//! The bytes of one column chunk, read from front to back in windows.
+//!
+//! One window is in use while the next is fetched, so a chunk of any size takes bounded memory.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes, BytesMut};
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_resources::{AbortOnDropHandle, Resources};
+
+use super::Job;
+use super::memory::Held;
+use crate::{Footer, Reader};
+
+/// A file this small is cached even by a scan that reads all of it.
+const SMALL_FILE_BYTES: u64 = 16 << 20;
+
+pub(super) struct ChunkBytes {
+    reader: Reader,
+    resources: Resources,
+    path: Arc<str>,
+    is_worth_caching: bool,
+    range: Range<u64>,
+    window_bytes: u64,
+    /// What is left of the window in use, which begins at `position`.
+    window: Bytes,
+    position: u64,
+    ahead: Option<(Range<u64>, Fetch)>,
+    _held: Held,
+}
+
+enum Fetch {
+    Cached(Bytes),
+    Running(AbortOnDropHandle<Result<Bytes>>),
+}
+
+impl ChunkBytes {
+    pub fn bytes_held(range: &Range<u64>, window_bytes: u64) -> usize {
+        (range.end - range.start).min(2 * window_bytes) as usize
+    }
+
+    /// Starts to fetch the first window.
+    pub fn open(job: &Job, footer: &Footer, range: Range<u64>, window_bytes: u64) -> Result<Self> {
+        let mut chunk = Self {
+            reader: job.reader.clone(),
+            resources: job.resources.clone(),
+            path: footer.path.clone(),
+            // A pass over a whole large table would push out everything else, and never come back in time.
+            is_worth_caching: footer.file_bytes <= SMALL_FILE_BYTES || job.has_predicate(),
+            window_bytes,
+            window: Bytes::new(),
+            position: range.start,
+            ahead: None,
+            _held: job.memory.hold(Self::bytes_held(&range, window_bytes))?,
+            range,
+        };
+        chunk.ahead = chunk.request(chunk.position);
+        Ok(chunk)
+    }
+
+    pub fn range(&self) -> &Range<u64> {
+        &self.range
+    }
+
+    /// Skips to `position`. Windows that are passed over are not fetched.
+    pub fn seek(&mut self, position: u64) {
+        match position.checked_sub(self.position) {
+            Some(distance) if distance <= self.window.len() as u64 => self.window.advance(distance as usize),
+            _ => self.window = Bytes::new(),
+        }
+        self.position = position;
+    }
+
+    /// The next bytes, without consuming them. Empty only at the end of the chunk.
+    pub fn peek(&mut self) -> Result<&Bytes> {
+        if self.window.is_empty() {
+            self.window = Bytes::new();
+            let ahead = self.ahead.take().filter(|(range, _)| range.contains(&self.position));
+            if let Some((range, fetch)) = ahead.or_else(|| self.request(self.position)) {
+                self.ahead = self.request(range.end);
+                let bytes = match fetch {
+                    Fetch::Cached(bytes) => bytes,
+                    Fetch::Running(fetch) => self.resources.join(fetch)?,
+                };
+                self.resources.record_input(0, bytes.len() as u64);
+                self.window = bytes.slice((self.position - range.start) as usize..);
+            }
+        }
+        Ok(&self.window)
+    }
+
+    /// At least one and at most `most` of the next bytes.
+    pub fn take_some(&mut self, most: usize) -> Result<Bytes> {
+        let length = self.peek()?.len().min(most);
+        if length == 0 && most > 0 {
+            return Err(ErrorKind::Corrupt.with("a page runs past the end of its column"));
+        }
+        self.position += length as u64;
+        Ok(self.window.split_to(length))
+    }
+
+    /// Copies only if the bytes span windows.
+    pub fn take(&mut self, length: usize) -> Result<Bytes> {
+        let first = self.take_some(length)?;
+        if first.len() == length {
+            return Ok(first);
+        }
+        let mut whole = BytesMut::with_capacity(length.min((self.range.end - self.range.start) as usize));
+        whole.extend_from_slice(&first);
+        drop(first);
+        while whole.len() < length {
+            whole.extend_from_slice(&self.take_some(length - whole.len())?);
+        }
+        Ok(whole.freeze())
+    }
+
+    /// The window that holds `position`.
+    fn request(&self, position: u64) -> Option<(Range<u64>, Fetch)> {
+        if !self.range.contains(&position) {
+            return None;
+        }
+        let start = position - (position - self.range.start) % self.window_bytes;
+        let range = start..self.range.end.min(start + self.window_bytes);
+        let key = (self.path.clone(), range.clone());
+        if let Some(bytes) = self.reader.windows.get(&key) {
+            return Some((range, Fetch::Cached(bytes)));
+        }
+        let (reader, is_worth_caching) = (self.reader.clone(), self.is_worth_caching);
+        let fetch = self.resources.spawn(async move {
+            let read = reader.storage.get_range(&key.0, key.1.clone());
+            if is_worth_caching { reader.windows.get_or_load(key.clone(), read).await } else { read.await }
+        });
+        Some((range, Fetch::Running(fetch)))
+    }
+}

@@ -1,0 +1,174 @@
+//! Reads one row group, a batch at a time.
+//!
+//! Each test reads its own columns for the rows that have passed so far, and the other columns are
+//! read last. So a column is not decoded at all for a batch that an earlier test empties.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::FilterBuilder;
+use crossdock_plan::{BATCH_ROWS, batch_of};
+use crossdock_protocol::{ErrorKind, Result};
+
+use super::column::{Column, Rows};
+use super::fetch::ChunkBytes;
+use super::{Job, TestKind};
+use crate::Footer;
+use crate::footer::range_of;
+
+const BATCH_BYTES: usize = 2 << 20;
+const SMALLEST_WINDOW_BYTES: usize = 32 << 10;
+const LARGEST_WINDOW_BYTES: usize = 4 << 20;
+
+/// A row group that statistics could not rule out.
+pub(super) struct Selected {
+    pub footer: Arc<Footer>,
+    pub group: usize,
+    /// The tests that some of its rows may fail.
+    pub tests: Vec<usize>,
+}
+
+pub(super) struct Group {
+    selected: Selected,
+    /// By their place among the scan's columns.
+    columns: BTreeMap<usize, Column>,
+    batch_rows: usize,
+    next_row: usize,
+}
+
+impl Selected {
+    /// The columns that the output or any of `tests` needs. Some may come twice.
+    fn needed<'a>(job: &'a Job, tests: &'a [usize]) -> impl Iterator<Item = usize> + 'a {
+        tests.iter().flat_map(|&test| &job.tests[test].columns).chain(&job.output).copied()
+    }
+
+    /// For each needed column, where the file has it.
+    fn fields(&self, job: &Job) -> BTreeMap<usize, Option<usize>> {
+        Self::needed(job, &self.tests).map(|column| (column, self.footer.locate(&job.columns[column]))).collect()
+    }
+
+    fn chunks(&self, job: &Job) -> impl Iterator<Item = &parquet::file::metadata::ColumnChunkMetaData> {
+        self.fields(job).into_values().flatten().flat_map(|field| self.footer.chunks(self.group, field))
+    }
+
+    /// The largest that keeps all the windows within an eighth of the share. A power of two, so that
+    /// different scans ask the cache for the same windows.
+    fn window_bytes(&self, job: &Job) -> u64 {
+        let ranges: Vec<_> = self.chunks(job).map(range_of).collect();
+        let held = |window: usize| ranges.iter().map(|range| ChunkBytes::bytes_held(range, window as u64)).sum::<usize>();
+        let mut window = LARGEST_WINDOW_BYTES;
+        while window > SMALLEST_WINDOW_BYTES && held(window) > job.resources.memory_bytes() / 8 {
+            window /= 2;
+        }
+        window as u64
+    }
+
+    /// What [`Group::open`] reserves.
+    pub fn first_windows_bytes(&self, job: &Job) -> usize {
+        let window_bytes = self.window_bytes(job);
+        self.chunks(job).map(|chunk| ChunkBytes::bytes_held(&range_of(chunk), window_bytes)).sum()
+    }
+
+    fn rows(&self) -> usize {
+        self.footer.row_groups()[self.group].num_rows() as usize
+    }
+
+    /// Wide rows come in smaller batches.
+    fn batch_rows(&self, job: &Job) -> usize {
+        let decoded_bytes = |chunk: &parquet::file::metadata::ColumnChunkMetaData| {
+            (chunk.uncompressed_size() as usize).saturating_add((chunk.num_values() as usize).saturating_mul(8))
+        };
+        let row_bytes = self.chunks(job).map(decoded_bytes).fold(0, usize::saturating_add) / self.rows();
+        (BATCH_BYTES / row_bytes.max(1)).clamp(1, BATCH_ROWS)
+    }
+}
+
+impl Group {
+    /// Starts to fetch, but decodes nothing.
+    pub fn open(selected: Selected, job: &Job) -> Result<Self> {
+        let (window_bytes, batch_rows) = (selected.window_bytes(job), selected.batch_rows(job));
+        let open = |(column, field): (usize, Option<usize>)| {
+            let data_type = &job.columns[column].data_type;
+            Ok((column, Column::open(job, &selected, field, data_type, window_bytes, batch_rows)?))
+        };
+        let columns = selected.fields(job).into_iter().map(open).collect::<Result<_>>()?;
+        Ok(Self { selected, columns, batch_rows, next_row: 0 })
+    }
+
+    pub fn batch_rows(&self) -> usize {
+        self.batch_rows
+    }
+
+    /// What passes of the next batch of rows, which may be nothing. `None` at the end of the group.
+    pub fn read(&mut self, job: &Job) -> Result<Option<RecordBatch>> {
+        let count = self.batch_rows.min(self.selected.rows() - self.next_row);
+        if count == 0 {
+            return Ok(None);
+        }
+        let rows = Rows { first: self.next_row, count, wanted: None, wanted_count: count };
+        self.next_row += count;
+        job.resources.record_input(count as u64, 0);
+        let batch = self.read_rows(rows, job).map_err(|error| match error.kind {
+            ErrorKind::Corrupt => error.context(format_args!("cannot read {}", self.selected.footer.path)),
+            _ => error,
+        });
+        batch.map(Some)
+    }
+
+    fn read_rows(&mut self, mut rows: Rows, job: &Job) -> Result<RecordBatch> {
+        // Each of these holds exactly the wanted rows.
+        let mut decoded = BTreeMap::new();
+        for (position, &test) in self.selected.tests.iter().enumerate() {
+            let test = &job.tests[test];
+            let arrays = gather(&mut self.columns, &mut decoded, &test.columns, &rows)?;
+            let passed = match &test.kind {
+                TestKind::Predicate { evaluator, schema, .. } => evaluator.select(&batch_of(schema, arrays, rows.wanted_count)?)?,
+                TestKind::Keys(keys) => keys.may_match(&arrays[0])?,
+            };
+            match passed.true_count() {
+                0 => return Ok(RecordBatch::new_empty(job.schema.clone())),
+                count if count == rows.wanted_count => continue,
+                count => rows.wanted_count = count,
+            }
+            let later_tests = &self.selected.tests[position + 1..];
+            decoded.retain(|column, _| Selected::needed(job, later_tests).any(|needed| needed == *column));
+            let filter = FilterBuilder::new(&passed).build();
+            for array in decoded.values_mut() {
+                *array = filter.filter(array)?;
+            }
+            rows.wanted = Some(narrowed(rows.wanted.as_ref(), &passed));
+        }
+        let arrays = gather(&mut self.columns, &mut decoded, &job.output, &rows)?;
+        batch_of(&job.schema, arrays, rows.wanted_count)
+    }
+}
+
+fn gather(
+    columns: &mut BTreeMap<usize, Column>,
+    decoded: &mut BTreeMap<usize, ArrayRef>,
+    wanted: &[usize],
+    rows: &Rows,
+) -> Result<Vec<ArrayRef>> {
+    for (index, column) in columns.iter_mut().filter(|(index, _)| wanted.contains(index)) {
+        if !decoded.contains_key(index) {
+            decoded.insert(*index, column.read(rows)?);
+        }
+    }
+    Ok(wanted.iter().map(|column| decoded[column].clone()).collect())
+}
+
+/// `passed` has one flag for each row that was wanted.
+fn narrowed(wanted: Option<&BooleanBuffer>, passed: &BooleanArray) -> BooleanBuffer {
+    let Some(wanted) = wanted else {
+        return passed.values().clone();
+    };
+    debug_assert_eq!(wanted.count_set_bits(), passed.len());
+    let mut narrowed = BooleanBufferBuilder::new(wanted.len());
+    narrowed.append_n(wanted.len(), false);
+    for (row, _) in wanted.set_indices().zip(passed.values()).filter(|(_, passed)| *passed) {
+        narrowed.set_bit(row, true);
+    }
+    narrowed.finish()
+}

@@ -1,0 +1,222 @@
+//! Turns splits into batches: one row group is decoded while the next one's bytes arrive.
+
+mod column;
+mod fetch;
+mod group;
+mod memory;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::BatchCoalescer;
+use arrow::datatypes::SchemaRef;
+use crossdock_expression::Evaluator;
+use crossdock_plan::{BATCH_ROWS, Expression, FileSplit, KeyFilter, Scan, TableColumn, schema_of};
+use crossdock_protocol::Result;
+use crossdock_resources::{AbortOnDropHandle, Resources};
+use group::{Group, Selected};
+use memory::Memory;
+
+use crate::prune::Outcomes;
+use crate::{Footer, Reader};
+
+/// How many splits' footers are fetched ahead. It matters when files are small.
+const FOOTERS_AHEAD: usize = 4;
+
+/// What is the same for every row group of a scan.
+struct Job {
+    reader: Reader,
+    resources: Resources,
+    memory: Memory,
+    columns: Vec<TableColumn>,
+    tests: Vec<Test>,
+    output: Vec<usize>,
+    schema: SchemaRef,
+}
+
+/// A condition that rows must pass. Tests run in order, each on the rows that are left.
+struct Test {
+    columns: Vec<usize>,
+    kind: TestKind,
+}
+
+enum TestKind {
+    /// The evaluator sees only the test's columns.
+    Predicate { predicate: Expression, evaluator: Evaluator, schema: SchemaRef },
+    Keys(Arc<dyn KeyFilter>),
+}
+
+pub(crate) struct Scanner {
+    job: Job,
+    splits: std::vec::IntoIter<FileSplit>,
+    footers: VecDeque<(FileSplit, Pending)>,
+    selected: VecDeque<Selected>,
+    current: Option<Group>,
+    next: Option<Group>,
+    /// Gathers what a selective filter leaves of each batch.
+    remnants: BatchCoalescer,
+}
+
+enum Pending {
+    Cached(Arc<Footer>),
+    Fetching(AbortOnDropHandle<Result<Arc<Footer>>>),
+}
+
+impl Scanner {
+    pub fn new(
+        reader: Reader,
+        scan: &Scan,
+        splits: Vec<FileSplit>,
+        key_filters: Vec<(usize, Arc<dyn KeyFilter>)>,
+        resources: Resources,
+    ) -> Result<Self> {
+        let predicates = scan.filter.iter().flat_map(Expression::conjuncts);
+        let mut tests = predicates.map(|predicate| Test::of(predicate, scan)).collect::<Result<Vec<_>>>()?;
+        tests.extend(
+            key_filters.into_iter().map(|(output, keys)| Test { columns: vec![scan.output[output]], kind: TestKind::Keys(keys) }),
+        );
+        let schema = schema_of(scan.output.iter().map(|&column| scan.columns[column].data_type.clone()));
+        let remnants = BatchCoalescer::new(schema.clone(), BATCH_ROWS);
+        let memory = Memory::new(resources.reservation("a scan"));
+        let (columns, output) = (scan.columns.clone(), scan.output.clone());
+        let job = Job { reader, resources, memory, columns, tests, output, schema };
+        let (footers, selected) = (VecDeque::new(), VecDeque::new());
+        Ok(Self { job, splits: splits.into_iter(), footers, selected, current: None, next: None, remnants })
+    }
+
+    fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
+        loop {
+            self.job.resources.check()?;
+            if let Some(batch) = self.remnants.next_completed_batch() {
+                return Ok(Some(batch));
+            }
+            let Some(group) = &mut self.current else {
+                self.open_next_group()?;
+                if self.current.is_none() {
+                    return Ok(None);
+                }
+                continue;
+            };
+            match group.read(&self.job)? {
+                Some(batch) if batch.num_rows() == 0 => {}
+                Some(batch) if batch.num_rows() * 4 >= group.batch_rows() && self.remnants.is_empty() => {
+                    return Ok(Some(batch));
+                }
+                Some(batch) => {
+                    self.remnants.push_batch(batch)?;
+                    if self.remnants.get_buffered_rows() * 2 >= group.batch_rows() {
+                        self.remnants.finish_buffered_batch()?;
+                    }
+                }
+                None => {
+                    self.current = None;
+                    self.remnants.finish_buffered_batch()?;
+                }
+            }
+        }
+    }
+
+    fn open_next_group(&mut self) -> Result<()> {
+        self.current = self.next.take();
+        if self.current.is_none() && self.find_selected()? {
+            self.current = self.selected.pop_front().map(|selected| Group::open(selected, &self.job)).transpose()?;
+        }
+        let spare_bytes = self.job.memory.spare_bytes().min(self.job.resources.memory_bytes() / 8);
+        if self.find_selected()? && self.selected[0].first_windows_bytes(&self.job) <= spare_bytes {
+            self.next = self.selected.pop_front().map(|selected| Group::open(selected, &self.job)).transpose()?;
+        }
+        Ok(())
+    }
+
+    /// Reads footers until some row group is worth reading. False if there is none left.
+    fn find_selected(&mut self) -> Result<bool> {
+        while self.selected.is_empty() {
+            let splits = self.splits.by_ref().take(FOOTERS_AHEAD - self.footers.len());
+            self.footers.extend(splits.map(|split| (split.clone(), self.job.request_footer(split))));
+            let Some((split, pending)) = self.footers.pop_front() else {
+                return Ok(false);
+            };
+            let footer = match pending {
+                Pending::Cached(footer) => footer,
+                Pending::Fetching(fetch) => self.job.resources.join(fetch)?,
+            };
+            self.selected = self.job.select(&footer, &split);
+        }
+        Ok(true)
+    }
+}
+
+impl Iterator for Scanner {
+    type Item = Result<RecordBatch>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.next_batch().transpose()
+    }
+}
+
+impl Job {
+    fn has_predicate(&self) -> bool {
+        self.tests.iter().any(|test| matches!(test.kind, TestKind::Predicate { .. }))
+    }
+
+    fn request_footer(&self, split: FileSplit) -> Pending {
+        if let Some(footer) = self.reader.footers.get(&split.path) {
+            return Pending::Cached(footer);
+        }
+        let reader = self.reader.clone();
+        Pending::Fetching(self.resources.spawn(async move {
+            let footer = reader.footer(&split.path, split.file_bytes).await;
+            footer.map_err(|error| error.context(format_args!("cannot read {}", split.path)))
+        }))
+    }
+
+    /// The row groups of `split` that may hold a row that passes, each with the tests that its
+    /// statistics leave open.
+    fn select(&self, footer: &Arc<Footer>, split: &FileSplit) -> VecDeque<Selected> {
+        let count = footer.row_groups().len();
+        let bounds = |column: usize| footer.bounds(&self.columns[column]);
+        let mut wanted = BooleanBuffer::new_set(count);
+        let mut verdicts = Vec::new();
+        for test in &self.tests {
+            verdicts.push(match &test.kind {
+                TestKind::Predicate { predicate, .. } => {
+                    let outcomes = Outcomes::of_filter(Some(predicate), count, &bounds);
+                    wanted = &wanted & &outcomes.may_be_true;
+                    Some(outcomes)
+                }
+                TestKind::Keys(keys) => {
+                    let column = bounds(test.columns[0]);
+                    // A join may match nulls, of which its bounds say nothing.
+                    let null_may_match = || keys.may_match(&arrow::array::new_null_array(column.min.data_type(), 1));
+                    if let Some((least, greatest)) = keys.bounds() {
+                        let mut overlaps = column.may_overlap(&least, &greatest);
+                        if null_may_match().map_or(true, |verdict| verdict.value(0)) {
+                            overlaps = &overlaps | &column.may_have_nulls;
+                        }
+                        wanted = &wanted & &overlaps;
+                    }
+                    None
+                }
+            });
+        }
+        let is_settled = |test: usize, group| verdicts[test].as_ref().is_some_and(|known| known.is_always_true(group));
+        let groups = footer.row_groups_in(&split.range).filter(|&group| wanted.value(group));
+        groups
+            .map(|group| {
+                let tests = (0..self.tests.len()).filter(|&test| !is_settled(test, group)).collect();
+                Selected { footer: footer.clone(), group, tests }
+            })
+            .collect()
+    }
+}
+
+impl Test {
+    fn of(predicate: &Expression, scan: &Scan) -> Result<Self> {
+        let columns: Vec<_> = predicate.columns().into_iter().collect();
+        let evaluator = Evaluator::new(&predicate.with_columns_moved(&|column| columns.partition_point(|&other| other < column)))?;
+        let schema = schema_of(columns.iter().map(|&column| scan.columns[column].data_type.clone()));
+        Ok(Self { columns, kind: TestKind::Predicate { predicate: predicate.clone(), evaluator, schema } })
+    }
+}
