@@ -15,8 +15,8 @@ use crossdock_protocol::{ErrorKind, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{
     DataFile, FormatVersion, MAIN_BRANCH, ManifestFile, MappedField, NameMapping, NestedField,
-    NestedFieldRef, Operation, Schema, Snapshot, SortOrder, Struct, Summary, TableMetadata, TableMetadataBuilder, Type,
-    UnboundPartitionSpec,
+    NestedFieldRef, Operation, Schema, Snapshot, SortOrder, Struct, Summary, TableMetadata,
+    TableMetadataBuilder, Type, UnboundPartitionSpec,
 };
 use uuid::Uuid;
 
@@ -74,12 +74,20 @@ impl Catalog {
             let rival = || root.chores.values().find_map(|chore| chore.folder_opened_for(name));
             let folder = pointer.as_ref().map(|pointer| pointer.folder.as_str()).or_else(rival);
             let folder = folder.map_or_else(|| format!("tables/{}", Uuid::new_v4()), str::to_owned);
-            let chore = Chore::Open { table: name.clone(), table_folder: folder.clone(), writer: writer.id() };
+            let chore =
+                Chore::Open { table: name.clone(), table_folder: folder.clone(), writer: writer.id() };
             root.chores.insert(writer.folder_in(&folder), chore);
             Ok((folder, pointer))
         };
         let (table_folder, pointer) = self.shared.ledger.commit(open).await?;
-        let mut append = Append { catalog: self.clone(), name: name.clone(), table_folder, writer, layout: None, files: Vec::new() };
+        let mut append = Append {
+            catalog: self.clone(),
+            name: name.clone(),
+            table_folder,
+            writer,
+            layout: None,
+            files: Vec::new(),
+        };
         append.writer.discard_on_drop(Some(append.folder()));
         if let Some(pointer) = pointer {
             append.layout = Some(Layout::of(self.shared.files.metadata(&pointer.metadata).await?)?);
@@ -99,23 +107,38 @@ impl Append {
         self.layout.as_ref().map(|layout| layout.columns.as_slice())
     }
 
+    pub fn file_count(&self) -> usize {
+        self.files.len()
+    }
+
     /// Takes a file that is in this append's folder. The first one defines a table that is new.
     pub async fn add_loaded_file(&mut self, path: &str, bytes: u64) -> Result<()> {
         let files = &self.catalog.shared.files;
         let footer = files.reader.footer(&path.into(), bytes).await?;
         let layout = match &self.layout {
             Some(layout) => layout,
-            None => self.layout.insert(Layout::new(&definition_of(&footer), files.storage.url_of(&self.table_folder))?),
+            None => self
+                .layout
+                .insert(Layout::new(&definition_of(&footer), files.storage.url_of(&self.table_folder))?),
         };
         let schema = layout.metadata.current_schema();
         fit::check(&footer, schema, &layout.columns)?;
-        self.files.push(fit::describe(&footer, files.storage.url_of(path), schema, &layout.columns, Struct::empty())?);
+        self.files.push(fit::describe(
+            &footer,
+            files.storage.url_of(path),
+            schema,
+            &layout.columns,
+            Struct::empty(),
+        )?);
         Ok(())
     }
 
     /// Returns the number of rows added, once they are durable.
     pub async fn commit(mut self) -> Result<u64> {
-        let layout = self.layout.take().ok_or_else(|| ErrorKind::InvalidArgument.with("a new table needs at least one file"))?;
+        let layout = self
+            .layout
+            .take()
+            .ok_or_else(|| ErrorKind::InvalidArgument.with("a new table needs at least one file"))?;
         let (shared, folder) = (self.catalog.shared.clone(), self.folder());
         let rows = self.files.iter().map(DataFile::record_count).sum();
         let snapshot_id = (Uuid::new_v4().as_u64_pair().1 >> 2) as i64 + 1;
@@ -131,7 +154,8 @@ impl Append {
         if base.current_schema().as_struct() != layout.metadata.current_schema().as_struct()
             || base.default_partition_spec() != layout.metadata.default_partition_spec()
         {
-            return Err(ErrorKind::Conflict.with(format!("the columns of {} were changed meanwhile", quoted(&self.name))));
+            return Err(ErrorKind::Conflict
+                .with(format!("the columns of {} were changed meanwhile", quoted(&self.name))));
         }
         let metadata = self.add_snapshot(base, pointer.as_deref(), snapshot_id, manifests).await?;
         let metadata = shared.files.write_metadata(&folder, &metadata).await?;
@@ -150,7 +174,8 @@ impl Append {
     fn check_open(&self, root: &Root) -> Result<Option<Arc<Pointer>>> {
         let pointer = root.table(&self.name);
         if !matches!(root.chores.get(&self.folder()), Some(Chore::Open { .. })) {
-            Err(ErrorKind::UndefinedTable.with(format!("table {} was dropped or renamed meanwhile", quoted(&self.name))))
+            Err(ErrorKind::UndefinedTable
+                .with(format!("table {} was dropped or renamed meanwhile", quoted(&self.name))))
         } else if pointer.is_some_and(|pointer| pointer.folder != self.table_folder) {
             Err(already_exists(&self.name))
         } else {
@@ -158,7 +183,11 @@ impl Append {
         }
     }
 
-    async fn write_manifests(&mut self, metadata: &TableMetadata, snapshot_id: i64) -> Result<Vec<ManifestFile>> {
+    async fn write_manifests(
+        &mut self,
+        metadata: &TableMetadata,
+        snapshot_id: i64,
+    ) -> Result<Vec<ManifestFile>> {
         let (folder, mut files) = (self.folder(), std::mem::take(&mut self.files));
         files.sort_by(|left, right| left.file_path().cmp(right.file_path()));
         let (schema, spec) = (metadata.current_schema(), metadata.default_partition_spec());
@@ -190,13 +219,19 @@ impl Append {
             .with_parent_snapshot_id(base.current_snapshot_id())
             .with_sequence_number(base.next_sequence_number())
             .with_timestamp_ms(now_ms().max(base.last_updated_ms()))
-            .with_manifest_list(files.storage.url_of(&format!("{}/snapshot-{snapshot_id}.avro", self.folder())))
+            .with_manifest_list(
+                files.storage.url_of(&format!("{}/snapshot-{snapshot_id}.avro", self.folder())),
+            )
             .with_summary(summary)
             .with_schema_id(base.current_schema_id())
             .build();
         files.write_manifest_list(&snapshot, manifests).await?;
         let builder = base.into_builder(pointer.map(|pointer| files.storage.url_of(&pointer.metadata)));
-        Ok(builder.set_branch_snapshot(snapshot, MAIN_BRANCH).and_then(TableMetadataBuilder::build).map_err(refused)?.metadata)
+        Ok(builder
+            .set_branch_snapshot(snapshot, MAIN_BRANCH)
+            .and_then(TableMetadataBuilder::build)
+            .map_err(refused)?
+            .metadata)
     }
 }
 
@@ -206,15 +241,26 @@ impl Layout {
         let mut fields: Vec<NestedFieldRef> = Vec::new();
         for (id, column) in (1..).zip(&definition.columns) {
             if fields.iter().any(|field| field.name == column.name) {
-                return Err(ErrorKind::AmbiguousColumn.with(format!("column \"{}\" is named twice", column.name)));
+                return Err(
+                    ErrorKind::AmbiguousColumn.with(format!("column \"{}\" is named twice", column.name))
+                );
             }
             let stored = to_iceberg(&column.data_type, &mut last_id);
             let stored = stored.map_err(|error| error.context(format_args!("column \"{}\"", column.name)))?;
             fields.push(Arc::new(NestedField::new(id, &column.name, stored, column.not_null)));
         }
         let build = || {
-            let (schema, spec) = (Schema::builder().with_fields(fields).build()?, UnboundPartitionSpec::builder().build());
-            TableMetadataBuilder::new(schema, spec, SortOrder::unsorted_order(), location, FormatVersion::V2, HashMap::new())?.build()
+            let (schema, spec) =
+                (Schema::builder().with_fields(fields).build()?, UnboundPartitionSpec::builder().build());
+            TableMetadataBuilder::new(
+                schema,
+                spec,
+                SortOrder::unsorted_order(),
+                location,
+                FormatVersion::V2,
+                HashMap::new(),
+            )?
+            .build()
         };
         Self::of(build().map_err(refused)?.metadata)
     }
@@ -222,10 +268,14 @@ impl Layout {
     /// Makes sure of a name mapping, by which any reader finds the columns of files that have no ids.
     fn of(mut metadata: TableMetadata) -> Result<Self> {
         if metadata.format_version() != FormatVersion::V2 {
-            return Err(ErrorKind::Unsupported.with("only tables of Iceberg's format version 2 can be written to"));
+            return Err(
+                ErrorKind::Unsupported.with("only tables of Iceberg's format version 2 can be written to")
+            );
         }
         if !metadata.properties().contains_key(NAME_MAPPING) {
-            let mapping = NameMapping::new(metadata.current_schema().as_struct().fields().iter().map(mapping_of).collect());
+            let mapping = NameMapping::new(
+                metadata.current_schema().as_struct().fields().iter().map(mapping_of).collect(),
+            );
             let property = (NAME_MAPPING.to_owned(), serde_json::json!(mapping).to_string());
             let builder = metadata.into_builder(None).set_properties(HashMap::from([property]));
             metadata = builder.and_then(TableMetadataBuilder::build).map_err(refused)?.metadata;
@@ -255,10 +305,19 @@ fn definition_of(footer: &Footer) -> TableDefinition {
 
 fn summary_of(kept: &[ManifestFile], added: &[ManifestFile]) -> Summary {
     let files = |manifests: &[ManifestFile]| -> u64 {
-        manifests.iter().flat_map(|manifest| [manifest.added_files_count, manifest.existing_files_count]).flatten().map(u64::from).sum()
+        manifests
+            .iter()
+            .flat_map(|manifest| [manifest.added_files_count, manifest.existing_files_count])
+            .flatten()
+            .map(u64::from)
+            .sum()
     };
     let rows = |manifests: &[ManifestFile]| -> u64 {
-        manifests.iter().flat_map(|manifest| [manifest.added_rows_count, manifest.existing_rows_count]).flatten().sum()
+        manifests
+            .iter()
+            .flat_map(|manifest| [manifest.added_rows_count, manifest.existing_rows_count])
+            .flatten()
+            .sum()
     };
     let counts = [
         ("added-data-files", files(added)),
@@ -266,7 +325,8 @@ fn summary_of(kept: &[ManifestFile], added: &[ManifestFile]) -> Summary {
         ("total-data-files", files(kept) + files(added)),
         ("total-records", rows(kept) + rows(added)),
     ];
-    let additional_properties = counts.into_iter().map(|(name, count)| (name.to_owned(), count.to_string())).collect();
+    let additional_properties =
+        counts.into_iter().map(|(name, count)| (name.to_owned(), count.to_string())).collect();
     Summary { operation: Operation::Append, additional_properties }
 }
 

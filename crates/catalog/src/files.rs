@@ -9,8 +9,8 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::Storage;
 use iceberg::io::FileIO;
 use iceberg::spec::{
-    DataFile, FormatVersion, ManifestFile, ManifestList, ManifestListWriter, ManifestWriterBuilder, PartitionSpec, SchemaRef,
-    Snapshot, TableMetadata,
+    DataFile, FormatVersion, ManifestFile, ManifestList, ManifestListWriter, ManifestWriterBuilder,
+    PartitionSpec, SchemaRef, Snapshot, TableMetadata,
 };
 use uuid::Uuid;
 
@@ -37,13 +37,19 @@ impl Files {
 
     /// Returns the new file's path.
     pub async fn write_metadata(&self, folder: &str, metadata: &TableMetadata) -> Result<String> {
-        let path = format!("{folder}/{:05}-{}.metadata.json", metadata.last_sequence_number(), Uuid::new_v4());
-        let bytes = serde_json::to_vec(metadata).map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
+        let path =
+            format!("{folder}/{:05}-{}.metadata.json", metadata.last_sequence_number(), Uuid::new_v4());
+        let bytes =
+            serde_json::to_vec(metadata).map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
         self.storage.put(&path, bytes.into()).await?;
         Ok(path)
     }
 
-    pub async fn manifest_list(&self, snapshot: &Snapshot, format: FormatVersion) -> Result<Vec<ManifestFile>> {
+    pub async fn manifest_list(
+        &self,
+        snapshot: &Snapshot,
+        format: FormatVersion,
+    ) -> Result<Vec<ManifestFile>> {
         let path = path_of(&self.storage, snapshot.manifest_list())?;
         let list = ManifestList::parse_with_version(&self.storage.get(path).await?, format);
         Ok(list.map_err(|error| damaged(path, error))?.consume_entries().into_iter().collect())
@@ -84,7 +90,12 @@ impl Files {
     ) -> Result<ManifestFile> {
         let path = format!("{folder}/manifest-{}.avro", Uuid::new_v4());
         let (memory, url) = (FileIO::new_with_memory(), self.storage.url_of(&path));
-        let builder = ManifestWriterBuilder::new(memory.new_output(&url).map_err(refused)?, Some(snapshot_id), schema.clone(), spec.clone());
+        let builder = ManifestWriterBuilder::new(
+            memory.new_output(&url).map_err(refused)?,
+            Some(snapshot_id),
+            schema.clone(),
+            spec.clone(),
+        );
         let runtime = tokio::runtime::Handle::current();
         let encode = async move {
             let mut writer = builder.build_v2_data();
@@ -92,14 +103,17 @@ impl Files {
             Ok((writer.write_manifest_file().await?, memory.new_input(&url)?.read().await?))
         };
         let encoded = tokio::task::spawn_blocking(move || runtime.block_on(encode)).await;
-        let (manifest, bytes) = encoded.map_err(|error| ErrorKind::Internal.with(error.to_string()))?.map_err(refused)?;
+        let (manifest, bytes) =
+            encoded.map_err(|error| ErrorKind::Internal.with(error.to_string()))?.map_err(refused)?;
         self.storage.put(&path, bytes).await?;
         Ok(manifest)
     }
 }
 
 pub(crate) fn path_of<'a>(storage: &Storage, url: &'a str) -> Result<&'a str> {
-    storage.path_of(url).ok_or_else(|| ErrorKind::Unsupported.with(format!("{url} lies outside the cluster's store")))
+    storage
+        .path_of(url)
+        .ok_or_else(|| ErrorKind::Unsupported.with(format!("{url} lies outside the cluster's store")))
 }
 
 /// For a change that Iceberg's rules do not allow.

@@ -23,16 +23,26 @@ pub(crate) fn check(footer: &Footer, schema: &Schema, columns: &[TableColumn]) -
         let column = column.ok_or_else(|| misfit(format!("the table has no column \"{name}\"")))?;
         if footer.locate(column) != Some(index) {
             return Err(misfit(match footer.field_id(index) {
-                Some(id) => format!("column \"{name}\" has field id {id} in the file and {} in the table", column.field_id),
+                Some(id) => format!(
+                    "column \"{name}\" has field id {id} in the file and {} in the table",
+                    column.field_id
+                ),
                 None => format!("column \"{name}\" cannot be told apart from another"),
             }));
         }
-        let stored = to_iceberg(field.data_type(), &mut 0).map_err(|error| error.context(format_args!("column \"{name}\"")))?;
-        let declared = schema.field_by_id(column.field_id).ok_or_else(|| ErrorKind::Internal.with("a column has no field"))?;
+        let stored = to_iceberg(field.data_type(), &mut 0)
+            .map_err(|error| error.context(format_args!("column \"{name}\"")))?;
+        let declared = schema
+            .field_by_id(column.field_id)
+            .ok_or_else(|| ErrorKind::Internal.with("a column has no field"))?;
         if !field.data_type().is_null() && !widens(&from_iceberg(&stored)?, &column.data_type) {
-            return Err(misfit(format!("column \"{name}\" is {stored} in the file and {} in the table", declared.field_type)));
+            return Err(misfit(format!(
+                "column \"{name}\" is {stored} in the file and {} in the table",
+                declared.field_type
+            )));
         }
-        if declared.required && field.is_nullable() && footer.rows() > 0 && footer.nulls_of(index) != Some(0) {
+        if declared.required && field.is_nullable() && footer.rows() > 0 && footer.nulls_of(index) != Some(0)
+        {
             return Err(misfit(format!("column \"{name}\" is NOT NULL, and the file may hold nulls in it")));
         }
     }
@@ -46,7 +56,9 @@ pub(crate) fn check(footer: &Footer, schema: &Schema, columns: &[TableColumn]) -
 fn widens(from: &DataType, to: &DataType) -> bool {
     match (from, to) {
         (DataType::Int32, DataType::Int64) | (DataType::Float32, DataType::Float64) => true,
-        (DataType::Decimal128(precision, scale), DataType::Decimal128(wider, same)) => precision <= wider && scale == same,
+        (DataType::Decimal128(precision, scale), DataType::Decimal128(wider, same)) => {
+            precision <= wider && scale == same
+        }
         _ => from == to,
     }
 }
@@ -55,8 +67,15 @@ fn misfit(reason: String) -> Error {
     ErrorKind::TypeMismatch.with(format!("the schema does not fit: {reason}"))
 }
 
-pub(crate) fn describe(footer: &Footer, url: String, schema: &Schema, columns: &[TableColumn], partition: Struct) -> Result<DataFile> {
-    let (mut sizes, mut values, mut nulls, mut nans) = (HashMap::new(), HashMap::new(), HashMap::new(), HashMap::new());
+pub(crate) fn describe(
+    footer: &Footer,
+    url: String,
+    schema: &Schema,
+    columns: &[TableColumn],
+    partition: Struct,
+) -> Result<DataFile> {
+    let (mut sizes, mut values, mut nulls, mut nans) =
+        (HashMap::new(), HashMap::new(), HashMap::new(), HashMap::new());
     let (mut lower, mut upper) = (HashMap::new(), HashMap::new());
     for (column, declared) in columns.iter().zip(schema.as_struct().fields()) {
         let Some(field) = footer.locate(column).filter(|_| declared.field_type.is_primitive()) else {
@@ -67,7 +86,8 @@ pub(crate) fn describe(footer: &Footer, url: String, schema: &Schema, columns: &
         values.insert(id, footer.rows());
         nulls.extend(footer.nulls_of(field).map(|count| (id, count)));
         let datum = |bound: Option<ScalarValue>| {
-            let is_short = |bound: &ScalarValue| bound.size() <= size_of::<ScalarValue>() + LONGEST_BOUND_BYTES;
+            let is_short =
+                |bound: &ScalarValue| bound.size() <= size_of::<ScalarValue>() + LONGEST_BOUND_BYTES;
             Some((id, to_datum(&bound.filter(is_short)?, &declared.field_type)?))
         };
         lower.extend(datum(bounds.least().map(below_zero)));
@@ -78,9 +98,16 @@ pub(crate) fn describe(footer: &Footer, url: String, schema: &Schema, columns: &
         }
     }
     let mut file = DataFileBuilder::default();
-    file.content(DataContentType::Data).file_path(url).file_format(DataFileFormat::Parquet).partition(partition);
+    file.content(DataContentType::Data)
+        .file_path(url)
+        .file_format(DataFileFormat::Parquet)
+        .partition(partition);
     file.record_count(footer.rows()).file_size_in_bytes(footer.file_bytes).column_sizes(sizes);
-    file.value_counts(values).null_value_counts(nulls).nan_value_counts(nans).lower_bounds(lower).upper_bounds(upper);
+    file.value_counts(values)
+        .null_value_counts(nulls)
+        .nan_value_counts(nans)
+        .lower_bounds(lower)
+        .upper_bounds(upper);
     file.build().map_err(|error| ErrorKind::Internal.with(error.to_string()))
 }
 

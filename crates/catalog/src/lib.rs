@@ -127,7 +127,8 @@ impl Catalog {
         let Some(pointer) = self.shared.ledger.root().table(name).cloned() else {
             return Ok(None);
         };
-        let load = async { Version::load(&self.shared.files, &pointer.metadata, name.version).await.map(Arc::new) };
+        let load =
+            async { Version::load(&self.shared.files, &pointer.metadata, name.version).await.map(Arc::new) };
         let version = self.shared.versions.get_or_load((pointer.metadata.clone(), name.version), load).await;
         let version = version.map_err(|error| error.context(format_args!("table {}", root::quoted(name))))?;
         Ok(Some(Arc::new(Table { version, files: self.shared.files.clone(), _pointer: pointer })))

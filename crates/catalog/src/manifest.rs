@@ -33,21 +33,38 @@ pub(crate) struct ManifestColumn {
 
 impl Manifest {
     pub fn decode(bytes: &[u8], storage: &Storage) -> Result<Self> {
-        let manifest = iceberg::spec::Manifest::parse_avro(bytes).map_err(|error| ErrorKind::Corrupt.with(error.to_string()))?;
-        let live: Vec<_> = manifest.entries().iter().filter(|entry| entry.is_alive()).map(|entry| entry.data_file()).collect();
+        let manifest = iceberg::spec::Manifest::parse_avro(bytes)
+            .map_err(|error| ErrorKind::Corrupt.with(error.to_string()))?;
+        let live: Vec<_> = manifest
+            .entries()
+            .iter()
+            .filter(|entry| entry.is_alive())
+            .map(|entry| entry.data_file())
+            .collect();
         let files = live.iter().map(|file| {
             if file.file_format() != DataFileFormat::Parquet {
-                return Err(ErrorKind::Unsupported.with(format!("{} data files cannot be read", file.file_format())));
+                return Err(
+                    ErrorKind::Unsupported.with(format!("{} data files cannot be read", file.file_format()))
+                );
             }
             let path = path_of(storage, file.file_path())?.into();
             Ok(File { path, bytes: file.file_size_in_bytes(), rows: file.record_count() })
         });
-        let fields = manifest.metadata().schema().as_struct().fields().iter().filter(|field| field.field_type.is_primitive());
+        let fields = manifest
+            .metadata()
+            .schema()
+            .as_struct()
+            .fields()
+            .iter()
+            .filter(|field| field.field_type.is_primitive());
         let columns = fields.filter_map(|field| {
             let (id, data_type) = (field.id, from_iceberg(&field.field_type).ok()?);
             let side = |bounds: fn(&DataFile) -> &HashMap<i32, Datum>| {
                 let values: Vec<_> = live.iter().map(|file| bounds(file).get(&id)?.to_bytes().ok()).collect();
-                decode_values(values.iter().map(|bytes| bytes.as_ref().map(|bytes| bytes.as_slice())), &data_type)
+                decode_values(
+                    values.iter().map(|bytes| bytes.as_ref().map(|bytes| bytes.as_slice())),
+                    &data_type,
+                )
             };
             let nulls = |file: &DataFile| file.null_value_counts().get(&id).copied();
             let bounds = Bounds {
@@ -56,7 +73,8 @@ impl Manifest {
                 may_have_nulls: live.iter().map(|file| nulls(file) != Some(0)).collect(),
                 may_have_values: live.iter().map(|file| nulls(file) != Some(file.record_count())).collect(),
             };
-            let may_have_nans = live.iter().map(|file| file.nan_value_counts().get(&id) != Some(&0)).collect();
+            let may_have_nans =
+                live.iter().map(|file| file.nan_value_counts().get(&id) != Some(&0)).collect();
             let bytes = live.iter().filter_map(|file| file.column_sizes().get(&id)).sum();
             let nulls = live.iter().map(|file| nulls(file)).sum();
             Some((id, ManifestColumn { bounds: bounds.allowing_for_nans(&may_have_nans), nulls, bytes }))

@@ -86,14 +86,23 @@ impl Root {
     }
 
     /// Points `name` at new metadata, provided that it still has the pointer `expected`.
-    pub fn swap_table(&mut self, name: &TableRef, expected: Option<&Pointer>, folder: &str, metadata: &str) -> Result<()> {
+    pub fn swap_table(
+        &mut self,
+        name: &TableRef,
+        expected: Option<&Pointer>,
+        folder: &str,
+        metadata: &str,
+    ) -> Result<()> {
         match (self.entry(name), expected) {
             (None, None) => {}
             (Some(Entry::Table(current)), Some(expected)) if **current == *expected => {}
             (Some(_), None) => return Err(already_exists(name)),
-            _ => return Err(ErrorKind::Conflict.with(format!("table {} was changed meanwhile", quoted(name)))),
+            _ => {
+                return Err(ErrorKind::Conflict.with(format!("table {} was changed meanwhile", quoted(name))));
+            }
         }
-        let pointer = Pointer { folder: folder.to_owned(), metadata: metadata.to_owned(), revision: self.revision };
+        let pointer =
+            Pointer { folder: folder.to_owned(), metadata: metadata.to_owned(), revision: self.revision };
         self.schema_mut(&name.schema)?.insert(name.name.clone(), Entry::Table(Arc::new(pointer)));
         Ok(())
     }
@@ -132,7 +141,8 @@ struct Seen {
 
 impl Ledger {
     pub async fn take_over(storage: &Storage, remembered: Option<ClusterId>) -> Result<Self> {
-        let store = storage.each_store().next().ok_or_else(|| ErrorKind::Internal.with("there is no store"))?;
+        let store =
+            storage.each_store().next().ok_or_else(|| ErrorKind::Internal.with("there is no store"))?;
         for _ in 0..TRIES {
             match Self::try_to_take_over(storage, &store, remembered).await {
                 Ok((root, version)) => {
@@ -146,7 +156,11 @@ impl Ledger {
         Err(ErrorKind::Superseded.with("other coordinators keep opening the catalog"))
     }
 
-    async fn try_to_take_over(storage: &Storage, store: &Storage, remembered: Option<ClusterId>) -> Result<(Root, Version)> {
+    async fn try_to_take_over(
+        storage: &Storage,
+        store: &Storage,
+        remembered: Option<ClusterId>,
+    ) -> Result<(Root, Version)> {
         // Marks are read first: they are written after the root, so marks without a root mean a loss.
         let marked = stores::any_cluster(storage).await?;
         let (mut root, version) = match (read(store).await?, remembered.or(marked)) {
@@ -180,7 +194,10 @@ impl Ledger {
     /// Whether anyone holds a version of the table in `folder` from before `revision`.
     pub fn is_pinned_before(&self, folder: &str, revision: u64) -> bool {
         let seen = self.seen.lock();
-        seen.retired.iter().filter_map(Weak::upgrade).any(|held| held.folder == folder && held.revision < revision)
+        seen.retired
+            .iter()
+            .filter_map(Weak::upgrade)
+            .any(|held| held.folder == folder && held.revision < revision)
     }
 
     /// Applies `change` durably and at most once. If the store fails or this future is dropped, the
@@ -245,7 +262,8 @@ async fn read(store: &Storage) -> Result<Option<(Root, Version)>> {
     let damaged = |error| ErrorKind::Corrupt.with(format!("{PATH} is damaged: {error}"));
     let Header { format } = serde_json::from_slice(&bytes).map_err(damaged)?;
     if format != FORMAT {
-        let message = format!("the catalog has format {format}, and this version of Crossdock reads {FORMAT}");
+        let message =
+            format!("the catalog has format {format}, and this version of Crossdock reads {FORMAT}");
         return Err(ErrorKind::Configuration.with(message));
     }
     Ok(Some((serde_json::from_slice(&bytes).map_err(damaged)?, version)))
@@ -257,7 +275,8 @@ fn still_ours(known: &Root, found: Option<(Root, Version)>) -> Result<(Root, Ver
     if root.cluster != known.cluster {
         Err(stores::foreign(0, root.cluster, known.cluster))
     } else if root.epoch > known.epoch {
-        let message = format!("this coordinator (epoch {}) has been replaced by epoch {}", known.epoch, root.epoch);
+        let message =
+            format!("this coordinator (epoch {}) has been replaced by epoch {}", known.epoch, root.epoch);
         Err(ErrorKind::Superseded.with(message))
     } else if root.revision < known.revision || root.coordinator != known.coordinator {
         Err(ErrorKind::Configuration.with("the first store has gone back to an older copy of the catalog"))
@@ -269,7 +288,9 @@ fn still_ours(known: &Root, found: Option<(Root, Version)>) -> Result<(Root, Ver
 /// Only a lost race is sure to have written nothing.
 fn in_doubt(failure: &Error, error: Error) -> Error {
     match failure.kind {
-        ErrorKind::StoreUnavailable => error.with_hint("The change may have been saved. Look before you repeat it."),
+        ErrorKind::StoreUnavailable => {
+            error.with_hint("The change may have been saved. Look before you repeat it.")
+        }
         _ => error,
     }
 }

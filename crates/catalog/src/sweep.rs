@@ -174,7 +174,12 @@ impl Sweeper {
                 waste.retain(|path| path.ends_with(".parquet"));
                 for url in manifests {
                     if !waste.is_empty() {
-                        files.manifest(url).await?.files.iter().for_each(|file| _ = waste.remove(&*file.path));
+                        files
+                            .manifest(url)
+                            .await?
+                            .files
+                            .iter()
+                            .for_each(|file| _ = waste.remove(&*file.path));
                     }
                 }
                 waste

@@ -59,7 +59,9 @@ impl Table {
         }
         let reads = files.into_iter().map(|file| async move {
             let footer = self.files.reader.footer(&file.path, file.file_bytes).await;
-            footer.map(|footer| footer.splits(scan)).map_err(|error| error.context(format_args!("cannot read {}", file.path)))
+            footer
+                .map(|footer| footer.splits(scan))
+                .map_err(|error| error.context(format_args!("cannot read {}", file.path)))
         });
         stream::iter(reads).buffered(CONCURRENT_READS).try_concat().await
     }
@@ -68,7 +70,10 @@ impl Table {
         let Version { manifests, bounds, .. } = &*self.version;
         let wanted = Outcomes::of_filter(scan.filter.as_ref(), manifests.len(), &|column| {
             let column = &scan.columns[column];
-            bounds.get(&column.field_id).cloned().unwrap_or_else(|| Bounds::unknown(&column.data_type, manifests.len()))
+            bounds
+                .get(&column.field_id)
+                .cloned()
+                .unwrap_or_else(|| Bounds::unknown(&column.data_type, manifests.len()))
         });
         let wanted: Vec<_> = wanted.may_be_true.set_indices().collect();
         let reads = wanted.into_iter().map(|index| async move {

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryViewArray, BooleanArray, PrimitiveArray, StringViewArray, new_null_array};
+use arrow::array::{
+    ArrayRef, BinaryViewArray, BooleanArray, PrimitiveArray, StringViewArray, new_null_array,
+};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Field, Float32Type, Float64Type, Int32Type, Int64Type,
-    Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
+    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Field, Float32Type, Float64Type, Int32Type,
+    Int64Type, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
 use crossdock_expression::canonical_type;
 use crossdock_protocol::{ErrorKind, Result};
@@ -19,10 +21,13 @@ pub(crate) fn to_iceberg(data_type: &DataType, last_id: &mut i32) -> Result<Type
         let id = *last_id;
         Ok(Arc::new(NestedField::new(id, name, to_iceberg(data_type, last_id)?, required)))
     };
-    let unsupported = || ErrorKind::Unsupported.with(format!("a table cannot hold values of type {data_type}"));
+    let unsupported =
+        || ErrorKind::Unsupported.with(format!("a table cannot hold values of type {data_type}"));
     Ok(Type::Primitive(match canonical_type(data_type) {
         DataType::Boolean => PrimitiveType::Boolean,
-        DataType::Int8 | DataType::Int16 | DataType::Int32 | DataType::UInt8 | DataType::UInt16 => PrimitiveType::Int,
+        DataType::Int8 | DataType::Int16 | DataType::Int32 | DataType::UInt8 | DataType::UInt16 => {
+            PrimitiveType::Int
+        }
         DataType::Int64 | DataType::UInt32 => PrimitiveType::Long,
         DataType::UInt64 => PrimitiveType::Decimal { precision: 20, scale: 0 },
         DataType::Float32 => PrimitiveType::Float,
@@ -36,7 +41,9 @@ pub(crate) fn to_iceberg(data_type: &DataType, last_id: &mut i32) -> Result<Type
         DataType::Timestamp(_, Some(_)) => PrimitiveType::Timestamptz,
         DataType::Utf8View | DataType::Null => PrimitiveType::String,
         DataType::BinaryView => PrimitiveType::Binary,
-        DataType::List(element) => return Ok(Type::List(ListType::new(field("element", element.data_type(), false)?))),
+        DataType::List(element) => {
+            return Ok(Type::List(ListType::new(field("element", element.data_type(), false)?)));
+        }
         DataType::Struct(members) => {
             let members = members.iter().map(|member| field(member.name(), member.data_type(), false));
             return Ok(Type::Struct(StructType::new(members.collect::<Result<_>>()?)));
@@ -53,8 +60,11 @@ pub(crate) fn to_iceberg(data_type: &DataType, last_id: &mut i32) -> Result<Type
 }
 
 pub(crate) fn from_iceberg(iceberg: &Type) -> Result<DataType> {
-    let field = |name: &str, nested: &NestedField| from_iceberg(&nested.field_type).map(|found| Field::new(name, found, true));
-    let unsupported = || ErrorKind::Unsupported.with(format!("the Iceberg type {iceberg} cannot be read exactly"));
+    let field = |name: &str, nested: &NestedField| {
+        from_iceberg(&nested.field_type).map(|found| Field::new(name, found, true))
+    };
+    let unsupported =
+        || ErrorKind::Unsupported.with(format!("the Iceberg type {iceberg} cannot be read exactly"));
     Ok(match iceberg {
         Type::Primitive(primitive) => match primitive {
             PrimitiveType::Boolean => DataType::Boolean,
@@ -73,12 +83,15 @@ pub(crate) fn from_iceberg(iceberg: &Type) -> Result<DataType> {
             PrimitiveType::Uuid | PrimitiveType::Fixed(_) | PrimitiveType::Binary => DataType::BinaryView,
             _ => return Err(unsupported()),
         },
-        Type::List(list) => DataType::List(Arc::new(field(Field::LIST_FIELD_DEFAULT_NAME, &list.element_field)?)),
-        Type::Struct(members) => {
-            DataType::Struct(members.fields().iter().map(|member| field(&member.name, member)).collect::<Result<_>>()?)
+        Type::List(list) => {
+            DataType::List(Arc::new(field(Field::LIST_FIELD_DEFAULT_NAME, &list.element_field)?))
         }
+        Type::Struct(members) => DataType::Struct(
+            members.fields().iter().map(|member| field(&member.name, member)).collect::<Result<_>>()?,
+        ),
         Type::Map(map) => {
-            let pair = vec![field("key", &map.key_field)?.with_nullable(false), field("value", &map.value_field)?];
+            let pair =
+                vec![field("key", &map.key_field)?.with_nullable(false), field("value", &map.value_field)?];
             DataType::Map(Arc::new(Field::new_struct("entries", pair, false)), false)
         }
         _ => return Err(unsupported()),
@@ -90,9 +103,9 @@ pub(crate) fn encode_value(value: &ScalarValue) -> Option<Vec<u8>> {
     Some(match value {
         ScalarValue::Boolean(value) => vec![u8::from((*value)?)],
         ScalarValue::Int32(value) | ScalarValue::Date32(value) => (*value)?.to_le_bytes().into(),
-        ScalarValue::Int64(value) | ScalarValue::Time64Microsecond(value) | ScalarValue::TimestampMicrosecond(value, _) => {
-            (*value)?.to_le_bytes().into()
-        }
+        ScalarValue::Int64(value)
+        | ScalarValue::Time64Microsecond(value)
+        | ScalarValue::TimestampMicrosecond(value, _) => (*value)?.to_le_bytes().into(),
         ScalarValue::Float32(value) => (*value)?.to_le_bytes().into(),
         ScalarValue::Float64(value) => (*value)?.to_le_bytes().into(),
         ScalarValue::Decimal128(value, ..) => (*value)?.to_be_bytes().into(),
@@ -107,13 +120,21 @@ pub(crate) fn to_datum(value: &ScalarValue, iceberg: &Type) -> Option<Datum> {
 }
 
 /// Values in Iceberg's binary form, which may be that of a narrower type. What does not parse is null.
-pub(crate) fn decode_values<'a>(values: impl ExactSizeIterator<Item = Option<&'a [u8]>>, data_type: &DataType) -> ArrayRef {
+pub(crate) fn decode_values<'a>(
+    values: impl ExactSizeIterator<Item = Option<&'a [u8]>>,
+    data_type: &DataType,
+) -> ArrayRef {
     fn primitives<'a, T: ArrowPrimitiveType>(
         values: impl Iterator<Item = Option<&'a [u8]>>,
         data_type: &DataType,
         decode: impl Fn(&[u8]) -> Option<T::Native>,
     ) -> ArrayRef {
-        Arc::new(values.map(|bytes| decode(bytes?)).collect::<PrimitiveArray<T>>().with_data_type(data_type.clone()))
+        Arc::new(
+            values
+                .map(|bytes| decode(bytes?))
+                .collect::<PrimitiveArray<T>>()
+                .with_data_type(data_type.clone()),
+        )
     }
     let int = |bytes: &[u8]| bytes.try_into().ok().map(i32::from_le_bytes);
     let long = |bytes: &[u8]| bytes.try_into().ok().map(i64::from_le_bytes);
@@ -124,16 +145,22 @@ pub(crate) fn decode_values<'a>(values: impl ExactSizeIterator<Item = Option<&'a
         Some(rest.iter().fold(i128::from(*first as i8), |value, &byte| value << 8 | i128::from(byte)))
     };
     match data_type {
-        DataType::Boolean => Arc::new(values.map(|bytes| Some(*bytes?.first()? != 0)).collect::<BooleanArray>()),
+        DataType::Boolean => {
+            Arc::new(values.map(|bytes| Some(*bytes?.first()? != 0)).collect::<BooleanArray>())
+        }
         DataType::Int32 => primitives::<Int32Type>(values, data_type, int),
         DataType::Date32 => primitives::<Date32Type>(values, data_type, int),
-        DataType::Int64 => primitives::<Int64Type>(values, data_type, |bytes| long(bytes).or(int(bytes).map(i64::from))),
+        DataType::Int64 => {
+            primitives::<Int64Type>(values, data_type, |bytes| long(bytes).or(int(bytes).map(i64::from)))
+        }
         DataType::Time64(_) => primitives::<Time64MicrosecondType>(values, data_type, long),
         DataType::Timestamp(..) => primitives::<TimestampMicrosecondType>(values, data_type, long),
         DataType::Float32 => primitives::<Float32Type>(values, data_type, float),
         DataType::Float64 => primitives::<Float64Type>(values, data_type, double),
         DataType::Decimal128(..) => primitives::<Decimal128Type>(values, data_type, decimal),
-        DataType::Utf8View => Arc::new(values.map(|bytes| str::from_utf8(bytes?).ok()).collect::<StringViewArray>()),
+        DataType::Utf8View => {
+            Arc::new(values.map(|bytes| str::from_utf8(bytes?).ok()).collect::<StringViewArray>())
+        }
         DataType::BinaryView => Arc::new(values.collect::<BinaryViewArray>()),
         _ => new_null_array(data_type, values.len()),
     }

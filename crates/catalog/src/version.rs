@@ -6,9 +6,7 @@ use crossdock_datafile::prune::Bounds;
 use crossdock_plan::TableColumn;
 use crossdock_protocol::{ErrorKind, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{
-    ManifestContentType, ManifestFile, NameMapping, Schema, SnapshotRef, TableMetadata,
-};
+use iceberg::spec::{ManifestContentType, ManifestFile, NameMapping, Schema, SnapshotRef, TableMetadata};
 
 use crate::files::{Files, refused};
 use crate::types::from_iceberg;
@@ -46,9 +44,12 @@ impl Version {
         manifests.retain(|manifest| manifest.has_added_files() || manifest.has_existing_files());
         if manifests.iter().any(|manifest| manifest.content == ManifestContentType::Deletes) {
             let hint = "Rewrite it without them, as copy-on-write deletes or a compaction do.";
-            return Err(ErrorKind::Unsupported.with("it has delete files, which cannot be read").with_hint(hint));
+            return Err(ErrorKind::Unsupported
+                .with("it has delete files, which cannot be read")
+                .with_hint(hint));
         }
-        let reads: Vec<_> = manifests.iter().map(|manifest| files.manifest(&manifest.manifest_path)).collect();
+        let reads: Vec<_> =
+            manifests.iter().map(|manifest| files.manifest(&manifest.manifest_path)).collect();
         let contents: Vec<_> = stream::iter(reads).buffered(CONCURRENT_READS).try_collect().await?;
         let mut statistics = TableStatistics { rows: 0, files: 0, bytes: 0, columns: Vec::new() };
         for file in contents.iter().flat_map(|manifest| &manifest.files) {
@@ -82,19 +83,25 @@ impl Version {
 
 /// Versions count from 1, as Iceberg's sequence numbers do. A snapshot's id names it too.
 fn find_snapshot(metadata: &TableMetadata, number: i64) -> Result<&SnapshotRef> {
-    let by_sequence = || metadata.snapshots().find(|snapshot| number > 0 && snapshot.sequence_number() == number);
+    let by_sequence =
+        || metadata.snapshots().find(|snapshot| number > 0 && snapshot.sequence_number() == number);
     let missing = || {
-        let error = ErrorKind::UndefinedObject.with(format!("version {number} does not exist, or has expired"));
+        let error =
+            ErrorKind::UndefinedObject.with(format!("version {number} does not exist, or has expired"));
         error.with_hint("system.table_versions lists the versions that are kept.")
     };
     metadata.snapshot_by_id(number).or_else(by_sequence).ok_or_else(missing)
 }
 
 pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Vec<TableColumn>> {
-    let mapping = metadata.properties().get(NAME_MAPPING).map(|json| serde_json::from_str::<NameMapping>(json));
-    let mapping = mapping.transpose().map_err(|error| ErrorKind::Corrupt.with(format!("its name mapping is damaged: {error}")))?;
+    let mapping =
+        metadata.properties().get(NAME_MAPPING).map(|json| serde_json::from_str::<NameMapping>(json));
+    let mapping = mapping
+        .transpose()
+        .map_err(|error| ErrorKind::Corrupt.with(format!("its name mapping is damaged: {error}")))?;
     let columns = schema.as_struct().fields().iter().map(|field| {
-        let unsupported = |what: &str| ErrorKind::Unsupported.with(format!("column \"{}\" {what}", field.name));
+        let unsupported =
+            |what: &str| ErrorKind::Unsupported.with(format!("column \"{}\" {what}", field.name));
         if field.initial_default.is_some() {
             return Err(unsupported("has a default value for older files, which cannot be read"));
         }

@@ -3,6 +3,7 @@
 //! Each command is a module with its `Options` and a `run`. None of them knows how queries run.
 
 mod generate;
+mod load;
 mod node;
 mod process;
 mod progress;
@@ -31,6 +32,8 @@ enum Command {
     Coordinator(node::CoordinatorOptions),
     /// Run a worker
     Worker(node::WorkerOptions),
+    /// Append Parquet files to a table, as one new version
+    Load(load::Options),
     /// Write the Harrowgate data set as Parquet files
     Generate(generate::Options),
 }
@@ -40,6 +43,7 @@ fn main() -> ExitCode {
         Command::Store(options) => node::store(options),
         Command::Coordinator(options) => node::coordinator(options),
         Command::Worker(options) => node::worker(options),
+        Command::Load(options) => load::run(options),
         Command::Generate(options) => generate::run(options),
     };
     let Err(error) = outcome else { return ExitCode::SUCCESS };

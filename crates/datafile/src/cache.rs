@@ -64,7 +64,9 @@ impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
             return entry.value.clone();
         }
         let value = Arc::new(OnceCell::new());
-        state.entries.insert(key.clone(), Entry { value: value.clone(), bytes: ENTRY_BYTES, last_use: state.clock });
+        state
+            .entries
+            .insert(key.clone(), Entry { value: value.clone(), bytes: ENTRY_BYTES, last_use: state.clock });
         state.by_last_use.insert(state.clock, key.clone());
         state.bytes += ENTRY_BYTES;
         state.shrink_to(self.limit_bytes);

@@ -138,7 +138,9 @@ impl Footer {
     /// The row groups that belong to a split, leaving out empty ones.
     pub(crate) fn row_groups_in(&self, range: &Range<u64>) -> impl Iterator<Item = usize> {
         let groups = self.row_groups().iter().enumerate();
-        groups.filter(|(_, group)| group.num_rows() > 0 && range.contains(&span_of(group).start)).map(|(index, _)| index)
+        groups
+            .filter(|(_, group)| group.num_rows() > 0 && range.contains(&span_of(group).start))
+            .map(|(index, _)| index)
     }
 
     pub(crate) fn row_groups(&self) -> &[RowGroupMetaData] {
@@ -165,7 +167,8 @@ impl Footer {
     fn read_bounds(&self, field: usize, data_type: &DataType) -> Option<Bounds> {
         let (leaf, groups) = (self.plain_leaf(field)?, self.row_groups());
         let converter =
-            StatisticsConverter::from_column_index(leaf, &self.fields()[field], self.arrow.parquet_schema()).ok()?;
+            StatisticsConverter::from_column_index(leaf, &self.fields()[field], self.arrow.parquet_schema())
+                .ok()?;
         let each = |test: &dyn Fn(&ColumnChunkMetaData) -> bool| {
             groups.iter().map(|group| test(group.column(leaf))).collect::<BooleanBuffer>()
         };
@@ -177,7 +180,8 @@ impl Footer {
             may_have_nulls: each(&|chunk| null_count(chunk) != Some(0)),
             may_have_values: each(&|chunk| null_count(chunk) != Some(chunk.num_values() as u64)),
         };
-        let may_have_nans = each(&|chunk| chunk.statistics().and_then(|found| found.nan_count_opt()) != Some(0));
+        let may_have_nans =
+            each(&|chunk| chunk.statistics().and_then(|found| found.nan_count_opt()) != Some(0));
         (bounds.min.len() == groups.len()).then(|| bounds.allowing_for_nans(&may_have_nans))
     }
 
@@ -193,14 +197,16 @@ fn null_count(chunk: &ColumnChunkMetaData) -> Option<u64> {
 
 /// Early writers compared everything as signed, bytes included.
 fn has_misordered_bounds(chunk: &ColumnChunkMetaData) -> bool {
-    let is_bytes = matches!(chunk.column_type(), PhysicalType::BYTE_ARRAY | PhysicalType::FIXED_LEN_BYTE_ARRAY);
+    let is_bytes =
+        matches!(chunk.column_type(), PhysicalType::BYTE_ARRAY | PhysicalType::FIXED_LEN_BYTE_ARRAY);
     let is_unsigned = chunk.column_descr().sort_order() == SortOrder::UNSIGNED;
     (is_bytes || is_unsigned) && chunk.statistics().is_some_and(|found| found.is_min_max_deprecated())
 }
 
 /// Some writers give the dictionary's offset as zero when there is none.
 pub(crate) fn range_of(chunk: &ColumnChunkMetaData) -> Range<u64> {
-    let start = chunk.dictionary_page_offset().filter(|&offset| offset > 0).unwrap_or(chunk.data_page_offset());
+    let start =
+        chunk.dictionary_page_offset().filter(|&offset| offset > 0).unwrap_or(chunk.data_page_offset());
     start as u64..(start as u64).saturating_add(chunk.compressed_size() as u64)
 }
 
@@ -212,8 +218,15 @@ fn span_of(group: &RowGroupMetaData) -> Range<u64> {
 /// Splits rely on this: each row group lies in a part of the file that no other shares.
 fn check_layout(metadata: &ParquetMetaData, file_bytes: u64) -> Result<()> {
     let is_sound = |chunk: &ColumnChunkMetaData| {
-        let sizes = [chunk.data_page_offset(), chunk.compressed_size(), chunk.uncompressed_size(), chunk.num_values()];
-        sizes.iter().all(|&size| size >= 0) && range_of(chunk).end <= file_bytes && chunk.file_path().is_none()
+        let sizes = [
+            chunk.data_page_offset(),
+            chunk.compressed_size(),
+            chunk.uncompressed_size(),
+            chunk.num_values(),
+        ];
+        sizes.iter().all(|&size| size >= 0)
+            && range_of(chunk).end <= file_bytes
+            && chunk.file_path().is_none()
     };
     let groups = metadata.row_groups();
     let mut spans: Vec<_> = groups.iter().filter(|group| group.num_rows() > 0).map(span_of).collect();

@@ -34,15 +34,21 @@ impl Bounds {
     /// Containers whose rows all have one value.
     pub fn exactly(values: ArrayRef) -> Self {
         let values = normalize(&values);
-        let valid = values.logical_nulls().map_or_else(|| BooleanBuffer::new_set(values.len()), |nulls| nulls.into_inner());
+        let valid = values
+            .logical_nulls()
+            .map_or_else(|| BooleanBuffer::new_set(values.len()), |nulls| nulls.into_inner());
         Self { min: values.clone(), max: values, may_have_nulls: !&valid, may_have_values: valid }
     }
 
     /// Writers leave NaN out of their bounds, or let it spoil them. To us it is the greatest number.
     pub fn allowing_for_nans(self, may_have_nans: &BooleanBuffer) -> Self {
         let is_nan = |values: &ArrayRef| match values.data_type() {
-            DataType::Float32 => Some(BooleanArray::from_unary(values.as_primitive::<Float32Type>(), f32::is_nan)),
-            DataType::Float64 => Some(BooleanArray::from_unary(values.as_primitive::<Float64Type>(), f64::is_nan)),
+            DataType::Float32 => {
+                Some(BooleanArray::from_unary(values.as_primitive::<Float32Type>(), f32::is_nan))
+            }
+            DataType::Float64 => {
+                Some(BooleanArray::from_unary(values.as_primitive::<Float64Type>(), f64::is_nan))
+            }
             _ => None,
         };
         let (Some(min_is_nan), Some(max_is_nan)) = (is_nan(&self.min), is_nan(&self.max)) else {
@@ -58,7 +64,9 @@ impl Bounds {
         if self.min.data_type() == data_type {
             return self.clone();
         }
-        let convert = |values: &ArrayRef| cast(values, data_type).unwrap_or_else(|_| new_null_array(data_type, values.len()));
+        let convert = |values: &ArrayRef| {
+            cast(values, data_type).unwrap_or_else(|_| new_null_array(data_type, values.len()))
+        };
         Self { min: convert(&self.min), max: convert(&self.max), ..self.clone() }
     }
 
@@ -67,7 +75,8 @@ impl Bounds {
         let any = |flags: &BooleanBuffer| BooleanBuffer::collect_bool(1, |_| flags.count_set_bits() > 0);
         // An unknown bound sorts first, and so makes the merged one unknown.
         let extreme = |values: &ArrayRef, descending: bool| {
-            let order = make_comparator(values, values, SortOptions { descending, nulls_first: true }).ok()?;
+            let order =
+                make_comparator(values, values, SortOptions { descending, nulls_first: true }).ok()?;
             Some(values.slice(self.may_have_values.set_indices().min_by(|&a, &b| order(a, b))?, 1))
         };
         let unknown = || new_null_array(self.min.data_type(), 1);
@@ -82,7 +91,8 @@ impl Bounds {
     /// The containers of all `parts`, in order.
     pub fn joined(data_type: &DataType, parts: &[Self]) -> Self {
         let values = |side: fn(&Self) -> &dyn Array| concat(&parts.iter().map(side).collect::<Vec<_>>()).ok();
-        let flags = |which: fn(&Self) -> &BooleanBuffer| parts.iter().flat_map(|part| which(part).iter()).collect();
+        let flags =
+            |which: fn(&Self) -> &BooleanBuffer| parts.iter().flat_map(|part| which(part).iter()).collect();
         match (values(|part| &part.min), values(|part| &part.max)) {
             (Some(min), Some(max)) => Self {
                 min,
@@ -106,9 +116,12 @@ impl Bounds {
     /// Which containers may hold a value in `least..=greatest`.
     pub fn may_overlap(&self, least: &ScalarValue, greatest: &ScalarValue) -> BooleanBuffer {
         let count = self.min.len();
-        let constant = |value: &ScalarValue| value.to_array_of_size(count).ok().filter(|_| !value.is_null()).map(Self::exactly);
+        let constant = |value: &ScalarValue| {
+            value.to_array_of_size(count).ok().filter(|_| !value.is_null()).map(Self::exactly)
+        };
         let overlap = || {
-            let outside = Outcomes::less(self, &constant(least)?)?.or(Outcomes::less(&constant(greatest)?, self)?);
+            let outside =
+                Outcomes::less(self, &constant(least)?)?.or(Outcomes::less(&constant(greatest)?, self)?);
             Some(outside.may_be_false)
         };
         overlap().unwrap_or_else(|| BooleanBuffer::new_set(count))

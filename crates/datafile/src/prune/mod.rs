@@ -99,31 +99,46 @@ impl Judge<'_> {
     fn understood(&self, predicate: &Expression) -> Option<Outcomes> {
         use ExpressionKind::{Binary, InList, Like, Unary};
         match (&predicate.kind, predicate.operands.as_slice()) {
-            (Binary(BinaryOperator::And), [left, right]) => Some(self.outcomes(left).and(self.outcomes(right))),
+            (Binary(BinaryOperator::And), [left, right]) => {
+                Some(self.outcomes(left).and(self.outcomes(right)))
+            }
             (Binary(BinaryOperator::Or), [left, right]) => Some(self.outcomes(left).or(self.outcomes(right))),
             (Unary(UnaryOperator::Not), [operand]) => Some(self.outcomes(operand).not()),
             (Unary(UnaryOperator::IsNull), [operand]) => self.is_null(operand),
             (Unary(UnaryOperator::IsNotNull), [operand]) => self.is_null(operand).map(Outcomes::not),
-            (Binary(operator), [left, right]) => Outcomes::compare(&self.bounds(left)?, *operator, &self.bounds(right)?),
+            (Binary(operator), [left, right]) => {
+                Outcomes::compare(&self.bounds(left)?, *operator, &self.bounds(right)?)
+            }
             (InList, [value, list @ ..]) => self.in_list(&self.bounds(value)?, list),
             (Like { ignore_case: false }, [text, pattern]) => self.like(&self.bounds(text)?, pattern),
-            _ => Outcomes::compare(&self.bounds(predicate)?, BinaryOperator::Equal, &self.constant(&true.into())?),
+            _ => Outcomes::compare(
+                &self.bounds(predicate)?,
+                BinaryOperator::Equal,
+                &self.constant(&true.into())?,
+            ),
         }
     }
 
     fn is_null(&self, operand: &Expression) -> Option<Outcomes> {
         let bounds = self.bounds(operand)?;
         let may_be_null = BooleanBuffer::new_unset(self.count);
-        Some(Outcomes { may_be_true: bounds.may_have_nulls, may_be_false: bounds.may_have_values, may_be_null })
+        Some(Outcomes {
+            may_be_true: bounds.may_have_nulls,
+            may_be_false: bounds.may_have_values,
+            may_be_null,
+        })
     }
 
     fn in_list(&self, value: &Bounds, list: &[Expression]) -> Option<Outcomes> {
         if list.len() > LONGEST_LIST {
-            let values = list.iter().map(|element| element.as_literal().cloned()).collect::<Option<Vec<_>>>()?;
+            let values =
+                list.iter().map(|element| element.as_literal().cloned()).collect::<Option<Vec<_>>>()?;
             let list = Bounds::exactly(ScalarValue::iter_to_array(values).ok()?).merged();
             return self.only_between(value, &list.least()?, &list.greatest()?);
         }
-        let matches = list.iter().map(|element| Outcomes::compare(value, BinaryOperator::Equal, &self.bounds(element)?));
+        let matches = list
+            .iter()
+            .map(|element| Outcomes::compare(value, BinaryOperator::Equal, &self.bounds(element)?));
         matches.reduce(|left, right| Some(left?.or(right?)))?
     }
 
@@ -135,7 +150,11 @@ impl Judge<'_> {
         let mut after = prefix.to_owned();
         let last = char::from_u32(u32::from(after.pop()?) + 1)?;
         after.push(last);
-        self.only_between(text, &ScalarValue::Utf8View(Some(prefix.into())), &ScalarValue::Utf8View(Some(after)))
+        self.only_between(
+            text,
+            &ScalarValue::Utf8View(Some(prefix.into())),
+            &ScalarValue::Utf8View(Some(after)),
+        )
     }
 
     /// The outcomes of a predicate that is true of no value outside `least..=greatest`.
@@ -154,7 +173,11 @@ impl Judge<'_> {
             _ if matches!(expression.data_type, DataType::Interval(_)) => None,
             ExpressionKind::Literal(value) => self.constant(&value.0),
             _ => {
-                let mut varying = expression.operands.iter().enumerate().filter(|(_, operand)| operand.as_literal().is_none());
+                let mut varying = expression
+                    .operands
+                    .iter()
+                    .enumerate()
+                    .filter(|(_, operand)| operand.as_literal().is_none());
                 let (position, operand) = varying.next().filter(|_| varying.next().is_none())?;
                 monotonic::apply(expression, position, || self.bounds(operand))
             }

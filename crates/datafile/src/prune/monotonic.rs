@@ -13,24 +13,31 @@ use datafusion_common::ScalarValue;
 use super::bounds::{Bounds, without};
 
 /// The bounds of `function`, all of whose operands but the one at `position` are literals.
-pub(super) fn apply(function: &Expression, position: usize, input: impl FnOnce() -> Option<Bounds>) -> Option<Bounds> {
+pub(super) fn apply(
+    function: &Expression,
+    position: usize,
+    input: impl FnOnce() -> Option<Bounds>,
+) -> Option<Bounds> {
     let rise = rise_of(function, position)?;
     let input = input()?;
     let of_input = |mut function: Expression, values: &ArrayRef| {
         function.operands[position] = Expression::column(0, values.data_type().clone());
-        let batch = batch_of(&schema_of([values.data_type().clone()]), vec![values.clone()], values.len()).ok()?;
+        let batch =
+            batch_of(&schema_of([values.data_type().clone()]), vec![values.clone()], values.len()).ok()?;
         let results = Evaluator::new(&function).ok()?.evaluate(&batch).ok()?;
         // A function that makes nulls of its own would invalidate what we know of nulls.
         (results.null_count() == values.null_count()).then(|| normalize(&results))
     };
-    let (mut min, mut max) = (of_input(function.clone(), &input.min)?, of_input(function.clone(), &input.max)?);
+    let (mut min, mut max) =
+        (of_input(function.clone(), &input.min)?, of_input(function.clone(), &input.max)?);
     if let Rise::Within(periods) = rise {
         for period in periods {
             let mut period_of = function.clone();
             period_of.operands[0] = Expression::literal(ScalarValue::Utf8View(Some((*period).into())));
             let (first, last) = (of_input(period_of.clone(), &input.min)?, of_input(period_of, &input.max)?);
             let differs = cmp::neq(&first, &last).ok()?;
-            let wraps = differs.nulls().map_or(differs.values().clone(), |known| differs.values() | &!known.inner());
+            let wraps =
+                differs.nulls().map_or(differs.values().clone(), |known| differs.values() | &!known.inner());
             (min, max) = (without(&min, &wraps), without(&max, &wraps));
         }
     }
@@ -63,7 +70,9 @@ fn rise_of(function: &Expression, position: usize) -> Option<Rise> {
         ExpressionKind::Call { function, volatile: false } => match (function.as_str(), position) {
             ("date_trunc" | "date_bin", 1) => in_time,
             ("floor" | "ceil", 0) => true,
-            ("date_part", 1) if is_steady_time(from) => return rise_of_part(literals().next()?.try_as_str()??),
+            ("date_part", 1) if is_steady_time(from) => {
+                return rise_of_part(literals().next()?.try_as_str()??);
+            }
             _ => false,
         },
         _ => false,

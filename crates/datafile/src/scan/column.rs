@@ -63,13 +63,15 @@ impl Column {
                 page: job.memory.hold(0)?,
             })
         });
-        let source = Source(Arc::new(Mutex::new(Leaves { leaves: leaves.collect::<Result<_>>()?, failure: None })));
-        let batches = ParquetRecordBatchReaderBuilder::new_with_metadata(source.clone(), footer.arrow.clone())
-            .with_row_groups(vec![selected.group])
-            .with_projection(ProjectionMask::roots(footer.arrow.parquet_schema(), [field]))
-            .with_batch_size(batch_rows)
-            .build()
-            .map_err(|error| source.explain(&error))?;
+        let source =
+            Source(Arc::new(Mutex::new(Leaves { leaves: leaves.collect::<Result<_>>()?, failure: None })));
+        let batches =
+            ParquetRecordBatchReaderBuilder::new_with_metadata(source.clone(), footer.arrow.clone())
+                .with_row_groups(vec![selected.group])
+                .with_projection(ProjectionMask::roots(footer.arrow.parquet_schema(), [field]))
+                .with_batch_size(batch_rows)
+                .build()
+                .map_err(|error| source.explain(&error))?;
         Ok(Self { data_type: data_type.clone(), stored: Some(Stored { batches, source, next_row: 0 }) })
     }
 

@@ -46,7 +46,9 @@ impl Selected {
 
     /// For each needed column, where the file has it.
     fn fields(&self, job: &Job) -> BTreeMap<usize, Option<usize>> {
-        Self::needed(job, &self.tests).map(|column| (column, self.footer.locate(&job.columns[column]))).collect()
+        Self::needed(job, &self.tests)
+            .map(|column| (column, self.footer.locate(&job.columns[column])))
+            .collect()
     }
 
     fn chunks(&self, job: &Job) -> impl Iterator<Item = &parquet::file::metadata::ColumnChunkMetaData> {
@@ -57,7 +59,9 @@ impl Selected {
     /// different scans ask the cache for the same windows.
     fn window_bytes(&self, job: &Job) -> u64 {
         let ranges: Vec<_> = self.chunks(job).map(range_of).collect();
-        let held = |window: usize| ranges.iter().map(|range| ChunkBytes::bytes_held(range, window as u64)).sum::<usize>();
+        let held = |window: usize| {
+            ranges.iter().map(|range| ChunkBytes::bytes_held(range, window as u64)).sum::<usize>()
+        };
         let mut window = LARGEST_WINDOW_BYTES;
         while window > SMALLEST_WINDOW_BYTES && held(window) > job.resources.memory_bytes() / 8 {
             window /= 2;
@@ -78,7 +82,8 @@ impl Selected {
     /// Wide rows come in smaller batches.
     fn batch_rows(&self, job: &Job) -> usize {
         let decoded_bytes = |chunk: &parquet::file::metadata::ColumnChunkMetaData| {
-            (chunk.uncompressed_size() as usize).saturating_add((chunk.num_values() as usize).saturating_mul(8))
+            (chunk.uncompressed_size() as usize)
+                .saturating_add((chunk.num_values() as usize).saturating_mul(8))
         };
         let row_bytes = self.chunks(job).map(decoded_bytes).fold(0, usize::saturating_add) / self.rows();
         (BATCH_BYTES / row_bytes.max(1)).clamp(1, BATCH_ROWS)
@@ -124,7 +129,9 @@ impl Group {
             let test = &job.tests[test];
             let arrays = gather(&mut self.columns, &mut decoded, &test.columns, &rows)?;
             let passed = match &test.kind {
-                TestKind::Predicate { evaluator, schema, .. } => evaluator.select(&batch_of(schema, arrays, rows.wanted_count)?)?,
+                TestKind::Predicate { evaluator, schema, .. } => {
+                    evaluator.select(&batch_of(schema, arrays, rows.wanted_count)?)?
+                }
                 TestKind::Keys(keys) => keys.may_match(&arrays[0])?,
             };
             match passed.true_count() {

@@ -44,7 +44,11 @@ struct Test {
 
 enum TestKind {
     /// The evaluator sees only the test's columns.
-    Predicate { predicate: Expression, evaluator: Evaluator, schema: SchemaRef },
+    Predicate {
+        predicate: Expression,
+        evaluator: Evaluator,
+        schema: SchemaRef,
+    },
     Keys(Arc<dyn KeyFilter>),
 }
 
@@ -75,7 +79,10 @@ impl Scanner {
         let predicates = scan.filter.iter().flat_map(Expression::conjuncts);
         let mut tests = predicates.map(|predicate| Test::of(predicate, scan)).collect::<Result<Vec<_>>>()?;
         tests.extend(
-            key_filters.into_iter().map(|(output, keys)| Test { columns: vec![scan.output[output]], kind: TestKind::Keys(keys) }),
+            key_filters.into_iter().map(|(output, keys)| Test {
+                columns: vec![scan.output[output]],
+                kind: TestKind::Keys(keys),
+            }),
         );
         let schema = schema_of(scan.output.iter().map(|&column| scan.columns[column].data_type.clone()));
         let remnants = BatchCoalescer::new(schema.clone(), BATCH_ROWS);
@@ -121,11 +128,13 @@ impl Scanner {
     fn open_next_group(&mut self) -> Result<()> {
         self.current = self.next.take();
         if self.current.is_none() && self.find_selected()? {
-            self.current = self.selected.pop_front().map(|selected| Group::open(selected, &self.job)).transpose()?;
+            self.current =
+                self.selected.pop_front().map(|selected| Group::open(selected, &self.job)).transpose()?;
         }
         let spare_bytes = self.job.memory.spare_bytes().min(self.job.resources.memory_bytes() / 8);
         if self.find_selected()? && self.selected[0].first_windows_bytes(&self.job) <= spare_bytes {
-            self.next = self.selected.pop_front().map(|selected| Group::open(selected, &self.job)).transpose()?;
+            self.next =
+                self.selected.pop_front().map(|selected| Group::open(selected, &self.job)).transpose()?;
         }
         Ok(())
     }
@@ -189,7 +198,8 @@ impl Job {
                 TestKind::Keys(keys) => {
                     let column = bounds(test.columns[0]);
                     // A join may match nulls, of which its bounds say nothing.
-                    let null_may_match = || keys.may_match(&arrow::array::new_null_array(column.min.data_type(), 1));
+                    let null_may_match =
+                        || keys.may_match(&arrow::array::new_null_array(column.min.data_type(), 1));
                     if let Some((least, greatest)) = keys.bounds() {
                         let mut overlaps = column.may_overlap(&least, &greatest);
                         if null_may_match().map_or(true, |verdict| verdict.value(0)) {
@@ -201,7 +211,8 @@ impl Job {
                 }
             });
         }
-        let is_settled = |test: usize, group| verdicts[test].as_ref().is_some_and(|known| known.is_always_true(group));
+        let is_settled =
+            |test: usize, group| verdicts[test].as_ref().is_some_and(|known| known.is_always_true(group));
         let groups = footer.row_groups_in(&split.range).filter(|&group| wanted.value(group));
         groups
             .map(|group| {
@@ -215,7 +226,9 @@ impl Job {
 impl Test {
     fn of(predicate: &Expression, scan: &Scan) -> Result<Self> {
         let columns: Vec<_> = predicate.columns().into_iter().collect();
-        let evaluator = Evaluator::new(&predicate.with_columns_moved(&|column| columns.partition_point(|&other| other < column)))?;
+        let evaluator = Evaluator::new(
+            &predicate.with_columns_moved(&|column| columns.partition_point(|&other| other < column)),
+        )?;
         let schema = schema_of(columns.iter().map(|&column| scan.columns[column].data_type.clone()));
         Ok(Self { columns, kind: TestKind::Predicate { predicate: predicate.clone(), evaluator, schema } })
     }

@@ -1,6 +1,7 @@
 //! The HTTP port. A handler that takes [`LoggedIn`] is closed to strangers; only health checks do not.
 
 mod error;
+mod load;
 mod login;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ fn router(database: Database) -> Router {
     Router::new()
         .route("/health", get(async || "ok\n"))
         .route("/api/me", get(async |LoggedIn(user)| user.name.to_string()))
+        .merge(load::routes())
         .with_state(database)
 }
 

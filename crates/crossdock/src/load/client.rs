@@ -1,0 +1,97 @@
+//! The client's side of the coordinator's `/api/loads` routes.
+
+use anyhow::{Context, Result, anyhow};
+use crossdock_plan::TableColumn;
+use crossdock_resources::AbortOnDropHandle;
+use reqwest::{Body, Client, Method, RequestBuilder, Response};
+use serde::Deserialize;
+
+use super::Login;
+
+const CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
+
+/// The coordinator drops the load, and its files, when this is dropped or the process ends.
+pub struct Load<'a> {
+    api: Api<'a>,
+    id: String,
+    /// `None` if the table is new.
+    pub columns: Option<Vec<TableColumn>>,
+    _lease: AbortOnDropHandle<()>,
+}
+
+struct Api<'a> {
+    login: &'a Login,
+    client: Client,
+}
+
+impl<'a> Load<'a> {
+    pub async fn begin(login: &'a Login, table: &str) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Greeting {
+            id: String,
+            columns: Option<Vec<TableColumn>>,
+        }
+        let mut client = Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
+        if !login.server.starts_with("https:") {
+            // A machine with no certificates installed can still speak plain HTTP.
+            client = client.tls_certs_only([]);
+        }
+        let api = Api { login, client: client.build()? };
+        let mut response = api.send(api.request(Method::POST, "").query(&[("table", table)])).await?;
+        let mut line = Vec::new();
+        while !line.contains(&b'\n') {
+            line.extend(response.chunk().await?.context("the coordinator hung up")?);
+        }
+        let Greeting { id, columns } =
+            serde_json::from_slice(&line).context("the server is not a coordinator")?;
+        let lease =
+            crossdock_resources::spawn(async move { while let Ok(Some(_)) = response.chunk().await {} });
+        Ok(Self { api, id, columns, _lease: lease })
+    }
+
+    pub async fn upload(&self, number: usize, file: Body) -> Result<()> {
+        let request = self.api.request(Method::PUT, &format!("/{}/files/{number}", self.id));
+        self.api.send(request.body(file)).await.map(drop)
+    }
+
+    /// Returns the number of rows added.
+    pub async fn commit(self, files: usize) -> Result<u64> {
+        #[derive(Deserialize)]
+        struct Committed {
+            rows: u64,
+        }
+        let request = self.api.request(Method::POST, &format!("/{}/commit?files={files}", self.id));
+        let in_doubt = "the commit got no answer, so the load may have been saved: look before you repeat it";
+        let response = accepted(request.send().await.context(in_doubt)?).await?;
+        Ok(response.json::<Committed>().await.context(in_doubt)?.rows)
+    }
+}
+
+impl Api<'_> {
+    fn request(&self, method: Method, route: &str) -> RequestBuilder {
+        let Login { server, user, password } = self.login;
+        let url = format!("{}/api/loads{route}", server.trim_end_matches('/'));
+        self.client.request(method, url).basic_auth(user, Some(password.reveal()))
+    }
+
+    async fn send(&self, request: RequestBuilder) -> Result<Response> {
+        let response = request.send().await.map_err(reqwest::Error::without_url);
+        accepted(
+            response.with_context(|| format!("no answer from the coordinator at {}", self.login.server))?,
+        )
+        .await
+    }
+}
+
+async fn accepted(response: Response) -> Result<Response> {
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    let body: serde_json::Value = response.json().await.unwrap_or_default();
+    Err(match (body["error"]["message"].as_str(), body["error"]["hint"].as_str()) {
+        (Some(message), Some(hint)) => anyhow!("{message}\nhint: {hint}"),
+        (Some(message), None) => anyhow!("{message}"),
+        (None, _) => anyhow!("the server answered {status}"),
+    })
+}

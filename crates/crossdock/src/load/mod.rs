@@ -1,0 +1,133 @@
+//! `crossdock load`: appends files to a table as one new version.
+//!
+//! Every file is read to its end here before it is sent. The coordinator looks only at footers,
+//! and a damaged page that got into a table would fail its queries from then on.
+
+mod client;
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use client::Load;
+use crossdock_protocol::Secret;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::{HumanBytes, HumanCount, ProgressBar};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+
+use crate::{progress, settings};
+
+const MOST_FILES_AT_ONCE: usize = 16;
+/// Stops a loop of symbolic links.
+const DEEPEST_FOLDER: usize = 32;
+
+#[derive(Args)]
+pub struct Options {
+    /// The coordinator's HTTP address
+    #[arg(long, env = "CROSSDOCK_SERVER", default_value = "http://127.0.0.1:8080")]
+    server: String,
+    /// Logs in with the password in CROSSDOCK_PASSWORD
+    #[arg(long, env = "CROSSDOCK_USER", default_value = "admin")]
+    user: String,
+    /// TABLE or SCHEMA.TABLE, which is created if it does not exist
+    table: String,
+    /// Parquet files, or folders of them
+    #[arg(required = true, value_name = "FILE_OR_FOLDER")]
+    paths: Vec<PathBuf>,
+}
+
+/// A coordinator, and who we are to it.
+pub struct Login {
+    pub server: String,
+    pub user: String,
+    pub password: Secret,
+}
+
+pub fn run(options: Options) -> Result<()> {
+    let password =
+        settings::password().with_context(|| format!("{} is not set", settings::PASSWORD_VARIABLE))?;
+    let login = Login { server: options.server, user: options.user, password };
+    let runtime = tokio::runtime::Runtime::new()?;
+    let outcome = runtime.block_on(load(&login, &options.table, &options.paths));
+    runtime.shutdown_background();
+    println!("{}", outcome?);
+    Ok(())
+}
+
+/// Returns a line that says what was loaded, once that is durable.
+pub async fn load(login: &Login, table: &str, paths: &[PathBuf]) -> Result<String> {
+    let mut files = Vec::new();
+    for path in paths {
+        let before = files.len();
+        collect(path, 0, &mut files).with_context(|| format!("cannot read {}", path.display()))?;
+        if files.len() == before {
+            bail!("{} holds no files to load", path.display());
+        }
+    }
+    let bytes = files.iter().map(|(_, bytes)| bytes).sum();
+    let bar = progress::bar("Loading", bytes);
+    let load = Load::begin(login, table).await?;
+    let mut sends = files.iter().enumerate().map(|(number, (path, _))| {
+        let sent = send(&load, number, path, &bar);
+        async move { sent.await.with_context(|| format!("cannot load {}", path.display())) }
+    });
+    // The first file defines a new table, so it must not race the others.
+    if load.columns.is_none()
+        && let Some(first) = sends.next()
+    {
+        first.await?;
+    }
+    let at_once = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, MOST_FILES_AT_ONCE);
+    stream::iter(sends).buffer_unordered(at_once).try_collect::<()>().await?;
+    let rows = load.commit(files.len()).await?;
+    let plural = if files.len() == 1 { "" } else { "s" };
+    Ok(format!(
+        "Loaded {} rows into {table} from {} file{plural}, {}",
+        HumanCount(rows),
+        files.len(),
+        HumanBytes(bytes)
+    ))
+}
+
+/// Takes a folder's files in order of name, except hidden ones and markers such as `_SUCCESS`.
+fn collect(path: &Path, depth: usize, files: &mut Vec<(PathBuf, u64)>) -> Result<()> {
+    let metadata = std::fs::metadata(path)?;
+    if !metadata.is_dir() {
+        files.push((path.to_owned(), metadata.len()));
+        return Ok(());
+    }
+    if depth == DEEPEST_FOLDER {
+        bail!("its folders are nested more than {DEEPEST_FOLDER} deep");
+    }
+    let mut names =
+        std::fs::read_dir(path)?.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>>>()?;
+    names.retain(|name| !name.to_string_lossy().starts_with(['.', '_']));
+    names.sort();
+    names.iter().try_for_each(|name| collect(&path.join(name), depth + 1, files))
+}
+
+async fn send(load: &Load<'_>, number: usize, path: &Path, bar: &ProgressBar) -> Result<()> {
+    let checked = path.to_owned();
+    tokio::task::spawn_blocking(move || check_parquet(&checked)).await.context("it is damaged")??;
+    let bar = bar.clone();
+    let chunks = tokio_util::io::ReaderStream::with_capacity(tokio::fs::File::open(path).await?, 1 << 20);
+    load.upload(
+        number,
+        reqwest::Body::wrap_stream(chunks.inspect_ok(move |chunk| bar.inc(chunk.len() as u64))),
+    )
+    .await
+}
+
+fn check_parquet(path: &Path) -> Result<()> {
+    let builder = ParquetRecordBatchReaderBuilder::try_new(File::open(path)?);
+    let builder = builder.context("it is not a Parquet file, or its footer is damaged")?;
+    let promised = builder.metadata().file_metadata().num_rows();
+    let batches = builder.with_batch_size(4096).build().context("it is damaged")?;
+    let rows: usize =
+        batches.map(|batch| Ok(batch?.num_rows())).sum::<Result<_>>().context("it is damaged")?;
+    if rows as i64 != promised {
+        bail!("it is damaged: its footer promises {promised} rows, and it holds {rows}");
+    }
+    Ok(())
+}

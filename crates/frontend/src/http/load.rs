@@ -1,0 +1,177 @@
+//! The routes that `crossdock load` uses. Files pass through to the store without touching our disk.
+//!
+//! ```text
+//! POST /api/loads?table=NAME         one line of JSON, then blank lines for as long as the load lasts
+//! PUT  /api/loads/ID/files/NUMBER    one Parquet file; several may be sent at once
+//! POST /api/loads/ID/commit?files=N  makes them one new version
+//! ```
+//!
+//! The first response is the load's lease: when its connection closes, however the client ended,
+//! the load is dropped and its files are deleted.
+
+use std::collections::{HashMap, HashSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use axum::routing::{post, put};
+use axum::{Extension, Json, Router};
+use crossdock_catalog::{Append, DEFAULT_SCHEMA};
+use crossdock_plan::TableRef;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_session::{Database, Role, User};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::sync::Semaphore;
+use uuid::Uuid;
+
+use super::{HttpError, LoggedIn};
+
+const MAX_LOADS: usize = 256;
+/// Each holds about 10 MiB. Further ones wait.
+const MAX_UPLOADS: usize = 32;
+/// Writing to a client that has vanished is how we find out.
+const PULSE: Duration = Duration::from_secs(1);
+const SILENCE_LIMIT: Duration = Duration::from_secs(60);
+
+struct Loads {
+    open: Mutex<HashMap<Uuid, Arc<Load>>>,
+    uploads: Semaphore,
+}
+
+struct Load {
+    user: User,
+    folder: String,
+    /// The numbers of the files that have been begun. None may be sent twice.
+    numbers: Mutex<HashSet<u32>>,
+    /// `None` once the commit has begun.
+    append: tokio::sync::Mutex<Option<Append>>,
+}
+
+struct Lease {
+    loads: Arc<Loads>,
+    id: Uuid,
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.loads.open.lock().remove(&self.id);
+    }
+}
+
+pub(super) fn routes() -> Router<Database> {
+    let loads = Loads { open: Mutex::default(), uploads: Semaphore::new(MAX_UPLOADS) };
+    Router::new()
+        .route("/api/loads", post(begin))
+        .route("/api/loads/{id}/files/{number}", put(upload))
+        .route("/api/loads/{id}/commit", post(commit))
+        .layer(Extension(Arc::new(loads)))
+}
+
+#[derive(Deserialize)]
+struct Begin {
+    table: String,
+}
+
+async fn begin(
+    State(database): State<Database>,
+    Extension(loads): Extension<Arc<Loads>>,
+    LoggedIn(user): LoggedIn,
+    Query(request): Query<Begin>,
+) -> Result<Body, HttpError> {
+    user.require(Role::Write)?;
+    if loads.open.lock().len() >= MAX_LOADS {
+        return Err(ErrorKind::Overloaded.with(format!("{MAX_LOADS} loads are under way already")).into());
+    }
+    let append = database.coordinator().catalog().begin_append(&table_name(&request.table)?).await?;
+    let id = Uuid::new_v4();
+    let greeting = format!("{}\n", json!({"id": id, "columns": append.columns()}));
+    let load = Load { user, folder: append.folder(), numbers: Mutex::default(), append: Some(append).into() };
+    loads.open.lock().insert(id, Arc::new(load));
+    let pulses = stream::unfold(Lease { loads, id }, async |lease| {
+        tokio::time::sleep(PULSE).await;
+        Some(("\n".to_owned(), lease))
+    });
+    Ok(Body::from_stream(stream::iter([greeting]).chain(pulses).map(Ok::<_, Infallible>)))
+}
+
+async fn upload(
+    State(database): State<Database>,
+    Extension(loads): Extension<Arc<Loads>>,
+    LoggedIn(user): LoggedIn,
+    Path((id, number)): Path<(Uuid, u32)>,
+    body: Body,
+) -> Result<(), HttpError> {
+    let load = loads.find(id, &user)?;
+    if !load.numbers.lock().insert(number) {
+        return Err(ErrorKind::AlreadyExists.with(format!("file {number} has been sent already")).into());
+    }
+    let _turn = loads.uploads.acquire().await;
+    let path = format!("{}/{number:08}.parquet", load.folder);
+    let mut upload = database.coordinator().storage().upload(&path)?;
+    let mut chunks = body.into_data_stream();
+    let broken =
+        |reason: &dyn std::fmt::Display| ErrorKind::Protocol.with(format!("the upload broke off: {reason}"));
+    while let Some(chunk) =
+        tokio::time::timeout(SILENCE_LIMIT, chunks.next()).await.map_err(|error| broken(&error))?
+    {
+        upload.write(chunk.map_err(|error| broken(&error))?).await?;
+    }
+    let bytes = upload.finish().await?;
+    Ok(load.append.lock().await.as_mut().ok_or_else(over)?.add_loaded_file(&path, bytes).await?)
+}
+
+#[derive(Deserialize)]
+struct Commit {
+    files: usize,
+}
+
+async fn commit(
+    Extension(loads): Extension<Arc<Loads>>,
+    LoggedIn(user): LoggedIn,
+    Path(id): Path<Uuid>,
+    Query(request): Query<Commit>,
+) -> Result<Json<Value>, HttpError> {
+    let append = loads.find(id, &user)?.append.lock().await.take().ok_or_else(over)?;
+    if append.file_count() != request.files {
+        let message = format!("{} of {} files have been accepted", append.file_count(), request.files);
+        return Err(ErrorKind::InvalidArgument.with(message).into());
+    }
+    Ok(Json(json!({"rows": append.commit().await?})))
+}
+
+impl Loads {
+    fn find(&self, id: Uuid, user: &User) -> Result<Arc<Load>> {
+        user.require(Role::Write)?;
+        self.open.lock().get(&id).filter(|load| load.user.name == user.name).cloned().ok_or_else(over)
+    }
+}
+
+fn over() -> Error {
+    ErrorKind::UndefinedObject.with("the load is over")
+}
+
+/// As in SQL, a name is folded to lower case unless it is in double quotes.
+fn table_name(text: &str) -> Result<TableRef> {
+    let (mut parts, mut part, mut is_quoted) = (Vec::new(), String::new(), false);
+    for character in text.chars() {
+        match character {
+            '"' => is_quoted = !is_quoted,
+            _ if is_quoted => part.push(character),
+            '.' => parts.push(std::mem::take(&mut part)),
+            _ => part.push(character.to_ascii_lowercase()),
+        }
+    }
+    if is_quoted || parts.len() > 1 {
+        return Err(ErrorKind::Syntax.with(format!("{text} is not a name like orders or sales.orders")));
+    }
+    Ok(TableRef {
+        schema: parts.pop().unwrap_or_else(|| DEFAULT_SCHEMA.to_owned()),
+        name: part,
+        version: None,
+    })
+}
