@@ -1,0 +1,136 @@
+//! Broken connections, restarts and full disks.
+
+use std::time::Duration;
+
+use crossdock_protocol::ErrorKind;
+use crossdock_store::TestStore;
+
+use crate::proxy::{Fault, Proxy};
+use crate::{eventually, leftovers, noise};
+
+#[tokio::test]
+async fn a_restart_costs_only_time() {
+    let mut store = TestStore::start().await;
+    let storage = store.storage();
+    storage.put("spool/q/before", noise(100_000)).await.unwrap();
+    store.stop().await;
+    assert_eq!(storage.probe().await.unwrap_err().kind, ErrorKind::StoreUnavailable);
+    let restart = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        store.restart().await;
+    };
+    let ranges = [("spool/q/before".to_owned(), 0..100_000)];
+    let (read, written, listed, ()) = tokio::join!(
+        storage.get_ranges(&ranges),
+        storage.put("spool/r/during", noise(7)),
+        storage.list("spool/q"),
+        restart
+    );
+    assert_eq!((read.unwrap(), written, listed.unwrap().len()), (vec![noise(100_000)], Ok(()), 1));
+}
+
+#[tokio::test]
+async fn a_store_that_stays_away_is_an_error_that_names_it() {
+    let mut store = TestStore::start().await;
+    store.stop().await;
+    let error = store.storage().get("table").await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::StoreUnavailable);
+    assert!(error.message.contains(&store.url()), "{error}");
+}
+
+/// Trap 5: a retried upload must not repeat any of its bytes.
+#[tokio::test]
+async fn a_transfer_that_is_cut_anywhere_is_done_again_whole() {
+    let store = TestStore::start().await;
+    let proxy = Proxy::to(&store).await;
+    let (storage, bytes) = (proxy.storage(), noise(2_000_000));
+    for path in ["spool/q/segment", "table"] {
+        for fault in [Fault::CutRequest(20), Fault::CutRequest(1_000_000), Fault::CutAnswer(0)] {
+            proxy.plan(fault);
+            storage.put(path, bytes.clone()).await.unwrap();
+            assert_eq!(storage.get(path).await.unwrap(), bytes);
+        }
+        for passed in [0, 3, 1_000_000] {
+            proxy.plan(Fault::CutAnswer(passed));
+            let ranges = [(path.to_owned(), 0..500_000), (path.to_owned(), 500_000..2_000_000)];
+            assert_eq!(storage.get_ranges(&ranges).await.unwrap().concat(), bytes);
+        }
+        storage.delete(path).await.unwrap();
+    }
+    assert_eq!(proxy.strikes(), 12);
+    eventually("the cut uploads are gone", || leftovers(&store).is_empty()).await;
+}
+
+/// Trap 16: a cancelled attempt leaves no partial upload.
+#[tokio::test]
+async fn a_write_that_is_abandoned_half_way_leaves_nothing() {
+    let store = TestStore::start().await;
+    let storage = store.storage();
+    for path in ["spool/q/segment", "table/file"] {
+        let endless = vec![noise(1 << 20); 1024];
+        let begun = eventually("the write has begun", || !leftovers(&store).is_empty());
+        tokio::select! {
+            biased;
+            () = begun => {}
+            outcome = storage.put_chunks(path, endless) => panic!("the write ended: {outcome:?}"),
+        }
+        eventually("the partial write is gone", || leftovers(&store).is_empty()).await;
+    }
+}
+
+#[tokio::test]
+async fn what_a_crash_left_is_removed_at_start() {
+    let mut store = TestStore::start().await;
+    store.storage().put("spool/live/segment", noise(5)).await.unwrap();
+    let before = leftovers(&store);
+    store.stop().await;
+    std::fs::write(store.folder().join("incoming/half-written"), "half").unwrap();
+    std::fs::create_dir_all(store.folder().join("objects/spool/dead/3")).unwrap();
+    store.restart().await;
+    assert_eq!(leftovers(&store), before);
+}
+
+#[tokio::test]
+async fn a_store_that_comes_back_empty_is_neither_read_nor_written() {
+    let mut store = TestStore::start().await;
+    let storage = store.storage();
+    storage.put("catalog", noise(5)).await.unwrap();
+    store.stop().await;
+    std::fs::remove_dir_all(store.folder()).unwrap();
+    store.restart().await;
+    let errors = [
+        storage.get_versioned("catalog").await.unwrap_err(),
+        storage.put_if_absent("catalog", noise(6)).await.unwrap_err(),
+        storage.put("spool/q/segment", noise(6)).await.unwrap_err(),
+        storage.list("").await.unwrap_err(),
+        storage.probe().await.unwrap_err(),
+    ];
+    for error in errors {
+        assert_eq!(error.kind, ErrorKind::Configuration);
+        assert!(error.message.contains("come back empty"), "{error}");
+    }
+    assert_eq!(leftovers(&store), [""; 0]);
+}
+
+#[tokio::test]
+async fn a_runaway_query_is_refused_while_others_go_on() {
+    let mut store = TestStore::with_spool_limit(64 << 20).await;
+    let storage = store.storage();
+    let fill = async |query: &str| {
+        for number in 0..16 {
+            if let Err(error) = storage.put(&format!("spool/{query}/{number}"), noise(4 << 20)).await {
+                assert_eq!(error.kind, ErrorKind::DiskFull, "{error}");
+                return number;
+            }
+        }
+        panic!("one query took the whole spool");
+    };
+    assert_eq!(fill("runaway").await, 14);
+    store.restart().await;
+    let error = storage.put("spool/runaway/more", noise(4 << 20)).await.unwrap_err();
+    assert!(error.message.contains("this query has spooled 56 MiB"), "{error}");
+    storage.put("spool/modest/0", noise(1 << 20)).await.unwrap();
+    storage.put("table", noise(9 << 20)).await.unwrap();
+    storage.delete_prefix("spool").await.unwrap();
+    assert_eq!(fill("next").await, 14);
+}

@@ -1,0 +1,102 @@
+//! A network that breaks on demand, between a client and a store.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use crossdock_storage::Storage;
+use crossdock_store::TestStore;
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+
+/// Each fault strikes once, and closes the connection.
+pub enum Fault {
+    /// After that many more bytes of requests have passed.
+    CutRequest(usize),
+    /// After that many more bytes of answers have passed. With 0, the store acts and nobody hears.
+    CutAnswer(usize),
+    /// Loses the next answer, and keeps the client waiting until the test says so.
+    LoseAnswerAfter(oneshot::Receiver<()>),
+}
+
+pub struct Proxy {
+    address: SocketAddr,
+    state: Arc<State>,
+    _tasks: JoinSet<()>,
+}
+
+#[derive(Default)]
+struct State {
+    fault: Mutex<Option<Fault>>,
+    strikes: AtomicUsize,
+}
+
+impl Proxy {
+    pub async fn to(store: &TestStore) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, target) = (listener.local_addr().unwrap(), store.address());
+        let (state, mut tasks) = (Arc::new(State::default()), JoinSet::new());
+        let shared = state.clone();
+        tasks.spawn(async move {
+            let mut connections = JoinSet::new();
+            while let Ok((client, _)) = listener.accept().await {
+                connections.spawn(relay(client, target, shared.clone()));
+            }
+        });
+        Self { address, state, _tasks: tasks }
+    }
+
+    pub fn storage(&self) -> Storage {
+        Storage::connect(&[format!("http://{}", self.address)], &TestStore::secret()).unwrap()
+    }
+
+    pub fn plan(&self, fault: Fault) {
+        *self.state.fault.lock() = Some(fault);
+    }
+
+    pub fn strikes(&self) -> usize {
+        self.state.strikes.load(SeqCst)
+    }
+}
+
+async fn relay(mut client: TcpStream, target: SocketAddr, state: Arc<State>) -> std::io::Result<()> {
+    let mut store = TcpStream::connect(target).await?;
+    let (mut request, mut answer) = (vec![0; 1 << 16], vec![0; 1 << 16]);
+    loop {
+        let (is_request, length) = tokio::select! {
+            length = client.read(&mut request) => (true, length?),
+            length = store.read(&mut answer) => (false, length?),
+        };
+        if length == 0 {
+            return Ok(());
+        }
+        let (bytes, peer) = if is_request { (&request, &mut store) } else { (&answer, &mut client) };
+        match state.strike(is_request, length) {
+            None => peer.write_all(&bytes[..length]).await?,
+            Some(Fault::CutRequest(last) | Fault::CutAnswer(last)) => {
+                return peer.write_all(&bytes[..last]).await;
+            }
+            Some(Fault::LoseAnswerAfter(signal)) => return signal.await.map_err(std::io::Error::other),
+        }
+    }
+}
+
+impl State {
+    fn strike(&self, is_request: bool, length: usize) -> Option<Fault> {
+        let mut fault = self.fault.lock();
+        match (fault.as_mut()?, is_request) {
+            (Fault::CutRequest(left), true) | (Fault::CutAnswer(left), false) if *left >= length => {
+                *left -= length;
+                None
+            }
+            (Fault::CutRequest(_), true) | (Fault::CutAnswer(_) | Fault::LoseAnswerAfter(_), false) => {
+                self.strikes.fetch_add(1, SeqCst);
+                fault.take()
+            }
+            _ => None,
+        }
+    }
+}

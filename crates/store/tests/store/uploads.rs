@@ -1,0 +1,71 @@
+//! Multipart uploads.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use crossdock_protocol::ErrorKind;
+use crossdock_storage::{Storage, Upload};
+use crossdock_store::TestStore;
+
+use crate::{eventually, leftovers, noise};
+
+const THREE_PARTS: usize = 12_000_000;
+
+/// Returns once the store has the first two parts, with the folder that holds them.
+async fn begin(store: &TestStore) -> (Upload, PathBuf) {
+    let mut upload = store.storage().upload("table/file").unwrap();
+    upload.write(noise(THREE_PARTS)).await.unwrap();
+    let folder = std::fs::read_dir(store.folder().join("uploads")).unwrap().next().unwrap().unwrap().path();
+    eventually("the second part has arrived", || folder.join("2").exists()).await;
+    (upload, folder)
+}
+
+#[tokio::test]
+async fn an_upload_of_any_size_appears_only_when_finished() {
+    let store = TestStore::start().await;
+    for storage in [store.storage(), Storage::in_memory()] {
+        for length in [0, 1, 5 << 20, (5 << 20) + 1, THREE_PARTS] {
+            let (bytes, mut upload) = (noise(length), storage.upload("table/file").unwrap());
+            for chunk in bytes.chunks(999_999) {
+                upload.write(bytes.slice_ref(chunk)).await.unwrap();
+            }
+            assert_eq!(storage.list("").await.unwrap(), []);
+            assert_eq!(upload.finish().await.unwrap(), length as u64);
+            assert_eq!(storage.get("table/file").await.unwrap(), bytes);
+            storage.delete("table/file").await.unwrap();
+        }
+    }
+    assert_eq!(leftovers(&store), [""; 0]);
+}
+
+#[tokio::test]
+async fn an_upload_outlasts_a_restart() {
+    let mut store = TestStore::start().await;
+    let (upload, _) = begin(&store).await;
+    store.restart().await;
+    upload.finish().await.unwrap();
+    assert_eq!(store.storage().get("table/file").await.unwrap(), noise(THREE_PARTS));
+}
+
+#[tokio::test]
+async fn a_part_that_was_damaged_never_gets_into_an_object() {
+    let store = TestStore::start().await;
+    let (upload, folder) = begin(&store).await;
+    std::fs::write(folder.join("1"), vec![0; 5 << 20]).unwrap();
+    assert_eq!(upload.finish().await.unwrap_err().kind, ErrorKind::Corrupt);
+    eventually("the parts are gone", || leftovers(&store).is_empty()).await;
+}
+
+/// Trap 16: partial uploads remain.
+#[tokio::test]
+async fn the_parts_go_when_an_upload_is_dropped_or_its_writer_dies() {
+    let store = TestStore::start().await;
+    drop(begin(&store).await);
+    eventually("the dropped upload is gone", || leftovers(&store).is_empty()).await;
+
+    let (upload, folder) = begin(&store).await;
+    File::open(folder).unwrap().set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
+    eventually("the idle upload is gone", || leftovers(&store).is_empty()).await;
+    assert_eq!(upload.finish().await.unwrap_err().kind, ErrorKind::Corrupt);
+}
