@@ -1,12 +1,11 @@
 //! The three kinds of node. Each is one process in the foreground, which logs to standard error,
 //! writes only under its folder, and leaves in good order on SIGTERM.
 
-use std::fs::{File, TryLockError};
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use clap::Args;
 use crossdock_coordinator::{Coordinator, CoordinatorConfig};
 use crossdock_frontend::FrontendConfig;
@@ -152,7 +151,7 @@ pub fn worker(options: WorkerOptions) -> Result<()> {
         coordinator: options.coordinator,
         memory_bytes: options.memory,
         spill_bytes: options.spill_limit,
-        cores: options.cores.unwrap_or(std::thread::available_parallelism()?.get() as u32),
+        cores: options.cores.unwrap_or_else(process::cores),
         secret: node.secret.clone(),
     };
     match crossdock_worker::run(config, &node.shutdown)? {
@@ -174,7 +173,6 @@ fn restart() -> Result<()> {
 struct Node {
     secret: Secret,
     shutdown: CancellationToken,
-    _folder_lock: File,
 }
 
 impl Node {
@@ -183,15 +181,9 @@ impl Node {
         process::start_logging(&options.log, options.log_format)?;
         process::raise_open_file_limit()?;
         let folder = options.dir.display();
-        let folder_lock = std::fs::create_dir_all(&options.dir)
-            .and_then(|()| File::open(&options.dir))
-            .with_context(|| format!("cannot use the folder {folder}"))?;
-        // A file system that cannot lock folders is let through: the lock only catches a mistake.
-        if let Err(TryLockError::WouldBlock) = folder_lock.try_lock() {
-            bail!("another node is using the folder {folder}");
-        }
+        std::fs::create_dir_all(&options.dir).with_context(|| format!("cannot use the folder {folder}"))?;
         tracing::info!(role, version = env!("CARGO_PKG_VERSION"), host = %options.host, %folder, "starting");
-        Ok(Self { secret, shutdown: process::shutdown_signal()?, _folder_lock: folder_lock })
+        Ok(Self { secret, shutdown: process::shutdown_signal()? })
     }
 }
 
