@@ -2,12 +2,17 @@
 //!
 //! Each command is a module with its `Options` and a `run`. None of them knows how queries run.
 
+mod bench;
+mod client;
+mod demo;
 mod generate;
 mod load;
+mod local;
 mod node;
 mod process;
 mod progress;
 mod settings;
+mod shell;
 
 use std::process::ExitCode;
 
@@ -26,6 +31,14 @@ struct CommandLine {
 
 #[derive(Subcommand)]
 enum Command {
+    /// See a query survive the loss of a worker, on a local cluster with made-up data
+    Demo(demo::Options),
+    /// Run a whole cluster on this machine, until Ctrl-C or `down`
+    Up(local::UpOptions),
+    /// Stop the clusters that run on this machine
+    Down(local::DownOptions),
+    /// Run SQL, in a shell or from a script
+    Sql(shell::Options),
     /// Run a store, which keeps tables and the exchange spool
     Store(node::StoreOptions),
     /// Run the coordinator, which serves clients and schedules their queries
@@ -36,15 +49,22 @@ enum Command {
     Load(load::Options),
     /// Write the Harrowgate data set as Parquet files
     Generate(generate::Options),
+    /// Time the Harrowgate workloads on a local cluster
+    Bench(bench::Options),
 }
 
 fn main() -> ExitCode {
     let outcome = match CommandLine::parse().command {
+        Command::Demo(options) => demo::run(options),
+        Command::Up(options) => local::up(options),
+        Command::Down(options) => local::down(options),
+        Command::Sql(options) => shell::run(options),
         Command::Store(options) => node::store(options),
         Command::Coordinator(options) => node::coordinator(options),
         Command::Worker(options) => node::worker(options),
         Command::Load(options) => load::run(options),
         Command::Generate(options) => generate::run(options),
+        Command::Bench(options) => bench::run(options),
     };
     let Err(error) = outcome else { return ExitCode::SUCCESS };
     eprintln!("error: {error:#}");

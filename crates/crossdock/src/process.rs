@@ -61,3 +61,8 @@ pub fn raise_open_file_limit() -> Result<()> {
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
         .context("cannot raise the open-file limit")
 }
+
+/// Those that this process may run on.
+pub fn cores() -> u32 {
+    std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32)
+}

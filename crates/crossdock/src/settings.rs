@@ -25,6 +25,10 @@ pub fn password() -> Option<Secret> {
     std::env::var(PASSWORD_VARIABLE).ok().filter(|text| !text.is_empty()).map(|text| Secret::new(&text))
 }
 
+pub fn required_password() -> Result<Secret> {
+    password().ok_or_else(|| ErrorKind::Configuration.with(format!("{PASSWORD_VARIABLE} is not set")))
+}
+
 /// Reads `512MiB`, `1.5GiB` or `8GB`. The unit is required: a bare `2048` is too easily meant as MiB.
 pub fn parse_bytes(text: &str) -> Result<u64, String> {
     let (number, unit) = text.split_at(text.find(|c: char| c.is_ascii_alphabetic()).unwrap_or(text.len()));

@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
-use crate::{progress, settings};
+use crate::{local::Home, progress, settings};
 
 const MOST_FILES_AT_ONCE: usize = 16;
 /// Stops a loop of symbolic links.
@@ -24,9 +24,9 @@ const DEEPEST_FOLDER: usize = 32;
 
 #[derive(Args)]
 pub struct Options {
-    /// The coordinator's HTTP address
-    #[arg(long, env = "CROSSDOCK_SERVER", default_value = "http://127.0.0.1:8080")]
-    server: String,
+    /// The coordinator's HTTP address, such as http://10.0.0.1:8080 [default: the running local cluster]
+    #[arg(long, env = "CROSSDOCK_SERVER")]
+    server: Option<String>,
     /// Logs in with the password in CROSSDOCK_PASSWORD
     #[arg(long, env = "CROSSDOCK_USER", default_value = "admin")]
     user: String,
@@ -35,6 +35,8 @@ pub struct Options {
     /// Parquet files, or folders of them
     #[arg(required = true, value_name = "FILE_OR_FOLDER")]
     paths: Vec<PathBuf>,
+    #[command(flatten)]
+    home: Home,
 }
 
 /// A coordinator, and who we are to it.
@@ -45,9 +47,10 @@ pub struct Login {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    let password =
-        settings::password().with_context(|| format!("{} is not set", settings::PASSWORD_VARIABLE))?;
-    let login = Login { server: options.server, user: options.user, password };
+    let login = match options.server {
+        Some(server) => Login { server, user: options.user, password: settings::required_password()? },
+        None => options.home.running_cluster("--server")?.login(options.user),
+    };
     let runtime = tokio::runtime::Runtime::new()?;
     let outcome = runtime.block_on(load(&login, &options.table, &options.paths));
     runtime.shutdown_background();

@@ -1,0 +1,88 @@
+//! The interactive latency curve.
+//!
+//! Traffic is open-loop: a query's latency counts from when it was due, so a slow cluster cannot
+//! hide behind clients that wait. Answers are not checked here; `tests/test_load.py` does that.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::{Args, value_parser};
+use crossdock_harrowgate::{Mix, Request};
+use futures::future::try_join_all;
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep_until};
+
+use super::job::{MainJob, random_moment};
+use super::{percentile, seconds};
+use crate::client::Client;
+
+#[derive(Args)]
+pub(super) struct Traffic {
+    /// Queries a second, bursts aside: one point of the curve for each
+    #[arg(long, value_delimiter = ',', default_value = "16,32,64,128,256", value_parser = value_parser!(u32).range(1..=10_000))]
+    rates: Vec<u32>,
+    /// At each rate. The first burst comes after 10 s, and then one every 20 s
+    #[arg(long, default_value_t = 20, value_parser = value_parser!(u32).range(1..=3600))]
+    seconds: u32,
+    /// Without the reconciliation, which otherwise runs again and again and loses a worker each time
+    #[arg(long)]
+    alone: bool,
+}
+
+pub(super) async fn curve(job: &mut MainJob, traffic: &Traffic) -> Result<Value> {
+    let mut analysts = Vec::new();
+    for _ in 0..Mix::CONNECTIONS {
+        analysts.push(job.cluster.connect().await?);
+    }
+    let calm = job.run().await?.elapsed.min(job.run().await?.elapsed);
+    println!("The reconciliation alone: {:.2} s", seconds(calm));
+    println!(
+        "{:>9} {:>8} {:>8} {:>8} {:>8} {:>8} {:>15}",
+        "a second", "queries", "p50 s", "p90 s", "p99 s", "worst s", "reconciliation"
+    );
+    let (mut mix, mut points) = (Mix::new(job.data, 1), Vec::new());
+    for &rate in &traffic.rates {
+        let requests = mix.schedule(rate, traffic.seconds);
+        let is_over = Cell::new(traffic.alone);
+        let interactive = async {
+            let latencies = send(&analysts, &requests).await;
+            is_over.set(true);
+            latencies
+        };
+        let nightly = async {
+            let mut times = Vec::new();
+            while !is_over.get() {
+                times.push(job.run_with_kill(random_moment(calm)).await?.0.elapsed);
+            }
+            Ok(times)
+        };
+        let (latencies, jobs) = tokio::try_join!(interactive, nightly)?;
+        let [p50, p90, p99, worst] =
+            [50, 90, 99, 100].map(|percent| seconds(percentile(&latencies, percent)));
+        let job_seconds = (!jobs.is_empty()).then(|| seconds(percentile(&jobs, 50)));
+        let (queries, beside) =
+            (latencies.len(), job_seconds.map_or("-".into(), |time| format!("{time:.2} s")));
+        println!("{rate:9} {queries:8} {p50:8.3} {p90:8.3} {p99:8.3} {worst:8.3} {beside:>15}");
+        points.push(
+            json!({"rate": rate, "queries": queries, "p50_s": p50, "p99_s": p99, "job_s": job_seconds}),
+        );
+    }
+    Ok(json!({"job_alone_s": seconds(calm), "curve": points}))
+}
+
+/// Each analyst takes the next request as soon as it is free. Any error ends the benchmark.
+async fn send(analysts: &[Client], requests: &[Request]) -> Result<Vec<Duration>> {
+    let (started, waiting) = (Instant::now(), RefCell::new(requests.iter()));
+    let next = || waiting.borrow_mut().next();
+    let served = analysts.iter().map(async |analyst| {
+        let mut latencies = Vec::new();
+        while let Some(Request { due, template, sql }) = next() {
+            sleep_until(started + *due).await;
+            analyst.rows(sql).await.with_context(|| format!("{template} failed"))?;
+            latencies.push((started + *due).elapsed());
+        }
+        anyhow::Ok(latencies)
+    });
+    Ok(try_join_all(served).await?.concat())
+}

@@ -1,0 +1,98 @@
+//! `crossdock bench`: times the Harrowgate workloads on a local cluster of its own.
+//!
+//! The last line of the output holds the figures as JSON.
+
+mod job;
+mod mix;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::{Args, Subcommand, value_parser};
+use crossdock_harrowgate::{DataSet, MAX_ORDERS};
+pub use job::MainJob;
+use serde_json::json;
+
+use crate::client;
+use crate::local::{Home, LocalCluster, Purpose, ShapeOptions};
+
+#[derive(Args)]
+pub struct Options {
+    #[command(subcommand)]
+    workload: Workload,
+}
+
+#[derive(Subcommand)]
+enum Workload {
+    /// The reconciliation, with and without a worker killed and its disk wiped; every answer is checked
+    Job {
+        #[command(flatten)]
+        setup: Setup,
+        /// Of each kind
+        #[arg(long, default_value_t = 5, value_parser = value_parser!(u32).range(1..))]
+        runs: u32,
+    },
+    /// The latency of interactive queries at rising rates, with bursts of 300, beside the reconciliation
+    Mix {
+        #[command(flatten)]
+        setup: Setup,
+        #[command(flatten)]
+        traffic: mix::Traffic,
+    },
+}
+
+#[derive(Args)]
+struct Setup {
+    /// A folder written by `crossdock generate` [default: generate the data now]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    #[arg(long, default_value_t = 30_000_000, conflicts_with = "data", value_parser = value_parser!(i64).range(1..=MAX_ORDERS))]
+    orders: i64,
+    #[command(flatten)]
+    shape: ShapeOptions,
+    #[command(flatten)]
+    home: Home,
+}
+
+pub fn run(options: Options) -> Result<()> {
+    client::run_until_signal(async {
+        let (mut figures, job) = match options.workload {
+            Workload::Job { setup, runs } => {
+                let mut job = setup.start().await?;
+                (job::compare(&mut job, runs).await?, job)
+            }
+            Workload::Mix { setup, traffic } => {
+                let mut job = setup.start().await?;
+                (mix::curve(&mut job, &traffic).await?, job)
+            }
+        };
+        figures["orders"] = json!(job.data.orders);
+        figures["peak_worker_mib"] = json!(job.cluster.peak_worker_bytes() >> 20);
+        println!("{figures}");
+        Ok(())
+    })
+}
+
+impl Setup {
+    async fn start(self) -> Result<MainJob> {
+        let shape = self.shape.resolve();
+        let generated = DataSet { orders: self.orders, seed: 1, without_hot_keys: false };
+        let data = self.data.as_deref().map_or(Ok(generated), DataSet::of_folder)?;
+        println!("{} orders and {} events, on {shape}", data.orders, data.events());
+        let cluster = LocalCluster::start(&self.home, Purpose::Bench, shape).await?;
+        MainJob::prepare(cluster, data, self.data).await
+    }
+}
+
+/// The value that `percent` of `times` are below. There must be at least one.
+fn percentile(times: &[Duration], percent: usize) -> Duration {
+    let mut sorted = times.to_vec();
+    sorted.sort_unstable();
+    sorted[(sorted.len() * percent / 100).min(sorted.len() - 1)]
+}
+
+/// To the millisecond.
+fn seconds(time: Duration) -> f64 {
+    time.as_millis() as f64 / 1000.0
+}

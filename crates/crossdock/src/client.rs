@@ -1,0 +1,118 @@
+//! The PostgreSQL client behind the shell, the demo and the benchmarks. It has no special access.
+
+use std::str::FromStr;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use crossdock_resources::{AbortOnDropHandle, spawn};
+use rustls_platform_verifier::BuilderVerifierExt;
+use tokio_postgres::types::Type;
+use tokio_postgres::{Config, SimpleQueryMessage, SimpleQueryRow};
+use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
+
+use crate::{process, progress};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A query that ends sooner than this never costs a second connection.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Runs a command until it ends, or until Ctrl-C or SIGTERM drops it.
+pub fn run_until_signal(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let shutdown = process::shutdown_signal()?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let outcome = runtime.block_on(shutdown.run_until_cancelled(command));
+    runtime.shutdown_background();
+    outcome.unwrap_or(Ok(()))
+}
+
+pub struct Client {
+    pub postgres: tokio_postgres::Client,
+    config: Config,
+    _connection: AbortOnDropHandle<Result<(), tokio_postgres::Error>>,
+}
+
+impl Client {
+    pub async fn connect(mut config: Config) -> Result<Self> {
+        config.application_name("crossdock").connect_timeout(CONNECT_TIMEOUT);
+        let (postgres, connection) = config.connect(tls()).await.context("cannot connect")?;
+        Ok(Self { postgres, config, _connection: spawn(connection) })
+    }
+
+    /// Another connection like this one.
+    pub async fn reconnect(&self) -> Result<Self> {
+        Self::connect(self.config.clone()).await
+    }
+
+    /// Succeeds only if the end-of-result record came.
+    pub async fn rows(&self, sql: &str) -> Result<Vec<SimpleQueryRow>> {
+        let messages = self.postgres.simple_query(sql).await?.into_iter();
+        let rows = messages.filter_map(|message| match message {
+            SimpleQueryMessage::Row(row) => Some(row),
+            _ => None,
+        });
+        Ok(rows.collect())
+    }
+
+    pub async fn value<T: FromStr>(&self, sql: &str) -> Result<T> {
+        let rows = self.rows(sql).await?;
+        let value = rows.first().and_then(|row| row.get(0)?.parse().ok());
+        value.with_context(|| format!("unexpected answer to {sql}"))
+    }
+
+    pub async fn cancel(&self) -> Result<()> {
+        Ok(self.postgres.cancel_token().cancel_query(tls()).await?)
+    }
+
+    /// Awaits `running`, which is this client running `sql`, with a progress bar if it takes a while.
+    pub async fn with_progress<T>(
+        &self,
+        label: &'static str,
+        sql: &str,
+        running: impl Future<Output = T>,
+    ) -> T {
+        tokio::select! {
+            outcome = running => outcome,
+            // Progress is a nicety: if it cannot be had, the query goes on without it.
+            never = async { self.show_progress(label, sql).await.ok(); std::future::pending().await } => never,
+        }
+    }
+
+    async fn show_progress(&self, label: &'static str, sql: &str) -> Result<()> {
+        const STEPS: f64 = 1000.0;
+        const STATUS: &str = "SELECT progress, state, committed_tasks, tasks FROM system.queries \
+            WHERE state IN ('planning', 'queued', 'running') AND starts_with($1, sql) AND user_name = current_user \
+            ORDER BY submitted_at DESC LIMIT 1";
+        if !console::Term::stderr().is_term() {
+            return Ok(());
+        }
+        tokio::time::sleep(PROGRESS_INTERVAL).await;
+        let watcher = self.reconnect().await?;
+        let bar = progress::bar(label, STEPS as u64);
+        loop {
+            if let Some(row) = watcher.postgres.query_typed_opt(STATUS, &[(&sql.trim(), Type::TEXT)]).await? {
+                let (state, done, tasks): (&str, i64, i64) =
+                    (row.try_get(1)?, row.try_get(2)?, row.try_get(3)?);
+                bar.set_message(format!("{state}, {done} of {tasks} tasks"));
+                bar.set_position((row.try_get::<_, f64>(0)? * STEPS) as u64);
+            }
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+        }
+    }
+}
+
+/// Used whenever the server offers it. The server is checked against the system's authorities, or
+/// those in `SSL_CERT_FILE`; a machine with none can still reach a server without TLS.
+fn tls() -> MakeRustlsConnect {
+    static CONFIG: LazyLock<MakeRustlsConnect> = LazyLock::new(|| {
+        let provider = Arc::new(aws_lc_rs::default_provider());
+        let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+        let builder = builder.expect("the provider speaks the default versions");
+        let trust_nobody = |_| builder.clone().with_root_certificates(RootCertStore::empty());
+        let builder = builder.clone().with_platform_verifier().unwrap_or_else(trust_nobody);
+        MakeRustlsConnect::new(builder.with_no_client_auth())
+    });
+    CONFIG.clone()
+}

@@ -1,0 +1,89 @@
+//! `crossdock demo`: runs the main job twice, kills a worker the second time, and stays up.
+
+use std::time::Instant;
+
+use anyhow::Result;
+use clap::{Args, value_parser};
+use console::style;
+use crossdock_harrowgate::{DataSet, MAX_ORDERS, RECONCILIATION};
+use tokio_postgres::SimpleQueryRow;
+
+use crate::bench::MainJob;
+use crate::local::{self, Home, LocalCluster, Purpose, ShapeOptions};
+use crate::{client, process};
+
+#[derive(Args)]
+pub struct Options {
+    /// Each million takes 0.8 GB of disk at the peak [default: 250,000 for each core, from 1 to 8 million]
+    #[arg(long, value_parser = value_parser!(i64).range(1..=MAX_ORDERS))]
+    orders: Option<i64>,
+    /// Stop the cluster at the end, instead of leaving it up to be explored
+    #[arg(long)]
+    exit: bool,
+    #[command(flatten)]
+    shape: ShapeOptions,
+    #[command(flatten)]
+    home: Home,
+}
+
+pub fn run(options: Options) -> Result<()> {
+    client::run_until_signal(async {
+        let orders = options.orders.unwrap_or(i64::from(process::cores().clamp(4, 32)) * 250_000);
+        let (data, shape) = (DataSet { orders, seed: 1, without_hot_keys: false }, options.shape.resolve());
+        step(1, &format!("Starting a store, a coordinator and {shape}"));
+        let cluster = LocalCluster::start(&options.home, Purpose::Demo, shape).await?;
+
+        let [orders, events] = [orders, data.events()].map(|count| indicatif::HumanCount(count as u64));
+        step(
+            2,
+            &format!("Making and loading {orders} orders and {events} events; one order has 15% of them"),
+        );
+        let started = Instant::now();
+        let mut job = MainJob::prepare(cluster, data, None).await?;
+        println!("   Ready after {:.1} s.", started.elapsed().as_secs_f64());
+
+        step(3, "Reconciling every event with its order: a join, a grouping and a sort");
+        let calm = job.run().await?;
+        show_first_rows(&calm.rows);
+        println!("   {} rows in {:.2} s.", calm.rows.len(), calm.elapsed.as_secs_f64());
+
+        step(4, "Again, while a worker is killed and its disk wiped");
+        let (run, kill) = job.run_with_kill(calm.elapsed.mul_f64(0.4)).await?;
+        let (after, elapsed) = (kill.after.as_secs_f64(), run.elapsed.as_secs_f64());
+        println!(
+            "   Worker {} was killed after {after:.2} s. {} rows in {elapsed:.2} s.",
+            kill.worker,
+            run.rows.len()
+        );
+        show_repeated_work(&job.cluster).await?;
+        let verdict = "Both answers match, in every row, the one worked out without the engine.";
+        println!("   {}", style(verdict).green().bold());
+
+        if options.exit {
+            return Ok(());
+        }
+        step(5, "The cluster is yours. Try: SELECT event_type, count(*) FROM events GROUP BY 1;");
+        local::serve(&mut job.cluster).await
+    })
+}
+
+fn step(number: u32, title: &str) {
+    println!("\n{}", style(format!("{number}. {title}")).bold());
+}
+
+fn show_first_rows(rows: &[SimpleQueryRow]) {
+    const COLUMNS: [&str; 6] = ["customer_id", "service_level", "events", "charged", "late", "mislabelled"];
+    let line = |values: [&str; 6]| println!("   {}", values.map(|value| format!("{value:>13}")).join(" "));
+    line(COLUMNS);
+    rows.iter().take(3).for_each(|row| line(COLUMNS.map(|column| row.get(column).unwrap_or("NULL"))));
+}
+
+async fn show_repeated_work(cluster: &LocalCluster) -> Result<()> {
+    const COUNTS: &str = "SELECT count(*) FILTER (WHERE state = 'lost'), count(*) FILTER (WHERE cause = 'first') \
+        FROM system.tasks WHERE query_id = \
+        (SELECT query_id FROM system.queries WHERE sql = $1 ORDER BY submitted_at DESC LIMIT 1)";
+    let counts = cluster.connect().await?.postgres.query_one(COUNTS, &[&RECONCILIATION.trim()]).await?;
+    let (lost, tasks): (i64, i64) = (counts.try_get(0)?, counts.try_get(1)?);
+    println!("   Of {tasks} tasks, only the {lost} that it was running had to run again.");
+    Ok(())
+}

@@ -1,0 +1,196 @@
+//! The processes of a local cluster. None of them outlives this one, however it ends.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Signal, set_parent_process_death_signal};
+
+use super::Shape;
+use super::home::{Access, Claim, HOST, Home, Purpose};
+use crate::client::Client;
+use crate::settings::{PASSWORD_VARIABLE, SECRET_VARIABLE};
+
+const START_LIMIT: Duration = Duration::from_secs(60);
+
+/// The store and the coordinator come first among the nodes.
+const FIRST_WORKER: usize = 2;
+
+pub struct LocalCluster {
+    // Dropped in this order: the folder is released only when the processes are gone.
+    nodes: Vec<Node>,
+    claim: Claim,
+    access: Access,
+}
+
+struct Node {
+    name: String,
+    folder: PathBuf,
+    command: Command,
+    process: Option<Child>,
+}
+
+impl LocalCluster {
+    /// Must be called on the main thread: the kernel ends a node when the thread that started it ends.
+    pub async fn start(home: &Home, purpose: Purpose, shape: Shape) -> Result<Self> {
+        let claim = home.claim(purpose)?;
+        let access = Access::prepare(&claim.folder)?;
+        let Access { postgres_port, http_port, flight_port, worker_port, store_port, .. } = access;
+        let mut cluster = Self { nodes: Vec::new(), claim, access };
+        cluster.add("store", &format!("store --host {HOST} --port {store_port}"))?;
+        let coordinator = format!(
+            "coordinator --host {HOST} --store http://{HOST}:{store_port} --postgres-port {postgres_port} \
+             --http-port {http_port} --flight-port {flight_port} --worker-port {worker_port}"
+        );
+        cluster.add("coordinator", &coordinator)?;
+        for number in 1..=shape.workers {
+            let (host, cores, mebibytes) =
+                (worker_host(number.into()), shape.cores, shape.memory_bytes >> 20);
+            let worker = format!(
+                "worker --host {host} --coordinator {HOST}:{worker_port} --cores {cores} --memory {mebibytes}MiB"
+            );
+            cluster.add(&format!("worker{number}"), &worker)?;
+        }
+        cluster.restore().await?;
+        Ok(cluster)
+    }
+
+    pub fn access(&self) -> &Access {
+        &self.access
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.claim.folder
+    }
+
+    pub fn workers(&self) -> usize {
+        self.nodes.len() - FIRST_WORKER
+    }
+
+    pub async fn connect(&self) -> Result<Client> {
+        Client::connect(self.access.postgres_url().parse()?).await
+    }
+
+    pub async fn load(&self, table: &str, path: PathBuf) -> Result<()> {
+        crate::load::load(&self.access.login("admin".into()), table, &[path]).await.map(drop)
+    }
+
+    /// Kills worker `number`, counted from 1, and wipes its disk.
+    pub fn destroy_worker(&mut self, number: usize) -> Result<()> {
+        let node = &mut self.nodes[FIRST_WORKER + number - 1];
+        node.kill();
+        Ok(fs::remove_dir_all(&node.folder)?)
+    }
+
+    /// Starts every node that is not running, and waits until all workers can take tasks.
+    pub async fn restore(&mut self) -> Result<()> {
+        self.start_missing_nodes()?;
+        let started = Instant::now();
+        loop {
+            for node in &mut self.nodes {
+                ensure!(node.is_running(), "{} did not start:\n{}", node.name, node.end_of_log());
+            }
+            match self.active_workers().await {
+                Ok(count) if count == self.workers() => return Ok(()),
+                _ if started.elapsed() < START_LIMIT => tokio::time::sleep(Duration::from_millis(50)).await,
+                Ok(_) => bail!("some workers did not join: see the logs in {}", self.folder().display()),
+                Err(error) => return Err(error.context("the cluster did not start")),
+            }
+        }
+    }
+
+    /// Returns their names.
+    pub fn start_missing_nodes(&mut self) -> Result<Vec<String>> {
+        let mut names = Vec::new();
+        for node in &mut self.nodes {
+            if !node.is_running() {
+                node.process =
+                    Some(node.command.spawn().with_context(|| format!("cannot start {}", node.name))?);
+                names.push(node.name.clone());
+            }
+        }
+        Ok(names)
+    }
+
+    /// What the running nodes have used so far.
+    pub fn cpu_time(&self) -> Duration {
+        let ticks = self.nodes.iter().filter_map(|node| {
+            let text = node.kernel_file("stat")?;
+            let user_and_system = text.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
+            user_and_system.map(|field| field.parse::<f64>().ok()).sum::<Option<f64>>()
+        });
+        Duration::from_secs_f64(ticks.sum::<f64>().abs() / rustix::param::clock_ticks_per_second() as f64)
+    }
+
+    /// The most that any running worker has had resident.
+    pub fn peak_worker_bytes(&self) -> u64 {
+        let peaks = self.nodes[FIRST_WORKER..].iter().filter_map(|node| {
+            let text = node.kernel_file("status")?;
+            text.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<u64>().ok()
+        });
+        peaks.max().unwrap_or(0) << 10
+    }
+
+    async fn active_workers(&self) -> Result<usize> {
+        self.connect().await?.value("SELECT count(*) FROM system.workers WHERE state = 'active'").await
+    }
+
+    fn add(&mut self, name: &str, arguments: &str) -> Result<()> {
+        let folder = self.folder().join(name);
+        let log = File::create(folder.with_extension("log"))?;
+        let mut command = self.command()?;
+        command.args(arguments.split(' ')).arg("--dir").arg(&folder).stdout(log.try_clone()?).stderr(log);
+        // In a group of its own, a node does not get the terminal's Ctrl-C: we stop it ourselves.
+        command.process_group(0);
+        self.nodes.push(Node { name: name.into(), folder, command, process: None });
+        Ok(())
+    }
+
+    fn command(&self) -> Result<Command> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.env(SECRET_VARIABLE, &self.access.secret).env(PASSWORD_VARIABLE, &self.access.password);
+        command.stdin(Stdio::null());
+        // SAFETY: the closure makes one system call, and neither allocates nor locks.
+        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        Ok(command)
+    }
+}
+
+/// Workers listen on nothing. An address each only tells them apart in `system.workers`.
+fn worker_host(number: usize) -> String {
+    format!("127.0.1.{number}")
+}
+
+impl Node {
+    fn is_running(&mut self) -> bool {
+        self.process.as_mut().is_some_and(|process| matches!(process.try_wait(), Ok(None)))
+    }
+
+    /// A crash loses nothing that was acknowledged, so this is also how a cluster is stopped.
+    fn kill(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            // Both fail only if the process is already gone.
+            let _ = process.kill();
+            let _ = process.wait();
+        }
+    }
+
+    fn kernel_file(&self, name: &str) -> Option<String> {
+        fs::read_to_string(format!("/proc/{}/{name}", self.process.as_ref()?.id())).ok()
+    }
+
+    fn end_of_log(&self) -> String {
+        let text = fs::read_to_string(self.folder.with_extension("log")).unwrap_or_default();
+        let lines: Vec<_> = text.lines().collect();
+        lines[lines.len().saturating_sub(5)..].join("\n")
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}

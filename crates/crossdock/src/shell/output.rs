@@ -1,0 +1,128 @@
+//! Prints rows as they arrive, so a result of any size passes through in bounded memory.
+
+use std::io::{BufWriter, Result, Stdout, Write};
+
+use clap::ValueEnum;
+use console::{Alignment, measure_text_width, pad_str};
+use tokio_postgres::{Column, SimpleQueryRow, types::Type};
+
+/// A table's columns are as wide as these first rows need.
+const MEASURED_ROWS: usize = 1000;
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Format {
+    /// Aligned columns
+    Table,
+    /// With a header. A null is an empty field, and an empty string is quoted
+    Csv,
+    /// One object on each line
+    Json,
+}
+
+pub(super) struct Printer<'a> {
+    format: Format,
+    columns: &'a [Column],
+    output: BufWriter<Stdout>,
+    /// Rows that wait for the header to be printed.
+    held: Option<Vec<SimpleQueryRow>>,
+    widths: Vec<usize>,
+}
+
+/// Whether our reader has gone, as `head` does.
+pub(super) fn is_closed_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe)
+}
+
+impl<'a> Printer<'a> {
+    pub(super) fn new(format: Format, columns: &'a [Column]) -> Self {
+        let output = BufWriter::new(std::io::stdout());
+        Self { format, columns, output, held: Some(Vec::new()), widths: Vec::new() }
+    }
+
+    pub(super) fn row(&mut self, row: SimpleQueryRow) -> Result<()> {
+        let Some(held) = &mut self.held else { return self.print(&row) };
+        held.push(row);
+        if held.len() == MEASURED_ROWS { self.release() } else { Ok(()) }
+    }
+
+    pub(super) fn finish(mut self) -> Result<()> {
+        self.release()?;
+        self.output.flush()
+    }
+
+    fn release(&mut self) -> Result<()> {
+        let Some(rows) = self.held.take().filter(|_| !self.columns.is_empty()) else { return Ok(()) };
+        let names = || self.columns.iter().map(Column::name);
+        let width = |(index, name)| {
+            let cells = rows.iter().map(|row| measure_text_width(&table_cell(row.get::<usize>(index))));
+            cells.fold(measure_text_width(name), usize::max)
+        };
+        self.widths = names().enumerate().map(width).collect();
+        match self.format {
+            Format::Table => {
+                let rules: Vec<_> = self.widths.iter().map(|&width| "─".repeat(width)).collect();
+                writeln!(self.output, "{}\n─{}─", self.table_line(names().map(Some)), rules.join("─┼─"))?;
+            }
+            Format::Csv => writeln!(self.output, "{}", csv_line(names().map(Some)))?,
+            Format::Json => {}
+        }
+        rows.iter().try_for_each(|row| self.print(row))
+    }
+
+    fn print(&mut self, row: &SimpleQueryRow) -> Result<()> {
+        let values = (0..row.len()).map(|index| row.get(index));
+        let line = match self.format {
+            Format::Table => self.table_line(values),
+            Format::Csv => csv_line(values),
+            Format::Json => {
+                let members: Vec<_> = self.columns.iter().zip(values).map(json_member).collect();
+                format!("{{{}}}", members.join(","))
+            }
+        };
+        writeln!(self.output, "{line}")
+    }
+
+    fn table_line<'v>(&self, values: impl Iterator<Item = Option<&'v str>>) -> String {
+        let cells = values.zip(self.columns).zip(&self.widths).map(|((value, column), &width)| {
+            let alignment = if is_number(column) { Alignment::Right } else { Alignment::Left };
+            pad_str(&table_cell(value), width, alignment, None).into_owned()
+        });
+        format!(" {}", cells.collect::<Vec<_>>().join(" │ ").trim_end())
+    }
+}
+
+fn is_number(column: &Column) -> bool {
+    [Type::INT2, Type::INT4, Type::INT8, Type::FLOAT4, Type::FLOAT8, Type::NUMERIC].contains(column.type_())
+}
+
+/// Control characters are escaped, so that data cannot break the layout or command the terminal.
+fn table_cell(value: Option<&str>) -> String {
+    let mut cell = String::new();
+    for character in value.unwrap_or("NULL").chars() {
+        if character.is_control() { cell.extend(character.escape_default()) } else { cell.push(character) }
+    }
+    cell
+}
+
+/// As PostgreSQL writes it. CSV libraries cannot tell a null from an empty string.
+fn csv_line<'v>(values: impl Iterator<Item = Option<&'v str>>) -> String {
+    let fields = values.map(|value| match value {
+        Some(text) if text.is_empty() || text.contains([',', '"', '\n', '\r']) => {
+            format!("\"{}\"", text.replace('"', "\"\""))
+        }
+        plain => plain.unwrap_or_default().into(),
+    });
+    fields.collect::<Vec<_>>().join(",")
+}
+
+/// Numbers keep every digit. NaN and the infinities, which JSON lacks, become strings.
+fn json_member((column, value): (&Column, Option<&str>)) -> String {
+    let quote = |text: &str| serde_json::Value::from(text).to_string();
+    let value = match value {
+        None => "null".into(),
+        Some(text) if *column.type_() == Type::BOOL => (text == "t").to_string(),
+        Some(text) if is_number(column) && text.ends_with(|last: char| last.is_ascii_digit()) => text.into(),
+        Some(text) => quote(text),
+    };
+    format!("{}:{value}", quote(column.name()))
+}
