@@ -7,8 +7,12 @@
 pub mod aggregate;
 mod cast;
 mod evaluator;
+mod frame;
 mod functions;
+mod kernels;
+mod program;
+mod value;
 
 pub use cast::{canonical_type, cast};
-pub use evaluator::{Evaluator, fold};
+pub use evaluator::{Evaluator, Projection, fold};
 pub use functions::{Functions, functions};

@@ -1,8 +1,13 @@
 //! Every function that a plan may name. The binder and the workers share this one registry.
 
+mod aggregates;
+mod call;
+mod growth;
+
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
+pub(crate) use call::Call;
 use datafusion_expr::{AggregateUDF, ScalarUDF, WindowUDF};
 
 /// Functions by their names and their aliases, in lower case.
@@ -20,7 +25,8 @@ pub fn functions() -> &'static Functions {
         for function in library.chain(datafusion_functions_nested::all_default_nested_functions()) {
             register(&mut all.scalar, function.name(), function.aliases(), &function);
         }
-        for function in datafusion_functions_aggregate::all_default_aggregate_functions() {
+        let library = datafusion_functions_aggregate::all_default_aggregate_functions().into_iter();
+for function in library.chain(aggregates::all().map(Arc::new)) {
             register(&mut all.aggregate, function.name(), function.aliases(), &function);
         }
         for function in datafusion_functions_window::all_default_window_functions() {

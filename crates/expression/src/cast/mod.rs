@@ -1,0 +1,152 @@
+//! Conversions between types. Arrow does those in which it agrees with PostgreSQL.
+
+mod number;
+mod parse;
+mod text;
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, new_null_array};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{
+    DataType, Date32Type, DurationMicrosecondType, Field, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    IntervalUnit, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
+};
+use crossdock_protocol::{Error, ErrorKind, Result};
+pub(crate) use number::{decimal_to_float, float_to_decimal};
+
+use crate::kernels::out_of_range;
+use crate::kernels::temporal::{DAY_MICROSECONDS, interval_of_microseconds};
+
+/// The engine's one spelling of a type.
+pub fn canonical_type(data_type: &DataType) -> DataType {
+    use DataType::*;
+    match data_type {
+        Utf8 | LargeUtf8 => Utf8View,
+        Binary | LargeBinary | FixedSizeBinary(_) => BinaryView,
+        Float16 => Float32,
+        Decimal32(precision, scale) | Decimal64(precision, scale) => Decimal128(*precision, *scale),
+        Decimal256(precision, scale) => Decimal128(*precision.min(&38), *scale.min(&38)),
+        Date64 => Date32,
+        Timestamp(_, zone) => Timestamp(TimeUnit::Microsecond, zone.clone()),
+        Time32(_) | Time64(_) => Time64(TimeUnit::Microsecond),
+        Duration(_) | Interval(_) => Interval(IntervalUnit::MonthDayNano),
+        Dictionary(_, values) => canonical_type(values),
+        List(element)
+        | LargeList(element)
+        | ListView(element)
+        | LargeListView(element)
+        | FixedSizeList(element, _) => {
+            List(Arc::new(Field::new_list_field(canonical_type(element.data_type()), true)))
+        }
+        Struct(fields) => Struct(
+            fields
+                .iter()
+                .map(|field| Field::new(field.name(), canonical_type(field.data_type()), true))
+                .collect(),
+        ),
+        other => other.clone(),
+    }
+}
+
+/// A type as error messages name it.
+pub(crate) fn type_name(data_type: &DataType) -> String {
+    use DataType::*;
+    let name = match data_type {
+        Boolean => "boolean",
+        Int8 | Int16 | UInt8 => "smallint",
+        Int32 | UInt16 => "integer",
+        Int64 | UInt32 | UInt64 => "bigint",
+        Float32 => "real",
+        Float64 => "double precision",
+        Decimal128(..) => "numeric",
+        Utf8 | LargeUtf8 | Utf8View => "text",
+        BinaryView => "bytea",
+        Date32 => "date",
+        Time64(_) => "time",
+        Timestamp(_, None) => "timestamp",
+        Timestamp(_, Some(_)) => "timestamp with time zone",
+        Interval(_) => "interval",
+        List(element) => return format!("{}[]", type_name(element.data_type())),
+        other => return other.to_string(),
+    };
+    name.to_owned()
+}
+
+/// `CAST(array AS target)`.
+pub fn cast(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
+    convert(array, target, OnFailure::Error)
+}
+
+pub(crate) fn try_cast(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
+    convert(array, target, OnFailure::Null)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum OnFailure {
+    Error,
+    Null,
+}
+
+impl OnFailure {
+    /// Conversions make a null of each value that fails. This turns the first into an error.
+    fn check(self, input: &dyn Array, output: ArrayRef, error: impl Fn(usize) -> Error) -> Result<ArrayRef> {
+        if self == Self::Null || input.null_count() == output.null_count() {
+            return Ok(output);
+        }
+        let failed = (0..input.len()).find(|&row| input.is_valid(row) && output.is_null(row));
+        failed.map_or(Ok(output), |row| Err(error(row)))
+    }
+}
+
+fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result<ArrayRef> {
+    use DataType::*;
+    const MICROSECOND: TimeUnit = TimeUnit::Microsecond;
+    let source = array.data_type();
+    let via = |step: &DataType| convert(&by_arrow(array, step, on_failure)?, target, on_failure);
+    Ok(match (source, target) {
+        _ if source == target => array.clone(),
+        (Null, _) | (_, Null) => new_null_array(target, array.len()),
+        (Duration(MICROSECOND), Interval(IntervalUnit::MonthDayNano)) => {
+            let durations = array.as_primitive::<DurationMicrosecondType>();
+            Arc::new(durations.unary::<_, IntervalMonthDayNanoType>(interval_of_microseconds))
+        }
+        (Duration(_), Interval(IntervalUnit::MonthDayNano)) => via(&Duration(MICROSECOND))?,
+        (List(_), List(element)) => {
+            let (_, offsets, values, nulls) = array.as_list::<i32>().clone().into_parts();
+            let values = convert(&values, element.data_type(), on_failure)?;
+            Arc::new(ListArray::try_new(element.clone(), offsets, values, nulls)?)
+        }
+        _ if *source != canonical_type(source) => via(&canonical_type(source))?,
+        _ if *target != canonical_type(target) => {
+            by_arrow(&convert(array, &canonical_type(target), on_failure)?, target, on_failure)?
+        }
+        (_, Utf8View) => text::to_text(array)?,
+        (Utf8View, _) => parse::from_text(array.as_string_view(), target, on_failure)?,
+        _ if source.is_numeric() && target.is_numeric() => {
+            on_failure.check(array, number::convert(array, target)?, |_| out_of_range(target))?
+        }
+        (Timestamp(_, None), Date32) => {
+            let timestamps = array.as_primitive::<TimestampMicrosecondType>();
+            Arc::new(timestamps.unary::<_, Date32Type>(|timestamp| timestamp.div_euclid(DAY_MICROSECONDS) as i32))
+        }
+        (Time64(_), Interval(_)) => {
+            let interval = |time: i64| IntervalMonthDayNano::new(0, 0, time.wrapping_mul(1000));
+            Arc::new(array.as_primitive::<Time64MicrosecondType>().unary::<_, IntervalMonthDayNanoType>(interval))
+        }
+        (Interval(_), Time64(_)) => {
+            let time = |interval: IntervalMonthDayNano| (interval.nanoseconds / 1000).rem_euclid(DAY_MICROSECONDS);
+            Arc::new(array.as_primitive::<IntervalMonthDayNanoType>().unary::<_, Time64MicrosecondType>(time))
+        }
+        _ => by_arrow(array, target, on_failure)?,
+    })
+}
+
+fn by_arrow(array: &dyn Array, target: &DataType, on_failure: OnFailure) -> Result<ArrayRef> {
+    if !arrow::compute::can_cast_types(array.data_type(), target) {
+        let (source, target) = (type_name(array.data_type()), type_name(target));
+        return Err(ErrorKind::Unsupported.with(format!("cannot cast type {source} to {target}")));
+    }
+    let options = CastOptions { safe: on_failure == OnFailure::Null, ..Default::default() };
+    Ok(cast_with_options(array, target, &options)?)
+}

@@ -1,0 +1,99 @@
+//! Conversions among numbers. A value that does not fit becomes null, for the caller to judge.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, downcast_integer_array};
+use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, i256};
+use crossdock_protocol::{ErrorKind, Result};
+
+use super::parse::parse_decimal;
+use super::{OnFailure, by_arrow};
+use crate::kernels::decimal::{Shape, power_of_ten, scaled_quotient};
+
+pub(super) fn convert(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
+    use DataType::{Decimal128, Float32, Float64};
+    let by_arrow = |array: &dyn Array| by_arrow(array, target, OnFailure::Null);
+    Ok(match (array.data_type(), target) {
+        (source, _) if source == target => array.clone(),
+        (Decimal128(..), Decimal128(..)) => rescale(array.as_primitive(), target)?,
+        (Decimal128(_, scale), Float32 | Float64) => {
+            let decimals = array.as_primitive::<Decimal128Type>();
+            let doubles = decimals.unary::<_, Float64Type>(|value| decimal_to_float(value, (*scale).into()));
+            convert(&(Arc::new(doubles) as ArrayRef), target)?
+        }
+        (Decimal128(..), _) => by_arrow(&rescale(array.as_primitive(), &Decimal128(38, 0))?)?,
+        (Float32, Decimal128(..)) => {
+            let (floats, shape) = (array.as_primitive::<Float32Type>(), Shape::of(target)?);
+            let decimals = floats.unary_opt::<_, Decimal128Type>(|value| parse_decimal(&format!("{value:e}"), shape));
+            Arc::new(decimals.with_data_type(target.clone()))
+        }
+        (Float64, Decimal128(..)) => {
+            let (floats, shape) = (array.as_primitive::<Float64Type>(), Shape::of(target)?);
+            let decimals = floats.unary_opt::<_, Decimal128Type>(|value| float_to_decimal(value, shape));
+            Arc::new(decimals.with_data_type(target.clone()))
+        }
+        (Float64, Float32) => {
+            let narrow = |value: f64| Some(value as f32).filter(|narrow| narrow.is_finite() || !value.is_finite());
+            Arc::new(array.as_primitive::<Float64Type>().unary_opt::<_, Float32Type>(narrow))
+        }
+        (Float32, integer) if integer.is_integer() => {
+            by_arrow(&array.as_primitive::<Float32Type>().unary::<_, Float32Type>(f32::round_ties_even))?
+        }
+        (Float64, _) => by_arrow(&array.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even))?,
+        (_, Decimal128(..)) => rescale(&integers_as_decimals(array)?, target)?,
+        _ => by_arrow(array)?,
+    })
+}
+
+fn integers_as_decimals(array: &dyn Array) -> Result<Decimal128Array> {
+    let digits = match array.data_type() {
+        DataType::Int8 | DataType::UInt8 => 3,
+        DataType::Int16 | DataType::UInt16 => 5,
+        DataType::Int32 | DataType::UInt32 => 10,
+        DataType::Int64 => 19,
+        _ => 20,
+    };
+    let decimals: Decimal128Array = downcast_integer_array!(
+        array => array.unary(i128::from),
+        other => return Err(ErrorKind::Internal.with(format!("{other} is not an integer"))),
+    );
+    Ok(decimals.with_data_type(DataType::Decimal128(digits, 0)))
+}
+
+fn rescale(decimals: &Decimal128Array, target: &DataType) -> Result<ArrayRef> {
+    let (from, to) = (Shape::of(decimals.data_type())?, Shape::of(target)?);
+    let bound = Shape { precision: (to.whole_digits() + from.scale).max(0), scale: from.scale };
+    let all_fit = || from.precision <= bound.precision || decimals.values().iter().all(|&value| bound.holds(value));
+    let rescaled = match power_of_ten(to.scale - from.scale).filter(|_| all_fit()) {
+        Some(1) => decimals.clone(),
+        Some(factor) => decimals.unary(|value| value.wrapping_mul(factor)),
+        None => decimals.unary_opt(|value| {
+            scaled_quotient(i256::from_i128(value), to.scale - from.scale, 1).filter(|&value| to.holds(value))
+        }),
+    };
+    Ok(Arc::new(rescaled.with_data_type(target.clone())))
+}
+
+/// The nearest double.
+#[inline]
+pub(crate) fn decimal_to_float(value: i128, scale: i32) -> f64 {
+    const POWERS: [f64; 23] = [
+        1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16, 1e17, 1e18,
+        1e19, 1e20, 1e21, 1e22,
+    ];
+    match POWERS.get(scale as usize) {
+        // Both are exact, so the division rounds once.
+        Some(power) if value.unsigned_abs() < 1 << 53 => value as i64 as f64 / power,
+        _ => format!("{value}e{}", -scale).parse().unwrap_or(f64::NAN),
+    }
+}
+
+/// Rounds the shortest decimal that reads back as `value`, so that 1.005 becomes 1.01.
+pub(crate) fn float_to_decimal(value: f64, shape: Shape) -> Option<i128> {
+    let scaled = value * 10f64.powi(shape.scale);
+    let clearly_not_a_tie = scaled.abs() < 1e12 && (scaled.fract().abs() - 0.5).abs() > 0.01;
+    match clearly_not_a_tie {
+        true => Some(i128::from(scaled.round() as i64)).filter(|&value| shape.holds(value)),
+        false => parse_decimal(&format!("{value:e}"), shape),
+    }
+}

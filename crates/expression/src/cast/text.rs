@@ -1,0 +1,122 @@
+//! Writes values as text, as PostgreSQL does.
+
+use std::fmt::{LowerExp, Write};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, StringViewBuilder};
+use arrow::datatypes::{
+    DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType,
+    TimestampMicrosecondType,
+};
+use arrow::temporal_conversions::timestamp_us_to_datetime;
+use crossdock_protocol::Result;
+
+use super::{OnFailure, by_arrow, cast};
+use crate::kernels::temporal::DAY_MICROSECONDS;
+
+pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
+    match array.data_type() {
+        DataType::Float32 => each(array, |row, text| write_float(array.as_primitive::<Float32Type>().value(row), 6, text)),
+        DataType::Float64 => each(array, |row, text| write_float(array.as_primitive::<Float64Type>().value(row), 15, text)),
+        DataType::Time64(_) => {
+            each(array, |row, text| write_time(array.as_primitive::<Time64MicrosecondType>().value(row).unsigned_abs(), text))
+        }
+        DataType::Timestamp(_, zone) => each(array, |row, text| {
+            let timestamp = array.as_primitive::<TimestampMicrosecondType>().value(row);
+            let Some(moment) = timestamp_us_to_datetime(timestamp) else {
+                return write!(text, "{}infinity", if timestamp < 0 { "-" } else { "" });
+            };
+            write!(text, "{} ", moment.date())?;
+            write_time(timestamp.rem_euclid(DAY_MICROSECONDS) as u64, text)?;
+            text.write_str(if zone.is_some() { "+00" } else { "" })
+        }),
+        DataType::Interval(_) => {
+            each(array, |row, text| write_interval(array.as_primitive::<IntervalMonthDayNanoType>().value(row), text))
+        }
+        DataType::BinaryView => each(array, |row, text| write!(text, "\\x{}", hex::encode(array.as_binary_view().value(row)))),
+        DataType::List(element) => {
+            let lists = array.as_list::<i32>();
+            let elements = cast(lists.values(), &DataType::Utf8View)?;
+            let (elements, nested) = (elements.as_string_view(), matches!(element.data_type(), DataType::List(_)));
+            each(array, |row, text| {
+                text.push('{');
+                for (position, index) in (lists.offsets()[row] as usize..lists.offsets()[row + 1] as usize).enumerate() {
+                    text.push_str(if position > 0 { "," } else { "" });
+                    match elements.value(index) {
+                        _ if elements.is_null(index) => text.push_str("NULL"),
+                        list if nested => text.push_str(list),
+                        element => write_element(element, text),
+                    }
+                }
+                text.write_char('}')
+            })
+        }
+        _ => by_arrow(array, &DataType::Utf8View, OnFailure::Error),
+    }
+}
+
+fn each(array: &ArrayRef, write: impl Fn(usize, &mut String) -> std::fmt::Result) -> Result<ArrayRef> {
+    let (mut builder, mut text) = (StringViewBuilder::with_capacity(array.len()), String::new());
+    for row in 0..array.len() {
+        text.clear();
+        match array.is_valid(row) && write(row, &mut text).is_ok() {
+            true => builder.try_append_value(&text)?,
+            false => builder.append_null(),
+        }
+    }
+    Ok(Arc::new(builder.finish()))
+}
+
+/// The shortest text that reads back exactly, with an exponent if the number is far from one.
+fn write_float<T>(value: T, plain_digits: i32, text: &mut String) -> std::fmt::Result
+where
+    T: Into<f64> + LowerExp + std::fmt::Display + Copy,
+{
+    let wide: f64 = value.into();
+    if wide.is_infinite() {
+        return text.write_str(if wide < 0.0 { "-Infinity" } else { "Infinity" });
+    }
+    let scientific = format!("{value:e}");
+    match scientific.split_once('e').and_then(|(digits, exponent)| Some((digits, exponent.parse::<i32>().ok()?))) {
+        Some((digits, exponent)) if !(-4..plain_digits).contains(&exponent) => write!(text, "{digits}e{exponent:+03}"),
+        _ => write!(text, "{value}"),
+    }
+}
+
+fn write_time(microseconds: u64, text: &mut String) -> std::fmt::Result {
+    let (seconds, fraction) = (microseconds / 1_000_000, microseconds % 1_000_000);
+    write!(text, "{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60)?;
+    if fraction > 0 {
+        write!(text, ".{fraction:06}")?;
+        text.truncate(text.trim_end_matches('0').len());
+    }
+    Ok(())
+}
+
+fn write_interval(interval: IntervalMonthDayNano, text: &mut String) -> std::fmt::Result {
+    let mut after_negative = false;
+    for (count, unit) in [(interval.months / 12, "year"), (interval.months % 12, "mon"), (interval.days, "day")] {
+        if count != 0 {
+            let sign = if after_negative && count > 0 { "+" } else { "" };
+            write!(text, "{sign}{count} {unit}{} ", if count == 1 { "" } else { "s" })?;
+            after_negative = count < 0;
+        }
+    }
+    if interval.nanoseconds == 0 && text.pop().is_some() {
+        return Ok(());
+    }
+    if interval.nanoseconds < 0 || after_negative {
+        text.push(if interval.nanoseconds < 0 { '-' } else { '+' });
+    }
+    write_time(interval.nanoseconds.unsigned_abs() / 1000, text)
+}
+
+fn write_element(element: &str, text: &mut String) {
+    let is_special = |letter: char| letter.is_ascii_whitespace() || "{},\"\\".contains(letter);
+    if !element.is_empty() && !element.eq_ignore_ascii_case("null") && !element.contains(is_special) {
+        return text.push_str(element);
+    }
+    text.push('"');
+    text.push_str(&element.replace('\\', "\\\\").replace('"', "\\\""));
+    text.push('"');
+}

@@ -1,0 +1,193 @@
+//! Runs a program over one batch.
+//!
+//! A branch of `CASE`, `COALESCE`, `AND` or `OR` must behave as if it ran only on the rows that
+//! reach it. Picking those rows out costs more than most branches do, so a cheap branch is first
+//! tried on every row, and only if that fails is it run again on its own rows.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, UInt32Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::compute::take;
+use crossdock_protocol::{ErrorKind, Result};
+
+use crate::cast::{cast, try_cast};
+use crate::kernels::{self, Room, choose::choose};
+use crate::program::{Node, NodeId, Operation, Program};
+use crate::value::Value;
+
+/// Even a cheap branch is run on its own rows when fewer than one in this many reach it.
+const SPARSE: usize = 16;
+
+pub(crate) struct Frame<'a> {
+    program: &'a Program,
+    source: Source<'a>,
+    rows: usize,
+    /// The values of nodes that are read more than once.
+    computed: Vec<Option<Value>>,
+    room: &'a Room,
+    /// Some caller will run this again if it fails, so nothing below needs to.
+    speculating: bool,
+}
+
+enum Source<'a> {
+    Batch(&'a [ArrayRef]),
+    Subset { parent: &'a Frame<'a>, rows: UInt32Array },
+}
+
+impl<'a> Frame<'a> {
+    pub fn new(program: &'a Program, columns: &'a [ArrayRef], rows: usize, room: &'a Room) -> Self {
+        let computed = vec![None; program.nodes.len()];
+        Self { program, source: Source::Batch(columns), rows, computed, room, speculating: false }
+    }
+
+    pub fn value(&mut self, id: NodeId) -> Result<Value> {
+        if let Some(value) = self.known(id)? {
+            return Ok(value);
+        }
+        let node = &self.program.nodes[id.0];
+        let mut value = self.compute(node)?;
+        if *value.data_type() != node.data_type {
+            value = value.map(|array| cast(array, &node.data_type))?;
+        }
+        if node.uses > 1 {
+            self.computed[id.0] = Some(value.clone());
+        }
+        Ok(value)
+    }
+
+    /// A node's value if it is an input, or was computed here or for a superset of these rows.
+    fn known(&self, id: NodeId) -> Result<Option<Value>> {
+        if let Some(value) = &self.computed[id.0] {
+            return Ok(Some(value.clone()));
+        }
+        let node = &self.program.nodes[id.0];
+        match (&self.source, &node.operation) {
+            (_, Operation::Literal(value)) => Ok(Some(value.clone())),
+            (Source::Batch(columns), Operation::Column(index)) => {
+                let column = columns.get(*index).map(|column| cast(column, &node.data_type));
+                Ok(column.transpose()?.map(Value::column))
+            }
+            (Source::Batch(_), _) => Ok(None),
+            (Source::Subset { parent, rows }, _) => {
+                parent.known(id)?.map(|value| gather(value, rows)).transpose()
+            }
+        }
+    }
+
+    fn compute(&mut self, node: &Node) -> Result<Value> {
+        match &node.operation {
+            Operation::Connective { decisive } => return self.connective(&node.operands, *decisive),
+            Operation::Case => return self.case(node),
+            Operation::Coalesce => return self.coalesce(node),
+            _ => {}
+        }
+        let operands = node.operands.iter().map(|&id| self.value(id)).collect::<Result<Vec<_>>>()?;
+        let data_type = &node.data_type;
+        match (&node.operation, operands.as_slice()) {
+            (Operation::Unary(operator), [operand]) => operand.map(|array| kernels::unary(*operator, array)),
+            (Operation::Binary(operator), [left, right]) => {
+                kernels::binary(*operator, left, right, data_type, self.room)
+            }
+            (Operation::Cast { null_on_failure: false }, [operand]) => {
+                operand.map(|array| cast(array, data_type))
+            }
+            (Operation::Cast { null_on_failure: true }, [operand]) => {
+                operand.map(|array| try_cast(array, data_type))
+            }
+            (Operation::InSet(set), [operand]) => operand.map(|array| set.contains(array)),
+            (Operation::Like { ignore_case }, [text, pattern]) => {
+                kernels::text::like(text, pattern, *ignore_case)
+            }
+            (Operation::Call(call), operands) => call.invoke(operands, self.rows, self.room),
+            _ => Err(ErrorKind::Internal.with("an expression does not fit its operands or its input")),
+        }
+    }
+
+    /// A node's value for the `wanted` rows. What it holds for the others means nothing.
+    fn value_where(&mut self, id: NodeId, wanted: &BooleanBuffer) -> Result<Value> {
+        let (node, count) = (&self.program.nodes[id.0], wanted.count_set_bits());
+        if count == 0 {
+            return Ok(Value::null(&node.data_type));
+        }
+        if count == self.rows || self.computed[id.0].is_some() || (node.cheap && node.operands.is_empty()) {
+            return self.value(id);
+        }
+        if node.cheap && count * SPARSE > self.rows {
+            let outer = std::mem::replace(&mut self.speculating, true);
+            let attempt = self.value(id);
+            self.speculating = outer;
+            if attempt.is_ok() || outer {
+                return attempt;
+            }
+        }
+        let rows: Vec<u32> = wanted.set_indices_u32().collect();
+        let mut positions = vec![0; self.rows];
+        for (position, &row) in rows.iter().enumerate() {
+            positions[row as usize] = position as u32;
+        }
+        let source = Source::Subset { parent: self, rows: rows.into() };
+        let value = Frame { source, rows: count, computed: vec![None; self.computed.len()], ..*self }.value(id)?;
+        // Copying a nested value to rows that do not want it could take any amount of memory.
+        let nulls = node.data_type.is_nested().then(|| NullBuffer::new(wanted.clone()));
+        gather(value, &UInt32Array::new(positions.into(), nulls))
+    }
+
+    fn connective(&mut self, operands: &[NodeId], decisive: bool) -> Result<Value> {
+        let mut open = BooleanBuffer::new_set(self.rows);
+        let mut nulls = None;
+        for &operand in operands {
+            let value = self.value_where(operand, &open)?;
+            open &= &!&value.rows_that_are(decisive, self.rows);
+            nulls = NullBuffer::union(nulls.as_ref(), value.nulls(self.rows).as_ref());
+            if open.count_set_bits() == 0 {
+                break;
+            }
+        }
+        let nulls = nulls.map(|nulls| NullBuffer::new(nulls.inner() | &!&open));
+        Ok(Value::column(Arc::new(BooleanArray::new(if decisive { !&open } else { open }, nulls))))
+    }
+
+    fn case(&mut self, node: &Node) -> Result<Value> {
+        let mut open = BooleanBuffer::new_set(self.rows);
+        let mut result = None;
+        for branch in node.operands.chunks(2) {
+            let taken = match branch {
+                [condition, _] => &self.value_where(*condition, &open)?.rows_that_are(true, self.rows) & &open,
+                _ => open.clone(),
+            };
+            if taken.count_set_bits() > 0 {
+                let value = self.value_where(branch[branch.len() - 1], &taken)?;
+                result = Some(overlay(result, &taken, value, node)?);
+                open ^= &taken;
+            }
+        }
+        Ok(result.unwrap_or_else(|| Value::null(&node.data_type)))
+    }
+
+    fn coalesce(&mut self, node: &Node) -> Result<Value> {
+        let mut open = BooleanBuffer::new_set(self.rows);
+        let mut result = None;
+        for &operand in &node.operands {
+            let value = self.value_where(operand, &open)?;
+            let nulls = value.nulls(self.rows);
+            result = Some(overlay(result, &open, value, node)?);
+            let Some(nulls) = nulls else { break };
+            open &= &!nulls.inner();
+        }
+        Ok(result.unwrap_or_else(|| Value::null(&node.data_type)))
+    }
+}
+
+/// Puts a branch's `value` into its `rows` of the result so far.
+fn overlay(result: Option<Value>, rows: &BooleanBuffer, value: Value, node: &Node) -> Result<Value> {
+    let value = value.map(|array| cast(array, &node.data_type))?;
+    match result {
+        Some(result) => choose(rows, &value, &result).map(Value::column),
+        None => Ok(value),
+    }
+}
+
+fn gather(value: Value, rows: &UInt32Array) -> Result<Value> {
+    if value.constant { Ok(value) } else { Ok(Value::column(take(&value.array, rows, None)?)) }
+}

@@ -1,0 +1,96 @@
+//! Arithmetic on integers and floats. Decimals, dates and intervals are passed on.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, downcast_integer};
+use arrow::compute::kernels::numeric;
+use arrow::datatypes::{DataType, Float64Type};
+use arrow::error::ArrowError;
+use crossdock_plan::BinaryOperator::{self, *};
+use crossdock_protocol::{Error, ErrorKind, Result};
+
+use super::{decimal, division_by_zero, out_of_range, temporal};
+use crate::cast::{cast, type_name};
+use crate::value::Pair;
+
+pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Result<ArrayRef> {
+    if pair.left.data_type().is_temporal() || pair.right.data_type().is_temporal() {
+        return temporal::arithmetic(operator, pair, result);
+    }
+    let operand_type = |operand: &DataType| match (operand, result) {
+        (DataType::Decimal128(..), DataType::Decimal128(..)) => operand.clone(),
+        (_, DataType::Decimal128(..)) if operand.is_integer() => DataType::Decimal128(20, 0),
+        // A double holds the exact result for two floats closely enough to round it only once.
+        (_, DataType::Float32) => DataType::Float64,
+        _ => result.clone(),
+    };
+    let left = pair.left.map(|array| cast(array, &operand_type(array.data_type())))?;
+    let right = pair.right.map(|array| cast(array, &operand_type(array.data_type())))?;
+    let pair = Pair { left: &left, right: &right };
+    match result {
+        DataType::Decimal128(..) => decimal::arithmetic(operator, pair, result),
+        DataType::Float32 | DataType::Float64 => match operator {
+            Add => floats(pair, |left, right| left + right),
+            Subtract => floats(pair, |left, right| left - right),
+            Multiply => floats(pair, |left, right| left * right),
+            Divide => floats(pair, |left, right| left / right),
+            _ => floats(pair, |left, right| left % right),
+        },
+        _ => integers(operator, pair).map_err(|error| reword(error, result)),
+    }
+}
+
+pub(super) fn integers(operator: BinaryOperator, Pair { left, right }: Pair) -> Result<ArrayRef, ArrowError> {
+    match operator {
+        Add => numeric::add(left, right),
+        Subtract => numeric::sub(left, right),
+        Multiply => numeric::mul(left, right),
+        Divide => numeric::div(left, right),
+        _ => numeric::rem(left, right),
+    }
+}
+
+pub(super) fn reword(error: ArrowError, data_type: &DataType) -> Error {
+    match error {
+        ArrowError::ArithmeticOverflow(_) | ArrowError::ComputeError(_) => out_of_range(data_type),
+        other => other.into(),
+    }
+}
+
+fn floats(pair: Pair, kernel: impl Fn(f64, f64) -> f64) -> Result<ArrayRef> {
+    let results = pair.map_all::<Float64Type>(&kernel)?;
+    if results.values().iter().fold(true, |finite, result| finite & result.is_finite()) {
+        return Ok(Arc::new(results));
+    }
+    let divides = !kernel(1.0, 0.0).is_finite();
+    Ok(Arc::new(pair.try_map::<Float64Type, Float64Type, Float64Type>(|left, right| {
+        match kernel(left, right) {
+            _ if divides && right == 0.0 && !left.is_nan() => Err(division_by_zero()),
+            result if result.is_infinite() && left.is_finite() && right.is_finite() => {
+                Err(out_of_range(&DataType::Float64))
+            }
+            result => Ok(result),
+        }
+    })?))
+}
+
+pub fn bitwise(operator: BinaryOperator, pair: Pair, result: &DataType) -> Result<ArrayRef> {
+    let left = pair.left.map(|array| cast(array, result))?;
+    let right = pair.right.map(|array| cast(array, result))?;
+    let pair = Pair { left: &left, right: &right };
+    macro_rules! kernel {
+        ($integer:ty) => {
+            Ok(Arc::new(pair.map_all::<$integer>(|left, right| match operator {
+                BitwiseAnd => left & right,
+                BitwiseOr => left | right,
+                BitwiseXor => left ^ right,
+                ShiftLeft => left.wrapping_shl(right as u32),
+                _ => left.wrapping_shr(right as u32),
+            })?))
+        };
+    }
+    downcast_integer! {
+        result => (kernel),
+        _ => Err(ErrorKind::UndefinedFunction.with(format!("{} has no bitwise operators", type_name(result)))),
+    }
+}

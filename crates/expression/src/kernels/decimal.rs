@@ -1,0 +1,145 @@
+//! Exact decimal arithmetic. A result is rounded half away from zero to the scale that the plan
+//! asks for, and is an error if it then has more digits than the plan's precision.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Decimal128Array};
+use arrow::datatypes::{DataType, Decimal128Type, i256};
+use crossdock_plan::BinaryOperator::{self, *};
+use crossdock_protocol::{ErrorKind, Result};
+
+use super::{division_by_zero, out_of_range};
+use crate::value::Pair;
+
+const POWERS_OF_TEN: [i128; 39] = {
+    let (mut powers, mut exponent) = ([1; 39], 1);
+    while exponent < 39 {
+        powers[exponent] = powers[exponent - 1] * 10;
+        exponent += 1;
+    }
+    powers
+};
+
+/// `None` if the exponent is negative, or the power too large.
+pub fn power_of_ten(exponent: i32) -> Option<i128> {
+    POWERS_OF_TEN.get(usize::try_from(exponent).ok()?).copied()
+}
+
+#[derive(Clone, Copy)]
+pub struct Shape {
+    pub precision: i32,
+    pub scale: i32,
+}
+
+impl Shape {
+    pub fn of(data_type: &DataType) -> Result<Self> {
+        match *data_type {
+            DataType::Decimal128(precision, scale) => Ok(Self { precision: precision.into(), scale: scale.into() }),
+            _ => Err(ErrorKind::Internal.with(format!("{data_type} is not a decimal"))),
+        }
+    }
+
+    pub fn whole_digits(self) -> i32 {
+        self.precision - self.scale
+    }
+
+    #[inline]
+    pub fn holds(self, value: i128) -> bool {
+        value.unsigned_abs() < POWERS_OF_TEN[self.precision.min(38) as usize] as u128
+    }
+}
+
+/// `numerator * 10^exponent / denominator`, rounded. The denominator is not zero.
+pub fn scaled_quotient(numerator: i256, exponent: i32, denominator: i128) -> Option<i128> {
+    let narrow = || match exponent {
+        0.. => Some((numerator.to_i128()?.checked_mul(power_of_ten(exponent)?)?, denominator)),
+        _ => Some((numerator.to_i128()?, denominator.checked_mul(power_of_ten(-exponent)?)?)),
+    };
+    if let Some((numerator, denominator)) = narrow() {
+        return rounded_quotient(numerator, denominator);
+    }
+    let power = i256::from_i128(10).checked_pow(exponent.unsigned_abs())?;
+    let (numerator, denominator) = match exponent {
+        0.. => (numerator.checked_mul(power)?, i256::from_i128(denominator)),
+        _ => (numerator, i256::from_i128(denominator).checked_mul(power)?),
+    };
+    let remainder = numerator.checked_rem(denominator)?.wrapping_abs();
+    let away = remainder >= denominator.wrapping_abs() - remainder;
+    let step = if away { numerator.signum() * denominator.signum() } else { i256::ZERO };
+    (numerator.checked_div(denominator)? + step).to_i128()
+}
+
+pub fn rounded_quotient(numerator: i128, denominator: i128) -> Option<i128> {
+    let quotient = match (i64::try_from(numerator), i64::try_from(denominator)) {
+        (Ok(numerator), Ok(denominator @ 1..)) => (numerator / denominator).into(),
+        _ => numerator.checked_div(denominator)?,
+    };
+    let remainder = (numerator - quotient * denominator).unsigned_abs();
+    let away = remainder >= denominator.unsigned_abs() - remainder;
+    Some(quotient + if away { numerator.signum() * denominator.signum() } else { 0 })
+}
+
+pub fn arithmetic(operator: BinaryOperator, pair: Pair, result_type: &DataType) -> Result<ArrayRef> {
+    let shapes = [Shape::of(pair.left.data_type())?, Shape::of(pair.right.data_type())?, Shape::of(result_type)?];
+    let results = match without_rounding(operator, pair, shapes)? {
+        Some(results) => results,
+        None => pair.try_map::<Decimal128Type, Decimal128Type, Decimal128Type>(|left, right| {
+            if right == 0 && matches!(operator, Divide | Remainder) {
+                return Err(division_by_zero());
+            }
+            let result = in_general(operator, left, right, shapes).filter(|&result| shapes[2].holds(result));
+            result.ok_or_else(|| out_of_range(result_type))
+        })?,
+    };
+    Ok(Arc::new(results.with_data_type(result_type.clone())))
+}
+
+/// The usual case: no digits are dropped, and the types or the values show that none overflow.
+fn without_rounding(operator: BinaryOperator, pair: Pair, shapes: [Shape; 3]) -> Result<Option<Decimal128Array>> {
+    let [left, right, result] = shapes;
+    let factor = |operand: Shape| power_of_ten(result.scale - operand.scale).and_then(|power| i64::try_from(power).ok());
+    let sign = if operator == Subtract { -1 } else { 1 };
+    match (operator, factor(left), factor(right)) {
+        (Add | Subtract, Some(1), Some(1)) if left.precision.max(right.precision) < result.precision => {
+            Ok(Some(match operator {
+                Add => pair.map_all(i128::wrapping_add)?,
+                _ => pair.map_all(i128::wrapping_sub)?,
+            }))
+        }
+        (Add | Subtract, Some(left_factor), Some(right_factor)) => on_64_bits(pair, result, |left, right| {
+            left * i128::from(left_factor) + right * i128::from(sign * right_factor)
+        }),
+        (Multiply, ..) if left.scale + right.scale == result.scale => {
+            on_64_bits(pair, result, |left, right| left * right)
+        }
+        _ => Ok(None),
+    }
+}
+
+/// Gives up unless every operand fits in 64 bits and every result in its precision.
+fn on_64_bits(pair: Pair, result: Shape, kernel: impl Fn(i128, i128) -> i128) -> Result<Option<Decimal128Array>> {
+    let mut fits = true;
+    let results = pair.map_all::<Decimal128Type>(|left, right| {
+        let (narrow_left, narrow_right) = (i128::from(left as i64), i128::from(right as i64));
+        let value = kernel(narrow_left, narrow_right);
+        fits &= (narrow_left == left) & (narrow_right == right) & result.holds(value);
+        value
+    })?;
+    Ok(fits.then_some(results))
+}
+
+fn in_general(operator: BinaryOperator, left: i128, right: i128, shapes: [Shape; 3]) -> Option<i128> {
+    let [left_scale, right_scale, scale] = shapes.map(|shape| shape.scale);
+    let common_scale = left_scale.max(right_scale);
+    let aligned = |value, scale| {
+        Some(i256::from_i128(value).wrapping_mul(i256::from_i128(power_of_ten(common_scale - scale)?)))
+    };
+    let (exact, exact_scale) = match operator {
+        Divide => return scaled_quotient(i256::from_i128(left), scale + right_scale - left_scale, right),
+        Multiply => (i256::from_i128(left).wrapping_mul(i256::from_i128(right)), left_scale + right_scale),
+        Add => (aligned(left, left_scale)?.checked_add(aligned(right, right_scale)?)?, common_scale),
+        Subtract => (aligned(left, left_scale)?.checked_sub(aligned(right, right_scale)?)?, common_scale),
+        _ => (aligned(left, left_scale)?.checked_rem(aligned(right, right_scale)?)?, common_scale),
+    };
+    scaled_quotient(exact, scale - exact_scale, 1)
+}

@@ -1,0 +1,106 @@
+//! The operators of SQL, over whole columns.
+
+mod arithmetic;
+pub mod choose;
+pub mod compare;
+pub mod decimal;
+pub mod membership;
+pub mod temporal;
+pub mod text;
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute::kernels::{boolean, numeric};
+use arrow::datatypes::DataType;
+use crossdock_plan::{BinaryOperator, UnaryOperator};
+use crossdock_protocol::{Error, ErrorKind, Result};
+
+use crate::cast::{cast, type_name};
+use crate::value::{Pair, Value};
+
+/// How much may still be allocated, in one evaluation, for results that outgrow their operands.
+pub(crate) struct Room {
+    limit_bytes: usize,
+    used_bytes: Cell<usize>,
+}
+
+impl Room {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self { limit_bytes, used_bytes: Cell::new(0) }
+    }
+
+    /// Call this before allocating.
+    pub fn take(&self, bytes: usize, what: &str) -> Result<()> {
+        let needed = self.used_bytes.get().saturating_add(bytes);
+        if needed > self.limit_bytes {
+            let (needed, room) = (needed.div_ceil(1 << 20), self.limit_bytes >> 20);
+            let message = format!("out of memory: {what} needs {needed} MiB and can have {room} MiB");
+            let hint = "Make single values smaller, or give workers more --memory.";
+            return Err(ErrorKind::OutOfMemory.with(message).with_hint(hint));
+        }
+        self.used_bytes.set(needed);
+        Ok(())
+    }
+
+    /// A column of `value`. A repeated string is not copied here, but will be by whoever stores it.
+    pub fn broadcast(&self, value: Value, rows: usize) -> Result<ArrayRef> {
+        if value.constant {
+            self.take(text::variable_bytes(&value, rows).saturating_sub(text::variable_bytes(&value, 1)), "a constant")?;
+        }
+        value.into_array(rows)
+    }
+}
+
+pub(crate) fn out_of_range(data_type: &DataType) -> Error {
+    ErrorKind::OutOfRange.with(match data_type {
+        DataType::Decimal128(..) => "numeric field overflow".to_owned(),
+        DataType::Float32 | DataType::Float64 => "value out of range: overflow".to_owned(),
+        other => format!("{} out of range", type_name(other)),
+    })
+}
+
+pub(crate) fn division_by_zero() -> Error {
+    ErrorKind::DivisionByZero.with("division by zero")
+}
+
+pub(crate) fn unary(operator: UnaryOperator, array: &ArrayRef) -> Result<ArrayRef> {
+    Ok(match operator {
+        UnaryOperator::Not => Arc::new(boolean::not(cast(array, &DataType::Boolean)?.as_boolean())?),
+        UnaryOperator::IsNull => Arc::new(boolean::is_null(array)?),
+        UnaryOperator::IsNotNull => Arc::new(boolean::is_not_null(array)?),
+        UnaryOperator::Negate if array.data_type().is_null() => array.clone(),
+        UnaryOperator::Negate => numeric::neg(array).map_err(|error| arithmetic::reword(error, array.data_type()))?,
+    })
+}
+
+pub(crate) fn binary(
+    operator: BinaryOperator,
+    left: &Value,
+    right: &Value,
+    result: &DataType,
+    room: &Room,
+) -> Result<Value> {
+    use BinaryOperator::*;
+    let pair = Pair { left, right };
+    let is_null = |value: &Value| value.is_null_constant() || value.data_type().is_null();
+    let array: ArrayRef = match operator {
+        IsDistinctFrom | IsNotDistinctFrom => {
+            let equal = binary(Equal, left, right, result, room)?.rows_that_are(true, pair.rows());
+            let same = &equal | &!&(&left.valid(pair.rows()) | &right.valid(pair.rows()));
+            Arc::new(arrow::array::BooleanArray::new(if operator == IsDistinctFrom { !&same } else { same }, None))
+        }
+        _ if is_null(left) || is_null(right) => return Ok(Value::null(result)),
+        Equal | NotEqual | Less | LessOrEqual | Greater | GreaterOrEqual => {
+            Arc::new(compare::compare(operator, pair)?)
+        }
+        Add | Subtract | Multiply | Divide | Remainder => arithmetic::arithmetic(operator, pair, result)?,
+        BitwiseAnd | BitwiseOr | BitwiseXor | ShiftLeft | ShiftRight => {
+            arithmetic::bitwise(operator, pair, result)?
+        }
+        Concatenate => text::concatenate(pair, result, room)?,
+        And | Or => return Err(ErrorKind::Internal.with("AND and OR are not kernels")),
+    };
+    Ok(Value { array, constant: left.constant && right.constant })
+}

@@ -1,0 +1,111 @@
+//! Arithmetic on dates, times, timestamps and intervals.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{
+    DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
+    Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
+};
+use crossdock_plan::BinaryOperator::{self, *};
+use crossdock_protocol::Result;
+
+use super::{arithmetic, division_by_zero, out_of_range};
+use crate::cast::cast;
+use crate::value::{Pair, Value};
+
+pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+pub const DAY_MICROSECONDS: i64 = 86_400_000_000;
+pub const DAY_NANOSECONDS: i64 = DAY_MICROSECONDS * 1000;
+
+/// An interval's length as comparisons see it, with months of 30 days and days of 24 hours.
+pub fn interval_nanoseconds(interval: IntervalMonthDayNano) -> i128 {
+    let days = i128::from(interval.months) * 30 + i128::from(interval.days);
+    days * i128::from(DAY_NANOSECONDS) + i128::from(interval.nanoseconds)
+}
+
+/// Whole days, and the rest.
+pub fn interval_of_microseconds(microseconds: i64) -> IntervalMonthDayNano {
+    IntervalMonthDayNano::new(0, (microseconds / DAY_MICROSECONDS) as i32, microseconds % DAY_MICROSECONDS * 1000)
+}
+
+pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Result<ArrayRef> {
+    use DataType::{Date32, Float64, Int64, Interval, Time64, Timestamp};
+    let Pair { left, right } = pair;
+    let with = |left: &Value, right: &Value| arithmetic(operator, Pair { left, right }, result);
+    let to = |value: &Value, data_type: &DataType| value.map(|array| cast(array, data_type));
+    let sign = if operator == Subtract { -1 } else { 1 };
+    let overflow = || out_of_range(result);
+    Ok(match (left.data_type(), operator, right.data_type()) {
+        (Interval(_) | Time64(_), Add, Date32) | (Interval(_), Add, Timestamp(..) | Time64(_)) => with(right, left)?,
+        (number, Add | Multiply, _) if number.is_numeric() => with(right, left)?,
+        (Interval(_), Multiply | Divide, Float64) => Arc::new(
+            pair.try_map::<IntervalMonthDayNanoType, Float64Type, IntervalMonthDayNanoType>(|interval, number| {
+                match operator {
+                    Multiply => scale_interval(interval, |part| part * number),
+                    _ if number == 0.0 => Err(division_by_zero()),
+                    _ => scale_interval(interval, |part| part / number),
+                }
+            })?,
+        ),
+        (Interval(_), Multiply | Divide, number) if number.is_numeric() => with(left, &to(right, &Float64)?)?,
+        (Date32, Subtract, Date32) => {
+            let days = pair.try_map::<Date32Type, Date32Type, Int64Type>(|left, right| {
+                Ok(i64::from(left) - i64::from(right))
+            })?;
+            match result {
+                Interval(_) => Arc::new(days.unary::<_, IntervalMonthDayNanoType>(|days| IntervalMonthDayNano::new(0, days as i32, 0))),
+                _ => Arc::new(days),
+            }
+        }
+        (Date32, Add | Subtract, Int64) => Arc::new(pair.try_map::<Date32Type, Int64Type, Date32Type>(|date, days| {
+            i32::try_from(i128::from(date) + i128::from(sign) * i128::from(days)).map_err(|_| overflow())
+        })?),
+        (Date32, Add | Subtract, number) if number.is_integer() => with(left, &to(right, &Int64)?)?,
+        (Date32, Add, Time64(_)) => with(left, &to(right, &INTERVAL)?)?,
+        (Date32, Add | Subtract, Interval(_)) if *result != Date32 => with(&to(left, &TIMESTAMP)?, right)?,
+        (Date32, Subtract, other @ Timestamp(..)) => with(&to(left, other)?, right)?,
+        (other @ Timestamp(..), Subtract, Date32) => with(left, &to(right, other)?)?,
+        (Timestamp(..), Subtract, Timestamp(..)) => Arc::new(
+            pair.try_map::<TimestampMicrosecondType, TimestampMicrosecondType, IntervalMonthDayNanoType>(
+                |left, right| left.checked_sub(right).map(interval_of_microseconds).ok_or_else(overflow),
+            )?,
+        ),
+        (Timestamp(_, None), Add | Subtract, Interval(_)) if has_no_months(right) => Arc::new(
+            pair.try_map::<TimestampMicrosecondType, IntervalMonthDayNanoType, TimestampMicrosecondType>(
+                |timestamp, interval| {
+                    let step = i128::from(interval.days) * i128::from(DAY_MICROSECONDS)
+                        + i128::from(interval.nanoseconds / 1000);
+                    i64::try_from(i128::from(timestamp) + i128::from(sign) * step).map_err(|_| overflow())
+                },
+            )?,
+        ),
+        (Time64(_), Subtract, Time64(_)) => with(&to(left, &INTERVAL)?, &to(right, &INTERVAL)?)?,
+        (Time64(_), Add | Subtract, Interval(_)) => Arc::new(
+            pair.try_map::<Time64MicrosecondType, IntervalMonthDayNanoType, Time64MicrosecondType>(
+                |time, interval| Ok((time + sign * (interval.nanoseconds / 1000)).rem_euclid(DAY_MICROSECONDS)),
+            )?,
+        ),
+        _ => arithmetic::integers(operator, pair).map_err(|error| arithmetic::reword(error, result))?,
+    })
+}
+
+fn has_no_months(intervals: &Value) -> bool {
+    let intervals = intervals.array.as_primitive_opt::<IntervalMonthDayNanoType>();
+    intervals.is_some_and(|intervals| intervals.values().iter().all(|interval| interval.months == 0))
+}
+
+/// Scales each part. A fraction of a month becomes days, and a fraction of a day becomes time.
+pub fn scale_interval(interval: IntervalMonthDayNano, scale: impl Fn(f64) -> f64) -> Result<IntervalMonthDayNano> {
+    let (months, days) = (scale(interval.months.into()), scale(interval.days.into()));
+    let spilled_days = (months.fract() * 30.0 * 1e6).round() / 1e6;
+    let spilled_time = ((days.fract() + spilled_days.fract()) * DAY_MICROSECONDS as f64).round();
+    let days = days.trunc() + spilled_days.trunc() + (spilled_time / DAY_MICROSECONDS as f64).trunc();
+    let microseconds = (scale((interval.nanoseconds / 1000) as f64) + spilled_time % DAY_MICROSECONDS as f64).round_ties_even();
+    let limit = f64::from(i32::MAX);
+    if months.abs() <= limit && days.abs() <= limit && microseconds.abs() < (i64::MAX / 1000) as f64 {
+        return Ok(IntervalMonthDayNano::new(months as i32, days as i32, microseconds as i64 * 1000));
+    }
+    Err(out_of_range(&INTERVAL))
+}

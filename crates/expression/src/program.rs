@@ -1,0 +1,162 @@
+//! Compiles expressions into one graph, in which equal subexpressions are one node.
+
+use std::collections::HashMap;
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, UnaryOperator};
+use crossdock_protocol::{ErrorKind, Result};
+
+use crate::cast::cast;
+use crate::functions::Call;
+use crate::kernels::membership::ValueSet;
+use crate::value::Value;
+
+/// Up to this many constants, comparing with each is faster than a hash lookup.
+const SHORT_LIST: usize = 6;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct NodeId(pub usize);
+
+pub(crate) struct Node {
+    pub operation: Operation,
+    pub operands: Vec<NodeId>,
+    pub data_type: DataType,
+    /// How many nodes and outputs read this one.
+    pub uses: usize,
+    /// Computing it for rows that do not need it costs less than picking out those that do.
+    pub cheap: bool,
+}
+
+pub(crate) enum Operation {
+    Column(usize),
+    Literal(Value),
+    /// `AND` when a false operand decides the result, `OR` when a true one does.
+    Connective { decisive: bool },
+    Case,
+    Coalesce,
+    Unary(UnaryOperator),
+    Binary(BinaryOperator),
+    Cast { null_on_failure: bool },
+    InSet(ValueSet),
+    Like { ignore_case: bool },
+    Call(Call),
+}
+
+pub(crate) struct Program {
+    pub nodes: Vec<Node>,
+    pub outputs: Vec<NodeId>,
+}
+
+impl Program {
+    pub fn compile(expressions: &[Expression]) -> Result<Self> {
+        let mut compiler = Compiler::default();
+        let outputs = compiler.compile_all(expressions)?;
+        for output in &outputs {
+            compiler.nodes[output.0].uses += 1;
+        }
+        Ok(Self { nodes: compiler.nodes, outputs })
+    }
+}
+
+#[derive(Default)]
+struct Compiler<'a> {
+    nodes: Vec<Node>,
+    known: HashMap<(&'a ExpressionKind, &'a DataType, Vec<NodeId>), NodeId>,
+}
+
+impl<'a> Compiler<'a> {
+    fn compile_all(&mut self, expressions: impl IntoIterator<Item = &'a Expression>) -> Result<Vec<NodeId>> {
+        expressions.into_iter().map(|expression| self.compile(expression)).collect()
+    }
+
+    fn compile(&mut self, expression: &'a Expression) -> Result<NodeId> {
+        let operands = self.compile_all(flattened_operands(expression))?;
+        let key = (&expression.kind, &expression.data_type, operands.clone());
+        if let Some(&id) = self.known.get(&key) {
+            return Ok(id);
+        }
+        let id = match expression.kind {
+            ExpressionKind::InList => self.in_list(expression, &operands)?,
+            _ => self.add(operation(expression)?, operands, expression.data_type.clone()),
+        };
+        if !matches!(expression.kind, ExpressionKind::Call { volatile: true, .. }) {
+            self.known.insert(key, id);
+        }
+        Ok(id)
+    }
+
+    fn in_list(&mut self, expression: &Expression, operands: &[NodeId]) -> Result<NodeId> {
+        let (Some((&needle, items)), Some((first, rest))) =
+            (operands.split_first(), expression.operands.split_first())
+        else {
+            return Err(ErrorKind::Internal.with("IN has no operands"));
+        };
+        let constants: Option<Vec<_>> = rest.iter().map(Expression::as_literal).collect();
+        if let Some(constants) = constants.filter(|constants| constants.len() > SHORT_LIST)
+            && let Some(set) = ValueSet::new(&first.data_type, &constants)?
+        {
+            return Ok(self.add(Operation::InSet(set), vec![needle], DataType::Boolean));
+        }
+        let equals =
+            |&item| self.add(Operation::Binary(BinaryOperator::Equal), vec![needle, item], DataType::Boolean);
+        let comparisons = items.iter().map(equals).collect();
+        Ok(self.add(Operation::Connective { decisive: true }, comparisons, DataType::Boolean))
+    }
+
+    fn add(&mut self, operation: Operation, operands: Vec<NodeId>, data_type: DataType) -> NodeId {
+        use BinaryOperator::{Concatenate, Divide, Remainder};
+        let mut cheap = match &operation {
+            Operation::Binary(Divide | Remainder | Concatenate) => false,
+            Operation::InSet(_) | Operation::Like { .. } | Operation::Call(_) => false,
+            Operation::Cast { .. } => {
+                data_type.is_primitive() && operands.iter().all(|id| self.nodes[id.0].data_type.is_primitive())
+            }
+            _ => true,
+        };
+        for operand in &operands {
+            self.nodes[operand.0].uses += 1;
+            cheap &= self.nodes[operand.0].cheap;
+        }
+        self.nodes.push(Node { operation, operands, data_type, uses: 0, cheap });
+        NodeId(self.nodes.len() - 1)
+    }
+}
+
+/// A chain of `AND`s or of `OR`s becomes one node, however long it is.
+fn flattened_operands(expression: &Expression) -> Vec<&Expression> {
+    if !matches!(expression.kind, ExpressionKind::Binary(BinaryOperator::And | BinaryOperator::Or)) {
+        return expression.operands.iter().collect();
+    }
+    let (mut operands, mut pending) = (Vec::new(), vec![expression]);
+    while let Some(next) = pending.pop() {
+        match next.kind == expression.kind {
+            true => pending.extend(next.operands.iter().rev()),
+            false => operands.push(next),
+        }
+    }
+    operands
+}
+
+fn operation(expression: &Expression) -> Result<Operation> {
+    Ok(match &expression.kind {
+        ExpressionKind::Column(index) => Operation::Column(*index),
+        ExpressionKind::Literal(literal) => {
+            Operation::Literal(Value::constant(cast(&literal.0.to_array()?, &expression.data_type)?))
+        }
+        ExpressionKind::Unary(operator) => Operation::Unary(*operator),
+        ExpressionKind::Binary(BinaryOperator::And) => Operation::Connective { decisive: false },
+        ExpressionKind::Binary(BinaryOperator::Or) => Operation::Connective { decisive: true },
+        ExpressionKind::Binary(BinaryOperator::Concatenate) if expression.data_type.is_nested() => {
+            Operation::Call(Call::new("array_concat", &expression.operands, false)?)
+        }
+        ExpressionKind::Binary(operator) => Operation::Binary(*operator),
+        ExpressionKind::Cast { null_on_failure } => Operation::Cast { null_on_failure: *null_on_failure },
+        ExpressionKind::Case => Operation::Case,
+        ExpressionKind::Like { ignore_case } => Operation::Like { ignore_case: *ignore_case },
+        ExpressionKind::Call { function, volatile } => match function.as_str() {
+            "coalesce" | "nvl" | "ifnull" => Operation::Coalesce,
+            _ => Operation::Call(Call::new(function, &expression.operands, *volatile)?),
+        },
+        ExpressionKind::InList => return Err(ErrorKind::Internal.with("IN is not one operation")),
+    })
+}

@@ -1,0 +1,137 @@
+//! The operand of a kernel: a column, or one constant that stands for every row.
+
+use arrow::array::{Array, ArrayRef, AsArray, Datum, PrimitiveArray, UInt32Array, new_null_array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::datatypes::{ArrowPrimitiveType, DataType};
+use crossdock_protocol::{ErrorKind, Result};
+
+#[derive(Clone)]
+pub(crate) struct Value {
+    /// One row long if `constant`.
+    pub array: ArrayRef,
+    pub constant: bool,
+}
+
+impl Datum for Value {
+    fn get(&self) -> (&dyn Array, bool) {
+        (&self.array, self.constant)
+    }
+}
+
+impl Value {
+    pub fn column(array: ArrayRef) -> Self {
+        Self { array, constant: false }
+    }
+
+    pub fn constant(array: ArrayRef) -> Self {
+        Self { array, constant: true }
+    }
+
+    pub fn null(data_type: &DataType) -> Self {
+        Self::constant(new_null_array(data_type, 1))
+    }
+
+    pub fn data_type(&self) -> &DataType {
+        self.array.data_type()
+    }
+
+    pub fn is_null_constant(&self) -> bool {
+        self.constant && self.array.logical_null_count() > 0
+    }
+
+    /// The index in `array` that holds `row`.
+    #[inline]
+    pub fn index(&self, row: usize) -> usize {
+        if self.constant { 0 } else { row }
+    }
+
+    pub fn map(&self, kernel: impl FnOnce(&ArrayRef) -> Result<ArrayRef>) -> Result<Self> {
+        Ok(Self { array: kernel(&self.array)?, constant: self.constant })
+    }
+
+    pub fn into_array(self, rows: usize) -> Result<ArrayRef> {
+        if !self.constant || rows == 1 {
+            return Ok(self.array);
+        }
+        Ok(arrow::compute::take(&self.array, &UInt32Array::from(vec![0; rows]), None)?)
+    }
+
+    pub fn nulls(&self, rows: usize) -> Option<NullBuffer> {
+        match self.constant {
+            true => self.is_null_constant().then(|| NullBuffer::new_null(rows)),
+            false => self.array.logical_nulls().filter(|nulls| nulls.null_count() > 0),
+        }
+    }
+
+    pub fn valid(&self, rows: usize) -> BooleanBuffer {
+        self.nulls(rows).map_or_else(|| BooleanBuffer::new_set(rows), NullBuffer::into_inner)
+    }
+
+    /// The rows in which this boolean is `wanted`, and so not null.
+    pub fn rows_that_are(&self, wanted: bool, rows: usize) -> BooleanBuffer {
+        let Some(booleans) = self.array.as_boolean_opt() else { return BooleanBuffer::new_unset(rows) };
+        if self.constant {
+            let all = booleans.is_valid(0) && booleans.value(0) == wanted;
+            return if all { BooleanBuffer::new_set(rows) } else { BooleanBuffer::new_unset(rows) };
+        }
+        let matching = if wanted { booleans.values().clone() } else { !booleans.values() };
+        match booleans.nulls() {
+            Some(nulls) => &matching & nulls.inner(),
+            None => matching,
+        }
+    }
+
+    pub fn values<T: ArrowPrimitiveType>(&self) -> Result<&[T::Native]> {
+        let found = self.array.as_primitive_opt::<T>().map(|array| array.values().as_ref());
+        found.ok_or_else(|| {
+            ErrorKind::Internal.with(format!("expected {}, found {}", T::DATA_TYPE, self.data_type()))
+        })
+    }
+}
+
+/// The two operands of a kernel that is null wherever either is. Neither is a null constant.
+#[derive(Clone, Copy)]
+pub(crate) struct Pair<'a> {
+    pub left: &'a Value,
+    pub right: &'a Value,
+}
+
+impl Pair<'_> {
+    /// One if both are constants.
+    pub fn rows(self) -> usize {
+        if self.left.constant { self.right.array.len() } else { self.left.array.len() }
+    }
+
+    pub fn nulls(self) -> Option<NullBuffer> {
+        NullBuffer::union(self.left.nulls(self.rows()).as_ref(), self.right.nulls(self.rows()).as_ref())
+    }
+
+    /// Runs over null rows too, whatever they hold, which lets the loop be vectorised.
+    #[inline]
+    pub fn map_all<T: ArrowPrimitiveType>(
+        self,
+        mut kernel: impl FnMut(T::Native, T::Native) -> T::Native,
+    ) -> Result<PrimitiveArray<T>> {
+        let (left, right) = (self.left.values::<T>()?, self.right.values::<T>()?);
+        let values: Vec<_> = match (self.left.constant, self.right.constant) {
+            (true, false) => right.iter().map(|&right| kernel(left[0], right)).collect(),
+            (false, true) => left.iter().map(|&left| kernel(left, right[0])).collect(),
+            _ => left.iter().zip(right).map(|(&left, &right)| kernel(left, right)).collect(),
+        };
+        Ok(PrimitiveArray::new(values.into(), self.nulls()))
+    }
+
+    pub fn try_map<L: ArrowPrimitiveType, R: ArrowPrimitiveType, T: ArrowPrimitiveType>(
+        self,
+        kernel: impl Fn(L::Native, R::Native) -> Result<T::Native>,
+    ) -> Result<PrimitiveArray<T>> {
+        let (left, right, nulls) = (self.left.values::<L>()?, self.right.values::<R>()?, self.nulls());
+        let mut values = vec![T::Native::default(); self.rows()];
+        for (row, value) in values.iter_mut().enumerate() {
+            if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
+                *value = kernel(left[self.left.index(row)], right[self.right.index(row)])?;
+            }
+        }
+        Ok(PrimitiveArray::new(values.into(), nulls))
+    }
+}
