@@ -1,9 +1,22 @@
 //! Keeps the rows that pass a test.
 
+use std::slice;
+
+use arrow::array::AsArray;
+use arrow::compute::filter_record_batch;
+use arrow::datatypes::DataType;
+use crossdock_expression::cast;
 use crossdock_plan::{Batches, Expression};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 
-pub(crate) fn open(_input: Batches, _predicate: &Expression, _resources: &Resources) -> Result<Batches> {
-    Err(ErrorKind::Unsupported.with("filter"))
+use crate::pipeline::stream;
+use crate::project::Computation;
+
+pub(crate) fn open(mut input: Batches, predicate: &Expression, resources: &Resources) -> Result<Batches> {
+    let mut computation = Computation::new(slice::from_ref(predicate), resources)?;
+    Ok(stream(move || {
+        let Some((rows, verdicts)) = computation.next(&mut input)? else { return Ok(None) };
+        Ok(Some(filter_record_batch(&rows, cast(&verdicts[0], &DataType::Boolean)?.as_boolean())?))
+    }))
 }

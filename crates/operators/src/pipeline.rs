@@ -68,7 +68,7 @@ impl Pipeline {
             Relation::Expand { input, projections } => {
                 expand::open(self.open(input)?, projections, schema, resources)
             }
-            Relation::Unnest { input, lists } => unnest::open(self.open(input)?, lists, schema, resources),
+            Relation::Unnest { input, lists } => unnest::open(self.open(input)?, lists, schema),
             Relation::Join(plan) => join::open(plan, filters, schema, self),
             Relation::Aggregate(plan) => {
                 let filters = move_filters(filters, |column| plan.keys.get(column).copied());

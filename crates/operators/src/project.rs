@@ -1,15 +1,72 @@
-//! Computes columns.
+//! Computes columns, a few rows at a time if they are much wider than their input.
 
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::SchemaRef;
-use crossdock_plan::{Batches, Expression};
+use crossdock_expression::Projection;
+use crossdock_plan::{Batches, Expression, batch_of};
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_resources::Resources;
+use crossdock_resources::{Reservation, Resources};
 
-pub(crate) fn open(
-    _input: Batches,
-    _columns: &[Expression],
-    _schema: SchemaRef,
-    _resources: &Resources,
-) -> Result<Batches> {
-    Err(ErrorKind::Unsupported.with("project"))
+use crate::batch::{BATCH_BYTES, column_bytes};
+use crate::pipeline::stream;
+
+/// A value is copied on its way out of a function, and again by whoever sends or stores it.
+const COPIES_OF_A_VALUE: usize = 3;
+
+pub(crate) fn open(mut input: Batches, columns: &[Expression], schema: SchemaRef, resources: &Resources) -> Result<Batches> {
+    let mut computation = Computation::new(columns, resources)?;
+    Ok(stream(move || {
+        let Some((rows, columns)) = computation.next(&mut input)? else { return Ok(None) };
+        batch_of(&schema, columns, rows.num_rows()).map(Some)
+    }))
+}
+
+/// Evaluates expressions over a stream, in slices whose results are no larger than a batch.
+pub(crate) struct Computation {
+    projection: Projection,
+    resources: Resources,
+    unread: Option<RecordBatch>,
+    /// Halved when a slice proves too wide, and slowly raised again.
+    slice_rows: usize,
+    /// Held only while the latest result is one row that is larger than a batch.
+    large_row: Option<Reservation>,
+}
+
+impl Computation {
+    pub fn new(expressions: &[Expression], resources: &Resources) -> Result<Self> {
+        let (projection, resources) = (Projection::new(expressions)?, resources.clone());
+        Ok(Self { projection, resources, unread: None, slice_rows: usize::MAX, large_row: None })
+    }
+
+    /// The next few rows of `input`, and the expressions' values for them.
+    pub fn next(
+        &mut self,
+        input: &mut impl Iterator<Item = Result<RecordBatch>>,
+    ) -> Result<Option<(RecordBatch, Vec<ArrayRef>)>> {
+        self.large_row = None;
+        let Some(batch) = self.unread.take().map(Ok).or_else(|| input.next()).transpose()? else { return Ok(None) };
+        loop {
+            self.resources.check()?;
+            let (rows, all_rows) = (batch.num_rows().min(self.slice_rows), batch.num_rows());
+            let slice = if rows == all_rows { batch.clone() } else { batch.slice(0, rows) };
+            let columns = match self.projection.evaluate(&slice, 2 * BATCH_BYTES) {
+                Err(error) if error.kind == ErrorKind::OutOfMemory && rows > 1 => {
+                    self.slice_rows = rows / 2;
+                    continue;
+                }
+                Err(error) if error.kind == ErrorKind::OutOfMemory => self.evaluate_large_row(&slice)?,
+                outcome => outcome?,
+            };
+            self.slice_rows = self.slice_rows.saturating_add(self.slice_rows.div_ceil(16));
+            self.unread = (rows < all_rows).then(|| batch.slice(rows, all_rows - rows));
+            return Ok(Some((slice, columns)));
+        }
+    }
+
+    fn evaluate_large_row(&mut self, row: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        let memory = self.large_row.insert(self.resources.reservation("an expression"));
+        let columns = self.projection.evaluate(row, memory.available() / COPIES_OF_A_VALUE)?;
+        memory.resize(columns.iter().map(|column| column_bytes(column)).sum())?;
+        Ok(columns)
+    }
 }

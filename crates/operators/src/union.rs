@@ -1,8 +1,8 @@
 //! One input after another.
 
 use crossdock_plan::Batches;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::Result;
 
-pub(crate) fn open(_inputs: Vec<Batches>) -> Result<Batches> {
-    Err(ErrorKind::Unsupported.with("union"))
+pub(crate) fn open(inputs: Vec<Batches>) -> Result<Batches> {
+    Ok(Box::new(inputs.into_iter().flatten()))
 }

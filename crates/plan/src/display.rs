@@ -1,11 +1,261 @@
-//! Plans as `EXPLAIN` shows them.
+//! Plans as `EXPLAIN` shows them: an expression on one line, and a relation as an indented tree.
+//!
+//! A column is shown by the name of the table column that it is a copy of, if there is one, and
+//! otherwise as `#n`, its position in the node's input.
 
 use std::fmt::{self, Display, Formatter};
 
-use crate::Relation;
+use arrow::datatypes::DataType;
+use datafusion_common::ScalarValue;
+use itertools::Itertools;
+
+use crate::{
+    Aggregate, AggregateCall, AggregatePhase, BinaryOperator, Expression, ExpressionKind, Join, JoinKind, Relation,
+    Scan, Side, SortKey, UnaryOperator, Window, WindowFunction,
+};
+
+const LONGEST_LITERAL: usize = 60;
+
+impl Display for Expression {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&Names::default().expression(self))
+    }
+}
 
 impl Display for Relation {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{self:?}")
+        let mut lines = Vec::new();
+        describe(self, 0, &mut lines);
+        formatter.write_str(&lines.join("\n"))
     }
 }
+
+/// Adds a line for each node, parents first, and returns the names of the relation's columns.
+fn describe(relation: &Relation, depth: usize, lines: &mut Vec<String>) -> Names {
+    let position = lines.len();
+    lines.push(String::new());
+    let inputs: Vec<_> = relation.inputs().into_iter().map(|input| describe(input, depth + 1, lines)).collect();
+    let names = inputs.first().cloned().unwrap_or_default();
+    let (line, mut output) = match relation {
+        Relation::Scan(scan) => describe_scan(scan),
+        Relation::Values(rows) => (format!("Values: {} rows", rows.0.num_rows()), names),
+        Relation::Series { start, step, count } => (format!("Series: {count} from {start} by {step}"), names),
+        Relation::Shared { id, .. } => (format!("Shared {}", id.0), names),
+        Relation::Exchange { source, .. } => (format!("Stage {}", source.0), names),
+        Relation::PreviousRound { .. } => ("Previous round".to_owned(), names),
+        Relation::Filter { predicate, .. } => (format!("Filter: {}", names.expression(predicate)), names),
+        Relation::Project { columns, .. } => (format!("Project: {}", names.list(columns)), names.copied(columns)),
+        Relation::Expand { projections, .. } => {
+            let sets = projections.iter().map(|columns| format!("({})", names.list(columns))).join(", ");
+            (format!("Expand: {sets}"), Names::default())
+        }
+        Relation::Unnest { lists, .. } => (format!("Unnest: {}", names.columns(lists)), names),
+        Relation::Join(join) => describe_join(join, &names, &inputs[1]),
+        Relation::Aggregate(aggregate) => (describe_aggregate(aggregate, &names), names.picked(&aggregate.keys)),
+        Relation::Window(window) => (describe_window(window, &names), names),
+        Relation::Sort { keys, limit, .. } => (format!("Sort: {}{}", names.order(keys), clause(" limit ", *limit)), names),
+        Relation::Limit { skip, fetch, .. } => {
+            (format!("Limit:{}{}", clause(" ", *fetch), clause(" offset ", (*skip > 0).then_some(skip))), names)
+        }
+        Relation::Union(_) => ("Union all".to_owned(), names),
+        Relation::Recursion(recursion) => (format!("Recursion{}", if recursion.distinct { " (distinct)" } else { "" }), names),
+        Relation::Write { .. } => ("Write".to_owned(), Names::default()),
+    };
+    lines[position] = format!("{}{line}", "  ".repeat(depth));
+    output.0.resize(relation.types().len(), None);
+    output
+}
+
+fn clause(prefix: &str, value: Option<impl Display>) -> String {
+    value.map(|value| value.to_string()).filter(|value| !value.is_empty()).map_or_else(String::new, |value| format!("{prefix}{value}"))
+}
+
+fn describe_scan(scan: &Scan) -> (String, Names) {
+    let names = Names(scan.columns.iter().map(|column| Some(column.name.clone())).collect());
+    let filter = clause(" where ", scan.filter.as_ref().map(|filter| names.expression(filter)));
+    let (table, columns) = (&scan.table, clause(": ", Some(names.columns(&scan.output))));
+    (format!("Scan {}.{}{columns}{filter}", table.schema, table.name), names.picked(&scan.output))
+}
+
+fn describe_join(join: &Join, left: &Names, right: &Names) -> (String, Names) {
+    let both = Names([&left.0[..], &right.0[..]].concat());
+    let keys = join.keys.iter().map(|key| {
+        let operator = if key.nulls_match { "IS NOT DISTINCT FROM" } else { "=" };
+        format!("{} {operator} {}", both.column(key.left), both.column(left.0.len() + key.right))
+    });
+    let condition = keys.chain(join.residual.iter().map(|residual| both.operand(residual))).join(" AND ");
+    let build = if join.build == Side::Left { "left" } else { "right" };
+    let line = format!("{:?} join (build {build}){}", join.kind, clause(": ", Some(condition)));
+    (line, if join.kind == JoinKind::Mark { left } else { &both }.picked(&join.output))
+}
+
+fn describe_aggregate(aggregate: &Aggregate, names: &Names) -> String {
+    let (title, calls) = match aggregate.phase {
+        AggregatePhase::Final => ("Final aggregate", aggregate.calls.iter().map(|call| &call.function).join(", ")),
+        AggregatePhase::Partial { .. } => ("Partial aggregate", aggregate.calls.iter().map(|call| names.call(call)).join(", ")),
+        AggregatePhase::Complete => ("Aggregate", aggregate.calls.iter().map(|call| names.call(call)).join(", ")),
+    };
+    format!("{title}{}{}", clause(" by ", Some(names.columns(&aggregate.keys))), clause(": ", Some(calls)))
+}
+
+fn describe_window(window: &Window, names: &Names) -> String {
+    let mut calls = window.calls.iter().map(|call| match &call.function {
+        WindowFunction::Aggregate(call) => names.call(call),
+        WindowFunction::Positional { function, arguments, .. } => format!("{function}({})", names.list(arguments)),
+    });
+    let partition = clause(" by ", Some(names.columns(&window.partition)));
+    format!("Window{partition}{}: {}", clause(" order by ", Some(names.order(&window.order))), calls.join(", "))
+}
+
+#[derive(Clone, Default)]
+struct Names(Vec<Option<String>>);
+
+impl Names {
+    fn name(&self, column: usize) -> Option<String> {
+        self.0.get(column)?.clone()
+    }
+
+    fn picked(&self, columns: &[usize]) -> Self {
+        Self(columns.iter().map(|&column| self.name(column)).collect())
+    }
+
+    fn copied(&self, columns: &[Expression]) -> Self {
+        Self(columns.iter().map(|column| self.name(column.as_column()?)).collect())
+    }
+
+    fn column(&self, column: usize) -> String {
+        self.name(column).unwrap_or_else(|| format!("#{column}"))
+    }
+
+    fn columns(&self, columns: &[usize]) -> String {
+        columns.iter().map(|&column| self.column(column)).join(", ")
+    }
+
+    fn order(&self, keys: &[SortKey]) -> String {
+        let suffix = |key: &SortKey| match (key.descending, key.nulls_first) {
+            (false, false) => "",
+            (false, true) => " NULLS FIRST",
+            (true, false) => " DESC NULLS LAST",
+            (true, true) => " DESC",
+        };
+        keys.iter().map(|key| self.column(key.column) + suffix(key)).join(", ")
+    }
+
+    fn call(&self, call: &AggregateCall) -> String {
+        let arguments = if call.arguments.is_empty() { "*".to_owned() } else { self.list(&call.arguments) };
+        let distinct = if call.distinct { "DISTINCT " } else { "" };
+        let order = clause(" ORDER BY ", Some(self.order(&call.order)));
+        let filter = clause(" FILTER ", call.filter.as_ref().map(|filter| format!("({})", self.expression(filter))));
+        format!("{}({distinct}{arguments}{order}){filter}", call.function)
+    }
+
+    fn list(&self, expressions: &[Expression]) -> String {
+        expressions.iter().map(|expression| self.expression(expression)).join(", ")
+    }
+
+    fn operand(&self, expression: &Expression) -> String {
+        use ExpressionKind::{Binary, InList, Like, Unary};
+        match expression.kind {
+            Unary(_) | Binary(_) | InList | Like { .. } => format!("({})", self.expression(expression)),
+            _ => self.expression(expression),
+        }
+    }
+
+    fn expression(&self, expression: &Expression) -> String {
+        let operands = &expression.operands;
+        let operand = |index: usize| operands.get(index).map(|operand| self.operand(operand)).unwrap_or_default();
+        match &expression.kind {
+            ExpressionKind::Column(column) => self.column(*column),
+            ExpressionKind::Literal(literal) => literal_text(&literal.0),
+            ExpressionKind::Unary(UnaryOperator::Not) => format!("NOT {}", operand(0)),
+            ExpressionKind::Unary(UnaryOperator::Negate) => format!("-{}", operand(0)),
+            ExpressionKind::Unary(UnaryOperator::IsNull) => format!("{} IS NULL", operand(0)),
+            ExpressionKind::Unary(UnaryOperator::IsNotNull) => format!("{} IS NOT NULL", operand(0)),
+            ExpressionKind::Binary(BinaryOperator::And) => {
+                let conjunct = |conjunct: &Expression| match conjunct.kind {
+                    ExpressionKind::Binary(BinaryOperator::Or) => self.operand(conjunct),
+                    _ => self.expression(conjunct),
+                };
+                operands.iter().map(conjunct).join(" AND ")
+            }
+            ExpressionKind::Binary(BinaryOperator::Or) => operands.iter().map(|operand| self.expression(operand)).join(" OR "),
+            ExpressionKind::Binary(operator) => format!("{} {} {}", operand(0), symbol(*operator), operand(1)),
+            ExpressionKind::Cast { .. } => format!("{}::{}", operand(0), type_name(&expression.data_type)),
+            ExpressionKind::Case => {
+                let mut branches = operands.chunks(2).map(|branch| match branch {
+                    [when, then] => format!("WHEN {} THEN {}", self.expression(when), self.expression(then)),
+                    otherwise => format!("ELSE {}", self.list(otherwise)),
+                });
+                format!("CASE {} END", branches.join(" "))
+            }
+            ExpressionKind::InList => format!("{} IN ({})", operand(0), self.list(operands.get(1..).unwrap_or_default())),
+            ExpressionKind::Like { ignore_case } => format!("{} {} {}", operand(0), if *ignore_case { "ILIKE" } else { "LIKE" }, operand(1)),
+            ExpressionKind::Call { function, .. } => format!("{function}({})", self.list(operands)),
+        }
+    }
+}
+
+fn literal_text(value: &ScalarValue) -> String {
+    let text = value.to_array().ok().and_then(|array| arrow::util::display::array_value_to_string(&array, 0).ok());
+    let mut text = text.unwrap_or_else(|| value.to_string());
+    if let Some((end, _)) = text.char_indices().nth(LONGEST_LITERAL) {
+        text.replace_range(end.., "...");
+    }
+    match value.data_type() {
+        _ if value.is_null() => "NULL".to_owned(),
+        plain if plain.is_numeric() || plain == DataType::Boolean => text,
+        _ => format!("'{text}'"),
+    }
+}
+
+fn symbol(operator: BinaryOperator) -> &'static str {
+    use BinaryOperator::*;
+    match operator {
+        And => "AND",
+        Or => "OR",
+        Equal => "=",
+        NotEqual => "<>",
+        Less => "<",
+        LessOrEqual => "<=",
+        Greater => ">",
+        GreaterOrEqual => ">=",
+        IsDistinctFrom => "IS DISTINCT FROM",
+        IsNotDistinctFrom => "IS NOT DISTINCT FROM",
+        Add => "+",
+        Subtract => "-",
+        Multiply => "*",
+        Divide => "/",
+        Remainder => "%",
+        Concatenate => "||",
+        BitwiseAnd => "&",
+        BitwiseOr => "|",
+        BitwiseXor => "#",
+        ShiftLeft => "<<",
+        ShiftRight => ">>",
+    }
+}
+
+/// A type as SQL names it.
+pub fn type_name(data_type: &DataType) -> String {
+    use DataType::*;
+    let name = match data_type {
+        Boolean => "boolean",
+        Int8 | Int16 | UInt8 => "smallint",
+        Int32 | UInt16 => "integer",
+        Int64 | UInt32 | UInt64 => "bigint",
+        Float32 => "real",
+        Float64 => "double precision",
+        Decimal128(precision, scale) => return format!("numeric({precision},{scale})"),
+        Utf8 | LargeUtf8 | Utf8View => "text",
+        BinaryView => "bytea",
+        Date32 => "date",
+        Time64(_) => "time",
+        Timestamp(_, None) => "timestamp",
+        Timestamp(_, Some(_)) => "timestamp with time zone",
+        Interval(_) => "interval",
+        List(element) => return format!("{}[]", type_name(element.data_type())),
+        other => return other.to_string(),
+    };
+    name.to_owned()
+}
+

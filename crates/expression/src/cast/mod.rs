@@ -12,8 +12,8 @@ use arrow::datatypes::{
     DataType, Date32Type, DurationMicrosecondType, Field, IntervalMonthDayNano, IntervalMonthDayNanoType,
     IntervalUnit, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
+use crossdock_plan::type_name;
 use crossdock_protocol::{Error, ErrorKind, Result};
-pub(crate) use number::{decimal_to_float, float_to_decimal};
 
 use crate::kernels::out_of_range;
 use crate::kernels::temporal::{DAY_MICROSECONDS, interval_of_microseconds};
@@ -47,30 +47,6 @@ pub fn canonical_type(data_type: &DataType) -> DataType {
         ),
         other => other.clone(),
     }
-}
-
-/// A type as error messages name it.
-pub(crate) fn type_name(data_type: &DataType) -> String {
-    use DataType::*;
-    let name = match data_type {
-        Boolean => "boolean",
-        Int8 | Int16 | UInt8 => "smallint",
-        Int32 | UInt16 => "integer",
-        Int64 | UInt32 | UInt64 => "bigint",
-        Float32 => "real",
-        Float64 => "double precision",
-        Decimal128(..) => "numeric",
-        Utf8 | LargeUtf8 | Utf8View => "text",
-        BinaryView => "bytea",
-        Date32 => "date",
-        Time64(_) => "time",
-        Timestamp(_, None) => "timestamp",
-        Timestamp(_, Some(_)) => "timestamp with time zone",
-        Interval(_) => "interval",
-        List(element) => return format!("{}[]", type_name(element.data_type())),
-        other => return other.to_string(),
-    };
-    name.to_owned()
 }
 
 /// `CAST(array AS target)`.

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, BinaryViewArray, BooleanArray, Decimal128Array, Float32Array, Float64Array,
+    ArrayRef, BinaryViewArray, BooleanArray, Decimal128Array, Float32Array, Float64Array,
     IntervalMonthDayNanoArray, ListBuilder, StringViewArray, StringViewBuilder,
 };
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use crossdock_plan::type_name;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
-use super::{OnFailure, by_arrow, convert, type_name};
+use super::{OnFailure, by_arrow, convert};
 use crate::kernels::decimal::Shape;
 
 pub(super) fn from_text(text: &StringViewArray, target: &DataType, on_failure: OnFailure) -> Result<ArrayRef> {

@@ -2,6 +2,7 @@
 //! They are computed in [`crate::aggregate`].
 
 use arrow::datatypes::DataType::{self, *};
+use crossdock_plan::type_name;
 use crossdock_protocol::ErrorKind;
 use datafusion_common::{Result, internal_err};
 use datafusion_expr::function::AccumulatorArgs;
@@ -9,7 +10,7 @@ use datafusion_expr::utils::AggregateOrderSensitivity;
 use datafusion_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility};
 use itertools::Itertools;
 
-use crate::cast::{canonical_type, type_name};
+use crate::cast::canonical_type;
 
 /// The digits after the point in an average of exact numbers, as in PostgreSQL.
 const AVERAGE_SCALE: i8 = 16;

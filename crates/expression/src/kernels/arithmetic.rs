@@ -7,10 +7,11 @@ use arrow::compute::kernels::numeric;
 use arrow::datatypes::{DataType, Float64Type};
 use arrow::error::ArrowError;
 use crossdock_plan::BinaryOperator::{self, *};
+use crossdock_plan::type_name;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::{decimal, division_by_zero, out_of_range, temporal};
-use crate::cast::{cast, type_name};
+use crate::cast::cast;
 use crate::value::Pair;
 
 pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Result<ArrayRef> {

@@ -14,10 +14,10 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::kernels::{boolean, numeric};
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, UnaryOperator};
+use crossdock_plan::{type_name, BinaryOperator, UnaryOperator};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
-use crate::cast::{cast, type_name};
+use crate::cast::cast;
 use crate::value::{Pair, Value};
 
 /// How much may still be allocated, in one evaluation, for results that outgrow their operands.

@@ -1,0 +1,204 @@
+//! Aggregates that keep one row's value of any width: `min` and `max` of strings and nested
+//! values, `first_value`, `last_value` and `any_value`.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BinaryViewBuilder, UInt32Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::DataType;
+use arrow::row::{RowConverter, SortField};
+use crossdock_keys::KeyEncoder;
+use crossdock_plan::{AggregateCall, SortKey};
+use crossdock_protocol::Result;
+
+use super::collected::order_encoder;
+use super::{Accumulator, capacity_bytes, for_each_row, grow_to, wanted_rows};
+
+pub(super) fn extreme(argument: &DataType, greatest: bool) -> Result<Box<dyn Accumulator>> {
+    let better = if greatest { Ordering::Greater } else { Ordering::Less };
+    if matches!(argument, DataType::Utf8View | DataType::BinaryView) {
+        return Ok(Box::new(ExtremeBytes { better, is_text: argument.is_string(), best: Slots::default() }));
+    }
+    let itself = SortKey { column: 0, descending: false, nulls_first: false };
+    let order = KeyEncoder::sorting(&[itself], std::slice::from_ref(argument))?;
+    BestRow::boxed(argument, Some(order), better, true)
+}
+
+pub(super) fn positional(call: &AggregateCall, types: &[DataType]) -> Result<Box<dyn Accumulator>> {
+    let better = if call.function == "last_value" { Ordering::Greater } else { Ordering::Less };
+    BestRow::boxed(&types[0], order_encoder(call, types)?, better, call.function == "any_value")
+}
+
+/// One byte string for each group, in one allocation. A slot that is outgrown at least doubles, so
+/// abandoned space never exceeds the space in use.
+#[derive(Default)]
+struct Slots {
+    slots: Vec<Option<Slot>>,
+    bytes: Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+struct Slot {
+    start: usize,
+    length: u32,
+    capacity: std::num::NonZeroU32,
+}
+
+impl Slots {
+    #[inline]
+    fn get(&self, group: usize) -> Option<&[u8]> {
+        self.slots[group].map(|slot| &self.bytes[slot.start..][..slot.length as usize])
+    }
+
+    fn set(&mut self, group: usize, value: &[u8]) {
+        let length = value.len() as u32;
+        match &mut self.slots[group] {
+            Some(slot) if slot.capacity.get() >= length => {
+                slot.length = length;
+                self.bytes[slot.start..][..value.len()].copy_from_slice(value);
+            }
+            slot => {
+                let capacity = length.max(slot.map_or(0, |slot| slot.capacity.get().saturating_mul(2)));
+                let capacity = capacity.try_into().unwrap_or(std::num::NonZeroU32::MIN);
+                let start = self.bytes.len();
+                *slot = Some(Slot { start, length, capacity });
+                self.bytes.extend_from_slice(value);
+                self.bytes.resize(start + capacity.get() as usize, 0);
+            }
+        }
+    }
+
+    fn array(&self, groups: Range<usize>) -> BinaryViewArray {
+        let mut builder = BinaryViewBuilder::with_capacity(groups.len());
+        groups.for_each(|group| builder.append_option(self.get(group)));
+        builder.finish()
+    }
+
+    fn memory_bytes(&self) -> usize {
+        // The bytes are moved, to twice the room, when they run out of it.
+        capacity_bytes(&self.slots) + self.bytes.capacity().max(2 * self.bytes.len())
+    }
+}
+
+struct ExtremeBytes {
+    better: Ordering,
+    is_text: bool,
+    best: Slots,
+}
+
+impl Accumulator for ExtremeBytes {
+    fn grow(&mut self, groups: usize) {
+        grow_to(&mut self.best.slots, groups, || None);
+    }
+
+    fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
+        let values = match inputs[0].as_string_view_opt() {
+            Some(text) => text.clone().to_binary_view(),
+            None => inputs[0].as_binary_view().clone(),
+        };
+        for_each_row(groups, wanted_rows(&inputs[..1], filter).as_ref(), |row, group| {
+            let value = values.value(row);
+            if self.best.get(group).is_none_or(|best| value.cmp(best) == self.better) {
+                self.best.set(group, value);
+            }
+        });
+        Ok(())
+    }
+
+    fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+        self.update(states, groups, None)
+    }
+
+    fn states(&mut self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+        Ok(vec![Arc::new(self.best.array(groups))])
+    }
+
+    fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef> {
+        let values = self.best.array(groups);
+        Ok(if self.is_text { Arc::new(values.to_string_view()?) } else { Arc::new(values) })
+    }
+
+    fn clear(&mut self) {
+        self.best = Slots::default();
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.best.memory_bytes()
+    }
+}
+
+/// Ties are settled by arrival alone, so calls with the same order all pick the same row.
+struct BestRow {
+    order: Option<KeyEncoder>,
+    better: Ordering,
+    skips_nulls: bool,
+    converter: RowConverter,
+    ranks: Slots,
+    values: Slots,
+}
+
+impl BestRow {
+    fn boxed(argument: &DataType, order: Option<KeyEncoder>, better: Ordering, skips_nulls: bool) -> Result<Box<dyn Accumulator>> {
+        let converter = RowConverter::new(vec![SortField::new(argument.clone())])?;
+        Ok(Box::new(Self { order, better, skips_nulls, converter, ranks: Slots::default(), values: Slots::default() }))
+    }
+
+    fn offer(&mut self, group: usize, rank: &[u8], value: &[u8]) {
+        let wins = self.ranks.get(group).is_none_or(|best| rank.cmp(best).then(Ordering::Greater) == self.better);
+        if wins {
+            self.ranks.set(group, rank);
+            self.values.set(group, value);
+        }
+    }
+}
+
+impl Accumulator for BestRow {
+    fn grow(&mut self, groups: usize) {
+        grow_to(&mut self.ranks.slots, groups, || None);
+        grow_to(&mut self.values.slots, groups, || None);
+    }
+
+    fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
+        let ranks = self.order.as_ref().map(|order| order.encode(inputs)).transpose()?;
+        let values = self.converter.convert_columns(&inputs[..1])?;
+        let wanted = wanted_rows(&inputs[..usize::from(self.skips_nulls)], filter);
+        for_each_row(groups, wanted.as_ref(), |row, group| {
+            self.offer(group, ranks.as_ref().map_or(&[], |ranks| ranks.row(row).data()), values.row(row).data());
+        });
+        Ok(())
+    }
+
+    fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+        let (ranks, values) = (states[0].as_binary_view(), states[1].as_binary_view());
+        for_each_row(groups, wanted_rows(states, None).as_ref(), |row, group| {
+            self.offer(group, ranks.value(row), values.value(row));
+        });
+        Ok(())
+    }
+
+    fn states(&mut self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+        Ok(vec![Arc::new(self.ranks.array(groups.clone())), Arc::new(self.values.array(groups))])
+    }
+
+    fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef> {
+        let parser = self.converter.parser();
+        let found = groups.clone().filter_map(|group| self.values.get(group));
+        let found = self.converter.convert_rows(found.map(|bytes| parser.parse(bytes)))?.swap_remove(0);
+        if found.len() == groups.len() {
+            return Ok(found);
+        }
+        let mut next = 0..;
+        let positions: UInt32Array = groups.map(|group| self.values.get(group).and_then(|_| next.next())).collect();
+        Ok(arrow::compute::take(&found, &positions, None)?)
+    }
+
+    fn clear(&mut self) {
+        (self.ranks, self.values) = (Slots::default(), Slots::default());
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.ranks.memory_bytes() + self.values.memory_bytes()
+    }
+}

@@ -1,0 +1,156 @@
+//! Aggregates that must see all of a group's rows at once: lists, ordered calls and `DISTINCT`.
+//!
+//! Each group's rows are kept as one byte string, which is also its state, so merging is appending.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BinaryViewBuilder};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::DataType;
+use arrow::row::{RowConverter, SortField};
+use crossdock_keys::{KeyEncoder, normalize};
+use crossdock_plan::{AggregateCall, SortKey};
+use crossdock_protocol::Result;
+
+use super::finish::{Finish, Members};
+use super::{Accumulator, capacity_bytes, for_each_row, grow_to, wanted_rows};
+
+/// Finishing a group takes its rows, an index to sort them, their decoded columns and the result.
+const COPIES_TO_FINISH: usize = 4;
+
+/// Encodes the columns that follow a call's arguments among its inputs.
+pub(super) fn order_encoder(call: &AggregateCall, types: &[DataType]) -> Result<Option<KeyEncoder>> {
+    let keys = call.order.iter().zip(call.arguments.len()..).map(|(key, column)| SortKey { column, ..*key });
+    (!call.order.is_empty()).then(|| KeyEncoder::sorting(&keys.collect::<Vec<_>>(), types)).transpose()
+}
+
+pub(super) struct Collected {
+    call: AggregateCall,
+    finish: Finish,
+    order: Option<KeyEncoder>,
+    converter: RowConverter,
+    groups: Vec<Vec<u8>>,
+    row_bytes: usize,
+}
+
+/// One row: its encoded order columns and its encoded arguments, each after its length.
+#[derive(Clone, Copy)]
+struct Entry<'a> {
+    rank: &'a [u8],
+    arguments: &'a [u8],
+}
+
+impl Entry<'_> {
+    fn write(self, bytes: &mut Vec<u8>) {
+        for part in [self.rank, self.arguments] {
+            bytes.extend((part.len() as u32).to_le_bytes());
+            bytes.extend(part);
+        }
+    }
+}
+
+fn entries(mut bytes: &[u8]) -> impl Iterator<Item = Entry<'_>> {
+    let mut part = move || {
+        let (length, rest) = bytes.split_first_chunk()?;
+        let (part, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        bytes = rest;
+        Some(part)
+    };
+    std::iter::from_fn(move || Some(Entry { rank: part()?, arguments: part()? }))
+}
+
+fn distinct_entries(bytes: &[u8]) -> Vec<Entry<'_>> {
+    let mut entries: Vec<_> = entries(bytes).collect();
+    entries.sort_by_key(|entry| (entry.arguments, entry.rank));
+    entries.dedup_by_key(|entry| entry.arguments);
+    entries
+}
+
+impl Collected {
+    pub fn new(call: &AggregateCall, types: &[DataType], finish: Finish) -> Result<Self> {
+        let fields = call.arguments.iter().map(|argument| SortField::new(argument.data_type.clone()));
+        let (order, converter) = (order_encoder(call, types)?, RowConverter::new(fields.collect())?);
+        Ok(Self { call: call.clone(), finish, order, converter, groups: Vec::new(), row_bytes: 0 })
+    }
+
+    /// Duplicates are dropped whenever a group would outgrow its allocation.
+    fn append(&mut self, group: usize, length: usize, write: impl FnOnce(&mut Vec<u8>)) {
+        let bytes = &mut self.groups[group];
+        self.row_bytes -= bytes.len();
+        if self.call.distinct && bytes.len() + length > bytes.capacity() {
+            let mut kept = Vec::new();
+            distinct_entries(bytes).into_iter().for_each(|entry| entry.write(&mut kept));
+            kept.reserve(kept.len() + length);
+            *bytes = kept;
+        }
+        write(bytes);
+        self.row_bytes += bytes.len();
+    }
+
+    fn entries_in_order(&self, group: usize) -> Vec<Entry<'_>> {
+        let bytes = &self.groups[group];
+        let mut entries = if self.call.distinct { distinct_entries(bytes) } else { entries(bytes).collect() };
+        match self.order {
+            Some(_) => entries.sort_by_key(|entry| entry.rank),
+            None if self.finish.ranks_values() => entries.sort_unstable_by_key(|entry| entry.arguments),
+            None => {}
+        }
+        entries
+    }
+}
+
+impl Accumulator for Collected {
+    fn grow(&mut self, groups: usize) {
+        grow_to(&mut self.groups, groups, Vec::new);
+    }
+
+    fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
+        let mut arguments = inputs[..self.call.arguments.len()].to_vec();
+        if self.call.distinct || self.finish.ranks_values() {
+            arguments = arguments.iter().map(normalize).collect();
+        }
+        let ranks = self.order.as_ref().map(|order| order.encode(inputs)).transpose()?;
+        let arguments = self.converter.convert_columns(&arguments)?;
+        let wanted = wanted_rows(&inputs[..usize::from(self.finish.skips_nulls())], filter);
+        for_each_row(groups, wanted.as_ref(), |row, group| {
+            let rank = ranks.as_ref().map_or(&[][..], |ranks| ranks.row(row).data());
+            let entry = Entry { rank, arguments: arguments.row(row).data() };
+            self.append(group, 8 + rank.len() + entry.arguments.len(), |bytes| entry.write(bytes));
+        });
+        Ok(())
+    }
+
+    fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+        for (&group, state) in groups.iter().zip(states[0].as_binary_view()) {
+            let state = state.unwrap_or_default();
+            self.append(group as usize, state.len(), |bytes| bytes.extend(state));
+        }
+        Ok(())
+    }
+
+    fn states(&mut self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+        let mut builder = BinaryViewBuilder::with_capacity(groups.len());
+        self.groups[groups].iter().try_for_each(|bytes| builder.try_append_value(bytes))?;
+        Ok(vec![Arc::new(builder.finish())])
+    }
+
+    fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef> {
+        let (mut rows, mut offsets) = (Vec::new(), vec![0]);
+        for group in groups {
+            rows.extend(self.entries_in_order(group).iter().map(|entry| entry.arguments));
+            offsets.push(rows.len());
+        }
+        let parser = self.converter.parser();
+        let arguments = self.converter.convert_rows(rows.into_iter().map(|bytes| parser.parse(bytes)))?;
+        self.finish.apply(&self.call, &Members { arguments, offsets })
+    }
+
+    fn clear(&mut self) {
+        (self.groups, self.row_bytes) = (Vec::new(), 0);
+    }
+
+    fn memory_bytes(&self) -> usize {
+        capacity_bytes(&self.groups) + COPIES_TO_FINISH * self.row_bytes
+    }
+}

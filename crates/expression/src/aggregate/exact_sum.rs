@@ -1,0 +1,228 @@
+//! Adds binary fractions with no rounding at all, so the order of the additions cannot matter.
+//!
+//! A double is an integer times a power of two. Real data spans few powers, so its sum nearly
+//! always fits one 128-bit integer times one power. Terms that do not fit go to a longer number on
+//! the heap, which covers only the powers that have been seen.
+
+use std::ops::{Mul, Sub};
+
+use crossdock_protocol::{ErrorKind, Result};
+use num_bigint::{BigInt, Sign};
+
+const POSITIVE_INFINITY: u8 = 1;
+const NEGATIVE_INFINITY: u8 = 2;
+const NAN: u8 = POSITIVE_INFINITY | NEGATIVE_INFINITY;
+
+#[derive(Default)]
+pub(super) struct ExactSum {
+    value: i128,
+    exponent: i32,
+    /// Which values that are not finite have been added.
+    special: u8,
+    rest: Option<Box<Digits>>,
+}
+
+/// Digit `n` counts `2^(64 * (lowest + n))`. Carries are never propagated: there is room for them.
+struct Digits {
+    lowest: i32,
+    digits: Vec<i128>,
+}
+
+/// A finite double as an odd integer, or zero, and a power of two.
+#[inline]
+fn split(value: f64) -> (i64, i32) {
+    let bits = value.to_bits();
+    let biased = (bits >> 52 & 0x7ff) as i32;
+    let magnitude = (bits & ((1 << 52) - 1)) | u64::from(biased != 0) << 52;
+    let zeros = magnitude.trailing_zeros() & 63;
+    let odd = (magnitude >> zeros) as i64;
+    (if value < 0.0 { -odd } else { odd }, biased.max(1) - 1075 + zeros as i32)
+}
+
+#[inline]
+fn shifted(value: i128, shift: i32) -> Option<i128> {
+    ((shift as u32) < value.unsigned_abs().leading_zeros()).then(|| value << (shift & 127))
+}
+
+impl ExactSum {
+    /// Like the other ways to add, this returns how much the sum's heap grew.
+    #[inline]
+    pub fn add(&mut self, value: f64) -> usize {
+        if !value.is_finite() {
+            self.special |= u8::from(value != f64::NEG_INFINITY) | u8::from(value != f64::INFINITY) << 1;
+            return 0;
+        }
+        let (integer, exponent) = split(value);
+        self.add_term(integer.into(), exponent)
+    }
+
+    #[inline]
+    pub fn add_product(&mut self, left: f64, right: f64) -> usize {
+        if !left.is_finite() || !right.is_finite() {
+            return self.add(f64::NAN);
+        }
+        let (left, right) = (split(left), split(right));
+        self.add_term(i128::from(left.0) * i128::from(right.0), left.1 + right.1)
+    }
+
+    #[inline]
+    fn add_term(&mut self, integer: i128, exponent: i32) -> usize {
+        match shifted(integer, exponent - self.exponent).and_then(|term| term.checked_add(self.value)) {
+            Some(sum) => self.value = sum,
+            None if integer == 0 => {}
+            None => return self.add_misfit(integer, exponent),
+        }
+        0
+    }
+
+    #[inline(never)]
+    fn add_misfit(&mut self, integer: i128, exponent: i32) -> usize {
+        let lowered = if self.value == 0 { Some(0) } else { shifted(self.value, self.exponent - exponent) };
+        if let Some(sum) = lowered.and_then(|value| value.checked_add(integer)) {
+            (self.value, self.exponent) = (sum, exponent);
+            return 0;
+        }
+        let before = self.heap_bytes();
+        let rest = self.rest.get_or_insert_with(|| Box::new(Digits { lowest: exponent >> 6, digits: Vec::new() }));
+        rest.add(self.value, self.exponent);
+        (self.value, self.exponent) = (integer, exponent);
+        self.heap_bytes() - before
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.rest.as_ref().map_or(0, |rest| size_of::<Digits>() + size_of::<i128>() * rest.digits.capacity())
+    }
+
+    fn terms(&self) -> impl Iterator<Item = (i128, i32)> {
+        let rest = self.rest.iter().flat_map(|rest| rest.digits.iter().zip(rest.lowest..));
+        let terms = rest.map(|(&digit, position)| (digit, 64 * position)).chain([(self.value, self.exponent)]);
+        terms.filter(|&(integer, _)| integer != 0)
+    }
+
+    /// Each term is a length, an exponent and that many bytes. A length of zero gives `special`.
+    pub fn encode(&self, bytes: &mut Vec<u8>) {
+        if self.special != 0 {
+            return bytes.extend([0, self.special, 0]);
+        }
+        for (integer, exponent) in self.terms() {
+            let length = (129 - integer.unsigned_abs().leading_zeros() as usize).div_ceil(8).min(16);
+            bytes.push(length as u8);
+            bytes.extend((exponent as i16).to_le_bytes());
+            bytes.extend(&integer.to_le_bytes()[..length]);
+        }
+    }
+
+    pub fn add_encoded(&mut self, mut bytes: &[u8]) -> Result<usize> {
+        let mut grown = 0;
+        while !bytes.is_empty() {
+            let (length, low, high, rest) = match *bytes {
+                [length @ ..=16, low, high, ref rest @ ..] if usize::from(length) <= rest.len() => (length.into(), low, high, rest),
+                _ => return Err(ErrorKind::Corrupt.with("a partial sum is damaged")),
+            };
+            match rest[..length].last() {
+                None => self.special |= low,
+                Some(&top) => {
+                    let mut integer = [if top >= 0x80 { 0xff } else { 0 }; 16];
+                    integer[..length].copy_from_slice(&rest[..length]);
+                    grown += self.add_term(i128::from_le_bytes(integer), i16::from_le_bytes([low, high]).into());
+                }
+            }
+            bytes = &rest[length..];
+        }
+        Ok(grown)
+    }
+
+    /// `None` if a term was not finite.
+    pub fn exact(&self) -> Option<Exact> {
+        let exponent = self.terms().map(|(_, exponent)| exponent).min().unwrap_or(0);
+        let integer = self.terms().map(|term| BigInt::from(term.0) << (term.1 - exponent)).sum();
+        (self.special == 0).then_some(Exact { integer, exponent })
+    }
+
+    /// The nearest double. `None` if finite terms add up to more than any double.
+    pub fn rounded(&self) -> Option<f64> {
+        let finite = match (self.special, &self.rest) {
+            (POSITIVE_INFINITY, _) => return Some(f64::INFINITY),
+            (NEGATIVE_INFINITY, _) => return Some(f64::NEG_INFINITY),
+            (NAN, _) => return Some(f64::NAN),
+            (_, None) => times_power_of_two(self.value as f64, self.exponent),
+            (_, Some(_)) => self.exact()?.over(&Exact::from(1)),
+        };
+        finite.is_finite().then_some(finite)
+    }
+}
+
+impl Digits {
+    fn add(&mut self, integer: i128, exponent: i32) {
+        let (position, shift) = (exponent >> 6, exponent & 63);
+        if position < self.lowest {
+            self.digits.splice(0..0, (position..self.lowest).map(|_| 0));
+            self.lowest = position;
+        }
+        let index = (position - self.lowest) as usize;
+        if self.digits.len() < index + 3 {
+            self.digits.resize(index + 3, 0);
+        }
+        let (low, high) = (i128::from(integer as u64) << shift, (integer >> 64) << shift);
+        self.digits[index] += i128::from(low as u64);
+        self.digits[index + 1] += (low >> 64) + i128::from(high as u64);
+        self.digits[index + 2] += high >> 64;
+    }
+}
+
+fn times_power_of_two(mut value: f64, mut exponent: i32) -> f64 {
+    while exponent != 0 {
+        let step = exponent.clamp(-900, 900);
+        value *= f64::from_bits(((step + 1023) as u64) << 52);
+        exponent -= step;
+    }
+    value
+}
+
+/// An integer of any size times a power of two, for the few operations that finish a statistic.
+pub(super) struct Exact {
+    integer: BigInt,
+    exponent: i32,
+}
+
+impl Exact {
+    pub fn sign(&self) -> Sign {
+        self.integer.sign()
+    }
+
+    /// The double nearest to the quotient. The divisor is positive.
+    pub fn over(&self, divisor: &Self) -> f64 {
+        let shift = 100 + divisor.integer.bits() as i32 - self.integer.bits() as i32;
+        let (dividend, by) = (self.integer.magnitude() << shift.max(0), divisor.integer.magnitude() << (-shift).max(0));
+        let quotient = &dividend / &by;
+        // Of about 100 bits, the lowest records whether anything is left, which settles a tie.
+        let inexact = &quotient * by != dividend;
+        let magnitude = (u128::try_from(quotient).unwrap_or(u128::MAX) | u128::from(inexact)) as f64;
+        let signed = if self.sign() == Sign::Minus { -magnitude } else { magnitude };
+        times_power_of_two(signed, self.exponent - divisor.exponent - shift)
+    }
+}
+
+impl From<i64> for Exact {
+    fn from(integer: i64) -> Self {
+        Self { integer: integer.into(), exponent: 0 }
+    }
+}
+
+impl Mul for &Exact {
+    type Output = Exact;
+
+    fn mul(self, other: Self) -> Exact {
+        Exact { integer: &self.integer * &other.integer, exponent: self.exponent + other.exponent }
+    }
+}
+
+impl Sub for Exact {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        let exponent = self.exponent.min(other.exponent);
+        let integer = (self.integer << (self.exponent - exponent)) - (other.integer << (other.exponent - exponent));
+        Self { integer, exponent }
+    }
+}

@@ -1,0 +1,199 @@
+//! Floating-point `sum` and `avg`, and the variance, covariance and regression families.
+//!
+//! All come from exact sums of values and of their products. Rounding happens only at the end, so
+//! the textbook formulas lose nothing to cancellation, and every order of rows gives the same bits.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BinaryViewBuilder, Float64Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::{DataType, Float64Type};
+use crossdock_protocol::Result;
+use num_bigint::Sign;
+
+use super::count::Count;
+use super::exact_sum::{Exact, ExactSum};
+use super::{Accumulator, capacity_bytes, for_each_row, grow_to, wanted_rows};
+use crate::cast::cast;
+use crate::functions;
+use crate::kernels::out_of_range;
+
+#[derive(Clone, Copy)]
+enum Statistic {
+    Sum,
+    Average,
+    Variance { sample: bool, root: bool },
+    Paired(Paired),
+}
+
+/// Functions of `(y, x)`.
+#[derive(Clone, Copy)]
+enum Paired {
+    Covariance { sample: bool },
+    Correlation,
+    Slope,
+    Intercept,
+    Determination,
+    AverageX,
+    AverageY,
+    SquaresX,
+    SquaresY,
+    Products,
+}
+
+/// What is summed: an argument, or the product of two. Each statistic needs the first few.
+const TERMS: [(usize, Option<usize>); 5] = [(0, None), (0, Some(0)), (1, None), (1, Some(1)), (0, Some(1))];
+
+pub(super) fn float_sum(average: bool) -> Box<dyn Accumulator> {
+    Box::new(Moments::new(if average { Statistic::Average } else { Statistic::Sum }))
+}
+
+pub(super) fn statistic(function: &str) -> Option<Box<dyn Accumulator>> {
+    let statistic = match functions().aggregate.get(function)?.name() {
+        "var" => Statistic::Variance { sample: true, root: false },
+        "var_pop" => Statistic::Variance { sample: false, root: false },
+        "stddev" => Statistic::Variance { sample: true, root: true },
+        "stddev_pop" => Statistic::Variance { sample: false, root: true },
+        "regr_count" => return Some(Box::new(Count::new(2))),
+        paired => Statistic::Paired(match paired {
+            "covar_samp" => Paired::Covariance { sample: true },
+            "covar_pop" => Paired::Covariance { sample: false },
+            "corr" => Paired::Correlation,
+            "regr_slope" => Paired::Slope,
+            "regr_intercept" => Paired::Intercept,
+            "regr_r2" => Paired::Determination,
+            "regr_avgx" => Paired::AverageX,
+            "regr_avgy" => Paired::AverageY,
+            "regr_sxx" => Paired::SquaresX,
+            "regr_syy" => Paired::SquaresY,
+            "regr_sxy" => Paired::Products,
+            _ => return None,
+        }),
+    };
+    Some(Box::new(Moments::new(statistic)))
+}
+
+struct Moments {
+    statistic: Statistic,
+    arguments: usize,
+    count: Count,
+    /// For each of the first few [`TERMS`], each group's sum.
+    sums: Vec<Vec<ExactSum>>,
+    heap_bytes: usize,
+}
+
+impl Moments {
+    fn new(statistic: Statistic) -> Self {
+        let (arguments, terms) = match statistic {
+            Statistic::Sum | Statistic::Average => (1, 1),
+            Statistic::Variance { .. } => (1, 2),
+            Statistic::Paired(_) => (2, 5),
+        };
+        let sums = (0..terms).map(|_| Vec::new()).collect();
+        Self { statistic, arguments, count: Count::new(arguments), sums, heap_bytes: 0 }
+    }
+
+    fn result(&self, group: usize) -> Result<Option<f64>> {
+        let count = self.count.counts[group];
+        let sum = || self.sums[0][group].rounded().ok_or_else(|| out_of_range(&DataType::Float64));
+        let exact = || self.sums.iter().map(|sums| sums[group].exact()).collect::<Option<Vec<_>>>();
+        let pairs = |sample: bool| &Exact::from(count) * &Exact::from(count - i64::from(sample));
+        let result = match self.statistic {
+            _ if count == 0 => None,
+            Statistic::Sum => return sum().map(Some),
+            Statistic::Average => return Ok(Some(sum()? / count as f64)),
+            Statistic::Variance { sample: true, .. } | Statistic::Paired(Paired::Covariance { sample: true }) if count == 1 => None,
+            Statistic::Variance { sample, root } => Some(exact().map_or(f64::NAN, |sums| {
+                let variance = (&Exact::from(count) * &sums[1] - &sums[0] * &sums[0]).over(&pairs(sample));
+                if root { variance.sqrt() } else { variance }
+            })),
+            Statistic::Paired(statistic) => exact().map_or(Some(f64::NAN), |sums| paired(statistic, count, &sums)),
+        };
+        if result.is_some_and(f64::is_infinite) { Err(out_of_range(&DataType::Float64)) } else { Ok(result) }
+    }
+}
+
+fn paired(statistic: Paired, count: i64, sums: &[Exact]) -> Option<f64> {
+    let ([y, yy, x, xx, xy], n) = (sums, &Exact::from(count)) else { return None };
+    // Each is `n` times the sum of the products of deviations from the mean.
+    let (xx, yy, xy) = (n * xx - x * x, n * yy - y * y, n * xy - x * y);
+    let determination = || (&xy * &xy).over(&(&xx * &yy));
+    Some(match statistic {
+        Paired::Covariance { sample } => xy.over(&(n * &Exact::from(count - i64::from(sample)))),
+        Paired::AverageX => x.over(n),
+        Paired::AverageY => y.over(n),
+        Paired::SquaresX => xx.over(n),
+        Paired::SquaresY => yy.over(n),
+        Paired::Products => xy.over(n),
+        _ if xx.sign() == Sign::NoSign => return None,
+        Paired::Slope => xy.over(&xx),
+        Paired::Intercept => (y * &xx - x * &xy).over(&(n * &xx)),
+        Paired::Determination if yy.sign() == Sign::NoSign => 1.0,
+        Paired::Determination => determination(),
+        Paired::Correlation if yy.sign() == Sign::NoSign => return None,
+        Paired::Correlation if xy.sign() == Sign::Minus => -determination().sqrt(),
+        Paired::Correlation => determination().sqrt(),
+    })
+}
+
+impl Accumulator for Moments {
+    fn grow(&mut self, groups: usize) {
+        self.count.grow(groups);
+        self.sums.iter_mut().for_each(|sums| grow_to(sums, groups, ExactSum::default));
+    }
+
+    fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
+        let inputs = inputs[..self.arguments].iter().map(|input| cast(input, &DataType::Float64));
+        let inputs = inputs.collect::<Result<Vec<_>>>()?;
+        let wanted = wanted_rows(&inputs, filter);
+        let values = |argument: usize| &inputs[argument].as_primitive::<Float64Type>().values()[..];
+        let mut grown = 0;
+        for (sums, (left, right)) in self.sums.iter_mut().zip(TERMS) {
+            let (sums, left) = (sums.as_mut_slice(), values(left));
+            match right.map(values) {
+                None => for_each_row(groups, wanted.as_ref(), |row, group| grown += sums[group].add(left[row])),
+                Some(right) => for_each_row(groups, wanted.as_ref(), |row, group| {
+                    grown += sums[group].add_product(left[row], right[row]);
+                }),
+            }
+        }
+        self.heap_bytes += grown;
+        self.count.update(&inputs, groups, filter)
+    }
+
+    fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+        for (sums, state) in self.sums.iter_mut().zip(&states[1..]) {
+            for (&group, encoded) in groups.iter().zip(state.as_binary_view()) {
+                self.heap_bytes += sums[group as usize].add_encoded(encoded.unwrap_or_default())?;
+            }
+        }
+        self.count.merge(states, groups)
+    }
+
+    fn states(&mut self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+        let (mut states, mut encoded) = (self.count.states(groups.clone())?, Vec::new());
+        for sums in &self.sums {
+            let mut builder = BinaryViewBuilder::with_capacity(groups.len());
+            for sum in &sums[groups.clone()] {
+                encoded.clear();
+                sum.encode(&mut encoded);
+                builder.append_value(&encoded);
+            }
+            states.push(Arc::new(builder.finish()));
+        }
+        Ok(states)
+    }
+
+    fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef> {
+        Ok(Arc::new(groups.map(|group| self.result(group)).collect::<Result<Float64Array>>()?))
+    }
+
+    fn clear(&mut self) {
+        *self = Self::new(self.statistic);
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.count.memory_bytes() + self.sums.iter().map(capacity_bytes).sum::<usize>() + self.heap_bytes
+    }
+}

@@ -1,0 +1,191 @@
+//! The groups that an aggregation holds in memory: their keys, and each call's states.
+
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::{DataType, SchemaRef};
+use crossdock_expression::aggregate::{Accumulator, accumulator};
+use crossdock_plan::{Aggregate, AggregatePhase, batch_of, schema_of};
+use crossdock_protocol::Result;
+use crossdock_resources::{Reservation, Resources};
+
+use super::input::Chunk;
+use super::key_table::KeyTable;
+use crate::batch::{BATCH_BYTES, rows_within};
+
+/// However little memory is free, this many groups are held, or else the query is refused.
+const FEWEST_GROUPS: usize = 2;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Form {
+    States,
+    Results,
+}
+
+pub(super) struct Groups {
+    /// Without keys there is always exactly one group.
+    table: Option<KeyTable>,
+    accumulators: Vec<Box<dyn Accumulator>>,
+    state_widths: Vec<usize>,
+    state_schema: SchemaRef,
+    /// How many groups the table and the accumulators have room for.
+    capacity: usize,
+    empty_group_bytes: usize,
+    memory: Reservation,
+    /// The group of each row of the latest chunk.
+    row_groups: Vec<u32>,
+}
+
+impl Groups {
+    pub fn new(plan: &Aggregate, resources: &Resources) -> Result<Self> {
+        let input_types = plan.input.types();
+        let mut types: Vec<DataType> = plan.keys.iter().map(|&key| input_types[key].clone()).collect();
+        let table = (!types.is_empty()).then(|| KeyTable::new(&types)).transpose()?;
+        let (mut accumulators, mut state_widths) = (Vec::new(), Vec::new());
+        let mut empty_group_bytes = table.as_ref().map_or(0, KeyTable::group_bytes);
+        for call in &plan.calls {
+            let mut call = call.clone();
+            if plan.phase == AggregatePhase::Final {
+                // The states carry the order. Its columns are those of an input that is long gone.
+                call.order.clear();
+            }
+            let mut accumulator = accumulator(&call, &input_types)?;
+            let states = accumulator.states(0..0)?;
+            state_widths.push(states.len());
+            types.extend(states.iter().map(|state| state.data_type().clone()));
+            accumulator.grow(1);
+            empty_group_bytes += accumulator.memory_bytes();
+            accumulators.push(accumulator);
+        }
+        let (state_schema, memory) = (schema_of(types), resources.reservation("aggregation"));
+        let row_groups = Vec::new();
+        Ok(Self { table, accumulators, state_widths, state_schema, capacity: 0, empty_group_bytes, memory, row_groups })
+    }
+
+    pub fn len(&self) -> usize {
+        self.table.as_ref().map_or(1, KeyTable::len)
+    }
+
+    pub fn has_keys(&self) -> bool {
+        self.table.is_some()
+    }
+
+    pub fn state_widths(&self) -> &[usize] {
+        &self.state_widths
+    }
+
+    /// The keys, then the states.
+    pub fn state_schema(&self) -> &SchemaRef {
+        &self.state_schema
+    }
+
+    /// How many of `rows` more rows could be added if each began a group. Zero means full.
+    fn make_room(&mut self, rows: usize) -> Result<usize> {
+        let (len, held) = (self.len(), self.memory_bytes());
+        if !self.has_keys() || len + rows <= self.capacity {
+            return Ok(rows);
+        }
+        // A quarter is left for states that grow, and for arrays that are copied as they do.
+        let affordable = self.capacity + (self.memory.available() / 4 * 3).saturating_sub(held) / self.empty_group_bytes;
+        let capacity = (len + rows).max(2 * self.capacity).min(affordable).clamp(FEWEST_GROUPS, KeyTable::MOST_GROUPS);
+        if capacity > self.capacity + self.capacity / 8 {
+            self.memory.resize(held + (capacity - self.capacity) * self.empty_group_bytes)?;
+            self.capacity = capacity;
+            self.table.iter_mut().for_each(|table| table.grow(capacity));
+            self.accumulators.iter_mut().for_each(|accumulator| accumulator.grow(capacity));
+        }
+        let room = rows.min(self.capacity - len);
+        // A nearly full table would take its input in ever smaller slices.
+        Ok(if room < rows && room <= self.capacity / 8 { 0 } else { room })
+    }
+
+    /// Adds the chunk's first rows, and returns how many. Zero means full.
+    pub fn add_what_fits(&mut self, chunk: &Chunk) -> Result<usize> {
+        let rows = self.make_room(chunk.rows)?;
+        match rows {
+            0 => {}
+            _ if rows == chunk.rows => self.add(chunk)?,
+            _ => self.add(&chunk.slice(0, rows))?,
+        }
+        Ok(rows)
+    }
+
+    fn add(&mut self, chunk: &Chunk) -> Result<()> {
+        match &mut self.table {
+            Some(table) => table.find_or_add(&chunk.keys, &mut self.row_groups)?,
+            None => self.row_groups.resize(chunk.rows, 0),
+        }
+        self.accumulate(chunk)
+    }
+
+    fn accumulate(&mut self, chunk: &Chunk) -> Result<()> {
+        for (accumulator, call) in self.accumulators.iter_mut().zip(&chunk.calls) {
+            match chunk.holds_states {
+                true => accumulator.merge(&call.columns, &self.row_groups)?,
+                false => accumulator.update(&call.columns, &self.row_groups, call.filter.as_ref())?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes each row a group of its own, without looking at its key. There must be no groups.
+    pub fn states_of_rows(&mut self, chunk: &Chunk, schema: &SchemaRef) -> Result<RecordBatch> {
+        self.row_groups.clear();
+        self.row_groups.extend(0..chunk.rows as u32);
+        self.accumulators.iter_mut().for_each(|accumulator| accumulator.grow(chunk.rows));
+        self.accumulate(chunk)?;
+        let batch = self.batch(chunk.keys.clone(), 0..chunk.rows, Form::States, schema);
+        self.clear();
+        batch
+    }
+
+    /// Whether the states, which may have grown, still fit.
+    pub fn fit(&mut self) -> bool {
+        self.memory.try_resize(self.memory_bytes())
+    }
+
+    /// For groups that cannot be divided any further.
+    pub fn insist_on_memory(&mut self) -> Result<()> {
+        self.memory.resize(self.memory_bytes())
+    }
+
+    /// The next batch of groups, from `position` on. After the last it forgets them all.
+    pub fn emit(&mut self, position: &mut usize, form: Form, schema: &SchemaRef) -> Result<Option<RecordBatch>> {
+        let len = self.len();
+        if *position == len {
+            self.clear();
+            return Ok(None);
+        }
+        let used_bytes = self.memory_bytes().saturating_sub(self.capacity.saturating_sub(len) * self.empty_group_bytes);
+        let groups = *position..len.min(*position + rows_within(BATCH_BYTES, used_bytes, len));
+        *position = groups.end;
+        let keys = self.table.as_ref().map_or(Ok(Vec::new()), |table| table.keys(groups.clone()))?;
+        self.batch(keys, groups, form, schema).map(Some)
+    }
+
+    fn batch(&mut self, mut columns: Vec<ArrayRef>, groups: Range<usize>, form: Form, schema: &SchemaRef) -> Result<RecordBatch> {
+        for accumulator in &mut self.accumulators {
+            match form {
+                Form::States => columns.extend(accumulator.states(groups.clone())?),
+                Form::Results => columns.push(accumulator.results(groups.clone())?),
+            }
+        }
+        batch_of(schema, columns, groups.len())
+    }
+
+    fn clear(&mut self) {
+        self.table.iter_mut().for_each(KeyTable::clear);
+        let len = self.len();
+        for accumulator in &mut self.accumulators {
+            accumulator.clear();
+            accumulator.grow(len);
+        }
+        self.capacity = 0;
+        self.memory.release();
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let states: usize = self.accumulators.iter().map(|accumulator| accumulator.memory_bytes()).sum();
+        states + self.table.as_ref().map_or(0, KeyTable::memory_bytes)
+    }
+}

@@ -1,0 +1,123 @@
+//! Prepares what an aggregation reads: rows, whose calls' arguments it computes, or states.
+
+use std::ops::Range;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::DataType;
+use crossdock_expression::{aggregate, cast};
+use crossdock_plan::{Aggregate, Batches, Expression, ExpressionKind};
+use crossdock_protocol::Result;
+use crossdock_resources::Resources;
+
+use crate::batch::pick;
+use crate::project::Computation;
+
+pub(super) struct Chunk {
+    pub rows: usize,
+    pub keys: Vec<ArrayRef>,
+    pub calls: Vec<CallInput>,
+    pub holds_states: bool,
+}
+
+pub(super) struct CallInput {
+    pub columns: Vec<ArrayRef>,
+    pub filter: Option<BooleanBuffer>,
+}
+
+impl Chunk {
+    pub fn slice(&self, start: usize, rows: usize) -> Self {
+        let slice = |columns: &[ArrayRef]| columns.iter().map(|column| column.slice(start, rows)).collect();
+        let calls = self.calls.iter().map(|call| CallInput {
+            columns: slice(&call.columns),
+            filter: call.filter.as_ref().map(|filter| filter.slice(start, rows)),
+        });
+        Self { rows, keys: slice(&self.keys), calls: calls.collect(), holds_states: self.holds_states }
+    }
+}
+
+pub(super) struct Input {
+    batches: Batches,
+    keys: Vec<usize>,
+    /// All the calls' expressions together, so that what they share is computed once.
+    /// `None` when the input holds states, which follow the keys.
+    computation: Option<Computation>,
+    calls: Vec<CallColumns>,
+    put_back: Option<Chunk>,
+}
+
+struct CallColumns {
+    columns: Range<usize>,
+    filter: Option<usize>,
+}
+
+impl Input {
+    pub fn rows(batches: Batches, plan: &Aggregate, resources: &Resources) -> Result<Self> {
+        let (types, mut expressions, mut calls) = (plan.input.types(), Vec::new(), Vec::new());
+        for call in &plan.calls {
+            let filter = call.filter.as_ref().map(|_| expressions.len());
+            expressions.extend(call.filter.clone());
+            let start = expressions.len();
+            let inputs = aggregate::inputs(call, &types).into_iter();
+            expressions.extend(inputs.map(|input| only_where(call.filter.as_ref(), input)));
+            calls.push(CallColumns { columns: start..expressions.len(), filter });
+        }
+        let computation = Some(Computation::new(&expressions, resources)?);
+        Ok(Self { batches, keys: plan.keys.clone(), computation, calls, put_back: None })
+    }
+
+    /// `widths` are the numbers of columns in the calls' states.
+    pub fn states(batches: Batches, keys: Vec<usize>, widths: &[usize]) -> Self {
+        let mut end = keys.len();
+        let calls = widths.iter().map(|width| {
+            end += width;
+            CallColumns { columns: end - width..end, filter: None }
+        });
+        Self { batches, calls: calls.collect(), keys, computation: None, put_back: None }
+    }
+
+    pub fn next(&mut self) -> Result<Option<Chunk>> {
+        if let Some(chunk) = self.put_back.take() {
+            return Ok(Some(chunk));
+        }
+        let next = match &mut self.computation {
+            Some(computation) => computation.next(&mut self.batches)?,
+            None => self.batches.next().transpose()?.map(|batch| (batch.clone(), batch.columns().to_vec())),
+        };
+        let Some((batch, columns)) = next else { return Ok(None) };
+        let call = |call: &CallColumns| {
+            let filter = call.filter.map(|column| true_rows(&columns[column])).transpose()?;
+            Ok(CallInput { columns: columns[call.columns.clone()].to_vec(), filter })
+        };
+        Ok(Some(Chunk {
+            rows: batch.num_rows(),
+            keys: pick(&batch, &self.keys),
+            calls: self.calls.iter().map(call).collect::<Result<_>>()?,
+            holds_states: self.computation.is_none(),
+        }))
+    }
+
+    /// Makes the rows of `chunk` after the first `used` the next to be read.
+    pub fn put_back(&mut self, chunk: &Chunk, used: usize) {
+        self.put_back = (used < chunk.rows).then(|| chunk.slice(used, chunk.rows - used));
+    }
+}
+
+/// An argument must not fail on a row that its call's filter leaves out.
+fn only_where(filter: Option<&Expression>, argument: Expression) -> Expression {
+    match filter {
+        // A volatile filter would choose different rows here.
+        Some(filter) if !argument.operands.is_empty() && !filter.is_volatile() => Expression {
+            kind: ExpressionKind::Case,
+            data_type: argument.data_type.clone(),
+            operands: vec![filter.clone(), argument],
+        },
+        _ => argument,
+    }
+}
+
+fn true_rows(column: &ArrayRef) -> Result<BooleanBuffer> {
+    let booleans = cast(column, &DataType::Boolean)?;
+    let values = booleans.as_boolean().values();
+    Ok(booleans.nulls().map_or_else(|| values.clone(), |nulls| values & nulls.inner()))
+}

@@ -1,0 +1,208 @@
+//! Packs the key columns of a row into a few 64-bit words, which are equal when the keys are.
+//!
+//! A fixed-width value takes its own bits, and one more that says whether it is null. A string
+//! takes two words: its view if it is short enough to be one, and otherwise its length and its
+//! number in a [`Dictionary`]. A nested value is encoded as a string.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, BinaryViewArray, BinaryViewBuilder, BooleanArray, make_array, new_null_array};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::datatypes::{ArrowNativeType, DataType};
+use arrow::row::{RowConverter, SortField};
+use crossdock_keys::normalize;
+use crossdock_protocol::Result;
+
+use super::dictionary::Dictionary;
+
+const LONGEST_INLINE_STRING: u32 = 12;
+
+/// No string has this length.
+const NULL_STRING: u64 = u32::MAX as u64;
+
+pub(super) struct KeyLayout {
+    fields: Vec<Field>,
+    pub words: usize,
+    pub dictionary: Dictionary,
+}
+
+struct Field {
+    data_type: DataType,
+    kind: Kind,
+    value: Place,
+    null: Place,
+}
+
+enum Kind {
+    AlwaysNull,
+    Boolean,
+    /// The number of bytes: 1, 2, 4, 8 or 16.
+    Fixed(usize),
+    /// A decimal whose precision fits in one word.
+    NarrowDecimal,
+    String,
+    Nested(RowConverter),
+}
+
+#[derive(Clone, Copy, Default)]
+struct Place {
+    word: usize,
+    shift: usize,
+}
+
+/// Finds `bits` free bits in one word, or two new words for 128. `used` counts each word's bits.
+fn allocate(used: &mut Vec<usize>, bits: usize) -> Place {
+    match used.iter().position(|used| used + bits <= 64) {
+        Some(word) => {
+            used[word] += bits;
+            Place { word, shift: used[word] - bits }
+        }
+        None => {
+            let word = used.len();
+            used.resize(word + bits.div_ceil(64).max(1), bits.min(64));
+            Place { word, shift: 0 }
+        }
+    }
+}
+
+impl KeyLayout {
+    pub fn new(types: &[DataType]) -> Result<Self> {
+        let (mut fields, mut used) = (Vec::new(), Vec::new());
+        for data_type in types {
+            let (kind, bits) = match (data_type, data_type.primitive_width()) {
+                (DataType::Null, _) => (Kind::AlwaysNull, 1),
+                (DataType::Boolean, _) => (Kind::Boolean, 1),
+                (DataType::Decimal128(..=18, _), _) => (Kind::NarrowDecimal, 64),
+                (DataType::Utf8View | DataType::BinaryView, _) => (Kind::String, 128),
+                (_, Some(bytes @ ..=16)) => (Kind::Fixed(bytes), 8 * bytes),
+                _ => (Kind::Nested(RowConverter::new(vec![SortField::new(data_type.clone())])?), 128),
+            };
+            let value = allocate(&mut used, bits);
+            fields.push(Field { data_type: data_type.clone(), kind, value, null: Place::default() });
+        }
+        for field in fields.iter_mut().filter(|field| !matches!(field.kind, Kind::String | Kind::Nested(_))) {
+            field.null = allocate(&mut used, 1);
+        }
+        Ok(Self { fields, words: used.len(), dictionary: Dictionary::default() })
+    }
+
+    /// Replaces `keys` by the words of each row in turn.
+    pub fn pack(&mut self, columns: &[ArrayRef], keys: &mut Vec<u64>) -> Result<()> {
+        keys.clear();
+        keys.resize(columns[0].len() * self.words, 0);
+        for (field, column) in self.fields.iter().zip(columns) {
+            let (column, place) = (normalize(column), field.value);
+            let rows = keys.chunks_exact_mut(self.words);
+            match &field.kind {
+                Kind::AlwaysNull => continue,
+                Kind::Boolean => {
+                    let bits = column.as_boolean().values();
+                    rows.zip(bits).for_each(|(key, bit)| key[place.word] |= u64::from(bit) << place.shift);
+                }
+                Kind::Fixed(1) => put::<u8>(rows, &column, place, u64::from),
+                Kind::Fixed(2) => put::<u16>(rows, &column, place, u64::from),
+                Kind::Fixed(4) => put::<u32>(rows, &column, place, u64::from),
+                Kind::Fixed(8) => put::<u64>(rows, &column, place, u64::from),
+                Kind::NarrowDecimal => put::<i128>(rows, &column, place, |value| value as u64),
+                Kind::Fixed(_) => {
+                    let data = column.to_data();
+                    for (key, value) in rows.zip(data.buffer::<u64>(0).chunks_exact(2)) {
+                        key[place.word..place.word + 2].copy_from_slice(value);
+                    }
+                }
+                Kind::String => match column.as_string_view_opt() {
+                    Some(text) => put_strings(rows, &text.clone().to_binary_view(), place, &mut self.dictionary),
+                    None => put_strings(rows, column.as_binary_view(), place, &mut self.dictionary),
+                },
+                Kind::Nested(converter) => {
+                    let encoded = converter.convert_columns(&[column])?;
+                    let strings = BinaryViewArray::from_iter_values(encoded.iter().map(|row| row.data()));
+                    put_strings(rows, &strings, place, &mut self.dictionary);
+                    continue;
+                }
+            }
+            if let Some(nulls) = column.nulls().filter(|nulls| nulls.null_count() > 0) {
+                (!nulls.inner()).set_indices().for_each(|row| field.set_null(&mut keys[row * self.words..]));
+            }
+        }
+        Ok(())
+    }
+
+    /// The inverse of [`Self::pack`]. The columns share no memory with this layout.
+    pub fn unpack(&self, keys: &[u64]) -> Result<Vec<ArrayRef>> {
+        self.fields.iter().map(|field| self.unpack_field(field, keys)).collect()
+    }
+
+    fn unpack_field(&self, field: &Field, keys: &[u64]) -> Result<ArrayRef> {
+        let (rows, word) = (keys.chunks_exact(self.words), field.value.word);
+        let read = |place: Place| rows.clone().map(move |key| key[place.word] >> place.shift);
+        let nulls = || Some(read(field.null).map(|bits| bits & 1 == 0).collect::<NullBuffer>()).filter(|nulls| nulls.null_count() > 0);
+        let values: Buffer = match &field.kind {
+            Kind::AlwaysNull => return Ok(new_null_array(&field.data_type, rows.len())),
+            Kind::Boolean => {
+                let bits: BooleanBuffer = read(field.value).map(|bits| bits & 1 == 1).collect();
+                return Ok(Arc::new(BooleanArray::new(bits, nulls())));
+            }
+            Kind::String if field.data_type.is_string() => return Ok(Arc::new(self.strings(keys, word).to_string_view()?)),
+            Kind::String => return Ok(Arc::new(self.strings(keys, word))),
+            Kind::Nested(converter) => {
+                let (strings, parser) = (self.strings(keys, word), converter.parser());
+                return Ok(converter.convert_rows(strings.iter().flatten().map(|bytes| parser.parse(bytes)))?.swap_remove(0));
+            }
+            Kind::Fixed(1) => read(field.value).map(|bits| bits as u8).collect(),
+            Kind::Fixed(2) => read(field.value).map(|bits| bits as u16).collect(),
+            Kind::Fixed(4) => read(field.value).map(|bits| bits as u32).collect(),
+            Kind::Fixed(8) => read(field.value).collect(),
+            Kind::NarrowDecimal => read(field.value).map(|bits| i128::from(bits as i64)).collect(),
+            Kind::Fixed(_) => rows.clone().map(|key| u128::from(key[word]) | u128::from(key[word + 1]) << 64).collect(),
+        };
+        let data = ArrayData::builder(field.data_type.clone()).len(rows.len()).add_buffer(values).nulls(nulls());
+        Ok(make_array(data.build()?))
+    }
+
+    fn strings(&self, keys: &[u64], word: usize) -> BinaryViewArray {
+        let mut builder = BinaryViewBuilder::with_capacity(keys.len() / self.words);
+        for key in keys.chunks_exact(self.words) {
+            let view = u128::from(key[word]) | u128::from(key[word + 1]) << 64;
+            match key[word] as u32 {
+                u32::MAX => builder.append_null(),
+                length @ ..=LONGEST_INLINE_STRING => builder.append_value(&view.to_le_bytes()[4..][..length as usize]),
+                length => builder.append_value(self.dictionary.string(key[word + 1] as usize, length as usize)),
+            }
+        }
+        builder.finish()
+    }
+}
+
+impl Field {
+    /// Also wipes the value, since a null may hold anything.
+    fn set_null(&self, key: &mut [u64]) {
+        let Place { word, shift } = self.value;
+        match self.kind {
+            Kind::String => return key[word..word + 2].copy_from_slice(&[NULL_STRING, 0]),
+            Kind::Fixed(16) => key[word..word + 2].fill(0),
+            Kind::Fixed(bytes) => key[word] &= !(u64::MAX >> (64 - 8 * bytes) << shift),
+            Kind::Boolean => key[word] &= !(1 << shift),
+            Kind::NarrowDecimal | Kind::AlwaysNull | Kind::Nested(_) => key[word] = 0,
+        }
+        key[self.null.word] |= 1 << self.null.shift;
+    }
+}
+
+type KeysMut<'a> = std::slice::ChunksExactMut<'a, u64>;
+
+fn put<T: ArrowNativeType>(keys: KeysMut, column: &ArrayRef, place: Place, bits: impl Fn(T) -> u64) {
+    let data = column.to_data();
+    keys.zip(data.buffer::<T>(0)).for_each(|(key, &value)| key[place.word] |= bits(value) << place.shift);
+}
+
+fn put_strings(keys: KeysMut, strings: &BinaryViewArray, place: Place, dictionary: &mut Dictionary) {
+    for (row, (key, &view)) in keys.zip(strings.views()).enumerate() {
+        let words = match view as u32 {
+            ..=LONGEST_INLINE_STRING => [view as u64, (view >> 64) as u64],
+            _ if strings.is_null(row) => [NULL_STRING, 0],
+            length => [length.into(), dictionary.number(strings.value(row)) as u64],
+        };
+        key[place.word..place.word + 2].copy_from_slice(&words);
+    }
+}

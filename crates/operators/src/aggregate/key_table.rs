@@ -1,0 +1,162 @@
+//! Gives each distinct key a number, in order of first appearance.
+//!
+//! Keys are packed into words and stored by number. An open-addressed index holds only 32 bits for
+//! each: the number, and in the bits that it does not need, part of the key's hash.
+//!
+//! A batch is looked up in passes. The first two make one guess for each row and check it, with no
+//! branches, so the processor overlaps their cache misses. Only wrong guesses take the slow path.
+
+use std::ops::Range;
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
+use crossdock_protocol::Result;
+
+use super::dictionary::Dictionary;
+use super::key_layout::KeyLayout;
+
+/// Few enough rows that what one pass touches is still in the nearest cache for the next.
+const PASS_ROWS: usize = 256;
+
+pub(super) struct KeyTable {
+    layout: KeyLayout,
+    /// The words of each group's key in turn.
+    keys: Vec<u64>,
+    /// Zero if free. Otherwise the low bits are the group's number plus one. At most half are used.
+    slots: Vec<u32>,
+    packed: Vec<u64>,
+}
+
+#[inline(always)]
+fn hash(key: &[u64]) -> u64 {
+    let mixed = key.iter().fold(0x243f_6a88_85a3_08d3, |hash: u64, &word| {
+        let product = u128::from(hash ^ word) * 0x9e37_79b9_7f4a_7c15;
+        product as u64 ^ (product >> 64) as u64
+    });
+    mixed.wrapping_mul(0xd6e8_feb8_6659_fd93)
+}
+
+#[inline(always)]
+fn same(left: &[u64], right: &[u64]) -> bool {
+    left.iter().zip(right).fold(0, |difference, (left, right)| difference | (left ^ right)) == 0
+}
+
+/// Where a hash's search starts, and the bits that its slot has above the group's number.
+#[inline(always)]
+fn home(hash: u64, mask: u32) -> (usize, u32) {
+    ((hash >> (32 + mask.leading_zeros())) as usize, (hash as u32 ^ (hash >> 32) as u32) & !mask)
+}
+
+impl KeyTable {
+    pub const MOST_GROUPS: usize = 1 << 28;
+
+    pub fn new(types: &[DataType]) -> Result<Self> {
+        Ok(Self { layout: KeyLayout::new(types)?, keys: Vec::new(), slots: Vec::new(), packed: Vec::new() })
+    }
+
+    pub fn len(&self) -> usize {
+        self.keys.len() / self.layout.words
+    }
+
+    /// The most that room for one more group can cost, apart from long strings.
+    pub fn group_bytes(&self) -> usize {
+        size_of::<u64>() * self.layout.words + 4 * size_of::<u32>()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<u64>() * self.keys.capacity() + size_of_val(&self.slots[..]) + self.layout.dictionary.memory_bytes()
+    }
+
+    /// Makes room for `groups` in all.
+    pub fn grow(&mut self, groups: usize) {
+        self.keys.reserve_exact(groups * self.layout.words - self.keys.len());
+        let slots = (2 * groups).next_power_of_two();
+        if slots <= self.slots.len() {
+            return;
+        }
+        self.slots = Vec::new();
+        self.slots = vec![0; slots];
+        let mask = slots as u32 - 1;
+        // The earliest groups, which tend to be the busiest, get the slots where searches start.
+        for (key, number) in self.keys.chunks_exact(self.layout.words).zip(1..) {
+            let (mut slot, tag) = home(hash(key), mask);
+            while self.slots[slot] != 0 {
+                slot = (slot + 1) & mask as usize;
+            }
+            self.slots[slot] = tag | number;
+        }
+    }
+
+    /// Sets `groups` to the number of each row's key. There must be room for every row to be new.
+    pub fn find_or_add(&mut self, columns: &[ArrayRef], groups: &mut Vec<u32>) -> Result<()> {
+        let mut packed = std::mem::take(&mut self.packed);
+        self.layout.pack(columns, &mut packed)?;
+        groups.resize(columns[0].len(), 0);
+        let words = self.layout.words;
+        for (keys, groups) in packed.chunks(PASS_ROWS * words).zip(groups.chunks_mut(PASS_ROWS)) {
+            // Each arm is compiled for its own width.
+            match words {
+                1 => self.look_up(1, keys, groups),
+                2 => self.look_up(2, keys, groups),
+                3 => self.look_up(3, keys, groups),
+                4 => self.look_up(4, keys, groups),
+                _ => self.look_up(words, keys, groups),
+            }
+        }
+        self.packed = packed;
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn look_up(&mut self, words: usize, keys: &[u64], groups: &mut [u32]) {
+        let mask = self.slots.len() as u32 - 1;
+        let mut hashes = [0; PASS_ROWS];
+        if self.keys.is_empty() {
+            self.probe(&keys[..words], hash(&keys[..words]));
+        }
+        for (key, hashed) in keys.chunks_exact(words).zip(&mut hashes) {
+            *hashed = hash(key);
+        }
+        for (group, &hash) in groups.iter_mut().zip(&hashes) {
+            let (slot, tag) = home(hash, mask);
+            let guess = (self.slots[slot] ^ tag).wrapping_sub(1);
+            // Without a likely group, the first is as good a guess as any, and is in cache.
+            *group = std::hint::select_unpredictable(guess < mask, guess, 0);
+        }
+        let (mut wrong, mut wrong_count) = ([0u8; PASS_ROWS], 0);
+        for (row, (key, &group)) in keys.chunks_exact(words).zip(&*groups).enumerate() {
+            wrong[wrong_count % PASS_ROWS] = row as u8;
+            wrong_count += usize::from(!same(key, &self.keys[group as usize * words..][..words]));
+        }
+        for row in wrong[..wrong_count].iter().map(|&row| usize::from(row)) {
+            groups[row] = self.probe(&keys[row * words..][..words], hashes[row]);
+        }
+    }
+
+    #[inline(always)]
+    fn probe(&mut self, key: &[u64], hash: u64) -> u32 {
+        let (words, mask) = (key.len(), self.slots.len() as u32 - 1);
+        let (mut slot, tag) = home(hash, mask);
+        loop {
+            let group = (self.slots[slot] ^ tag).wrapping_sub(1);
+            if self.slots[slot] == 0 {
+                self.keys.extend_from_slice(key);
+                let number = (self.keys.len() / words) as u32;
+                self.slots[slot] = tag | number;
+                return number - 1;
+            }
+            if group < mask && same(key, &self.keys[group as usize * words..][..words]) {
+                return group;
+            }
+            slot = (slot + 1) & mask as usize;
+        }
+    }
+
+    pub fn keys(&self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+        self.layout.unpack(&self.keys[groups.start * self.layout.words..groups.end * self.layout.words])
+    }
+
+    pub fn clear(&mut self) {
+        (self.keys, self.slots, self.layout.dictionary) = (Vec::new(), Vec::new(), Dictionary::default());
+    }
+}

@@ -1,0 +1,37 @@
+//! Groups rows by hashing, within a memory share.
+//!
+//! Every phase fills one table of [`Groups`]. They differ in what they do when it is full:
+//! [`partial`] hands the states on to a later phase, and [`complete`] spills them.
+
+mod complete;
+mod dictionary;
+mod groups;
+mod input;
+mod key_layout;
+mod key_table;
+mod partial;
+
+use arrow::datatypes::SchemaRef;
+use crossdock_plan::{Aggregate, AggregatePhase, Batches};
+use crossdock_protocol::Result;
+use crossdock_resources::Resources;
+
+use self::complete::Complete;
+use self::groups::Groups;
+use self::input::Input;
+use self::partial::Partial;
+use crate::pipeline::stream;
+
+pub(crate) fn open(rows: Batches, plan: &Aggregate, schema: SchemaRef, resources: &Resources) -> Result<Batches> {
+    let groups = Groups::new(plan, resources)?;
+    let input = match plan.phase {
+        AggregatePhase::Final => Input::states(rows, plan.keys.clone(), groups.state_widths()),
+        _ => Input::rows(rows, plan, resources)?,
+    };
+    if let AggregatePhase::Partial { .. } = plan.phase {
+        let mut partial = Partial::new(input, groups, schema);
+        return Ok(stream(move || partial.next()));
+    }
+    let mut complete = Complete::new(input, groups, schema, resources);
+    Ok(stream(move || complete.next()))
+}
