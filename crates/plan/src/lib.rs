@@ -17,6 +17,7 @@ mod task;
 mod values;
 
 pub use batches::{BATCH_ROWS, Batches, batch_of, schema_of};
+pub use display::type_name;
 pub use expression::{
     AggregateCall, BinaryOperator, Expression, ExpressionKind, Frame, FrameBound, FrameUnits, SortKey,
     UnaryOperator, WindowCall, WindowFunction,
