@@ -31,7 +31,11 @@ impl Projection {
     pub fn evaluate(&self, batch: &RecordBatch, room_bytes: usize) -> Result<Vec<ArrayRef>> {
         let (program, rows) = (&self.0, batch.num_rows());
         if rows == 0 {
-            return Ok(program.outputs.iter().map(|id| new_empty_array(&program.nodes[id.0].data_type)).collect());
+            return Ok(program
+                .outputs
+                .iter()
+                .map(|id| new_empty_array(&program.nodes[id.0].data_type))
+                .collect());
         }
         let room = Room::new(room_bytes);
         let mut frame = Frame::new(program, batch.columns(), rows, &room);

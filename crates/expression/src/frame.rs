@@ -127,7 +127,8 @@ impl<'a> Frame<'a> {
             positions[row as usize] = position as u32;
         }
         let source = Source::Subset { parent: self, rows: rows.into() };
-        let value = Frame { source, rows: count, computed: vec![None; self.computed.len()], ..*self }.value(id)?;
+        let value =
+            Frame { source, rows: count, computed: vec![None; self.computed.len()], ..*self }.value(id)?;
         // Copying a nested value to rows that do not want it could take any amount of memory.
         let nulls = node.data_type.is_nested().then(|| NullBuffer::new(wanted.clone()));
         gather(value, &UInt32Array::new(positions.into(), nulls))
@@ -153,7 +154,9 @@ impl<'a> Frame<'a> {
         let mut result = None;
         for branch in node.operands.chunks(2) {
             let taken = match branch {
-                [condition, _] => &self.value_where(*condition, &open)?.rows_that_are(true, self.rows) & &open,
+                [condition, _] => {
+                    &self.value_where(*condition, &open)?.rows_that_are(true, self.rows) & &open
+                }
                 _ => open.clone(),
             };
             if taken.count_set_bits() > 0 {

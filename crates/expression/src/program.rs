@@ -31,14 +31,20 @@ pub(crate) enum Operation {
     Column(usize),
     Literal(Value),
     /// `AND` when a false operand decides the result, `OR` when a true one does.
-    Connective { decisive: bool },
+    Connective {
+        decisive: bool,
+    },
     Case,
     Coalesce,
     Unary(UnaryOperator),
     Binary(BinaryOperator),
-    Cast { null_on_failure: bool },
+    Cast {
+        null_on_failure: bool,
+    },
     InSet(ValueSet),
-    Like { ignore_case: bool },
+    Like {
+        ignore_case: bool,
+    },
     Call(Call),
 }
 
@@ -109,7 +115,8 @@ impl<'a> Compiler<'a> {
             Operation::Binary(Divide | Remainder | Concatenate) => false,
             Operation::InSet(_) | Operation::Like { .. } | Operation::Call(_) => false,
             Operation::Cast { .. } => {
-                data_type.is_primitive() && operands.iter().all(|id| self.nodes[id.0].data_type.is_primitive())
+                data_type.is_primitive()
+                    && operands.iter().all(|id| self.nodes[id.0].data_type.is_primitive())
             }
             _ => true,
         };

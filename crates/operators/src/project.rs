@@ -13,7 +13,12 @@ use crate::pipeline::stream;
 /// A value is copied on its way out of a function, and again by whoever sends or stores it.
 const COPIES_OF_A_VALUE: usize = 3;
 
-pub(crate) fn open(mut input: Batches, columns: &[Expression], schema: SchemaRef, resources: &Resources) -> Result<Batches> {
+pub(crate) fn open(
+    mut input: Batches,
+    columns: &[Expression],
+    schema: SchemaRef,
+    resources: &Resources,
+) -> Result<Batches> {
     let mut computation = Computation::new(columns, resources)?;
     Ok(stream(move || {
         let Some((rows, columns)) = computation.next(&mut input)? else { return Ok(None) };
@@ -44,7 +49,9 @@ impl Computation {
         input: &mut impl Iterator<Item = Result<RecordBatch>>,
     ) -> Result<Option<(RecordBatch, Vec<ArrayRef>)>> {
         self.large_row = None;
-        let Some(batch) = self.unread.take().map(Ok).or_else(|| input.next()).transpose()? else { return Ok(None) };
+        let Some(batch) = self.unread.take().map(Ok).or_else(|| input.next()).transpose()? else {
+            return Ok(None);
+        };
         loop {
             self.resources.check()?;
             let (rows, all_rows) = (batch.num_rows().min(self.slice_rows), batch.num_rows());

@@ -38,7 +38,8 @@ impl Cursor {
         let mut lists = vec![None; batch.num_columns()];
         for &column in columns {
             let list = batch.column(column).as_list_opt();
-            lists[column] = Some(list.ok_or_else(|| ErrorKind::Internal.with("only lists can be unnested"))?.clone());
+            lists[column] =
+                Some(list.ok_or_else(|| ErrorKind::Internal.with("only lists can be unnested"))?.clone());
         }
         Ok(Self { batch, lists, row: 0, element: 0 })
     }

@@ -10,8 +10,8 @@ use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
 use crate::{
-    Aggregate, AggregateCall, AggregatePhase, BinaryOperator, Expression, ExpressionKind, Join, JoinKind, Relation,
-    Scan, Side, SortKey, UnaryOperator, Window, WindowFunction,
+    Aggregate, AggregateCall, AggregatePhase, BinaryOperator, Expression, ExpressionKind, Join, JoinKind,
+    Relation, Scan, Side, SortKey, UnaryOperator, Window, WindowFunction,
 };
 
 const LONGEST_LITERAL: usize = 60;
@@ -34,7 +34,8 @@ impl Display for Relation {
 fn describe(relation: &Relation, depth: usize, lines: &mut Vec<String>) -> Names {
     let position = lines.len();
     lines.push(String::new());
-    let inputs: Vec<_> = relation.inputs().into_iter().map(|input| describe(input, depth + 1, lines)).collect();
+    let inputs: Vec<_> =
+        relation.inputs().into_iter().map(|input| describe(input, depth + 1, lines)).collect();
     let names = inputs.first().cloned().unwrap_or_default();
     let (line, mut output) = match relation {
         Relation::Scan(scan) => describe_scan(scan),
@@ -44,21 +45,30 @@ fn describe(relation: &Relation, depth: usize, lines: &mut Vec<String>) -> Names
         Relation::Exchange { source, .. } => (format!("Stage {}", source.0), names),
         Relation::PreviousRound { .. } => ("Previous round".to_owned(), names),
         Relation::Filter { predicate, .. } => (format!("Filter: {}", names.expression(predicate)), names),
-        Relation::Project { columns, .. } => (format!("Project: {}", names.list(columns)), names.copied(columns)),
+        Relation::Project { columns, .. } => {
+            (format!("Project: {}", names.list(columns)), names.copied(columns))
+        }
         Relation::Expand { projections, .. } => {
             let sets = projections.iter().map(|columns| format!("({})", names.list(columns))).join(", ");
             (format!("Expand: {sets}"), Names::default())
         }
         Relation::Unnest { lists, .. } => (format!("Unnest: {}", names.columns(lists)), names),
         Relation::Join(join) => describe_join(join, &names, &inputs[1]),
-        Relation::Aggregate(aggregate) => (describe_aggregate(aggregate, &names), names.picked(&aggregate.keys)),
-        Relation::Window(window) => (describe_window(window, &names), names),
-        Relation::Sort { keys, limit, .. } => (format!("Sort: {}{}", names.order(keys), clause(" limit ", *limit)), names),
-        Relation::Limit { skip, fetch, .. } => {
-            (format!("Limit:{}{}", clause(" ", *fetch), clause(" offset ", (*skip > 0).then_some(skip))), names)
+        Relation::Aggregate(aggregate) => {
+            (describe_aggregate(aggregate, &names), names.picked(&aggregate.keys))
         }
+        Relation::Window(window) => (describe_window(window, &names), names),
+        Relation::Sort { keys, limit, .. } => {
+            (format!("Sort: {}{}", names.order(keys), clause(" limit ", *limit)), names)
+        }
+        Relation::Limit { skip, fetch, .. } => (
+            format!("Limit:{}{}", clause(" ", *fetch), clause(" offset ", (*skip > 0).then_some(skip))),
+            names,
+        ),
         Relation::Union(_) => ("Union all".to_owned(), names),
-        Relation::Recursion(recursion) => (format!("Recursion{}", if recursion.distinct { " (distinct)" } else { "" }), names),
+        Relation::Recursion(recursion) => {
+            (format!("Recursion{}", if recursion.distinct { " (distinct)" } else { "" }), names)
+        }
         Relation::Write { .. } => ("Write".to_owned(), Names::default()),
     };
     lines[position] = format!("{}{line}", "  ".repeat(depth));
@@ -67,7 +77,10 @@ fn describe(relation: &Relation, depth: usize, lines: &mut Vec<String>) -> Names
 }
 
 fn clause(prefix: &str, value: Option<impl Display>) -> String {
-    value.map(|value| value.to_string()).filter(|value| !value.is_empty()).map_or_else(String::new, |value| format!("{prefix}{value}"))
+    value
+        .map(|value| value.to_string())
+        .filter(|value| !value.is_empty())
+        .map_or_else(String::new, |value| format!("{prefix}{value}"))
 }
 
 fn describe_scan(scan: &Scan) -> (String, Names) {
@@ -91,9 +104,15 @@ fn describe_join(join: &Join, left: &Names, right: &Names) -> (String, Names) {
 
 fn describe_aggregate(aggregate: &Aggregate, names: &Names) -> String {
     let (title, calls) = match aggregate.phase {
-        AggregatePhase::Final => ("Final aggregate", aggregate.calls.iter().map(|call| &call.function).join(", ")),
-        AggregatePhase::Partial { .. } => ("Partial aggregate", aggregate.calls.iter().map(|call| names.call(call)).join(", ")),
-        AggregatePhase::Complete => ("Aggregate", aggregate.calls.iter().map(|call| names.call(call)).join(", ")),
+        AggregatePhase::Final => {
+            ("Final aggregate", aggregate.calls.iter().map(|call| &call.function).join(", "))
+        }
+        AggregatePhase::Partial { .. } => {
+            ("Partial aggregate", aggregate.calls.iter().map(|call| names.call(call)).join(", "))
+        }
+        AggregatePhase::Complete => {
+            ("Aggregate", aggregate.calls.iter().map(|call| names.call(call)).join(", "))
+        }
     };
     format!("{title}{}{}", clause(" by ", Some(names.columns(&aggregate.keys))), clause(": ", Some(calls)))
 }
@@ -101,10 +120,16 @@ fn describe_aggregate(aggregate: &Aggregate, names: &Names) -> String {
 fn describe_window(window: &Window, names: &Names) -> String {
     let mut calls = window.calls.iter().map(|call| match &call.function {
         WindowFunction::Aggregate(call) => names.call(call),
-        WindowFunction::Positional { function, arguments, .. } => format!("{function}({})", names.list(arguments)),
+        WindowFunction::Positional { function, arguments, .. } => {
+            format!("{function}({})", names.list(arguments))
+        }
     });
     let partition = clause(" by ", Some(names.columns(&window.partition)));
-    format!("Window{partition}{}: {}", clause(" order by ", Some(names.order(&window.order))), calls.join(", "))
+    format!(
+        "Window{partition}{}: {}",
+        clause(" order by ", Some(names.order(&window.order))),
+        calls.join(", ")
+    )
 }
 
 #[derive(Clone, Default)]
@@ -145,7 +170,8 @@ impl Names {
         let arguments = if call.arguments.is_empty() { "*".to_owned() } else { self.list(&call.arguments) };
         let distinct = if call.distinct { "DISTINCT " } else { "" };
         let order = clause(" ORDER BY ", Some(self.order(&call.order)));
-        let filter = clause(" FILTER ", call.filter.as_ref().map(|filter| format!("({})", self.expression(filter))));
+        let filter =
+            clause(" FILTER ", call.filter.as_ref().map(|filter| format!("({})", self.expression(filter))));
         format!("{}({distinct}{arguments}{order}){filter}", call.function)
     }
 
@@ -163,7 +189,8 @@ impl Names {
 
     fn expression(&self, expression: &Expression) -> String {
         let operands = &expression.operands;
-        let operand = |index: usize| operands.get(index).map(|operand| self.operand(operand)).unwrap_or_default();
+        let operand =
+            |index: usize| operands.get(index).map(|operand| self.operand(operand)).unwrap_or_default();
         match &expression.kind {
             ExpressionKind::Column(column) => self.column(*column),
             ExpressionKind::Literal(literal) => literal_text(&literal.0),
@@ -178,8 +205,12 @@ impl Names {
                 };
                 operands.iter().map(conjunct).join(" AND ")
             }
-            ExpressionKind::Binary(BinaryOperator::Or) => operands.iter().map(|operand| self.expression(operand)).join(" OR "),
-            ExpressionKind::Binary(operator) => format!("{} {} {}", operand(0), symbol(*operator), operand(1)),
+            ExpressionKind::Binary(BinaryOperator::Or) => {
+                operands.iter().map(|operand| self.expression(operand)).join(" OR ")
+            }
+            ExpressionKind::Binary(operator) => {
+                format!("{} {} {}", operand(0), symbol(*operator), operand(1))
+            }
             ExpressionKind::Cast { .. } => format!("{}::{}", operand(0), type_name(&expression.data_type)),
             ExpressionKind::Case => {
                 let mut branches = operands.chunks(2).map(|branch| match branch {
@@ -188,15 +219,20 @@ impl Names {
                 });
                 format!("CASE {} END", branches.join(" "))
             }
-            ExpressionKind::InList => format!("{} IN ({})", operand(0), self.list(operands.get(1..).unwrap_or_default())),
-            ExpressionKind::Like { ignore_case } => format!("{} {} {}", operand(0), if *ignore_case { "ILIKE" } else { "LIKE" }, operand(1)),
+            ExpressionKind::InList => {
+                format!("{} IN ({})", operand(0), self.list(operands.get(1..).unwrap_or_default()))
+            }
+            ExpressionKind::Like { ignore_case } => {
+                format!("{} {} {}", operand(0), if *ignore_case { "ILIKE" } else { "LIKE" }, operand(1))
+            }
             ExpressionKind::Call { function, .. } => format!("{function}({})", self.list(operands)),
         }
     }
 }
 
 fn literal_text(value: &ScalarValue) -> String {
-    let text = value.to_array().ok().and_then(|array| arrow::util::display::array_value_to_string(&array, 0).ok());
+    let text =
+        value.to_array().ok().and_then(|array| arrow::util::display::array_value_to_string(&array, 0).ok());
     let mut text = text.unwrap_or_else(|| value.to_string());
     if let Some((end, _)) = text.char_indices().nth(LONGEST_LITERAL) {
         text.replace_range(end.., "...");
@@ -258,4 +294,3 @@ pub fn type_name(data_type: &DataType) -> String {
     };
     name.to_owned()
 }
-

@@ -140,13 +140,26 @@ struct BestRow {
 }
 
 impl BestRow {
-    fn boxed(argument: &DataType, order: Option<KeyEncoder>, better: Ordering, skips_nulls: bool) -> Result<Box<dyn Accumulator>> {
+    fn boxed(
+        argument: &DataType,
+        order: Option<KeyEncoder>,
+        better: Ordering,
+        skips_nulls: bool,
+    ) -> Result<Box<dyn Accumulator>> {
         let converter = RowConverter::new(vec![SortField::new(argument.clone())])?;
-        Ok(Box::new(Self { order, better, skips_nulls, converter, ranks: Slots::default(), values: Slots::default() }))
+        Ok(Box::new(Self {
+            order,
+            better,
+            skips_nulls,
+            converter,
+            ranks: Slots::default(),
+            values: Slots::default(),
+        }))
     }
 
     fn offer(&mut self, group: usize, rank: &[u8], value: &[u8]) {
-        let wins = self.ranks.get(group).is_none_or(|best| rank.cmp(best).then(Ordering::Greater) == self.better);
+        let wins =
+            self.ranks.get(group).is_none_or(|best| rank.cmp(best).then(Ordering::Greater) == self.better);
         if wins {
             self.ranks.set(group, rank);
             self.values.set(group, value);
@@ -165,7 +178,11 @@ impl Accumulator for BestRow {
         let values = self.converter.convert_columns(&inputs[..1])?;
         let wanted = wanted_rows(&inputs[..usize::from(self.skips_nulls)], filter);
         for_each_row(groups, wanted.as_ref(), |row, group| {
-            self.offer(group, ranks.as_ref().map_or(&[], |ranks| ranks.row(row).data()), values.row(row).data());
+            self.offer(
+                group,
+                ranks.as_ref().map_or(&[], |ranks| ranks.row(row).data()),
+                values.row(row).data(),
+            );
         });
         Ok(())
     }
@@ -190,7 +207,8 @@ impl Accumulator for BestRow {
             return Ok(found);
         }
         let mut next = 0..;
-        let positions: UInt32Array = groups.map(|group| self.values.get(group).and_then(|_| next.next())).collect();
+        let positions: UInt32Array =
+            groups.map(|group| self.values.get(group).and_then(|_| next.next())).collect();
         Ok(arrow::compute::take(&found, &positions, None)?)
     }
 

@@ -41,8 +41,11 @@ impl Accumulator for Count {
     }
 
     fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
-        let (counts, partial) = (self.counts.as_mut_slice(), &states[0].as_primitive::<Int64Type>().values()[..]);
-        for_each_row(groups, wanted_rows(&states[..1], None).as_ref(), |row, group| counts[group] += partial[row]);
+        let (counts, partial) =
+            (self.counts.as_mut_slice(), &states[0].as_primitive::<Int64Type>().values()[..]);
+        for_each_row(groups, wanted_rows(&states[..1], None).as_ref(), |row, group| {
+            counts[group] += partial[row]
+        });
         Ok(())
     }
 

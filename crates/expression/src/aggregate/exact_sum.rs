@@ -83,7 +83,8 @@ impl ExactSum {
             return 0;
         }
         let before = self.heap_bytes();
-        let rest = self.rest.get_or_insert_with(|| Box::new(Digits { lowest: exponent >> 6, digits: Vec::new() }));
+        let rest =
+            self.rest.get_or_insert_with(|| Box::new(Digits { lowest: exponent >> 6, digits: Vec::new() }));
         rest.add(self.value, self.exponent);
         (self.value, self.exponent) = (integer, exponent);
         self.heap_bytes() - before
@@ -95,7 +96,8 @@ impl ExactSum {
 
     fn terms(&self) -> impl Iterator<Item = (i128, i32)> {
         let rest = self.rest.iter().flat_map(|rest| rest.digits.iter().zip(rest.lowest..));
-        let terms = rest.map(|(&digit, position)| (digit, 64 * position)).chain([(self.value, self.exponent)]);
+        let terms =
+            rest.map(|(&digit, position)| (digit, 64 * position)).chain([(self.value, self.exponent)]);
         terms.filter(|&(integer, _)| integer != 0)
     }
 
@@ -116,7 +118,9 @@ impl ExactSum {
         let mut grown = 0;
         while !bytes.is_empty() {
             let (length, low, high, rest) = match *bytes {
-                [length @ ..=16, low, high, ref rest @ ..] if usize::from(length) <= rest.len() => (length.into(), low, high, rest),
+                [length @ ..=16, low, high, ref rest @ ..] if usize::from(length) <= rest.len() => {
+                    (length.into(), low, high, rest)
+                }
                 _ => return Err(ErrorKind::Corrupt.with("a partial sum is damaged")),
             };
             match rest[..length].last() {
@@ -124,7 +128,8 @@ impl ExactSum {
                 Some(&top) => {
                     let mut integer = [if top >= 0x80 { 0xff } else { 0 }; 16];
                     integer[..length].copy_from_slice(&rest[..length]);
-                    grown += self.add_term(i128::from_le_bytes(integer), i16::from_le_bytes([low, high]).into());
+                    grown +=
+                        self.add_term(i128::from_le_bytes(integer), i16::from_le_bytes([low, high]).into());
                 }
             }
             bytes = &rest[length..];
@@ -193,7 +198,8 @@ impl Exact {
     /// The double nearest to the quotient. The divisor is positive.
     pub fn over(&self, divisor: &Self) -> f64 {
         let shift = 100 + divisor.integer.bits() as i32 - self.integer.bits() as i32;
-        let (dividend, by) = (self.integer.magnitude() << shift.max(0), divisor.integer.magnitude() << (-shift).max(0));
+        let (dividend, by) =
+            (self.integer.magnitude() << shift.max(0), divisor.integer.magnitude() << (-shift).max(0));
         let quotient = &dividend / &by;
         // Of about 100 bits, the lowest records whether anything is left, which settles a tie.
         let inexact = &quotient * by != dividend;
@@ -222,7 +228,8 @@ impl Sub for Exact {
 
     fn sub(self, other: Self) -> Self {
         let exponent = self.exponent.min(other.exponent);
-        let integer = (self.integer << (self.exponent - exponent)) - (other.integer << (other.exponent - exponent));
+        let integer =
+            (self.integer << (self.exponent - exponent)) - (other.integer << (other.exponent - exponent));
         Self { integer, exponent }
     }
 }

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, Float64Array, IntervalMonthDayNanoArray, ListArray, StringViewBuilder, UInt32Array,
-    make_comparator,
+    Array, ArrayRef, AsArray, Float64Array, IntervalMonthDayNanoArray, ListArray, StringViewBuilder,
+    UInt32Array, make_comparator,
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::take;
@@ -16,15 +16,17 @@ use crossdock_protocol::{ErrorKind, Result};
 use super::streaming;
 use crate::cast::cast;
 use crate::functions;
-use crate::kernels::temporal::{INTERVAL, scale_interval};
 use crate::kernels::out_of_range;
+use crate::kernels::temporal::{INTERVAL, scale_interval};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Finish {
     List,
     Join,
     Mode,
-    Percentile { interpolate: bool },
+    Percentile {
+        interpolate: bool,
+    },
     /// Any other function, which is fed the rows.
     Replay,
 }
@@ -44,7 +46,8 @@ impl Members {
 impl Finish {
     /// `None` if the call can do without keeping its rows.
     pub fn of(call: &AggregateCall) -> Result<Option<Self>> {
-        let unknown = || ErrorKind::UndefinedFunction.with(format!("function {} does not exist", call.function));
+        let unknown =
+            || ErrorKind::UndefinedFunction.with(format!("function {} does not exist", call.function));
         Ok(match functions().aggregate.get(&call.function).ok_or_else(unknown)?.name() {
             _ if call.arguments.is_empty() => None,
             "array_agg" => Some(Self::List),
@@ -68,12 +71,15 @@ impl Finish {
 
     pub fn apply(self, call: &AggregateCall, members: &Members) -> Result<ArrayRef> {
         match self {
-            Self::List => list(members.groups().map(|rows| rows.len()), members.arguments[0].clone(), members),
+            Self::List => {
+                list(members.groups().map(|rows| rows.len()), members.arguments[0].clone(), members)
+            }
             Self::Join => join(members),
             Self::Mode => mode(members),
             Self::Percentile { interpolate } => percentiles(members, interpolate),
             Self::Replay => {
-                let types: Vec<_> = members.arguments.iter().map(|column| column.data_type().clone()).collect();
+                let types: Vec<_> =
+                    members.arguments.iter().map(|column| column.data_type().clone()).collect();
                 let mut accumulator = streaming(call, &types)?;
                 let groups = members.groups().zip(0..).flat_map(|(rows, group)| rows.map(move |_| group));
                 accumulator.grow(members.groups().len());
@@ -99,7 +105,9 @@ fn join(members: &Members) -> Result<ArrayRef> {
     for rows in members.groups() {
         joined.clear();
         for row in rows.clone() {
-            if let Some(separators) = separators.filter(|separators| row > rows.start && separators.is_valid(row)) {
+            if let Some(separators) =
+                separators.filter(|separators| row > rows.start && separators.is_valid(row))
+            {
                 joined.push_str(separators.value(row));
             }
             joined.push_str(values.value(row));
@@ -146,7 +154,11 @@ fn percentiles(members: &Members, interpolate: bool) -> Result<ArrayRef> {
     let values = &members.arguments[0];
     let results = match interpolate {
         true => interpolated(values, &wanted)?,
-        false => take(values, &wanted.iter().map(|found| found.map(|(row, _)| row as u32)).collect::<UInt32Array>(), None)?,
+        false => take(
+            values,
+            &wanted.iter().map(|found| found.map(|(row, _)| row as u32)).collect::<UInt32Array>(),
+            None,
+        )?,
     };
     if several.is_some() { list(lengths.into_iter(), results, members) } else { Ok(results) }
 }

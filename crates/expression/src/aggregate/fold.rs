@@ -14,7 +14,10 @@ use crate::kernels::temporal::interval_nanoseconds;
 
 /// `None` if the type has no fixed width.
 pub(super) fn extreme(argument: &DataType, greatest: bool) -> Option<Box<dyn Accumulator>> {
-    fn ordered<T: ArrowPrimitiveType<Native: Ord>>(held_as: &DataType, greatest: bool) -> Box<dyn Accumulator> {
+    fn ordered<T: ArrowPrimitiveType<Native: Ord>>(
+        held_as: &DataType,
+        greatest: bool,
+    ) -> Box<dyn Accumulator> {
         match greatest {
             true => Fold::<T, _>::boxed(held_as, T::Native::MIN_TOTAL_ORDER, Ord::max),
             false => Fold::<T, _>::boxed(held_as, T::Native::MAX_TOTAL_ORDER, Ord::min),
@@ -69,13 +72,17 @@ struct Fold<T: ArrowPrimitiveType, Combine> {
     seen: Vec<bool>,
 }
 
-impl<T: ArrowPrimitiveType, Combine: Fn(T::Native, T::Native) -> T::Native + Send + 'static> Fold<T, Combine> {
+impl<T: ArrowPrimitiveType, Combine: Fn(T::Native, T::Native) -> T::Native + Send + 'static>
+    Fold<T, Combine>
+{
     fn boxed(held_as: &DataType, empty: T::Native, combine: Combine) -> Box<dyn Accumulator> {
         Box::new(Self { held_as: held_as.clone(), empty, combine, values: Vec::new(), seen: Vec::new() })
     }
 }
 
-impl<T: ArrowPrimitiveType, Combine: Fn(T::Native, T::Native) -> T::Native + Send> Accumulator for Fold<T, Combine> {
+impl<T: ArrowPrimitiveType, Combine: Fn(T::Native, T::Native) -> T::Native + Send> Accumulator
+    for Fold<T, Combine>
+{
     fn grow(&mut self, groups: usize) {
         grow_to(&mut self.values, groups, || self.empty);
         grow_to(&mut self.seen, groups, || false);
@@ -103,7 +110,11 @@ impl<T: ArrowPrimitiveType, Combine: Fn(T::Native, T::Native) -> T::Native + Sen
         let (mut values, seen) = (self.values[groups.clone()].to_vec(), &self.seen[groups]);
         let nulls = seen.contains(&false).then(|| {
             // An extreme value under a null would widen the column when it is packed.
-            values.iter_mut().zip(seen).filter(|(_, seen)| !**seen).for_each(|(value, _)| *value = T::Native::ZERO);
+            values
+                .iter_mut()
+                .zip(seen)
+                .filter(|(_, seen)| !**seen)
+                .for_each(|(value, _)| *value = T::Native::ZERO);
             NullBuffer::from(seen)
         });
         Ok(Arc::new(PrimitiveArray::<T>::new(values.into(), nulls).with_data_type(self.held_as.clone())))

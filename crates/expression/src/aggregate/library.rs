@@ -25,7 +25,8 @@ type Single = Box<dyn datafusion_expr::Accumulator>;
 pub(super) fn accumulator(call: &AggregateCall) -> Result<Box<dyn Accumulator>> {
     let unknown = || ErrorKind::UndefinedFunction.with(format!("function {} does not exist", call.function));
     let declaration = functions().aggregate.get(&call.function).ok_or_else(unknown)?;
-    let fields = call.arguments.iter().map(|argument| Arc::new(Field::new("", argument.data_type.clone(), true)));
+    let fields =
+        call.arguments.iter().map(|argument| Arc::new(Field::new("", argument.data_type.clone(), true)));
     let fields = fields_with_udf(&fields.collect::<Vec<_>>(), declaration.as_ref())?;
     let mut arguments: Vec<Arc<dyn PhysicalExpr>> = Vec::new();
     for (index, (argument, field)) in call.arguments.iter().zip(&fields).enumerate() {
@@ -37,8 +38,10 @@ pub(super) fn accumulator(call: &AggregateCall) -> Result<Box<dyn Accumulator>> 
     let parameters = fields.iter().map(|field| field.data_type().clone()).collect();
     let mut builder = AggregateExprBuilder::new(declaration.clone(), arguments.clone());
     if let Some(key) = call.order.first().filter(|_| declaration.supports_within_group_clause()) {
-        let options = arrow::compute::SortOptions { descending: key.descending, nulls_first: key.nulls_first };
-        builder = builder.order_by(vec![datafusion_physical_expr::PhysicalSortExpr::new(arguments[0].clone(), options)]);
+        let options =
+            arrow::compute::SortOptions { descending: key.descending, nulls_first: key.nulls_first };
+        builder = builder
+            .order_by(vec![datafusion_physical_expr::PhysicalSortExpr::new(arguments[0].clone(), options)]);
     }
     let function = builder.schema(Arc::new(Schema::new(fields))).alias(&call.function).build()?;
     let states = function.state_fields()?.iter().map(|field| field.data_type().clone()).collect();
@@ -82,7 +85,8 @@ impl Library {
         members.sort_unstable();
         for members in members.chunk_by(|left, right| left.0 == right.0) {
             let rows: UInt32Array = members.iter().map(|&(_, row)| row).collect();
-            let columns = columns.iter().map(|column| take(column, &rows, None)).collect::<Result<Vec<_>, _>>()?;
+            let columns =
+                columns.iter().map(|column| take(column, &rows, None)).collect::<Result<Vec<_>, _>>()?;
             self.with_group(members[0].0, |single| action(single, &columns))?;
         }
         Ok(())
@@ -94,7 +98,8 @@ fn converted(columns: &[ArrayRef], types: &[DataType]) -> Result<Vec<ArrayRef>> 
 }
 
 fn column_of(values: Vec<ScalarValue>, data_type: &DataType) -> Result<ArrayRef> {
-    let column = if values.is_empty() { new_empty_array(data_type) } else { ScalarValue::iter_to_array(values)? };
+    let column =
+        if values.is_empty() { new_empty_array(data_type) } else { ScalarValue::iter_to_array(values)? };
     cast(&column, &canonical_type(data_type))
 }
 
@@ -104,7 +109,9 @@ impl Accumulator for Library {
     }
 
     fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
-        self.feed(converted(inputs, &self.parameters)?, groups, filter, |single, rows| single.update_batch(rows))
+        self.feed(converted(inputs, &self.parameters)?, groups, filter, |single, rows| {
+            single.update_batch(rows)
+        })
     }
 
     fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
@@ -117,11 +124,16 @@ impl Accumulator for Library {
             let state = self.with_group(group, |single| single.state())?;
             columns.iter_mut().zip(state).for_each(|(column, value)| column.push(value));
         }
-        columns.into_iter().zip(&self.states).map(|(values, data_type)| column_of(values, data_type)).collect()
+        columns
+            .into_iter()
+            .zip(&self.states)
+            .map(|(values, data_type)| column_of(values, data_type))
+            .collect()
     }
 
     fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef> {
-        let values = groups.map(|group| self.with_group(group, |single| single.evaluate())).collect::<Result<_>>()?;
+        let values =
+            groups.map(|group| self.with_group(group, |single| single.evaluate())).collect::<Result<_>>()?;
         column_of(values, self.function.field().data_type())
     }
 

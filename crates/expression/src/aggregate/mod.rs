@@ -18,7 +18,7 @@ use std::ops::Range;
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
-use crossdock_plan::{type_name, AggregateCall, Expression};
+use crossdock_plan::{AggregateCall, Expression, type_name};
 use crossdock_protocol::{ErrorKind, Result};
 
 use self::collected::Collected;
@@ -87,7 +87,9 @@ fn streaming(call: &AggregateCall, types: &[DataType]) -> Result<Box<dyn Accumul
             Some(primitive) => Some(primitive),
             None => Some(best::extreme(argument, function == "max")?),
         },
-        ("bool_and" | "bool_or" | "bit_and" | "bit_or" | "bit_xor", Some(argument)) => fold::bitwise(function, argument),
+        ("bool_and" | "bool_or" | "bit_and" | "bit_or" | "bit_xor", Some(argument)) => {
+            fold::bitwise(function, argument)
+        }
         ("first_value" | "last_value" | "any_value", Some(_)) => Some(best::positional(call, types)?),
         _ => match moments::statistic(function) {
             Some(statistic) => Some(statistic),

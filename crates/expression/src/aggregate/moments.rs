@@ -103,12 +103,19 @@ impl Moments {
             _ if count == 0 => None,
             Statistic::Sum => return sum().map(Some),
             Statistic::Average => return Ok(Some(sum()? / count as f64)),
-            Statistic::Variance { sample: true, .. } | Statistic::Paired(Paired::Covariance { sample: true }) if count == 1 => None,
+            Statistic::Variance { sample: true, .. }
+            | Statistic::Paired(Paired::Covariance { sample: true })
+                if count == 1 =>
+            {
+                None
+            }
             Statistic::Variance { sample, root } => Some(exact().map_or(f64::NAN, |sums| {
                 let variance = (&Exact::from(count) * &sums[1] - &sums[0] * &sums[0]).over(&pairs(sample));
                 if root { variance.sqrt() } else { variance }
             })),
-            Statistic::Paired(statistic) => exact().map_or(Some(f64::NAN), |sums| paired(statistic, count, &sums)),
+            Statistic::Paired(statistic) => {
+                exact().map_or(Some(f64::NAN), |sums| paired(statistic, count, &sums))
+            }
         };
         if result.is_some_and(f64::is_infinite) { Err(out_of_range(&DataType::Float64)) } else { Ok(result) }
     }
@@ -152,7 +159,9 @@ impl Accumulator for Moments {
         for (sums, (left, right)) in self.sums.iter_mut().zip(TERMS) {
             let (sums, left) = (sums.as_mut_slice(), values(left));
             match right.map(values) {
-                None => for_each_row(groups, wanted.as_ref(), |row, group| grown += sums[group].add(left[row])),
+                None => {
+                    for_each_row(groups, wanted.as_ref(), |row, group| grown += sums[group].add(left[row]))
+                }
                 Some(right) => for_each_row(groups, wanted.as_ref(), |row, group| {
                     grown += sums[group].add_product(left[row], right[row]);
                 }),

@@ -8,9 +8,13 @@ use std::ops::Range;
 use std::slice;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Int64Array, IntervalMonthDayNanoArray, downcast_integer_array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, Decimal128Array, Int64Array, IntervalMonthDayNanoArray, downcast_integer_array,
+};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::datatypes::{DataType, Decimal128Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, i256};
+use arrow::datatypes::{
+    DataType, Decimal128Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, i256,
+};
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::count::Count;
@@ -72,7 +76,8 @@ impl Sum {
     fn wrapped_sums(&self, groups: Range<usize>) -> Decimal128Array {
         let seen = &self.seen[groups.clone()];
         let nulls = seen.contains(&false).then(|| NullBuffer::from(seen));
-        Decimal128Array::new(self.sums[groups].to_vec().into(), nulls).with_data_type(DataType::Decimal128(38, self.scale))
+        Decimal128Array::new(self.sums[groups].to_vec().into(), nulls)
+            .with_data_type(DataType::Decimal128(38, self.scale))
     }
 }
 
@@ -120,7 +125,9 @@ impl Accumulator for Sum {
     fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef> {
         let sums = self.wrapped_sums(groups.clone());
         let shape = Shape::of(sums.data_type())?;
-        if self.carries.range(groups).any(|(_, &carry)| carry != 0) || !sums.values().iter().all(|&sum| shape.holds(sum)) {
+        if self.carries.range(groups).any(|(_, &carry)| carry != 0)
+            || !sums.values().iter().all(|&sum| shape.holds(sum))
+        {
             return Err(out_of_range(sums.data_type()));
         }
         Ok(Arc::new(sums))
@@ -199,7 +206,8 @@ impl IntervalSum {
             return Some(IntervalMonthDayNano::new(months, days, nanoseconds.try_into().ok()?));
         }
         let count = self.count.counts[group];
-        let calendar = scale_interval(IntervalMonthDayNano::new(months, days, 0), |part| part / count as f64).ok()?;
+        let calendar =
+            scale_interval(IntervalMonthDayNano::new(months, days, 0), |part| part / count as f64).ok()?;
         let microseconds = scaled_quotient(i256::from_i128(nanoseconds), -3, count.into())?;
         calendar.checked_add(IntervalMonthDayNano::new(0, 0, (microseconds * 1000).try_into().ok()?))
     }
@@ -212,9 +220,12 @@ impl Accumulator for IntervalSum {
     }
 
     fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
-        let (intervals, wanted) = (inputs[0].as_primitive::<IntervalMonthDayNanoType>(), wanted_rows(&inputs[..1], filter));
+        let (intervals, wanted) =
+            (inputs[0].as_primitive::<IntervalMonthDayNanoType>(), wanted_rows(&inputs[..1], filter));
         for (index, part) in self.parts.iter_mut().enumerate() {
-            let pick = |value: &IntervalMonthDayNano| [value.months.into(), value.days.into(), value.nanoseconds][index];
+            let pick = |value: &IntervalMonthDayNano| {
+                [value.months.into(), value.days.into(), value.nanoseconds][index]
+            };
             part.add(&intervals.values().iter().map(pick).collect::<Vec<i64>>(), groups, wanted.as_ref());
         }
         self.count.update(inputs, groups, filter)

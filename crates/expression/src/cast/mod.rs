@@ -104,14 +104,19 @@ fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result
         }
         (Timestamp(_, None), Date32) => {
             let timestamps = array.as_primitive::<TimestampMicrosecondType>();
-            Arc::new(timestamps.unary::<_, Date32Type>(|timestamp| timestamp.div_euclid(DAY_MICROSECONDS) as i32))
+            Arc::new(
+                timestamps.unary::<_, Date32Type>(|timestamp| timestamp.div_euclid(DAY_MICROSECONDS) as i32),
+            )
         }
         (Time64(_), Interval(_)) => {
             let interval = |time: i64| IntervalMonthDayNano::new(0, 0, time.wrapping_mul(1000));
-            Arc::new(array.as_primitive::<Time64MicrosecondType>().unary::<_, IntervalMonthDayNanoType>(interval))
+            Arc::new(
+                array.as_primitive::<Time64MicrosecondType>().unary::<_, IntervalMonthDayNanoType>(interval),
+            )
         }
         (Interval(_), Time64(_)) => {
-            let time = |interval: IntervalMonthDayNano| (interval.nanoseconds / 1000).rem_euclid(DAY_MICROSECONDS);
+            let time =
+                |interval: IntervalMonthDayNano| (interval.nanoseconds / 1000).rem_euclid(DAY_MICROSECONDS);
             Arc::new(array.as_primitive::<IntervalMonthDayNanoType>().unary::<_, Time64MicrosecondType>(time))
         }
         _ => by_arrow(array, target, on_failure)?,

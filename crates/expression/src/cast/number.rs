@@ -24,7 +24,8 @@ pub(super) fn convert(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
         (Decimal128(..), _) => by_arrow(&rescale(array.as_primitive(), &Decimal128(38, 0))?)?,
         (Float32, Decimal128(..)) => {
             let (floats, shape) = (array.as_primitive::<Float32Type>(), Shape::of(target)?);
-            let decimals = floats.unary_opt::<_, Decimal128Type>(|value| parse_decimal(&format!("{value:e}"), shape));
+            let decimals =
+                floats.unary_opt::<_, Decimal128Type>(|value| parse_decimal(&format!("{value:e}"), shape));
             Arc::new(decimals.with_data_type(target.clone()))
         }
         (Float64, Decimal128(..)) => {
@@ -33,13 +34,16 @@ pub(super) fn convert(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
             Arc::new(decimals.with_data_type(target.clone()))
         }
         (Float64, Float32) => {
-            let narrow = |value: f64| Some(value as f32).filter(|narrow| narrow.is_finite() || !value.is_finite());
+            let narrow =
+                |value: f64| Some(value as f32).filter(|narrow| narrow.is_finite() || !value.is_finite());
             Arc::new(array.as_primitive::<Float64Type>().unary_opt::<_, Float32Type>(narrow))
         }
         (Float32, integer) if integer.is_integer() => {
             by_arrow(&array.as_primitive::<Float32Type>().unary::<_, Float32Type>(f32::round_ties_even))?
         }
-        (Float64, _) => by_arrow(&array.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even))?,
+        (Float64, _) => {
+            by_arrow(&array.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even))?
+        }
         (_, Decimal128(..)) => rescale(&integers_as_decimals(array)?, target)?,
         _ => by_arrow(array)?,
     })
@@ -63,7 +67,8 @@ fn integers_as_decimals(array: &dyn Array) -> Result<Decimal128Array> {
 fn rescale(decimals: &Decimal128Array, target: &DataType) -> Result<ArrayRef> {
     let (from, to) = (Shape::of(decimals.data_type())?, Shape::of(target)?);
     let bound = Shape { precision: (to.whole_digits() + from.scale).max(0), scale: from.scale };
-    let all_fit = || from.precision <= bound.precision || decimals.values().iter().all(|&value| bound.holds(value));
+    let all_fit =
+        || from.precision <= bound.precision || decimals.values().iter().all(|&value| bound.holds(value));
     let rescaled = match power_of_ten(to.scale - from.scale).filter(|_| all_fit()) {
         Some(1) => decimals.clone(),
         Some(factor) => decimals.unary(|value| value.wrapping_mul(factor)),
@@ -78,8 +83,8 @@ fn rescale(decimals: &Decimal128Array, target: &DataType) -> Result<ArrayRef> {
 #[inline]
 pub(crate) fn decimal_to_float(value: i128, scale: i32) -> f64 {
     const POWERS: [f64; 23] = [
-        1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16, 1e17, 1e18,
-        1e19, 1e20, 1e21, 1e22,
+        1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16, 1e17,
+        1e18, 1e19, 1e20, 1e21, 1e22,
     ];
     match POWERS.get(scale as usize) {
         // Both are exact, so the division rounds once.

@@ -14,7 +14,11 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use super::{OnFailure, by_arrow, convert};
 use crate::kernels::decimal::Shape;
 
-pub(super) fn from_text(text: &StringViewArray, target: &DataType, on_failure: OnFailure) -> Result<ArrayRef> {
+pub(super) fn from_text(
+    text: &StringViewArray,
+    target: &DataType,
+    on_failure: OnFailure,
+) -> Result<ArrayRef> {
     let trimmed = || text.iter().map(|text| text.map(str::trim_ascii));
     let parsed: ArrayRef = match target {
         DataType::Boolean => Arc::new(trimmed().map(|text| parse_boolean(text?)).collect::<BooleanArray>()),
@@ -32,7 +36,9 @@ pub(super) fn from_text(text: &StringViewArray, target: &DataType, on_failure: O
         DataType::Interval(_) => {
             Arc::new(trimmed().map(|text| parse_interval(text?)).collect::<IntervalMonthDayNanoArray>())
         }
-        DataType::BinaryView => Arc::new(text.iter().map(|text| parse_bytes(text?)).collect::<BinaryViewArray>()),
+        DataType::BinaryView => {
+            Arc::new(text.iter().map(|text| parse_bytes(text?)).collect::<BinaryViewArray>())
+        }
         DataType::List(_) => {
             let mut lists = ListBuilder::new(StringViewBuilder::new());
             trimmed().for_each(|text| lists.append_option(text.and_then(parse_list)));
@@ -52,7 +58,9 @@ fn invalid(text: &str, target: &DataType) -> Error {
     let name = type_name(target);
     let digits = text.trim_ascii().trim_start_matches(['+', '-']);
     let is_number = match target {
-        integer if integer.is_integer() => !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit()),
+        integer if integer.is_integer() => {
+            !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit())
+        }
         number if number.is_numeric() => text.trim_ascii().parse::<f64>().is_ok(),
         _ => false,
     };
@@ -77,7 +85,9 @@ fn parse_boolean(text: &str) -> Option<bool> {
 
 /// Infinity must be asked for by name, not reached by overflow.
 fn parse_float<T: std::str::FromStr + Copy>(text: &str, is_infinite: fn(T) -> bool) -> Option<T> {
-    text.parse().ok().filter(|&value| !is_infinite(value) || !text.contains(|letter: char| letter.is_ascii_digit()))
+    text.parse()
+        .ok()
+        .filter(|&value| !is_infinite(value) || !text.contains(|letter: char| letter.is_ascii_digit()))
 }
 
 pub(super) fn parse_decimal(text: &str, shape: Shape) -> Option<i128> {
@@ -103,7 +113,13 @@ pub(super) fn parse_decimal(text: &str, shape: Shape) -> Option<i128> {
 fn without_zone(text: &str) -> &str {
     let Some(time) = text.find(':') else { return text };
     let zone = text[time..].find(|letter: char| !letter.is_ascii_digit() && letter != ':' && letter != '.');
-    zone.map_or(text, |zone| if text[time + zone..].trim_ascii().starts_with(['+', '-', 'Z', 'U']) { &text[..time + zone] } else { text })
+    zone.map_or(text, |zone| {
+        if text[time + zone..].trim_ascii().starts_with(['+', '-', 'Z', 'U']) {
+            &text[..time + zone]
+        } else {
+            text
+        }
+    })
 }
 
 /// Quantities with units, then perhaps a time such as `04:05:06`, then perhaps `ago`.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringViewBuilder};
 use arrow::datatypes::{
-    DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType,
-    TimestampMicrosecondType,
+    DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    Time64MicrosecondType, TimestampMicrosecondType,
 };
 use arrow::temporal_conversions::timestamp_us_to_datetime;
 use crossdock_protocol::Result;
@@ -16,11 +16,15 @@ use crate::kernels::temporal::DAY_MICROSECONDS;
 
 pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
     match array.data_type() {
-        DataType::Float32 => each(array, |row, text| write_float(array.as_primitive::<Float32Type>().value(row), 6, text)),
-        DataType::Float64 => each(array, |row, text| write_float(array.as_primitive::<Float64Type>().value(row), 15, text)),
-        DataType::Time64(_) => {
-            each(array, |row, text| write_time(array.as_primitive::<Time64MicrosecondType>().value(row).unsigned_abs(), text))
+        DataType::Float32 => {
+            each(array, |row, text| write_float(array.as_primitive::<Float32Type>().value(row), 6, text))
         }
+        DataType::Float64 => {
+            each(array, |row, text| write_float(array.as_primitive::<Float64Type>().value(row), 15, text))
+        }
+        DataType::Time64(_) => each(array, |row, text| {
+            write_time(array.as_primitive::<Time64MicrosecondType>().value(row).unsigned_abs(), text)
+        }),
         DataType::Timestamp(_, zone) => each(array, |row, text| {
             let timestamp = array.as_primitive::<TimestampMicrosecondType>().value(row);
             let Some(moment) = timestamp_us_to_datetime(timestamp) else {
@@ -30,17 +34,22 @@ pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
             write_time(timestamp.rem_euclid(DAY_MICROSECONDS) as u64, text)?;
             text.write_str(if zone.is_some() { "+00" } else { "" })
         }),
-        DataType::Interval(_) => {
-            each(array, |row, text| write_interval(array.as_primitive::<IntervalMonthDayNanoType>().value(row), text))
+        DataType::Interval(_) => each(array, |row, text| {
+            write_interval(array.as_primitive::<IntervalMonthDayNanoType>().value(row), text)
+        }),
+        DataType::BinaryView => {
+            each(array, |row, text| write!(text, "\\x{}", hex::encode(array.as_binary_view().value(row))))
         }
-        DataType::BinaryView => each(array, |row, text| write!(text, "\\x{}", hex::encode(array.as_binary_view().value(row)))),
         DataType::List(element) => {
             let lists = array.as_list::<i32>();
             let elements = cast(lists.values(), &DataType::Utf8View)?;
-            let (elements, nested) = (elements.as_string_view(), matches!(element.data_type(), DataType::List(_)));
+            let (elements, nested) =
+                (elements.as_string_view(), matches!(element.data_type(), DataType::List(_)));
             each(array, |row, text| {
                 text.push('{');
-                for (position, index) in (lists.offsets()[row] as usize..lists.offsets()[row + 1] as usize).enumerate() {
+                for (position, index) in
+                    (lists.offsets()[row] as usize..lists.offsets()[row + 1] as usize).enumerate()
+                {
                     text.push_str(if position > 0 { "," } else { "" });
                     match elements.value(index) {
                         _ if elements.is_null(index) => text.push_str("NULL"),
@@ -77,8 +86,13 @@ where
         return text.write_str(if wide < 0.0 { "-Infinity" } else { "Infinity" });
     }
     let scientific = format!("{value:e}");
-    match scientific.split_once('e').and_then(|(digits, exponent)| Some((digits, exponent.parse::<i32>().ok()?))) {
-        Some((digits, exponent)) if !(-4..plain_digits).contains(&exponent) => write!(text, "{digits}e{exponent:+03}"),
+    match scientific
+        .split_once('e')
+        .and_then(|(digits, exponent)| Some((digits, exponent.parse::<i32>().ok()?)))
+    {
+        Some((digits, exponent)) if !(-4..plain_digits).contains(&exponent) => {
+            write!(text, "{digits}e{exponent:+03}")
+        }
         _ => write!(text, "{value}"),
     }
 }
@@ -95,7 +109,9 @@ fn write_time(microseconds: u64, text: &mut String) -> std::fmt::Result {
 
 fn write_interval(interval: IntervalMonthDayNano, text: &mut String) -> std::fmt::Result {
     let mut after_negative = false;
-    for (count, unit) in [(interval.months / 12, "year"), (interval.months % 12, "mon"), (interval.days, "day")] {
+    for (count, unit) in
+        [(interval.months / 12, "year"), (interval.months % 12, "mon"), (interval.days, "day")]
+    {
         if count != 0 {
             let sign = if after_negative && count > 0 { "+" } else { "" };
             write!(text, "{sign}{count} {unit}{} ", if count == 1 { "" } else { "s" })?;

@@ -16,7 +16,8 @@ use crate::cast::canonical_type;
 const AVERAGE_SCALE: i8 = 16;
 
 pub(super) fn all() -> impl Iterator<Item = AggregateUDF> {
-    let arities = [("sum", 1), ("avg", 1), ("median", 1), ("mode", 1), ("percentile_cont", 2), ("percentile_disc", 2)];
+    let arities =
+        [("sum", 1), ("avg", 1), ("median", 1), ("mode", 1), ("percentile_cont", 2), ("percentile_disc", 2)];
     arities.into_iter().map(|(name, arity)| {
         AggregateUDF::from(Declaration { name, signature: Signature::any(arity, Volatility::Immutable) })
     })

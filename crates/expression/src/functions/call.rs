@@ -29,13 +29,16 @@ impl Call {
         let unknown = || ErrorKind::UndefinedFunction.with(format!("function {name} does not exist"));
         let function = functions().scalar.get(name).ok_or_else(unknown)?.clone();
         let field = |argument: &Expression| Arc::new(Field::new("", argument.data_type.clone(), true));
-        let parameters = fields_with_udf(&arguments.iter().map(field).collect::<Vec<_>>(), function.as_ref())?;
+        let parameters =
+            fields_with_udf(&arguments.iter().map(field).collect::<Vec<_>>(), function.as_ref())?;
         let constants: Vec<_> = (arguments.iter().zip(&parameters))
             .map(|(argument, parameter)| argument.as_literal()?.cast_to(parameter.data_type()).ok())
             .collect();
         let constants: Vec<_> = constants.iter().map(Option::as_ref).collect();
-        let result = function
-            .return_field_from_args(ReturnFieldArgs { arg_fields: &parameters, scalar_arguments: &constants })?;
+        let result = function.return_field_from_args(ReturnFieldArgs {
+            arg_fields: &parameters,
+            scalar_arguments: &constants,
+        })?;
         Ok(Self { function, parameters, result, volatile })
     }
 

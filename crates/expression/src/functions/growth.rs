@@ -15,8 +15,10 @@ const ELEMENT_BYTES: i128 = 16;
 
 /// Zero for functions whose results are no larger than their arguments.
 pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<usize> {
-    let all_arguments = || arguments.iter().map(|argument| variable_bytes(argument, rows) as i128).sum::<i128>();
-    let total = |bytes: &dyn Fn(usize) -> i128| (0..rows).map(|row| bytes(row).clamp(0, 1 << 64)).sum::<i128>();
+    let all_arguments =
+        || arguments.iter().map(|argument| variable_bytes(argument, rows) as i128).sum::<i128>();
+    let total =
+        |bytes: &dyn Fn(usize) -> i128| (0..rows).map(|row| bytes(row).clamp(0, 1 << 64)).sum::<i128>();
     let bytes = match (function, arguments) {
         ("repeat", [text, count]) => {
             let count = numbers(count)?;
@@ -28,13 +30,16 @@ pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> 
             total(&|row| length(text, row) + count(row) * width(row))
         }
         ("replace", [text, from, to]) => total(&|row| match length(to, row) - length(from, row) {
-            growth @ 1.. => length(text, row) + growth * string(text, row).matches(string(from, row)).count() as i128,
+            growth @ 1.. => {
+                length(text, row) + growth * string(text, row).matches(string(from, row)).count() as i128
+            }
             _ => length(text, row),
         }),
         ("regexp_replace", [text, _, to, flags @ ..]) => total(&|row| {
             let everywhere = flags.iter().any(|flags| string(flags, row).contains('g'));
             let (matches, references) = (length(text, row) + 1, string(to, row).matches(['\\', '$']).count());
-            length(text, row) * (1 + references as i128) + length(to, row) * if everywhere { matches } else { 1 }
+            length(text, row) * (1 + references as i128)
+                + length(to, row) * if everywhere { matches } else { 1 }
         }),
         ("array_repeat", [element, count]) => {
             let count = numbers(count)?;
@@ -42,14 +47,17 @@ pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> 
         }
         ("array_resize", [_, count, fill @ ..]) => {
             let count = numbers(count)?;
-            total(&|row| (ELEMENT_BYTES + fill.iter().map(|fill| length(fill, row)).sum::<i128>()) * count(row))
+            total(&|row| {
+                (ELEMENT_BYTES + fill.iter().map(|fill| length(fill, row)).sum::<i128>()) * count(row)
+            })
         }
         ("range" | "generate_series", [stop]) => {
             let stop = numbers(stop)?;
             total(&|row| ELEMENT_BYTES * stop(row))
         }
         ("range" | "generate_series", [start, stop, step @ ..]) => {
-            let (start, stop, step) = (numbers(start)?, numbers(stop)?, step.first().map(numbers).transpose()?);
+            let (start, stop, step) =
+                (numbers(start)?, numbers(stop)?, step.first().map(numbers).transpose()?);
             let step = |row| step.as_ref().map_or(1, |step| step(row));
             total(&|row| ELEMENT_BYTES * (stop(row) - start(row)).checked_div(step(row)).unwrap_or(0))
         }
@@ -57,7 +65,9 @@ pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> 
             let between = |row| rest.iter().map(|text| length(text, row)).sum::<i128>();
             total(&|row| length(list, row) * 3 + length(list, row) * between(row))
         }
-        ("concat_ws", [separator, rest @ ..]) => all_arguments() + total(&|row| length(separator, row) * rest.len() as i128),
+        ("concat_ws", [separator, rest @ ..]) => {
+            all_arguments() + total(&|row| length(separator, row) * rest.len() as i128)
+        }
         ("string_to_array", [text, ..]) => total(&|row| length(text, row) * (1 + ELEMENT_BYTES)),
         ("encode" | "translate" | "quote_literal" | "quote_ident", _) => all_arguments() * 2,
         ("concat" | "format" | "overlay" | "make_array" | "struct" | "named_struct", _) => all_arguments(),
@@ -88,7 +98,8 @@ fn numbers(value: &Value) -> Result<impl Fn(usize) -> i128> {
             intervals.map(|interval| interval.map_or(0, interval_nanoseconds) / 1000).collect()
         }
         other => {
-            let array = if other.is_temporal() { try_cast(&value.array, &TIMESTAMP)? } else { value.array.clone() };
+            let array =
+                if other.is_temporal() { try_cast(&value.array, &TIMESTAMP)? } else { value.array.clone() };
             let integers = try_cast(&array, &DataType::Int64)?;
             integers.as_primitive::<Int64Type>().iter().map(|number| number.unwrap_or(0).into()).collect()
         }

@@ -26,7 +26,7 @@ pub fn functions() -> &'static Functions {
             register(&mut all.scalar, function.name(), function.aliases(), &function);
         }
         let library = datafusion_functions_aggregate::all_default_aggregate_functions().into_iter();
-for function in library.chain(aggregates::all().map(Arc::new)) {
+        for function in library.chain(aggregates::all().map(Arc::new)) {
             register(&mut all.aggregate, function.name(), function.aliases(), &function);
         }
         for function in datafusion_functions_window::all_default_window_functions() {

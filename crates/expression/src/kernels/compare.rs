@@ -42,10 +42,14 @@ fn float_equal(left: f64, right: f64) -> bool {
 fn equal(pair: Pair) -> Result<BooleanBuffer> {
     let Pair { left, right } = pair;
     Ok(match left.data_type() {
-        DataType::Float64 => test(pair, left.values::<Float64Type>()?, right.values::<Float64Type>()?, float_equal),
-        DataType::Float32 => test(pair, left.values::<Float32Type>()?, right.values::<Float32Type>()?, |left, right| {
-            float_equal(left.into(), right.into())
-        }),
+        DataType::Float64 => {
+            test(pair, left.values::<Float64Type>()?, right.values::<Float64Type>()?, float_equal)
+        }
+        DataType::Float32 => {
+            test(pair, left.values::<Float32Type>()?, right.values::<Float32Type>()?, |left, right| {
+                float_equal(left.into(), right.into())
+            })
+        }
         DataType::Utf8View if right.constant && right.array.as_string_view().value(0).len() <= 12 => {
             // A short string is its own view, so no string needs to be looked at.
             let (left, right) = (left.array.as_string_view(), right.array.as_string_view());
@@ -60,10 +64,14 @@ fn equal(pair: Pair) -> Result<BooleanBuffer> {
 fn less(pair: Pair) -> Result<BooleanBuffer> {
     let Pair { left, right } = pair;
     Ok(match left.data_type() {
-        DataType::Float64 => test(pair, left.values::<Float64Type>()?, right.values::<Float64Type>()?, float_less),
-        DataType::Float32 => test(pair, left.values::<Float32Type>()?, right.values::<Float32Type>()?, |left, right| {
-            float_less(left.into(), right.into())
-        }),
+        DataType::Float64 => {
+            test(pair, left.values::<Float64Type>()?, right.values::<Float64Type>()?, float_less)
+        }
+        DataType::Float32 => {
+            test(pair, left.values::<Float32Type>()?, right.values::<Float32Type>()?, |left, right| {
+                float_less(left.into(), right.into())
+            })
+        }
         DataType::Interval(_) => intervals(pair, |left, right| left < right)?,
         nested if nested.is_nested() => by_comparator(pair, std::cmp::Ordering::Less)?,
         _ => cmp::lt(left, right)?.into_parts().0,
@@ -77,16 +85,23 @@ fn intervals(pair: Pair, holds: impl Fn(i128, i128) -> bool) -> Result<BooleanBu
 }
 
 fn by_comparator(pair: Pair, wanted: std::cmp::Ordering) -> Result<BooleanBuffer> {
-    let (left, right) = (crossdock_keys::normalize(&pair.left.array), crossdock_keys::normalize(&pair.right.array));
+    let (left, right) =
+        (crossdock_keys::normalize(&pair.left.array), crossdock_keys::normalize(&pair.right.array));
     let order = make_comparator(&left, &right, SortOptions { descending: false, nulls_first: false })?;
-    Ok(BooleanBuffer::collect_bool(pair.rows(), |row| order(pair.left.index(row), pair.right.index(row)) == wanted))
+    Ok(BooleanBuffer::collect_bool(pair.rows(), |row| {
+        order(pair.left.index(row), pair.right.index(row)) == wanted
+    }))
 }
 
 #[inline]
 fn test<T: Copy>(pair: Pair, left: &[T], right: &[T], holds: impl Fn(T, T) -> bool) -> BooleanBuffer {
     let words: Vec<u64> = match (pair.left.constant, pair.right.constant) {
-        (true, false) => right.chunks(64).map(|chunk| pack(chunk.iter().map(|&right| holds(left[0], right)))).collect(),
-        (false, true) => left.chunks(64).map(|chunk| pack(chunk.iter().map(|&left| holds(left, right[0])))).collect(),
+        (true, false) => {
+            right.chunks(64).map(|chunk| pack(chunk.iter().map(|&right| holds(left[0], right)))).collect()
+        }
+        (false, true) => {
+            left.chunks(64).map(|chunk| pack(chunk.iter().map(|&left| holds(left, right[0])))).collect()
+        }
         _ => (left.chunks(64).zip(right.chunks(64)))
             .map(|(left, right)| pack(left.iter().zip(right).map(|(&left, &right)| holds(left, right))))
             .collect(),

@@ -34,7 +34,9 @@ pub struct Shape {
 impl Shape {
     pub fn of(data_type: &DataType) -> Result<Self> {
         match *data_type {
-            DataType::Decimal128(precision, scale) => Ok(Self { precision: precision.into(), scale: scale.into() }),
+            DataType::Decimal128(precision, scale) => {
+                Ok(Self { precision: precision.into(), scale: scale.into() })
+            }
             _ => Err(ErrorKind::Internal.with(format!("{data_type} is not a decimal"))),
         }
     }
@@ -80,7 +82,8 @@ pub fn rounded_quotient(numerator: i128, denominator: i128) -> Option<i128> {
 }
 
 pub fn arithmetic(operator: BinaryOperator, pair: Pair, result_type: &DataType) -> Result<ArrayRef> {
-    let shapes = [Shape::of(pair.left.data_type())?, Shape::of(pair.right.data_type())?, Shape::of(result_type)?];
+    let shapes =
+        [Shape::of(pair.left.data_type())?, Shape::of(pair.right.data_type())?, Shape::of(result_type)?];
     let results = match without_rounding(operator, pair, shapes)? {
         Some(results) => results,
         None => pair.try_map::<Decimal128Type, Decimal128Type, Decimal128Type>(|left, right| {
@@ -95,9 +98,15 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result_type: &DataType) 
 }
 
 /// The usual case: no digits are dropped, and the types or the values show that none overflow.
-fn without_rounding(operator: BinaryOperator, pair: Pair, shapes: [Shape; 3]) -> Result<Option<Decimal128Array>> {
+fn without_rounding(
+    operator: BinaryOperator,
+    pair: Pair,
+    shapes: [Shape; 3],
+) -> Result<Option<Decimal128Array>> {
     let [left, right, result] = shapes;
-    let factor = |operand: Shape| power_of_ten(result.scale - operand.scale).and_then(|power| i64::try_from(power).ok());
+    let factor = |operand: Shape| {
+        power_of_ten(result.scale - operand.scale).and_then(|power| i64::try_from(power).ok())
+    };
     let sign = if operator == Subtract { -1 } else { 1 };
     match (operator, factor(left), factor(right)) {
         (Add | Subtract, Some(1), Some(1)) if left.precision.max(right.precision) < result.precision => {
@@ -117,7 +126,11 @@ fn without_rounding(operator: BinaryOperator, pair: Pair, shapes: [Shape; 3]) ->
 }
 
 /// Gives up unless every operand fits in 64 bits and every result in its precision.
-fn on_64_bits(pair: Pair, result: Shape, kernel: impl Fn(i128, i128) -> i128) -> Result<Option<Decimal128Array>> {
+fn on_64_bits(
+    pair: Pair,
+    result: Shape,
+    kernel: impl Fn(i128, i128) -> i128,
+) -> Result<Option<Decimal128Array>> {
     let mut fits = true;
     let results = pair.map_all::<Decimal128Type>(|left, right| {
         let (narrow_left, narrow_right) = (i128::from(left as i64), i128::from(right as i64));

@@ -22,7 +22,7 @@ impl ValueSet {
     /// `None` for types whose equality is not that of their bytes.
     pub fn new(data_type: &DataType, constants: &[&ScalarValue]) -> Result<Option<Self>> {
         let is_plain = data_type.is_primitive() && !matches!(data_type, DataType::Interval(_));
- if !is_plain && *data_type != DataType::Utf8View {
+        if !is_plain && *data_type != DataType::Utf8View {
             return Ok(None);
         }
         let mut set = Self { words: HashSet::new(), long_strings: HashSet::new(), has_null: false };

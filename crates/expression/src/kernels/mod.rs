@@ -14,7 +14,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::kernels::{boolean, numeric};
 use arrow::datatypes::DataType;
-use crossdock_plan::{type_name, BinaryOperator, UnaryOperator};
+use crossdock_plan::{BinaryOperator, UnaryOperator, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use crate::cast::cast;
@@ -47,7 +47,10 @@ impl Room {
     /// A column of `value`. A repeated string is not copied here, but will be by whoever stores it.
     pub fn broadcast(&self, value: Value, rows: usize) -> Result<ArrayRef> {
         if value.constant {
-            self.take(text::variable_bytes(&value, rows).saturating_sub(text::variable_bytes(&value, 1)), "a constant")?;
+            self.take(
+                text::variable_bytes(&value, rows).saturating_sub(text::variable_bytes(&value, 1)),
+                "a constant",
+            )?;
         }
         value.into_array(rows)
     }
@@ -71,7 +74,9 @@ pub(crate) fn unary(operator: UnaryOperator, array: &ArrayRef) -> Result<ArrayRe
         UnaryOperator::IsNull => Arc::new(boolean::is_null(array)?),
         UnaryOperator::IsNotNull => Arc::new(boolean::is_not_null(array)?),
         UnaryOperator::Negate if array.data_type().is_null() => array.clone(),
-        UnaryOperator::Negate => numeric::neg(array).map_err(|error| arithmetic::reword(error, array.data_type()))?,
+        UnaryOperator::Negate => {
+            numeric::neg(array).map_err(|error| arithmetic::reword(error, array.data_type()))?
+        }
     })
 }
 
@@ -89,7 +94,10 @@ pub(crate) fn binary(
         IsDistinctFrom | IsNotDistinctFrom => {
             let equal = binary(Equal, left, right, result, room)?.rows_that_are(true, pair.rows());
             let same = &equal | &!&(&left.valid(pair.rows()) | &right.valid(pair.rows()));
-            Arc::new(arrow::array::BooleanArray::new(if operator == IsDistinctFrom { !&same } else { same }, None))
+            Arc::new(arrow::array::BooleanArray::new(
+                if operator == IsDistinctFrom { !&same } else { same },
+                None,
+            ))
         }
         _ if is_null(left) || is_null(right) => return Ok(Value::null(result)),
         Equal | NotEqual | Less | LessOrEqual | Greater | GreaterOrEqual => {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{
-    DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
-    Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
+    DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    IntervalUnit, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
 use crossdock_plan::BinaryOperator::{self, *};
 use crossdock_protocol::Result;
@@ -27,7 +27,11 @@ pub fn interval_nanoseconds(interval: IntervalMonthDayNano) -> i128 {
 
 /// Whole days, and the rest.
 pub fn interval_of_microseconds(microseconds: i64) -> IntervalMonthDayNano {
-    IntervalMonthDayNano::new(0, (microseconds / DAY_MICROSECONDS) as i32, microseconds % DAY_MICROSECONDS * 1000)
+    IntervalMonthDayNano::new(
+        0,
+        (microseconds / DAY_MICROSECONDS) as i32,
+        microseconds % DAY_MICROSECONDS * 1000,
+    )
 }
 
 pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Result<ArrayRef> {
@@ -38,30 +42,36 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Re
     let sign = if operator == Subtract { -1 } else { 1 };
     let overflow = || out_of_range(result);
     Ok(match (left.data_type(), operator, right.data_type()) {
-        (Interval(_) | Time64(_), Add, Date32) | (Interval(_), Add, Timestamp(..) | Time64(_)) => with(right, left)?,
+        (Interval(_) | Time64(_), Add, Date32) | (Interval(_), Add, Timestamp(..) | Time64(_)) => {
+            with(right, left)?
+        }
         (number, Add | Multiply, _) if number.is_numeric() => with(right, left)?,
-        (Interval(_), Multiply | Divide, Float64) => Arc::new(
-            pair.try_map::<IntervalMonthDayNanoType, Float64Type, IntervalMonthDayNanoType>(|interval, number| {
-                match operator {
+        (Interval(_), Multiply | Divide, Float64) => {
+            Arc::new(pair.try_map::<IntervalMonthDayNanoType, Float64Type, IntervalMonthDayNanoType>(
+                |interval, number| match operator {
                     Multiply => scale_interval(interval, |part| part * number),
                     _ if number == 0.0 => Err(division_by_zero()),
                     _ => scale_interval(interval, |part| part / number),
-                }
-            })?,
-        ),
+                },
+            )?)
+        }
         (Interval(_), Multiply | Divide, number) if number.is_numeric() => with(left, &to(right, &Float64)?)?,
         (Date32, Subtract, Date32) => {
             let days = pair.try_map::<Date32Type, Date32Type, Int64Type>(|left, right| {
                 Ok(i64::from(left) - i64::from(right))
             })?;
             match result {
-                Interval(_) => Arc::new(days.unary::<_, IntervalMonthDayNanoType>(|days| IntervalMonthDayNano::new(0, days as i32, 0))),
+                Interval(_) => Arc::new(days.unary::<_, IntervalMonthDayNanoType>(|days| {
+                    IntervalMonthDayNano::new(0, days as i32, 0)
+                })),
                 _ => Arc::new(days),
             }
         }
-        (Date32, Add | Subtract, Int64) => Arc::new(pair.try_map::<Date32Type, Int64Type, Date32Type>(|date, days| {
-            i32::try_from(i128::from(date) + i128::from(sign) * i128::from(days)).map_err(|_| overflow())
-        })?),
+        (Date32, Add | Subtract, Int64) => {
+            Arc::new(pair.try_map::<Date32Type, Int64Type, Date32Type>(|date, days| {
+                i32::try_from(i128::from(date) + i128::from(sign) * i128::from(days)).map_err(|_| overflow())
+            })?)
+        }
         (Date32, Add | Subtract, number) if number.is_integer() => with(left, &to(right, &Int64)?)?,
         (Date32, Add, Time64(_)) => with(left, &to(right, &INTERVAL)?)?,
         (Date32, Add | Subtract, Interval(_)) if *result != Date32 => with(&to(left, &TIMESTAMP)?, right)?,
@@ -82,11 +92,13 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Re
             )?,
         ),
         (Time64(_), Subtract, Time64(_)) => with(&to(left, &INTERVAL)?, &to(right, &INTERVAL)?)?,
-        (Time64(_), Add | Subtract, Interval(_)) => Arc::new(
-            pair.try_map::<Time64MicrosecondType, IntervalMonthDayNanoType, Time64MicrosecondType>(
-                |time, interval| Ok((time + sign * (interval.nanoseconds / 1000)).rem_euclid(DAY_MICROSECONDS)),
-            )?,
-        ),
+        (Time64(_), Add | Subtract, Interval(_)) => {
+            Arc::new(pair.try_map::<Time64MicrosecondType, IntervalMonthDayNanoType, Time64MicrosecondType>(
+                |time, interval| {
+                    Ok((time + sign * (interval.nanoseconds / 1000)).rem_euclid(DAY_MICROSECONDS))
+                },
+            )?)
+        }
         _ => arithmetic::integers(operator, pair).map_err(|error| arithmetic::reword(error, result))?,
     })
 }
@@ -97,12 +109,16 @@ fn has_no_months(intervals: &Value) -> bool {
 }
 
 /// Scales each part. A fraction of a month becomes days, and a fraction of a day becomes time.
-pub fn scale_interval(interval: IntervalMonthDayNano, scale: impl Fn(f64) -> f64) -> Result<IntervalMonthDayNano> {
+pub fn scale_interval(
+    interval: IntervalMonthDayNano,
+    scale: impl Fn(f64) -> f64,
+) -> Result<IntervalMonthDayNano> {
     let (months, days) = (scale(interval.months.into()), scale(interval.days.into()));
     let spilled_days = (months.fract() * 30.0 * 1e6).round() / 1e6;
     let spilled_time = ((days.fract() + spilled_days.fract()) * DAY_MICROSECONDS as f64).round();
     let days = days.trunc() + spilled_days.trunc() + (spilled_time / DAY_MICROSECONDS as f64).trunc();
-    let microseconds = (scale((interval.nanoseconds / 1000) as f64) + spilled_time % DAY_MICROSECONDS as f64).round_ties_even();
+    let microseconds = (scale((interval.nanoseconds / 1000) as f64) + spilled_time % DAY_MICROSECONDS as f64)
+        .round_ties_even();
     let limit = f64::from(i32::MAX);
     if months.abs() <= limit && days.abs() <= limit && microseconds.abs() < (i64::MAX / 1000) as f64 {
         return Ok(IntervalMonthDayNano::new(months as i32, days as i32, microseconds as i64 * 1000));

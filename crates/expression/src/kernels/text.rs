@@ -21,7 +21,8 @@ pub fn variable_bytes(value: &Value, rows: usize) -> usize {
             let lists = value.array.as_list::<i32>();
             let (start, end) = (lists.offsets()[0] as usize, lists.offsets()[lists.len()] as usize);
             let elements = Value::column(lists.values().slice(start, end - start));
-            (end - start) * elements.data_type().primitive_width().unwrap_or(16) + variable_bytes(&elements, 0)
+            (end - start) * elements.data_type().primitive_width().unwrap_or(16)
+                + variable_bytes(&elements, 0)
         }
         DataType::Struct(_) => {
             let fields = value.array.as_struct().columns().iter();
@@ -37,16 +38,26 @@ pub fn concatenate(pair: Pair, result: &DataType, room: &Room) -> Result<ArrayRe
     let right = pair.right.map(|array| cast(array, result))?;
     room.take(variable_bytes(&left, pair.rows()) + variable_bytes(&right, pair.rows()), "concatenation")?;
     match result {
-        DataType::BinaryView => join(pair, left.array.as_binary_view(), right.array.as_binary_view(), |left, right, joined: &mut Vec<u8>| {
-            joined.clear();
-            joined.extend_from_slice(left);
-            joined.extend_from_slice(right);
-        }),
-        _ => join(pair, left.array.as_string_view(), right.array.as_string_view(), |left, right, joined: &mut String| {
-            joined.clear();
-            joined.push_str(left);
-            joined.push_str(right);
-        }),
+        DataType::BinaryView => join(
+            pair,
+            left.array.as_binary_view(),
+            right.array.as_binary_view(),
+            |left, right, joined: &mut Vec<u8>| {
+                joined.clear();
+                joined.extend_from_slice(left);
+                joined.extend_from_slice(right);
+            },
+        ),
+        _ => join(
+            pair,
+            left.array.as_string_view(),
+            right.array.as_string_view(),
+            |left, right, joined: &mut String| {
+                joined.clear();
+                joined.push_str(left);
+                joined.push_str(right);
+            },
+        ),
     }
 }
 
@@ -72,6 +83,7 @@ fn join<T: ByteViewType, Joined: Default + AsRef<T::Native>>(
 pub fn like(text: &Value, pattern: &Value, ignore_case: bool) -> Result<Value> {
     let text = text.map(|array| cast(array, &DataType::Utf8View))?;
     let pattern = pattern.map(|array| cast(array, &DataType::Utf8View))?;
-    let matches = if ignore_case { comparison::ilike(&text, &pattern)? } else { comparison::like(&text, &pattern)? };
+    let matches =
+        if ignore_case { comparison::ilike(&text, &pattern)? } else { comparison::like(&text, &pattern)? };
     Ok(Value { array: Arc::new(matches), constant: text.constant && pattern.constant })
 }

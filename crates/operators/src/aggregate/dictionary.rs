@@ -28,7 +28,8 @@ impl Dictionary {
     #[inline]
     pub fn number(&mut self, string: &[u8]) -> usize {
         let (hash, bytes) = (self.hasher.hash_one(string) as u32, &mut self.bytes);
-        let matches = |entry: &Entry| entry.hash == hash && bytes[entry.start..][..entry.length as usize] == *string;
+        let matches =
+            |entry: &Entry| entry.hash == hash && bytes[entry.start..][..entry.length as usize] == *string;
         let entry = self.entries.entry(widen(hash), matches, |entry| widen(entry.hash));
         let add = || {
             bytes.extend_from_slice(string);
@@ -43,6 +44,7 @@ impl Dictionary {
 
     /// Includes the room that each part needs to double into.
     pub fn memory_bytes(&self) -> usize {
-        self.bytes.capacity().max(2 * self.bytes.len()) + self.entries.allocation_size().max(3 * size_of::<Entry>() * self.entries.len())
+        self.bytes.capacity().max(2 * self.bytes.len())
+            + self.entries.allocation_size().max(3 * size_of::<Entry>() * self.entries.len())
     }
 }

@@ -59,7 +59,16 @@ impl Groups {
         }
         let (state_schema, memory) = (schema_of(types), resources.reservation("aggregation"));
         let row_groups = Vec::new();
-        Ok(Self { table, accumulators, state_widths, state_schema, capacity: 0, empty_group_bytes, memory, row_groups })
+        Ok(Self {
+            table,
+            accumulators,
+            state_widths,
+            state_schema,
+            capacity: 0,
+            empty_group_bytes,
+            memory,
+            row_groups,
+        })
     }
 
     pub fn len(&self) -> usize {
@@ -86,8 +95,10 @@ impl Groups {
             return Ok(rows);
         }
         // A quarter is left for states that grow, and for arrays that are copied as they do.
-        let affordable = self.capacity + (self.memory.available() / 4 * 3).saturating_sub(held) / self.empty_group_bytes;
-        let capacity = (len + rows).max(2 * self.capacity).min(affordable).clamp(FEWEST_GROUPS, KeyTable::MOST_GROUPS);
+        let affordable =
+            self.capacity + (self.memory.available() / 4 * 3).saturating_sub(held) / self.empty_group_bytes;
+        let capacity =
+            (len + rows).max(2 * self.capacity).min(affordable).clamp(FEWEST_GROUPS, KeyTable::MOST_GROUPS);
         if capacity > self.capacity + self.capacity / 8 {
             self.memory.resize(held + (capacity - self.capacity) * self.empty_group_bytes)?;
             self.capacity = capacity;
@@ -150,20 +161,32 @@ impl Groups {
     }
 
     /// The next batch of groups, from `position` on. After the last it forgets them all.
-    pub fn emit(&mut self, position: &mut usize, form: Form, schema: &SchemaRef) -> Result<Option<RecordBatch>> {
+    pub fn emit(
+        &mut self,
+        position: &mut usize,
+        form: Form,
+        schema: &SchemaRef,
+    ) -> Result<Option<RecordBatch>> {
         let len = self.len();
         if *position == len {
             self.clear();
             return Ok(None);
         }
-        let used_bytes = self.memory_bytes().saturating_sub(self.capacity.saturating_sub(len) * self.empty_group_bytes);
+        let used_bytes =
+            self.memory_bytes().saturating_sub(self.capacity.saturating_sub(len) * self.empty_group_bytes);
         let groups = *position..len.min(*position + rows_within(BATCH_BYTES, used_bytes, len));
         *position = groups.end;
         let keys = self.table.as_ref().map_or(Ok(Vec::new()), |table| table.keys(groups.clone()))?;
         self.batch(keys, groups, form, schema).map(Some)
     }
 
-    fn batch(&mut self, mut columns: Vec<ArrayRef>, groups: Range<usize>, form: Form, schema: &SchemaRef) -> Result<RecordBatch> {
+    fn batch(
+        &mut self,
+        mut columns: Vec<ArrayRef>,
+        groups: Range<usize>,
+        form: Form,
+        schema: &SchemaRef,
+    ) -> Result<RecordBatch> {
         for accumulator in &mut self.accumulators {
             match form {
                 Form::States => columns.extend(accumulator.states(groups.clone())?),

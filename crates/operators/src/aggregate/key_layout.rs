@@ -6,7 +6,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayData, ArrayRef, AsArray, BinaryViewArray, BinaryViewBuilder, BooleanArray, make_array, new_null_array};
+use arrow::array::{
+    Array, ArrayData, ArrayRef, AsArray, BinaryViewArray, BinaryViewBuilder, BooleanArray, make_array,
+    new_null_array,
+};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::row::{RowConverter, SortField};
@@ -111,7 +114,9 @@ impl KeyLayout {
                     }
                 }
                 Kind::String => match column.as_string_view_opt() {
-                    Some(text) => put_strings(rows, &text.clone().to_binary_view(), place, &mut self.dictionary),
+                    Some(text) => {
+                        put_strings(rows, &text.clone().to_binary_view(), place, &mut self.dictionary)
+                    }
                     None => put_strings(rows, column.as_binary_view(), place, &mut self.dictionary),
                 },
                 Kind::Nested(converter) => {
@@ -136,27 +141,37 @@ impl KeyLayout {
     fn unpack_field(&self, field: &Field, keys: &[u64]) -> Result<ArrayRef> {
         let (rows, word) = (keys.chunks_exact(self.words), field.value.word);
         let read = |place: Place| rows.clone().map(move |key| key[place.word] >> place.shift);
-        let nulls = || Some(read(field.null).map(|bits| bits & 1 == 0).collect::<NullBuffer>()).filter(|nulls| nulls.null_count() > 0);
+        let nulls = || {
+            Some(read(field.null).map(|bits| bits & 1 == 0).collect::<NullBuffer>())
+                .filter(|nulls| nulls.null_count() > 0)
+        };
         let values: Buffer = match &field.kind {
             Kind::AlwaysNull => return Ok(new_null_array(&field.data_type, rows.len())),
             Kind::Boolean => {
                 let bits: BooleanBuffer = read(field.value).map(|bits| bits & 1 == 1).collect();
                 return Ok(Arc::new(BooleanArray::new(bits, nulls())));
             }
-            Kind::String if field.data_type.is_string() => return Ok(Arc::new(self.strings(keys, word).to_string_view()?)),
+            Kind::String if field.data_type.is_string() => {
+                return Ok(Arc::new(self.strings(keys, word).to_string_view()?));
+            }
             Kind::String => return Ok(Arc::new(self.strings(keys, word))),
             Kind::Nested(converter) => {
                 let (strings, parser) = (self.strings(keys, word), converter.parser());
-                return Ok(converter.convert_rows(strings.iter().flatten().map(|bytes| parser.parse(bytes)))?.swap_remove(0));
+                return Ok(converter
+                    .convert_rows(strings.iter().flatten().map(|bytes| parser.parse(bytes)))?
+                    .swap_remove(0));
             }
             Kind::Fixed(1) => read(field.value).map(|bits| bits as u8).collect(),
             Kind::Fixed(2) => read(field.value).map(|bits| bits as u16).collect(),
             Kind::Fixed(4) => read(field.value).map(|bits| bits as u32).collect(),
             Kind::Fixed(8) => read(field.value).collect(),
             Kind::NarrowDecimal => read(field.value).map(|bits| i128::from(bits as i64)).collect(),
-            Kind::Fixed(_) => rows.clone().map(|key| u128::from(key[word]) | u128::from(key[word + 1]) << 64).collect(),
+            Kind::Fixed(_) => {
+                rows.clone().map(|key| u128::from(key[word]) | u128::from(key[word + 1]) << 64).collect()
+            }
         };
-        let data = ArrayData::builder(field.data_type.clone()).len(rows.len()).add_buffer(values).nulls(nulls());
+        let data =
+            ArrayData::builder(field.data_type.clone()).len(rows.len()).add_buffer(values).nulls(nulls());
         Ok(make_array(data.build()?))
     }
 
@@ -166,8 +181,12 @@ impl KeyLayout {
             let view = u128::from(key[word]) | u128::from(key[word + 1]) << 64;
             match key[word] as u32 {
                 u32::MAX => builder.append_null(),
-                length @ ..=LONGEST_INLINE_STRING => builder.append_value(&view.to_le_bytes()[4..][..length as usize]),
-                length => builder.append_value(self.dictionary.string(key[word + 1] as usize, length as usize)),
+                length @ ..=LONGEST_INLINE_STRING => {
+                    builder.append_value(&view.to_le_bytes()[4..][..length as usize])
+                }
+                length => {
+                    builder.append_value(self.dictionary.string(key[word + 1] as usize, length as usize))
+                }
             }
         }
         builder.finish()

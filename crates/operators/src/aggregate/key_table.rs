@@ -64,7 +64,9 @@ impl KeyTable {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        size_of::<u64>() * self.keys.capacity() + size_of_val(&self.slots[..]) + self.layout.dictionary.memory_bytes()
+        size_of::<u64>() * self.keys.capacity()
+            + size_of_val(&self.slots[..])
+            + self.layout.dictionary.memory_bytes()
     }
 
     /// Makes room for `groups` in all.

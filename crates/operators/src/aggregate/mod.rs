@@ -22,7 +22,12 @@ use self::input::Input;
 use self::partial::Partial;
 use crate::pipeline::stream;
 
-pub(crate) fn open(rows: Batches, plan: &Aggregate, schema: SchemaRef, resources: &Resources) -> Result<Batches> {
+pub(crate) fn open(
+    rows: Batches,
+    plan: &Aggregate,
+    schema: SchemaRef,
+    resources: &Resources,
+) -> Result<Batches> {
     let groups = Groups::new(plan, resources)?;
     let input = match plan.phase {
         AggregatePhase::Final => Input::states(rows, plan.keys.clone(), groups.state_widths()),

@@ -67,7 +67,10 @@ impl Partial {
             self.input.put_back(&chunk, added);
             rows += added;
             let groups = self.groups.len();
-            if added == 0 || !self.groups.fit() || (groups >= GROUPS_TO_JUDGE && groups * 100 > rows * POOR_PERCENT) {
+            if added == 0
+                || !self.groups.fit()
+                || (groups >= GROUPS_TO_JUDGE && groups * 100 > rows * POOR_PERCENT)
+            {
                 return Ok(rows);
             }
         }
