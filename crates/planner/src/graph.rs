@@ -10,7 +10,10 @@ use crate::division::divide;
 use crate::estimate::row_bytes;
 use crate::flow::Flow;
 use crate::leaf::{Leaf, Series, StageOutput};
+use crate::narrowing::narrow;
 use crate::{ClusterShape, Stage};
+
+const STAGES_MAX: u32 = 2000;
 
 pub struct StageGraph {
     id: QueryId,
@@ -35,10 +38,11 @@ impl StageGraph {
     /// `files` holds the pruned splits of each scan.
     pub fn new(
         id: QueryId,
-        query: Query,
+        mut query: Query,
         mut files: HashMap<SourceId, Vec<FileSplit>>,
         shape: ClusterShape,
     ) -> Self {
+        query.shared.iter_mut().chain([&mut query.root]).for_each(narrow);
         let leaves = query.scans().filter_map(|scan| {
             let types: Vec<_> = scan.columns.iter().map(|column| column.data_type.clone()).collect();
             let splits = files.remove(&scan.source)?.into();
@@ -62,6 +66,9 @@ impl StageGraph {
     /// The stages that can start now. Call it first, and again after each [`Self::finish`].
     pub fn advance(&mut self) -> Result<Vec<Arc<Stage>>> {
         let Some(mut root) = self.root.take() else { return Ok(Vec::new()) };
+        if self.stage_count > STAGES_MAX {
+            return Err(ErrorKind::TooComplex.with(format!("the query needs more than {STAGES_MAX} stages")));
+        }
         match self.place(&mut root) {
             Some(flow) => {
                 let stage = Stage { is_result: true, ..self.stage(root, flow, Partitioning::Whole) };
@@ -83,7 +90,6 @@ impl StageGraph {
         let decoded_bytes = total(|manifest| manifest.decoded_bytes);
         let mut output = StageOutput {
             size: stage.size.corrected(total(Manifest::rows), decoded_bytes, &stage.fragment.types()),
-            encoded_bytes: total(Manifest::bytes),
             manifests,
             ..empty_output(&stage, decoded_bytes)
         };
@@ -228,7 +234,6 @@ fn empty_output(stage: &Stage, decoded_bytes: u64) -> StageOutput {
         manifests: Vec::new(),
         size: stage.size,
         decoded_bytes,
-        encoded_bytes: 0,
         partition_bytes: Vec::new(),
     }
 }

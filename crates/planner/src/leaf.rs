@@ -39,7 +39,7 @@ impl Leaf {
                 (0..series.parts()).map(|part| series.slice(part..part + 1).bytes()).collect()
             }
             Self::Output(output) => {
-                output.segments().map(|segment| output.decoded(segment.size().bytes)).collect()
+                output.segments().map(|segment| output.work_in(segment.size().rows)).collect()
             }
         }
     }
@@ -94,7 +94,6 @@ pub(crate) struct StageOutput {
     pub manifests: Vec<Arc<Manifest>>,
     pub size: Estimate,
     pub decoded_bytes: u64,
-    pub encoded_bytes: u64,
     /// The work in each partition of a hash-partitioned output.
     pub partition_bytes: Vec<u64>,
 }
@@ -104,20 +103,20 @@ impl StageOutput {
         self.manifests.iter().flat_map(|manifest| &manifest.segments)
     }
 
-    /// The work in that many encoded bytes.
-    pub fn decoded(&self, encoded_bytes: impl Into<u64>) -> u64 {
-        (encoded_bytes.into() as f64 * self.decoded_bytes as f64 / self.encoded_bytes.max(1) as f64) as u64
+    /// The work in that many rows. Encoded bytes would mislead: a hot key's rows pack very well.
+    pub fn work_in(&self, rows: impl Into<u64>) -> u64 {
+        (rows.into() as f64 * self.decoded_bytes as f64 / self.size.rows.max(1.0)) as u64
     }
 
     pub fn measure_partitions(&mut self) {
         let Partitioning::Hash { count, .. } = self.partitioning else { return };
-        let mut encoded = vec![0_u64; count as usize];
+        let mut rows = vec![0_u64; count as usize];
         for segment in self.segments() {
-            for (partition, total) in encoded.iter_mut().enumerate() {
-                *total += u64::from(segment.size_of(partition..partition + 1).bytes);
+            for (partition, total) in rows.iter_mut().enumerate() {
+                *total += u64::from(segment.size_of(partition..partition + 1).rows);
             }
         }
-        self.partition_bytes = encoded.into_iter().map(|bytes| self.decoded(bytes)).collect();
+        self.partition_bytes = rows.into_iter().map(|rows| self.work_in(rows)).collect();
     }
 
     /// With no slice, everything.

@@ -17,6 +17,7 @@ mod estimate;
 mod flow;
 mod graph;
 mod leaf;
+mod narrowing;
 mod placement;
 mod shape;
 mod stage;

@@ -101,8 +101,8 @@ impl Stage {
             return None;
         };
         let segments = output.segments().take(segments.end).skip(segments.start);
-        Some(output.decoded(
-            segments.map(|segment| u64::from(segment.size_of(partitions.clone()).bytes)).sum::<u64>(),
+        Some(output.work_in(
+            segments.map(|segment| u64::from(segment.size_of(partitions.clone()).rows)).sum::<u64>(),
         ))
     }
 

@@ -49,7 +49,7 @@ fn scatter(leaves: &[(SourceId, Leaf)], tasks: u64) -> Vec<Portion> {
 /// from winners' outputs, so every attempt agrees on them.
 fn key_ranges(source: SourceId, output: &StageOutput, tasks: u64) -> Vec<Portion> {
     let samples = output.segments().flat_map(|segment| {
-        let weight = |extent| u64::from(segment.size_of(extent..extent + 1).bytes);
+        let weight = |extent| u64::from(segment.size_of(extent..extent + 1).rows);
         (0..segment.ends.len()).map(move |extent| (&segment.fences[extent], weight(extent)))
     });
     let (fences, weights): (Vec<_>, Vec<_>) = samples.sorted_unstable().unzip();

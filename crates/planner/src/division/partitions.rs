@@ -56,7 +56,7 @@ fn split(hashed: &Hashed, partition: usize, target: u64, parts_max: u64) -> Vec<
         let parts = if input.splittable { (bytes(input) / target).clamp(1, parts_left) } else { 1 };
         parts_left /= parts;
         let weights =
-            input.output.segments().map(|segment| segment.size_of(partition..partition + 1).bytes.into());
+            input.output.segments().map(|segment| segment.size_of(partition..partition + 1).rows.into());
         let runs = if parts > 1 { even_runs(&weights.collect_vec(), parts) } else { vec![EVERY_SEGMENT] };
         let slice =
             |segments| (input.source, Slice::Partitions { partitions: partition..partition + 1, segments });

@@ -20,7 +20,6 @@ struct Input {
 }
 
 /// Hash partitions that one input already has, and that the other could match.
-#[derive(PartialEq)]
 struct Scheme {
     /// Indexes into the join's keys.
     keys: Vec<usize>,
@@ -78,7 +77,7 @@ impl StageGraph {
     fn with_keys(&mut self, join: &mut Join, small: Input, mut large: Input) -> Option<Flow> {
         let count = self.shape.partitions_for(small.bytes.saturating_add(large.bytes), small.bytes);
         let (small_scheme, large_scheme) = (self.scheme(join, &small), self.scheme(join, &large));
-        if small_scheme.is_some() && small_scheme == large_scheme {
+        if small_scheme.is_some() && large_scheme.is_some() && are_partitioned_alike(join, &small, &large) {
             return Some(partitioned(join, small, large));
         }
         let worth_broadcasting =
@@ -133,11 +132,7 @@ impl StageGraph {
 
     fn scheme(&self, join: &Join, input: &Input) -> Option<Scheme> {
         let hashed = input.flow.hashed()?;
-        let columns = join.key_columns(input.side);
-        // The keys that were hashed for this very join may name one column twice.
-        let in_order = hashed.keys.len() == columns.len()
-            && hashed.keys.iter().zip(&columns).all(|(holders, column)| holders.contains(column));
-        let keys = if in_order { (0..columns.len()).collect() } else { hashed.positions_in(&columns)? };
+        let keys = hashed.positions_in(&join.key_columns(input.side))?;
         let splittable = hashed.inputs.iter().all(|input| input.splittable);
         let usable = input.measured || splittable || !hashed.is_skewed(&self.shape);
         usable.then(|| Scheme { keys, count: hashed.partitions() })
@@ -173,6 +168,19 @@ impl StageGraph {
         large.flow.broadcast_bytes += small.bytes;
         large.flow.notes.push(format!("filtered by the other side's keys, {}", describe_bytes(small.bytes)));
     }
+}
+
+/// Whether rows that match are in partitions of the same number.
+fn are_partitioned_alike(join: &Join, one: &Input, other: &Input) -> bool {
+    let (Some(ours), Some(theirs)) = (one.flow.hashed(), other.flow.hashed()) else { return false };
+    let are_joined = |(ours, theirs): (&Vec<usize>, &Vec<usize>)| {
+        join.keys
+            .iter()
+            .any(|key| ours.contains(&key.column(one.side)) && theirs.contains(&key.column(other.side)))
+    };
+    ours.partitions() == theirs.partitions()
+        && ours.keys.len() == theirs.keys.len()
+        && ours.keys.iter().zip(&theirs.keys).all(are_joined)
 }
 
 /// Whether a relation is as large as its table.

@@ -166,6 +166,6 @@ fn is_repeatable(relation: &Relation) -> bool {
 }
 
 /// Moves a subtree out, to be put back inside a new parent.
-fn take(relation: &mut Relation) -> Relation {
+pub(crate) fn take(relation: &mut Relation) -> Relation {
     std::mem::replace(relation, Relation::Values(Rows::empty(Vec::new())))
 }

@@ -1,0 +1,196 @@
+//! Random trees of every operator, over empty, tiny, null-ridden and skewed tables.
+
+use std::collections::BTreeSet;
+
+use arrow::datatypes::DataType;
+use crossdock_plan::*;
+use itertools::Itertools;
+use rand::prelude::*;
+
+use crate::cluster::{Tables, tiny_shape};
+use crate::relations::*;
+
+/// Every generated relation has this many `Int64` columns, so any two can be combined.
+const WIDTH: usize = 3;
+
+/// A relation with more rows is cut down, so that joins of joins stay small.
+const ROWS_MAX: usize = 3000;
+
+const STRATEGIES: [&str; 5] = ["broadcast", "merged", "split hot", "must stay whole", "filtered by"];
+
+#[test]
+fn any_plan_means_the_same_on_any_cluster() {
+    let threads = (0..8).map(|thread| {
+        std::thread::spawn(move || (0..250).flat_map(|seed| check(seed * 8 + thread)).collect_vec())
+    });
+    let used: BTreeSet<_> =
+        threads.collect_vec().into_iter().flat_map(|thread| thread.join().unwrap()).collect();
+    assert_eq!(used, BTreeSet::from(STRATEGIES), "some strategy was never exercised");
+}
+
+/// Returns the strategies that the planner used.
+fn check(seed: u64) -> Vec<&'static str> {
+    let mut generator =
+        Generator { rng: StdRng::seed_from_u64(seed), tables: Tables::default(), shared: Vec::new() };
+    let (root, ordered) = (generator.relation(4), generator.rng.random());
+    let root = if ordered { sort(root, generator.total_order(), None) } else { root };
+    let Generator { mut rng, tables, shared } = generator;
+    let query = Query { shared, root };
+    let shape =
+        tiny_shape(*[1, 3, 16].choose(&mut rng).unwrap(), *[0, 2000, 1 << 30].choose(&mut rng).unwrap());
+
+    let (mut expected, mut run) = (tables.in_one_task(&query), tables.distributed(&query, shape));
+    if !ordered {
+        expected.sort();
+        run.rows.sort();
+    }
+    assert!(run.rows == expected, "seed {seed} differs:\n{}", run.stages.iter().join("\n"));
+    assert!(tables.graph(&query, shape).preview().unwrap().last().unwrap().is_result);
+    STRATEGIES.into_iter().filter(|strategy| run.noted(strategy)).collect()
+}
+
+struct Generator {
+    rng: StdRng,
+    tables: Tables,
+    shared: Vec<Relation>,
+}
+
+impl Generator {
+    fn relation(&mut self, depth: u32) -> Relation {
+        if depth == 0 {
+            return self.leaf();
+        }
+        let input = self.relation(depth - 1);
+        let relation = match self.rng.random_range(0..14) {
+            0 => filter(input, self.test()),
+            1 => project(input, (0..WIDTH).map(|_| self.value()).collect()),
+            2..=6 => self.join(input, depth),
+            7 | 8 => self.aggregate(input),
+            9 => self.window(input),
+            10 => Relation::Union(vec![input, self.relation(depth - 1)]),
+            11 => self.top(input),
+            12 => {
+                self.shared.push(input);
+                self.shared_reader(self.shared.len() - 1)
+            }
+            _ => input,
+        };
+        let rows =
+            self.tables.in_one_task(&Query { shared: self.shared.clone(), root: relation.clone() }).len();
+        if rows > ROWS_MAX { sort(relation, self.total_order(), Some(300)) } else { relation }
+    }
+
+    fn leaf(&mut self) -> Relation {
+        let rows = *[0, 1, 7, 40, 150, 400, 400].choose(&mut self.rng).unwrap();
+        match self.rng.random_range(0..8) {
+            0 if !self.shared.is_empty() => self.shared_reader(self.shared.len() - 1),
+            1 => {
+                project(Relation::Series { start: 90, step: -3, count: rows as u64 }, vec![column(0); WIDTH])
+            }
+            _ => {
+                let (hot_share, distinct) =
+                    (*[0.0, 0.0, 0.5].choose(&mut self.rng).unwrap(), self.rng.random_range(20..300));
+                self.tables.scan(rows, WIDTH, |_, column| match self.rng.random::<f64>() {
+                    draw if draw > 0.95 => None,
+                    draw if draw < hot_share && column == 0 => Some(7),
+                    _ => Some(self.rng.random_range(0..distinct)),
+                })
+            }
+        }
+    }
+
+    fn shared_reader(&self, index: usize) -> Relation {
+        Relation::Shared { id: SharedId(index), types: vec![DataType::Int64; WIDTH] }
+    }
+
+    fn join(&mut self, one: Relation, depth: u32) -> Relation {
+        use JoinKind::*;
+        let other_depth = self.rng.random_range(0..depth);
+        let mut sides = [one, self.relation(other_depth)];
+        sides.shuffle(&mut self.rng);
+        let [left, right] = sides;
+        let kind = *[Inner, Inner, Left, Right, Full, Semi, Anti, Mark].choose(&mut self.rng).unwrap();
+        let key_count = *[0, 1, 1, 1, 1, 1, 2, 2].choose(&mut self.rng).unwrap();
+        let right = if key_count == 0 { sort(right, self.total_order(), Some(30)) } else { right };
+        let mut join =
+            join(left, kind, right, &(0..key_count).map(|_| (self.index(), self.index())).collect_vec());
+        join.keys.iter_mut().for_each(|key| key.nulls_match = self.rng.random_bool(0.2));
+        join.residual =
+            self.rng.random_bool(0.3).then(|| less(column(self.index()), column(WIDTH + self.index())));
+
+        let types = join.joined_types();
+        let output = |_| match self.rng.random_range(0..types.len()) {
+            index if types[index] == DataType::Boolean => {
+                as_number(Expression::column(index, DataType::Boolean))
+            }
+            index if self.rng.random_bool(0.2) => {
+                as_number(less(column(index), number(self.rng.random_range(0..50))))
+            }
+            index => column(index),
+        };
+        let columns = (0..WIDTH).map(output).collect();
+        project(joined(join), columns)
+    }
+
+    fn aggregate(&mut self, input: Relation) -> Relation {
+        let keys = (0..self.rng.random_range(0..WIDTH)).map(|_| self.index()).collect_vec();
+        let calls = (keys.len()..WIDTH).map(|_| self.call()).collect();
+        aggregate(input, keys, calls)
+    }
+
+    fn call(&mut self) -> AggregateCall {
+        let function = *["count", "min", "max"].choose(&mut self.rng).unwrap();
+        let (filter, distinct) = (self.rng.random_bool(0.3).then(|| self.test()), self.rng.random_bool(0.15));
+        AggregateCall { filter, distinct, ..call(function, vec![self.value()]) }
+    }
+
+    fn window(&mut self, input: Relation) -> Relation {
+        let partition = (0..self.rng.random_range(0..3)).map(|_| self.index()).unique().collect_vec();
+        let order = self.total_order();
+        let input =
+            sort(input, partition.iter().copied().map(ascending).chain(order.clone()).collect(), None);
+        let frame =
+            Frame { units: FrameUnits::Range, start: FrameBound::Unbounded, end: FrameBound::CurrentRow };
+        let calls = vec![WindowCall {
+            function: WindowFunction::Aggregate(call("count", vec![self.value()])),
+            frame,
+        }];
+        let window = Relation::Window(Box::new(Window { input, partition, order, calls }));
+        project(window, vec![self.value(), self.value(), column(WIDTH)])
+    }
+
+    fn top(&mut self, input: Relation) -> Relation {
+        let (skip, fetch) =
+            (self.rng.random_range(0..20), [None, Some(0), Some(5), Some(200)][self.rng.random_range(0..4)]);
+        let limit = [None, Some(60), Some(1 << 40)][self.rng.random_range(0..3)];
+        Relation::Limit { input: Box::new(sort(input, self.total_order(), limit)), skip, fetch }
+    }
+
+    fn total_order(&mut self) -> Vec<SortKey> {
+        let key = |column| SortKey { column, descending: self.rng.random(), nulls_first: self.rng.random() };
+        let mut keys = (0..WIDTH).map(key).collect_vec();
+        keys.shuffle(&mut self.rng);
+        keys
+    }
+
+    fn test(&mut self) -> Expression {
+        less(self.value(), number(self.rng.random_range(0..100)))
+    }
+
+    fn value(&mut self) -> Expression {
+        column(self.index())
+    }
+
+    /// Mostly the first column, so that operators often agree on their keys.
+    fn index(&mut self) -> usize {
+        *[0, 0, 0, 1, 2].choose(&mut self.rng).unwrap()
+    }
+}
+
+fn as_number(test: Expression) -> Expression {
+    Expression {
+        kind: ExpressionKind::Case,
+        operands: vec![test, number(1), number(0)],
+        data_type: DataType::Int64,
+    }
+}

@@ -1,0 +1,129 @@
+//! Each way of distributing a query is chosen when it should be, and only then.
+
+use arrow::datatypes::DataType;
+use crossdock_plan::*;
+use crossdock_planner::ClusterShape;
+use itertools::Itertools;
+
+use crate::cluster::{Run, Tables, tiny_shape};
+use crate::relations::*;
+
+/// Columns: a unique key, and the key modulo ten.
+fn unique(tables: &mut Tables, rows: usize) -> Relation {
+    tables.scan(rows, 2, |row, column| Some(if column == 0 { row } else { row % 10 } as i64))
+}
+
+/// Like `unique`, but half of the rows share one key.
+fn skewed(tables: &mut Tables, rows: usize) -> Relation {
+    tables.scan(rows, 2, |row, column| Some(if column == 0 && row % 2 == 0 { 7 } else { row as i64 }))
+}
+
+fn run(tables: &Tables, root: Relation, shape: ClusterShape) -> Run {
+    let query = query(root);
+    let run = tables.distributed(&query, shape);
+    assert!(run.rows.iter().sorted().eq(tables.in_one_task(&query).iter().sorted()));
+    run
+}
+
+#[test]
+fn a_small_query_is_one_task() {
+    let mut tables = Tables::default();
+    let pairs = joined(join(unique(&mut tables, 500), JoinKind::Inner, unique(&mut tables, 500), &[(0, 0)]));
+    let root = sort(aggregate(pairs, vec![1], vec![call("count", vec![])]), vec![ascending(0)], None);
+    let run = run(&tables, root, ClusterShape::new(32, 400 << 20));
+    assert_eq!(run.stages.iter().map(|stage| stage.task_count()).collect_vec(), [1]);
+}
+
+#[test]
+fn a_side_that_turns_out_small_is_broadcast_and_the_other_never_moves() {
+    let mut tables = Tables::default();
+    let few = filter(unique(&mut tables, 1000), less(column(0), number(5)));
+    let root = joined(join(unique(&mut tables, 2000), JoinKind::Inner, few, &[(0, 0)]));
+    let run = run(&tables, root, tiny_shape(8, 2000));
+    assert!(run.noted("broadcast"));
+    assert_eq!(run.stages.len(), 2);
+}
+
+#[test]
+fn a_side_that_turns_out_large_is_not() {
+    let mut tables = Tables::default();
+    let all = filter(unique(&mut tables, 1000), less(column(0), number(5000)));
+    let root = joined(join(unique(&mut tables, 2000), JoinKind::Inner, all, &[(0, 0)]));
+    let run = run(&tables, root, tiny_shape(8, 2000));
+    assert!(!run.noted("broadcast"));
+    assert_eq!(run.stages.len(), 3);
+}
+
+#[test]
+fn a_hot_partition_is_split_only_on_a_side_whose_rows_are_judged_one_by_one() {
+    use JoinKind::*;
+    for (kind, left_splits, right_splits) in [
+        (Inner, true, true),
+        (Left, true, false),
+        (Right, false, true),
+        (Full, false, false),
+        (Semi, true, false),
+        (Anti, true, false),
+        (Mark, true, false),
+    ] {
+        let mut tables = Tables::default();
+        let (hot, even) = (skewed(&mut tables, 2000), unique(&mut tables, 1000));
+        for (left, right, splits) in [(&hot, &even, left_splits), (&even, &hot, right_splits)] {
+            let run =
+                run(&tables, joined(join(left.clone(), kind, right.clone(), &[(0, 0)])), tiny_shape(8, 0));
+            assert_eq!((run.noted("split hot"), run.noted("must stay whole")), (splits, !splits), "{kind:?}");
+        }
+    }
+}
+
+#[test]
+fn grouping_by_the_join_key_takes_an_exchange_only_if_a_partition_was_split() {
+    for (table, stages) in [(unique as fn(&mut Tables, usize) -> Relation, 3), (skewed, 4)] {
+        let mut tables = Tables::default();
+        let pairs =
+            joined(join(table(&mut tables, 2000), JoinKind::Inner, unique(&mut tables, 1000), &[(0, 0)]));
+        let run = run(&tables, aggregate(pairs, vec![0], vec![call("count", vec![])]), tiny_shape(8, 0));
+        assert_eq!(run.stages.len(), stages);
+    }
+}
+
+#[test]
+fn a_large_sort_is_merged_by_many_tasks_even_when_one_key_is_hot() {
+    let mut tables = Tables::default();
+    let query = query(sort(skewed(&mut tables, 2000), vec![ascending(0), ascending(1)], None));
+    let run = tables.distributed(&query, tiny_shape(8, 0));
+    assert_eq!(run.rows, tables.in_one_task(&query));
+    assert_eq!(run.stages.len(), 2);
+    assert!(run.stages[1].task_count() >= 8);
+}
+
+#[test]
+fn an_unordered_limit_may_stop_early_and_is_not_computed_twice() {
+    let mut tables = Tables::default();
+    let some = Relation::Limit { input: Box::new(unique(&mut tables, 2000)), skip: 0, fetch: Some(3) };
+    let root = joined(join(unique(&mut tables, 2000), JoinKind::Inner, some, &[(0, 0)]));
+    let run = tables.distributed(&query(root), tiny_shape(8, 2000));
+    assert_eq!(run.rows.len(), 3);
+    assert_eq!(run.stages[0].enough_rows, Some(3));
+    let result = run.stages.last().unwrap();
+    assert!(!result.fragment.nodes().any(|node| matches!(node, Relation::Limit { .. })));
+}
+
+#[test]
+fn a_column_that_is_only_tested_travels_as_a_boolean() {
+    let mut tables = Tables::default();
+    let pairs =
+        joined(join(unique(&mut tables, 2000), JoinKind::Inner, unique(&mut tables, 1000), &[(0, 0)]));
+    let count_below =
+        |limit| AggregateCall { filter: Some(less(column(1), number(limit))), ..call("count", vec![]) };
+    let run = run(&tables, aggregate(pairs, vec![3], vec![count_below(3), count_below(8)]), tiny_shape(8, 0));
+    let narrowed = [DataType::Int64, DataType::Boolean, DataType::Boolean];
+    assert!(run.stages.iter().any(|stage| stage.fragment.types() == narrowed));
+}
+
+#[test]
+fn an_empty_table_still_counts_to_zero() {
+    let mut tables = Tables::default();
+    let root = aggregate(unique(&mut tables, 0), vec![], vec![call("count", vec![])]);
+    assert_eq!(run(&tables, root, tiny_shape(8, 0)).rows, [[Some(0)]]);
+}
