@@ -10,6 +10,7 @@ use super::index::Index;
 use super::shape::Shape;
 use super::slots::MOST_ROWS;
 use crate::batch;
+use crate::spill::Spill;
 
 #[derive(Default)]
 pub(super) struct BuildRows {
@@ -28,8 +29,12 @@ pub(super) struct Build {
 }
 
 impl BuildRows {
+    pub fn bytes_for(spill: &Spill) -> usize {
+        Self::bytes_needed(spill.bytes(), spill.rows())
+    }
+
     /// The index's room also serves, before the index is made, for the column being put together.
-    pub fn bytes_needed(bytes: usize, rows: usize) -> usize {
+    fn bytes_needed(bytes: usize, rows: usize) -> usize {
         bytes + rows * (Index::MOST_BYTES_PER_ROW + size_of::<bool>())
     }
 

@@ -173,7 +173,7 @@ impl HashJoin {
     }
 
     fn start_pair(&mut self, pair: Pair) -> Result<()> {
-        let needed = BuildRows::bytes_needed(pair.build.bytes(), pair.build.rows());
+        let needed = BuildRows::bytes_for(&pair.build);
         let available = self.memory.available();
         if needed <= available || !pair.shrank || pair.build.blocks() <= 1 {
             return self.start_chunk(pair, 0, Chunk::only());
@@ -192,8 +192,8 @@ impl HashJoin {
     /// Joins as much of the build side as fits, from `block` on, with the whole probe side.
     fn start_chunk(&mut self, pair: Pair, mut block: usize, mut chunk: Chunk) -> Result<()> {
         let mut rows = BuildRows::default();
-        if needs_flags(&pair, self.memory.available()) {
-            rows.set_aside(Chunk::memory_bytes(pair.probe.rows(), pair.probe.blocks()));
+        if BuildRows::bytes_for(&pair.build) > self.memory.available() {
+            rows.set_aside(Chunk::memory_bytes(pair.probe.rows()));
         }
         while block < pair.build.blocks() {
             let batch = pair.build.block(block)?;
@@ -223,8 +223,7 @@ impl HashJoin {
         let build = self.partition_side(build_side, build, count, level)?;
         let probe = self.partition_side(build_side.other(), probe, count, level)?;
         for (build, probe) in build.into_iter().zip(probe) {
-            let cost = |spill: &Spill| BuildRows::bytes_needed(spill.bytes(), spill.rows());
-            let (build_side, build, probe) = if cost(&build) <= cost(&probe) {
+            let (build_side, build, probe) = if BuildRows::bytes_for(&build) <= BuildRows::bytes_for(&probe) {
                 (build_side, build, probe)
             } else {
                 (build_side.other(), probe, build)
@@ -250,9 +249,4 @@ impl HashJoin {
         self.memory.resize(2 * buffer_bytes)?;
         partitions.finish()
     }
-}
-
-/// Whether the pair will take several chunks, between which its probe rows' matches are remembered.
-fn needs_flags(pair: &Pair, available: usize) -> bool {
-    BuildRows::bytes_needed(pair.build.bytes(), pair.build.rows()) > available
 }

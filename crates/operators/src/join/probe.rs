@@ -4,10 +4,11 @@
 //! that pass the residual, note which rows matched, emit the pairs, and then emit the probe rows
 //! that stand alone. After the last batch, emit the build rows that stand alone.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, UInt32Array, new_null_array};
+use arrow::array::{
+    Array, ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch, UInt32Array, new_null_array,
+};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::take;
 use arrow::datatypes::SchemaRef;
@@ -24,17 +25,32 @@ use crate::batch;
 /// What one chunk of a build side hands to the next.
 pub(super) struct Chunk {
     pub is_last: bool,
-    /// For each probe batch in turn, the rows that matched in an earlier chunk.
-    matched_before: VecDeque<BooleanBuffer>,
+    /// A bit for each probe row that matched in an earlier chunk. Empty in the first.
+    probe_matched: BooleanBufferBuilder,
 }
 
 impl Chunk {
     pub fn only() -> Self {
-        Self { is_last: true, matched_before: VecDeque::new() }
+        Self { is_last: true, probe_matched: BooleanBufferBuilder::new(0) }
     }
 
-    pub fn memory_bytes(probe_rows: usize, probe_batches: usize) -> usize {
-        probe_rows / 8 + probe_batches * 4 * size_of::<BooleanBuffer>()
+    /// The bits grow by doubling.
+    pub fn memory_bytes(probe_rows: usize) -> usize {
+        probe_rows / 4
+    }
+
+    fn recall(&self, first_row: usize, matched: &mut [bool]) {
+        if first_row < self.probe_matched.len() {
+            matched
+                .iter_mut()
+                .zip(first_row..)
+                .for_each(|(matched, row)| *matched = self.probe_matched.get_bit(row));
+        }
+    }
+
+    fn remember(&mut self, first_row: usize, matched: &[bool]) {
+        self.probe_matched.resize(self.probe_matched.len().max(first_row + matched.len()));
+        matched.iter().zip(first_row..).for_each(|(&matched, row)| self.probe_matched.set_bit(row, matched));
     }
 }
 
@@ -48,7 +64,7 @@ pub(super) struct Probe {
     input: Batches,
     current: Option<Current>,
     chunk: Chunk,
-    matched_so_far: VecDeque<BooleanBuffer>,
+    probe_rows_done: usize,
     /// The first build row not yet considered for standing alone.
     next_build_row: usize,
 }
@@ -71,13 +87,13 @@ impl Probe {
             input: Box::new(input.fuse()),
             current: None,
             chunk,
-            matched_so_far: VecDeque::new(),
+            probe_rows_done: 0,
             next_build_row: 0,
         }
     }
 
     pub fn into_next_chunk(self) -> Option<Chunk> {
-        (!self.chunk.is_last).then_some(Chunk { is_last: false, matched_before: self.matched_so_far })
+        (!self.chunk.is_last).then_some(self.chunk)
     }
 
     pub fn next(&mut self) -> Result<Option<RecordBatch>> {
@@ -112,10 +128,8 @@ impl Probe {
 
     fn start_batch(&mut self, rows: RecordBatch) -> Result<Current> {
         let side = self.build.side.other();
-        let mut matched = match self.chunk.matched_before.pop_front() {
-            Some(before) => before.iter().collect(),
-            None => no_matches(&self.shape, side, &rows),
-        };
+        let mut matched = no_matches(&self.shape, side, &rows);
+        self.chunk.recall(self.probe_rows_done, &mut matched);
         let mut hits = self.build.index.find(&self.shape.keys(side, &rows), rows.num_rows())?;
         if !self.shape.emits_pairs() && self.shape.residual.is_none() {
             self.note_hits(&std::mem::take(&mut hits), &mut matched);
@@ -190,11 +204,13 @@ impl Probe {
     }
 
     fn finish_batch(&mut self, current: Current) -> Result<Option<RecordBatch>> {
+        let first_row = self.probe_rows_done;
+        self.probe_rows_done += current.rows.num_rows();
         if current.matched.is_empty() {
             return Ok(None);
         }
         if !self.chunk.is_last {
-            self.matched_so_far.push_back(BooleanBuffer::from(current.matched));
+            self.chunk.remember(first_row, &current.matched);
             return Ok(None);
         }
         self.alone(self.build.side.other(), &current.rows, &current.matched)

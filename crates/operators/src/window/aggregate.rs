@@ -30,6 +30,9 @@ const FEWEST_SHARED_ROWS: usize = 8;
 
 const FEWEST_SUMMARISED_BLOCKS: usize = 4;
 
+/// With the accumulator that makes it. All summaries together take about as much as one batch.
+const BYTES_PER_SUMMARY: usize = 128;
+
 pub(super) struct Aggregate {
     frames: Frames,
     reader: Reader,
@@ -42,7 +45,8 @@ pub(super) struct Aggregate {
     batch_bytes: usize,
 }
 
-/// A state for each block that lies wholly within one partition.
+/// A state for each block that lies wholly within one partition, or if they are very many, for each
+/// few blocks.
 struct Summaries {
     partition: Range<usize>,
     blocks: Vec<Range<usize>>,
@@ -206,13 +210,15 @@ impl Aggregate {
         if self.summaries.as_ref().is_some_and(|summaries| summaries.partition == partition) {
             return Ok(());
         }
-        // Those of an earlier partition are still needed for this batch's first rows.
-        let mut blocks: Vec<_> = tape.blocks_within(partition.clone()).collect();
+        let blocks: Vec<_> = tape.blocks_within(partition.clone()).collect();
+        let joined = blocks.chunks(blocks.len().div_ceil((self.batch_bytes / BYTES_PER_SUMMARY).max(1)));
+        let mut blocks: Vec<_> = joined.map(|blocks| blocks[0].start..blocks[blocks.len() - 1].end).collect();
         self.reader.start(blocks.len());
         for (block, group) in blocks.iter().zip(0..) {
             self.reader.add(block.clone(), group, tape)?;
         }
         let mut states = self.reader.finish()?.states(0..blocks.len())?;
+        // Those of an earlier partition are still needed for this batch's first rows.
         if let Some(earlier) =
             self.summaries.take().filter(|earlier| earlier.partition.end <= partition.start)
         {

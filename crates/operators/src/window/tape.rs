@@ -59,29 +59,34 @@ impl Tape {
     }
 
     pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
-        let bytes = batch::bytes_of(&batch);
-        let block_bytes = spill::block_bytes(&self.resources);
-        if self.memory.try_resize(self.held_bytes + bytes + CACHED_BLOCKS * block_bytes) {
-            self.held_bytes += bytes;
-            self.add(batch.num_rows(), Place::Memory { batch, bytes });
+        let (rows, bytes) = (self.end..self.end + batch.num_rows(), batch::bytes_of(&batch));
+        self.end = rows.end;
+        self.held_bytes += bytes;
+        self.blocks.push_back(Block { rows, place: Place::Memory { batch, bytes } });
+        if self.memory.try_resize(self.memory_bytes()) {
             return Ok(());
         }
-        for part in batch::split(batch, block_bytes) {
-            self.add(part.num_rows(), Place::Spill { number: self.spill.blocks() });
-            self.spill.push(&part)?;
-            self.spilled_blocks += 1;
+        self.spill_held()?;
+        self.memory.resize(self.memory_bytes())
+    }
+
+    /// The blocks in memory are always the latest.
+    fn spill_held(&mut self) -> Result<()> {
+        for Block { mut rows, place } in self.blocks.split_off(self.spilled_blocks) {
+            let Place::Memory { batch, .. } = place else { continue };
+            for part in batch::split(batch, spill::block_bytes(&self.resources)) {
+                let place = Place::Spill { number: self.spill.blocks() };
+                self.spill.push(&part)?;
+                self.blocks.push_back(Block { rows: rows.start..rows.start + part.num_rows(), place });
+                rows.start += part.num_rows();
+            }
         }
-        self.settle_memory()
+        (self.held_bytes, self.spilled_blocks) = (0, self.blocks.len());
+        Ok(())
     }
 
-    fn add(&mut self, rows: usize, place: Place) {
-        self.blocks.push_back(Block { rows: self.end..self.end + rows, place });
-        self.end += rows;
-    }
-
-    fn settle_memory(&mut self) -> Result<()> {
-        let cache_bytes = CACHED_BLOCKS.min(self.spilled_blocks) * self.spill.largest_block_bytes();
-        self.memory.resize(self.held_bytes + cache_bytes)
+    fn memory_bytes(&self) -> usize {
+        self.held_bytes + CACHED_BLOCKS.min(self.spilled_blocks) * self.spill.largest_block_bytes()
     }
 
     pub fn forget_before(&mut self, row: usize) -> Result<()> {
@@ -95,7 +100,7 @@ impl Tape {
             self.spill = Spill::new(self.schema.clone(), &self.resources);
             self.cache.clear();
         }
-        self.settle_memory()
+        self.memory.resize(self.memory_bytes())
     }
 
     fn index_of(&self, row: usize) -> usize {

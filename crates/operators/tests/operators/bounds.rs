@@ -1,0 +1,208 @@
+//! Operators that hold rows stay within their share as the allocator sees it, and obey a stop.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, StringViewArray};
+use arrow::datatypes::DataType::{self, Int64, Utf8View};
+use crossdock_operators::{KeyFilters, Leaves, execute};
+use crossdock_plan::{
+    AggregateCall, BATCH_ROWS, Batches, BinaryOperator, Expression, Frame, FrameBound, FrameUnits, Join,
+    JoinKey, JoinKind, Relation, Scan, Side, SortKey, SourceId, Window, WindowCall, WindowFunction,
+    WriteTarget, batch_of, schema_of,
+};
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_resources::Resources;
+
+/// Counts for each thread, so that tests beside this one do not disturb it.
+struct Counting;
+
+thread_local! {
+    static LIVE_BYTES: Cell<isize> = const { Cell::new(0) };
+    static PEAK_BYTES: Cell<isize> = const { Cell::new(0) };
+}
+
+fn count(bytes: isize) {
+    LIVE_BYTES.set(LIVE_BYTES.get() + bytes);
+    PEAK_BYTES.set(PEAK_BYTES.get().max(LIVE_BYTES.get()));
+}
+
+// SAFETY: every call is passed on unchanged to the system's allocator.
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        count(layout.size() as isize);
+        // SAFETY: the caller's promises are the same.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        count(-(layout.size() as isize));
+        // SAFETY: the caller's promises are the same.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: Counting = Counting;
+
+const SHARE_BYTES: usize = 24 << 20;
+
+// The columns of a generated input.
+const SCATTERED: usize = 0;
+const CONSTANT: usize = 1;
+const TEXT: usize = 2;
+const TYPES: [DataType; 3] = [Int64, Int64, Utf8View];
+
+/// Makes rows as they are pulled: as many thousands as the source's number.
+struct Generated {
+    text_bytes: usize,
+}
+
+fn generated(thousands: u32) -> Relation {
+    Relation::Exchange { source: SourceId(thousands), types: TYPES.to_vec() }
+}
+
+impl Leaves for Generated {
+    fn exchange(&self, source: SourceId, _: &[DataType]) -> Result<Batches> {
+        let (rows, text_bytes) = (source.0 as usize * 1000, self.text_bytes);
+        let step = BATCH_ROWS.min((1 << 19) / text_bytes);
+        Ok(Box::new((0..rows).step_by(step).map(move |start| {
+            let keys = (start..rows.min(start + step))
+                .map(|row| (row as i64).wrapping_mul(0x1e37_79b9_7f4a_7c15) >> 8);
+            let text = keys.clone().map(|key| format!("{key:>20}").repeat(text_bytes / 20));
+            let columns: Vec<ArrayRef> = vec![
+                Arc::new(Int64Array::from_iter_values(keys.clone())),
+                Arc::new(Int64Array::from_value(1, keys.len())),
+                Arc::new(StringViewArray::from_iter_values(text)),
+            ];
+            batch_of(&schema_of(TYPES), columns, keys.len())
+        })))
+    }
+
+    fn scan(&self, _: &Scan, _: KeyFilters) -> Result<Batches> {
+        unreachable!("these tests only read exchanges")
+    }
+
+    fn write(&self, _: Batches, _: &WriteTarget) -> Result<Batches> {
+        unreachable!("these tests only read exchanges")
+    }
+}
+
+fn join(left: Relation, right: Relation, kind: JoinKind, key: Option<usize>) -> Join {
+    let keys =
+        key.map(|column| JoinKey { left: column, right: column, nulls_match: false }).into_iter().collect();
+    let mut join = Join { left, right, kind, keys, residual: None, build: Side::Right, output: Vec::new() };
+    join.output = (0..join.joined_types().len()).collect();
+    join
+}
+
+fn joined(join: Join) -> Relation {
+    Relation::Join(Box::new(join))
+}
+
+fn sort(input: Relation, column: usize) -> Relation {
+    Relation::Sort {
+        input: Box::new(input),
+        keys: vec![SortKey { column, descending: false, nulls_first: false }],
+        limit: None,
+    }
+}
+
+/// Over one partition, from each row to the end.
+fn count_of_the_rest(input: Relation, distinct: bool) -> Relation {
+    let arguments = vec![Expression::column(SCATTERED, Int64)];
+    let count = AggregateCall {
+        function: "count".into(),
+        arguments,
+        filter: None,
+        distinct,
+        order: vec![],
+        data_type: Int64,
+    };
+    let frame = Frame { units: FrameUnits::Rows, start: FrameBound::CurrentRow, end: FrameBound::Unbounded };
+    let calls = vec![WindowCall { function: WindowFunction::Aggregate(count), frame }];
+    Relation::Window(Box::new(Window { input, partition: vec![CONSTANT], order: vec![], calls }))
+}
+
+/// The few batches that are in flight between operators are not reserved, hence the margin.
+#[track_caller]
+fn check_memory(plan: &Relation, text_bytes: usize, expected_rows: usize, spills: bool) {
+    let resources = Resources::standalone(SHARE_BYTES);
+    let before = LIVE_BYTES.get();
+    PEAK_BYTES.set(before);
+    let batches = execute(plan, Arc::new(Generated { text_bytes }), &resources).unwrap();
+    let rows: usize = batches.map(|batch| batch.unwrap().num_rows()).sum();
+    let (peak, usage) = ((PEAK_BYTES.get() - before) as u64, resources.usage());
+    println!("{} KiB were allocated, and {} reserved", peak >> 10, usage.peak_memory_bytes >> 10);
+    assert_eq!((rows, usage.spilled_bytes > 0), (expected_rows, spills));
+    assert!(peak <= usage.peak_memory_bytes + SHARE_BYTES as u64 / 5);
+}
+
+#[test]
+fn a_join_takes_about_what_it_reserves() {
+    check_memory(
+        &joined(join(generated(300), generated(200), JoinKind::Full, Some(SCATTERED))),
+        20,
+        300_000,
+        false,
+    );
+    check_memory(
+        &joined(join(generated(900), generated(800), JoinKind::Full, Some(SCATTERED))),
+        20,
+        900_000,
+        true,
+    );
+    check_memory(
+        &joined(join(generated(20), generated(20), JoinKind::Inner, Some(TEXT))),
+        4000,
+        20_000,
+        true,
+    );
+    check_memory(
+        &joined(join(generated(600), generated(600), JoinKind::Semi, Some(CONSTANT))),
+        20,
+        600_000,
+        true,
+    );
+    check_memory(&joined(join(generated(3), generated(3), JoinKind::Inner, None)), 20, 9_000_000, false);
+}
+
+#[test]
+fn a_sort_takes_about_what_it_reserves() {
+    check_memory(&sort(generated(200), SCATTERED), 20, 200_000, false);
+    check_memory(&sort(generated(1500), TEXT), 20, 1_500_000, true);
+    check_memory(&sort(generated(4), TEXT), 40_000, 4000, true);
+}
+
+#[test]
+fn a_window_takes_about_what_it_reserves() {
+    check_memory(&count_of_the_rest(generated(1500), false), 20, 1_500_000, true);
+    check_memory(&count_of_the_rest(generated(20), false), 4000, 20_000, true);
+}
+
+#[test]
+fn operators_that_all_spill_share_one_budget() {
+    let pairs = joined(join(generated(600), generated(600), JoinKind::Inner, Some(SCATTERED)));
+    check_memory(&count_of_the_rest(sort(pairs, TEXT), false), 20, 600_000, true);
+}
+
+/// Each plan has read all its input long before it emits anything, or ends.
+#[test]
+fn work_that_would_take_hours_is_stopped() {
+    let column = |index| Expression::column(index, Int64);
+    let never = Expression::predicate(column(CONSTANT), BinaryOperator::Less, column(TYPES.len() + CONSTANT));
+    let fruitless =
+        Join { residual: Some(never), ..join(generated(8), generated(3000), JoinKind::Inner, None) };
+    for plan in [joined(fruitless), count_of_the_rest(generated(3000), true)] {
+        let resources = Resources::standalone(1 << 30);
+        let batches = execute(&plan, Arc::new(Generated { text_bytes: 20 }), &resources).unwrap();
+        let work = std::thread::spawn(move || batches.filter_map(Result::err).next());
+        while resources.usage().peak_memory_bytes < 150_000_000 && !work.is_finished() {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        resources.stop(ErrorKind::Cancelled.with("stopped"));
+        assert_eq!(work.join().unwrap().map(|error| error.kind), Some(ErrorKind::Cancelled));
+    }
+}

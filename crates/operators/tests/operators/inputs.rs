@@ -1,0 +1,105 @@
+//! Runs a plan over batches held by the test.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use arrow::array::{Array, RecordBatch};
+use arrow::compute::filter_record_batch;
+use arrow::datatypes::DataType;
+use crossdock_operators::{KeyFilters, Leaves, execute};
+use crossdock_plan::{BATCH_ROWS, Batches, Relation, Scan, SourceId, TableColumn, TableRef, WriteTarget};
+use crossdock_protocol::Result;
+use crossdock_resources::Resources;
+use datafusion_common::ScalarValue;
+
+use crate::table::{Row, rows_of};
+
+pub const PLENTY: usize = 1 << 30;
+
+/// A scan of the input with this number. It drops every row that its key filters allow it to.
+pub fn scan(source: u32, types: &[DataType]) -> Relation {
+    Relation::Scan(Scan {
+        source: SourceId(source),
+        table: TableRef { schema: "public".into(), name: "input".into(), version: None },
+        columns: types
+            .iter()
+            .zip(1..)
+            .map(|(data_type, id)| TableColumn::new(id, "", data_type.clone()))
+            .collect(),
+        filter: None,
+        output: (0..types.len()).collect(),
+    })
+}
+
+pub struct Inputs {
+    batches: Vec<Vec<RecordBatch>>,
+    /// For each input, after key filters.
+    rows_read: Arc<Vec<AtomicUsize>>,
+}
+
+pub struct Outcome {
+    pub rows: Vec<Row>,
+    pub spilled_bytes: u64,
+    pub rows_read: Vec<usize>,
+}
+
+impl Inputs {
+    pub fn new(batches: Vec<Vec<RecordBatch>>) -> Arc<Self> {
+        Arc::new(Self { rows_read: Arc::new(batches.iter().map(|_| AtomicUsize::new(0)).collect()), batches })
+    }
+
+    pub fn run(self: &Arc<Self>, plan: &Relation, memory_bytes: usize) -> Result<Outcome> {
+        self.rows_read.iter().for_each(|rows| rows.store(0, Relaxed));
+        let resources = Resources::standalone(memory_bytes);
+        let mut rows = Vec::new();
+        for batch in execute(plan, self.clone(), &resources)? {
+            let batch = batch?;
+            assert!((1..=BATCH_ROWS).contains(&batch.num_rows()));
+            assert_eq!(batch.schema(), plan.schema());
+            rows.extend(rows_of(&batch));
+        }
+        let rows_read = self.rows_read.iter().map(|rows| rows.load(Relaxed)).collect();
+        Ok(Outcome { rows, spilled_bytes: resources.usage().spilled_bytes, rows_read })
+    }
+}
+
+impl Leaves for Inputs {
+    fn scan(&self, scan: &Scan, key_filters: KeyFilters) -> Result<Batches> {
+        let (source, rows_read) = (scan.source.0 as usize, self.rows_read.clone());
+        Ok(Box::new(self.batches[source].clone().into_iter().map(move |mut batch| {
+            for (column, filter) in &key_filters {
+                batch = filter_record_batch(&batch, &filter.may_match(batch.column(*column))?)?;
+                if let Some((least, greatest)) = filter.bounds() {
+                    let keys = batch.column(*column);
+                    let key = |row| ScalarValue::try_from_array(keys, row).unwrap();
+                    let within = (0..keys.len()).map(|row| least <= key(row) && key(row) <= greatest);
+                    batch = filter_record_batch(&batch, &within.collect())?;
+                }
+            }
+            rows_read[source].fetch_add(batch.num_rows(), Relaxed);
+            Ok(batch)
+        })))
+    }
+
+    fn exchange(&self, _: SourceId, _: &[DataType]) -> Result<Batches> {
+        unreachable!("these tests only scan")
+    }
+
+    fn write(&self, _: Batches, _: &WriteTarget) -> Result<Batches> {
+        unreachable!("these tests only scan")
+    }
+}
+
+/// Says where two results first differ, without printing them whole.
+#[track_caller]
+pub fn assert_same(actual: &[Row], expected: &[Row], case: &str) {
+    if let Some(position) = actual.iter().zip(expected).position(|(actual, expected)| actual != expected) {
+        panic!("{case}: row {position} is {:?}, not {:?}", actual[position], expected[position]);
+    }
+    assert_eq!(actual.len(), expected.len(), "{case}");
+}
+
+pub fn sorted(mut rows: Vec<Row>) -> Vec<Row> {
+    rows.sort();
+    rows
+}
