@@ -280,6 +280,7 @@ impl Control {
                         self.chores.add(Chore::Stage(stage));
                     }
                 }
+                Command::Queued(query) => _ = state.change_run(query, |run| run.record.set_queued(true)),
                 Command::Fail { query, error } => {
                     state.change_run(query, |run| {
                         self.registry.end(&run.record, Err(error));

@@ -5,12 +5,17 @@
 //! other, so every claim is met in the end.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use crossdock_protocol::{TaskId, WorkerId};
 
 use crate::fairness::Lane;
+use crate::query::Task;
 use crate::worker::{Attempt, Claim, Grant, Need, Worker};
 use crate::{AttemptCause, Command, Scheduler, WorkerState};
+
+/// How long a task that has failed waits for a worker on which it has not.
+const OTHER_WORKER_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Scheduler {
     pub(crate) fn dispatch(&mut self) {
@@ -63,19 +68,11 @@ impl Scheduler {
         let stage = &self.queries[&id.stage.query].stages[&id.stage.number];
         let task = &stage.unsettled[&id.number];
         let need = task.need.unwrap_or(Need::Usual(lane));
-        let chosen = if task.need.is_none() && task.failed_on.is_empty() {
+        let chosen = if task.need.is_none() && task.failures.is_empty() {
             let home = stage.affinity(id.number).and_then(|affinity| self.pool.home(affinity, lane));
             home.or_else(|| self.pool.open(lane).next())
         } else {
-            // This is rare, so it may look at every worker.
-            let free = self.pool.iter().filter(|worker| worker.state == WorkerState::Active);
-            free.filter(|worker| worker.claim.is_none()).min_by_key(|worker| {
-                let failures = task.failed_on.iter().filter(|&&failed| failed == worker.spec.id).count();
-                let grant = worker.grant_for(need);
-                // A query is refused for memory only by the largest worker.
-                let size = Reverse(if grant.alone { grant.bytes } else { u64::MAX });
-                (failures, size, !worker.has_room(grant), worker.attempts.len())
-            })
+            self.choose_with_care(task, need)
         };
         let Some(worker) = chosen else {
             self.delayed.insert((self.now, id));
@@ -87,6 +84,21 @@ impl Scheduler {
         } else {
             self.pool.change(worker_id, |worker| worker.claim = Some(Claim { task: id, need }));
         }
+    }
+
+    /// For a task that has had trouble. That is rare, so this may look at every worker.
+    fn choose_with_care(&self, task: &Task, need: Need) -> Option<&Worker> {
+        let failures = |worker: &Worker| task.failures.iter().filter(|(on, _)| *on == worker.spec.id).count();
+        // A broken worker fails fast, so it is always free. Another is worth waiting for.
+        let can_wait = task.failures.last().is_some_and(|&(_, at)| self.now - at < OTHER_WORKER_PATIENCE);
+        let most_failures = self.pool.iter().map(failures).min().filter(|_| can_wait).unwrap_or(usize::MAX);
+        let free = self.pool.iter().filter(|worker| worker.state == WorkerState::Active && worker.claim.is_none());
+        free.filter(|worker| failures(worker) <= most_failures).min_by_key(|worker| {
+            let grant = worker.grant_for(need);
+            // A query is refused memory only by the largest worker.
+            let size = Reverse(if grant.alone { grant.bytes } else { u64::MAX });
+            (failures(worker), size, !worker.has_room(grant), worker.attempts.len())
+        })
     }
 
     /// Meets, drops or passes on a worker's claim, if it has one and the time has come.
@@ -115,6 +127,7 @@ impl Scheduler {
         task.attempts += 1;
         task.running.push((attempt, worker));
         query.running += 1;
+        self.last_staffed = self.now;
         self.turns[query.lane as usize].charge(query.user, id.stage.query, prepaid, Default::default());
         self.pool.change(worker, |worker| {
             assert!(worker.has_room(grant), "{attempt} does not fit on {}", worker.spec.id);

@@ -72,6 +72,8 @@ pub enum Command {
     },
     /// Nothing needs this stage's output any more.
     Delete(StageId),
+    /// The query has proved large, and starts nothing more until other large ones have ended.
+    Queued(QueryId),
     /// The scheduler has ended the query.
     Fail {
         query: QueryId,

@@ -11,21 +11,25 @@
 //!   a worker never add up to more than it offered.
 //! - A stage's output is deleted only when nothing can need it again.
 //!
-//! `dispatch` places tasks, in the order that `fairness` chooses and where `pool` has room.
-//! `outcomes` decides what follows an attempt, and `timers` what follows from time passing.
+//! `dispatch` places the tasks of the queries that `admission` lets run, in the order that
+//! `fairness` chooses and where `pool` has room. `outcomes` and `suspicion` decide what follows an
+//! attempt, and `timers` what follows from time passing.
 
+mod admission;
 mod dispatch;
 mod fairness;
 mod interface;
 mod outcomes;
 mod pool;
 mod query;
+mod suspicion;
 mod timers;
 mod worker;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
+use admission::{Admission, Standing};
 use crossdock_protocol::{Error, QueryId, StageId, TaskId, WorkerId};
 use fairness::{Lane, Turns};
 pub use interface::{
@@ -34,6 +38,7 @@ pub use interface::{
 };
 use pool::Pool;
 use query::{Query, Stage};
+use suspicion::Deaths;
 pub use timers::TICK;
 
 pub struct Scheduler {
@@ -41,14 +46,14 @@ pub struct Scheduler {
     last_tick: Instant,
     pool: Pool,
     queries: BTreeMap<QueryId, Query>,
+    admission: Admission,
     /// Whose turn it is, in each lane.
     turns: [Turns; 2],
     /// Tasks that wait out a pause before their next attempt.
     delayed: BTreeSet<(Instant, TaskId)>,
     /// The last time that any worker could take tasks.
     last_staffed: Instant,
-    /// The last time that a responsive worker's connection closed.
-    last_loss: Option<Instant>,
+    deaths: Deaths,
     commands: Vec<Command>,
 }
 
@@ -59,10 +64,11 @@ impl Scheduler {
             last_tick: now,
             pool: Pool::default(),
             queries: BTreeMap::new(),
+            admission: Admission::default(),
             turns: Default::default(),
             delayed: BTreeSet::new(),
             last_staffed: now,
-            last_loss: None,
+            deaths: Deaths::default(),
             commands: Vec::new(),
         }
     }
@@ -156,6 +162,7 @@ impl Scheduler {
             stage.unsettled.into_values().for_each(|task| self.stop_attempts(task));
         }
         self.forget_if_drained(id);
+        self.vacate(id);
     }
 
     fn forget_if_drained(&mut self, id: QueryId) {
@@ -172,7 +179,38 @@ impl Scheduler {
             query.lane = Lane::Bulk;
             self.turns[Lane::Express as usize].remove(query.user, id);
         }
-        self.turns[query.lane as usize].set_waiting(query.user, id, query.has_work());
+        let before = query.standing;
+        query.standing = match before {
+            _ if query.awaits_client() => Standing::Paced,
+            Standing::Small if query.is_large(self.pool.capacity().cores) => Standing::Waiting,
+            unchanged => unchanged,
+        };
+        let (user, after) = (query.user, query.standing);
+        self.turns[query.lane as usize].set_waiting(user, id, after != Standing::Waiting && query.has_work());
+        match (before, after) {
+            (Standing::Small, Standing::Waiting) => {
+                self.admission.join(id, user);
+                self.fill_places();
+                if self.queries[&id].standing == Standing::Waiting {
+                    self.commands.push(Command::Queued(id));
+                }
+            }
+            (Standing::Waiting | Standing::Placed, Standing::Paced) => self.vacate(id),
+            _ => {}
+        }
+    }
+
+    fn vacate(&mut self, id: QueryId) {
+        if self.admission.leave(id) {
+            self.fill_places();
+        }
+    }
+
+    fn fill_places(&mut self) {
+        while let Some(id) = self.admission.place_next() {
+            self.live_query(id).expect("an ended query does not wait").standing = Standing::Placed;
+            self.requeue(id);
+        }
     }
 
     fn live_query(&mut self, id: QueryId) -> Option<&mut Query> {

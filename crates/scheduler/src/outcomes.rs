@@ -7,22 +7,16 @@ use std::time::Duration;
 
 use crossdock_protocol::{AttemptId, Error, ErrorKind, TaskId, WorkerId};
 
+use crate::suspicion::{Suspicion, Verdict};
 use crate::timers::STORE_PATIENCE;
 use crate::worker::{Attempt, Need};
-use crate::{AttemptCause, AttemptState, Command, Scheduler};
+use crate::{AttemptCause, AttemptState, Command, Scheduler, WorkerState};
 
 /// Of errors that may be the worker's own, such as a full disk. Each is tried on another worker.
 const MAX_FAILURES: usize = 4;
 
-/// A task that has seen this many workers die is run alone, so that the next death is its own doing.
-const SUSPECT_LOSSES: u32 = 2;
-
-/// This many deaths end its query. On a cluster that cannot spare them, one fewer does.
-const MAX_LOSSES: u32 = 4;
-
-/// Deaths closer together than this have a common cause. A suspect waits longer than this before it
-/// runs again, so a death that it causes stands apart.
-const MASS_FAILURE: Duration = Duration::from_millis(400);
+/// A suspect waits this long before it runs again, to let a failure of many workers pass.
+const SUSPECT_PAUSE: Duration = Duration::from_millis(300);
 
 const STORE_BACKOFF: Duration = Duration::from_millis(250);
 
@@ -65,15 +59,17 @@ impl Scheduler {
     pub(crate) fn lose_worker(&mut self, id: WorkerId) {
         let Some(worker) = self.pool.remove(id) else { return };
         // A worker that fell silent first was paused or cut off. No task is to blame for that.
-        let died = worker.state == crate::WorkerState::Active;
-        let stands_apart = self.last_loss.is_none_or(|loss| self.now - loss > MASS_FAILURE);
-        if died {
-            self.last_loss = Some(self.now);
+        let died = worker.state == WorkerState::Active;
+        let is_suspect = |attempt: &Attempt| {
+            self.task(attempt.id.task).is_some_and(|task| task.suspicion.as_ref().is_some_and(Suspicion::is_suspect))
+        };
+        if died && !worker.attempts.iter().any(is_suspect) {
+            self.deaths.record(self.now);
         }
         for attempt in &worker.attempts {
             self.close(attempt, AttemptState::Lost, attempt.prepaid);
             if died {
-                self.blame(attempt, stands_apart);
+                self.blame(attempt);
             } else {
                 self.retry_lost(attempt.id.task);
             }
@@ -122,8 +118,8 @@ impl Scheduler {
                 }
             }
             kind if kind.retry_may_help() => {
-                task.failed_on.push(worker);
-                if task.failed_on.len() < MAX_FAILURES {
+                task.failures.push((worker, now));
+                if task.failures.len() < MAX_FAILURES {
                     return self.retry(id, AttemptCause::Failure);
                 }
             }
@@ -143,23 +139,24 @@ impl Scheduler {
     }
 
     /// The attempt's worker died under it.
-    fn blame(&mut self, attempt: &Attempt, stands_apart: bool) {
+    fn blame(&mut self, attempt: &Attempt) {
         let (id, survivors) = (attempt.id.task, self.pool.capacity().workers);
+        let exposure = self.now - attempt.started + SUSPECT_PAUSE;
+        let chance = attempt.grant.alone.then(|| self.deaths.chance(self.now, exposure, survivors + 1));
         let Some(task) = self.task(id) else { return };
-        if task.losses < SUSPECT_LOSSES || (attempt.grant.alone && stands_apart) {
-            task.losses += 1;
-        }
-        let losses = task.losses;
-        if losses < SUSPECT_LOSSES {
-            self.retry_lost(id);
-        } else if losses < MAX_LOSSES && (losses == SUSPECT_LOSSES || survivors > losses) {
-            task.need = Some(Need::Alone);
-            self.retry_after(MASS_FAILURE + crate::TICK, id, AttemptCause::WorkerLost);
-        } else {
-            let message =
-                format!("{losses} workers died while running task {id}, the last with nothing beside it");
-            let error = ErrorKind::CrashesWorkers.with(message).with_hint("The workers' logs may say why.");
-            self.fail_query(id.stage.query, error);
+        let suspicion = task.suspicion.get_or_insert_with(|| Suspicion::new(survivors + 1));
+        match suspicion.add_loss(chance, survivors) {
+            Verdict::Retry => self.retry_lost(id),
+            Verdict::RunAlone => {
+                task.need = Some(Need::Alone);
+                self.retry_after(SUSPECT_PAUSE, id, AttemptCause::WorkerLost);
+            }
+            Verdict::Guilty => {
+                let losses = suspicion.losses;
+                let message = format!("{losses} workers died while running task {id}, the last with nothing beside it");
+                let error = ErrorKind::CrashesWorkers.with(message).with_hint("The workers' logs may say why.");
+                self.fail_query(id.stage.query, error);
+            }
         }
     }
 

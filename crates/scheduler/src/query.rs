@@ -8,12 +8,18 @@ use std::time::{Duration, Instant};
 
 use crossdock_protocol::{AttemptId, TaskId, WorkerId};
 
+use crate::admission::Standing;
 use crate::fairness::Lane;
+use crate::suspicion::Suspicion;
 use crate::worker::Need;
 use crate::{AttemptCause, StageSpec, UserId};
 
 /// A query that has used this much CPU, or is about to, leaves the express lane.
 const HEAVY_CPU: Duration = Duration::from_secs(1);
+
+/// One that would have the whole cluster busy for this long is large, and needs admission.
+const LARGE_CPU_PER_CORE: Duration = Duration::from_millis(250);
+const LEAST_LARGE_CPU: Duration = Duration::from_secs(5);
 
 /// What a task is taken to cost until one of its stage has finished.
 const NOMINAL_TASK_CPU: Duration = Duration::from_millis(20);
@@ -21,6 +27,7 @@ const NOMINAL_TASK_CPU: Duration = Duration::from_millis(20);
 pub(crate) struct Query {
     pub(crate) user: UserId,
     pub(crate) lane: Lane,
+    pub(crate) standing: Standing,
     pub(crate) started: Instant,
     /// Of attempts that have reported.
     pub(crate) cpu: Duration,
@@ -68,10 +75,10 @@ pub(crate) struct Task {
     pub(crate) wanted: Option<AttemptCause>,
     /// Set once the usual share will not do.
     pub(crate) need: Option<Need>,
-    /// Workers that died while running it.
-    pub(crate) losses: u32,
-    /// One entry for each failure that counts against it.
-    pub(crate) failed_on: Vec<WorkerId>,
+    /// Set once a worker has died while running it.
+    pub(crate) suspicion: Option<Suspicion>,
+    /// Those that count against it: where and when.
+    pub(crate) failures: Vec<(WorkerId, Instant)>,
     pub(crate) store_failing_since: Option<Instant>,
 }
 
@@ -80,6 +87,7 @@ impl Query {
         Self {
             user,
             lane: Lane::Express,
+            standing: Standing::Small,
             started: now,
             cpu: Duration::ZERO,
             running: 0,
@@ -89,8 +97,21 @@ impl Query {
         }
     }
 
+    fn cpu_in_sight(&self) -> Duration {
+        self.cpu + self.stages.values().map(Stage::cpu_in_sight).sum::<Duration>()
+    }
+
     pub(crate) fn is_heavy(&self) -> bool {
-        self.cpu + self.stages.values().map(Stage::cpu_in_sight).sum::<Duration>() > HEAVY_CPU
+        self.cpu_in_sight() > HEAVY_CPU
+    }
+
+    pub(crate) fn is_large(&self, cluster_cores: u32) -> bool {
+        self.cpu_in_sight() > (LARGE_CPU_PER_CORE * cluster_cores).max(LEAST_LARGE_CPU)
+    }
+
+    /// Whether it has done all that it may until its client reads on.
+    pub(crate) fn awaits_client(&self) -> bool {
+        self.stages.values().any(|stage| stage.spec.streamed && stage.unsettled.is_empty() && !stage.may_begin())
     }
 
     pub(crate) fn has_work(&self) -> bool {

@@ -137,7 +137,7 @@ impl Scheduler {
             task.running.len() == 1
                 && task.wanted.is_none()
                 && task.need.is_none()
-                && task.failed_on.is_empty()
+                && task.failures.is_empty()
         });
         let limit = stage.usual_elapsed().map(|usual| usual * STRAGGLER_FACTOR + STRAGGLER_SLACK);
         is_plain && elapsed > limit.unwrap_or(STRAGGLER_WITHOUT_PEERS)

@@ -1,0 +1,149 @@
+//! Who gets the cluster, on healthy workers whose tasks take a known time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use crossdock_protocol::{AttemptId, Epoch, QueryId, WorkerId};
+use crossdock_scheduler::{Command, Event, Scheduler, StageSpec, UserId, WorkerSpec};
+
+struct Cluster {
+    scheduler: Scheduler,
+    now: Instant,
+    running: BTreeSet<(Instant, AttemptId, WorkerId)>,
+    task_time: BTreeMap<QueryId, Duration>,
+    /// The time that each query's attempts have been given, and where they ran.
+    served: BTreeMap<QueryId, (Duration, Vec<WorkerId>)>,
+}
+
+impl Cluster {
+    fn new(workers: u64, cores: u32, grantable_mib: u64) -> Self {
+        let now = Instant::now();
+        let (scheduler, task_time, served) = (Scheduler::new(now), BTreeMap::new(), BTreeMap::new());
+        let mut cluster = Self { scheduler, now, running: BTreeSet::new(), task_time, served };
+        for id in 0..workers {
+            let spec = WorkerSpec { id: WorkerId(id), home: id, cores, grantable_bytes: grantable_mib << 20 };
+            cluster.handle(Event::WorkerJoined(spec));
+        }
+        cluster
+    }
+
+    fn handle(&mut self, event: Event) {
+        for command in self.scheduler.handle(self.now, event) {
+            match command {
+                Command::Start { worker, attempt, .. } => {
+                    let time = self.task_time[&attempt.query()];
+                    self.running.insert((self.now + time, attempt, worker));
+                    let served = self.served.entry(attempt.query()).or_default();
+                    served.0 += time;
+                    served.1.push(worker);
+                }
+                Command::StageComplete { stage, .. } => self.handle(Event::QueryEnded(stage.query)),
+                _ => {}
+            }
+        }
+    }
+
+    fn submit(&mut self, user: u64, tasks: u32, task_ms: u64, affinity: Vec<Option<u64>>) -> QueryId {
+        let query = QueryId { epoch: Epoch(1), number: self.task_time.len() as u64 };
+        self.task_time.insert(query, Duration::from_millis(task_ms));
+        self.handle(Event::QueryStarted { query, user: UserId(user) });
+        let id = query.stage(1);
+        let spec = StageSpec { id, tasks, inputs: Vec::new(), enough_rows: None, streamed: false, affinity };
+        self.handle(Event::StageAdded(spec));
+        query
+    }
+
+    fn run_for(&mut self, milliseconds: u64) {
+        let end = self.now + Duration::from_millis(milliseconds);
+        while let Some(&(at, attempt, worker)) = self.running.first().filter(|(at, ..)| *at <= end) {
+            self.running.pop_first();
+            self.now = at;
+            let cpu = self.task_time[&attempt.query()];
+            self.handle(Event::Finished { worker, attempt, outcome: Ok(1), cpu });
+        }
+        self.now = end;
+    }
+
+    fn seconds(&self, queries: &[QueryId]) -> f64 {
+        queries.iter().filter_map(|query| self.served.get(query)).map(|served| served.0.as_secs_f64()).sum()
+    }
+
+    fn hosts(&self, query: QueryId) -> &[WorkerId] {
+        self.served.get(&query).map_or(&[], |served| &served.1)
+    }
+}
+
+#[test]
+fn a_short_query_starts_at_once_beside_long_tasks() {
+    let mut cluster = Cluster::new(8, 4, 1600);
+    let heavy = cluster.submit(1, 10_000, 60_000, Vec::new());
+    assert!(cluster.hosts(heavy).len() > 32, "every core is taken");
+    let short = cluster.submit(1, 32, 10, Vec::new());
+    assert_eq!(cluster.hosts(short).len(), 32);
+}
+
+#[test]
+fn a_flood_of_short_queries_never_starves_a_heavy_one() {
+    for (cores, grantable_mib) in [(4, 1600), (2, 150), (1, 100), (1, 60)] {
+        let mut cluster = Cluster::new(2, cores, grantable_mib);
+        let flood: Vec<_> = (0..2000).map(|_| cluster.submit(1, 4, 20, Vec::new())).collect();
+        let heavy = cluster.submit(1, 10_000, 100, Vec::new());
+        cluster.run_for(5000);
+        assert!(cluster.seconds(&flood) < 160.0, "the flood is not over");
+        assert!(cluster.seconds(&flood) >= 10.0, "short queries ran throughout on each worker");
+        assert!(cluster.seconds(&[heavy]) >= 10.0, "and so did the heavy one");
+    }
+}
+
+#[test]
+fn a_hundred_queries_of_one_user_weigh_as_much_as_one_of_another() {
+    let mut cluster = Cluster::new(8, 4, 1600);
+    let many: Vec<_> = (0..100).map(|_| cluster.submit(1, 10_000, 100, Vec::new())).collect();
+    cluster.run_for(30_000);
+    let (before, one) = (cluster.seconds(&many), cluster.submit(2, 10_000, 300, Vec::new()));
+    cluster.run_for(30_000);
+    let ratio = cluster.seconds(&[one]) / (cluster.seconds(&many) - before);
+    assert!((0.9..1.1).contains(&ratio), "{ratio}");
+}
+
+#[test]
+fn a_short_query_does_not_queue_behind_another_users_backlog() {
+    let mut cluster = Cluster::new(2, 2, 1600);
+    let backlog: Vec<_> = (0..900).map(|_| cluster.submit(1, 1, 20, Vec::new())).collect();
+    let one = cluster.submit(2, 1, 20, Vec::new());
+    cluster.run_for(20);
+    assert_eq!(cluster.hosts(one).len(), 1);
+    assert!(cluster.seconds(&backlog) < 1.0);
+}
+
+#[test]
+fn one_users_queries_share_by_time_not_by_tasks() {
+    let mut cluster = Cluster::new(8, 4, 1600);
+    let (fine, coarse) = (cluster.submit(1, 100_000, 20, Vec::new()), cluster.submit(1, 10_000, 500, Vec::new()));
+    cluster.run_for(30_000);
+    let ratio = cluster.seconds(&[fine]) / cluster.seconds(&[coarse]);
+    assert!((0.9..1.1).contains(&ratio), "{ratio}");
+}
+
+#[test]
+fn a_task_goes_where_its_file_is_cached_unless_that_worker_is_busy() {
+    let mut cluster = Cluster::new(8, 2, 1600);
+    let homes = |cluster: &mut Cluster| -> Vec<WorkerId> {
+        let host = |file| {
+            let query = cluster.submit(1, 1, 10, vec![Some(file)]);
+            cluster.run_for(10);
+            cluster.hosts(query)[0]
+        };
+        (0..200).map(host).collect()
+    };
+    let before = homes(&mut cluster);
+    assert_eq!(before.iter().collect::<BTreeSet<_>>().len(), 8);
+
+    let crowd = cluster.submit(1, 3, 10, vec![Some(0); 3]);
+    assert_eq!(cluster.hosts(crowd).iter().filter(|&&host| host == before[0]).count(), 2);
+    cluster.run_for(10);
+
+    cluster.handle(Event::WorkerLeft(WorkerId(3)));
+    let mut moves = before.iter().zip(homes(&mut cluster));
+    assert!(moves.all(|(&before, after)| before == after || before == WorkerId(3)));
+}

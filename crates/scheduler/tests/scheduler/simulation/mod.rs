@@ -1,0 +1,119 @@
+//! Runs the real scheduler in a simulated cluster, with faults drawn from a seed.
+//!
+//! `world` plays the network, the workers and the store, and `queries` the planner and the clients.
+//! `checker` sees only what goes into and comes out of the scheduler. A run has faults for a while,
+//! and must then finish every query and leave nothing behind.
+//!
+//! `SEED=n` replays one run and prints it. `SEEDS=n` sets how many are tried.
+
+mod checker;
+mod queries;
+mod world;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use checker::Coverage;
+use crossdock_scheduler::{AttemptState, Command, Event};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use world::World;
+
+/// Everything about a run that is fixed at its start.
+#[derive(Clone, Copy, Debug)]
+struct Scenario {
+    seed: u64,
+    workers: usize,
+    queries: u64,
+    most_tasks: u32,
+    /// The mean time between faults.
+    fault_interval: Duration,
+    /// Whether messages may be repeated and overtake each other. On a real connection they cannot.
+    disorderly: bool,
+    /// Changes the scheduler's answer to an event, to show that the checker notices.
+    defect: Option<fn(&Event, &mut Vec<Command>)>,
+}
+
+impl Scenario {
+    fn from_seed(seed: u64) -> Self {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (workers, queries, most_tasks) = match seed % 200 {
+            0 => (600, 300, 3000),
+            _ => (*[1, 2, 3, 4, 8, 8, 16, 40].choose(random).unwrap(), random.random_range(1..30), 100),
+        };
+        // A worker lasts from a few seconds to a few minutes.
+        let fault_interval = Duration::from_secs(*[5, 20, 100].choose(random).unwrap()) / workers as u32;
+        Self { seed, workers, queries, most_tasks, fault_interval, disorderly: random.random(), defect: None }
+    }
+}
+
+fn setting(name: &str) -> Option<u64> {
+    std::env::var(name).ok().map(|text| text.parse().unwrap())
+}
+
+#[test]
+fn promises_hold_under_random_faults() {
+    if let Some(seed) = setting("SEED") {
+        World::new(Scenario::from_seed(seed), true).run();
+        return;
+    }
+    let (seeds, next, total) = (setting("SEEDS").unwrap_or(2000), AtomicU64::new(0), Mutex::new(Coverage::new()));
+    let work = || {
+        for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < seeds) {
+            let outcome = catch_unwind(|| World::new(Scenario::from_seed(seed), false).run());
+            let checker = outcome.unwrap_or_else(|_| panic!("replay with SEED={seed}"));
+            let mut total = total.lock().unwrap();
+            checker.coverage.into_iter().for_each(|(what, count)| *total.entry(what).or_default() += count);
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..std::thread::available_parallelism().unwrap().get()).for_each(|_| _ = scope.spawn(work));
+    });
+    let total = total.into_inner().unwrap();
+    println!("{total:#?}");
+    for what in checker::MUST_HAPPEN {
+        assert!(total.contains_key(what), "no run had {what:?}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let digest = |seed| World::new(Scenario::from_seed(seed), false).run().digest();
+    assert_eq!(digest(7), digest(7));
+    assert_ne!(digest(7), digest(8));
+}
+
+fn assert_caught(complaint: &str, defect: fn(&Event, &mut Vec<Command>)) {
+    let is_caught = |seed| {
+        let scenario = Scenario { defect: Some(defect), ..Scenario::from_seed(seed) };
+        let outcome = catch_unwind(AssertUnwindSafe(|| World::new(scenario, false).run()));
+        outcome.is_err_and(|panic| panic.downcast_ref::<String>().is_some_and(|text| text.contains(complaint)))
+    };
+    assert!((1..100).any(is_caught), "the checker never said {complaint:?}");
+}
+
+#[test]
+fn the_checker_catches_a_late_attempt_being_accepted() {
+    assert_caught("second winner", |event, commands| {
+        if let (Event::Finished { outcome: Ok(_), .. }, [Command::Ended { state, .. }, ..]) = (event, &mut commands[..]) {
+            *state = AttemptState::Committed;
+        }
+    });
+}
+
+#[test]
+fn the_checker_catches_an_early_deletion() {
+    assert_caught("still needed", |event, commands| {
+        if let Event::StageReleased(stage) = event {
+            commands.push(Command::Delete(*stage));
+        }
+    });
+}
+
+#[test]
+fn the_checker_catches_a_forgotten_stop() {
+    assert_caught("was not stopped", |_, commands| commands.retain(|command| !matches!(command, Command::Stop { .. })));
+}

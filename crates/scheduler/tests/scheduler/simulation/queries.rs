@@ -1,0 +1,92 @@
+//! Random queries, and the planner's and the client's part in running them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crossdock_protocol::{AttemptId, ErrorKind, QueryId};
+use crossdock_scheduler::{Event, StageSpec};
+use rand::Rng;
+use rand::rngs::StdRng;
+
+/// What is wrong with one task of a query, wherever it runs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Flaw {
+    /// It fits only in this much.
+    NeedsBytes(u64),
+    DividesByZero,
+    KillsWorkers,
+}
+
+pub struct Query {
+    pub stages: Vec<StageSpec>,
+    pub task_time: Duration,
+    /// Of task 0 of the first stage.
+    pub flaw: Option<Flaw>,
+    pub ended: bool,
+    /// The winners of each complete stage, as its readers are told them.
+    pub outputs: BTreeMap<u32, Vec<AttemptId>>,
+    /// Result tasks that the client has read.
+    pub consumed: u32,
+    added: Vec<bool>,
+    released: Vec<bool>,
+}
+
+impl Query {
+    pub fn random(id: QueryId, most_tasks: u32, may_kill: bool, random: &mut StdRng) -> Self {
+        let (count, is_heavy) = (random.random_range(1..6), random.random_ratio(1, 5));
+        let stage = |number: u32| {
+            let (tasks, is_last) = (random.random_range(1..=if is_heavy { most_tasks } else { 6 }), number + 1 == count);
+            StageSpec {
+                id: id.stage(number),
+                tasks,
+                inputs: (0..number).filter(|_| is_last || random.random()).collect(),
+                enough_rows: (!is_last && random.random_ratio(1, 6)).then(|| random.random_range(0..50)),
+                streamed: is_last,
+                affinity: (0..tasks).map(|_| random.random_bool(0.5).then(|| random.random_range(0..20))).collect(),
+            }
+        };
+        let stages = (0..count).map(stage).collect();
+        let flaw = match random.random_range(0..40) {
+            0..4 => Some(Flaw::NeedsBytes(random.random_range(50..2000) << 20)),
+            4 => Some(Flaw::DividesByZero),
+            5 if may_kill => Some(Flaw::KillsWorkers),
+            _ => None,
+        };
+        let task_time = Duration::from_millis(if is_heavy { 200 } else { 10 });
+        let (added, released) = (vec![false; count as usize], vec![false; count as usize]);
+        Self { stages, task_time, flaw, ended: false, outputs: BTreeMap::new(), consumed: 0, added, released }
+    }
+
+    pub fn result(&self) -> &StageSpec {
+        self.stages.last().unwrap()
+    }
+
+    /// Adds the stages whose inputs are complete, and releases those whose readers have all been added.
+    pub fn plan(&mut self) -> Vec<Event> {
+        let mut events = Vec::new();
+        for (stage, added) in self.stages.iter().zip(&mut self.added) {
+            if !*added && stage.inputs.iter().all(|input| self.outputs.contains_key(input)) {
+                *added = true;
+                events.push(Event::StageAdded(stage.clone()));
+            }
+        }
+        for (number, stage) in self.stages.iter().enumerate().filter(|(_, stage)| !stage.streamed) {
+            let mut others = self.stages.iter().zip(&self.added);
+            let is_awaited = others.any(|(other, added)| !added && other.inputs.contains(&stage.id.number));
+            if !is_awaited && !std::mem::replace(&mut self.released[number], true) {
+                events.push(Event::StageReleased(stage.id));
+            }
+        }
+        events
+    }
+
+    /// Whether the query deserves this error, on workers that offer that much memory.
+    pub fn deserves(&self, kind: ErrorKind, grantable_bytes: u64) -> bool {
+        match self.flaw {
+            Some(Flaw::NeedsBytes(bytes)) => kind == ErrorKind::OutOfMemory && bytes > grantable_bytes,
+            Some(Flaw::DividesByZero) => kind == ErrorKind::DivisionByZero,
+            Some(Flaw::KillsWorkers) => kind == ErrorKind::CrashesWorkers,
+            None => false,
+        }
+    }
+}

@@ -1,0 +1,434 @@
+//! The simulated cluster: machines that crash, pause, slow down and are cut off, a network that
+//! delays and loses messages, and a store.
+//!
+//! A connection loses messages as a real one does: all of them, in one direction or both, from some
+//! moment on. At most half of the machines are harmed at a time, and the harm always ends.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, LEASE};
+use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, StageId, WorkerId};
+use crossdock_scheduler::{AttemptState, Command, Event, Scheduler, TICK, UserId, WorkerSpec};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::Scenario;
+use super::checker::Checker;
+use super::queries::{Flaw, Query};
+
+const FAULTS_END: Duration = Duration::from_secs(10);
+const DEADLINE: Duration = Duration::from_secs(600);
+const STOP_WITHIN: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Harm {
+    Crashed,
+    Paused,
+    Slow,
+    /// What it sends is lost.
+    Unheard,
+    /// What it is sent is lost.
+    Deaf,
+    Isolated,
+    NoStore,
+    Draining,
+    /// Its disk fails every attempt.
+    Broken,
+}
+
+#[derive(Default)]
+struct Machine {
+    registration: Option<WorkerId>,
+    harm: Option<Harm>,
+    /// A message to or from this registration was lost, so none after it arrives.
+    severed: [bool; 2],
+    lease_ends: Duration,
+    /// When the latest message in each direction arrives.
+    last_arrival: [Duration; 2],
+    /// What has arrived during a pause.
+    held: Vec<Order>,
+    /// With whether each has been stopped.
+    attempts: BTreeMap<AttemptId, bool>,
+}
+
+const UP: usize = 0;
+const DOWN: usize = 1;
+
+#[derive(Clone, Debug)]
+enum Order {
+    Start(AttemptId, u64),
+    Stop(AttemptId),
+    LeaseUntil(Duration),
+}
+
+#[derive(Debug)]
+enum Happening {
+    Tick,
+    Fault,
+    Heal(usize),
+    Beat(usize),
+    Up(Event, Duration),
+    Down(WorkerId, Order),
+    AttemptDone(WorkerId, AttemptId, u64),
+    Submit(QueryId),
+    Plan(QueryId),
+    Read(QueryId),
+    Cancel(QueryId),
+    CheckStopped(QueryId),
+}
+
+pub struct World {
+    scenario: Scenario,
+    verbose: bool,
+    random: StdRng,
+    origin: Instant,
+    now: Duration,
+    agenda: BTreeMap<(Duration, u64), Happening>,
+    scheduled: u64,
+    scheduler: Scheduler,
+    checker: Checker,
+    shape: (u32, u64),
+    machines: Vec<Machine>,
+    /// By worker id.
+    hosts: Vec<usize>,
+    queries: BTreeMap<QueryId, Query>,
+    unfinished: u64,
+    store: BTreeSet<AttemptId>,
+    /// Written by attempts that the scheduler had given up for lost. Only the sweeper finds these.
+    lost: BTreeSet<AttemptId>,
+}
+
+impl World {
+    pub fn new(scenario: Scenario, verbose: bool) -> Self {
+        let (mut random, origin) = (StdRng::seed_from_u64(!scenario.seed), Instant::now());
+        let shape = *[(1, 800), (2, 150), (2, 6500), (4, 1600)].choose(&mut random).unwrap();
+        Self {
+            scenario,
+            verbose,
+            random,
+            origin,
+            now: Duration::ZERO,
+            agenda: BTreeMap::new(),
+            scheduled: 0,
+            scheduler: Scheduler::new(origin),
+            checker: Checker::default(),
+            shape: (shape.0, shape.1 << 20),
+            machines: (0..scenario.workers).map(|_| Machine::default()).collect(),
+            hosts: Vec::new(),
+            queries: BTreeMap::new(),
+            unfinished: scenario.queries,
+            store: BTreeSet::new(),
+            lost: BTreeSet::new(),
+        }
+    }
+
+    pub fn run(mut self) -> Checker {
+        self.after(TICK, Happening::Tick);
+        self.within(self.scenario.fault_interval, Happening::Fault);
+        (0..self.machines.len()).for_each(|machine| self.within(HEARTBEAT_INTERVAL, Happening::Beat(machine)));
+        for number in 0..self.scenario.queries {
+            self.within(FAULTS_END, Happening::Submit(QueryId { epoch: Epoch(1), number }));
+        }
+        while self.unfinished > 0 || !self.scheduler.is_idle() {
+            let ((at, _), happening) = self.agenda.pop_first().unwrap();
+            self.now = at;
+            assert!(at < DEADLINE, "no progress, long after the last fault");
+            self.happen(happening);
+        }
+        self.checker.finish();
+        assert!(self.store.is_subset(&self.lost), "left in the store: {:?}", self.store.difference(&self.lost));
+        self.checker
+    }
+
+    fn after(&mut self, delay: Duration, happening: Happening) {
+        self.scheduled += 1;
+        self.agenda.insert((self.now + delay, self.scheduled), happening);
+    }
+
+    fn within(&mut self, longest: Duration, happening: Happening) {
+        let delay = longest.mul_f64(self.random.random());
+        self.after(delay, happening);
+    }
+
+    fn happen(&mut self, happening: Happening) {
+        match happening {
+            Happening::Tick => {
+                self.after(TICK, Happening::Tick);
+                self.tell(Event::Tick);
+            }
+            Happening::Fault if self.now < FAULTS_END => self.strike(),
+            Happening::Fault => {}
+            Happening::Heal(machine) => self.heal(machine),
+            Happening::Beat(machine) => self.beat(machine),
+            Happening::Up(event, sent) => {
+                if let Event::Heartbeat { worker, .. } = event
+                    && self.checker.is_connected(worker)
+                {
+                    self.send_down(worker, Order::LeaseUntil(sent + LEASE));
+                }
+                self.tell(event);
+            }
+            Happening::Down(worker, order) => self.obey(worker, order),
+            Happening::AttemptDone(worker, attempt, memory) => self.end_attempt(worker, attempt, memory),
+            Happening::Submit(id) => self.submit(id),
+            Happening::Plan(id) => {
+                self.queries.get_mut(&id).unwrap().plan().into_iter().for_each(|event| self.tell(event));
+            }
+            Happening::Read(id) => self.read(id),
+            Happening::Cancel(id) => self.end_query(id),
+            Happening::CheckStopped(id) => {
+                let awake = self.machines.iter().filter(|machine| machine.harm != Some(Harm::Paused));
+                let mut attempts = awake.flat_map(|machine| &machine.attempts);
+                let runs = attempts.any(|(attempt, stopped)| attempt.query() == id && !stopped);
+                assert!(!runs || self.scenario.disorderly, "{id} still runs {STOP_WITHIN:?} after it ended");
+            }
+        }
+    }
+
+    // The coordinator.
+
+    fn tell(&mut self, event: Event) {
+        let mut commands = self.scheduler.handle(self.origin + self.now, event.clone());
+        self.scenario.defect.inspect(|defect| defect(&event, &mut commands));
+        if self.verbose && !(commands.is_empty() && matches!(event, Event::Tick | Event::Heartbeat { .. })) {
+            println!("{:?} {event:?}", self.now);
+            commands.iter().for_each(|command| println!("    {command:?}"));
+        }
+        self.checker.observe(&event, &commands);
+        commands.into_iter().for_each(|command| self.carry_out(command));
+    }
+
+    fn carry_out(&mut self, command: Command) {
+        match command {
+            Command::Start { worker, attempt, memory_bytes, .. } => {
+                self.send_down(worker, Order::Start(attempt, memory_bytes));
+            }
+            Command::Stop { worker, attempt } => self.send_down(worker, Order::Stop(attempt)),
+            Command::Ended { attempt, state: AttemptState::Lost } => _ = self.lost.insert(attempt),
+            Command::Expel(_) | Command::Ended { .. } | Command::Queued(_) => {}
+            Command::StageComplete { stage, tasks } => {
+                let winners = (0..tasks).map(|task| self.checker.winner(stage.task(task)).unwrap()).collect();
+                self.queries.get_mut(&stage.query).unwrap().outputs.insert(stage.number, winners);
+                self.within(Duration::from_millis(5), Happening::Plan(stage.query));
+            }
+            Command::Delete(stage) => self.delete(stage, stage),
+            Command::Fail { query, error } => {
+                assert!(self.queries[&query].deserves(error.kind, self.shape.1), "{query} did not deserve: {error}");
+                self.mark_ended(query);
+            }
+            Command::Drained(query) => self.delete(query.stage(0), query.stage(u32::MAX)),
+        }
+    }
+
+    fn delete(&mut self, first: StageId, last: StageId) {
+        let range = first.task(0).attempt(0)..=last.task(u32::MAX).attempt(u32::MAX);
+        self.store.extract_if(range, |_| true).for_each(drop);
+    }
+
+    // Clients.
+
+    fn submit(&mut self, id: QueryId) {
+        // On a smaller cluster its killings alone would take more than half of the workers.
+        let may_kill = self.machines.len() >= 16;
+        self.queries.insert(id, Query::random(id, self.scenario.most_tasks, may_kill, &mut self.random));
+        self.tell(Event::QueryStarted { query: id, user: UserId(id.number % 3) });
+        self.within(Duration::from_millis(5), Happening::Plan(id));
+        self.after(Duration::ZERO, Happening::Read(id));
+        if self.random.random_ratio(1, 4) {
+            self.within(self.queries[&id].task_time * 10, Happening::Cancel(id));
+        }
+    }
+
+    fn read(&mut self, id: QueryId) {
+        let query = self.queries.get_mut(&id).unwrap();
+        let (stage, tasks) = (query.result().id, query.result().tasks);
+        if query.ended {
+            return;
+        }
+        while let Some(winner) = self.checker.winner(stage.task(query.consumed)) {
+            assert!(self.store.contains(&winner), "the result {winner} is gone, but still needed");
+            query.consumed += 1;
+        }
+        let consumed = query.consumed;
+        if consumed == tasks {
+            let is_excused = matches!(query.flaw, None | Some(Flaw::NeedsBytes(_)));
+            assert!(is_excused || query.stages[0].enough_rows == Some(0), "{id} cannot have succeeded");
+            return self.end_query(id);
+        }
+        self.tell(Event::Consumed { stage, tasks: consumed });
+        self.within(Duration::from_millis(if id.number % 7 == 0 { 3000 } else { 200 }), Happening::Read(id));
+    }
+
+    fn end_query(&mut self, id: QueryId) {
+        self.mark_ended(id);
+        self.tell(Event::QueryEnded(id));
+    }
+
+    fn mark_ended(&mut self, id: QueryId) {
+        if !std::mem::replace(&mut self.queries.get_mut(&id).unwrap().ended, true) {
+            self.unfinished -= 1;
+            self.after(STOP_WITHIN, Happening::CheckStopped(id));
+        }
+    }
+
+    // The network.
+
+    /// How long a message takes, once for each copy that arrives.
+    fn transit(&mut self, machine: usize, direction: usize, may_repeat: bool) -> Vec<Duration> {
+        let Machine { harm, severed, last_arrival, .. } = &mut self.machines[machine];
+        severed[direction] |= [Some(Harm::Isolated), Some([Harm::Unheard, Harm::Deaf][direction])].contains(harm);
+        let is_late = self.now < FAULTS_END && self.random.random_ratio(1, 200);
+        let delay = Duration::from_millis(if is_late { 900 } else { 2 }).mul_f64(self.random.random());
+        if severed[direction] {
+            Vec::new()
+        } else if !self.scenario.disorderly {
+            last_arrival[direction] = last_arrival[direction].max(self.now + delay);
+            vec![last_arrival[direction] - self.now]
+        } else if may_repeat && self.random.random_ratio(1, 20) {
+            vec![delay, delay * 50]
+        } else {
+            vec![delay]
+        }
+    }
+
+    fn send_up(&mut self, machine: usize, event: Event) {
+        for delay in self.transit(machine, UP, true) {
+            self.after(delay, Happening::Up(event.clone(), self.now));
+        }
+    }
+
+    fn send_down(&mut self, worker: WorkerId, order: Order) {
+        let Some(machine) = self.machine_of(worker) else { return };
+        for delay in self.transit(machine, DOWN, !matches!(order, Order::Start(..))) {
+            self.after(delay, Happening::Down(worker, order.clone()));
+        }
+    }
+
+    // Workers.
+
+    fn machine_of(&self, worker: WorkerId) -> Option<usize> {
+        Some(self.hosts[worker.0 as usize]).filter(|&machine| self.machines[machine].registration == Some(worker))
+    }
+
+    fn beat(&mut self, index: usize) {
+        self.after(HEARTBEAT_INTERVAL, Happening::Beat(index));
+        let Machine { registration, harm, lease_ends, .. } = self.machines[index];
+        match (registration, harm) {
+            (_, Some(Harm::Paused)) => {}
+            (Some(_), _) if self.now > lease_ends => self.disconnect(index),
+            (Some(worker), _) => {
+                let (reaches_stores, draining) = (harm != Some(Harm::NoStore), harm == Some(Harm::Draining));
+                self.send_up(index, Event::Heartbeat { worker, reaches_stores, draining });
+            }
+            (None, None | Some(Harm::Slow | Harm::NoStore | Harm::Broken)) => {
+                let id = WorkerId(self.hosts.len() as u64);
+                self.hosts.push(index);
+                self.machines[index] = Machine { registration: Some(id), harm, lease_ends: self.now + LEASE, ..Machine::default() };
+                let (cores, grantable_bytes) = self.shape;
+                self.tell(Event::WorkerJoined(WorkerSpec { id, home: index as u64, cores, grantable_bytes }));
+            }
+            (None, _) => {}
+        }
+    }
+
+    /// What was under way may still reach the store.
+    fn disconnect(&mut self, index: usize) {
+        let Some(worker) = self.machines[index].registration else { return };
+        self.send_up(index, Event::WorkerLeft(worker));
+        self.machines[index].registration = None;
+        for attempt in std::mem::take(&mut self.machines[index].attempts).into_keys() {
+            if self.random.random() {
+                self.store.insert(attempt);
+            }
+        }
+    }
+
+    fn obey(&mut self, worker: WorkerId, order: Order) {
+        let Some(index) = self.machine_of(worker) else { return };
+        let machine = &mut self.machines[index];
+        match order {
+            _ if machine.harm == Some(Harm::Paused) => machine.held.push(order),
+            _ if self.now > machine.lease_ends => self.disconnect(index),
+            Order::LeaseUntil(end) => machine.lease_ends = machine.lease_ends.max(end),
+            Order::Stop(attempt) => {
+                // Sometimes the attempt is too far on to notice, and succeeds.
+                if let Some(stopped) = machine.attempts.get_mut(&attempt) {
+                    *stopped = true;
+                    self.within(Duration::from_millis(20), Happening::AttemptDone(worker, attempt, 0));
+                }
+            }
+            Order::Start(attempt, memory_bytes) => {
+                machine.attempts.insert(attempt, false);
+                let slowdown = if machine.harm == Some(Harm::Slow) { 40 } else { 2 };
+                let longest = self.queries[&attempt.query()].task_time * slowdown;
+                self.within(longest, Happening::AttemptDone(worker, attempt, memory_bytes));
+            }
+        }
+    }
+
+    fn end_attempt(&mut self, worker: WorkerId, attempt: AttemptId, memory_bytes: u64) {
+        let Some(index) = self.machine_of(worker) else { return };
+        let harm = self.machines[index].harm;
+        if harm == Some(Harm::Paused) {
+            return self.after(HEARTBEAT_INTERVAL, Happening::AttemptDone(worker, attempt, memory_bytes));
+        }
+        let Some(stopped) = self.machines[index].attempts.remove(&attempt) else { return };
+        let (query, task) = (&self.queries[&attempt.query()], attempt.task);
+        let (cpu, flaw) = (query.task_time, query.flaw.filter(|_| (task.stage.number, task.number) == (0, 0)));
+        // A sample of what it reads, since a stage is deleted as a whole.
+        let inputs = query.stages[task.stage.number as usize].inputs.iter();
+        let has_input = inputs.filter_map(|input| query.outputs[input].last()).all(|input| self.store.contains(input));
+        assert!(has_input || !self.checker.is_wanted(task), "the input of {attempt} is gone, but still needed");
+        let outcome = match (flaw, harm) {
+            _ if stopped && self.random.random() => Err(ErrorKind::Cancelled),
+            (_, Some(Harm::NoStore)) => Err(ErrorKind::StoreUnavailable),
+            (_, Some(Harm::Broken)) => Err(ErrorKind::DiskFull),
+            _ if !has_input => Err(ErrorKind::Corrupt),
+            (Some(Flaw::NeedsBytes(bytes)), _) if bytes > memory_bytes => Err(ErrorKind::OutOfMemory),
+            (Some(Flaw::DividesByZero), _) => Err(ErrorKind::DivisionByZero),
+            (Some(Flaw::KillsWorkers), _) => return self.disconnect(index),
+            _ => Ok(self.random.random_range(0..10)),
+        };
+        if outcome.is_ok() || self.random.random() {
+            self.store.insert(attempt);
+        }
+        let outcome = outcome.map_err(|kind| kind.with("simulated"));
+        self.send_up(index, Event::Finished { worker, attempt, outcome, cpu });
+    }
+
+    // Faults.
+
+    fn strike(&mut self) {
+        use Harm::*;
+        self.within(2 * self.scenario.fault_interval, Happening::Fault);
+        let harms = [Crashed, Crashed, Crashed, Paused, Slow, Unheard, Deaf, Isolated, NoStore, Draining, Broken];
+        let harm = *harms.choose(&mut self.random).unwrap();
+        let is_mass_failure = harm == Crashed && self.random.random_ratio(1, self.machines.len() as u32 + 2);
+        for _ in 0..if is_mass_failure { self.machines.len() } else { 1 } {
+            let harmed = self.machines.iter().filter_map(|machine| machine.harm);
+            let index = self.random.random_range(0..self.machines.len());
+            let is_too_much = 2 * (harmed.clone().count() + 1) > self.machines.len();
+            // Several broken disks rightly fail a query.
+            let is_too_broken = harm == Broken && harmed.clone().any(|harm| harm == Broken);
+            if self.machines[index].harm.is_none() && !is_too_much && !is_too_broken {
+                self.machines[index].harm = Some(harm);
+                self.within(Duration::from_secs(7), Happening::Heal(index));
+                if harm == Crashed {
+                    self.disconnect(index);
+                }
+            }
+        }
+    }
+
+    fn heal(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        let (harm, held) = (machine.harm.take(), std::mem::take(&mut machine.held));
+        match machine.registration {
+            Some(_) if harm == Some(Harm::Draining) || self.now > machine.lease_ends => self.disconnect(index),
+            Some(worker) => held.into_iter().for_each(|order| self.obey(worker, order)),
+            None => {}
+        }
+    }
+}
