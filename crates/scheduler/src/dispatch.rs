@@ -92,7 +92,8 @@ impl Scheduler {
         // A broken worker fails fast, so it is always free. Another is worth waiting for.
         let can_wait = task.failures.last().is_some_and(|&(_, at)| self.now - at < OTHER_WORKER_PATIENCE);
         let most_failures = self.pool.iter().map(failures).min().filter(|_| can_wait).unwrap_or(usize::MAX);
-        let free = self.pool.iter().filter(|worker| worker.state == WorkerState::Active && worker.claim.is_none());
+        let free =
+            self.pool.iter().filter(|worker| worker.state == WorkerState::Active && worker.claim.is_none());
         free.filter(|worker| failures(worker) <= most_failures).min_by_key(|worker| {
             let grant = worker.grant_for(need);
             // A query is refused memory only by the largest worker.

@@ -61,7 +61,8 @@ impl Scheduler {
         // A worker that fell silent first was paused or cut off. No task is to blame for that.
         let died = worker.state == WorkerState::Active;
         let is_suspect = |attempt: &Attempt| {
-            self.task(attempt.id.task).is_some_and(|task| task.suspicion.as_ref().is_some_and(Suspicion::is_suspect))
+            self.task(attempt.id.task)
+                .is_some_and(|task| task.suspicion.as_ref().is_some_and(Suspicion::is_suspect))
         };
         if died && !worker.attempts.iter().any(is_suspect) {
             self.deaths.record(self.now);
@@ -153,8 +154,10 @@ impl Scheduler {
             }
             Verdict::Guilty => {
                 let losses = suspicion.losses;
-                let message = format!("{losses} workers died while running task {id}, the last with nothing beside it");
-                let error = ErrorKind::CrashesWorkers.with(message).with_hint("The workers' logs may say why.");
+                let message =
+                    format!("{losses} workers died while running task {id}, the last with nothing beside it");
+                let error =
+                    ErrorKind::CrashesWorkers.with(message).with_hint("The workers' logs may say why.");
                 self.fail_query(id.stage.query, error);
             }
         }

@@ -111,7 +111,9 @@ impl Query {
 
     /// Whether it has done all that it may until its client reads on.
     pub(crate) fn awaits_client(&self) -> bool {
-        self.stages.values().any(|stage| stage.spec.streamed && stage.unsettled.is_empty() && !stage.may_begin())
+        self.stages
+            .values()
+            .any(|stage| stage.spec.streamed && stage.unsettled.is_empty() && !stage.may_begin())
     }
 
     pub(crate) fn has_work(&self) -> bool {

@@ -49,7 +49,8 @@ scripts! {
 
 fn run(script: &str) {
     let now = Instant::now();
-    let mut player = Player { scheduler: Scheduler::new(now), now, workers: BTreeMap::new(), hosts: BTreeMap::new() };
+    let mut player =
+        Player { scheduler: Scheduler::new(now), now, workers: BTreeMap::new(), hosts: BTreeMap::new() };
     let mut transcript = String::new();
     for line in script.lines().filter(|line| !line.starts_with('>')) {
         transcript += &format!("{line}\n");
@@ -153,7 +154,11 @@ impl Player {
 fn show(command: &Command) -> String {
     match command {
         Command::Start { worker, attempt, cause, memory_bytes, background } => {
-            let cause = if *cause == AttemptCause::First { String::new() } else { format!(", after {}", cause.name()) };
+            let cause = if *cause == AttemptCause::First {
+                String::new()
+            } else {
+                format!(", after {}", cause.name())
+            };
             let background = if *background { ", in the background" } else { "" };
             format!("start {attempt} on {worker} with {} MiB{background}{cause}", memory_bytes >> 20)
         }

@@ -119,7 +119,8 @@ fn a_short_query_does_not_queue_behind_another_users_backlog() {
 #[test]
 fn one_users_queries_share_by_time_not_by_tasks() {
     let mut cluster = Cluster::new(8, 4, 1600);
-    let (fine, coarse) = (cluster.submit(1, 100_000, 20, Vec::new()), cluster.submit(1, 10_000, 500, Vec::new()));
+    let (fine, coarse) =
+        (cluster.submit(1, 100_000, 20, Vec::new()), cluster.submit(1, 10_000, 500, Vec::new()));
     cluster.run_for(30_000);
     let ratio = cluster.seconds(&[fine]) / cluster.seconds(&[coarse]);
     assert!((0.9..1.1).contains(&ratio), "{ratio}");

@@ -115,7 +115,9 @@ impl Checker {
             }
             Event::WorkerLeft(worker) => _ = self.workers.remove(worker),
             Event::Heartbeat { worker, reaches_stores, draining } => {
-                self.workers.entry(*worker).and_modify(|worker| worker.takes_work = *reaches_stores && !draining);
+                self.workers
+                    .entry(*worker)
+                    .and_modify(|worker| worker.takes_work = *reaches_stores && !draining);
             }
             Event::Finished { attempt, .. } if !self.running.contains_key(attempt) => {
                 self.count("report of an attempt that had ended");
@@ -128,7 +130,9 @@ impl Checker {
                 let stage = Stage { spec: spec.clone(), released: false, complete: false, deleted: false };
                 self.stages.insert(spec.id, stage);
             }
-            Event::StageReleased(stage) => _ = self.stages.entry(*stage).and_modify(|stage| stage.released = true),
+            Event::StageReleased(stage) => {
+                _ = self.stages.entry(*stage).and_modify(|stage| stage.released = true)
+            }
             Event::QueryEnded(query) => _ = self.queries.entry(*query).and_modify(|ended| *ended = true),
             Event::Tick | Event::Finished { .. } | Event::Consumed { .. } => {}
         }
@@ -156,7 +160,11 @@ impl Checker {
             Command::Delete(stage) => self.delete(stage),
             Command::Queued(_) => self.count("query queued"),
             Command::Fail { query, ref error } => {
-                assert_eq!(self.queries.insert(query, true), Some(false), "{query} failed after it had ended");
+                assert_eq!(
+                    self.queries.insert(query, true),
+                    Some(false),
+                    "{query} failed after it had ended"
+                );
                 match error.kind {
                     ErrorKind::OutOfMemory => self.count("query refused memory"),
                     ErrorKind::CrashesWorkers => self.count("query convicted"),
@@ -199,7 +207,8 @@ impl Checker {
     }
 
     fn complete(&mut self, id: StageId, tasks: u32) {
-        let rows_of = |task| self.winners.get(&id.task(task)).unwrap_or_else(|| panic!("{id} lacks task {task}")).1;
+        let rows_of =
+            |task| self.winners.get(&id.task(task)).unwrap_or_else(|| panic!("{id} lacks task {task}")).1;
         let rows: u64 = (0..tasks).map(rows_of).sum();
         let stage = self.stages.get_mut(&id).unwrap();
         assert!(!std::mem::replace(&mut stage.complete, true), "{id} completed twice");

@@ -60,7 +60,8 @@ fn promises_hold_under_random_faults() {
         World::new(Scenario::from_seed(seed), true).run();
         return;
     }
-    let (seeds, next, total) = (setting("SEEDS").unwrap_or(2000), AtomicU64::new(0), Mutex::new(Coverage::new()));
+    let (seeds, next, total) =
+        (setting("SEEDS").unwrap_or(2000), AtomicU64::new(0), Mutex::new(Coverage::new()));
     let work = || {
         for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < seeds) {
             let outcome = catch_unwind(|| World::new(Scenario::from_seed(seed), false).run());
@@ -90,7 +91,8 @@ fn assert_caught(complaint: &str, defect: fn(&Event, &mut Vec<Command>)) {
     let is_caught = |seed| {
         let scenario = Scenario { defect: Some(defect), ..Scenario::from_seed(seed) };
         let outcome = catch_unwind(AssertUnwindSafe(|| World::new(scenario, false).run()));
-        outcome.is_err_and(|panic| panic.downcast_ref::<String>().is_some_and(|text| text.contains(complaint)))
+        outcome
+            .is_err_and(|panic| panic.downcast_ref::<String>().is_some_and(|text| text.contains(complaint)))
     };
     assert!((1..100).any(is_caught), "the checker never said {complaint:?}");
 }
@@ -98,7 +100,9 @@ fn assert_caught(complaint: &str, defect: fn(&Event, &mut Vec<Command>)) {
 #[test]
 fn the_checker_catches_a_late_attempt_being_accepted() {
     assert_caught("second winner", |event, commands| {
-        if let (Event::Finished { outcome: Ok(_), .. }, [Command::Ended { state, .. }, ..]) = (event, &mut commands[..]) {
+        if let (Event::Finished { outcome: Ok(_), .. }, [Command::Ended { state, .. }, ..]) =
+            (event, &mut commands[..])
+        {
             *state = AttemptState::Committed;
         }
     });
@@ -115,5 +119,7 @@ fn the_checker_catches_an_early_deletion() {
 
 #[test]
 fn the_checker_catches_a_forgotten_stop() {
-    assert_caught("was not stopped", |_, commands| commands.retain(|command| !matches!(command, Command::Stop { .. })));
+    assert_caught("was not stopped", |_, commands| {
+        commands.retain(|command| !matches!(command, Command::Stop { .. }))
+    });
 }

@@ -35,14 +35,17 @@ impl Query {
     pub fn random(id: QueryId, most_tasks: u32, may_kill: bool, random: &mut StdRng) -> Self {
         let (count, is_heavy) = (random.random_range(1..6), random.random_ratio(1, 5));
         let stage = |number: u32| {
-            let (tasks, is_last) = (random.random_range(1..=if is_heavy { most_tasks } else { 6 }), number + 1 == count);
+            let (tasks, is_last) =
+                (random.random_range(1..=if is_heavy { most_tasks } else { 6 }), number + 1 == count);
             StageSpec {
                 id: id.stage(number),
                 tasks,
                 inputs: (0..number).filter(|_| is_last || random.random()).collect(),
                 enough_rows: (!is_last && random.random_ratio(1, 6)).then(|| random.random_range(0..50)),
                 streamed: is_last,
-                affinity: (0..tasks).map(|_| random.random_bool(0.5).then(|| random.random_range(0..20))).collect(),
+                affinity: (0..tasks)
+                    .map(|_| random.random_bool(0.5).then(|| random.random_range(0..20)))
+                    .collect(),
             }
         };
         let stages = (0..count).map(stage).collect();

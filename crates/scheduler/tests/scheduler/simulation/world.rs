@@ -127,7 +127,8 @@ impl World {
     pub fn run(mut self) -> Checker {
         self.after(TICK, Happening::Tick);
         self.within(self.scenario.fault_interval, Happening::Fault);
-        (0..self.machines.len()).for_each(|machine| self.within(HEARTBEAT_INTERVAL, Happening::Beat(machine)));
+        (0..self.machines.len())
+            .for_each(|machine| self.within(HEARTBEAT_INTERVAL, Happening::Beat(machine)));
         for number in 0..self.scenario.queries {
             self.within(FAULTS_END, Happening::Submit(QueryId { epoch: Epoch(1), number }));
         }
@@ -138,7 +139,11 @@ impl World {
             self.happen(happening);
         }
         self.checker.finish();
-        assert!(self.store.is_subset(&self.lost), "left in the store: {:?}", self.store.difference(&self.lost));
+        assert!(
+            self.store.is_subset(&self.lost),
+            "left in the store: {:?}",
+            self.store.difference(&self.lost)
+        );
         self.checker
     }
 
@@ -215,7 +220,10 @@ impl World {
             }
             Command::Delete(stage) => self.delete(stage, stage),
             Command::Fail { query, error } => {
-                assert!(self.queries[&query].deserves(error.kind, self.shape.1), "{query} did not deserve: {error}");
+                assert!(
+                    self.queries[&query].deserves(error.kind, self.shape.1),
+                    "{query} did not deserve: {error}"
+                );
                 self.mark_ended(query);
             }
             Command::Drained(query) => self.delete(query.stage(0), query.stage(u32::MAX)),
@@ -278,7 +286,8 @@ impl World {
     /// How long a message takes, once for each copy that arrives.
     fn transit(&mut self, machine: usize, direction: usize, may_repeat: bool) -> Vec<Duration> {
         let Machine { harm, severed, last_arrival, .. } = &mut self.machines[machine];
-        severed[direction] |= [Some(Harm::Isolated), Some([Harm::Unheard, Harm::Deaf][direction])].contains(harm);
+        severed[direction] |=
+            [Some(Harm::Isolated), Some([Harm::Unheard, Harm::Deaf][direction])].contains(harm);
         let is_late = self.now < FAULTS_END && self.random.random_ratio(1, 200);
         let delay = Duration::from_millis(if is_late { 900 } else { 2 }).mul_f64(self.random.random());
         if severed[direction] {
@@ -309,7 +318,8 @@ impl World {
     // Workers.
 
     fn machine_of(&self, worker: WorkerId) -> Option<usize> {
-        Some(self.hosts[worker.0 as usize]).filter(|&machine| self.machines[machine].registration == Some(worker))
+        Some(self.hosts[worker.0 as usize])
+            .filter(|&machine| self.machines[machine].registration == Some(worker))
     }
 
     fn beat(&mut self, index: usize) {
@@ -325,7 +335,12 @@ impl World {
             (None, None | Some(Harm::Slow | Harm::NoStore | Harm::Broken)) => {
                 let id = WorkerId(self.hosts.len() as u64);
                 self.hosts.push(index);
-                self.machines[index] = Machine { registration: Some(id), harm, lease_ends: self.now + LEASE, ..Machine::default() };
+                self.machines[index] = Machine {
+                    registration: Some(id),
+                    harm,
+                    lease_ends: self.now + LEASE,
+                    ..Machine::default()
+                };
                 let (cores, grantable_bytes) = self.shape;
                 self.tell(Event::WorkerJoined(WorkerSpec { id, home: index as u64, cores, grantable_bytes }));
             }
@@ -376,11 +391,16 @@ impl World {
         }
         let Some(stopped) = self.machines[index].attempts.remove(&attempt) else { return };
         let (query, task) = (&self.queries[&attempt.query()], attempt.task);
-        let (cpu, flaw) = (query.task_time, query.flaw.filter(|_| (task.stage.number, task.number) == (0, 0)));
+        let (cpu, flaw) =
+            (query.task_time, query.flaw.filter(|_| (task.stage.number, task.number) == (0, 0)));
         // A sample of what it reads, since a stage is deleted as a whole.
         let inputs = query.stages[task.stage.number as usize].inputs.iter();
-        let has_input = inputs.filter_map(|input| query.outputs[input].last()).all(|input| self.store.contains(input));
-        assert!(has_input || !self.checker.is_wanted(task), "the input of {attempt} is gone, but still needed");
+        let has_input =
+            inputs.filter_map(|input| query.outputs[input].last()).all(|input| self.store.contains(input));
+        assert!(
+            has_input || !self.checker.is_wanted(task),
+            "the input of {attempt} is gone, but still needed"
+        );
         let outcome = match (flaw, harm) {
             _ if stopped && self.random.random() => Err(ErrorKind::Cancelled),
             (_, Some(Harm::NoStore)) => Err(ErrorKind::StoreUnavailable),
@@ -403,7 +423,8 @@ impl World {
     fn strike(&mut self) {
         use Harm::*;
         self.within(2 * self.scenario.fault_interval, Happening::Fault);
-        let harms = [Crashed, Crashed, Crashed, Paused, Slow, Unheard, Deaf, Isolated, NoStore, Draining, Broken];
+        let harms =
+            [Crashed, Crashed, Crashed, Paused, Slow, Unheard, Deaf, Isolated, NoStore, Draining, Broken];
         let harm = *harms.choose(&mut self.random).unwrap();
         let is_mass_failure = harm == Crashed && self.random.random_ratio(1, self.machines.len() as u32 + 2);
         for _ in 0..if is_mass_failure { self.machines.len() } else { 1 } {
@@ -426,7 +447,9 @@ impl World {
         let machine = &mut self.machines[index];
         let (harm, held) = (machine.harm.take(), std::mem::take(&mut machine.held));
         match machine.registration {
-            Some(_) if harm == Some(Harm::Draining) || self.now > machine.lease_ends => self.disconnect(index),
+            Some(_) if harm == Some(Harm::Draining) || self.now > machine.lease_ends => {
+                self.disconnect(index)
+            }
             Some(worker) => held.into_iter().for_each(|order| self.obey(worker, order)),
             None => {}
         }
