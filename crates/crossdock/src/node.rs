@@ -133,12 +133,14 @@ async fn coordinate(
     };
     // Clients are still served during the shutdown, so that they hear why their queries failed.
     let leave = async {
-        shutdown.cancelled().await;
+        if let Some(error) = shutdown.run_until_cancelled(coordinator.deposed()).await {
+            return Err(error.into());
+        }
         coordinator.shut_down().await;
+        Ok(())
     };
     tokio::select! {
-        () = leave => Ok(()),
-        error = coordinator.deposed() => Err(error.into()),
+        outcome = leave => outcome,
         outcome = crossdock_frontend::serve(frontend, coordinator.clone()) => Ok(outcome?),
     }
 }
