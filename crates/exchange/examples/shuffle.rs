@@ -87,7 +87,7 @@ fn main() -> Result<()> {
     let rows_read = phase("read", options.threads, options.partitions as usize, |number, timer| {
         let pieces = segments().filter_map(|segment| segment.piece(number..number + 1)).collect();
         let batches = read(pieces, None, &types, storage.clone(), resources());
-        Ok(timer.time(|| batches.map(|batch| Ok(batch?.num_rows() as u64)).sum::<Result<u64>>())?)
+        timer.time(|| batches.map(|batch| Ok(batch?.num_rows() as u64)).sum::<Result<u64>>())
     })?;
     let (rows, bytes): (u64, u64) =
         (manifests.iter().map(Manifest::rows).sum(), manifests.iter().map(Manifest::bytes).sum());

@@ -12,7 +12,7 @@
 
 use std::ops::Range;
 
-use crossdock_protocol::{ErrorKind, Result, SegmentId};
+use crossdock_protocol::{Error, ErrorKind, Result, SegmentId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::damaged;
@@ -20,7 +20,9 @@ use super::damaged;
 pub const HEADER_BYTES: usize = 16;
 const CHECKSUM_BYTES: usize = 8;
 /// Leaves room for other blocks in a segment, whose offsets have 32 bits.
-const MOST_BYTES: usize = 1 << 31;
+pub const MOST_BYTES: usize = 1 << 30;
+/// Equal values take no bytes, so the length alone does not bound what a block decodes to.
+const MOST_ROWS: usize = 1 << 24;
 
 #[derive(Clone, Copy)]
 pub struct Place(u64);
@@ -57,7 +59,8 @@ impl<'a> Frame<'a> {
         if header as u64 != xxh3_64(&block[CHECKSUM_BYTES..]) ^ place.0 {
             return Err(damaged("its checksum is wrong"));
         }
-        Ok(Self { rows: (header >> 96) as usize, body })
+        let rows = (header >> 96) as usize;
+        if rows <= MOST_ROWS { Ok(Self { rows, body }) } else { Err(damaged("it has too many rows")) }
     }
 }
 
@@ -76,8 +79,8 @@ pub fn begin(output: &mut Vec<u8>) -> usize {
 pub fn end(output: &mut [u8], start: usize, rows: usize) -> Result<Range<usize>> {
     let block = &mut output[start..];
     let length = block.len();
-    if length > MOST_BYTES {
-        return Err(ErrorKind::OutOfRange.with("a batch of rows is larger than 2 GiB"));
+    if length > MOST_BYTES || rows > MOST_ROWS {
+        return Err(too_large());
     }
     block[8..12].copy_from_slice(&(length as u32).to_le_bytes());
     block[12..16].copy_from_slice(&(rows as u32).to_le_bytes());
@@ -89,4 +92,8 @@ pub fn end(output: &mut [u8], start: usize, rows: usize) -> Result<Range<usize>>
 /// Moves a block from nowhere to `place`.
 pub fn bind(block: &mut [u8], place: Place) {
     block.iter_mut().zip(place.0.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+}
+
+pub fn too_large() -> Error {
+    ErrorKind::OutOfRange.with("a single row or batch of rows is larger than 1 GiB")
 }

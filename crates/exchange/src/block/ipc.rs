@@ -1,35 +1,108 @@
-//! Rows as an Arrow IPC stream, which can hold any type.
+//! A column of any type, as the length of an Arrow IPC stream and then that stream. It is slow and
+//! large, and serves the types that have no encoding of their own: lists, structs and maps.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array, make_array};
-use arrow::compute::take;
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array, make_array, new_empty_array};
+use arrow::buffer::NullBuffer;
+use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, SchemaRef};
 use arrow::ipc::{reader::StreamReader, writer::StreamWriter};
-use crossdock_plan::batch_of;
+use crossdock_plan::{batch_of, schema_of};
 use crossdock_protocol::Result;
 
+use super::column::{ValueDecoder, ValueEncoder};
 use super::damaged;
+use super::wire::{Input, Parts, put_number};
 
-pub fn encode(batch: &RecordBatch) -> Result<Vec<u8>> {
-    let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
-    writer.write(batch)?;
-    Ok(writer.into_inner()?)
+pub fn encoder(data_type: &DataType) -> Box<dyn ValueEncoder> {
+    Box::new(Arrays::of(data_type))
 }
 
-pub fn decode(bytes: Vec<u8>, schema: &SchemaRef, rows: usize) -> Result<RecordBatch> {
-    let batch = StreamReader::try_new(bytes.as_slice(), None).map_err(damaged)?.next();
-    let batch = batch.ok_or_else(|| damaged("it has no rows"))?.map_err(damaged)?;
-    batch_of(schema, batch.columns().to_vec(), rows).map_err(damaged)
+pub fn decoder(data_type: &DataType) -> Box<dyn ValueDecoder> {
+    Box::new(Arrays::of(data_type))
+}
+
+/// Arrow's own measures count all that a slice shares with its parent.
+pub fn decoded_bytes(array: &ArrayRef) -> usize {
+    compact(array).map_or_else(|_| array.get_buffer_memory_size(), |array| array.get_buffer_memory_size())
+}
+
+struct Arrays {
+    schema: SchemaRef,
+    arrays: Vec<ArrayRef>,
+    bytes: usize,
+}
+
+impl Arrays {
+    fn of(data_type: &DataType) -> Self {
+        Self { schema: schema_of([data_type.clone()]), arrays: Vec::new(), bytes: 0 }
+    }
+
+    fn take_all(&mut self) -> Result<ArrayRef> {
+        self.bytes = 0;
+        match std::mem::take(&mut self.arrays).as_slice() {
+            [] => Ok(new_empty_array(self.schema.field(0).data_type())),
+            arrays => Ok(concat(&arrays.iter().map(AsRef::as_ref).collect::<Vec<_>>())?),
+        }
+    }
+
+    fn stream_of(&self, all: &ArrayRef, rows: &[u32]) -> Result<Vec<u8>> {
+        let array = drop_unused_strings(take(all, &UInt32Array::from(rows.to_vec()), None)?)?;
+        let mut writer = StreamWriter::try_new(Vec::new(), &self.schema)?;
+        writer.write(&batch_of(&self.schema, vec![array], rows.len())?)?;
+        Ok(writer.into_inner()?)
+    }
+}
+
+impl ValueEncoder for Arrays {
+    fn push(&mut self, array: &ArrayRef, _: Option<&NullBuffer>) -> Result<()> {
+        let array = compact(array)?;
+        self.bytes += array.get_array_memory_size();
+        self.arrays.push(array);
+        Ok(())
+    }
+
+    fn encode(&mut self, blocks: &[&[u32]], parts: &mut Parts) -> Result<()> {
+        let (all, mut outcome) = (self.take_all()?, Ok(()));
+        parts.add_round(blocks, |rows, output| match self.stream_of(&all, rows) {
+            Ok(stream) => {
+                put_number(output, stream.len() as u64);
+                output.extend_from_slice(&stream);
+            }
+            Err(error) => outcome = Err(error),
+        });
+        outcome
+    }
+
+    /// Joining the arrays will copy them.
+    fn memory_bytes(&self) -> usize {
+        2 * self.bytes
+    }
+}
+
+impl ValueDecoder for Arrays {
+    fn push(&mut self, input: &mut Input, rows: usize) -> Result<usize> {
+        let length = input.number()? as usize;
+        let batch = StreamReader::try_new(input.take(length)?, None).map_err(damaged)?.next();
+        let batch = batch.ok_or_else(|| damaged("a column has no rows"))?.map_err(damaged)?;
+        let batch = batch_of(&self.schema, batch.columns().to_vec(), rows).map_err(damaged)?;
+        self.arrays.push(batch.column(0).clone());
+        Ok(length)
+    }
+
+    fn finish(&mut self, _: Option<NullBuffer>) -> Result<ArrayRef> {
+        self.take_all()
+    }
 }
 
 /// A copy that shares nothing with the larger array that `array` may have been cut from.
-pub fn compact(array: &ArrayRef) -> Result<ArrayRef> {
+fn compact(array: &ArrayRef) -> Result<ArrayRef> {
     drop_unused_strings(take(array, &UInt32Array::from_iter_values(0..array.len() as u32), None)?)
 }
 
 /// IPC would write every buffer that a view array refers to, whole.
-pub fn drop_unused_strings(array: ArrayRef) -> Result<ArrayRef> {
+fn drop_unused_strings(array: ArrayRef) -> Result<ArrayRef> {
     Ok(match array.data_type() {
         DataType::Utf8View => Arc::new(array.as_string_view().gc()),
         DataType::BinaryView => Arc::new(array.as_binary_view().gc()),

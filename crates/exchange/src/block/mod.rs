@@ -1,23 +1,39 @@
 //! The format of rows at rest, in the spool and in spill files.
 //!
-//! A block is a [frame](frame) around some rows. It does not hold their types: the reader knows
-//! them from the plan. Any Arrow type can be stored, and every bit of every value is kept.
+//! A block is a checksummed frame around its columns, one after another. It does not hold their
+//! types: the reader knows them from the plan. Every bit of every value is kept. The encodings are
+//! those that cost a few instructions a value, since anything heavier takes longer than sending
+//! the bytes that it saves (`journal/block-format.md`):
+//!
+//! - whatever has a fixed width is bit-packed as offsets from the least value (`numbers`, `lane`);
+//! - strings are codes into a dictionary if few are distinct, and otherwise lose their common
+//!   prefix and, if they are hexadecimal, half of each byte (`strings`);
+//! - any other type is Arrow IPC (`ipc`).
+//!
+//! Neither side makes an Arrow array for a block. The encoder picks rows straight from a chunk into
+//! packed form, and the decoder unpacks many blocks into one batch, so small blocks stay cheap.
 
+mod column;
 pub(crate) mod frame;
 mod ipc;
+mod lane;
+mod numbers;
+mod strings;
+mod wire;
 
 use std::ops::Range;
 
-use arrow::array::{RecordBatch, UInt32Array};
-use arrow::compute::{concat_batches, take};
-use arrow::datatypes::SchemaRef;
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
+use column::{ColumnDecoder, ColumnEncoder};
 use crossdock_plan::batch_of;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use frame::{Frame, Place};
+use wire::{Input, Parts};
 
 /// How many rows a block needs before its fixed costs stop mattering.
-pub(crate) const EFFICIENT_ROWS: usize = 4096;
+pub(crate) const EFFICIENT_ROWS: usize = 256;
 
 /// Appends `batch` to `output`. Only its own rows are written, whatever buffers it shares.
 pub fn encode(batch: &RecordBatch, output: &mut Vec<u8>) -> Result<()> {
@@ -37,78 +53,78 @@ pub fn decode(bytes: Bytes, schema: &SchemaRef) -> Result<RecordBatch> {
     decoder.finish()
 }
 
-/// Gathers batches, and then writes their rows as blocks in any order.
+/// What the rows take as Arrow arrays that share nothing, with each other or with other rows.
+pub(crate) fn decoded_bytes(batch: &RecordBatch) -> usize {
+    let bytes_of = |array: &ArrayRef| match array.data_type() {
+        DataType::Utf8View => strings::decoded_bytes(array.as_string_view().views()),
+        DataType::BinaryView => strings::decoded_bytes(array.as_binary_view().views()),
+        DataType::Boolean => array.len(),
+        other => {
+            other.primitive_width().map_or_else(|| ipc::decoded_bytes(array), |width| width * array.len())
+        }
+    };
+    batch.columns().iter().map(bytes_of).sum()
+}
+
+/// Gathers a chunk of rows, copying them, and then writes them as blocks in any order.
 pub(crate) struct Encoder {
-    schema: SchemaRef,
-    batches: Vec<RecordBatch>,
-    rows: usize,
-    bytes: usize,
+    columns: Vec<ColumnEncoder>,
+    parts: Parts,
 }
 
 impl Encoder {
     pub fn new(schema: &SchemaRef) -> Self {
-        Self { schema: schema.clone(), batches: Vec::new(), rows: 0, bytes: 0 }
+        let columns = schema.fields().iter().map(|field| ColumnEncoder::new(field.data_type()));
+        Self { columns: columns.collect(), parts: Parts::default() }
     }
 
+    /// `batch` must have the types that the encoder was made for.
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
-        let columns = batch.columns().iter().map(ipc::compact).collect::<Result<_>>()?;
-        let batch = batch_of(&self.schema, columns, batch.num_rows())?;
-        self.rows += batch.num_rows();
-        self.bytes += batch.get_array_memory_size();
-        self.batches.push(batch);
-        Ok(())
+        self.columns.iter_mut().zip(batch.columns()).try_for_each(|(column, array)| column.push(array))
     }
 
-    pub fn rows(&self) -> usize {
-        self.rows
-    }
-
-    /// What the gathered rows take as Arrow arrays.
-    pub fn decoded_bytes(&self) -> usize {
-        self.bytes
-    }
-
-    /// What is held now, and what `encode` will need beside its output.
+    /// Buffers are kept from one chunk to the next.
     pub fn memory_bytes(&self) -> usize {
-        2 * self.bytes
+        self.columns.iter().map(ColumnEncoder::memory_bytes).sum::<usize>() + self.parts.memory_bytes()
     }
 
     /// Appends one block for each list of row numbers, says where each lies, and forgets the rows.
     pub fn encode(&mut self, blocks: &[&[u32]], output: &mut Vec<u8>) -> Result<Vec<Range<usize>>> {
-        let all = concat_batches(&self.schema, &std::mem::take(&mut self.batches))?;
-        (self.rows, self.bytes) = (0, 0);
-        let encode_block = |rows: &&[u32]| {
-            let indices = UInt32Array::from(rows.to_vec());
-            let columns =
-                all.columns().iter().map(|column| ipc::drop_unused_strings(take(column, &indices, None)?));
-            let batch = batch_of(&self.schema, columns.collect::<Result<_>>()?, rows.len())?;
+        // Rows are picked at random, so one column at a time, while it is in cache.
+        self.parts.clear();
+        self.columns.iter_mut().try_for_each(|column| column.encode(blocks, &mut self.parts))?;
+        output.reserve(self.parts.bytes() + blocks.len() * (frame::HEADER_BYTES + lane::SLACK_BYTES));
+        let assemble = |(number, rows): (usize, &&[u32])| {
             let start = frame::begin(output);
-            output.extend(lz4_flex::compress_prepend_size(&ipc::encode(&batch)?));
+            self.parts.of_block(number, blocks.len()).for_each(|part| output.extend_from_slice(part));
+            output.extend_from_slice(&[0; lane::SLACK_BYTES]);
             frame::end(output, start, rows.len())
         };
-        blocks.iter().map(encode_block).collect()
+        blocks.iter().enumerate().map(assemble).collect()
     }
 }
 
-/// Gathers blocks into one batch.
+/// Gathers blocks into one batch. It is of no use after an error.
 pub(crate) struct Decoder {
     schema: SchemaRef,
-    batches: Vec<RecordBatch>,
+    columns: Vec<ColumnDecoder>,
     rows: usize,
     bytes: usize,
 }
 
 impl Decoder {
     pub fn new(schema: &SchemaRef) -> Self {
-        Self { schema: schema.clone(), batches: Vec::new(), rows: 0, bytes: 0 }
+        let columns = schema.fields().iter().map(|field| ColumnDecoder::new(field.data_type()));
+        Self { schema: schema.clone(), columns: columns.collect(), rows: 0, bytes: 0 }
     }
 
     pub fn push(&mut self, frame: &Frame) -> Result<()> {
-        let bytes = lz4_flex::decompress_size_prepended(frame.body).map_err(damaged)?;
+        let mut input = Input(frame.body);
+        for column in &mut self.columns {
+            self.bytes += column.push(&mut input, frame.rows)?;
+        }
         self.rows += frame.rows;
-        self.bytes += bytes.len();
-        self.batches.push(ipc::decode(bytes, &self.schema, frame.rows)?);
-        Ok(())
+        if input.0.len() == lane::SLACK_BYTES { Ok(()) } else { Err(damaged("it has other columns")) }
     }
 
     pub fn rows(&self) -> usize {
@@ -120,8 +136,9 @@ impl Decoder {
     }
 
     pub fn finish(&mut self) -> Result<RecordBatch> {
-        (self.rows, self.bytes) = (0, 0);
-        Ok(concat_batches(&self.schema, &std::mem::take(&mut self.batches))?)
+        let columns = self.columns.iter_mut().map(ColumnDecoder::finish).collect::<Result<_>>()?;
+        self.bytes = 0;
+        batch_of(&self.schema, columns, std::mem::take(&mut self.rows)).map_err(damaged)
     }
 }
 

@@ -19,7 +19,7 @@ pub use routing::FENCE_BYTES;
 use routing::Router;
 use segment::OpenSegment;
 
-use crate::block::Encoder;
+use crate::block::{self, Encoder};
 use crate::spool;
 
 /// Larger segments mean fewer pieces for consumers, but a longer upload after the last row.
@@ -37,6 +37,8 @@ pub struct Writer {
     reservation: Reservation,
     router: Router,
     chunk: Encoder,
+    /// What the chunk's rows take once decoded.
+    chunk_bytes: usize,
     segment: OpenSegment,
     upload: Option<Upload>,
     manifest: Manifest,
@@ -67,6 +69,7 @@ impl Writer {
             resources,
             router: Router::new(partitioning, types)?,
             chunk: Encoder::new(&schema),
+            chunk_bytes: 0,
             schema,
             segment: OpenSegment::default(),
             upload: None,
@@ -77,14 +80,7 @@ impl Writer {
     pub fn write(&mut self, batch: &RecordBatch) -> Result<()> {
         // Encoding trusts the types, so a batch of others must stop here.
         let batch = batch_of(&self.schema, batch.columns().to_vec(), batch.num_rows())?;
-        for start in (0..batch.num_rows()).step_by(2 * BATCH_ROWS) {
-            self.resources.check()?;
-            let rows = batch.slice(start, (batch.num_rows() - start).min(2 * BATCH_ROWS));
-            self.router.route(&rows)?;
-            self.chunk.push(&rows)?;
-            self.make_room()?;
-        }
-        Ok(())
+        self.add(&batch)
     }
 
     /// Returns once the store has every segment.
@@ -104,14 +100,33 @@ impl Writer {
         Ok(self.manifest)
     }
 
+    /// A large batch is taken in halves, so that memory is accounted for in small steps.
+    fn add(&mut self, batch: &RecordBatch) -> Result<()> {
+        self.resources.check()?;
+        let (rows, bytes) = (batch.num_rows(), block::decoded_bytes(batch));
+        if rows > 2 * BATCH_ROWS || (rows > 1 && bytes > self.chunk_limit_bytes()) {
+            self.add(&batch.slice(0, rows / 2))?;
+            return self.add(&batch.slice(rows / 2, rows - rows / 2));
+        }
+        if rows > 0 {
+            self.router.route(batch)?;
+            self.chunk.push(batch)?;
+            self.chunk_bytes += bytes;
+        }
+        self.make_room()
+    }
+
+    /// Gathering and encoding a chunk can take about three times this.
+    fn chunk_limit_bytes(&self) -> usize {
+        (self.resources.memory_bytes() / 24).min(MOST_CHUNK_BYTES)
+    }
+
     fn make_room(&mut self) -> Result<()> {
         let share = self.resources.memory_bytes();
         if self.upload.as_ref().is_some_and(|upload| upload.task.is_finished()) {
             self.finish_upload()?;
         }
-        if self.chunk.rows() >= self.router.chunk_rows()
-            || self.chunk.memory_bytes() >= (share / 12).min(MOST_CHUNK_BYTES)
-        {
+        if self.router.has_full_chunk() || self.chunk_bytes >= self.chunk_limit_bytes() {
             self.encode_chunk()?;
         }
         if self.segment.memory_bytes() >= (share / 10).min(MOST_SEGMENT_BYTES)
@@ -124,6 +139,7 @@ impl Writer {
         }
         if !self.reservation.try_resize(self.memory_bytes()) {
             self.encode_chunk()?;
+            self.chunk = Encoder::new(&self.schema);
             self.start_upload()?;
         }
         self.reservation.resize(self.memory_bytes())
@@ -135,12 +151,11 @@ impl Writer {
     }
 
     fn encode_chunk(&mut self) -> Result<()> {
-        if self.chunk.rows() == 0 {
+        if self.router.is_empty() {
             return Ok(());
         }
-        self.manifest.decoded_bytes += self.chunk.decoded_bytes() as u64;
-        let row_bytes = self.chunk.decoded_bytes() / self.chunk.rows();
-        let (rows, labels) = self.router.cut(row_bytes);
+        self.manifest.decoded_bytes += self.chunk_bytes as u64;
+        let (rows, labels) = self.router.cut(std::mem::take(&mut self.chunk_bytes));
         let mut bytes = Vec::new();
         let spans = self.chunk.encode(&rows, &mut bytes)?;
         self.segment.add(bytes, spans, labels);

@@ -81,10 +81,14 @@ impl Router {
         Ok(Self { rule, rows: 0, order: Vec::new() })
     }
 
-    pub fn chunk_rows(&self) -> usize {
+    pub fn is_empty(&self) -> bool {
+        self.rows == 0
+    }
+
+    pub fn has_full_chunk(&self) -> bool {
         match &self.rule {
-            Rule::Hash(hashed) => (hashed.count * EFFICIENT_ROWS).max(BATCH_ROWS),
-            Rule::Whole | Rule::Sorted(_) => BATCH_ROWS / 2,
+            Rule::Hash(hashed) => self.rows >= (hashed.count * EFFICIENT_ROWS).max(2 * BATCH_ROWS),
+            Rule::Whole | Rule::Sorted(_) => self.rows >= BATCH_ROWS / 2,
         }
     }
 
@@ -103,8 +107,8 @@ impl Router {
         Ok(())
     }
 
-    /// Ends the chunk, and returns each block's rows and its label. No block is empty.
-    pub fn cut(&mut self, row_bytes: usize) -> (Vec<&[u32]>, Vec<Label>) {
+    /// Ends the chunk, whose rows take `decoded_bytes`, and returns each block's rows and its label. No block is empty.
+    pub fn cut(&mut self, decoded_bytes: usize) -> (Vec<&[u32]>, Vec<Label>) {
         let rows = std::mem::take(&mut self.rows);
         let run = |partition, rows, first| Label { partition, rows, first, last: None };
         self.order.clear();
@@ -127,7 +131,7 @@ impl Router {
                     .collect()
             }
         };
-        let most_rows = (MOST_BLOCK_BYTES / row_bytes.max(1)).clamp(1, BATCH_ROWS);
+        let most_rows = (MOST_BLOCK_BYTES * rows / decoded_bytes.max(1)).clamp(1, BATCH_ROWS);
         let (mut blocks, mut labels, mut rest) = (Vec::new(), Vec::new(), self.order.as_slice());
         for mut label in runs {
             for block in rest[..label.rows].chunks(most_rows) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, StringViewArray};
+use arrow::array::*;
 use bytes::Bytes;
 use crossdock_exchange::block;
 use crossdock_plan::{batch_of, schema_of};
@@ -62,5 +62,71 @@ fn any_flipped_bit_or_missing_byte_is_noticed() {
             block::decode(Bytes::from(bytes), written.schema_ref()).unwrap_err().kind,
             ErrorKind::Corrupt
         );
+    }
+}
+
+/// A checksum stops accidents. This is about what gets past it: a bug, or a forgery.
+#[test]
+fn the_decoder_survives_any_bytes_that_have_a_good_checksum() {
+    let (mut refused, mut accepted) = (0, 0);
+    for seed in 0..400 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        for column in columns::flat(random, [1, 9, 40][seed as usize % 3]) {
+            let written = batch(vec![column]);
+            let sound = encoded(&written);
+            for _ in 0..40 {
+                match block::decode(forged(sound.clone(), random).into(), written.schema_ref()) {
+                    Ok(read) => accepted += read.column(0).to_data().validate_full().map(|()| 1).unwrap(),
+                    Err(error) => {
+                        assert!(matches!(error.kind, ErrorKind::Corrupt | ErrorKind::OutOfRange), "{error}");
+                        refused += 1;
+                    }
+                }
+            }
+        }
+    }
+    assert!(refused > 10_000 && accepted > 10_000, "{refused} refused, {accepted} accepted");
+}
+
+fn forged(mut block: Vec<u8>, random: &mut SmallRng) -> Vec<u8> {
+    for _ in 0..random.random_range(1..4) {
+        // Most of the structure is near the start.
+        let end = [block.len().min(32), block.len()][random.random_range(0..2)];
+        let position = random.random_range(16..=end);
+        match random.random_range(0..6) {
+            0 => block.insert(position, random.random()),
+            1 => block.truncate(position),
+            2 => block[12..14].copy_from_slice(&random.random_range(0..300u16).to_le_bytes()),
+            3 if position < block.len() => block[position] ^= 1 << random.random_range(0..8),
+            _ if position < block.len() => {
+                block[position] = [0, 0xff, random.random()][random.random_range(0..3)]
+            }
+            _ => {}
+        }
+    }
+    let length = block.len() as u32;
+    block[8..12].copy_from_slice(&length.to_le_bytes());
+    let checksum = xxhash_rust::xxh3::xxh3_64(&block[8..]);
+    block[..8].copy_from_slice(&checksum.to_le_bytes());
+    block
+}
+
+#[test]
+fn common_shapes_take_few_bits() {
+    let random = &mut SmallRng::seed_from_u64(3);
+    let mut draw =
+        |below: u64| (0..8000).map(|_| random.random_range(0..below)).collect::<Vec<_>>().into_iter();
+    let seconds = draw(4096).map(|second| (1_800_000_000 + second as i64) * 1_000_000);
+    let prices = draw(1024).map(|cents| (cents > 99).then_some(1_000_000 + i128::from(cents)));
+    let statuses = draw(4).map(|code| ["new", "paid", "waiting for the carrier", "lost"][code as usize]);
+    let codes = draw(u64::MAX).map(|code| format!("ID-{code:016x}"));
+    let shapes: [(ArrayRef, usize); 4] = [
+        (Arc::new(TimestampMicrosecondArray::from_iter_values(seconds)), 12),
+        (Arc::new(Decimal128Array::from_iter(prices)), 10 + 1),
+        (Arc::new(StringViewArray::from_iter_values(statuses)), 2),
+        (Arc::new(StringViewArray::from_iter_values(codes)), 64),
+    ];
+    for (column, bits) in shapes {
+        assert_eq!(encoded(&batch(vec![column])).len() / 1000, bits);
     }
 }

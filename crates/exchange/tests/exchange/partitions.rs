@@ -35,15 +35,10 @@ fn whole_output_keeps_its_order_across_segments_within_its_share() {
 
 #[test]
 fn hashing_keeps_every_row_once_and_equal_keys_together() {
-    for (seed, (count, hot_share, memory)) in [
-        (1, 0.0, ROOMY),
-        (7, 0.15, 24 << 20),
-        (256, 0.15, ROOMY),
-        (256, 1.0, 24 << 20),
-        (4096, 0.0, 24 << 20),
-    ]
-    .into_iter()
-    .enumerate()
+    for (seed, (count, hot_share, memory)) in
+        [(1, 0.0, ROOMY), (7, 0.15, 8 << 20), (256, 0.15, ROOMY), (256, 1.0, 8 << 20), (4096, 0.0, 8 << 20)]
+            .into_iter()
+            .enumerate()
     {
         let (random, storage) = (&mut SmallRng::seed_from_u64(seed as u64), Storage::in_memory());
         let keys = (0..60_000)

@@ -1,0 +1,217 @@
+//! Values of a fixed width, as one lane of their bits. Those of 128 bits have a second lane for
+//! what the first does not imply, so a decimal that fits 64 bits costs no more than an integer.
+
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, make_array};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::datatypes::{ArrowNativeType, DataType};
+use crossdock_protocol::Result;
+
+use super::column::{ValueDecoder, ValueEncoder, for_each_null};
+use super::damaged;
+use super::lane::{Lane, Packing};
+use super::wire::{Growing, Input, Parts, capacity_bytes};
+
+/// `None` for a type that is not ours. The same goes for [`decoder`].
+pub fn encoder(data_type: &DataType) -> Option<Box<dyn ValueEncoder>> {
+    let widen: Widen = match (width_of(data_type)?, data_type.is_unsigned_integer()) {
+        _ if *data_type == DataType::Boolean => {
+            |array, values| values.extend(array.as_boolean().values().iter().map(i64::from))
+        }
+        (1, true) => widen::<u8>,
+        (2, true) => widen::<u16>,
+        (4, true) => widen::<u32>,
+        (1, false) => widen::<i8>,
+        (2, false) => widen::<i16>,
+        (4, false) => widen::<i32>,
+        (8, _) => widen::<i64>,
+        _ => return Some(Box::new(WideEncoder::default())),
+    };
+    Some(Box::new(NarrowEncoder { widen, values: Staged::default() }))
+}
+
+pub fn decoder(data_type: &DataType) -> Option<Box<dyn ValueDecoder>> {
+    fn of<T: Native>(data_type: &DataType) -> Box<dyn ValueDecoder> {
+        Box::new(NumberDecoder::<T> { data_type: data_type.clone(), values: Growing::default() })
+    }
+    Some(match width_of(data_type)? {
+        1 => of::<i8>(data_type),
+        2 => of::<i16>(data_type),
+        4 => of::<i32>(data_type),
+        8 => of::<i64>(data_type),
+        _ => of::<i128>(data_type),
+    })
+}
+
+fn width_of(data_type: &DataType) -> Option<usize> {
+    if *data_type == DataType::Boolean {
+        Some(1)
+    } else {
+        data_type.primitive_width().filter(|&width| width <= 16)
+    }
+}
+
+type Widen = fn(&ArrayRef, &mut Vec<i64>);
+
+/// An interval of days and milliseconds is aligned only as its halves are, hence the bytes.
+fn widen<T: bytemuck::Pod + Into<i64>>(array: &ArrayRef, values: &mut Vec<i64>) {
+    let data = array.to_data();
+    let natives = bytes_of(&data, size_of::<T>()).chunks_exact(size_of::<T>());
+    values.extend(natives.map(|bytes| bytemuck::pod_read_unaligned::<T>(bytes).into()));
+}
+
+fn bytes_of(data: &ArrayData, width: usize) -> &[u8] {
+    &data.buffers()[0][data.offset() * width..][..data.len() * width]
+}
+
+/// The values of a chunk. A null takes the value of another row, so that it never widens the lane.
+#[derive(Default)]
+struct Staged {
+    values: Vec<i64>,
+    has_valid: bool,
+}
+
+impl Staged {
+    /// The values from `start` on have just been added.
+    fn hide_nulls(&mut self, start: usize, nulls: Option<&NullBuffer>) {
+        if !self.has_valid {
+            let first_valid = nulls.map_or(Some(0), |nulls| nulls.valid_indices().next());
+            let filler = first_valid.and_then(|row| self.values.get(start + row)).copied();
+            self.has_valid = filler.is_some();
+            let leading_nulls = first_valid.map_or(self.values.len(), |row| start + row);
+            self.values[..leading_nulls].fill(filler.unwrap_or(0));
+        }
+        if let Some(nulls) = nulls {
+            let (filler, added) = (self.values[0], &mut self.values[start..]);
+            for_each_null(nulls, |row| added[row] = filler);
+        }
+    }
+
+    fn encode(&mut self, blocks: &[&[u32]], parts: &mut Parts) {
+        let (packing, values) = (Packing::of(&self.values), self.values.as_slice());
+        parts.add_round(blocks, |rows, output| packing.write(rows, move |row| values[row], output));
+        self.values.clear();
+        self.has_valid = false;
+    }
+}
+
+struct NarrowEncoder {
+    widen: Widen,
+    values: Staged,
+}
+
+impl ValueEncoder for NarrowEncoder {
+    fn push(&mut self, array: &ArrayRef, nulls: Option<&NullBuffer>) -> Result<()> {
+        let start = self.values.values.len();
+        (self.widen)(array, &mut self.values.values);
+        self.values.hide_nulls(start, nulls);
+        Ok(())
+    }
+
+    fn encode(&mut self, blocks: &[&[u32]], parts: &mut Parts) -> Result<()> {
+        self.values.encode(blocks, parts);
+        Ok(())
+    }
+
+    fn memory_bytes(&self) -> usize {
+        capacity_bytes(&self.values.values)
+    }
+}
+
+/// A value is `low + (high << 64)`, with both halves signed.
+#[derive(Default)]
+struct WideEncoder {
+    low: Staged,
+    /// Only up to the last batch in which any was not zero.
+    high: Staged,
+}
+
+impl ValueEncoder for WideEncoder {
+    fn push(&mut self, array: &ArrayRef, nulls: Option<&NullBuffer>) -> Result<()> {
+        let (data, start) = (array.to_data(), self.low.values.len());
+        let halves =
+            || bytes_of(&data, 16).as_chunks().0.iter().map(|&bytes| split(i128::from_ne_bytes(bytes)));
+        let mut any_high = 0;
+        self.low.values.extend(halves().map(|(low, high)| {
+            any_high |= high;
+            low
+        }));
+        self.low.hide_nulls(start, nulls);
+        if any_high != 0 {
+            self.high.values.resize(start, 0);
+            self.high.values.extend(halves().map(|(_, high)| high));
+            nulls.into_iter().for_each(|nulls| for_each_null(nulls, |row| self.high.values[start + row] = 0));
+        }
+        Ok(())
+    }
+
+    fn encode(&mut self, blocks: &[&[u32]], parts: &mut Parts) -> Result<()> {
+        if !self.high.values.is_empty() {
+            self.high.values.resize(self.low.values.len(), 0);
+        }
+        self.low.encode(blocks, parts);
+        self.high.encode(blocks, parts);
+        Ok(())
+    }
+
+    fn memory_bytes(&self) -> usize {
+        capacity_bytes(&self.low.values) + capacity_bytes(&self.high.values)
+    }
+}
+
+fn split(value: i128) -> (i64, i64) {
+    let low = value as i64;
+    (low, ((value >> 64) as i64).wrapping_sub(low >> 63))
+}
+
+trait Native: ArrowNativeType {
+    fn unpack(input: &mut Input, rows: usize, values: &mut Vec<Self>) -> Result<()>;
+}
+
+macro_rules! narrow {
+    ($($native:ty),*) => {$(
+        impl Native for $native {
+            fn unpack(input: &mut Input, rows: usize, values: &mut Vec<Self>) -> Result<()> {
+                Lane::read(input, rows).map(|lane| lane.unpack(values, |value| value as Self))
+            }
+        }
+    )*};
+}
+
+narrow!(i8, i16, i32, i64);
+
+impl Native for i128 {
+    fn unpack(input: &mut Input, rows: usize, values: &mut Vec<Self>) -> Result<()> {
+        let (start, low, high) = (values.len(), Lane::read(input, rows)?, Lane::read(input, rows)?);
+        low.unpack(values, i128::from);
+        if !high.is_all_zero() {
+            let mut highs = Vec::new();
+            high.unpack(&mut highs, |high| i128::from(high) << 64);
+            values[start..].iter_mut().zip(highs).for_each(|(value, high)| *value = value.wrapping_add(high));
+        }
+        Ok(())
+    }
+}
+
+struct NumberDecoder<T> {
+    data_type: DataType,
+    values: Growing<T>,
+}
+
+impl<T: Native> ValueDecoder for NumberDecoder<T> {
+    fn push(&mut self, input: &mut Input, rows: usize) -> Result<usize> {
+        T::unpack(input, rows, self.values.get()).map(|()| rows * size_of::<T>())
+    }
+
+    fn finish(&mut self, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+        let values = self.values.finish();
+        let rows = values.len();
+        let buffer = match self.data_type {
+            DataType::Boolean => {
+                BooleanBuffer::collect_bool(rows, |row| values[row] != T::default()).into_inner()
+            }
+            _ => Buffer::from_vec(values),
+        };
+        let data = ArrayData::builder(self.data_type.clone()).len(rows).add_buffer(buffer).nulls(nulls);
+        Ok(make_array(data.build().map_err(damaged)?))
+    }
+}

@@ -1,0 +1,120 @@
+//! Finds out that a column has few distinct strings, for about the price of one comparison a row.
+//!
+//! Strings that came from a dictionary, as in Parquet, have identical views, and so have all equal
+//! short strings. So a row is looked up by its view, and by its bytes only if the view is new.
+
+use std::collections::HashMap;
+
+use crossdock_protocol::Result;
+
+use super::list::List;
+use super::{NULL, Views};
+use crate::block::wire::capacity_bytes;
+
+const MOST_ENTRIES: usize = 255;
+/// If nearly all of the first rows are distinct, there is no point in going on.
+const TRIAL_ENTRIES: usize = 48;
+const SLOT_BITS: u32 = 10;
+const SLOTS: usize = 1 << SLOT_BITS;
+const MOST_KNOWN_VIEWS: usize = SLOTS / 2;
+
+#[derive(Default)]
+pub struct Dictionary {
+    entries: List,
+    codes_by_value: HashMap<Box<[u8]>, u8>,
+    null_code: Option<u8>,
+    /// One for each row.
+    codes: Vec<u8>,
+}
+
+impl Dictionary {
+    /// Returns how many of the rows were added before there were too many entries.
+    pub fn add(&mut self, rows: Views) -> Result<usize> {
+        // A long string's view means something only within its own array, so this starts afresh.
+        let (mut slots, mut known) = ([u16::MAX; SLOTS], Vec::<(u128, u8)>::new());
+        let start = self.codes.len();
+        self.codes.resize(start + rows.views.len(), 0);
+        let mut done = 0;
+        loop {
+            let found = look_up(&rows.views[done..], &mut self.codes[start + done..], &slots, &known);
+            let Err((skipped, slot)) = found else { return Ok(rows.views.len()) };
+            done += skipped;
+            let view = &rows.views[done];
+            let value = (*view != NULL).then(|| &rows.bytes_from(view)[..*view as u32 as usize]);
+            let Some(code) = self.code_of(value, start + done)? else {
+                self.codes.truncate(start + done);
+                return Ok(done);
+            };
+            if known.len() < MOST_KNOWN_VIEWS {
+                slots[slot] = known.len() as u16;
+                known.push((*view, code));
+            }
+            self.codes[start + done] = code;
+            done += 1;
+        }
+    }
+
+    /// The entries and the rows' codes, unless a copy of the entries in every block would outweigh
+    /// half of the rows.
+    pub fn if_worth_repeating(&self, blocks: usize) -> Option<(&List, &[u8])> {
+        let is_worth = !self.codes.is_empty() && 2 * self.entries.len() * blocks <= self.codes.len();
+        is_worth.then_some((&self.entries, &self.codes))
+    }
+
+    pub fn move_into(&mut self, list: &mut List) -> Result<()> {
+        for &code in &self.codes {
+            list.add_one((Some(code) != self.null_code).then(|| self.entries.get(code.into())))?;
+        }
+        self.clear();
+        Ok(())
+    }
+
+    pub fn clear(&mut self) {
+        self.entries.clear();
+        self.codes_by_value.clear();
+        self.null_code = None;
+        self.codes.clear();
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        2 * self.entries.memory_bytes() + capacity_bytes(&self.codes)
+    }
+
+    /// `None` if there is no room for another entry.
+    fn code_of(&mut self, value: Option<&[u8]>, rows_before: usize) -> Result<Option<u8>> {
+        if let Some(code) = value.map_or(self.null_code, |value| self.codes_by_value.get(value).copied()) {
+            return Ok(Some(code));
+        }
+        let entries = self.entries.len();
+        if entries == MOST_ENTRIES || (entries >= TRIAL_ENTRIES && 16 * entries > 15 * rows_before) {
+            return Ok(None);
+        }
+        self.entries.add_one(value)?;
+        match value {
+            Some(value) => drop(self.codes_by_value.insert(value.into(), entries as u8)),
+            None => self.null_code = Some(entries as u8),
+        }
+        Ok(Some(entries as u8))
+    }
+}
+
+/// Fills in codes up to the first view that is not known, and then returns its row and a free slot.
+fn look_up(
+    views: &[u128],
+    codes: &mut [u8],
+    slots: &[u16; SLOTS],
+    known: &[(u128, u8)],
+) -> Result<(), (usize, usize)> {
+    for (row, (&view, code)) in views.iter().zip(codes).enumerate() {
+        let folded = view as u64 ^ ((view >> 64) as u64).rotate_left(19);
+        let mut slot = (folded.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SLOT_BITS)) as usize;
+        *code = loop {
+            match known.get(usize::from(slots[slot])) {
+                Some(&(candidate, code)) if candidate == view => break code,
+                Some(_) => slot = (slot + 1) % SLOTS,
+                None => return Err((row, slot)),
+            }
+        };
+    }
+    Ok(())
+}

@@ -1,0 +1,240 @@
+//! Strings one after another, less the prefix that they share:
+//!
+//! ```text
+//! prefix length: u8, prefix, a lane of the remaining lengths, the remaining bytes (see `hexadecimal`)
+//! ```
+
+use arrow::array::MAX_INLINE_VIEW_LEN;
+use crossdock_protocol::Result;
+
+use super::{NULL, Views, check_size, hexadecimal};
+use crate::block::damaged;
+use crate::block::lane::{Lane, Packing};
+use crate::block::wire::{Input, capacity_bytes};
+
+const MOST_PREFIX_BYTES: usize = 16;
+/// A short string is copied as this many bytes, which is one instruction where its exact length
+/// would be a call. Every buffer that is copied into has this much room after its last string.
+const STRIDE: usize = 32;
+
+pub struct List {
+    /// Longer than its strings, and never shortened, so that it is not zeroed again for each chunk.
+    bytes: Vec<u8>,
+    /// Where each string starts, and then where the last one ends.
+    offsets: Vec<u32>,
+    /// The rest is about the strings that are not null.
+    first_head: Option<u128>,
+    /// The bits in which any string's first 16 bytes differ from `first_head`.
+    differences: u128,
+    shortest: usize,
+    longest: usize,
+    any_null: bool,
+}
+
+impl Default for List {
+    fn default() -> Self {
+        let (bytes, offsets) = (Vec::new(), vec![0]);
+        Self {
+            bytes,
+            offsets,
+            first_head: None,
+            differences: 0,
+            shortest: usize::MAX,
+            longest: 0,
+            any_null: false,
+        }
+    }
+}
+
+impl List {
+    pub fn len(&self) -> usize {
+        self.offsets.len() - 1
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.offsets[self.len()] as usize
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        capacity_bytes(&self.bytes) + capacity_bytes(&self.offsets)
+    }
+
+    pub fn get(&self, row: usize) -> &[u8] {
+        &self.bytes[self.offsets[row] as usize..self.offsets[row + 1] as usize]
+    }
+
+    pub fn clear(&mut self) {
+        let (bytes, mut offsets) = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.offsets));
+        offsets.truncate(1);
+        *self = Self { bytes, offsets, ..Self::default() };
+    }
+
+    pub fn add(&mut self, rows: Views) -> Result<()> {
+        let (first, mut end) = (self.len(), self.bytes());
+        self.make_room(rows.views.iter().map(|&view| view as u32 as usize).sum())?;
+        let bytes = self.bytes.as_mut_slice();
+        self.offsets.extend(rows.views.iter().map(move |view| {
+            let length = *view as u32 as usize;
+            if length <= MAX_INLINE_VIEW_LEN as usize {
+                bytes[end..end + 16].copy_from_slice(&(view >> 32).to_le_bytes());
+            } else {
+                copy(rows.bytes_from(view), length, &mut bytes[end..]);
+            }
+            end += length;
+            end as u32
+        }));
+        self.observe(first, rows.views.iter().map(|&view| view == NULL));
+        Ok(())
+    }
+
+    /// `None` is a null.
+    pub fn add_one(&mut self, value: Option<&[u8]>) -> Result<()> {
+        let (row, start, bytes) = (self.len(), self.bytes(), value.unwrap_or_default());
+        self.make_room(bytes.len())?;
+        self.bytes[start..start + bytes.len()].copy_from_slice(bytes);
+        self.offsets.push((start + bytes.len()) as u32);
+        self.observe(row, [value.is_none()].into_iter());
+        Ok(())
+    }
+
+    /// Appends the given rows as a list. A null comes back as the prefix.
+    pub fn write(&self, rows: &[u32], scratch: &mut Vec<u8>, output: &mut Vec<u8>) {
+        let (head, prefix) = self.prefix();
+        output.push(prefix as u8);
+        output.extend_from_slice(&head[..prefix]);
+        let (offsets, bytes) = (self.offsets.as_slice(), self.bytes.as_slice());
+        let length_of = move |row: usize| ((offsets[row + 1] - offsets[row]) as usize).saturating_sub(prefix);
+        let longest = self.longest - prefix;
+        let shortest = if self.any_null { 0 } else { self.shortest.min(self.longest) - prefix };
+        Packing::between(shortest as i64, longest as i64).write(
+            rows,
+            move |row| length_of(row) as i64,
+            output,
+        );
+
+        let total = if shortest == longest {
+            longest * rows.len()
+        } else {
+            rows.iter().map(|&row| length_of(row as usize)).sum()
+        };
+        scratch.resize(scratch.len().max(total + STRIDE), 0);
+        let (gathered, mut end) = (scratch.as_mut_slice(), 0);
+        for row in rows.iter().map(|&row| row as usize) {
+            let (start, length) = if shortest == longest && !self.any_null {
+                (row * (longest + prefix), longest)
+            } else {
+                (offsets[row] as usize, length_of(row))
+            };
+            copy(&bytes[start + prefix..], length, &mut gathered[end..]);
+            end += length;
+        }
+        hexadecimal::write(&gathered[..total], output);
+    }
+
+    /// Only ASCII, so that the prefix is valid text by itself.
+    fn prefix(&self) -> ([u8; MOST_PREFIX_BYTES], usize) {
+        let Some(head) = self.first_head else { return Default::default() };
+        let unusable = self.differences | (head & u128::from_le_bytes([0x80; 16]));
+        (head.to_le_bytes(), (unusable.trailing_zeros() as usize / 8).min(self.shortest))
+    }
+
+    fn make_room(&mut self, bytes: usize) -> Result<()> {
+        let end = self.bytes() + bytes;
+        check_size(end)?;
+        self.bytes.resize(self.bytes.len().max(end + STRIDE), 0);
+        Ok(())
+    }
+
+    /// Takes note of the rows from `first` on. A head may run into the next string, but the prefix
+    /// is never longer than the shortest.
+    fn observe(&mut self, first: usize, nulls: impl Iterator<Item = bool>) {
+        let (mut differences, mut shortest, mut longest) = (self.differences, self.shortest, self.longest);
+        for (span, is_null) in self.offsets[first..].windows(2).zip(nulls) {
+            if is_null {
+                self.any_null = true;
+                continue;
+            }
+            let (head, length) = (head_at(&self.bytes, span[0] as usize), (span[1] - span[0]) as usize);
+            differences |= head ^ *self.first_head.get_or_insert(head);
+            (shortest, longest) = (shortest.min(length), longest.max(length));
+        }
+        (self.differences, self.shortest, self.longest) = (differences, shortest, longest);
+    }
+}
+
+#[derive(Default)]
+pub struct ListDecoder {
+    lengths: Vec<u32>,
+    scratch: Vec<u8>,
+}
+
+impl ListDecoder {
+    /// Appends the strings to `bytes`, and views of them, with `bytes` as buffer 0, to `views`.
+    /// Returns the longest one's length.
+    pub fn read(
+        &mut self,
+        input: &mut Input,
+        rows: usize,
+        views: &mut Vec<u128>,
+        bytes: &mut Vec<u8>,
+    ) -> Result<usize> {
+        let (mut head, prefix) = ([0; MOST_PREFIX_BYTES], usize::from(input.byte()?));
+        head.get_mut(..prefix)
+            .ok_or_else(|| damaged("a prefix is too long"))?
+            .copy_from_slice(input.take(prefix)?);
+        self.lengths.clear();
+        Lane::read(input, rows)?.unpack(&mut self.lengths, |length| length as u32);
+        let total: usize = self.lengths.iter().map(|&length| length as usize).sum();
+        let mut rests = hexadecimal::read(input, total, &mut self.scratch)?;
+
+        let (start, end) = (bytes.len(), bytes.len() + total + rows * prefix);
+        check_size(end)?;
+        if prefix == 0 {
+            bytes.extend_from_slice(rests);
+            bytes.resize(end + STRIDE, 0);
+        } else {
+            bytes.resize(end + STRIDE, 0);
+            let mut free = &mut bytes[start..];
+            for length in self.lengths.iter().map(|&length| length as usize) {
+                free[..MOST_PREFIX_BYTES].copy_from_slice(&head);
+                copy(rests, length, &mut free[prefix..]);
+                (rests, free) = (&rests[length..], &mut free[prefix + length..]);
+            }
+        }
+        let (written, mut next) = (bytes.as_slice(), start);
+        views.extend(self.lengths.iter().map(move |&length| {
+            let (offset, length) = (next, length + prefix as u32);
+            next += length as usize;
+            view_of(head_at(written, offset), length, offset as u32)
+        }));
+        bytes.truncate(end);
+        Ok(self.lengths.iter().copied().max().map_or(0, |longest| longest as usize + prefix))
+    }
+}
+
+fn view_of(head: u128, length: u32, offset: u32) -> u128 {
+    if length <= MAX_INLINE_VIEW_LEN {
+        (head & !(u128::MAX << (8 * length))) << 32 | u128::from(length)
+    } else {
+        u128::from(offset) << 96 | u128::from(head as u32) << 32 | u128::from(length)
+    }
+}
+
+fn head_at(bytes: &[u8], offset: usize) -> u128 {
+    u128::from_le_bytes(bytes[offset..offset + 16].try_into().expect("sixteen bytes"))
+}
+
+/// Copies `length` bytes, and perhaps more.
+#[inline(always)]
+fn copy(from: &[u8], length: usize, to: &mut [u8]) {
+    match (from.first_chunk::<STRIDE>(), to.first_chunk_mut::<STRIDE>()) {
+        (Some(from), Some(to)) if length <= STRIDE => *to = *from,
+        _ => copy_exactly(from, length, to),
+    }
+}
+
+/// Kept apart, or the compiler merges both copies into one call with a variable length.
+#[inline(never)]
+fn copy_exactly(from: &[u8], length: usize, to: &mut [u8]) {
+    to[..length].copy_from_slice(&from[..length]);
+}

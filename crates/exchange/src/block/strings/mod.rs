@@ -1,0 +1,170 @@
+//! Strings and byte strings. A column begins with the number of entries in its dictionary. If that
+//! is zero, the rows follow as a `list`. Otherwise the entries do, and then a lane of codes.
+
+mod dictionary;
+mod hexadecimal;
+mod list;
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BinaryViewArray, MAX_INLINE_VIEW_LEN, StringViewArray};
+use arrow::buffer::{Buffer, NullBuffer};
+use arrow::datatypes::DataType;
+use crossdock_protocol::Result;
+use dictionary::Dictionary;
+use list::{List, ListDecoder};
+
+use super::column::{ValueDecoder, ValueEncoder, for_each_null};
+use super::lane::{Lane, Packing};
+use super::wire::{Growing, Input, Parts, capacity_bytes};
+use super::{damaged, frame};
+
+/// `None` for a type that is not ours. The same goes for [`decoder`].
+pub fn encoder(data_type: &DataType) -> Option<Box<dyn ValueEncoder>> {
+    matches!(data_type, DataType::Utf8View | DataType::BinaryView)
+        .then(|| Box::<StringEncoder>::default() as _)
+}
+
+pub fn decoder(data_type: &DataType) -> Option<Box<dyn ValueDecoder>> {
+    let decoder = |is_text| Box::new(StringDecoder { is_text, ..StringDecoder::default() }) as _;
+    matches!(data_type, DataType::Utf8View | DataType::BinaryView)
+        .then(|| decoder(*data_type == DataType::Utf8View))
+}
+
+pub fn decoded_bytes(views: &[u128]) -> usize {
+    let outside = |view: &u128| if *view as u32 > MAX_INLINE_VIEW_LEN { *view as u32 as usize } else { 0 };
+    size_of_val(views) + views.iter().map(outside).sum::<usize>()
+}
+
+/// The rows of an array. That of a null is an empty string, and its view is `NULL`.
+#[derive(Clone, Copy)]
+struct Views<'a> {
+    views: &'a [u128],
+    buffers: &'a [Buffer],
+}
+
+/// No string has this view: an empty one has no bytes after its length.
+const NULL: u128 = 1 << 127;
+
+impl<'a> Views<'a> {
+    /// The value, and whatever follows it in its buffer.
+    fn bytes_from(self, view: &'a u128) -> &'a [u8] {
+        if *view as u32 <= MAX_INLINE_VIEW_LEN {
+            return &bytemuck::bytes_of(view)[4..];
+        }
+        &self.buffers[(view >> 64) as u32 as usize][(view >> 96) as usize..]
+    }
+}
+
+/// Each chunk starts out with a dictionary, and turns it into a list if it grows too large.
+#[derive(Default)]
+struct StringEncoder {
+    dictionary: Dictionary,
+    /// Empty while the dictionary is in use.
+    list: List,
+    views_with_nulls: Vec<u128>,
+}
+
+impl ValueEncoder for StringEncoder {
+    fn push(&mut self, array: &ArrayRef, nulls: Option<&NullBuffer>) -> Result<()> {
+        let mut rows = match array.as_string_view_opt() {
+            Some(text) => Views { views: text.views(), buffers: text.data_buffers() },
+            None => Views {
+                views: array.as_binary_view().views(),
+                buffers: array.as_binary_view().data_buffers(),
+            },
+        };
+        if let Some(nulls) = nulls {
+            rows.views.clone_into(&mut self.views_with_nulls);
+            for_each_null(nulls, |row| self.views_with_nulls[row] = NULL);
+            rows.views = &self.views_with_nulls;
+        }
+        if self.list.len() == 0 {
+            rows.views = &rows.views[self.dictionary.add(rows)?..];
+            if !rows.views.is_empty() {
+                self.dictionary.move_into(&mut self.list)?;
+            }
+        }
+        self.list.add(rows)
+    }
+
+    fn encode(&mut self, blocks: &[&[u32]], parts: &mut Parts) -> Result<()> {
+        if let Some((entries, codes)) = self.dictionary.if_worth_repeating(blocks.len()) {
+            let mut header = vec![entries.len() as u8];
+            entries.write(&(0..entries.len() as u32).collect::<Vec<_>>(), &mut Vec::new(), &mut header);
+            let packing = Packing::between(0, entries.len() as i64 - 1);
+            parts.add_round(blocks, |rows, output| {
+                output.extend_from_slice(&header);
+                packing.write(rows, move |row| codes[row].into(), output);
+            });
+            self.dictionary.clear();
+            return Ok(());
+        }
+        self.dictionary.move_into(&mut self.list)?;
+        let mut scratch = Vec::new();
+        parts.add_round(blocks, |rows, output| {
+            output.push(0);
+            self.list.write(rows, &mut scratch, output);
+        });
+        self.list.clear();
+        Ok(())
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.dictionary.memory_bytes() + self.list.memory_bytes() + capacity_bytes(&self.views_with_nulls)
+    }
+}
+
+#[derive(Default)]
+struct StringDecoder {
+    is_text: bool,
+    list: ListDecoder,
+    views: Growing<u128>,
+    /// The bytes of every value, even of those that also lie in their views.
+    bytes: Growing<u8>,
+    any_outside_view: bool,
+}
+
+impl ValueDecoder for StringDecoder {
+    fn push(&mut self, input: &mut Input, rows: usize) -> Result<usize> {
+        let (views, bytes) = (self.views.get(), self.bytes.get());
+        let start = views.len();
+        let longest = match usize::from(input.byte()?) {
+            0 => self.list.read(input, rows, views, bytes)?,
+            count => {
+                let longest = self.list.read(input, count, views, bytes)?;
+                // A code beyond the entries, which no encoder writes, is then an empty string.
+                let mut entries = [0; 256];
+                entries[..count].copy_from_slice(&views[start..]);
+                views.truncate(start);
+                Lane::read(input, rows)?.unpack(views, |code| entries[usize::from(code as u8)]);
+                longest
+            }
+        };
+        let any_outside_view = longest > MAX_INLINE_VIEW_LEN as usize;
+        self.any_outside_view |= any_outside_view;
+        Ok(if any_outside_view { decoded_bytes(&views[start..]) } else { size_of_val(&views[start..]) })
+    }
+
+    fn finish(&mut self, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+        let (views, bytes) = (self.views.finish().into(), self.bytes.finish());
+        let needs_validation = self.is_text && !bytes.is_ascii();
+        let needs_bytes = std::mem::take(&mut self.any_outside_view);
+        let buffers = Vec::from_iter(needs_bytes.then(|| Buffer::from_vec(bytes)));
+        Ok(match (self.is_text, needs_validation) {
+            (true, true) => Arc::new(StringViewArray::try_new(views, buffers, nulls).map_err(damaged)?),
+            // SAFETY: `ListDecoder::read` makes only well-formed views, of ranges within `bytes`,
+            // and any range of ASCII is UTF-8. There is one view for each bit of `nulls`.
+            (true, false) => {
+                Arc::new(unsafe { StringViewArray::new_unchecked(views, buffers.into(), nulls) })
+            }
+            // SAFETY: as above, and the bytes need not be text.
+            (false, _) => Arc::new(unsafe { BinaryViewArray::new_unchecked(views, buffers.into(), nulls) }),
+        })
+    }
+}
+
+/// Offsets into a column's bytes have 32 bits.
+fn check_size(bytes: usize) -> Result<()> {
+    if bytes <= frame::MOST_BYTES { Ok(()) } else { Err(frame::too_large()) }
+}

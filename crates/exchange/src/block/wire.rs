@@ -1,0 +1,108 @@
+//! The bytes of a block, as they are put together and taken apart.
+
+use crossdock_protocol::Result;
+
+use super::damaged;
+
+/// What the columns have written for a chunk. Each round adds one part to every block.
+#[derive(Default)]
+pub struct Parts {
+    bytes: Vec<u8>,
+    ends: Vec<usize>,
+}
+
+impl Parts {
+    /// `write` appends the part for a block with the given rows.
+    pub fn add_round(&mut self, blocks: &[&[u32]], mut write: impl FnMut(&[u32], &mut Vec<u8>)) {
+        for rows in blocks {
+            write(rows, &mut self.bytes);
+            self.ends.push(self.bytes.len());
+        }
+    }
+
+    pub fn of_block(&self, number: usize, blocks: usize) -> impl Iterator<Item = &[u8]> {
+        let start_of = |part: usize| part.checked_sub(1).map_or(0, |previous| self.ends[previous]);
+        (number..self.ends.len())
+            .step_by(blocks)
+            .map(move |part| &self.bytes[start_of(part)..self.ends[part]])
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        capacity_bytes(&self.bytes) + capacity_bytes(&self.ends)
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.ends.clear();
+    }
+}
+
+/// LEB128.
+pub fn put_number(output: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        output.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    output.push(number as u8);
+}
+
+/// What is left of a block. Nothing in it is trusted, though its checksum has passed.
+pub struct Input<'a>(pub &'a [u8]);
+
+impl<'a> Input<'a> {
+    pub fn take(&mut self, length: usize) -> Result<&'a [u8]> {
+        self.0.split_off(..length).ok_or_else(|| damaged("it ends early"))
+    }
+
+    pub fn byte(&mut self) -> Result<u8> {
+        Ok(self.take(1)?[0])
+    }
+
+    pub fn number(&mut self) -> Result<u64> {
+        let mut number = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = self.byte()?;
+            number |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(number);
+            }
+        }
+        Err(damaged("a number is too long"))
+    }
+}
+
+pub fn capacity_bytes<T>(vector: &Vec<T>) -> usize {
+    vector.capacity() * size_of::<T>()
+}
+
+/// A buffer of the batch being decoded. Batches are much alike, so it starts at the last one's size.
+pub struct Growing<T> {
+    values: Vec<T>,
+    last_length: usize,
+}
+
+impl<T> Default for Growing<T> {
+    fn default() -> Self {
+        Self { values: Vec::new(), last_length: 0 }
+    }
+}
+
+impl<T> Growing<T> {
+    pub fn get(&mut self) -> &mut Vec<T> {
+        if self.values.capacity() == 0 {
+            self.values.reserve(self.last_length + self.last_length / 8);
+        }
+        &mut self.values
+    }
+
+    /// Operators count a buffer by its capacity, so little is left spare.
+    pub fn finish(&mut self) -> Vec<T> {
+        self.last_length = self.values.len();
+        self.values.shrink_to(self.last_length + self.last_length / 4);
+        std::mem::take(&mut self.values)
+    }
+}
