@@ -12,7 +12,7 @@ use tokio_postgres::{Config, SimpleQueryMessage, SimpleQueryRow};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
 
-use crate::{process, progress};
+use crate::{process, progress, settings};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -26,6 +26,17 @@ pub fn run_until_signal(command: impl Future<Output = Result<()>>) -> Result<()>
     let outcome = runtime.block_on(shutdown.run_until_cancelled(command));
     runtime.shutdown_background();
     outcome.unwrap_or(Ok(()))
+}
+
+/// Fills in what `url` leaves out.
+pub fn config_for(url: &str) -> Result<Config> {
+    let mut config: Config = url.parse().context("cannot understand --url")?;
+    config.user(config.get_user().unwrap_or("admin").to_owned());
+    config.dbname(config.get_dbname().unwrap_or("crossdock").to_owned());
+    if config.get_password().is_none() {
+        config.password(settings::required_password()?.reveal());
+    }
+    Ok(config)
 }
 
 pub struct Client {

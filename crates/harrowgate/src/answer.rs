@@ -13,6 +13,9 @@ use crate::rows::{Event, Order};
 
 const EVENTS_IN_A_JOB: i64 = 500_000;
 
+/// At full size there are 22 million groups, and one lock would have every thread waiting.
+const SHARDS: usize = 64;
+
 /// A customer and a service level.
 type Group = (i64, &'static str);
 
@@ -34,20 +37,23 @@ struct Totals {
 impl Answer {
     /// `progress` hears of events as they are counted.
     pub fn compute(data: DataSet, progress: impl Fn(u64) + Sync) -> Result<Self> {
-        let all = Mutex::new(HashMap::new());
+        let shards: [_; SHARDS] = std::array::from_fn(|_| Mutex::new(HashMap::new()));
         for_each(ranges(0..data.events(), EVENTS_IN_A_JOB), |numbers| {
-            let mut groups = HashMap::new();
+            let mut groups: [_; SHARDS] = std::array::from_fn(|_| HashMap::new());
             for event in numbers.clone().map(|number| Event::new(data.row(number))) {
                 if let Some(order) = event.order.filter(|order| order.exists()) {
-                    add(&mut groups, (order.customer(), order.service_level()), Totals::of(event, order));
+                    let group = (order.customer(), order.service_level());
+                    add(&mut groups[group.0 as usize % SHARDS], group, Totals::of(event, order));
                 }
             }
-            let mut all = all.lock();
-            groups.into_iter().for_each(|(group, totals)| add(&mut all, group, totals));
+            for (shard, groups) in shards.iter().zip(groups) {
+                let mut shard = shard.lock();
+                groups.into_iter().for_each(|(group, totals)| add(&mut shard, group, totals));
+            }
             progress((numbers.end - numbers.start) as u64);
             Ok(())
         })?;
-        let mut rows: Vec<_> = all.into_inner().into_iter().collect();
+        let mut rows: Vec<_> = shards.into_iter().flat_map(Mutex::into_inner).collect();
         rows.sort_unstable_by_key(|&(group, totals)| (Reverse(totals.charged), group));
         Ok(Self(rows))
     }

@@ -49,11 +49,7 @@ impl MainJob {
         if folder.is_none() {
             std::fs::remove_dir_all(generated)?;
         }
-        let answer = spawn_blocking(move || {
-            let bar = progress::bar("Working out the answer without the engine", data.events() as u64);
-            Answer::compute(data, |events| bar.inc(events))
-        });
-        Ok(Self { cluster, data, answer: answer.await?? })
+        Ok(Self { cluster, data, answer: work_out_answer(data).await? })
     }
 
     pub async fn run(&mut self) -> Result<Run> {
@@ -93,10 +89,19 @@ impl MainJob {
             failure = strike => failure,
         };
         let (elapsed, rows) = (started.elapsed(), rows.context("the reconciliation failed")?);
-        let values = rows.iter().map(|row| (0..row.len()).map(|column| row.get(column)));
-        block_in_place(|| self.answer.check(values)).context("WRONG ANSWER")?;
+        check(&self.answer, &rows)?;
         Ok((Run { elapsed, rows }, has_killed))
     }
+}
+
+pub(super) async fn work_out_answer(data: DataSet) -> Result<Answer> {
+    let bar = progress::bar("Working out the answer without the engine", data.events() as u64);
+    spawn_blocking(move || Answer::compute(data, |events| bar.inc(events))).await?
+}
+
+pub(super) fn check(answer: &Answer, rows: &[SimpleQueryRow]) -> Result<()> {
+    let values = rows.iter().map(|row| (0..row.len()).map(|column| row.get(column)));
+    block_in_place(|| answer.check(values)).context("WRONG ANSWER")
 }
 
 /// When to kill, in a job that takes `calm` without faults.

@@ -4,6 +4,7 @@
 
 mod job;
 mod mix;
+mod remote;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -40,6 +41,8 @@ enum Workload {
         #[command(flatten)]
         traffic: mix::Traffic,
     },
+    /// The reconciliation on a cluster that is already running and loaded; every answer is checked
+    Remote(remote::Options),
 }
 
 #[derive(Args)]
@@ -58,6 +61,7 @@ struct Setup {
 pub fn run(options: Options) -> Result<()> {
     client::run_until_signal(async {
         let (mut figures, job) = match options.workload {
+            Workload::Remote(options) => return remote::run(options).await,
             Workload::Job { setup, runs } => {
                 let mut job = setup.start().await?;
                 (job::compare(&mut job, runs).await?, job)

@@ -6,7 +6,7 @@ mod statements;
 use std::io::IsTerminal;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use clap::{Args, ValueEnum};
 use futures::TryStreamExt;
 use rustyline::{DefaultEditor, error::ReadlineError};
@@ -15,7 +15,7 @@ use tokio_postgres::error::{DbError, ErrorPosition};
 use tokio_postgres::{Config, SimpleQueryMessage};
 
 use self::output::{Format, Printer};
-use crate::{client::Client, local::Home, settings};
+use crate::{client::Client, local::Home};
 
 const HELP: &str = r"End a statement with ;. Ctrl-C cancels it.
   \d                      list the tables
@@ -61,13 +61,7 @@ pub fn run(options: Options) -> Result<()> {
 fn connection_settings(options: &Options) -> Result<Config> {
     let local = || anyhow::Ok(options.home.running_cluster("--url")?.postgres_url());
     let url = options.url.clone().map_or_else(local, Ok)?;
-    let mut config: Config = url.parse().context("cannot understand --url")?;
-    config.user(config.get_user().unwrap_or("admin").to_owned());
-    config.dbname(config.get_dbname().unwrap_or("crossdock").to_owned());
-    if config.get_password().is_none() {
-        config.password(settings::required_password()?.reveal());
-    }
-    Ok(config)
+    crate::client::config_for(&url)
 }
 
 struct Shell {

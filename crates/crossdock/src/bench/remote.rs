@@ -1,0 +1,72 @@
+//! The main job on a cluster that someone else runs, and harms.
+//!
+//! Runs start on the beat of the wall clock, so that a script on another machine can time a fault
+//! without talking to this one.
+
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use clap::{Args, value_parser};
+use crossdock_harrowgate::{DataSet, MAX_ORDERS, MAX_SEED, RECONCILIATION};
+use tokio_postgres::Config;
+
+use super::job::{check, work_out_answer};
+use super::seconds;
+use crate::client::Client;
+
+#[derive(Args)]
+pub struct Options {
+    /// Such as postgresql://admin@10.0.0.1:5432/crossdock. The password comes from CROSSDOCK_PASSWORD
+    #[arg(long, env = "CROSSDOCK_URL", hide_env_values = true)]
+    url: String,
+    /// As given to `crossdock generate` for the tables that are loaded
+    #[arg(long, value_parser = value_parser!(i64).range(1..=MAX_ORDERS))]
+    orders: i64,
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(i64).range(0..=MAX_SEED))]
+    seed: i64,
+    /// No run starts until this many workers are active
+    #[arg(long)]
+    workers: u32,
+    #[arg(long, default_value_t = 5)]
+    runs: u32,
+    /// Each run starts when the Unix time is a multiple of this
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = value_parser!(u64).range(1..))]
+    every: u64,
+}
+
+pub(super) async fn run(options: Options) -> Result<()> {
+    let config = crate::client::config_for(&options.url)?;
+    let answer =
+        work_out_answer(DataSet { orders: options.orders, seed: options.seed, without_hot_keys: false })
+            .await?;
+    println!("Waiting for {} workers", options.workers);
+    for _ in 0..options.runs {
+        let (client, beat, workers) = wait_for_a_beat(&config, &options).await?;
+        let started = Instant::now();
+        let rows = client.rows(RECONCILIATION).await.context("the reconciliation failed")?;
+        let (elapsed, left) = (seconds(started.elapsed()), active_workers(&client).await?);
+        check(&answer, &rows)?;
+        println!(
+            "At {beat}: {} rows, exact, in {elapsed:.2} s; {workers} workers before and {left} after",
+            rows.len()
+        );
+    }
+    Ok(())
+}
+
+async fn wait_for_a_beat(config: &Config, options: &Options) -> Result<(Client, u64, u32)> {
+    loop {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
+        let beat = (now.as_secs() + 1).next_multiple_of(options.every);
+        tokio::time::sleep(Duration::from_secs(beat) - now).await;
+        let client = Client::connect(config.clone()).await?;
+        let workers = active_workers(&client).await?;
+        if workers >= options.workers {
+            return Ok((client, beat, workers));
+        }
+    }
+}
+
+async fn active_workers(client: &Client) -> Result<u32> {
+    client.value("SELECT count(*) FROM system.workers WHERE state = 'active'").await
+}
