@@ -5,7 +5,10 @@
 //! so whatever is cached by path stays right. This crate does not know which files make a table.
 
 mod cache;
+mod decode;
+mod fetch;
 mod footer;
+mod memory;
 pub mod prune;
 mod scan;
 mod write;
@@ -20,7 +23,7 @@ use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
 pub use footer::Footer;
-pub use write::write;
+pub use write::{WrittenFile, parquet_writer, transform, write};
 
 /// A file and a part of it.
 type Window = (Arc<str>, Range<u64>);

@@ -12,13 +12,16 @@ use arrow::compute::FilterBuilder;
 use crossdock_plan::{BATCH_ROWS, batch_of};
 use crossdock_protocol::{ErrorKind, Result};
 
-use super::column::{Column, Rows};
-use super::fetch::ChunkBytes;
+use super::indexes::batches_worth_reading;
 use super::{Job, TestKind};
 use crate::Footer;
+use crate::decode::{Column, Rows};
+use crate::fetch::{ChunkBytes, Fetcher};
 use crate::footer::range_of;
 
 const BATCH_BYTES: usize = 2 << 20;
+/// A file this small is cached even by a scan that reads all of it.
+const SMALL_FILE_BYTES: u64 = 16 << 20;
 const SMALLEST_WINDOW_BYTES: usize = 32 << 10;
 const LARGEST_WINDOW_BYTES: usize = 4 << 20;
 
@@ -35,7 +38,9 @@ pub(super) struct Group {
     /// By their place among the scan's columns.
     columns: BTreeMap<usize, Column>,
     batch_rows: usize,
-    next_row: usize,
+    /// Which batches the file's indexes leave to be read.
+    batches: BooleanBuffer,
+    next_batch: usize,
 }
 
 impl Selected {
@@ -75,12 +80,12 @@ impl Selected {
         self.chunks(job).map(|chunk| ChunkBytes::bytes_held(&range_of(chunk), window_bytes)).sum()
     }
 
-    fn rows(&self) -> usize {
+    pub fn rows(&self) -> usize {
         self.footer.row_groups()[self.group].num_rows() as usize
     }
 
     /// Wide rows come in smaller batches.
-    fn batch_rows(&self, job: &Job) -> usize {
+    pub fn batch_rows(&self, job: &Job) -> usize {
         let decoded_bytes = |chunk: &parquet::file::metadata::ColumnChunkMetaData| {
             (chunk.uncompressed_size() as usize)
                 .saturating_add((chunk.num_values() as usize).saturating_mul(8))
@@ -93,13 +98,25 @@ impl Selected {
 impl Group {
     /// Starts to fetch, but decodes nothing.
     pub fn open(selected: Selected, job: &Job) -> Result<Self> {
-        let (window_bytes, batch_rows) = (selected.window_bytes(job), selected.batch_rows(job));
+        let (batch_rows, batches) = (selected.batch_rows(job), batches_worth_reading(&selected, job)?);
+        if batches.count_set_bits() == 0 {
+            return Ok(Self { selected, columns: BTreeMap::new(), batch_rows, batches, next_batch: 0 });
+        }
+        let fetcher = Fetcher {
+            reader: &job.reader,
+            resources: &job.resources,
+            memory: &job.memory,
+            footer: &selected.footer,
+            group: selected.group,
+            window_bytes: selected.window_bytes(job),
+            // A pass over a whole large table would push out everything else, and never come back in time.
+            is_worth_caching: selected.footer.file_bytes <= SMALL_FILE_BYTES || job.has_predicate(),
+        };
         let open = |(column, field): (usize, Option<usize>)| {
-            let data_type = &job.columns[column].data_type;
-            Ok((column, Column::open(job, &selected, field, data_type, window_bytes, batch_rows)?))
+            Ok((column, Column::open(&fetcher, field, &job.columns[column].data_type, batch_rows)?))
         };
         let columns = selected.fields(job).into_iter().map(open).collect::<Result<_>>()?;
-        Ok(Self { selected, columns, batch_rows, next_row: 0 })
+        Ok(Self { selected, columns, batch_rows, batches, next_batch: 0 })
     }
 
     pub fn batch_rows(&self) -> usize {
@@ -108,12 +125,14 @@ impl Group {
 
     /// What passes of the next batch of rows, which may be nothing. `None` at the end of the group.
     pub fn read(&mut self, job: &Job) -> Result<Option<RecordBatch>> {
-        let count = self.batch_rows.min(self.selected.rows() - self.next_row);
-        if count == 0 {
+        let Some(batch) = (self.next_batch..self.batches.len()).find(|&batch| self.batches.value(batch))
+        else {
             return Ok(None);
-        }
-        let rows = Rows { first: self.next_row, count, wanted: None, wanted_count: count };
-        self.next_row += count;
+        };
+        self.next_batch = batch + 1;
+        let first = batch * self.batch_rows;
+        let count = self.batch_rows.min(self.selected.rows() - first);
+        let rows = Rows { first, count, wanted: None, wanted_count: count };
         job.resources.record_input(count as u64, 0);
         let batch = self.read_rows(rows, job).map_err(|error| match error.kind {
             ErrorKind::Corrupt => error.context(format_args!("cannot read {}", self.selected.footer.path)),

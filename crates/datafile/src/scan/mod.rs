@@ -1,9 +1,7 @@
 //! Turns splits into batches: one row group is decoded while the next one's bytes arrive.
 
-mod column;
-mod fetch;
 mod group;
-mod memory;
+mod indexes;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,8 +15,8 @@ use crossdock_plan::{BATCH_ROWS, Expression, FileSplit, KeyFilter, Scan, TableCo
 use crossdock_protocol::Result;
 use crossdock_resources::{AbortOnDropHandle, Resources};
 use group::{Group, Selected};
-use memory::Memory;
 
+use crate::memory::Memory;
 use crate::prune::Outcomes;
 use crate::{Footer, Reader};
 

@@ -1,14 +1,12 @@
-//! One column of one row group, decoded by the `parquet` crate and converted to the table's type.
+//! Decodes any column with the `parquet` crate, which holds one whole page of it at a time.
 
 use std::io::Read;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, new_null_array};
-use arrow::buffer::BooleanBuffer;
+use arrow::array::{ArrayRef, BooleanArray};
 use arrow::compute::filter;
 use arrow::datatypes::DataType;
 use bytes::Bytes;
-use crossdock_expression::cast;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 use parquet::arrow::ProjectionMask;
@@ -16,93 +14,55 @@ use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchR
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 
-use super::Job;
-use super::fetch::ChunkBytes;
-use super::group::Selected;
-use super::memory::Held;
-use crate::footer::range_of;
+use super::{Rows, converted, uneven};
+use crate::fetch::{ChunkBytes, Fetcher};
+use crate::memory::Held;
 
-/// Some of the `count` rows from `first`. A column is asked for later rows each time.
-pub(super) struct Rows {
-    pub first: usize,
-    pub count: usize,
-    /// `None` if all are wanted.
-    pub wanted: Option<BooleanBuffer>,
-    pub wanted_count: usize,
-}
-
-pub(super) struct Column {
-    data_type: DataType,
-    /// `None` if the file is older than the column.
-    stored: Option<Stored>,
-}
-
-struct Stored {
+pub(crate) struct Decoder {
     batches: ParquetRecordBatchReader,
     source: Source,
+    data_type: DataType,
     next_row: usize,
 }
 
-impl Column {
-    pub fn open(
-        job: &Job,
-        selected: &Selected,
-        field: Option<usize>,
-        data_type: &DataType,
-        window_bytes: u64,
-        batch_rows: usize,
-    ) -> Result<Self> {
-        let Some(field) = field else {
-            return Ok(Self { data_type: data_type.clone(), stored: None });
-        };
-        let footer = &selected.footer;
-        let leaves = footer.chunks(selected.group, field).iter().map(|chunk| {
-            Ok(Leaf {
-                bytes: ChunkBytes::open(job, footer, range_of(chunk), window_bytes)?,
-                expansion: chunk.uncompressed_size() as f64 / chunk.compressed_size() as f64,
-                page: job.memory.hold(0)?,
-            })
+impl Decoder {
+    pub fn open(fetcher: &Fetcher, field: usize, data_type: &DataType, batch_rows: usize) -> Result<Self> {
+        let footer = fetcher.footer;
+        let leaves = footer.chunks(fetcher.group, field).iter().map(|chunk| {
+            let expansion = chunk.uncompressed_size() as f64 / chunk.compressed_size() as f64;
+            Ok(Leaf { bytes: fetcher.open(chunk)?, expansion, page: fetcher.memory.hold(0)? })
         });
         let source =
             Source(Arc::new(Mutex::new(Leaves { leaves: leaves.collect::<Result<_>>()?, failure: None })));
         let batches =
             ParquetRecordBatchReaderBuilder::new_with_metadata(source.clone(), footer.arrow.clone())
-                .with_row_groups(vec![selected.group])
+                .with_row_groups(vec![fetcher.group])
                 .with_projection(ProjectionMask::roots(footer.arrow.parquet_schema(), [field]))
                 .with_batch_size(batch_rows)
                 .build()
                 .map_err(|error| source.explain(&error))?;
-        Ok(Self { data_type: data_type.clone(), stored: Some(Stored { batches, source, next_row: 0 }) })
+        Ok(Self { batches, source, data_type: data_type.clone(), next_row: 0 })
     }
 
     pub fn read(&mut self, rows: &Rows) -> Result<ArrayRef> {
-        let Some(stored) = &mut self.stored else {
-            return Ok(new_null_array(&self.data_type, rows.wanted_count));
-        };
-        let mut array = stored.next()?;
-        while stored.next_row <= rows.first {
-            array = stored.next()?;
+        let mut array = self.next()?;
+        while self.next_row <= rows.first {
+            array = self.next()?;
         }
-        if (array.len(), stored.next_row) != (rows.count, rows.first + rows.count) {
+        if (array.len(), self.next_row) != (rows.count, rows.first + rows.count) {
             return Err(uneven());
         }
         if let Some(wanted) = &rows.wanted {
             array = filter(&array, &BooleanArray::from(wanted.clone()))?;
         }
-        if array.data_type() == &self.data_type { Ok(array) } else { cast(&array, &self.data_type) }
+        converted(array, &self.data_type)
     }
-}
 
-impl Stored {
     fn next(&mut self) -> Result<ArrayRef> {
         let batch = self.batches.next().ok_or_else(uneven)?.map_err(|error| self.source.explain(&error))?;
         self.next_row += batch.num_rows();
         Ok(batch.column(0).clone())
     }
-}
-
-fn uneven() -> Error {
-    ErrorKind::Corrupt.with("a column has fewer or more rows than its row group")
 }
 
 /// The file, as far as the `parquet` crate can see it.

@@ -7,10 +7,10 @@ use crossdock_resources::Reservation;
 use parking_lot::Mutex;
 
 #[derive(Clone)]
-pub(super) struct Memory(Arc<Mutex<Reservation>>);
+pub(crate) struct Memory(Arc<Mutex<Reservation>>);
 
 /// One buffer's part of the reservation, given back when dropped.
-pub(super) struct Held {
+pub(crate) struct Held {
     memory: Memory,
     bytes: usize,
 }

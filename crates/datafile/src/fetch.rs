@@ -8,15 +8,45 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes, BytesMut};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, Resources};
+use parquet::file::metadata::ColumnChunkMetaData;
 
-use super::Job;
-use super::memory::Held;
+use crate::footer::range_of;
+use crate::memory::{Held, Memory};
 use crate::{Footer, Reader};
 
-/// A file this small is cached even by a scan that reads all of it.
-const SMALL_FILE_BYTES: u64 = 16 << 20;
+/// Opens the chunks of one row group.
+pub(crate) struct Fetcher<'a> {
+    pub reader: &'a Reader,
+    pub resources: &'a Resources,
+    pub memory: &'a Memory,
+    pub footer: &'a Footer,
+    pub group: usize,
+    pub window_bytes: u64,
+    pub is_worth_caching: bool,
+}
 
-pub(super) struct ChunkBytes {
+impl Fetcher<'_> {
+    /// Starts to fetch the first window.
+    pub fn open(&self, chunk: &ColumnChunkMetaData) -> Result<ChunkBytes> {
+        let range = range_of(chunk);
+        let mut bytes = ChunkBytes {
+            reader: self.reader.clone(),
+            resources: self.resources.clone(),
+            path: self.footer.path.clone(),
+            is_worth_caching: self.is_worth_caching,
+            window_bytes: self.window_bytes,
+            window: Bytes::new(),
+            position: range.start,
+            ahead: None,
+            _held: self.memory.hold(ChunkBytes::bytes_held(&range, self.window_bytes))?,
+            range,
+        };
+        bytes.ahead = bytes.request(bytes.position);
+        Ok(bytes)
+    }
+}
+
+pub(crate) struct ChunkBytes {
     reader: Reader,
     resources: Resources,
     path: Arc<str>,
@@ -40,23 +70,8 @@ impl ChunkBytes {
         (range.end - range.start).min(2 * window_bytes) as usize
     }
 
-    /// Starts to fetch the first window.
-    pub fn open(job: &Job, footer: &Footer, range: Range<u64>, window_bytes: u64) -> Result<Self> {
-        let mut chunk = Self {
-            reader: job.reader.clone(),
-            resources: job.resources.clone(),
-            path: footer.path.clone(),
-            // A pass over a whole large table would push out everything else, and never come back in time.
-            is_worth_caching: footer.file_bytes <= SMALL_FILE_BYTES || job.has_predicate(),
-            window_bytes,
-            window: Bytes::new(),
-            position: range.start,
-            ahead: None,
-            _held: job.memory.hold(Self::bytes_held(&range, window_bytes))?,
-            range,
-        };
-        chunk.ahead = chunk.request(chunk.position);
-        Ok(chunk)
+    pub fn position(&self) -> u64 {
+        self.position
     }
 
     pub fn range(&self) -> &Range<u64> {
@@ -94,10 +109,16 @@ impl ChunkBytes {
     pub fn take_some(&mut self, most: usize) -> Result<Bytes> {
         let length = self.peek()?.len().min(most);
         if length == 0 && most > 0 {
-            return Err(ErrorKind::Corrupt.with("a page runs past the end of its column"));
+            return Err(past_the_end());
         }
         self.position += length as u64;
         Ok(self.window.split_to(length))
+    }
+
+    pub fn take_byte(&mut self) -> Result<u8> {
+        let byte = *self.peek()?.first().ok_or_else(past_the_end)?;
+        self.seek(self.position + 1);
+        Ok(byte)
     }
 
     /// Copies only if the bytes span windows.
@@ -133,4 +154,8 @@ impl ChunkBytes {
         });
         Some((range, Fetch::Running(fetch)))
     }
+}
+
+pub(crate) fn past_the_end() -> crossdock_protocol::Error {
+    ErrorKind::Corrupt.with("a page runs past the end of its column")
 }

@@ -1,0 +1,218 @@
+//! Decodes a column that is not nested, in which every row is one value or a null.
+
+use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array, new_null_array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::compute::{concat, filter, take};
+use arrow::datatypes::DataType;
+use crossdock_protocol::Result;
+use parquet::basic::Encoding;
+
+use super::header::{Header, PageKind, ValueEncoding};
+use super::hybrid::{Indices, PADDING_BYTES, decode_flags};
+use super::pages::{Codec, Pages};
+use super::plain::{Plain, spread};
+use super::{Rows, converted, damaged, uneven};
+use crate::fetch::Fetcher;
+use crate::memory::Held;
+
+/// The most that a value takes once decoded, apart from a string's bytes.
+const VALUE_BYTES: usize = 16;
+
+pub(crate) struct Decoder {
+    pages: Pages,
+    plain: Plain,
+    data_type: DataType,
+    has_flags: bool,
+    rows: usize,
+    dictionary: Option<ArrayRef>,
+    page: Page,
+    held_for_dictionary: Held,
+    held_for_page: Held,
+}
+
+#[derive(Default)]
+struct Page {
+    first_row: usize,
+    next_row: usize,
+    end_row: usize,
+    /// Which of the page's rows hold a value. `None` if all do.
+    flags: Option<BooleanBuffer>,
+    /// `None` if its values are plain.
+    indices: Option<Indices>,
+}
+
+impl Decoder {
+    /// `None` if the column is of a kind that is left to the `parquet` crate.
+    pub fn open(fetcher: &Fetcher, field: usize, data_type: &DataType) -> Result<Option<Self>> {
+        let (footer, group) = (fetcher.footer, fetcher.group);
+        let (Some(_), [chunk]) = (footer.plain_leaf(field), footer.chunks(group, field)) else {
+            return Ok(None);
+        };
+        let has_flags = chunk.column_descr().max_def_level() > 0;
+        let is_known = |encoding| {
+            matches!(
+                encoding,
+                Encoding::PLAIN | Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY | Encoding::RLE
+            )
+        };
+        // Some writers list the retired bit-packed encoding for the levels that a flat column does not have.
+        #[expect(deprecated)]
+        let all_known =
+            chunk.encodings().all(|encoding| is_known(encoding) || encoding == Encoding::BIT_PACKED);
+        let plain = Plain::new(chunk.column_descr(), footer.fields()[field].data_type());
+        let (true, Some(plain), Some(codec)) = (all_known, plain, Codec::of(chunk.compression())) else {
+            return Ok(None);
+        };
+        Ok(Some(Self {
+            pages: Pages::new(fetcher.open(chunk)?, codec, fetcher.memory)?,
+            plain,
+            data_type: data_type.clone(),
+            has_flags,
+            rows: footer.row_groups()[group].num_rows() as usize,
+            dictionary: None,
+            page: Page::default(),
+            held_for_dictionary: fetcher.memory.hold(0)?,
+            held_for_page: fetcher.memory.hold(0)?,
+        }))
+    }
+
+    pub fn read(&mut self, rows: &Rows) -> Result<ArrayRef> {
+        let (mut parts, mut row, end) = (Vec::new(), rows.first, rows.first + rows.count);
+        while row < end {
+            self.move_to(row)?;
+            let count = end.min(self.page.end_row) - row;
+            let wanted = rows.wanted.as_ref().map(|wanted| wanted.slice(row - rows.first, count));
+            let part = self.read_from_page(count, wanted)?;
+            parts.push(converted(self.plain.widened(part), &self.data_type)?);
+            row += count;
+        }
+        match <[_; 1]>::try_from(parts) {
+            Ok([only]) => Ok(only),
+            Err(parts) => Ok(concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?),
+        }
+    }
+
+    /// Pages that end before `row` are not decompressed.
+    fn move_to(&mut self, row: usize) -> Result<()> {
+        while self.page.end_row <= row {
+            let (header, first_row) = (self.pages.next_header()?, self.page.end_row);
+            match header.kind {
+                PageKind::Other => {}
+                PageKind::Dictionary => self.read_dictionary(&header)?,
+                _ if header.values > self.rows - first_row => return Err(uneven()),
+                _ => {
+                    self.page = Page {
+                        first_row,
+                        next_row: first_row,
+                        end_row: first_row + header.values,
+                        ..Page::default()
+                    };
+                    if self.page.end_row > row {
+                        self.begin_page(&header)?;
+                    }
+                }
+            }
+        }
+        let count = row - self.page.next_row;
+        let values = count - self.page.advance(count).map_or(0, |nulls| nulls.null_count());
+        match &mut self.page.indices {
+            Some(indices) => indices.skip(values),
+            None => self.plain.skip(&mut self.pages, values),
+        }
+    }
+
+    fn read_dictionary(&mut self, header: &Header) -> Result<()> {
+        if header.values > header.decompressed_bytes || header.encoding == ValueEncoding::Other {
+            return Err(damaged("a dictionary's header is damaged"));
+        }
+        self.held_for_dictionary.grow_to(header.decompressed_bytes + header.values * VALUE_BYTES)?;
+        self.pages.begin_decompressing(header)?;
+        self.plain.begin_page(header.values);
+        self.dictionary = Some(self.plain.read(&mut self.pages, header.values, None)?);
+        Ok(())
+    }
+
+    fn begin_page(&mut self, header: &Header) -> Result<()> {
+        let mut levels = Vec::new();
+        if let PageKind::DataV2 { level_bytes, .. } = header.kind {
+            self.pages.read_onto(&mut levels, level_bytes)?;
+        }
+        self.pages.begin_decompressing(header)?;
+        match header.kind {
+            PageKind::Data { levels_are_hybrid: true } if self.has_flags => {
+                let mut length = [0; 4];
+                self.pages.fill(&mut length)?;
+                let length = u32::from_le_bytes(length) as usize;
+                self.pages.check_room(length)?;
+                self.held_for_page.grow_to(length)?;
+                self.pages.read_onto(&mut levels, length)?;
+            }
+            PageKind::Data { .. } if self.has_flags => {
+                return Err(damaged("its nulls are in an encoding retired in 2013"));
+            }
+            _ => {}
+        }
+        let flag_bytes = header.values / 8;
+        self.held_for_page.grow_to(flag_bytes)?;
+        let flags = self.has_flags.then(|| decode_flags(&levels, header.values)).transpose()?;
+        let values = flags.as_ref().map_or(header.values, BooleanBuffer::count_set_bits);
+        self.page.flags = flags.filter(|_| values < header.values);
+        match header.encoding {
+            ValueEncoding::Plain => self.plain.begin_page(values),
+            ValueEncoding::Dictionary => {
+                let length = self.pages.remaining();
+                self.held_for_page.grow_to(flag_bytes + length)?;
+                let mut bytes = Vec::with_capacity(length + PADDING_BYTES);
+                self.pages.read_onto(&mut bytes, length)?;
+                self.page.indices = Some(Indices::new(bytes)?);
+            }
+            ValueEncoding::Other => {
+                return Err(damaged("a page is in an encoding that the footer does not list"));
+            }
+        }
+        Ok(())
+    }
+
+    fn read_from_page(&mut self, count: usize, wanted: Option<BooleanBuffer>) -> Result<ArrayRef> {
+        let nulls = self.page.advance(count);
+        let only_wanted = |array: ArrayRef| match wanted {
+            Some(wanted) => filter(&array, &BooleanArray::from(wanted)),
+            None => Ok(array),
+        };
+        let Some(indices) = &mut self.page.indices else {
+            return Ok(only_wanted(self.plain.read(&mut self.pages, count, nulls)?)?);
+        };
+        let indices = indices.read(count - nulls.as_ref().map_or(0, NullBuffer::null_count))?;
+        let Some(dictionary) = self.dictionary.as_ref().filter(|dictionary| !dictionary.is_empty()) else {
+            return if indices.is_empty() {
+                Ok(only_wanted(new_null_array(&self.data_type, count))?)
+            } else {
+                Err(stray_index())
+            };
+        };
+        // A page has fewer than 2^31 values, and baseline x86 compares only signed numbers in bulk.
+        let last = dictionary.len() as u32 - 1;
+        if indices.iter().fold(0, |stray, &index| stray | index | last.wrapping_sub(index)) >> 31 != 0 {
+            return Err(stray_index());
+        }
+        let indices =
+            only_wanted(std::sync::Arc::new(UInt32Array::new(spread(indices, &nulls).into(), nulls)))?;
+        Ok(take(dictionary, &indices, None)?)
+    }
+}
+
+impl Page {
+    /// Moves past `count` rows, and returns their nulls.
+    fn advance(&mut self, count: usize) -> Option<NullBuffer> {
+        let start = self.next_row - self.first_row;
+        self.next_row += count;
+        // The copy begins on a byte, which kernels prefer, and does not keep the page's flags alive.
+        let flags = self.flags.as_ref()?.slice(start, count);
+        let flags = BooleanBuffer::from_bits(flags.values(), flags.offset(), count);
+        Some(NullBuffer::new(flags)).filter(|nulls| nulls.null_count() > 0)
+    }
+}
+
+fn stray_index() -> crossdock_protocol::Error {
+    damaged("a page refers to a value that is not in its dictionary")
+}

@@ -1,0 +1,75 @@
+//! One column of one row group, decoded to the table's type.
+//!
+//! The common case, a flat column with plain or dictionary pages under zstd, Snappy or no
+//! compression, has a decoder of our own. It streams through a page instead of holding it, and
+//! skips what is not wanted. The `parquet` crate decodes
+//! everything else. `journal/parquet-decoder.md` has the measurements.
+
+mod flat;
+mod header;
+mod hybrid;
+mod library;
+mod pages;
+mod plain;
+
+use arrow::array::{ArrayRef, new_null_array};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::DataType;
+use crossdock_expression::cast;
+use crossdock_protocol::{Error, ErrorKind, Result};
+
+use crate::fetch::Fetcher;
+
+/// Some of the `count` rows from `first`. A column is asked for later rows each time.
+pub(crate) struct Rows {
+    pub first: usize,
+    pub count: usize,
+    /// `None` if all are wanted.
+    pub wanted: Option<BooleanBuffer>,
+    pub wanted_count: usize,
+}
+
+pub(crate) enum Column {
+    /// The file is older than the column.
+    Missing(DataType),
+    Flat(Box<flat::Decoder>),
+    Library(Box<library::Decoder>),
+}
+
+impl Column {
+    /// Every later read must be one of the group's batches of `batch_rows`.
+    pub fn open(
+        fetcher: &Fetcher,
+        field: Option<usize>,
+        data_type: &DataType,
+        batch_rows: usize,
+    ) -> Result<Self> {
+        let Some(field) = field else {
+            return Ok(Self::Missing(data_type.clone()));
+        };
+        Ok(match flat::Decoder::open(fetcher, field, data_type)? {
+            Some(decoder) => Self::Flat(Box::new(decoder)),
+            None => Self::Library(Box::new(library::Decoder::open(fetcher, field, data_type, batch_rows)?)),
+        })
+    }
+
+    pub fn read(&mut self, rows: &Rows) -> Result<ArrayRef> {
+        match self {
+            Self::Missing(data_type) => Ok(new_null_array(data_type, rows.wanted_count)),
+            Self::Flat(decoder) => decoder.read(rows),
+            Self::Library(decoder) => decoder.read(rows),
+        }
+    }
+}
+
+fn converted(array: ArrayRef, data_type: &DataType) -> Result<ArrayRef> {
+    if array.data_type() == data_type { Ok(array) } else { cast(&array, data_type) }
+}
+
+fn damaged(reason: impl Into<String>) -> Error {
+    ErrorKind::Corrupt.with(reason)
+}
+
+fn uneven() -> Error {
+    damaged("a column has fewer or more rows than its row group")
+}

@@ -1,0 +1,244 @@
+//! Values in Parquet's plain encoding: numbers back to back, and strings each after its length.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayData, ArrayRef, AsArray, BinaryViewArray, Decimal128Array, StringViewArray, make_array,
+};
+use arrow::buffer::{Buffer, NullBuffer};
+use arrow::datatypes::{ArrowNativeType, DataType, Int32Type, Int64Type};
+use bytemuck::Pod;
+use crossdock_protocol::Result;
+use parquet::basic::Type as PhysicalType;
+use parquet::schema::types::ColumnDescriptor;
+
+use super::damaged;
+use super::pages::{Pages, too_short};
+
+const LENGTH_BYTES: usize = 4;
+/// A view holds a string of up to this length by itself.
+const INLINE_BYTES: usize = 12;
+const VIEW_BYTES: usize = 16;
+const SKIP_ROWS: usize = 1024;
+
+pub(super) struct Plain {
+    layout: Layout,
+    /// As the file has it.
+    data_type: DataType,
+    /// The values that the current page has yet to give.
+    left: usize,
+    /// Bytes that were read past the last string.
+    carried: Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+enum Layout {
+    Four,
+    Eight,
+    /// A decimal of this many bytes.
+    BigEndian(usize),
+    Strings,
+}
+
+impl Plain {
+    /// `None` for a type that is left to the `parquet` crate.
+    pub fn new(column: &ColumnDescriptor, data_type: &DataType) -> Option<Self> {
+        let is_decimal = matches!(data_type, DataType::Decimal128(..));
+        let layout = match (column.physical_type(), data_type.primitive_width()) {
+            (PhysicalType::INT32 | PhysicalType::FLOAT, width) if is_decimal || width == Some(4) => {
+                Layout::Four
+            }
+            (PhysicalType::INT64 | PhysicalType::DOUBLE, width) if is_decimal || width == Some(8) => {
+                Layout::Eight
+            }
+            (PhysicalType::FIXED_LEN_BYTE_ARRAY, _)
+                if is_decimal && (1..=16).contains(&column.type_length()) =>
+            {
+                Layout::BigEndian(column.type_length() as usize)
+            }
+            (PhysicalType::BYTE_ARRAY, _)
+                if matches!(data_type, DataType::Utf8View | DataType::BinaryView) =>
+            {
+                Layout::Strings
+            }
+            _ => return None,
+        };
+        Some(Self { layout, data_type: data_type.clone(), left: 0, carried: Vec::new() })
+    }
+
+    pub fn begin_page(&mut self, values: usize) {
+        self.left = values;
+        self.carried.clear();
+    }
+
+    /// The next `count` rows, of which those in `nulls` take no room in the page. Decimals stay as
+    /// narrow as they are stored: a dictionary of 16-byte values would not fit the processor's cache.
+    pub fn read(&mut self, pages: &mut Pages, count: usize, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+        let values = count - nulls.as_ref().map_or(0, NullBuffer::null_count);
+        let array = match self.layout {
+            Layout::Four => self.reinterpreted(spread(numbers::<i32>(pages, values)?, &nulls), nulls)?,
+            Layout::Eight => self.reinterpreted(spread(numbers::<i64>(pages, values)?, &nulls), nulls)?,
+            Layout::BigEndian(width) => {
+                let bytes = numbers::<u8>(pages, values * width)?;
+                let widen = |value: &[u8]| {
+                    value[1..]
+                        .iter()
+                        .fold(i128::from(value[0] as i8), |sum, &byte| sum << 8 | i128::from(byte))
+                };
+                self.reinterpreted(spread(bytes.chunks_exact(width).map(widen).collect(), &nulls), nulls)?
+            }
+            Layout::Strings => {
+                let (views, bytes) = self.strings(pages, values)?;
+                self.string_array(spread(views, &nulls), bytes, nulls)?
+            }
+        };
+        self.left -= values;
+        Ok(array)
+    }
+
+    pub fn skip(&mut self, pages: &mut Pages, mut values: usize) -> Result<()> {
+        while values > 0 {
+            let step = values.min(SKIP_ROWS);
+            match self.layout {
+                Layout::Four => pages.skip(step * 4)?,
+                Layout::Eight => pages.skip(step * 8)?,
+                Layout::BigEndian(width) => pages.skip(step * width)?,
+                Layout::Strings => drop(self.strings(pages, step)?),
+            }
+            (values, self.left) = (values - step, self.left - step);
+        }
+        Ok(())
+    }
+
+    /// Gives what [`Self::read`] returned the type that the file declares.
+    pub fn widened(&self, array: ArrayRef) -> ArrayRef {
+        let decimals: Decimal128Array = match (array.data_type(), &self.data_type) {
+            (DataType::Int32, DataType::Decimal128(..)) => {
+                array.as_primitive::<Int32Type>().unary(i128::from)
+            }
+            (DataType::Int64, DataType::Decimal128(..)) => {
+                array.as_primitive::<Int64Type>().unary(i128::from)
+            }
+            _ => return array,
+        };
+        Arc::new(decimals.with_data_type(self.data_type.clone()))
+    }
+
+    fn reinterpreted<T: ArrowNativeType>(
+        &self,
+        values: Vec<T>,
+        nulls: Option<NullBuffer>,
+    ) -> Result<ArrayRef> {
+        let data_type = match (self.layout, &self.data_type) {
+            (Layout::Four, DataType::Decimal128(..)) => DataType::Int32,
+            (Layout::Eight, DataType::Decimal128(..)) => DataType::Int64,
+            (_, data_type) => data_type.clone(),
+        };
+        let data = ArrayData::builder(data_type).len(values.len()).add_buffer(Buffer::from_vec(values));
+        Ok(make_array(data.nulls(nulls).build()?))
+    }
+
+    /// The page's bytes are read into a buffer for this batch alone, and the views point into it.
+    fn strings(&mut self, pages: &mut Pages, count: usize) -> Result<(Vec<u128>, Vec<u8>)> {
+        pages.check_room((count * LENGTH_BYTES).saturating_sub(self.carried.len()))?;
+        let average_bytes = (pages.remaining() + self.carried.len()) as f64 / self.left.max(1) as f64;
+        let guess = |strings: usize| (strings as f64 * average_bytes * 1.02) as usize + 64;
+        let mut bytes = Vec::with_capacity(guess(count).max(self.carried.len()) + VIEW_BYTES);
+        bytes.append(&mut self.carried);
+        let (mut views, mut position) = (Vec::with_capacity(count), 0);
+        let mut wanted_end = guess(count);
+        while views.len() < count {
+            let missing = wanted_end.saturating_sub(bytes.len()).min(pages.remaining());
+            pages.read_onto(&mut bytes, missing)?;
+            let end = bytes.len();
+            bytes.extend([0; VIEW_BYTES]);
+            let needed_end = add_views(&bytes, &mut position, &mut views, count);
+            bytes.truncate(end);
+            if needed_end > end + pages.remaining() {
+                return Err(too_short());
+            }
+            wanted_end = needed_end.max(position + guess(count - views.len()));
+        }
+        self.carried.extend(bytes.drain(position..));
+        Ok((views, bytes))
+    }
+
+    fn string_array(&self, views: Vec<u128>, bytes: Vec<u8>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+        let is_text = self.data_type == DataType::Utf8View;
+        // The lengths between the strings are ASCII too, unless some string is long.
+        let is_ascii = is_text && bytes.is_ascii();
+        let (views, buffers) = (views.into(), Arc::from([Buffer::from_vec(bytes)]));
+        if is_ascii {
+            // SAFETY: `add_views` made each view from bytes that lie within the buffer, the view of a
+            // null is all zeros, and any part of ASCII is UTF-8.
+            return Ok(Arc::new(unsafe { StringViewArray::new_unchecked(views, buffers, nulls) }));
+        }
+        // SAFETY: as above, and these need not be text.
+        let binary = unsafe { BinaryViewArray::new_unchecked(views, buffers, nulls) };
+        if !is_text {
+            return Ok(Arc::new(binary));
+        }
+        Ok(Arc::new(binary.to_string_view().map_err(|_| damaged("a string is not valid UTF-8"))?))
+    }
+}
+
+/// Adds views until there are `count`, or the next string is not all in `bytes`, which ends with
+/// a view's worth of padding. Returns how far the bytes must reach to go on.
+fn add_views(bytes: &[u8], position: &mut usize, views: &mut Vec<u128>, count: usize) -> usize {
+    let (end, mut at) = (bytes.len() - VIEW_BYTES, *position);
+    // A length followed by the string's first bytes is almost a view already.
+    let head_at = |at: usize| bytes[at..].first_chunk().map_or(0, |head| u128::from_le_bytes(*head));
+    let view = |head: u128, at: usize, length: usize| match length {
+        0..=INLINE_BYTES => head & (u128::MAX >> (8 * (INLINE_BYTES - length))),
+        _ => u128::from(head as u64) | ((at + LENGTH_BYTES) as u128) << 96,
+    };
+    // Finding a string means waiting for the length before it. Codes and keys all have one length,
+    // so try that first: its loads do not depend on each other.
+    let length = head_at(at) as u32 as usize;
+    let stride = LENGTH_BYTES + length;
+    let places = (0..(count - views.len()).min((end - at) / stride)).map(|index| at + index * stride);
+    if places.clone().all(|at| head_at(at) as u32 as usize == length) {
+        let run_bytes = places.len() * stride;
+        views.extend(places.map(|at| view(head_at(at), at, length)));
+        at += run_bytes;
+    }
+    let mut needed_end = at;
+    while views.len() < count {
+        let head = head_at(at);
+        let length = head as u32 as usize;
+        needed_end = at + LENGTH_BYTES + if at + LENGTH_BYTES > end { 0 } else { length };
+        if needed_end > end {
+            break;
+        }
+        views.push(view(head, at, length));
+        at = needed_end;
+    }
+    *position = at;
+    needed_end
+}
+
+fn numbers<T: Pod>(pages: &mut Pages, count: usize) -> Result<Vec<T>> {
+    pages.check_room(count * size_of::<T>())?;
+    let mut values = vec![T::zeroed(); count];
+    pages.fill(bytemuck::cast_slice_mut(&mut values))?;
+    Ok(values)
+}
+
+/// Puts each value at its row, and zeros at the nulls.
+pub(super) fn spread<T: Copy + Default>(values: Vec<T>, nulls: &Option<NullBuffer>) -> Vec<T> {
+    let Some(nulls) = nulls else { return values };
+    let (mut rows, mut values) = (vec![T::default(); nulls.len()], values.as_slice());
+    for (rows, mut word) in rows.chunks_mut(64).zip(nulls.inner().bit_chunks().iter_padded()) {
+        let (these, rest) = values.split_at(word.count_ones() as usize);
+        values = rest;
+        if these.len() == rows.len() {
+            rows.copy_from_slice(these);
+            continue;
+        }
+        for &value in these {
+            rows[word.trailing_zeros() as usize] = value;
+            word &= word - 1;
+        }
+    }
+    rows
+}

@@ -1,0 +1,236 @@
+//! Writes rows as data files, each of one partition.
+//!
+//! A file is named after the attempt that wrote it, and counts only if that attempt wins and its
+//! description is committed. The catalog deletes all others.
+
+mod partition;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BinaryViewArray, RecordBatch};
+use arrow::compute::take_record_batch;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use crossdock_plan::{Batches, Literal, WriteTarget, batch_of, schema_of};
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Result};
+use crossdock_resources::{Reservation, Resources};
+use crossdock_storage::{Storage, Upload};
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::arrow::{ArrowWriter, PARQUET_FIELD_ID_META_KEY};
+use parquet::basic::{Compression, ZstdLevel};
+use parquet::errors::ParquetError;
+use parquet::file::properties::WriterProperties;
+pub use partition::transform;
+use serde::{Deserialize, Serialize};
+
+const FILE_BYTES: usize = 256 << 20;
+const ROW_GROUP_ROWS: usize = 500_000;
+const ROW_GROUP_BYTES: usize = 64 << 20;
+/// What an [`Upload`] may hold.
+const UPLOAD_BYTES: usize = 10 << 20;
+
+/// What a write reports of each file, as one row.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WrittenFile {
+    pub path: String,
+    pub bytes: u64,
+    /// A value for each of the target's partition keys.
+    pub partition: Vec<Literal>,
+}
+
+impl WrittenFile {
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        postcard::from_bytes(bytes)
+            .map_err(|error| ErrorKind::Corrupt.with(format!("a file's description is damaged: {error}")))
+    }
+}
+
+/// Emits the descriptions once all the files are durable. There is no I/O before the first pull.
+pub fn write(
+    rows: Batches,
+    target: &WriteTarget,
+    attempt: AttemptId,
+    storage: Storage,
+    resources: Resources,
+) -> Result<Batches> {
+    let mut writer = Writer {
+        schema: file_schema(target),
+        memory: resources.reservation("writing files"),
+        target: target.clone(),
+        attempt,
+        storage,
+        resources,
+        partitions: HashMap::new(),
+        file_count: 0,
+        written: Vec::new(),
+    };
+    Ok(Box::new(std::iter::once_with(move || {
+        for batch in rows {
+            writer.push(&batch?)?;
+        }
+        writer.finish()
+    })))
+}
+
+/// How files are encoded, wherever they are made.
+pub fn parquet_writer<W: std::io::Write + Send>(output: W, schema: SchemaRef) -> Result<ArrowWriter<W>> {
+    let properties = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
+        .set_max_row_group_bytes(Some(ROW_GROUP_BYTES));
+    let options =
+        ArrowWriterOptions::new().with_properties(properties.build()).with_skip_arrow_metadata(true);
+    ArrowWriter::try_new_with_options(output, schema, options).map_err(cannot_encode)
+}
+
+struct Writer {
+    target: WriteTarget,
+    schema: SchemaRef,
+    attempt: AttemptId,
+    storage: Storage,
+    resources: Resources,
+    memory: Reservation,
+    partitions: HashMap<Vec<Literal>, Partition>,
+    file_count: usize,
+    written: Vec<WrittenFile>,
+}
+
+/// An encoder takes megabytes, so a partition's rows wait until there are enough to earn one.
+#[derive(Default)]
+struct Partition {
+    waiting: Vec<RecordBatch>,
+    waiting_bytes: usize,
+    file: Option<File>,
+}
+
+struct File {
+    path: String,
+    encoder: ArrowWriter<Vec<u8>>,
+    upload: Upload,
+}
+
+impl Writer {
+    fn push(&mut self, batch: &RecordBatch) -> Result<()> {
+        for (key, rows) in partition::split(batch, &self.target.partitioning)? {
+            self.resources.check()?;
+            let rows = rows.map_or_else(|| Ok(batch.clone()), |rows| take_record_batch(batch, &rows))?;
+            let partition = self.partitions.entry(key.clone()).or_default();
+            let rows = if partition.file.is_some() { rows } else { compacted(&rows)? };
+            partition.waiting_bytes += rows.get_array_memory_size();
+            partition.waiting.push(rows);
+            if partition.file.is_some() || partition.waiting_bytes > self.resources.memory_bytes() / 16 {
+                self.encode(&key)?;
+            }
+        }
+        while !self.memory.try_resize(self.partitions.values().map(Partition::memory_bytes).sum()) {
+            self.relieve_largest()?;
+        }
+        Ok(())
+    }
+
+    /// Ends a row group if that frees much, and otherwise a file.
+    fn relieve_largest(&mut self) -> Result<()> {
+        let Some((key, partition)) =
+            self.partitions.iter_mut().max_by_key(|(_, partition)| partition.memory_bytes())
+        else {
+            return Ok(());
+        };
+        let (key, held) = (key.clone(), partition.memory_bytes());
+        match &mut partition.file {
+            Some(file) if file.encoder.memory_size() * 4 > held => {
+                file.encoder.flush().map_err(cannot_encode)?;
+                file.send(&self.resources)
+            }
+            _ => self.close(&key),
+        }
+    }
+
+    fn encode(&mut self, key: &[Literal]) -> Result<()> {
+        let Some(partition) = self.partitions.get_mut(key) else { return Ok(()) };
+        let file = match &mut partition.file {
+            Some(file) => file,
+            none => {
+                self.file_count += 1;
+                let path = format!("{}/{}-{:05}.parquet", self.target.folder, self.attempt, self.file_count);
+                let encoder = parquet_writer(Vec::new(), self.schema.clone())?;
+                none.insert(File { upload: self.storage.upload(&path)?, path, encoder })
+            }
+        };
+        partition.waiting_bytes = 0;
+        for rows in partition.waiting.drain(..) {
+            file.encoder
+                .write(&batch_of(&self.schema, rows.columns().to_vec(), rows.num_rows())?)
+                .map_err(cannot_encode)?;
+        }
+        file.send(&self.resources)?;
+        if file.encoder.bytes_written() >= FILE_BYTES { self.finish_file(key) } else { Ok(()) }
+    }
+
+    fn close(&mut self, key: &[Literal]) -> Result<()> {
+        self.encode(key)?;
+        self.finish_file(key)
+    }
+
+    fn finish_file(&mut self, key: &[Literal]) -> Result<()> {
+        if let Some(mut file) = self.partitions.remove(key).and_then(|partition| partition.file) {
+            file.encoder.finish().map_err(cannot_encode)?;
+            file.send(&self.resources)?;
+            let bytes = self.resources.wait(file.upload.finish())?;
+            self.written.push(WrittenFile { path: file.path, bytes, partition: key.to_vec() });
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<RecordBatch> {
+        for key in self.partitions.keys().cloned().collect::<Vec<_>>() {
+            self.close(&key)?;
+        }
+        let encode = |file| {
+            postcard::to_stdvec(file).map(Some).map_err(|error| ErrorKind::Internal.with(error.to_string()))
+        };
+        let descriptions: BinaryViewArray = self.written.iter().map(encode).collect::<Result<_>>()?;
+        batch_of(&schema_of([DataType::BinaryView]), vec![Arc::new(descriptions)], self.written.len())
+    }
+}
+
+impl Partition {
+    fn memory_bytes(&self) -> usize {
+        let of_file =
+            |file: &File| file.encoder.memory_size() + file.encoder.bytes_written().min(UPLOAD_BYTES);
+        self.waiting_bytes + self.file.as_ref().map_or(0, of_file)
+    }
+}
+
+impl File {
+    /// Passes on the row groups that the encoder has finished.
+    fn send(&mut self, resources: &Resources) -> Result<()> {
+        let bytes = std::mem::take(self.encoder.inner_mut());
+        if bytes.is_empty() { Ok(()) } else { resources.wait(self.upload.write(bytes.into())) }
+    }
+}
+
+/// Lets go of the buffers that the strings of a few rows share with their whole batch.
+fn compacted(rows: &RecordBatch) -> Result<RecordBatch> {
+    let columns = rows.columns().iter().map(|column| match column.data_type() {
+        DataType::Utf8View => Arc::new(column.as_string_view().gc()) as ArrayRef,
+        DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
+        _ => column.clone(),
+    });
+    batch_of(&rows.schema(), columns.collect(), rows.num_rows())
+}
+
+/// Nested columns go without ids, which Iceberg's readers take only for all fields or for none.
+/// The table's name mapping then stands in for them.
+fn file_schema(target: &WriteTarget) -> SchemaRef {
+    let with_ids = !target.columns.iter().any(|column| column.data_type.is_nested());
+    let fields = target.columns.iter().map(|column| {
+        let id = with_ids.then(|| (PARQUET_FIELD_ID_META_KEY.to_owned(), column.field_id.to_string()));
+        Field::new(&column.name, column.data_type.clone(), true)
+            .with_metadata(id.into_iter().collect::<HashMap<_, _>>())
+    });
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+fn cannot_encode(error: ParquetError) -> Error {
+    ErrorKind::InvalidArgument.with(format!("cannot write Parquet: {error}"))
+}

@@ -1,0 +1,154 @@
+//! Iceberg's partition transforms, and rows grouped by them.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryViewArray, Int32Array, RecordBatch, StringViewArray, UInt32Array,
+};
+use arrow::compute::{DatePart, cast, date_part};
+use arrow::datatypes::{
+    DataType, Date32Type, Decimal128Type, Int32Type, Int64Type, TimestampMicrosecondType,
+};
+use arrow::row::{RowConverter, SortField};
+use crossdock_plan::{Literal, PartitionKey, Transform};
+use crossdock_protocol::{ErrorKind, Result};
+use datafusion_common::ScalarValue;
+
+const HOUR_MICROSECONDS: i64 = 3_600_000_000;
+
+/// Each partition in `batch`, with its rows. `None` stands for all of them.
+pub(super) fn split(
+    batch: &RecordBatch,
+    keys: &[PartitionKey],
+) -> Result<Vec<(Vec<Literal>, Option<UInt32Array>)>> {
+    if keys.is_empty() {
+        return Ok(vec![(Vec::new(), None)]);
+    }
+    let values = keys
+        .iter()
+        .map(|key| transform(batch.column(key.column), key.transform))
+        .collect::<Result<Vec<_>>>()?;
+    let converter =
+        RowConverter::new(values.iter().map(|values| SortField::new(values.data_type().clone())).collect())?;
+    let encoded = converter.convert_columns(&values)?;
+    let mut groups: HashMap<_, Vec<u32>> = HashMap::new();
+    for (row, key) in (0..).zip(&encoded) {
+        groups.entry(key).or_default().push(row);
+    }
+    let partitions = groups.into_values().map(|rows| {
+        let key =
+            values.iter().map(|values| ScalarValue::try_from_array(values, rows[0] as usize).map(Literal));
+        Ok((key.collect::<Result<_, _>>()?, (rows.len() < batch.num_rows()).then(|| rows.into())))
+    });
+    partitions.collect()
+}
+
+/// The partition of each of `values`, exactly as Iceberg's specification defines it.
+pub fn transform(values: &ArrayRef, transform: Transform) -> Result<ArrayRef> {
+    let timestamps = values.as_primitive_opt::<TimestampMicrosecondType>();
+    let days = || -> Option<ArrayRef> {
+        let of_timestamps = timestamps.map(|values| {
+            values.unary::<_, Date32Type>(|time| time.div_euclid(24 * HOUR_MICROSECONDS) as i32)
+        });
+        Some(Arc::new(of_timestamps.or_else(|| values.as_primitive_opt().cloned())?))
+    };
+    let part = |part| Some(date_part(&days()?, part).ok()?.as_primitive::<Int32Type>().clone());
+    let months = || {
+        arrow::compute::binary::<_, _, _, Int32Type>(
+            &part(DatePart::Year)?,
+            &part(DatePart::Month)?,
+            |year, month| (year - 1970) * 12 + month - 1,
+        )
+        .ok()
+    };
+    let integers = |values: Int32Array| Arc::new(values) as ArrayRef;
+    let result = match transform {
+        Transform::Identity => Some(values.clone()),
+        Transform::Year => part(DatePart::Year).map(|years| integers(years.unary(|year| year - 1970))),
+        Transform::Month => months().map(integers),
+        Transform::Day => days(),
+        Transform::Hour => {
+            timestamps.map(|values| integers(values.unary(|time| time.div_euclid(HOUR_MICROSECONDS) as i32)))
+        }
+        Transform::Bucket(count @ 1..) => buckets(values, count).map(integers),
+        Transform::Truncate(width @ 1..) => truncated(values, width),
+        Transform::Bucket(0) | Transform::Truncate(0) => None,
+    };
+    let refusal = || {
+        ErrorKind::InvalidArgument
+            .with(format!("cannot partition values of type {} by {transform:?}", values.data_type()))
+    };
+    result.filter(|result| result.null_count() == values.null_count()).ok_or_else(refusal)
+}
+
+fn buckets(values: &ArrayRef, count: u32) -> Option<Int32Array> {
+    let bucket = |mut bytes: &[u8]| {
+        Some(((murmur3::murmur3_32(&mut bytes, 0).ok()? & i32::MAX as u32) % count) as i32)
+    };
+    Some(match values.data_type() {
+        DataType::Int32
+        | DataType::Int64
+        | DataType::Date32
+        | DataType::Time64(_)
+        | DataType::Timestamp(..) => {
+            let longs = cast(values, &DataType::Int64).ok()?;
+            longs.as_primitive::<Int64Type>().iter().map(|value| bucket(&value?.to_le_bytes())).collect()
+        }
+        DataType::Decimal128(..) => {
+            // The fewest big-endian bytes that keep the sign.
+            let spare_bytes = |value: i128| ((value ^ (value >> 127)).leading_zeros() as usize - 1) / 8;
+            values
+                .as_primitive::<Decimal128Type>()
+                .iter()
+                .map(|value| bucket(&value?.to_be_bytes()[spare_bytes(value?)..]))
+                .collect()
+        }
+        DataType::Utf8View => values.as_string_view().iter().map(|text| bucket(text?.as_bytes())).collect(),
+        DataType::BinaryView => values.as_binary_view().iter().map(|bytes| bucket(bytes?)).collect(),
+        _ => return None,
+    })
+}
+
+fn truncated(values: &ArrayRef, width: u32) -> Option<ArrayRef> {
+    let length = width as usize;
+    Some(match values.data_type() {
+        DataType::Int32 => {
+            let width = i32::try_from(width).ok()?;
+            Arc::new(
+                values
+                    .as_primitive::<Int32Type>()
+                    .unary::<_, Int32Type>(|value| value.wrapping_sub(value.rem_euclid(width))),
+            )
+        }
+        DataType::Int64 => Arc::new(
+            values
+                .as_primitive::<Int64Type>()
+                .unary::<_, Int64Type>(|value| value.wrapping_sub(value.rem_euclid(width.into()))),
+        ),
+        DataType::Decimal128(..) => {
+            let decimals = values
+                .as_primitive::<Decimal128Type>()
+                .unary::<_, Decimal128Type>(|value| value.wrapping_sub(value.rem_euclid(width.into())));
+            Arc::new(decimals.with_data_type(values.data_type().clone()))
+        }
+        DataType::Utf8View => {
+            let end = |text: &str| text.char_indices().nth(length).map_or(text.len(), |(end, _)| end);
+            Arc::new(
+                values
+                    .as_string_view()
+                    .iter()
+                    .map(|text| text.map(|text| &text[..end(text)]))
+                    .collect::<StringViewArray>(),
+            )
+        }
+        DataType::BinaryView => Arc::new(
+            values
+                .as_binary_view()
+                .iter()
+                .map(|bytes| bytes.map(|bytes| &bytes[..length.min(bytes.len())]))
+                .collect::<BinaryViewArray>(),
+        ),
+        _ => return None,
+    })
+}

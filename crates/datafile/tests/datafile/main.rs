@@ -1,0 +1,7 @@
+//! Scans and writes, against files that the `parquet` crate made and rows that are filtered in memory.
+
+mod damage;
+mod decoding;
+mod fixture;
+mod pruning;
+mod writing;
