@@ -6,14 +6,15 @@
 //! short, `Conflict` for a lost race, `DiskFull`, or `Configuration`. Whatever is written outside
 //! `spool/` is on disk before it is acknowledged. This crate does not know what the objects hold.
 
+mod bulk;
 mod conditional;
+mod ranges;
 mod retry;
 mod shard;
 mod transport;
 mod upload;
 pub mod wire;
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -21,15 +22,13 @@ use bytes::Bytes;
 pub use conditional::Version;
 use crossdock_protocol::{Error, ErrorKind, Result, Secret};
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use shard::Shard;
 pub use upload::Upload;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// How many requests one call may have under way.
-const CONCURRENT_REQUESTS: usize = 16;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A cheap handle; clones share connections, which belong to the runtime that first used them.
@@ -84,25 +83,6 @@ impl Storage {
         Ok(self.get_versioned(path).await?.ok_or_else(|| missing(path))?.0)
     }
 
-    /// Exactly the bytes asked for, or an error.
-    pub async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
-        if range.is_empty() {
-            return Ok(Bytes::new());
-        }
-        let (shard, location) = self.locate(path)?;
-        let bytes = shard.retry(path, || shard.objects.get_range(&location, range.clone())).await?;
-        if bytes.len() as u64 != range.end - range.start {
-            return Err(ErrorKind::Corrupt.with(format!("{path} is shorter than {} bytes", range.end)));
-        }
-        Ok(bytes)
-    }
-
-    /// Ranges of any number of objects, in the order asked for.
-    pub async fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Result<Vec<Bytes>> {
-        let reads: Vec<_> = ranges.iter().map(|(path, range)| self.get_range(path, range.clone())).collect();
-        stream::iter(reads).buffered(CONCURRENT_REQUESTS).try_collect().await
-    }
-
     /// Readers see all of the object or none of it.
     pub async fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
         self.put_chunks(path, vec![bytes]).await
@@ -111,6 +91,10 @@ impl Storage {
     /// Like [`Self::put`] of the chunks joined together, without the copy.
     pub async fn put_chunks(&self, path: &str, chunks: Vec<Bytes>) -> Result<()> {
         let (shard, location) = self.locate(path)?;
+        if let Some(bulk) = &shard.bulk {
+            let explain = |error: Error| error.context(format_args!("store {} failed on {path}", shard.url));
+            return retry::retry(|| bulk.write(path, &chunks)).await.map_err(explain);
+        }
         let payload = PutPayload::from_iter(chunks);
         shard.retry(path, || shard.objects.put(&location, payload.clone())).await.map(drop)
     }
@@ -179,7 +163,11 @@ impl Storage {
     }
 
     fn shard_of(&self, path: &str) -> &Arc<Shard> {
-        &self.shards[(xxh3_64(path.as_bytes()) % self.shards.len() as u64) as usize]
+        &self.shards[self.shard_number(path)]
+    }
+
+    fn shard_number(&self, path: &str) -> usize {
+        (xxh3_64(path.as_bytes()) % self.shards.len() as u64) as usize
     }
 
     fn locate(&self, path: &str) -> Result<(&Arc<Shard>, Path)> {

@@ -4,6 +4,7 @@ use std::error::Error as _;
 use std::time::Duration;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
+use futures::TryFutureExt;
 use tokio::time::{Instant, sleep};
 
 use crate::shard::Shard;
@@ -19,13 +20,8 @@ impl Shard {
     where
         F: Future<Output = object_store::Result<T>>,
     {
-        let mut backoff = Backoff::default();
-        loop {
-            match request().await {
-                Ok(value) => return Ok(value),
-                Err(error) => backoff.pause(self.explain(path, &error)).await?,
-            }
-        }
+        let explain = |error| self.explain(path, &error);
+        retry(|| request().map_err(explain)).await
     }
 
     pub fn explain(&self, path: &str, error: &object_store::Error) -> Error {
@@ -47,22 +43,17 @@ impl Shard {
     }
 }
 
-#[derive(Default)]
-pub(crate) struct Backoff {
-    first_failure: Option<Instant>,
-    pause: Duration,
-}
-
-impl Backoff {
-    /// Waits until it is time to try again, or gives `error` back if that is no use.
-    pub async fn pause(&mut self, error: Error) -> Result<()> {
-        let first_failure = *self.first_failure.get_or_insert_with(Instant::now);
-        if error.kind != ErrorKind::StoreUnavailable || first_failure.elapsed() > PATIENCE {
-            return Err(error);
+pub(crate) async fn retry<T, F: Future<Output = Result<T>>>(mut request: impl FnMut() -> F) -> Result<T> {
+    let (mut first_failure, mut pause) = (None, FIRST_PAUSE);
+    loop {
+        match request().await {
+            Err(error)
+                if error.kind == ErrorKind::StoreUnavailable
+                    && first_failure.get_or_insert_with(Instant::now).elapsed() < PATIENCE => {}
+            outcome => return outcome,
         }
-        self.pause = (self.pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
         // Hundreds of workers saw the same outage, and should not all come back at once.
-        sleep(self.pause.mul_f64(rand::random_range(0.5..1.0))).await;
-        Ok(())
+        sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
+        pause = (pause * 2).min(LONGEST_PAUSE);
     }
 }

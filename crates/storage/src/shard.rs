@@ -10,7 +10,8 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
 use url::Url;
 
-use crate::transport::Transport;
+use crate::bulk::Bulk;
+use crate::transport::{Identity, Transport};
 use crate::wire::{BUCKET, secret_key};
 
 pub(crate) trait Objects: ObjectStore + MultipartStore {}
@@ -23,7 +24,8 @@ pub(crate) struct Shard {
     /// The `s3://` address of the cluster's root.
     pub root_url: String,
     pub objects: Arc<dyn Objects>,
-    pub expires_uploads: bool,
+    /// Only our own stores have it.
+    pub bulk: Option<Bulk>,
 }
 
 impl Shard {
@@ -35,9 +37,17 @@ impl Shard {
         };
         let parsed = Url::parse(url).map_err(|error| invalid(&error))?;
         let prefix = parsed.path().trim_matches('/');
-        let (bucket, builder) = match (parsed.scheme(), parsed.host_str()) {
-            ("http", Some(_)) if prefix.is_empty() => (BUCKET, our_store(url, secret)?),
-            ("s3", Some(bucket)) => (bucket, other_service()?),
+        let (bucket, builder, bulk) = match (parsed.scheme(), parsed.host_str()) {
+            ("http", Some(host)) if prefix.is_empty() => {
+                let (address, identity) =
+                    (format!("{host}:{}", parsed.port().unwrap_or(80)), Identity::default());
+                (
+                    BUCKET,
+                    our_store(url, secret, identity.clone())?,
+                    Some(Bulk::new(address, secret, identity)),
+                )
+            }
+            ("s3", Some(bucket)) => (bucket, other_service()?, None),
             _ => return Err(invalid(&"it is not an address of a known form")),
         };
         // We retry for ourselves, because we must know whether a conditional write was sent twice.
@@ -48,7 +58,7 @@ impl Shard {
             url: url.to_owned(),
             root_url: format!("s3://{bucket}/{prefix}").trim_end_matches('/').to_owned(),
             objects: Arc::new(PrefixStore::new(service, crate::parse(prefix)?)),
-            expires_uploads: parsed.scheme() == "http",
+            bulk,
         })
     }
 
@@ -57,19 +67,19 @@ impl Shard {
             url: "memory".into(),
             root_url: format!("s3://{BUCKET}"),
             objects: Arc::new(InMemory::new()),
-            expires_uploads: false,
+            bulk: None,
         }
     }
 }
 
 /// Payloads go unsigned: hashing them would cost more than moving them, and blocks have checksums.
-fn our_store(url: &str, secret: &Secret) -> Result<AmazonS3Builder> {
+fn our_store(url: &str, secret: &Secret, identity: Identity) -> Result<AmazonS3Builder> {
     Ok(AmazonS3Builder::new()
         .with_endpoint(url.trim_end_matches('/'))
         .with_access_key_id(BUCKET)
         .with_secret_access_key(secret_key(secret).reveal())
         .with_unsigned_payload(true)
-        .with_http_connector(Transport::direct()?))
+        .with_http_connector(Transport::direct(identity)?))
 }
 
 fn other_service() -> Result<AmazonS3Builder> {

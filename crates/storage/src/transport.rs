@@ -15,7 +15,7 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 
-use crate::wire::IDENTITY_HEADER;
+use crate::wire::{IDENTITY_HEADER, wrong_credentials, wrong_identity};
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long sent data or a keep-alive may go unacknowledged.
@@ -23,37 +23,42 @@ pub(crate) const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(3);
 pub(crate) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a store whose machine is alive may say nothing.
 pub(crate) const SILENCE_LIMIT: Duration = Duration::from_secs(60);
+/// Less than our stores allow, so that a connection is not reused just as they close it.
+pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(10);
+pub(crate) const MOST_IDLE_CONNECTIONS: usize = 32;
+
+/// That of the first of our own stores to answer at an address.
+pub(crate) type Identity = Arc<OnceLock<u64>>;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Transport {
     client: reqwest::Client,
-    /// That of the first of our own stores to answer at this address.
-    identity: Arc<OnceLock<HeaderValue>>,
+    identity: Identity,
 }
 
 impl Transport {
     /// For our own stores, which need neither a proxy nor the system's certificates.
-    pub fn direct() -> Result<Self> {
-        Self::new(reqwest::Client::builder().no_proxy().tls_certs_only([]))
+    pub fn direct(identity: Identity) -> Result<Self> {
+        Self::new(reqwest::Client::builder().no_proxy().tls_certs_only([]), identity)
     }
 
     pub fn public() -> Result<Self> {
-        Self::new(reqwest::Client::builder())
+        Self::new(reqwest::Client::builder(), Identity::default())
     }
 
-    fn new(builder: reqwest::ClientBuilder) -> Result<Self> {
+    fn new(builder: reqwest::ClientBuilder, identity: Identity) -> Result<Self> {
         let builder = builder
             .http1_only()
             .connect_timeout(CONNECT_TIMEOUT)
             .read_timeout(SILENCE_LIMIT)
-            .pool_idle_timeout(Duration::from_secs(10))
-            .pool_max_idle_per_host(32)
+            .pool_idle_timeout(IDLE_LIMIT)
+            .pool_max_idle_per_host(MOST_IDLE_CONNECTIONS)
             .tcp_keepalive(KEEP_ALIVE_INTERVAL)
             .tcp_keepalive_interval(KEEP_ALIVE_INTERVAL);
         #[cfg(target_os = "linux")]
         let builder = builder.tcp_user_timeout(UNACKNOWLEDGED_LIMIT);
         let failed = |error| ErrorKind::Configuration.with(format!("cannot make an HTTP client: {error}"));
-        Ok(Self { client: builder.build().map_err(failed)?, identity: Arc::default() })
+        Ok(Self { client: builder.build().map_err(failed)?, identity })
     }
 }
 
@@ -67,11 +72,13 @@ impl HttpConnector for Transport {
 impl HttpService for Transport {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         if let Some(identity) = self.identity.get() {
-            request.headers_mut().insert(IDENTITY_HEADER, identity.clone());
+            request.headers_mut().insert(IDENTITY_HEADER, HeaderValue::from(*identity));
         }
         let response = self.client.call(request).await?;
-        if let Some(identity) = response.headers().get(IDENTITY_HEADER) {
-            self.identity.get_or_init(|| identity.clone());
+        let identity =
+            response.headers().get(IDENTITY_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+        if let Some(identity) = identity {
+            self.identity.get_or_init(|| identity);
         }
         let status = response.status();
         if !status.is_client_error() && !status.is_server_error() {
@@ -94,14 +101,10 @@ fn refusal(status: StatusCode, body: &str) -> Option<Error> {
     Some(match status {
         StatusCode::NOT_FOUND if code != "NoSuchBucket" => return None,
         StatusCode::PRECONDITION_FAILED => return None,
-        StatusCode::GONE => ErrorKind::Configuration
-            .with("it has come back empty, or with another store's disk")
-            .with_hint("Start that store again with its own --dir."),
+        StatusCode::GONE => wrong_identity(),
         StatusCode::INSUFFICIENT_STORAGE => ErrorKind::DiskFull.with(detail),
         StatusCode::RANGE_NOT_SATISFIABLE => ErrorKind::Corrupt.with("the object is shorter than expected"),
-        StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => ErrorKind::Configuration
-            .with(format!("the credentials were refused: {detail}"))
-            .with_hint("All nodes need the same CROSSDOCK_SECRET, and clocks within 15 minutes."),
+        StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => wrong_credentials(detail),
         StatusCode::REQUEST_TIMEOUT | StatusCode::CONFLICT | StatusCode::TOO_MANY_REQUESTS => {
             ErrorKind::StoreUnavailable.with(detail)
         }

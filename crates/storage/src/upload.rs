@@ -151,7 +151,7 @@ async fn tend(
     let touch = async {
         loop {
             tokio::time::sleep(TOUCH_INTERVAL).await;
-            if shard.expires_uploads {
+            if shard.bulk.is_some() {
                 let _ = shard.objects.put_part(&location, &id, TOUCHED_PART, PutPayload::new()).await;
             }
         }

@@ -5,6 +5,7 @@
 //! this process, and if the machine fails too, its readers' checksums notice. The store knows
 //! nothing of SQL, and nothing of other stores.
 
+mod bulk;
 mod disk;
 mod s3;
 mod server;

@@ -232,7 +232,7 @@ fn body_of(file: File, range: Range<u64>) -> StreamingBlob {
         let mut bytes = Vec::with_capacity(length as usize);
         file.seek(SeekFrom::Start(range.start))?;
         if (&file).take(length).read_to_end(&mut bytes)? as u64 != length {
-            return Err(Failure::Io(std::io::ErrorKind::UnexpectedEof.into()));
+            return Err(Failure::TooShort);
         }
         Ok(Some((Bytes::from(bytes), (file, range.start + length..range.end))))
     };
@@ -309,6 +309,7 @@ impl From<Failure> for S3Error {
     fn from(failure: Failure) -> Self {
         let code = match failure {
             Failure::NoSuchKey => S3ErrorCode::NoSuchKey,
+            Failure::TooShort => S3ErrorCode::InvalidRange,
             Failure::NoSuchUpload => S3ErrorCode::NoSuchUpload,
             Failure::BadPart => S3ErrorCode::InvalidPart,
             Failure::ConditionFailed => S3ErrorCode::PreconditionFailed,

@@ -1,11 +1,11 @@
-//! Accepts connections and serves HTTP on them.
+//! Accepts connections, and serves HTTP or the bulk protocol on each, as its first byte says.
 
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_protocol::{Result, Secret};
-use crossdock_storage::wire::{BUCKET, IDENTITY_HEADER, secret_key};
+use crossdock_storage::wire::{BUCKET, BULK_GREETING, IDENTITY_HEADER, secret_key};
 use http::{HeaderValue, Request, Response, StatusCode};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -19,6 +19,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+use crate::bulk::BulkService;
 use crate::disk::Disk;
 use crate::s3::Bucket;
 
@@ -34,6 +35,7 @@ pub(crate) struct Server {
     disk: Arc<Disk>,
     identity: HeaderValue,
     service: S3Service,
+    bulk: Arc<BulkService>,
 }
 
 impl Server {
@@ -43,7 +45,8 @@ impl Server {
         let disk = Arc::new(disk.map_err(|error| error.into_error().context(context))?);
         let mut service = S3ServiceBuilder::new(Bucket::new(disk.clone()));
         service.set_auth(SimpleAuth::from_single(BUCKET, secret_key(secret).reveal()));
-        Ok(Self { identity: disk.identity().into(), disk, service: service.build() })
+        let bulk = Arc::new(BulkService::new(disk.clone(), secret));
+        Ok(Self { identity: disk.identity().into(), disk, service: service.build(), bulk })
     }
 
     pub async fn run(self, listener: TcpListener, shutdown: CancellationToken) {
@@ -66,17 +69,24 @@ impl Server {
     }
 
     async fn serve_connection(self, socket: TcpStream) {
-        if let Err(error) = tune(&socket) {
-            return tracing::debug!(%error, "a connection closed at once");
+        if let Err(error) = self.converse(socket).await {
+            tracing::debug!(%error, "a connection ended badly");
+        }
+    }
+
+    async fn converse(self, socket: TcpStream) -> std::io::Result<()> {
+        tune(&socket)?;
+        let mut first = [0];
+        tokio::time::timeout(CLIENT_PATIENCE, socket.peek(&mut first)).await??;
+        if first[0] == BULK_GREETING[0] {
+            return self.bulk.serve(socket).await;
         }
         let served = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(CLIENT_PATIENCE)
             .max_buf_size(CONNECTION_BUFFER_BYTES)
             .serve_connection(TokioIo::new(socket), service_fn(|request| self.answer(request)));
-        if let Err(error) = served.await {
-            tracing::debug!(%error, "a connection ended badly");
-        }
+        served.await.map_err(std::io::Error::other)
     }
 
     /// A client says which store it spoke to before, so one that comes back empty is never used.

@@ -8,8 +8,10 @@ pub type Outcome<T> = Result<T, Failure>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
-    #[error("there is no such object")]
+    #[error("the object is missing")]
     NoSuchKey,
+    #[error("the object is shorter than expected")]
+    TooShort,
     #[error("there is no such upload")]
     NoSuchUpload,
     #[error("a part of the upload is missing or damaged")]
@@ -29,7 +31,7 @@ pub enum Failure {
 impl Failure {
     pub fn into_error(self) -> Error {
         let kind = match self {
-            Self::NoSuchKey | Self::NoSuchUpload | Self::BadPart => ErrorKind::Corrupt,
+            Self::NoSuchKey | Self::TooShort | Self::NoSuchUpload | Self::BadPart => ErrorKind::Corrupt,
             Self::ConditionFailed => ErrorKind::Conflict,
             Self::Invalid(_) => ErrorKind::Configuration,
             Self::Full(_) => ErrorKind::DiskFull,

@@ -57,7 +57,13 @@ async fn a_transfer_that_is_cut_anywhere_is_done_again_whole() {
         }
         storage.delete(path).await.unwrap();
     }
-    assert_eq!(proxy.strikes(), 12);
+    // A conditional write goes over HTTP, where the others do not.
+    proxy.plan(Fault::CutRequest(1_000_000));
+    storage.put_if_absent("table", bytes.clone()).await.unwrap();
+    proxy.plan(Fault::CutAnswer(1_000_000));
+    assert_eq!(storage.get("table").await.unwrap(), bytes);
+    storage.delete("table").await.unwrap();
+    assert_eq!(proxy.strikes(), 14);
     eventually("the cut uploads are gone", || leftovers(&store).is_empty()).await;
 }
 

@@ -69,6 +69,8 @@ async fn no_key_reaches_outside_the_objects() {
             assert!(answer.contains("must be a file name"), "{method} {key}: {answer}");
         }
     }
+    let error = store.storage().get_range("../identity", 0..1).await.unwrap_err();
+    assert!(error.message.contains("must be a file name"), "{error}");
     let listing = send_signed(&store, "GET", "/crossdock?list-type=2&prefix=..%2F").await;
     assert!(listing.contains("<KeyCount>0</KeyCount>"), "{listing}");
     let abort = send_signed(&store, "DELETE", "/crossdock/a?uploadId=..%2Fobjects").await;

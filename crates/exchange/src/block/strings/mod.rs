@@ -151,15 +151,17 @@ impl ValueDecoder for StringDecoder {
         let needs_validation = self.is_text && !bytes.is_ascii();
         let needs_bytes = std::mem::take(&mut self.any_outside_view);
         let buffers = Vec::from_iter(needs_bytes.then(|| Buffer::from_vec(bytes)));
-        Ok(match (self.is_text, needs_validation) {
-            (true, true) => Arc::new(StringViewArray::try_new(views, buffers, nulls).map_err(damaged)?),
-            // SAFETY: `ListDecoder::read` makes only well-formed views, of ranges within `bytes`,
-            // and any range of ASCII is UTF-8. There is one view for each bit of `nulls`.
-            (true, false) => {
-                Arc::new(unsafe { StringViewArray::new_unchecked(views, buffers.into(), nulls) })
-            }
-            // SAFETY: as above, and the bytes need not be text.
-            (false, _) => Arc::new(unsafe { BinaryViewArray::new_unchecked(views, buffers.into(), nulls) }),
+        if needs_validation {
+            return Ok(Arc::new(StringViewArray::try_new(views, buffers, nulls).map_err(damaged)?));
+        }
+        // SAFETY: `ListDecoder::read` makes only well-formed views, of ranges within `bytes`, and
+        // there is one for each bit of `nulls`.
+        let binary = unsafe { BinaryViewArray::new_unchecked(views, buffers.into(), nulls) };
+        // SAFETY: text that needs no validation is ASCII, and any range of that is UTF-8.
+        Ok(if self.is_text {
+            Arc::new(unsafe { binary.to_string_view_unchecked() })
+        } else {
+            Arc::new(binary)
         })
     }
 }

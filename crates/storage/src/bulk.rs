@@ -1,0 +1,166 @@
+//! The client's side of bulk connections, which [`crate::wire`] describes.
+//!
+//! Bytes go from the caller's buffers to the socket, and from the socket to the buffers that the
+//! caller gets, with no copy in between. A connection goes back to the pool only after a whole
+//! exchange, so dropping a call closes its connection, and the store discards what it had begun.
+
+use std::io::{self, IoSlice};
+use std::ops::Range;
+
+use aws_lc_rs::hmac;
+use bytes::{BufMut, Bytes};
+use crossdock_protocol::{Error, ErrorKind, Result, Secret};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout};
+
+use crate::transport::{
+    CONNECT_TIMEOUT, IDLE_LIMIT, Identity, KEEP_ALIVE_INTERVAL, MOST_IDLE_CONNECTIONS, SILENCE_LIMIT,
+};
+use crate::wire::{self, BULK_GREETING, BulkRequest, Challenge, Verdict};
+
+/// Smaller ranges share a system call. Larger ones bypass this buffer.
+const READ_BUFFER_BYTES: usize = 16 << 10;
+
+pub(crate) struct Bulk {
+    address: String,
+    proof_key: hmac::Key,
+    identity: Identity,
+    /// The most recently used is last.
+    idle: Mutex<Vec<(TcpStream, Instant)>>,
+}
+
+/// Why a call failed.
+enum Failure {
+    Refused(Error),
+    Broken(io::Error),
+}
+
+impl Bulk {
+    pub fn new(address: String, secret: &Secret, identity: Identity) -> Self {
+        Self { address, proof_key: wire::proof_key(secret), identity, idle: Mutex::default() }
+    }
+
+    pub async fn read(&self, ranges: &[(String, Range<u64>)]) -> Result<Vec<Bytes>> {
+        let exchange = async {
+            let mut socket = self.connection().await?;
+            send(&mut socket, &BulkRequest::Read(ranges.to_vec()), &[]).await?;
+            let (mut reader, mut found) =
+                (BufReader::with_capacity(READ_BUFFER_BYTES, &mut socket), Vec::new());
+            for (_, range) in ranges {
+                found.push(receive_bytes(&mut reader, (range.end - range.start) as usize).await?);
+            }
+            let verdict = receive(&mut reader).await?;
+            self.conclude(socket, verdict).map(|()| found)
+        };
+        exchange.await.map_err(|failure| self.explain(failure))
+    }
+
+    pub async fn write(&self, path: &str, chunks: &[Bytes]) -> Result<()> {
+        let exchange = async {
+            let mut socket = self.connection().await?;
+            let bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+            send(&mut socket, &BulkRequest::Write { path: path.to_owned(), bytes }, chunks).await?;
+            let verdict = receive(&mut socket).await?;
+            self.conclude(socket, verdict)
+        };
+        exchange.await.map_err(|failure| self.explain(failure))
+    }
+
+    async fn connection(&self) -> Result<TcpStream, Failure> {
+        if let Some(socket) = self.take_idle() {
+            return Ok(socket);
+        }
+        let mut socket =
+            timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await.map_err(io::Error::from)??;
+        tune(&socket)?;
+        socket.write_all(&BULK_GREETING).await?;
+        let Challenge { identity, nonce } = receive(&mut socket).await?;
+        if *self.identity.get_or_init(|| identity) != identity {
+            return Err(Failure::Refused(wire::wrong_identity()));
+        }
+        socket.write_all(hmac::sign(&self.proof_key, &nonce).as_ref()).await?;
+        receive::<Verdict>(&mut socket).await?.map_err(Failure::Refused)?;
+        Ok(socket)
+    }
+
+    fn take_idle(&self) -> Option<TcpStream> {
+        let mut idle = self.idle.lock();
+        idle.retain(|(_, since)| since.elapsed() < IDLE_LIMIT);
+        idle.pop().map(|(socket, _)| socket)
+    }
+
+    fn conclude(&self, socket: TcpStream, verdict: Verdict) -> Result<(), Failure> {
+        let mut idle = self.idle.lock();
+        if idle.len() < MOST_IDLE_CONNECTIONS {
+            idle.push((socket, Instant::now()));
+        }
+        verdict.map_err(Failure::Refused)
+    }
+
+    fn explain(&self, failure: Failure) -> Error {
+        match failure {
+            Failure::Refused(error) => error,
+            Failure::Broken(error) => {
+                // Whatever broke this connection has probably broken the others.
+                self.idle.lock().clear();
+                ErrorKind::StoreUnavailable.with(error.to_string())
+            }
+        }
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Broken(error)
+    }
+}
+
+fn tune(socket: &TcpStream) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    socket.set_tcp_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(crate::transport::UNACKNOWLEDGED_LIMIT))?;
+    socket.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(KEEP_ALIVE_INTERVAL).with_interval(KEEP_ALIVE_INTERVAL),
+    )
+}
+
+async fn send(socket: &mut TcpStream, request: &BulkRequest, chunks: &[Bytes]) -> io::Result<()> {
+    let head = wire::encode(request)?;
+    let slices = std::iter::once(&head[..]).chain(chunks.iter().map(|chunk| &chunk[..]));
+    let mut slices: Vec<_> = slices.filter(|slice| !slice.is_empty()).map(IoSlice::new).collect();
+    let mut unsent = slices.as_mut_slice();
+    while !unsent.is_empty() {
+        let sent = progress(socket.write_vectored(unsent)).await?;
+        IoSlice::advance_slices(&mut unsent, sent);
+    }
+    Ok(())
+}
+
+async fn receive<T: DeserializeOwned>(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
+    let mut header = [0; 4];
+    progress(socket.read_exact(&mut header)).await?;
+    let mut buffer = wire::buffer_for(header)?;
+    progress(socket.read_exact(&mut buffer)).await?;
+    wire::decode(&buffer)
+}
+
+async fn receive_bytes(socket: &mut (impl AsyncRead + Unpin), length: usize) -> io::Result<Bytes> {
+    let mut buffer = Vec::with_capacity(length).limit(length);
+    while buffer.has_remaining_mut() {
+        progress(socket.read_buf(&mut buffer)).await?;
+    }
+    Ok(buffer.into_inner().into())
+}
+
+/// Fails unless some bytes move, and in time.
+async fn progress(transfer: impl Future<Output = io::Result<usize>>) -> io::Result<usize> {
+    match timeout(SILENCE_LIMIT, transfer).await?? {
+        0 => Err(io::Error::other("the connection was closed")),
+        moved => Ok(moved),
+    }
+}

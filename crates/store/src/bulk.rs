@@ -1,0 +1,187 @@
+//! The store's side of bulk connections, which `crossdock_storage::wire` describes.
+//!
+//! Each has a thread, which blocks on its socket and on the disk alike. So a request wakes one
+//! thread once, however many ranges it has, and a slow disk holds up nobody else.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use aws_lc_rs::hmac;
+use crossdock_protocol::Secret;
+use crossdock_storage::wire::{self, BULK_GREETING, BulkRequest, Challenge, MOST_READ_BYTES, Verdict};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::disk::{Condition, Disk, Failure, Key, Outcome};
+use crate::server::CLIENT_PATIENCE;
+
+/// Small enough to stay in cache between the two system calls that pass bytes through it.
+const BUFFER_BYTES: usize = 256 << 10;
+/// A smaller range is cheaper to copy, along with its neighbours, than to send from its file.
+const FEWEST_SENDFILE_BYTES: u64 = 16 << 10;
+const STACK_BYTES: usize = 256 << 10;
+
+pub(crate) struct BulkService {
+    disk: Arc<Disk>,
+    proof_key: hmac::Key,
+}
+
+impl BulkService {
+    pub fn new(disk: Arc<Disk>, secret: &Secret) -> Self {
+        Self { disk, proof_key: wire::proof_key(secret) }
+    }
+
+    /// Dropping the future closes the connection, which ends its thread.
+    pub async fn serve(&self, mut socket: tokio::net::TcpStream) -> io::Result<()> {
+        tokio::time::timeout(CLIENT_PATIENCE, self.admit(&mut socket)).await??;
+        let socket = HangUp(Arc::new(socket.into_std()?));
+        socket.0.set_nonblocking(false)?;
+        socket.0.set_read_timeout(Some(CLIENT_PATIENCE))?;
+        socket.0.set_write_timeout(Some(CLIENT_PATIENCE))?;
+        let (ended, end) = tokio::sync::oneshot::channel();
+        let (disk, own_socket) = (self.disk.clone(), socket.0.clone());
+        let thread = std::thread::Builder::new().name("bulk".into()).stack_size(STACK_BYTES);
+        thread.spawn(move || ended.send(converse(&disk, &own_socket)))?;
+        end.await.map_err(io::Error::other)?
+    }
+
+    async fn admit(&self, socket: &mut tokio::net::TcpStream) -> io::Result<()> {
+        let (mut greeting, mut proof) = ([0; BULK_GREETING.len()], [0; 32]);
+        socket.read_exact(&mut greeting).await?;
+        if greeting != BULK_GREETING {
+            return Err(io::Error::other("the client speaks another version"));
+        }
+        let nonce = uuid::Uuid::new_v4().into_bytes();
+        socket.write_all(&wire::encode(&Challenge { identity: self.disk.identity(), nonce })?).await?;
+        socket.read_exact(&mut proof).await?;
+        let verdict: Verdict = hmac::verify(&self.proof_key, &nonce, &proof)
+            .map_err(|_| wire::wrong_credentials("the secret is wrong"));
+        socket.write_all(&wire::encode(&verdict)?).await?;
+        verdict.map_err(io::Error::other)
+    }
+}
+
+struct HangUp(Arc<TcpStream>);
+
+impl Drop for HangUp {
+    fn drop(&mut self) {
+        // It fails only if the client has gone already.
+        let _ = self.0.shutdown(Shutdown::Both);
+    }
+}
+
+/// Errors of the socket end the connection. Those of the disk go to the client, as verdicts.
+fn converse(disk: &Disk, mut socket: &TcpStream) -> io::Result<()> {
+    loop {
+        let mut header = [0; 4];
+        socket.read_exact(&mut header)?;
+        let mut message = wire::buffer_for(header)?;
+        socket.read_exact(&mut message)?;
+        match wire::decode(&message)? {
+            BulkRequest::Read(ranges) => read(disk, socket, ranges)?,
+            BulkRequest::Write { path, bytes } => {
+                let verdict: Verdict = write(disk, socket, path, bytes)?.map_err(Failure::into_error);
+                socket.write_all(&wire::encode(&verdict)?)?;
+            }
+        }
+    }
+}
+
+/// Even if the disk refuses, all the bytes are taken, so that the client gets to hear why.
+fn write(disk: &Disk, mut socket: &TcpStream, path: String, mut remaining: u64) -> io::Result<Outcome<()>> {
+    let mut draft = Key::parse(path).and_then(|key| disk.draft(key, remaining));
+    let mut buffer = vec![0; remaining.min(BUFFER_BYTES as u64) as usize];
+    while remaining > 0 {
+        // Whole buffers keep the writes aligned, so the page cache can take them in large pieces.
+        let bytes = &mut buffer[..remaining.min(BUFFER_BYTES as u64) as usize];
+        socket.read_exact(bytes)?;
+        remaining -= bytes.len() as u64;
+        draft = draft.and_then(|mut draft| Ok(draft.file.write_all(bytes).map(|()| draft)?));
+    }
+    Ok(draft.and_then(|draft| disk.publish(draft, &Condition::Always)).map(drop))
+}
+
+fn read(disk: &Disk, socket: &TcpStream, ranges: Vec<(String, Range<u64>)>) -> io::Result<()> {
+    let total = ranges
+        .iter()
+        .try_fold(0u64, |total, (_, range)| total.checked_add(range.end.checked_sub(range.start)?));
+    let owed = total
+        .filter(|&total| total <= MOST_READ_BYTES)
+        .ok_or_else(|| io::Error::other("the ranges are invalid"))?;
+    let mut answer = Answer::begin(socket, owed)?;
+    for (path, range) in ranges {
+        let sent = match Key::parse(path.clone()).and_then(|key| disk.read(&key)) {
+            Ok((_, stamp)) if stamp.bytes < range.end => Err(Failure::TooShort),
+            Ok((file, _)) => answer.send(&file, range)?,
+            Err(failure) => Err(failure),
+        };
+        if let Err(failure) = sent {
+            return answer.end(&Err(failure.into_error().context(path)));
+        }
+    }
+    answer.end(&Ok(()))
+}
+
+/// The bytes of a read. The socket is corked meanwhile, so that they leave in full packets.
+struct Answer<'a> {
+    socket: &'a TcpStream,
+    unsent: Vec<u8>,
+    /// How many more bytes the client expects, beyond those in `unsent`.
+    owed: u64,
+}
+
+impl<'a> Answer<'a> {
+    fn begin(socket: &'a TcpStream, owed: u64) -> io::Result<Self> {
+        #[cfg(target_os = "linux")]
+        rustix::net::sockopt::set_tcp_cork(socket, true)?;
+        Ok(Self { socket, unsent: Vec::new(), owed })
+    }
+
+    fn send(&mut self, file: &File, mut range: Range<u64>) -> io::Result<Outcome<()>> {
+        #[cfg(target_os = "linux")]
+        if range.end - range.start >= FEWEST_SENDFILE_BYTES {
+            self.flush()?;
+            // If this fails, copying finds out whether the socket or the disk is at fault.
+            while let length @ 1.. = (range.end - range.start) as usize
+                && let Ok(sent @ 1..) =
+                    rustix::fs::sendfile(self.socket, file, Some(&mut range.start), length)
+            {
+                self.owed -= sent as u64;
+            }
+        }
+        while !range.is_empty() {
+            let (start, length) = (self.unsent.len(), (range.end - range.start).min(BUFFER_BYTES as u64));
+            self.unsent.resize(start + length as usize, 0);
+            self.owed -= length;
+            if let Err(error) = file.read_exact_at(&mut self.unsent[start..], range.start) {
+                return Ok(Err(error.into()));
+            }
+            range.start += length;
+            if self.unsent.len() >= BUFFER_BYTES / 2 {
+                self.flush()?;
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    fn end(mut self, verdict: &Verdict) -> io::Result<()> {
+        if self.owed > 0 {
+            self.flush()?;
+            io::copy(&mut io::repeat(0).take(self.owed), &mut self.socket)?;
+        }
+        self.unsent.extend(wire::encode(verdict)?);
+        self.flush()?;
+        #[cfg(target_os = "linux")]
+        rustix::net::sockopt::set_tcp_cork(self.socket, false)?;
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.socket.write_all(&self.unsent)?;
+        self.unsent.clear();
+        Ok(())
+    }
+}
