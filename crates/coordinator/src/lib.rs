@@ -23,6 +23,7 @@ mod registry;
 mod rows;
 mod run;
 mod status;
+mod totals;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -42,6 +43,7 @@ pub use handle::{QueryControl, QueryHandle, Results};
 use identity::Identity;
 pub use status::{AttemptStatus, QueryDetail, QueryState, QueryStatus, StageStatus, WorkerStatus};
 use tokio::sync::Semaphore;
+pub use totals::Totals;
 
 /// The time that a clean shutdown gives the stores. A successor deletes whatever is left.
 const LAST_SWEEP: Duration = Duration::from_secs(2);
@@ -157,6 +159,10 @@ impl Coordinator {
 
     pub fn query(&self, query: QueryId) -> Option<QueryDetail> {
         self.0.control.registry.find(query).map(|record| record.detail())
+    }
+
+    pub fn totals(&self) -> Totals {
+        self.0.control.registry.totals()
     }
 
     /// Resolves if this coordinator must stop serving: it was replaced, or the stores lost their data.

@@ -7,6 +7,7 @@ use crossdock_protocol::{Epoch, Error, QueryId, Result};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use crate::Totals;
 use crate::record::Record;
 
 const HISTORY_QUERIES: usize = 1000;
@@ -26,6 +27,7 @@ struct Entries {
     /// Those that have ended, in that order, and their sizes.
     history: VecDeque<(QueryId, usize)>,
     history_bytes: usize,
+    totals: Totals,
 }
 
 impl Registry {
@@ -54,7 +56,9 @@ impl Registry {
         if !record.end(outcome) {
             return false;
         }
-        let (bytes, mut entries) = (record.bytes(), self.entries.lock());
+        let (bytes, status) = (record.bytes(), record.status());
+        let mut entries = self.entries.lock();
+        entries.totals.add(&status);
         entries.history.push_back((record.id, bytes));
         entries.history_bytes += bytes;
         while (entries.history.len() > HISTORY_QUERIES || entries.history_bytes > HISTORY_BYTES)
@@ -64,6 +68,10 @@ impl Registry {
             entries.records.remove(&oldest);
         }
         true
+    }
+
+    pub(crate) fn totals(&self) -> Totals {
+        self.entries.lock().totals.clone()
     }
 
     pub(crate) fn find(&self, id: QueryId) -> Option<Arc<Record>> {

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::Args;
 use crossdock_coordinator::{Coordinator, CoordinatorConfig};
-use crossdock_frontend::FrontendConfig;
+use crossdock_frontend::{FrontendConfig, Tls};
 use crossdock_protocol::Secret;
 use crossdock_store::StoreConfig;
 use crossdock_worker::{Ending, WorkerConfig};
@@ -66,6 +66,12 @@ pub struct CoordinatorOptions {
     /// For workers
     #[arg(long, env = "CROSSDOCK_WORKER_PORT", value_name = "PORT", default_value_t = 7400)]
     worker_port: u16,
+    /// A PEM certificate chain. With one, every port for clients requires TLS
+    #[arg(long, env = "CROSSDOCK_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// The certificate's private key, as PEM
+    #[arg(long, env = "CROSSDOCK_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
 }
 
 #[derive(Args)]
@@ -108,13 +114,15 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
     let address = SocketAddr::new(host, options.worker_port);
     let config =
         CoordinatorConfig { address, folder: dir, stores: options.store, secret: node.secret.clone() };
+    let tls_files = options.tls_certificate.zip(options.tls_key);
+    let tls = tls_files.map(|(certificate, key)| Tls::load(&certificate, &key)).transpose()?;
     let frontend = FrontendConfig {
         host,
         postgres_port,
         http_port,
         flight_port,
         admin_password: settings::password(),
-        tls: None,
+        tls,
     };
     let runtime = Runtime::new()?;
     let outcome = runtime.block_on(coordinate(config, frontend, &node.shutdown));

@@ -1,8 +1,9 @@
-//! The doors that clients come in by: the PostgreSQL wire protocol and HTTP.
+//! The doors that clients come in by: the PostgreSQL wire protocol, Arrow Flight SQL and HTTP.
 //!
 //! Each finds out who is asking, opens a `crossdock_session::Session` for them, and translates.
 //! What a statement means, and who may run it, is decided there and not here.
 
+mod flight;
 mod http;
 mod postgres;
 mod sockets;
@@ -30,10 +31,13 @@ pub async fn serve(config: FrontendConfig, coordinator: Coordinator) -> Result<(
     let database = Database::open(coordinator, config.admin_password.as_ref()).await?;
     let listen = |port| crossdock_link::listen(SocketAddr::new(config.host, port));
     let (postgres, http) = (listen(config.postgres_port).await?, listen(config.http_port).await?);
-    tracing::info!(postgres = %postgres.local_addr()?, http = %http.local_addr()?, "serving clients");
+    let flight = listen(config.flight_port).await?;
+    let FrontendConfig { host, postgres_port, http_port, flight_port, tls, .. } = config;
+    tracing::info!(%host, postgres_port, http_port, flight_port, tls = tls.is_some(), "serving clients");
     tokio::join!(
-        postgres::serve(postgres, database.clone(), config.tls.clone()),
-        http::serve(http, database, config.tls),
+        postgres::serve(postgres, database.clone(), tls.clone()),
+        flight::serve(flight, database.clone(), tls.clone()),
+        http::serve(http, database, tls),
     );
     Ok(())
 }

@@ -9,6 +9,8 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -20,7 +22,8 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_interval(Duration::from_secs(5))
     .with_retries(3);
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
+pub(crate) const LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_CONNECTIONS: usize = 2048;
 
 pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 
@@ -28,6 +31,35 @@ impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
 
 /// A connection, encrypted or not.
 pub(crate) type Socket = Box<dyn Duplex>;
+
+/// For a protocol that is encrypted from its first byte, if at all. Dropping this closes every connection.
+pub(crate) async fn serve_each<Attending: Future<Output = Result<()>> + Send>(
+    listener: TcpListener,
+    tls: Option<Tls>,
+    protocol: &'static [u8],
+    attend: impl Fn(Socket) -> Attending + Clone + Send + 'static,
+) {
+    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let mut connections = JoinSet::new();
+    while let Ok(place) = places.clone().acquire_owned().await {
+        let (socket, peer) = accept(&listener).await;
+        while connections.try_join_next().is_some() {}
+        let (tls, attend) = (tls.clone(), attend.clone());
+        let attending = async move {
+            let socket: Socket = match tls {
+                Some(tls) => tls.encrypt(Box::new(socket), protocol).await?,
+                None => Box::new(socket),
+            };
+            attend(socket).await
+        };
+        connections.spawn(async move {
+            if let Err(error) = attending.await {
+                tracing::debug!(%peer, %error, "a connection ended");
+            }
+            drop(place);
+        });
+    }
+}
 
 /// Outlasts errors such as running out of file descriptors.
 pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
@@ -78,7 +110,7 @@ impl Tls {
         let mut config = ServerConfig::clone(&self.config);
         config.alpn_protocols = vec![protocol.to_vec()];
         let handshake =
-            tokio::time::timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(Arc::new(config)).accept(socket));
+            tokio::time::timeout(LOGIN_TIMEOUT, TlsAcceptor::from(Arc::new(config)).accept(socket));
         let stream =
             handshake.await.map_err(|_| ErrorKind::Protocol.with("the TLS handshake took too long"))??;
         Ok(Box::new(stream))

@@ -5,6 +5,7 @@
 
 mod database;
 mod query;
+mod relations;
 mod rows;
 mod session;
 mod settings;
@@ -19,11 +20,12 @@ mod verifier;
 use crossdock_protocol::{ErrorKind, Result};
 pub use database::{DATABASE_NAME, Database};
 pub use query::{Canceller, Description};
+pub use relations::{Relation, RelationKind};
 pub use rows::{Column, Rows};
 pub use session::{Outcome, Session};
 pub use statement::Statement;
 pub use transaction::TransactionState;
-pub use types::{PostgresType, ScalarType};
+pub use types::{PostgresType, ScalarType, type_name};
 pub use users::{Role, User, Users, wrong_password};
 pub use verifier::Verifier;
 

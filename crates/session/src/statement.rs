@@ -45,6 +45,11 @@ impl Statement {
         matches!(self.syntax(), Some(Query(_) | Explain { .. } | ShowVariable { .. }))
     }
 
+    /// Whether its only effect is on the statements that follow it in the same session.
+    pub fn lasts_for_the_session(&self) -> bool {
+        matches!(self.syntax(), Some(ast::Statement::Set(_) | ast::Statement::StartTransaction { .. }))
+    }
+
     /// `None` for the statements that are ours alone.
     pub(crate) fn syntax(&self) -> Option<&ast::Statement> {
         match &self.parsed.kind {

@@ -28,6 +28,17 @@ pub(crate) fn table(name: &str, database: &Database, user: &User) -> Result<Opti
     table.map(Some)
 }
 
+/// Every table, with no rows.
+pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 5]> {
+    Ok([
+        ("queries", queries(&[])?),
+        ("stages", stages(&[])?),
+        ("tasks", tasks(&[])?),
+        ("users", users(&[])?),
+        ("workers", workers(&[])?),
+    ])
+}
+
 fn workers(workers: &[WorkerStatus]) -> Result<RecordBatch> {
     TableBuilder::new(workers)
         .text("worker_id", |worker| worker.id)

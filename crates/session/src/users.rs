@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use aws_lc_rs::hmac;
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use chrono::Utc;
 use crossdock_catalog::Catalog;
 use crossdock_protocol::{Error, ErrorKind, Result, Secret};
 use parking_lot::RwLock;
@@ -16,6 +19,7 @@ const CATALOG_KEY: &str = "users";
 const FIRST_USER: &str = "admin";
 const MAX_USERS: usize = 10_000;
 const MAX_NAME_BYTES: usize = 63;
+const TOKEN_SECONDS: i64 = 24 * 3600;
 
 /// Each role includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -97,13 +101,15 @@ pub struct Users {
     catalog: Catalog,
     /// The catalog's value, already parsed.
     directory: Arc<RwLock<Directory>>,
+    token_key: Arc<hmac::Key>,
 }
 
 impl Users {
     pub(crate) async fn open(catalog: Catalog, admin_password: Option<&Secret>) -> Result<Self> {
         let directory = Directory::parse(catalog.value(CATALOG_KEY).as_deref())?;
         let is_new = directory.accounts.is_empty();
-        let users = Self { catalog, directory: Arc::new(RwLock::new(directory)) };
+        let token_key = Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &rand::random::<[u8; 32]>()));
+        let users = Self { catalog, directory: Arc::new(RwLock::new(directory)), token_key };
         if is_new {
             let password = admin_password.ok_or_else(|| {
                 let error =
@@ -130,6 +136,27 @@ impl Users {
         let (user, verifier) = self.challenge(name);
         let accepted = blocking(move || Ok(verifier.accepts(password.reveal()))).await?;
         user.filter(|_| accepted).ok_or_else(|| wrong_password(name))
+    }
+
+    /// Stands in for a password for a day, or until the password changes or the coordinator restarts.
+    pub fn issue_token(&self, user: &User) -> String {
+        let claim = format!("{}:{}", Utc::now().timestamp() + TOKEN_SECONDS, user.name);
+        let signature =
+            hmac::sign(&self.token_key, format!("{claim}:{}", self.challenge(&user.name).1).as_bytes());
+        [claim.as_bytes(), signature.as_ref()].map(|part| BASE64_URL_SAFE_NO_PAD.encode(part)).join(".")
+    }
+
+    pub fn redeem_token(&self, token: &str) -> Result<User> {
+        let redeem = || {
+            let (claim, signature) = token.split_once('.')?;
+            let [claim, signature] = [claim, signature].map(|part| BASE64_URL_SAFE_NO_PAD.decode(part).ok());
+            let claim = String::from_utf8(claim?).ok()?;
+            let (expiry, name) = claim.split_once(':')?;
+            let (user, verifier) = self.challenge(name);
+            hmac::verify(&self.token_key, format!("{claim}:{verifier}").as_bytes(), &signature?).ok()?;
+            user.filter(|_| expiry.parse().is_ok_and(|expiry: i64| Utc::now().timestamp() < expiry))
+        };
+        redeem().ok_or_else(|| ErrorKind::Authentication.with("this login has expired"))
     }
 
     /// The same user with the role that they have now. Fails if they have been dropped.

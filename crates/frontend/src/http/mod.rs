@@ -1,62 +1,82 @@
-//! The HTTP port. A handler that takes [`LoggedIn`] is closed to strangers; only health checks do not.
+//! The HTTP port. A handler that takes [`LoggedIn`] is closed to strangers. Those that do not, the
+//! health checks and the console's own files, say nothing of the cluster's data or queries.
 
+mod console;
 mod error;
 mod load;
 mod login;
+mod metrics;
+mod snapshots;
+mod sql;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::routing::get;
-use crossdock_protocol::Result;
+use axum::extract::State;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::map_response;
+use axum::response::Response;
+use axum::routing::{get, post};
+use crossdock_coordinator::WorkerState;
 use crossdock_session::Database;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
-use tokio::task::JoinSet;
 
 pub(crate) use self::error::HttpError;
-pub(crate) use self::login::LoggedIn;
-use crate::sockets::{Socket, Tls, accept};
+pub(crate) use self::login::{LoggedIn, authenticate};
+use crate::sockets::{Tls, serve_each};
 
-const MAX_CONNECTIONS: usize = 2048;
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Only our own files may run, nothing may frame them, and no string can ever become markup.
+const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    require-trusted-types-for 'script'; trusted-types 'none'";
 
 fn router(database: Database) -> Router {
     Router::new()
+        .merge(console::files())
         .route("/health", get(async || "ok\n"))
-        .route("/api/me", get(async |LoggedIn(user)| user.name.to_string()))
         .merge(load::routes())
+        .route("/ready", get(ready))
+        .route("/metrics", get(metrics::render))
+        .route("/api/login", post(login::issue_token))
+        .route("/api/queries", get(snapshots::queries))
+        .route("/api/queries/{id}", get(snapshots::query))
+        .route("/api/queries/{id}/cancel", post(snapshots::cancel))
+        .route("/api/sql", post(sql::run))
+        .route("/api/tables", get(snapshots::tables))
+        .route("/api/workers", get(snapshots::workers))
+        .layer(map_response(harden))
         .with_state(database)
 }
 
 /// Serves until dropped, which closes every connection.
 pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>) {
     let router = router(database);
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    let mut connections = JoinSet::new();
-    while let Ok(place) = places.clone().acquire_owned().await {
-        let (socket, peer) = accept(&listener).await;
-        while connections.try_join_next().is_some() {}
-        let (router, tls) = (router.clone(), tls.clone());
-        connections.spawn(async move {
-            if let Err(error) = attend(Box::new(socket), router, tls).await {
-                tracing::debug!(%peer, %error, "an HTTP connection ended");
-            }
-            drop(place);
-        });
+    serve_each(listener, tls, b"http/1.1", move |socket| {
+        let connection = hyper::server::conn::http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEADER_TIMEOUT)
+            .serve_connection(TokioIo::new(socket), TowerToHyperService::new(router.clone()));
+        async { Ok(connection.await.map_err(std::io::Error::other)?) }
+    })
+    .await;
+}
+
+async fn ready(State(database): State<Database>) -> (StatusCode, &'static str) {
+    match database.coordinator().workers().iter().any(|worker| worker.state == WorkerState::Active) {
+        true => (StatusCode::OK, "ready\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "no worker can take tasks\n"),
     }
 }
 
-async fn attend(mut socket: Socket, router: Router, tls: Option<Tls>) -> Result<()> {
-    if let Some(tls) = tls {
-        socket = tls.encrypt(socket, b"http/1.1").await?;
-    }
-    let connection = hyper::server::conn::http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(HEADER_TIMEOUT)
-        .serve_connection(TokioIo::new(socket), TowerToHyperService::new(router));
-    Ok(connection.await.map_err(std::io::Error::other)?)
+async fn harden(mut response: Response) -> Response {
+    response.headers_mut().extend([
+        (header::CONTENT_SECURITY_POLICY, HeaderValue::from_static(CONTENT_POLICY)),
+        (header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff")),
+        (header::CACHE_CONTROL, HeaderValue::from_static("no-store")),
+    ]);
+    response
 }

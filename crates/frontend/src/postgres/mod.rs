@@ -16,7 +16,6 @@ mod text;
 mod wire;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::Database;
@@ -27,13 +26,13 @@ use tokio::task::JoinSet;
 use self::cancel::CancelKeys;
 use self::connection::Connection;
 use self::login::Greeting;
-use crate::sockets::{Tls, accept};
+pub(crate) use self::rows::texts;
+use crate::sockets::{LOGIN_TIMEOUT, Tls, accept};
 
 const MAX_SESSIONS: usize = 4096;
 
 /// Counted apart from sessions, so that a cancel request gets in when the server is full.
 const MAX_LOGINS: usize = 1024;
-const LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
 
 struct Server {
     database: Database,

@@ -44,6 +44,19 @@ pub fn encode(batch: &RecordBatch, columns: &[WireColumn]) -> Result<Vec<u8>> {
     Ok(out)
 }
 
+/// Every value as psql would print it, row by row.
+pub fn texts(batch: &RecordBatch) -> Result<Vec<Vec<Option<String>>>> {
+    let fields = batch.columns().iter().map(|array| Field::new(array, PostgresType::of(array.data_type())));
+    let fields = fields.collect::<Result<Vec<_>>>()?;
+    let text = |field: &Field, row| {
+        let mut out = Vec::new();
+        field.write_text(row, &mut out);
+        String::from_utf8_lossy(&out).into_owned()
+    };
+    let row = |row| fields.iter().map(|field| (!field.is_null(row)).then(|| text(field, row))).collect();
+    Ok((0..batch.num_rows()).map(row).collect())
+}
+
 /// A column, converted to the one Arrow type that stands for its PostgreSQL type.
 struct Field {
     nulls: Option<NullBuffer>,

@@ -1,0 +1,102 @@
+//! Arrow Flight SQL, for results at Arrow's speed.
+//!
+//! The server keeps nothing between calls. A ticket or a prepared statement's handle holds the
+//! statement itself, and every call is authenticated and gets a fresh session. A result is complete
+//! only if its stream ends with gRPC's OK status, which is sent after the last row.
+
+mod handle;
+mod metadata;
+mod results;
+mod service;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use arrow_flight::flight_service_server::FlightServiceServer;
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_session::Database;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::TcpListener;
+use tonic::{Code, Status};
+
+use self::service::Service;
+use crate::http::authenticate;
+use crate::sockets::{LOGIN_TIMEOUT, Socket, Tls, serve_each};
+
+const MAX_REQUEST_BYTES: usize = 16 << 20;
+const MAX_CALLS_A_CONNECTION: u32 = 64;
+
+/// One connection's door. Every call passes it before its body is read.
+struct Door {
+    database: Database,
+    has_logged_in: AtomicBool,
+}
+
+/// Serves until dropped, which closes every connection.
+pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>) {
+    serve_each(listener, tls, b"h2", move |socket| attend(socket, database.clone())).await;
+}
+
+async fn attend(socket: Socket, database: Database) -> Result<()> {
+    let service =
+        FlightServiceServer::new(Service::new(database.clone())).max_decoding_message_size(MAX_REQUEST_BYTES);
+    let door = Arc::new(Door { database, has_logged_in: AtomicBool::new(false) });
+    let router = Router::new().fallback_service(service).layer(from_fn_with_state(door.clone(), admit));
+    let connection = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
+        .max_concurrent_streams(MAX_CALLS_A_CONNECTION)
+        .serve_connection(TokioIo::new(socket), TowerToHyperService::new(router));
+    tokio::select! {
+        ended = connection => Ok(ended.map_err(std::io::Error::other)?),
+        error = door.stays_shut(LOGIN_TIMEOUT) => Err(error),
+    }
+}
+
+impl Door {
+    async fn stays_shut(&self, limit: Duration) -> Error {
+        tokio::time::sleep(limit).await;
+        if self.has_logged_in.load(Relaxed) {
+            std::future::pending::<()>().await;
+        }
+        ErrorKind::Protocol.with("the client did not log in")
+    }
+}
+
+async fn admit(State(door): State<Arc<Door>>, mut request: Request, next: Next) -> Response {
+    match authenticate(request.headers(), &door.database).await {
+        Ok(user) => {
+            door.has_logged_in.store(true, Relaxed);
+            request.extensions_mut().insert(user);
+            next.run(request).await
+        }
+        Err(error) => status(error).into_http(),
+    }
+}
+
+fn status(error: Error) -> Status {
+    use ErrorKind::*;
+    let code = match error.kind {
+        Authentication => Code::Unauthenticated,
+        Forbidden => Code::PermissionDenied,
+        UndefinedTable | UndefinedObject => Code::NotFound,
+        AlreadyExists => Code::AlreadyExists,
+        // `Unimplemented` would tell a driver to try the same statement another way.
+        Unsupported => Code::InvalidArgument,
+        // Not `Cancelled`, which a driver may take for its own doing and so for no error.
+        Cancelled | Conflict => Code::Aborted,
+        OutOfMemory | DiskFull | Overloaded => Code::ResourceExhausted,
+        NotEnoughWorkers | StoreUnavailable | Superseded => Code::Unavailable,
+        Corrupt => Code::DataLoss,
+        CrashesWorkers | Configuration | Io | Internal => Code::Internal,
+        _ => Code::InvalidArgument,
+    };
+    // The message travels in a header, whose size is limited.
+    let message = &error.message[..error.message.floor_char_boundary(1000)];
+    let hint = error.hint.map(|hint| format!(" {hint}")).unwrap_or_default();
+    Status::new(code, format!("{message} (SQLSTATE {}).{hint}", error.kind.sqlstate()))
+}

@@ -1,0 +1,296 @@
+//! Flight SQL's calls, each a few lines over a fresh session.
+//!
+//! A statement that returns rows runs when its ticket is redeemed. Any other runs when it is
+//! submitted and gets no ticket, so that it happens once whether or not the client then reads.
+
+use arrow::datatypes::Schema;
+use arrow::ipc::writer::IpcWriteOptions;
+use arrow_flight::decode::FlightRecordBatchStream;
+use arrow_flight::error::FlightError;
+use arrow_flight::sql::server::{FlightSqlService, PeekableFlightDataStream};
+use arrow_flight::sql::{
+    ActionClosePreparedStatementRequest, ActionCreatePreparedStatementRequest,
+    ActionCreatePreparedStatementResult, Any, Command, CommandGetCatalogs, CommandGetDbSchemas,
+    CommandGetSqlInfo, CommandGetTableTypes, CommandGetTables, CommandPreparedStatementQuery,
+    CommandPreparedStatementUpdate, CommandStatementQuery, CommandStatementUpdate,
+    DoPutPreparedStatementResult, ProstMessageExt, SqlInfo, TicketStatementQuery,
+};
+use arrow_flight::{
+    Action, FlightDescriptor, FlightEndpoint, FlightInfo, HandshakeRequest, HandshakeResponse, IpcMessage,
+    SchemaAsIpc, Ticket,
+};
+use bytes::Bytes;
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_session::{Column, Database, Outcome, Session, Statement, User};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use prost::Message;
+use tonic::{Request, Response, Status, Streaming};
+
+use super::handle::Handle;
+use super::results::{Messages, schema_of, send_batch, send_rows};
+use super::{metadata, status};
+
+type Reply<T> = Result<Response<T>, Status>;
+type Submission = Request<FlightDescriptor>;
+type Upload = Request<PeekableFlightDataStream>;
+
+pub struct Service {
+    database: Database,
+}
+
+impl Service {
+    pub fn new(database: Database) -> Self {
+        Self { database }
+    }
+
+    fn session<T>(&self, request: &Request<T>) -> Result<Session, Status> {
+        Ok(self.database.session(user(request)?.clone()))
+    }
+
+    async fn metadata(&self, command: Command, request: Request<Ticket>) -> Reply<Messages> {
+        let batch = metadata::answer(&self.session(&request)?, command).await.map_err(status)?;
+        Ok(Response::new(send_batch(batch)))
+    }
+}
+
+#[tonic::async_trait]
+impl FlightSqlService for Service {
+    type FlightService = Self;
+
+    async fn do_handshake(
+        &self,
+        request: Request<Streaming<HandshakeRequest>>,
+    ) -> Reply<BoxStream<'static, Result<HandshakeResponse, Status>>> {
+        let bearer = format!("Bearer {}", self.database.users().issue_token(user(&request)?));
+        let mut response = Response::new(futures::stream::iter([Ok(HandshakeResponse::default())]).boxed());
+        let header = bearer.parse().map_err(|_| Status::internal("a token is not fit for a header"))?;
+        response.metadata_mut().insert("authorization", header);
+        Ok(response)
+    }
+
+    async fn get_flight_info_statement(
+        &self,
+        command: CommandStatementQuery,
+        request: Submission,
+    ) -> Reply<FlightInfo> {
+        submit(self.session(&request)?, Handle::new(command.query)).await.map(Response::new).map_err(status)
+    }
+
+    async fn get_flight_info_prepared_statement(
+        &self,
+        command: CommandPreparedStatementQuery,
+        request: Submission,
+    ) -> Reply<FlightInfo> {
+        let handle = Handle::decode(&command.prepared_statement_handle).map_err(status)?;
+        submit(self.session(&request)?, handle).await.map(Response::new).map_err(status)
+    }
+
+    async fn do_get_statement(
+        &self,
+        ticket: TicketStatementQuery,
+        request: Request<Ticket>,
+    ) -> Reply<Messages> {
+        redeem(self.session(&request)?, &ticket.statement_handle).await.map(Response::new).map_err(status)
+    }
+
+    async fn do_put_statement_update(
+        &self,
+        command: CommandStatementUpdate,
+        request: Upload,
+    ) -> Result<i64, Status> {
+        update(self.session(&request)?, Handle::new(command.query)).await.map_err(status)
+    }
+
+    async fn do_action_create_prepared_statement(
+        &self,
+        action: ActionCreatePreparedStatementRequest,
+        request: Request<Action>,
+    ) -> Result<ActionCreatePreparedStatementResult, Status> {
+        prepare(self.session(&request)?, Handle::new(action.query)).await.map_err(status)
+    }
+
+    async fn do_put_prepared_statement_query(
+        &self,
+        command: CommandPreparedStatementQuery,
+        request: Upload,
+    ) -> Result<DoPutPreparedStatementResult, Status> {
+        let handle = bind(&command.prepared_statement_handle, request).await.map_err(status)?;
+        Ok(DoPutPreparedStatementResult { prepared_statement_handle: Some(handle.encode().map_err(status)?) })
+    }
+
+    async fn do_put_prepared_statement_update(
+        &self,
+        command: CommandPreparedStatementUpdate,
+        request: Upload,
+    ) -> Result<i64, Status> {
+        let session = self.session(&request)?;
+        let handle = bind(&command.prepared_statement_handle, request).await.map_err(status)?;
+        update(session, handle).await.map_err(status)
+    }
+
+    async fn do_action_close_prepared_statement(
+        &self,
+        _: ActionClosePreparedStatementRequest,
+        _: Request<Action>,
+    ) -> Result<(), Status> {
+        Ok(())
+    }
+
+    async fn get_flight_info_catalogs(
+        &self,
+        command: CommandGetCatalogs,
+        _: Submission,
+    ) -> Reply<FlightInfo> {
+        Ok(Response::new(ticket_for(command.as_any())))
+    }
+
+    async fn get_flight_info_schemas(
+        &self,
+        command: CommandGetDbSchemas,
+        _: Submission,
+    ) -> Reply<FlightInfo> {
+        Ok(Response::new(ticket_for(command.as_any())))
+    }
+
+    async fn get_flight_info_tables(&self, command: CommandGetTables, _: Submission) -> Reply<FlightInfo> {
+        Ok(Response::new(ticket_for(command.as_any())))
+    }
+
+    async fn get_flight_info_table_types(
+        &self,
+        command: CommandGetTableTypes,
+        _: Submission,
+    ) -> Reply<FlightInfo> {
+        Ok(Response::new(ticket_for(command.as_any())))
+    }
+
+    async fn get_flight_info_sql_info(&self, command: CommandGetSqlInfo, _: Submission) -> Reply<FlightInfo> {
+        Ok(Response::new(ticket_for(command.as_any())))
+    }
+
+    async fn do_get_catalogs(
+        &self,
+        command: CommandGetCatalogs,
+        request: Request<Ticket>,
+    ) -> Reply<Messages> {
+        self.metadata(Command::CommandGetCatalogs(command), request).await
+    }
+
+    async fn do_get_schemas(
+        &self,
+        command: CommandGetDbSchemas,
+        request: Request<Ticket>,
+    ) -> Reply<Messages> {
+        self.metadata(Command::CommandGetDbSchemas(command), request).await
+    }
+
+    async fn do_get_tables(&self, command: CommandGetTables, request: Request<Ticket>) -> Reply<Messages> {
+        self.metadata(Command::CommandGetTables(command), request).await
+    }
+
+    async fn do_get_table_types(
+        &self,
+        command: CommandGetTableTypes,
+        request: Request<Ticket>,
+    ) -> Reply<Messages> {
+        self.metadata(Command::CommandGetTableTypes(command), request).await
+    }
+
+    async fn do_get_sql_info(&self, command: CommandGetSqlInfo, request: Request<Ticket>) -> Reply<Messages> {
+        self.metadata(Command::CommandGetSqlInfo(command), request).await
+    }
+
+    async fn register_sql_info(&self, _: i32, _: &SqlInfo) {}
+}
+
+fn user<T>(request: &Request<T>) -> Result<&User, Status> {
+    request.extensions().get().ok_or_else(|| Status::unauthenticated("a login is required"))
+}
+
+/// The schema is left to the stream's first message, since only binding can tell it for certain.
+fn ticket_for(command: Any) -> FlightInfo {
+    let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(command.encode_to_vec()));
+    FlightInfo::new().with_endpoint(endpoint).with_ordered(true)
+}
+
+async fn parse(session: &Session, handle: &Handle) -> Result<Statement> {
+    let statements = session.parse(handle.sql.clone()).await?;
+    let [statement] =
+        statements.try_into().map_err(|_| ErrorKind::Syntax.with("expected exactly one statement"))?;
+    if Statement::lasts_for_the_session(&statement) {
+        let error =
+            ErrorKind::Unsupported.with("Flight SQL keeps no settings or transactions between statements");
+        return Err(error.with_hint("Use the driver's timeouts, and its autocommit mode."));
+    }
+    Ok(statement)
+}
+
+async fn submit(mut session: Session, handle: Handle) -> Result<FlightInfo> {
+    let statement = parse(&session, &handle).await?;
+    if statement.returns_rows() {
+        return Ok(ticket_for(TicketStatementQuery { statement_handle: handle.encode()? }.as_any()));
+    }
+    session.execute(&statement, handle.parameters()?).await?;
+    Ok(FlightInfo::new().try_with_schema(&Schema::empty())?)
+}
+
+async fn redeem(mut session: Session, ticket: &[u8]) -> Result<Messages> {
+    let handle = Handle::decode(ticket)?;
+    let statement = parse(&session, &handle).await?;
+    if statement.returns_rows()
+        && let Outcome::Rows(rows) = session.execute(&statement, handle.parameters()?).await?
+    {
+        return Ok(send_rows(rows));
+    }
+    Err(ErrorKind::Protocol.with("that ticket is not for a query"))
+}
+
+/// Returns the number of rows written, or -1 if the statement does not count any.
+async fn update(mut session: Session, handle: Handle) -> Result<i64> {
+    let statement = parse(&session, &handle).await?;
+    match session.execute(&statement, handle.parameters()?).await? {
+        Outcome::Done(tag) => Ok(tag.rsplit(' ').next().and_then(|count| count.parse().ok()).unwrap_or(-1)),
+        Outcome::Rows(rows) => rows.try_for_each(|_| std::future::ready(Ok(()))).await.map(|()| -1),
+        Outcome::Deallocate { .. } => Ok(-1),
+    }
+}
+
+async fn prepare(session: Session, handle: Handle) -> Result<ActionCreatePreparedStatementResult> {
+    let description = session.describe(&parse(&session, &handle).await?, Vec::new()).await?;
+    let parameters = description.parameters.into_iter().zip(1..);
+    let parameters: Vec<_> =
+        parameters.map(|(data_type, number)| Column { name: format!("${number}"), data_type }).collect();
+    let encode = |columns: &[Column]| -> Result<Bytes> {
+        let IpcMessage(bytes) =
+            SchemaAsIpc::new(&schema_of(columns), &IpcWriteOptions::default()).try_into()?;
+        Ok(bytes)
+    };
+    Ok(ActionCreatePreparedStatementResult {
+        prepared_statement_handle: handle.encode()?,
+        dataset_schema: encode(&description.columns.unwrap_or_default())?,
+        parameter_schema: encode(&parameters)?,
+    })
+}
+
+async fn bind(handle: &[u8], request: Upload) -> Result<Handle> {
+    let mut handle = Handle::decode(handle)?;
+    // The first message may hold nothing but the command.
+    let messages =
+        request.into_inner().try_filter(|message| std::future::ready(!message.data_header.is_empty()));
+    let mut batches = FlightRecordBatchStream::new_from_flight_data(messages.map_err(FlightError::from));
+    let mut rows = 0;
+    while let Some(batch) =
+        batches.try_next().await.map_err(|error| ErrorKind::Protocol.with(error.to_string()))?
+    {
+        rows += batch.num_rows();
+        if rows > 1 {
+            let error = ErrorKind::Unsupported.with("a statement takes one row of parameters");
+            return Err(error.with_hint("To add many rows, use crossdock load."));
+        }
+        if batch.num_rows() == 1 {
+            handle.bind(&batch)?;
+        }
+    }
+    Ok(handle)
+}

@@ -1,0 +1,105 @@
+//! `/metrics`, in Prometheus's text format. No label holds anything that a user wrote.
+
+use std::fmt::Display;
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use crossdock_coordinator::{QueryState, QueryStatus, Totals, WorkerState, WorkerStatus};
+use crossdock_session::Database;
+
+use super::LoggedIn;
+
+pub(super) async fn render(State(database): State<Database>, _: LoggedIn) -> impl IntoResponse {
+    let (coordinator, mut page) = (database.coordinator(), Page::default());
+    page.family("epoch", "gauge", "Rises each time that a coordinator starts.");
+    page.sample("", coordinator.epoch());
+    page.queries(&coordinator.queries(), &coordinator.totals());
+    page.work(&coordinator.totals());
+    page.workers(&coordinator.workers());
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], page.text)
+}
+
+#[derive(Default)]
+struct Page {
+    text: String,
+    family: &'static str,
+}
+
+impl Page {
+    fn family(&mut self, name: &'static str, kind: &str, help: &str) {
+        self.family = name;
+        self.text += &format!("# HELP crossdock_{name} {help}\n# TYPE crossdock_{name} {kind}\n");
+    }
+
+    fn sample(&mut self, suffix: impl Display, value: impl Display) {
+        self.text += &format!("crossdock_{}{suffix} {value}\n", self.family);
+    }
+
+    fn by_state(&mut self, state: &str, count: impl Display) {
+        self.sample(format_args!("{{state=\"{state}\"}}"), count);
+    }
+
+    fn queries(&mut self, queries: &[QueryStatus], totals: &Totals) {
+        self.family("queries", "gauge", "Queries in flight.");
+        for state in [QueryState::Planning, QueryState::Queued, QueryState::Running] {
+            self.by_state(state.name(), queries.iter().filter(|query| query.state == state).count());
+        }
+        self.family("queries_ended_total", "counter", "Queries that have ended.");
+        self.by_state(QueryState::Finished.name(), totals.finished);
+        self.by_state(QueryState::Failed.name(), totals.failed);
+        self.by_state(QueryState::Cancelled.name(), totals.cancelled);
+
+        let ended = totals.finished + totals.failed + totals.cancelled;
+        self.family("query_seconds", "histogram", "From submission to the end.");
+        for (bound, count) in Totals::ELAPSED_BOUNDS_SECONDS.iter().zip(totals.elapsed_within) {
+            self.sample(format_args!("_bucket{{le=\"{bound}\"}}"), count);
+        }
+        self.sample("_bucket{le=\"+Inf\"}", ended);
+        self.sample("_sum", totals.elapsed.as_secs_f64());
+        self.sample("_count", ended);
+    }
+
+    fn work(&mut self, totals: &Totals) {
+        let counters: [(_, _, &dyn Display); _] = [
+            ("queued_seconds_total", "Time that ended queries spent queued.", &totals.queued.as_secs_f64()),
+            ("cpu_seconds_total", "Workers' CPU time for ended queries.", &totals.cpu.as_secs_f64()),
+            ("attempts_total", "Attempts of ended queries.", &totals.attempts),
+            ("committed_tasks_total", "Those attempts that won their task.", &totals.committed_tasks),
+            ("input_bytes_total", "Read from tables and exchanges by ended queries.", &totals.input_bytes),
+            ("spooled_bytes_total", "Written to the spool by ended queries.", &totals.spooled_bytes),
+            ("spilled_bytes_total", "Spilled to workers' disks by ended queries.", &totals.spilled_bytes),
+            ("result_rows_total", "Rows that ended queries returned.", &totals.result_rows),
+        ];
+        for (name, help, value) in counters {
+            self.family(name, "counter", help);
+            self.sample("", value);
+        }
+    }
+
+    fn workers(&mut self, workers: &[WorkerStatus]) {
+        self.family("workers", "gauge", "Connected workers. Only active ones take tasks.");
+        for state in [WorkerState::Active, WorkerState::Silent, WorkerState::CutOff, WorkerState::Draining] {
+            self.by_state(state.name(), workers.iter().filter(|worker| worker.state == state).count());
+        }
+        let mut gauge = |name, help, value: fn(&WorkerStatus) -> u64| {
+            self.family(name, "gauge", help);
+            for worker in workers {
+                let labels =
+                    format!("{{worker=\"{}\",host=\"{}\"}}", worker.id, worker.host.escape_default());
+                self.sample(labels, value(worker));
+            }
+        };
+        gauge("worker_cores", "Cores that a worker keeps busy.", |worker| worker.cores.into());
+        gauge("worker_attempts", "Attempts that a worker is running.", |worker| {
+            worker.running_attempts.into()
+        });
+        gauge("worker_budget_bytes", "The ceiling on a worker's resident memory.", |worker| {
+            worker.budget_bytes
+        });
+        gauge("worker_granted_bytes", "Memory granted to a worker's attempts.", |worker| {
+            worker.granted_bytes
+        });
+        gauge("worker_resident_bytes", "A worker's resident memory.", |worker| worker.resident_bytes);
+    }
+}

@@ -1,0 +1,150 @@
+//! The cluster's state as JSON, for the console. Times are seconds, and a user gets only the
+//! queries that they may see.
+
+use std::time::SystemTime;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use crossdock_coordinator::{AttemptStatus, QueryState, QueryStatus, StageStatus};
+use crossdock_session::{Database, RelationKind, blocking, type_name};
+use serde_json::{Value, json};
+
+use super::{HttpError, LoggedIn};
+
+const LISTED_ENDED_QUERIES: usize = 200;
+const LISTED_SQL_BYTES: usize = 400;
+
+type Answer = Result<Json<Value>, HttpError>;
+
+/// Newest first.
+pub(super) async fn queries(State(database): State<Database>, LoggedIn(user): LoggedIn) -> Answer {
+    let (in_flight, ended): (Vec<_>, Vec<_>) = database.queries(&user).into_iter().rev().partition(|query| {
+        matches!(query.state, QueryState::Planning | QueryState::Queued | QueryState::Running)
+    });
+    let summary = |query| query_json(query, LISTED_SQL_BYTES);
+    let in_flight: Vec<_> = in_flight.iter().map(summary).collect();
+    let ended: Vec<_> = ended.iter().take(LISTED_ENDED_QUERIES).map(summary).collect();
+    Ok(Json(json!({"in_flight": in_flight, "ended": ended})))
+}
+
+pub(super) async fn query(
+    State(database): State<Database>,
+    LoggedIn(user): LoggedIn,
+    Path(id): Path<String>,
+) -> Answer {
+    let id = id.parse()?;
+    let detail = blocking(move || {
+        let detail = database.query(&user, id)?;
+        let mut query = query_json(&detail.status, usize::MAX);
+        query["stages"] = detail.stages.iter().map(stage_json).collect();
+        Ok(Json(query))
+    });
+    Ok(detail.await?)
+}
+
+pub(super) async fn cancel(
+    State(database): State<Database>,
+    LoggedIn(user): LoggedIn,
+    Path(id): Path<String>,
+) -> Answer {
+    Ok(Json(json!({"cancelled": database.cancel(&user, id.parse()?)?})))
+}
+
+pub(super) async fn workers(State(database): State<Database>, _: LoggedIn) -> Answer {
+    let workers = database.coordinator().workers().into_iter().map(|worker| {
+        json!({
+            "id": worker.id.to_string(),
+            "host": worker.host,
+            "state": worker.state.name(),
+            "cores": worker.cores,
+            "attempts": worker.running_attempts,
+            "budget_bytes": worker.budget_bytes,
+            "granted_bytes": worker.granted_bytes,
+            "resident_bytes": worker.resident_bytes,
+            "joined": since_1970(worker.joined),
+        })
+    });
+    Ok(Json(workers.collect()))
+}
+
+pub(super) async fn tables(State(database): State<Database>, LoggedIn(user): LoggedIn) -> Answer {
+    let relations = database.session(user).relations().await?.into_iter().map(|relation| {
+        let mut table = match relation.kind {
+            RelationKind::Table { rows, files, bytes } => {
+                json!({"kind": "table", "rows": rows, "files": files, "bytes": bytes})
+            }
+            RelationKind::View { definition } => json!({"kind": "view", "definition": definition}),
+            RelationKind::System => json!({"kind": "system"}),
+        };
+        let columns = relation.columns.iter();
+        table["columns"] = columns
+            .map(|column| json!({"name": column.name, "type": type_name(&column.data_type)}))
+            .collect();
+        (table["schema"], table["name"]) = (relation.schema.into(), relation.name.into());
+        table
+    });
+    Ok(Json(relations.collect()))
+}
+
+fn query_json(query: &QueryStatus, sql_bytes: usize) -> Value {
+    json!({
+        "id": query.id.to_string(),
+        "user": query.user,
+        "sql": query.sql[..query.sql.floor_char_boundary(sql_bytes)],
+        "state": query.state.name(),
+        "submitted": since_1970(query.submitted),
+        "queued": query.queued.as_secs_f64(),
+        "elapsed": query.elapsed.as_secs_f64(),
+        "cpu": query.usage.cpu.as_secs_f64(),
+        "progress": query.progress,
+        "tasks": query.tasks,
+        "committed_tasks": query.committed_tasks,
+        "attempts": query.attempts,
+        "input_bytes": query.usage.input_bytes,
+        "spooled_bytes": query.spooled_bytes,
+        "spilled_bytes": query.usage.spilled_bytes,
+        "result_rows": query.result_rows,
+        "error": query.error.as_ref().map(|error| {
+            json!({"message": error.message, "sqlstate": error.kind.sqlstate(), "hint": error.hint})
+        }),
+    })
+}
+
+fn stage_json(stage: &StageStatus) -> Value {
+    json!({
+        "number": stage.number,
+        "inputs": stage.inputs,
+        "plan": stage.plan,
+        "tasks": stage.tasks,
+        "committed_tasks": stage.committed_tasks,
+        "started": stage.started.as_secs_f64(),
+        "ended": stage.ended.map(|ended| ended.as_secs_f64()),
+        "cpu": stage.usage.cpu.as_secs_f64(),
+        "input_rows": stage.usage.input_rows,
+        "input_bytes": stage.usage.input_bytes,
+        "output_rows": stage.output_rows,
+        "output_bytes": stage.output_bytes,
+        "spilled_bytes": stage.usage.spilled_bytes,
+        "attempts": stage.attempts.iter().map(attempt_json).collect::<Value>(),
+    })
+}
+
+/// There may be tens of thousands, so each is an array. `api.js` names its places.
+fn attempt_json(attempt: &AttemptStatus) -> Value {
+    json!([
+        attempt.id.task.number,
+        attempt.id.number,
+        attempt.worker.0,
+        attempt.state.name(),
+        attempt.cause.name(),
+        attempt.started.as_millis() as f64 / 1000.0,
+        attempt.ended.map(|ended| ended.as_millis() as f64 / 1000.0),
+        attempt.usage.input_rows,
+        attempt.usage.spilled_bytes,
+        attempt.error.as_ref().map(|error| &error.message),
+    ])
+}
+
+fn since_1970(time: SystemTime) -> f64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs_f64()
+}

@@ -1,0 +1,53 @@
+//! Runs what is typed into the console's editor. Closing the request cancels it.
+
+use axum::Json;
+use axum::extract::State;
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_session::{Database, Outcome, Rows, blocking, type_name};
+use futures::StreamExt;
+use serde_json::{Value, json};
+
+use super::{HttpError, LoggedIn};
+use crate::postgres::texts;
+
+const SHOWN_ROWS: usize = 1000;
+const SHOWN_BYTES: usize = 8 << 20;
+
+/// The statements share one session, and the last one's outcome is the answer.
+pub(super) async fn run(
+    State(database): State<Database>,
+    LoggedIn(user): LoggedIn,
+    text: String,
+) -> Result<Json<Value>, HttpError> {
+    let mut session = database.session(user);
+    let mut answer = json!({"tag": ""});
+    for statement in session.parse(text).await? {
+        answer = match session.execute(&statement, Vec::new()).await? {
+            Outcome::Rows(rows) => first_rows(&database, rows).await?,
+            Outcome::Done(tag) => json!({"tag": tag, "warnings": session.take_warnings()}),
+            Outcome::Deallocate { tag, .. } => json!({ "tag": tag }),
+        };
+    }
+    Ok(Json(answer))
+}
+
+async fn first_rows(database: &Database, mut result: Rows) -> Result<Value> {
+    let (mut rows, mut bytes, mut complete) = (Vec::new(), 0, true);
+    while complete && let Some(batch) = result.next().await.transpose()? {
+        let wanted = batch.slice(0, batch.num_rows().min(SHOWN_ROWS + 1 - rows.len()));
+        for row in blocking(move || texts(&wanted)).await? {
+            bytes += row.iter().flatten().map(String::len).sum::<usize>();
+            complete &= rows.len() < SHOWN_ROWS && bytes <= SHOWN_BYTES;
+            rows.extend(complete.then_some(row));
+        }
+    }
+    if let Some(query) = result.query().filter(|_| !complete) {
+        let reason = format!("stopped after the {} rows that the console shows", rows.len());
+        database.coordinator().cancel(query, ErrorKind::Cancelled.with(reason));
+    }
+    let columns = result.columns().iter().map(|column| {
+        json!({"name": column.name, "type": type_name(&column.data_type), "numeric": column.data_type.is_numeric()})
+    });
+    let query = result.query().map(|id| id.to_string());
+    Ok(json!({"query": query, "columns": columns.collect::<Value>(), "rows": rows, "complete": complete}))
+}

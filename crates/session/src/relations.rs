@@ -1,0 +1,71 @@
+//! Lists every table and view with its columns, for the tools that browse them.
+
+use crossdock_plan::TableRef;
+use crossdock_protocol::Result;
+use futures::StreamExt;
+
+use crate::{Column, Session, Statement, system};
+
+const CONCURRENT_LOOKUPS: usize = 16;
+
+pub struct Relation {
+    pub schema: String,
+    pub name: String,
+    pub kind: RelationKind,
+    /// Empty if it cannot be read, such as a view of a dropped table. That hides no other relation.
+    pub columns: Vec<Column>,
+}
+
+pub enum RelationKind {
+    Table { rows: u64, files: u64, bytes: u64 },
+    View { definition: String },
+    System,
+}
+
+impl Session {
+    /// In order, and with `system` among them.
+    pub fn schemas(&self) -> Vec<String> {
+        let mut schemas = self.database.coordinator().catalog().schemas();
+        schemas.push(system::SCHEMA.into());
+        schemas.sort();
+        schemas
+    }
+
+    /// In order of schema and name.
+    pub async fn relations(&self) -> Result<Vec<Relation>> {
+        let catalog = self.database.coordinator().catalog();
+        let lookups = catalog.tables().into_iter().chain(catalog.views()).map(|name| self.relation(name));
+        let lookups: Vec<_> = lookups.collect();
+        let mut relations: Vec<_> =
+            futures::stream::iter(lookups).buffer_unordered(CONCURRENT_LOOKUPS).collect().await;
+        for (name, empty) in system::layouts()? {
+            let (schema, columns) = (system::SCHEMA.into(), Column::all_of(&empty));
+            relations.push(Relation { schema, name: name.into(), kind: RelationKind::System, columns });
+        }
+        relations.sort_by(|left, right| (&left.schema, &left.name).cmp(&(&right.schema, &right.name)));
+        Ok(relations)
+    }
+
+    async fn relation(&self, name: TableRef) -> Relation {
+        let catalog = self.database.coordinator().catalog();
+        let (kind, columns) = if let Some(definition) = catalog.view(&name) {
+            let columns = self.view_columns(&definition).await.unwrap_or_default();
+            (RelationKind::View { definition }, columns)
+        } else if let Ok(Some(table)) = catalog.pin(&name).await {
+            let columns = table
+                .columns()
+                .iter()
+                .map(|column| Column { name: column.name.clone(), data_type: column.data_type.clone() });
+            let size = table.statistics();
+            (RelationKind::Table { rows: size.rows, files: size.files, bytes: size.bytes }, columns.collect())
+        } else {
+            (RelationKind::Table { rows: 0, files: 0, bytes: 0 }, Vec::new())
+        };
+        Relation { schema: name.schema, name: name.name, kind, columns }
+    }
+
+    async fn view_columns(&self, definition: &str) -> Option<Vec<Column>> {
+        let statement: Statement = self.parse(definition.to_owned()).await.ok()?.pop()?;
+        self.describe(&statement, Vec::new()).await.ok()?.columns
+    }
+}
