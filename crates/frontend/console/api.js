@@ -1,0 +1,37 @@
+// Calls to the coordinator. The token lives in this tab only, and travels in a header, never a cookie.
+
+export const login = () => JSON.parse(sessionStorage.getItem("login"));
+
+export async function signIn(user, password) {
+  const credentials = btoa(String.fromCharCode(...new TextEncoder().encode(`${user}:${password}`)));
+  const answer = await call("login", { method: "POST", headers: { authorization: `Basic ${credentials}` } });
+  sessionStorage.setItem("login", JSON.stringify(answer));
+}
+
+export function signOut() {
+  sessionStorage.clear();
+  location.reload();
+}
+
+/** An error from the server has a `sqlstate`. One without means that the server was not reached. */
+export async function call(path, options = {}) {
+  const headers = { authorization: `Bearer ${login()?.token}` };
+  const response = await fetch(`/api/${path}`, { headers, ...options });
+  if (response.status === 401 && login()) signOut();
+  const answer = await response.json();
+  if (!response.ok) throw Object.assign(new Error(), answer.error);
+  return answer;
+}
+
+export const cancel = id => call(`queries/${encodeURIComponent(id)}/cancel`, { method: "POST" });
+
+export const isInFlight = query => ["planning", "queued", "running"].includes(query.state);
+
+export async function queryDetail(id) {
+  const query = await call(`queries/${encodeURIComponent(id)}`);
+  for (const stage of query.stages) {
+    stage.attempts = stage.attempts.map(([task, number, worker, state, cause, started, ended, rows, spilled, error]) =>
+      ({ stage: stage.number, task, number, worker, state, cause, started, ended, rows, spilled, error }));
+  }
+  return query;
+}

@@ -1,0 +1,80 @@
+// Builds and updates the page. Strings only ever become text nodes, so no data can become markup.
+
+const SVG_TAGS = new Set(["svg", "path", "text"]);
+
+/** `h("td.number", {title}, ...children)`. The attributes may be left out. */
+export function h(selector, ...children) {
+  const [tag, ...classes] = selector.split(".");
+  const element = SVG_TAGS.has(tag)
+    ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
+  const attributes = children[0]?.constructor === Object ? children.shift() : {};
+  for (const [name, value] of Object.entries(attributes)) {
+    if (name === "style") Object.assign(element.style, value);
+    else if (name.startsWith("on")) element[name] = value;
+    else if (name === "class") classes.push(value);
+    else if (value !== false && value != null) element.setAttribute(name, value);
+  }
+  element.classList.add(...classes.filter(Boolean));
+  element.append(...present(children));
+  return element;
+}
+
+const present = children => children.flat(Infinity).filter(child => child !== false && child != null);
+
+/** Makes `parent` hold `children`, changing only what differs: focus, selection and clicks survive a refresh. */
+export function render(parent, ...children) {
+  const wanted = [...h("div", ...children).childNodes];
+  patchChildren(parent, wanted);
+}
+
+function patchChildren(parent, wanted) {
+  const shown = [...parent.childNodes];
+  wanted.forEach((node, index) => index < shown.length ? patch(shown[index], node) : parent.append(node));
+  shown.slice(wanted.length).forEach(node => node.remove());
+}
+
+function patch(shown, wanted) {
+  if (shown.nodeName !== wanted.nodeName) return shown.replaceWith(wanted);
+  if (shown.nodeType === Node.TEXT_NODE) {
+    if (shown.data !== wanted.data) shown.data = wanted.data;
+    return;
+  }
+  for (const name of shown.getAttributeNames()) if (!wanted.hasAttribute(name)) shown.removeAttribute(name);
+  for (const { name, value } of wanted.attributes) {
+    if (name === "style") shown.style.cssText = value;
+    else if (shown.getAttribute(name) !== value) shown.setAttribute(name, value);
+  }
+  for (const handler of ["onclick", "oninput", "onmousemove", "onmouseleave"]) shown[handler] = wanted[handler];
+  patchChildren(shown, [...wanted.childNodes]);
+}
+
+/** Shows lines beside the pointer. With none, hides them. */
+export function tip(event, ...lines) {
+  const box = document.getElementById("tip");
+  render(box, present(lines).map(line => h("div", line)));
+  box.hidden = !box.firstChild;
+  box.style.left = `${Math.min(event.clientX + 14, innerWidth - box.offsetWidth - 12)}px`;
+  box.style.top = `${Math.min(event.clientY + 16, innerHeight - box.offsetHeight - 12)}px`;
+}
+
+export const percent = fraction => `${(100 * Math.min(fraction || 0, 1)).toFixed(1)}%`;
+
+export const state = name => h("span.state", { "data-state": name }, name);
+
+export const meter = fraction => h("span.meter", h("span", { style: { width: percent(fraction) } }));
+
+/** A row of headline numbers, each `[label, value, isAlarming]`. */
+export const figures = (...items) => h("dl.figures", items.map(([label, value, alarming]) =>
+  h("div", { class: alarming && "alarming" }, h("dt", label), h("dd", value))));
+
+export const panel = (title, aside, ...body) => h("section.panel", h("header", h("h2", title), aside), ...body);
+
+export const empty = text => h("p.empty", text);
+
+export const problem = ({ message, sqlstate, hint }) =>
+  h("div.problem", { role: "alert" }, h("strong", message), sqlstate && h("code", sqlstate), hint && h("p", hint));
+
+/** Each column is `[heading, cell of a row, class]`. */
+export const table = (columns, rows) => h("div.scroll", h("table",
+  h("thead", h("tr", columns.map(([heading, , kind]) => h("th", { class: kind }, heading)))),
+  h("tbody", rows.map(row => h("tr", columns.map(([, cell, kind]) => h("td", { class: kind }, cell(row))))))));

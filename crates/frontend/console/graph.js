@@ -1,0 +1,101 @@
+// A query's stages from left to right. Stages are planned as their inputs finish, so the graph grows.
+
+import { isInFlight } from "./api.js";
+import { h, meter, percent } from "./dom.js";
+import { bytes, count, duration } from "./format.js";
+import { stageColour } from "./timeline.js";
+
+const CARD = { width: 232, height: 150 };
+const GAP = { x: 104, y: 16 };
+const SPREAD_BARS = 24;
+
+/** Puts each stage one column before its first reader, and level with the middle of its inputs. */
+function layOut(stages) {
+  const places = new Map(stages.map(stage => [stage.number, { stage, column: 0 }]));
+  const inputsOf = stage => stage.inputs.map(number => places.get(number)).filter(Boolean);
+  for (const { stage } of places.values()) {
+    places.get(stage.number).column = Math.max(-1, ...inputsOf(stage).map(input => input.column)) + 1;
+  }
+  const columns = [];
+  for (const place of [...places.values()].reverse()) {
+    place.readers = [...places.values()].filter(reader => reader.stage.inputs.includes(place.stage.number));
+    if (place.readers.length) place.column = Math.min(...place.readers.map(reader => reader.column)) - 1;
+    (columns[place.column] ??= []).unshift(place);
+  }
+  columns.forEach((column, index) => {
+    for (const place of column) {
+      const heights = inputsOf(place.stage).map(input => input.y);
+      place.wanted = heights.length ? (Math.min(...heights) + Math.max(...heights)) / 2 : Infinity;
+    }
+    let free = 0;
+    for (const place of column.sort((a, b) => a.wanted - b.wanted || 0)) {
+      [place.x, place.y] = [index * (CARD.width + GAP.x), place.wanted === Infinity ? free : Math.max(free, place.wanted)];
+      free = place.y + CARD.height + GAP.y;
+    }
+  });
+  return [...places.values()];
+}
+
+/** Such as "Scan orders, join, partial aggregate": the plan's weighty steps, in the order that rows meet them. */
+function headline(plan) {
+  const steps = plan.split("\n").slice(1).reverse().flatMap(line => {
+    const [, table, step] = line.trim().match(/^(?:Scan \S+?\.([^\s:]+)|(\w+ join|(?:\w+ )?aggregate|Sort|Window|Write|Recursion|Series|Limit|Union))/i) ?? [];
+    return table ? `scan ${table}` : step?.toLowerCase().replace("inner ", "") ?? [];
+  });
+  const text = [...new Set(steps)].join(", ") || "pass rows on";
+  return text[0].toUpperCase() + text.slice(1);
+}
+
+/** The input rows of finished tasks, smallest to largest, and the largest over the median. */
+function skew(stage) {
+  const rows = stage.attempts.filter(attempt => attempt.state === "committed").map(attempt => attempt.rows).sort((a, b) => a - b);
+  const most = rows.at(-1);
+  if (rows.length < 2 || !most) return "–";
+  const bars = Math.min(rows.length, SPREAD_BARS);
+  const heights = Array.from({ length: bars }, (_, bar) => rows[Math.round(bar * (rows.length - 1) / (bars - 1))] / most);
+  const ratio = most / Math.max(rows[(rows.length - 1) >> 1], 1);
+  return h("span.skew", { class: ratio >= 4 && "alarming", title: "Rows read by the largest task, over the median" },
+    h("span.spread", heights.map(height => h("i", { style: { height: percent(height) } }))),
+    `${ratio < 100 ? ratio.toFixed(1) : count(ratio)}×`);
+}
+
+function card({ stage, x, y }, query, chosen, choose) {
+  const live = stage.ended === null && isInFlight(query);
+  const style = { left: `${x}px`, top: `${y}px`, width: `${CARD.width}px`, height: `${CARD.height}px`, color: stageColour(stage.number) };
+  const fact = (label, value, alarming) => h("div", h("dt", label), h("dd", { class: alarming && "alarming" }, value));
+  return h("button.stage", { style, class: live && "live", "aria-pressed": String(chosen === stage.number), onclick: () => choose(stage.number) },
+    h("header", h("b", `Stage ${stage.number}`), h("span", duration(Math.max((stage.ended ?? query.elapsed) - stage.started, 0)))),
+    h("p", { title: headline(stage.plan) }, headline(stage.plan)),
+    meter(stage.ended === null ? stage.committed_tasks / stage.tasks : 1),
+    h("dl",
+      fact("Tasks", `${count(stage.committed_tasks)}/${count(stage.tasks)}`),
+      fact("Rows in", count(stage.input_rows)),
+      fact("CPU", duration(stage.cpu)),
+      fact("Spill", stage.spilled_bytes ? bytes(stage.spilled_bytes) : "none", stage.spilled_bytes > 0),
+      fact("Skew", skew(stage))));
+}
+
+/** What a stage has put out, flowing to its readers, or onward if it has none yet. */
+function outflow(place, mostBytes) {
+  const [x, y] = [place.x + CARD.width, place.y + CARD.height / 2];
+  const width = 1.5 + 7 * Math.sqrt(place.stage.output_bytes / mostBytes);
+  const flow = path => h("path", { d: `M${x} ${y}${path}`, "stroke-width": width, stroke: stageColour(place.stage.number) });
+  const curve = reader => `H${reader.x - GAP.x}C${reader.x - 12} ${y} ${reader.x - 44} ${reader.y + CARD.height / 2} ${reader.x} ${reader.y + CARD.height / 2}`;
+  const above = place.readers.every(reader => reader.y >= place.y);
+  const label = (line, text) => h("text", { x: x + 8, y: y + (above ? -26 : 20) + 14 * line }, text);
+  return [
+    place.readers.length ? place.readers.map(curve).map(flow) : flow("h72"),
+    label(0, `${count(place.stage.output_rows)} rows`),
+    label(1, bytes(place.stage.output_bytes)),
+  ];
+}
+
+export function stageGraph(query, chosen, choose) {
+  const places = layOut(query.stages);
+  const width = Math.max(...places.map(place => place.x)) + CARD.width + 80;
+  const height = Math.max(...places.map(place => place.y)) + CARD.height;
+  const mostBytes = Math.max(1, ...query.stages.map(stage => stage.output_bytes));
+  return h("div.scroll", h("div.graph", { style: { width: `${width}px`, height: `${height}px` } },
+    h("svg", { width, height }, places.map(place => outflow(place, mostBytes))),
+    places.map(place => card(place, query, chosen, choose))));
+}

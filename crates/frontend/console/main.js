@@ -1,0 +1,58 @@
+// Signs in, chooses the page from the address, and keeps it fresh.
+//
+// A page is a function of its element and the rest of the address. It returns an async function
+// that draws it, which in turn returns how many milliseconds to wait before drawing again, if ever.
+
+import { login, signIn, signOut } from "./api.js";
+import { h, problem, render } from "./dom.js";
+import { editorPage } from "./editor.js";
+import { queriesPage } from "./queries.js";
+import { queryPage } from "./query.js";
+import { tablesPage } from "./tables.js";
+import { workersPage } from "./workers.js";
+
+const PAGES = new Map(Object.entries({ workers: workersPage, tables: tablesPage, editor: editorPage }));
+const RETRY_MILLISECONDS = 2000;
+const byId = id => document.getElementById(id);
+
+async function show() {
+  const [, asked, id] = location.hash.split("/");
+  const name = PAGES.has(asked) ? asked : "queries";
+  const root = h("div.page");
+  byId("view").replaceChildren(root);
+  byId("tip").hidden = true;
+  for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#/${name}` ? "page" : null;
+
+  const draw = (PAGES.get(name) ?? (id ? queryPage : queriesPage))(root, id);
+  for (let wait = 0; wait !== undefined;) {
+    await new Promise(resolve => setTimeout(() => requestAnimationFrame(resolve), wait));
+    if (!root.isConnected) return;
+    try {
+      wait = await draw();
+      byId("offline").hidden = true;
+    } catch (error) {
+      if (error.sqlstate) return render(root, problem(error));
+      console.warn(error);
+      byId("offline").hidden = false;
+      wait = RETRY_MILLISECONDS;
+    }
+  }
+}
+
+function start() {
+  byId("sign-in").hidden = Boolean(login());
+  byId("bar").hidden = !login();
+  if (!login()) return byId("sign-in").elements.user.focus();
+  byId("who").textContent = login().user;
+  onhashchange = show;
+  show();
+}
+
+byId("sign-out").onclick = signOut;
+byId("sign-in").onsubmit = event => {
+  event.preventDefault();
+  const { user, password } = event.target.elements;
+  signIn(user.value, password.value).then(start, error => byId("sign-in-error").textContent = error.message);
+  password.value = "";
+};
+start();

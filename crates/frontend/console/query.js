@@ -1,0 +1,84 @@
+// One query: its stages, its attempts over time, and why any task ran more than once.
+
+import { cancel, isInFlight, queryDetail } from "./api.js";
+import { empty, figures, h, meter, panel, problem, render, state, table } from "./dom.js";
+import { bytes, count, duration, moment, plural } from "./format.js";
+import { stageGraph } from "./graph.js";
+import { causeOf, drawTimeline, legend } from "./timeline.js";
+
+const LISTED_RETRIES = 50;
+
+const RETRY_COLUMNS = [
+  ["At", retry => duration(retry.started), "number"],
+  ["Task", retry => `stage ${retry.stage}, task ${retry.task}`],
+  ["Why", retry => [causeOf(retry), retry.previous?.error && h("span.muted", ` · ${retry.previous.error}`)], "wide"],
+  ["From", retry => retry.previous && `w${retry.previous.worker}`],
+  ["To", retry => `w${retry.worker}`],
+  ["Outcome", retry => state(retry.state), "status"],
+];
+
+/** Every attempt, each retry with a link to the `previous` one of its task. */
+function linkedAttempts(query) {
+  const attempts = query.stages.flatMap(stage => stage.attempts).sort((a, b) => a.started - b.started);
+  const latest = new Map();
+  for (const attempt of attempts) {
+    const task = `${attempt.stage}.${attempt.task}`;
+    attempt.previous = latest.get(task);
+    latest.set(task, attempt);
+  }
+  return attempts;
+}
+
+const heading = query => h("header.title",
+  h("h1", query.id), state(query.state),
+  h("span.muted", `${query.user} · ${moment(query.submitted)}`),
+  isInFlight(query) && [meter(query.progress), h("button.danger", { onclick: () => cancel(query.id) }, "Cancel query")]);
+
+const summary = (query, retries) => figures(
+  ["Elapsed", duration(query.elapsed)],
+  ["Queued", duration(query.queued)],
+  ["CPU", duration(query.cpu)],
+  ["Tasks done", `${count(query.committed_tasks)} of ${count(query.tasks)}`],
+  ["Retries", retries.length, retries.length > 0],
+  ["Spooled", bytes(query.spooled_bytes)],
+  ["Spilled", bytes(query.spilled_bytes)],
+  ["Rows returned", count(query.result_rows)]);
+
+export function queryPage(root, id) {
+  let [query, chosenStage] = [null, null];
+
+  function choose(number) {
+    chosenStage = chosenStage === number ? null : number;
+    draw();
+  }
+
+  function draw() {
+    const attempts = linkedAttempts(query);
+    const retries = attempts.filter(attempt => attempt.cause !== "first");
+    const plan = query.stages.find(stage => stage.number === chosenStage)?.plan;
+    const noStages = isInFlight(query) ? "No stage has started yet." : "This statement needed no workers.";
+    const listed = retries.length > LISTED_RETRIES && `the first ${LISTED_RETRIES} of ${retries.length}`;
+    render(root,
+      heading(query),
+      h("div", query.error && problem(query.error)),
+      summary(query, retries),
+      panel("Stages", query.stages.length > 0 && h("span.muted", "Choose a stage to see its plan"),
+        query.stages.length ? stageGraph(query, chosenStage, choose) : empty(noStages),
+        plan && h("pre.plan", plan)),
+      h("div", attempts.length > 0 &&
+        panel(`${plural(attempts.length, "attempt")} by worker`, legend(query), h("div.timeline", h("canvas")))),
+      h("div", retries.length > 0 &&
+        panel("Retries", h("span.muted", listed), table(RETRY_COLUMNS, retries.slice(0, LISTED_RETRIES)))),
+      panel("SQL", null, h("pre", query.sql)));
+    const canvas = root.querySelector("canvas");
+    if (canvas) drawTimeline(canvas, attempts, query.elapsed);
+  }
+
+  onresize = () => root.isConnected && query && draw();
+  return async () => {
+    query = await queryDetail(id);
+    draw();
+    const stopping = query.stages.some(stage => stage.attempts.some(attempt => attempt.state === "running"));
+    if (isInFlight(query) || stopping) return query.attempts > 2000 ? 1500 : 400;
+  };
+}

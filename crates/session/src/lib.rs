@@ -25,7 +25,7 @@ pub use rows::{Column, Rows};
 pub use session::{Outcome, Session};
 pub use statement::Statement;
 pub use transaction::TransactionState;
-pub use types::{PostgresType, ScalarType, type_name};
+pub use types::{PostgresType, ScalarType};
 pub use users::{Role, User, Users, wrong_password};
 pub use verifier::Verifier;
 

@@ -27,69 +27,50 @@ pub enum ScalarType {
 }
 
 /// A type as PostgreSQL's own catalog has it.
-pub(crate) struct Definition {
-    pub scalar: ScalarType,
-    pub oid: u32,
-    pub array_oid: u32,
-    /// -1 if it varies.
-    pub size: i16,
-    pub name: &'static str,
-    /// As the standard spells it.
-    pub sql_name: &'static str,
-}
-
-const fn define(
+struct Definition {
     scalar: ScalarType,
     oid: u32,
     array_oid: u32,
+    /// -1 if it varies.
     size: i16,
-    name: &'static str,
-    sql_name: &'static str,
-) -> Definition {
-    Definition { scalar, oid, array_oid, size, name, sql_name }
+}
+
+const fn define(scalar: ScalarType, oid: u32, array_oid: u32, size: i16) -> Definition {
+    Definition { scalar, oid, array_oid, size }
 }
 
 /// First the types that we send, in the order of [`ScalarType`]. Then those that we only accept.
-pub(crate) const DEFINITIONS: &[Definition] = &[
-    define(ScalarType::Boolean, 16, 1000, 1, "bool", "boolean"),
-    define(ScalarType::Int2, 21, 1005, 2, "int2", "smallint"),
-    define(ScalarType::Int4, 23, 1007, 4, "int4", "integer"),
-    define(ScalarType::Int8, 20, 1016, 8, "int8", "bigint"),
-    define(ScalarType::Float4, 700, 1021, 4, "float4", "real"),
-    define(ScalarType::Float8, 701, 1022, 8, "float8", "double precision"),
-    define(ScalarType::Numeric, 1700, 1231, -1, "numeric", "numeric"),
-    define(ScalarType::Text, 25, 1009, -1, "text", "text"),
-    define(ScalarType::Bytes, 17, 1001, -1, "bytea", "bytea"),
-    define(ScalarType::Date, 1082, 1182, 4, "date", "date"),
-    define(ScalarType::Time, 1083, 1183, 8, "time", "time without time zone"),
-    define(ScalarType::Timestamp, 1114, 1115, 8, "timestamp", "timestamp without time zone"),
-    define(ScalarType::TimestampTz, 1184, 1185, 8, "timestamptz", "timestamp with time zone"),
-    define(ScalarType::Interval, 1186, 1187, 16, "interval", "interval"),
-    define(ScalarType::Int8, 26, 1028, 4, "oid", "oid"),
-    define(ScalarType::Text, 19, 1003, 64, "name", "name"),
-    define(ScalarType::Text, 1042, 1014, -1, "bpchar", "character"),
-    define(ScalarType::Text, 1043, 1015, -1, "varchar", "character varying"),
-    define(ScalarType::Text, 2950, 2951, 16, "uuid", "uuid"),
+const DEFINITIONS: &[Definition] = &[
+    define(ScalarType::Boolean, 16, 1000, 1),
+    define(ScalarType::Int2, 21, 1005, 2),
+    define(ScalarType::Int4, 23, 1007, 4),
+    define(ScalarType::Int8, 20, 1016, 8),
+    define(ScalarType::Float4, 700, 1021, 4),
+    define(ScalarType::Float8, 701, 1022, 8),
+    define(ScalarType::Numeric, 1700, 1231, -1),
+    define(ScalarType::Text, 25, 1009, -1),
+    define(ScalarType::Bytes, 17, 1001, -1),
+    define(ScalarType::Date, 1082, 1182, 4),
+    define(ScalarType::Time, 1083, 1183, 8),
+    define(ScalarType::Timestamp, 1114, 1115, 8),
+    define(ScalarType::TimestampTz, 1184, 1185, 8),
+    define(ScalarType::Interval, 1186, 1187, 16),
+    define(ScalarType::Int8, 26, 1028, 4),
+    define(ScalarType::Text, 19, 1003, 64),
+    define(ScalarType::Text, 1042, 1014, -1),
+    define(ScalarType::Text, 1043, 1015, -1),
+    define(ScalarType::Text, 2950, 2951, 16),
 ];
-
-/// Such as `numeric(12,2)` or `text[]`.
-pub fn type_name(data_type: &DataType) -> String {
-    let postgres_type = PostgresType::of(data_type);
-    let name = postgres_type.definition().sql_name;
-    match data_type {
-        DataType::Decimal128(precision, scale) => format!("{name}({precision},{scale})"),
-        _ if postgres_type.is_array => format!("{name}[]"),
-        _ => name.to_owned(),
-    }
-}
 
 impl PostgresType {
     pub const TEXT: Self = Self { scalar: ScalarType::Text, is_array: false };
 
-    /// What PostgreSQL has no match for, such as a struct or a list inside a list, is text.
+    /// What PostgreSQL has no match for, such as a struct or a list of lists, is text.
     pub fn of(data_type: &DataType) -> Self {
         match data_type {
-            DataType::List(element) => Self { scalar: ScalarType::of(element.data_type()), is_array: true },
+            DataType::List(element) if !element.data_type().is_nested() => {
+                Self { scalar: ScalarType::of(element.data_type()), is_array: true }
+            }
             _ => Self { scalar: ScalarType::of(data_type), is_array: false },
         }
     }

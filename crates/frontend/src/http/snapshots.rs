@@ -6,7 +6,8 @@ use std::time::SystemTime;
 use axum::Json;
 use axum::extract::{Path, State};
 use crossdock_coordinator::{AttemptStatus, QueryState, QueryStatus, StageStatus};
-use crossdock_session::{Database, RelationKind, blocking, type_name};
+use crossdock_plan::type_name;
+use crossdock_session::{Database, RelationKind, blocking};
 use serde_json::{Value, json};
 
 use super::{HttpError, LoggedIn};

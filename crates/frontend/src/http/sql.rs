@@ -1,14 +1,17 @@
 //! Runs what is typed into the console's editor. Closing the request cancels it.
 
+use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::datatypes::DataType;
 use axum::Json;
 use axum::extract::State;
+use crossdock_expression::cast;
+use crossdock_plan::type_name;
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_session::{Database, Outcome, Rows, blocking, type_name};
+use crossdock_session::{Database, Outcome, Rows, blocking};
 use futures::StreamExt;
 use serde_json::{Value, json};
 
 use super::{HttpError, LoggedIn};
-use crate::postgres::texts;
 
 const SHOWN_ROWS: usize = 1000;
 const SHOWN_BYTES: usize = 8 << 20;
@@ -50,4 +53,14 @@ async fn first_rows(database: &Database, mut result: Rows) -> Result<Value> {
     });
     let query = result.query().map(|id| id.to_string());
     Ok(json!({"query": query, "columns": columns.collect::<Value>(), "rows": rows, "complete": complete}))
+}
+
+fn texts(batch: &RecordBatch) -> Result<Vec<Vec<Option<String>>>> {
+    let columns =
+        batch.columns().iter().map(|column| Ok(cast(column, &DataType::Utf8View)?.as_string_view().clone()));
+    let columns = columns.collect::<Result<Vec<_>>>()?;
+    let row = |row| {
+        columns.iter().map(|column| column.is_valid(row).then(|| column.value(row).to_owned())).collect()
+    };
+    Ok((0..batch.num_rows()).map(row).collect())
 }

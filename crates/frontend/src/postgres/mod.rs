@@ -26,7 +26,6 @@ use tokio::task::JoinSet;
 use self::cancel::CancelKeys;
 use self::connection::Connection;
 use self::login::Greeting;
-pub(crate) use self::rows::texts;
 use crate::sockets::{LOGIN_TIMEOUT, Tls, accept};
 
 const MAX_SESSIONS: usize = 4096;

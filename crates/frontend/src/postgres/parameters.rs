@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, ListArray, StringViewArray, new_empty_array};
+use arrow::array::{ArrayRef, AsArray, ListArray, StringViewArray, new_empty_array};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::kernels::cast_utils::parse_decimal;
 use arrow::datatypes::{DataType, Decimal128Type, Field, IntervalMonthDayNano};
@@ -23,13 +23,7 @@ pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format) -> Result<ScalarVa
     let Some(bytes) = bytes else { return Ok(ScalarValue::try_new_null(&postgres_type.data_type())?) };
     let element = PostgresType { is_array: false, ..postgres_type };
     match (format, postgres_type.is_array) {
-        (Format::Text, false) => from_text(utf8(bytes)?, element),
-        (Format::Text, true) => {
-            let texts = array_elements(utf8(bytes)?).ok_or_else(|| invalid("array"))?;
-            let values =
-                texts.iter().map(|text| decode(text.as_deref().map(str::as_bytes), element.oid(), format));
-            list(values.collect::<Result<_>>()?, element)
-        }
+        (Format::Text, _) => from_text(utf8(bytes)?, postgres_type),
         (Format::Binary, false) if oid == UUID_OID => {
             let uuid = uuid::Uuid::from_slice(bytes).map_err(|_| invalid("uuid"))?;
             Ok(ScalarValue::Utf8View(Some(uuid.to_string())))
@@ -49,25 +43,21 @@ pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format) -> Result<ScalarVa
 }
 
 fn from_text(text: &str, postgres_type: PostgresType) -> Result<ScalarValue> {
-    let text = match postgres_type.scalar {
-        ScalarType::Text => return Ok(ScalarValue::Utf8View(Some(text.to_owned()))),
-        ScalarType::Numeric => return numeric(text.trim()),
-        ScalarType::Bytes => {
-            let bytes = text.strip_prefix("\\x").map_or(Ok(text.into()), hex::decode);
-            return Ok(ScalarValue::BinaryView(Some(bytes.map_err(|_| invalid("bytea"))?)));
+    let parse =
+        |text: &str, data_type| cast(&(Arc::new(StringViewArray::from(vec![text])) as ArrayRef), &data_type);
+    let text = match (postgres_type.scalar, postgres_type.is_array) {
+        (ScalarType::Numeric, false) => return numeric(text.trim()),
+        (ScalarType::Numeric, true) => {
+            let texts = parse(text, DataType::new_list(DataType::Utf8View, true))?;
+            let texts = texts.as_list::<i32>().values().as_string_view().iter();
+            let values = texts.map(|text| text.map_or(Ok(ScalarValue::Null), numeric));
+            return list(values.collect::<Result<_>>()?, PostgresType { is_array: false, ..postgres_type });
         }
-        // JDBC adds its time zone to everything, and PostgreSQL ignores it where the type has none.
-        ScalarType::Date => text.split_ascii_whitespace().next().unwrap_or_default(),
-        ScalarType::Time | ScalarType::Timestamp => without_offset(text.trim()),
-        _ => text.trim(),
+        // JDBC adds its time zone even to a date.
+        (ScalarType::Date, false) => text.trim().split(' ').next().unwrap_or_default(),
+        _ => text,
     };
-    let array: ArrayRef = Arc::new(StringViewArray::from(vec![text]));
-    Ok(ScalarValue::try_from_array(&cast(&array, &postgres_type.data_type())?, 0)?)
-}
-
-fn without_offset(text: &str) -> &str {
-    let clock = text.find(':').unwrap_or(text.len());
-    text[clock..].find(['+', '-']).map_or(text, |sign| text[..clock + sign].trim_end())
+    Ok(ScalarValue::try_from_array(&parse(text, postgres_type.data_type())?, 0)?)
 }
 
 /// Keeps every digit that was written, or fails: a rounded parameter would match the wrong rows.
@@ -142,31 +132,6 @@ fn numeric_text(mut bytes: &[u8]) -> Option<String> {
         text.truncate(end);
     }
     Some(text)
-}
-
-/// The elements of `{a,"b c",NULL}`. `None` unless it is an array of one dimension.
-fn array_elements(text: &str) -> Option<Vec<Option<String>>> {
-    let inside = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
-    let (mut elements, mut characters) = (Vec::new(), inside.chars());
-    let (mut element, mut in_quotes, mut was_quoted) = (String::new(), false, false);
-    while !inside.is_empty() {
-        match (characters.next(), in_quotes) {
-            (Some('\\'), _) => element.push(characters.next()?),
-            (Some('"'), _) => (in_quotes, was_quoted) = (!in_quotes, true),
-            (None, true) | (Some('{' | '}'), false) => return None,
-            (Some(' '), false) if element.is_empty() || was_quoted => {}
-            (end @ (Some(',') | None), false) => {
-                let text = if was_quoted { &element } else { element.trim_end() };
-                elements.push((was_quoted || !text.eq_ignore_ascii_case("null")).then(|| text.to_owned()));
-                if end.is_none() {
-                    break;
-                }
-                (element, was_quoted) = (String::new(), false);
-            }
-            (Some(character), _) => element.push(character),
-        }
-    }
-    Some(elements)
 }
 
 /// The type of an array's elements, and their bytes. `None` unless it has one dimension or is empty.

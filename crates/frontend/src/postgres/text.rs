@@ -1,9 +1,5 @@
-//! Values as PostgreSQL prints them, with ISO dates, UTC and the shortest floats that read back exactly.
-
-use std::fmt::{Display, LowerExp};
-use std::io::Write;
-
-use arrow::datatypes::IntervalMonthDayNano;
+//! The types that large results are mostly made of, printed straight into the output as PostgreSQL
+//! prints them. Any other type is cast to text first.
 
 const MICROSECONDS_A_DAY: i64 = 86_400_000_000;
 
@@ -30,27 +26,6 @@ pub fn numeric(value: i128, scale: usize, out: &mut Vec<u8>) {
     }
 }
 
-/// A value with more than `plain_digits` before the point gets an exponent.
-pub fn float<F: Copy + Display + LowerExp + Into<f64>>(value: F, plain_digits: u32, out: &mut Vec<u8>) {
-    let wide: f64 = value.into();
-    // Writing to a vector cannot fail.
-    let _ = if wide.is_infinite() {
-        out.write_all(if wide < 0.0 { b"-Infinity" } else { b"Infinity" })
-    } else if wide.is_nan() || wide == 0.0 || (1e-4..10_u64.pow(plain_digits) as f64).contains(&wide.abs()) {
-        write!(out, "{value}")
-    } else {
-        let text = format!("{value:e}");
-        let (mantissa, exponent) = text.split_once('e').unwrap_or((&text, "0"));
-        let (sign, exponent) = exponent.strip_prefix('-').map_or(('+', exponent), |digits| ('-', digits));
-        write!(out, "{mantissa}e{sign}{exponent:0>2}")
-    };
-}
-
-pub fn bytes(value: &[u8], out: &mut Vec<u8>) {
-    out.extend_from_slice(b"\\x");
-    out.extend_from_slice(hex::encode(value).as_bytes());
-}
-
 pub fn date(days: i32, out: &mut Vec<u8>) {
     let era = calendar_date(days.into(), out);
     out.extend_from_slice(era);
@@ -66,66 +41,15 @@ pub fn timestamp(microseconds: i64, zoned: bool, out: &mut Vec<u8>) {
     out.extend_from_slice(era);
 }
 
-/// The hours may pass 24, as in an interval.
-pub fn time(microseconds: u64, out: &mut Vec<u8>) {
+fn time(microseconds: u64, out: &mut Vec<u8>) {
     let (seconds, fraction) = (microseconds / 1_000_000, microseconds % 1_000_000);
     let hours = seconds / 3600;
-    if hours >= 100 {
-        integer((hours / 100) as i64, out);
-    }
     let ([h1, h2], [m1, m2], [s1, s2]) = (pair(hours), pair(seconds / 60 % 60), pair(seconds % 60));
     out.extend_from_slice(&[h1, h2, b':', m1, m2, b':', s1, s2]);
     if fraction != 0 {
         let ([a, b], [c, d], [e, f]) = (pair(fraction / 10_000), pair(fraction / 100), pair(fraction));
         out.extend_from_slice(&[b'.', a, b, c, d, e, f]);
         while out.pop_if(|digit| *digit == b'0').is_some() {}
-    }
-}
-
-pub fn interval(value: IntervalMonthDayNano, out: &mut Vec<u8>) {
-    let start = out.len();
-    // After a negative part, a positive one carries its sign.
-    let mut after_negative = false;
-    let mut begin_part = |amount: i64, out: &mut Vec<u8>| {
-        if out.len() > start {
-            out.push(b' ');
-        }
-        if amount < 0 || after_negative {
-            out.push(if amount < 0 { b'-' } else { b'+' });
-        }
-        after_negative = amount < 0;
-    };
-    for (amount, unit) in [(value.months / 12, " year"), (value.months % 12, " mon"), (value.days, " day")] {
-        if amount != 0 {
-            begin_part(amount.into(), out);
-            integer(amount.unsigned_abs().into(), out);
-            out.extend_from_slice(unit.as_bytes());
-            out.extend_from_slice(if amount == 1 { b"" } else { b"s" });
-        }
-    }
-    let microseconds = value.nanoseconds / 1000;
-    if microseconds != 0 || out.len() == start {
-        begin_part(microseconds, out);
-        time(microseconds.unsigned_abs(), out);
-    }
-}
-
-/// Quotes what `write` writes, if it would otherwise be misread inside an array.
-pub fn array_element(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
-    let start = out.len();
-    write(out);
-    let element = &out[start..];
-    let special = |byte: &u8| b"{},\"\\\x0b".contains(byte) || byte.is_ascii_whitespace();
-    if element.is_empty() || element.eq_ignore_ascii_case(b"null") || element.iter().any(special) {
-        let element = out.split_off(start);
-        out.push(b'"');
-        for byte in element {
-            if matches!(byte, b'"' | b'\\') {
-                out.push(b'\\');
-            }
-            out.push(byte);
-        }
-        out.push(b'"');
     }
 }
 
