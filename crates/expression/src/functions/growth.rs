@@ -68,9 +68,14 @@ pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> 
         ("concat_ws", [separator, rest @ ..]) => {
             all_arguments() + total(&|row| length(separator, row) * rest.len() as i128)
         }
-        ("string_to_array", [text, ..]) => total(&|row| length(text, row) * (1 + ELEMENT_BYTES)),
+        ("format", [template, ..]) => total(&|row| {
+            let specifiers = string(template, row).matches('%').count() as i128;
+            let longest = arguments.iter().map(|argument| length(argument, row)).max().unwrap_or(0);
+            length(template, row) + specifiers * (2 * longest).max(128)
+        }),
+        ("string_to_array" | "regexp_split_to_array", [text, ..]) => total(&|row| length(text, row) * (1 + ELEMENT_BYTES)),
         ("encode" | "translate" | "quote_literal" | "quote_ident", _) => all_arguments() * 2,
-        ("concat" | "format" | "overlay" | "make_array" | "struct" | "named_struct", _) => all_arguments(),
+        ("concat" | "to_char" | "overlay" | "make_array" | "struct" | "named_struct", _) => all_arguments(),
         _ if function.starts_with("array_") || function.starts_with("arrays_") => all_arguments(),
         _ => 0,
     };

@@ -1,14 +1,24 @@
 //! Every function that a plan may name. The binder and the workers share this one registry.
 
 mod aggregates;
+mod builtin;
+mod calendar;
 mod call;
+mod date_format;
+mod fields;
 mod growth;
+mod math;
+mod number_format;
+mod strings;
 
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 pub(crate) use call::Call;
 use datafusion_expr::{AggregateUDF, ScalarUDF, WindowUDF};
+
+/// These work only inside DataFusion's own optimiser or scans.
+const UNWANTED: [&str; 10] = ["arrow_cast", "arrow_try_cast", "cast_to_type", "try_cast_to_type", "nvl2", "input_file_name", "file_row_index", "arrow_field", "arrow_metadata", "with_metadata"];
 
 /// Functions by their names and their aliases, in lower case.
 #[derive(Default)]
@@ -22,7 +32,9 @@ pub fn functions() -> &'static Functions {
     static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| {
         let mut all = Functions::default();
         let library = datafusion_functions::all_default_functions().into_iter();
-        for function in library.chain(datafusion_functions_nested::all_default_nested_functions()) {
+        let library = library.chain(datafusion_functions_nested::all_default_nested_functions());
+let ours = [calendar::all(), date_format::all(), fields::all(), math::all(), strings::all()];
+for function in library.filter(|function| !UNWANTED.contains(&function.name())).chain(ours.into_iter().flatten().map(Arc::new)) {
             register(&mut all.scalar, function.name(), function.aliases(), &function);
         }
         let library = datafusion_functions_aggregate::all_default_aggregate_functions().into_iter();

@@ -1,0 +1,226 @@
+//! The fields of dates, times and intervals: `extract`, `date_part` and `date_trunc`.
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::{
+    DataType, Date32Type, Decimal128Type, IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType,
+    TimestampMicrosecondType,
+};
+use chrono::{Datelike, NaiveDate};
+use crossdock_plan::type_name;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use datafusion_common::ScalarValue;
+use datafusion_expr::ScalarUDF;
+
+use super::builtin::Parameter::{Date, Interval, Text, Time, Timestamp};
+use super::builtin::{Arguments, Compiled, Returns, builtin, overload};
+use super::calendar::{date_of, midnight, overflow};
+use crate::cast::cast;
+use crate::kernels::temporal::DAY_MICROSECONDS;
+
+const SECOND: i64 = 1_000_000;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Field {
+    /// A length of this many years.
+    Years(i32),
+    /// A length of this many microseconds, no more than an hour.
+    Clock(i64),
+    Quarter,
+    Month,
+    Week,
+    Day,
+    Epoch,
+    IsoYear,
+    DayOfWeek,
+    IsoDayOfWeek,
+    DayOfYear,
+    Zone,
+}
+
+pub(super) fn all() -> Vec<ScalarUDF> {
+    const SOURCES: [&[super::builtin::Parameter]; 4] = [&[Text, Timestamp], &[Text, Time], &[Text, Interval], &[Text, Date]];
+    let [timestamp, time, interval, date] = SOURCES;
+    vec![
+        builtin("extract", [date, timestamp, time, interval].map(|source| overload(source, Returns::Computed(exact_type), extract))),
+        builtin("date_part datepart", [timestamp, time, interval].map(|source| overload(source, Returns::Always(DataType::Float64), extract))),
+        builtin("date_trunc datetrunc", [
+            overload(timestamp, Returns::SameAs(1), truncate_timestamps),
+            overload(interval, Returns::SameAs(1), truncate_intervals),
+        ]),
+    ]
+}
+
+impl Field {
+    fn parse(name: &str) -> Result<Self> {
+        let lower = name.to_ascii_lowercase();
+        Ok(match lower.strip_suffix('s').filter(|singular| singular.len() > 1).unwrap_or(&lower) {
+            "millennium" | "millennia" => Self::Years(1000),
+            "century" | "centurie" => Self::Years(100),
+            "decade" => Self::Years(10),
+            "year" | "yr" | "y" => Self::Years(1),
+            "quarter" | "qtr" => Self::Quarter,
+            "month" | "mon" => Self::Month,
+            "week" | "w" => Self::Week,
+            "day" | "d" => Self::Day,
+            "hour" | "hr" | "h" => Self::Clock(3600 * SECOND),
+            "minute" | "min" | "m" => Self::Clock(60 * SECOND),
+            "second" | "sec" | "s" => Self::Clock(SECOND),
+            "millisecond" | "msec" | "ms" => Self::Clock(1000),
+            "microsecond" | "usec" | "us" => Self::Clock(1),
+            "epoch" => Self::Epoch,
+            "isoyear" => Self::IsoYear,
+            "dow" => Self::DayOfWeek,
+            "isodow" => Self::IsoDayOfWeek,
+            "doy" => Self::DayOfYear,
+            "timezone" | "timezone_hour" | "timezone_minute" => Self::Zone,
+            _ => return Err(ErrorKind::InvalidArgument.with(format!("unit \"{name}\" not recognized"))),
+        })
+    }
+
+    /// The digits after the point in this field's values.
+    fn scale(self, source: &DataType) -> i8 {
+        match self {
+            Self::Epoch if *source == DataType::Date32 => 0,
+            Self::Epoch | Self::Clock(SECOND) => 6,
+            Self::Clock(1000) => 3,
+            _ => 0,
+        }
+    }
+
+    fn of_time(self, microseconds: i64) -> Option<i64> {
+        match self {
+            Self::Clock(..=SECOND) => Some(microseconds % (60 * SECOND)),
+            Self::Clock(unit) if unit == 60 * SECOND => Some(microseconds / unit % 60),
+            Self::Clock(unit) => Some(microseconds / unit),
+            Self::Epoch => Some(microseconds),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    fn of_timestamp(self, timestamp: i64) -> Result<Option<i64>> {
+        let date = date_of(timestamp)?;
+        // There is no year zero: the one before 1 is -1.
+        let common_era = |year: i32| if year > 0 { year } else { year - 1 };
+        Ok(Some(match self {
+            Self::Epoch => timestamp,
+            Self::Clock(_) => return Ok(self.of_time(timestamp.rem_euclid(DAY_MICROSECONDS))),
+            Self::Years(1) => common_era(date.year()).into(),
+            Self::Years(10) => date.year().div_euclid(10).into(),
+            Self::Years(years) => common_era((date.year() - 1).div_euclid(years) + 1).into(),
+            Self::Quarter => date.quarter().into(),
+            Self::Month => date.month().into(),
+            Self::Week => date.iso_week().week().into(),
+            Self::Day => date.day().into(),
+            Self::IsoYear => common_era(date.iso_week().year()).into(),
+            Self::DayOfWeek => date.weekday().num_days_from_sunday().into(),
+            Self::IsoDayOfWeek => date.weekday().number_from_monday().into(),
+            Self::DayOfYear => date.ordinal().into(),
+            Self::Zone => 0,
+        }))
+    }
+
+    fn of_interval(self, interval: IntervalMonthDayNano) -> Option<i128> {
+        let (months, microseconds) = (i128::from(interval.months), interval.nanoseconds / 1000);
+        match self {
+            Self::Years(years) => Some(months / 12 / i128::from(years)),
+            Self::Quarter => Some(months % 12 / 3 + 1),
+            Self::Month => Some(months % 12),
+            Self::Day => Some(interval.days.into()),
+            Self::Epoch => {
+                let quarter_days = months / 12 * 1461 + (months % 12 * 30 + i128::from(interval.days)) * 4;
+                Some(quarter_days * i128::from(DAY_MICROSECONDS / 4) + i128::from(microseconds))
+            }
+            _ => self.of_time(microseconds).map(i128::from),
+        }
+    }
+}
+
+fn unsupported(name: &str, source: &DataType) -> Error {
+    ErrorKind::Unsupported.with(format!("unit \"{name}\" not supported for type {}", type_name(source)))
+}
+
+fn exact_type(types: &[DataType], constants: &[Option<&ScalarValue>]) -> DataType {
+    let field = constants[0].and_then(|name| Field::parse(name.try_as_str()??).ok());
+    match field {
+        Some(Field::Epoch) | None => DataType::Decimal128(24, field.map_or(6, |field| field.scale(&types[1]))),
+        Some(field) => DataType::Decimal128(10, field.scale(&types[1])),
+    }
+}
+
+fn extract(arguments: &Arguments) -> Result<ArrayRef> {
+    match arguments.values[1].data_type() {
+        DataType::Date32 => {
+            let date = arguments.read::<Date32Type>(1);
+            extract_with(arguments, |field, row| match field {
+                Field::Epoch => Ok(Some(i128::from(date(row)) * 86_400)),
+                Field::Clock(_) | Field::Zone => Ok(None),
+                _ => Ok(field.of_timestamp(i64::from(date(row)).saturating_mul(DAY_MICROSECONDS))?.map(i128::from)),
+            })
+        }
+        DataType::Time64(_) => {
+            let time = arguments.read::<Time64MicrosecondType>(1);
+            extract_with(arguments, |field, row| Ok(field.of_time(time(row)).map(i128::from)))
+        }
+        DataType::Interval(_) => {
+            let interval = arguments.read::<IntervalMonthDayNanoType>(1);
+            extract_with(arguments, |field, row| Ok(field.of_interval(interval(row))))
+        }
+        _ => {
+            let timestamp = arguments.read::<TimestampMicrosecondType>(1);
+            extract_with(arguments, |field, row| Ok(field.of_timestamp(timestamp(row))?.map(i128::from)))
+        }
+    }
+}
+
+/// `read` gives a field in units of its own scale, or `None` if the source has no such field.
+fn extract_with(arguments: &Arguments, read: impl Fn(Field, usize) -> Result<Option<i128>>) -> Result<ArrayRef> {
+    let (name, source, mut fields) = (arguments.text(0), arguments.values[1].data_type(), Compiled::new());
+    let constant = arguments.values[0].constant.then(|| Field::parse(name(0)).ok()).flatten();
+    let scale = constant.map_or(6, |field| field.scale(source));
+    let result = DataType::Decimal128(if constant.is_some_and(|field| field != Field::Epoch) { 10 } else { 24 }, scale);
+    let exact = Arguments { values: Vec::new(), rows: arguments.rows, nulls: arguments.nulls.clone(), result };
+    let values = exact.map::<Decimal128Type>(|row| {
+        let field = match constant {
+            Some(field) => field,
+            None => *fields.get(name(row), Field::parse)?,
+        };
+        let value = read(field, row)?.ok_or_else(|| unsupported(name(row), source))?;
+        Ok(if constant.is_some() { value } else { value * 10i128.pow((scale - field.scale(source)) as u32) })
+    })?;
+    cast(&values, &arguments.result)
+}
+
+fn truncate_timestamps(arguments: &Arguments) -> Result<ArrayRef> {
+    let (name, value, mut fields) = (arguments.text(0), arguments.read::<TimestampMicrosecondType>(1), Compiled::new());
+    let first_of = |year, month| NaiveDate::from_ymd_opt(year, month, 1).map(midnight).ok_or_else(overflow);
+    arguments.map::<TimestampMicrosecondType>(|row| {
+        let (timestamp, date) = (value(row), date_of(value(row))?);
+        match *fields.get(name(row), Field::parse)? {
+            Field::Clock(unit) => Ok(timestamp - timestamp.rem_euclid(unit)),
+            Field::Day => Ok(midnight(date)),
+            Field::Week => Ok(midnight(date) - i64::from(date.weekday().num_days_from_monday()) * DAY_MICROSECONDS),
+            Field::Month => first_of(date.year(), date.month()),
+            Field::Quarter => first_of(date.year(), date.quarter() * 3 - 2),
+            Field::Years(years @ ..=10) => first_of(date.year().div_euclid(years) * years, 1),
+            Field::Years(years) => first_of((date.year() - 1).div_euclid(years) * years + 1, 1),
+            _ => Err(unsupported(name(row), &arguments.result)),
+        }
+    })
+}
+
+fn truncate_intervals(arguments: &Arguments) -> Result<ArrayRef> {
+    let (name, value, mut fields) = (arguments.text(0), arguments.read::<IntervalMonthDayNanoType>(1), Compiled::new());
+    arguments.map::<IntervalMonthDayNanoType>(|row| {
+        let interval = value(row);
+        let whole_months = |unit: i32| IntervalMonthDayNano::new(interval.months / unit * unit, 0, 0);
+        Ok(match *fields.get(name(row), Field::parse)? {
+            Field::Clock(unit) => IntervalMonthDayNano { nanoseconds: interval.nanoseconds - interval.nanoseconds % (unit * 1000), ..interval },
+            Field::Day => IntervalMonthDayNano { nanoseconds: 0, ..interval },
+            Field::Month => whole_months(1),
+            Field::Quarter => whole_months(3),
+            Field::Years(years) => whole_months(12 * years),
+            _ => return Err(unsupported(name(row), &arguments.result)),
+        })
+    })
+}

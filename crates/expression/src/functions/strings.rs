@@ -1,0 +1,221 @@
+//! String functions. Positions and lengths count characters.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, ListBuilder, StringViewArray, StringViewBuilder};
+use arrow::datatypes::{DataType, Int32Type, Int64Type};
+use crossdock_protocol::{ErrorKind, Result};
+use datafusion_expr::ScalarUDF;
+use regex::{Regex, RegexBuilder};
+
+use super::builtin::Parameter::{Integer, Rest, Text};
+use super::builtin::{Arguments, Compiled, Returns, builtin, overload};
+use crate::cast::cast;
+
+const TEXT: Returns = Returns::Always(DataType::Utf8View);
+const COUNT: Returns = Returns::Always(DataType::Int32);
+
+/// The commonest of the words that cannot name a column unless they are quoted.
+const RESERVED: &str = "all and any as asc case check column create default desc distinct else end false for from \
+    group having in into is join like limit not null offset on or order select table then to true union user using when where with";
+
+pub(super) fn all() -> Vec<ScalarUDF> {
+    let list = Returns::Always(DataType::new_list(DataType::Utf8View, true));
+    vec![
+        builtin("substring substr", [
+            overload(&[Text, Integer, Integer], TEXT, substring).optional(1),
+            overload(&[Text, Text], TEXT, |arguments| first_match(arguments, true)),
+        ]),
+        builtin("regexp_substr", [overload(&[Text, Text], TEXT, |arguments| first_match(arguments, false))]),
+        builtin("regexp_replace", [overload(&[Text, Text, Text, Text], TEXT, regexp_replace).optional(1)]),
+        builtin("regexp_split_to_array", [overload(&[Text, Text, Text], list, regexp_split).optional(1)]),
+        builtin("concat", [overload(&[Rest], TEXT, |arguments| join(arguments, 0))]),
+        builtin("concat_ws", [overload(&[Text, Rest], TEXT, |arguments| join(arguments, 1))]),
+        builtin("format", [overload(&[Text, Rest], TEXT, format)]),
+        builtin("quote_ident", [overload(&[Text], TEXT, |arguments| quote(arguments, 'I', false))]),
+        builtin("quote_literal", [overload(&[Rest], TEXT, |arguments| quote(arguments, 'L', false))]),
+        builtin("quote_nullable", [overload(&[Rest], TEXT, |arguments| quote(arguments, 'L', true))]),
+        builtin("num_nulls", [overload(&[Rest], COUNT, |arguments| count_nulls(arguments, true))]),
+        builtin("num_nonnulls", [overload(&[Rest], COUNT, |arguments| count_nulls(arguments, false))]),
+    ]
+}
+
+/// Where the character after the first `count` begins, or the end.
+#[inline]
+fn skip_characters(text: &str, count: usize) -> usize {
+    let prefix = &text.as_bytes()[..count.min(text.len())];
+    if prefix.is_ascii() { prefix.len() } else { text.char_indices().nth(count).map_or(text.len(), |(at, _)| at) }
+}
+
+fn substring(arguments: &Arguments) -> Result<ArrayRef> {
+    let (text, start, length) = (arguments.text(0), arguments.read::<Int64Type>(1), arguments.read::<Int64Type>(2));
+    arguments.map_text(|row, result| {
+        if length(row) < 0 {
+            return Err(ErrorKind::InvalidSubstring.with("negative substring length not allowed"));
+        }
+        let first = start(row).max(1);
+        let rest = &text(row)[skip_characters(text(row), first as usize - 1)..];
+        let kept = start(row).saturating_add(length(row)).max(first) - first;
+        result.push_str(if arguments.values.len() == 2 { rest } else { &rest[..skip_characters(rest, kept as usize)] });
+        Ok(true)
+    })
+}
+
+fn compile((pattern, flags): (&str, &str)) -> Result<Regex> {
+    if let Some(flag) = flags.chars().find(|flag| !"cgimnsx".contains(*flag)) {
+        return Err(ErrorKind::InvalidArgument.with(format!("invalid regular expression option: \"{flag}\"")));
+    }
+    let by_line = flags.contains(['m', 'n']);
+    let mut builder = RegexBuilder::new(&pattern.replace("\\y", "\\b").replace("\\m", "\\b{start}").replace("\\M", "\\b{end}"));
+    builder.case_insensitive(flags.contains('i')).ignore_whitespace(flags.contains('x'));
+    let built = builder.multi_line(by_line).dot_matches_new_line(!by_line).build();
+    built.map_err(|error| ErrorKind::InvalidPattern.with(format!("invalid regular expression: {error}")))
+}
+
+fn first_match(arguments: &Arguments, prefers_group: bool) -> Result<ArrayRef> {
+    let (text, pattern, mut compiled) = (arguments.text(0), arguments.text(1), Compiled::new());
+    arguments.map_text(|row, result| {
+        let regex = compiled.get((pattern(row), ""), compile)?;
+        let found = match prefers_group && regex.captures_len() > 1 {
+            true => regex.captures(text(row)).and_then(|groups| groups.get(1)),
+            false => regex.find(text(row)),
+        };
+        Ok(found.map(|found| result.push_str(found.as_str())).is_some())
+    })
+}
+
+fn regexp_replace(arguments: &Arguments) -> Result<ArrayRef> {
+    let [text, pattern, replacement, flags] = [0, 1, 2, 3].map(|index| arguments.text(index));
+    let (mut regexes, mut templates) = (Compiled::new(), Compiled::new());
+    arguments.map_text(|row, result| {
+        let regex = regexes.get((pattern(row), flags(row)), compile)?;
+        let template = templates.get(replacement(row), |replacement| Ok(template(replacement)))?;
+        result.push_str(&regex.replacen(text(row), usize::from(!flags(row).contains('g')), template));
+        Ok(true)
+    })
+}
+
+/// Turns `\1` and `\&` into the library's `${1}` and `${0}`.
+fn template(replacement: &str) -> String {
+    let (mut template, mut letters) = (String::new(), replacement.chars().peekable());
+    while let Some(letter) = letters.next() {
+        match (letter, letters.next_if(|next| letter == '\\' && matches!(next, '1'..='9' | '&' | '\\'))) {
+            ('$', _) => template.push_str("$$"),
+            (_, Some('&')) => template.push_str("${0}"),
+            (_, Some(digit @ '1'..='9')) => template.extend(['$', '{', digit, '}']),
+            _ => template.push(letter),
+        }
+    }
+    template
+}
+
+fn regexp_split(arguments: &Arguments) -> Result<ArrayRef> {
+    let [text, pattern, flags] = [0, 1, 2].map(|index| arguments.text(index));
+    let (mut lists, mut compiled) = (ListBuilder::new(StringViewBuilder::new()), Compiled::new());
+    for row in 0..arguments.rows {
+        if !arguments.is_null(row) {
+            let (text, mut start) = (text(row), 0);
+            for found in compiled.get((pattern(row), flags(row)), compile)?.find_iter(text) {
+                // An empty match divides nothing at either end, or right after another match.
+                if !found.is_empty() || (found.start() > start && found.start() < text.len()) {
+                    lists.values().append_value(&text[start..found.start()]);
+                    start = found.end();
+                }
+            }
+            lists.values().append_value(&text[start..]);
+        }
+        lists.append(!arguments.is_null(row));
+    }
+    Ok(Arc::new(lists.finish()))
+}
+
+/// The arguments from `first` on, as a client would be shown them.
+fn as_text(arguments: &Arguments, first: usize) -> Result<Vec<StringViewArray>> {
+    let convert = |value: &crate::value::Value| {
+        let text = value.map(|array| match array.as_boolean_opt() {
+            Some(booleans) => {
+                Ok(Arc::new(booleans.iter().map(|value| Some(if value? { "t" } else { "f" })).collect::<StringViewArray>()) as _)
+            }
+            None => cast(array, &DataType::Utf8View),
+        })?;
+        Ok(text.into_array(arguments.rows)?.as_string_view().clone())
+    };
+    arguments.values[first..].iter().map(convert).collect()
+}
+
+fn at(column: &StringViewArray, row: usize) -> Option<&str> {
+    column.is_valid(row).then(|| column.value(row))
+}
+
+/// Nulls are left out. The separator, if there is one, comes before the `first` part.
+fn join(arguments: &Arguments, first: usize) -> Result<ArrayRef> {
+    let (parts, separator) = (as_text(arguments, first)?, (first > 0).then(|| arguments.text(0)));
+    arguments.map_text(|row, result| {
+        for (position, part) in parts.iter().filter_map(|part| at(part, row)).enumerate() {
+            result.extend(separator.as_ref().filter(|_| position > 0).map(|separator| separator(row)));
+            result.push_str(part);
+        }
+        Ok(true)
+    })
+}
+
+fn quoted(value: Option<&str>, style: char) -> Result<String> {
+    let is_plain = |name: &str| {
+        let is_word = name.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'_');
+        is_word && name.starts_with(|first: char| !first.is_ascii_digit()) && !RESERVED.split(' ').any(|word| word == name)
+    };
+    Ok(match (style, value) {
+        ('s', value) => value.unwrap_or_default().to_owned(),
+        ('I', Some(name)) if is_plain(name) => name.to_owned(),
+        ('I', Some(name)) => format!("\"{}\"", name.replace('"', "\"\"")),
+        ('I', None) => return Err(ErrorKind::InvalidArgument.with("null values cannot be formatted as an SQL identifier")),
+        ('L', None) => "NULL".to_owned(),
+        ('L', Some(text)) => {
+            format!("{}'{}'", if text.contains('\\') { "E" } else { "" }, text.replace('\'', "''").replace('\\', "\\\\"))
+        }
+        _ => return Err(ErrorKind::InvalidArgument.with(format!("unrecognized format() type specifier \"{style}\""))),
+    })
+}
+
+fn quote(arguments: &Arguments, style: char, spells_null: bool) -> Result<ArrayRef> {
+    let [values] = &as_text(arguments, 0)?[..] else {
+        return Err(ErrorKind::UndefinedFunction.with("exactly one value can be quoted"));
+    };
+    arguments.map_text(|row, result| {
+        *result = quoted(at(values, row), style)?;
+        Ok(spells_null || values.is_valid(row))
+    })
+}
+
+/// A specifier is `%`, perhaps a position such as `2$`, perhaps a width, and `s`, `I` or `L`.
+fn format(arguments: &Arguments) -> Result<ArrayRef> {
+    let (template, values) = (arguments.text(0), as_text(arguments, 1)?);
+    let invalid = |message: &str| ErrorKind::InvalidArgument.with(format!("{message} format()"));
+    arguments.map_text(|row, result| {
+        let (mut rest, mut next) = (template(row), 0);
+        while let Some((plain, specifier)) = rest.split_once('%') {
+            result.push_str(plain);
+            let after_options = specifier.trim_start_matches(|letter: char| letter.is_ascii_digit() || "$-".contains(letter));
+            let style = after_options.chars().next().ok_or_else(|| invalid("unterminated type specifier in"))?;
+            let options = &specifier[..specifier.len() - after_options.len()];
+            rest = &after_options[style.len_utf8()..];
+            if style == '%' {
+                result.push('%');
+                continue;
+            }
+            let (position, width) = options.split_once('$').unwrap_or(("", options));
+            next = position.parse().unwrap_or(next + 1);
+            let value = values.get(usize::wrapping_sub(next, 1)).ok_or_else(|| invalid("too few arguments for"))?;
+            let width: i8 = if width.is_empty() { 0 } else { width.parse().map_err(|_| invalid("width is out of range in"))? };
+            let (text, columns) = (quoted(at(value, row), style)?, usize::from(width.unsigned_abs()));
+            result.push_str(&if width < 0 { format!("{text:<columns$}") } else { format!("{text:>columns$}") });
+        }
+        result.push_str(rest);
+        Ok(true)
+    })
+}
+
+fn count_nulls(arguments: &Arguments, null: bool) -> Result<ArrayRef> {
+    let valid: Vec<_> = arguments.values.iter().map(|value| value.valid(arguments.rows)).collect();
+    arguments.map::<Int32Type>(|row| Ok(valid.iter().filter(|valid| valid.value(row) != null).count() as i32))
+}
