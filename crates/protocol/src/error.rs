@@ -99,13 +99,13 @@ impl ErrorKind {
             Self::DivisionByZero => "22012",
             Self::OutOfRange => "22003",
             Self::InvalidText => "22P02",
-Self::InvalidDatetime => "22007",
-Self::DatetimeOverflow => "22008",
-Self::InvalidLogarithm => "2201E",
-Self::InvalidPower => "2201F",
-Self::InvalidSubstring => "22011",
-Self::InvalidPattern => "2201B",
-Self::InvalidArgument => "22023",
+            Self::InvalidDatetime => "22007",
+            Self::DatetimeOverflow => "22008",
+            Self::InvalidLogarithm => "2201E",
+            Self::InvalidPower => "2201F",
+            Self::InvalidSubstring => "22011",
+            Self::InvalidPattern => "2201B",
+            Self::InvalidArgument => "22023",
             Self::Cardinality => "21000",
             Self::BadFile => "22P04",
             Self::Authentication => "28P01",
@@ -139,11 +139,11 @@ Self::InvalidArgument => "22023",
             Syntax | UndefinedTable | UndefinedColumn | UndefinedFunction | UndefinedObject
             | AmbiguousColumn | AlreadyExists | Grouping | TypeMismatch | TooComplex | Unsupported
             | DivisionByZero | OutOfRange | InvalidText | InvalidDatetime | DatetimeOverflow
-            | InvalidLogarithm | InvalidPower | InvalidSubstring | InvalidPattern
-            | InvalidArgument | Cardinality | BadFile
-            | Authentication | Forbidden | Protocol | Cancelled | NotEnoughWorkers | CrashesWorkers
-            | UndefinedDatabase | UndefinedStatement | UndefinedCursor | FailedTransaction
-            | ReadOnlyTransaction | Superseded | Configuration | Internal => false,
+            | InvalidLogarithm | InvalidPower | InvalidSubstring | InvalidPattern | InvalidArgument
+            | Cardinality | BadFile | Authentication | Forbidden | Protocol | Cancelled
+            | NotEnoughWorkers | CrashesWorkers | UndefinedDatabase | UndefinedStatement
+            | UndefinedCursor | FailedTransaction | ReadOnlyTransaction | Superseded | Configuration
+            | Internal => false,
         }
     }
 }

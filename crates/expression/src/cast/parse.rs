@@ -67,8 +67,10 @@ fn invalid(text: &str, target: &DataType) -> Error {
     let text: String = text.chars().take(200).collect();
     match is_number {
         true => ErrorKind::OutOfRange.with(format!("value \"{text}\" is out of range for type {name}")),
-        false if target.is_temporal() => ErrorKind::InvalidDatetime.with(format!("invalid input syntax for type {name}: \"{text}\"")),
- false => ErrorKind::InvalidText.with(format!("invalid input syntax for type {name}: \"{text}\"")),
+        false if target.is_temporal() => {
+            ErrorKind::InvalidDatetime.with(format!("invalid input syntax for type {name}: \"{text}\""))
+        }
+        false => ErrorKind::InvalidText.with(format!("invalid input syntax for type {name}: \"{text}\"")),
     }
 }
 

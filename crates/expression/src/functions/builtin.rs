@@ -10,7 +10,9 @@ use arrow::buffer::NullBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Field, FieldRef};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::{ScalarValue, plan_err};
-use datafusion_expr::{ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
+use datafusion_expr::{
+    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
 
 use crate::kernels::temporal::{INTERVAL, TIMESTAMP};
 use crate::value::Value;
@@ -51,7 +53,11 @@ pub(super) struct Overload {
     kernel: fn(&Arguments) -> Result<ArrayRef>,
 }
 
-pub(super) fn overload(parameters: &'static [Parameter], returns: Returns, kernel: fn(&Arguments) -> Result<ArrayRef>) -> Overload {
+pub(super) fn overload(
+    parameters: &'static [Parameter],
+    returns: Returns,
+    kernel: fn(&Arguments) -> Result<ArrayRef>,
+) -> Overload {
     Overload { parameters, optional: 0, returns, kernel }
 }
 
@@ -59,21 +65,26 @@ pub(super) fn overload(parameters: &'static [Parameter], returns: Returns, kerne
 pub(super) fn builtin(names: &'static str, overloads: impl Into<Vec<Overload>>) -> ScalarUDF {
     let (name, aliases) = names.split_once(' ').unwrap_or((names, ""));
     let signature = Signature::user_defined(Volatility::Immutable);
-    ScalarUDF::from(Builtin { name, overloads: overloads.into(), signature }).with_aliases(aliases.split_whitespace())
+    ScalarUDF::from(Builtin { name, overloads: overloads.into(), signature })
+        .with_aliases(aliases.split_whitespace())
 }
 
 impl Parameter {
     fn accept(self, argument: &DataType) -> Option<DataType> {
         use DataType::*;
         let (accepted, converted) = match (self, argument) {
-            (Self::Rest, _) | (Self::Numeric, Decimal128(..)) | (Self::Timestamp, Timestamp(..)) => (true, argument.clone()),
+            (Self::Rest, _) | (Self::Numeric, Decimal128(..)) | (Self::Timestamp, Timestamp(..)) => {
+                (true, argument.clone())
+            }
             (Self::Integer, _) | (Self::SizedInteger, Null) => (argument.is_integer(), Int64),
             (Self::SizedInteger, _) => (argument.is_integer(), argument.clone()),
             (Self::Numeric, _) => (argument.is_integer(), Decimal128(20, 0)),
             (Self::Float, _) => (argument.is_numeric(), Float64),
             (Self::Text, _) => (argument.is_string(), Utf8View),
             (Self::Date, _) => (*argument == Date32, Date32),
-            (Self::Time, _) => (matches!(argument, Time64(_)), Time64(arrow::datatypes::TimeUnit::Microsecond)),
+            (Self::Time, _) => {
+                (matches!(argument, Time64(_)), Time64(arrow::datatypes::TimeUnit::Microsecond))
+            }
             (Self::Timestamp, _) => (*argument == Date32, TIMESTAMP),
             (Self::Interval, _) => (matches!(argument, Interval(_)), INTERVAL),
         };
@@ -91,7 +102,12 @@ impl Overload {
         let rest = self.parameters.last().filter(|last| **last == Parameter::Rest);
         let required = self.parameters.len() - self.optional - usize::from(rest.is_some());
         let accept = |(index, argument)| self.parameters.get::<usize>(index).or(rest)?.accept(argument);
-        arguments.iter().enumerate().map(accept).collect::<Option<_>>().filter(|_| arguments.len() >= required)
+        arguments
+            .iter()
+            .enumerate()
+            .map(accept)
+            .collect::<Option<_>>()
+            .filter(|_| arguments.len() >= required)
     }
 }
 
@@ -124,7 +140,11 @@ impl Builtin {
         }
     }
 
-    fn result(&self, arguments: &[DataType], constants: &[Option<&ScalarValue>]) -> datafusion_common::Result<DataType> {
+    fn result(
+        &self,
+        arguments: &[DataType],
+        constants: &[Option<&ScalarValue>],
+    ) -> datafusion_common::Result<DataType> {
         let (overload, parameters) = self.resolve(arguments)?;
         Ok(match &overload.returns {
             Returns::Always(data_type) => data_type.clone(),
@@ -166,8 +186,10 @@ impl ScalarUDFImpl for Builtin {
             ColumnarValue::Scalar(scalar) => scalar.to_array().map(Value::constant),
         };
         let (values, rows) = (call.args.iter().map(value).collect::<Result<Vec<_>, _>>()?, call.number_rows);
-        let strict = values.iter().zip(overload.parameters).filter(|(_, parameter)| **parameter != Parameter::Rest);
-        let nulls = strict.fold(None, |nulls, (value, _)| NullBuffer::union(nulls.as_ref(), value.nulls(rows).as_ref()));
+        let strict =
+            values.iter().zip(overload.parameters).filter(|(_, parameter)| **parameter != Parameter::Rest);
+        let nulls = strict
+            .fold(None, |nulls, (value, _)| NullBuffer::union(nulls.as_ref(), value.nulls(rows).as_ref()));
         let arguments = Arguments { values, rows, nulls, result: call.return_type().clone() };
         Ok(ColumnarValue::Array((overload.kernel)(&arguments)?))
     }
@@ -184,7 +206,8 @@ pub(super) struct Arguments {
 impl Arguments {
     /// Reads one argument by row. If it was left out, every row has zero.
     pub fn read<T: ArrowPrimitiveType>(&self, index: usize) -> impl Fn(usize) -> T::Native {
-        let found = self.values.get(index).map(|value| (value, &value.array.as_primitive::<T>().values()[..]));
+        let found =
+            self.values.get(index).map(|value| (value, &value.array.as_primitive::<T>().values()[..]));
         move |row| found.map_or_else(Default::default, |(value, values)| values[value.index(row)])
     }
 
@@ -199,12 +222,17 @@ impl Arguments {
     }
 
     #[inline]
-    pub fn map<T: ArrowPrimitiveType>(&self, mut kernel: impl FnMut(usize) -> Result<T::Native>) -> Result<ArrayRef> {
+    pub fn map<T: ArrowPrimitiveType>(
+        &self,
+        mut kernel: impl FnMut(usize) -> Result<T::Native>,
+    ) -> Result<ArrayRef> {
         let mut values = vec![T::Native::default(); self.rows];
         for (row, value) in values.iter_mut().enumerate().filter(|(row, _)| !self.is_null(*row)) {
             *value = kernel(row)?;
         }
-        Ok(Arc::new(PrimitiveArray::<T>::new(values.into(), self.nulls.clone()).with_data_type(self.result.clone())))
+        Ok(Arc::new(
+            PrimitiveArray::<T>::new(values.into(), self.nulls.clone()).with_data_type(self.result.clone()),
+        ))
     }
 
     /// The kernel writes to an empty string, and returns `false` for a null.
@@ -234,6 +262,9 @@ impl<Source: PartialEq + Copy, T> Compiled<Source, T> {
         if self.0.as_ref().is_none_or(|(last, _)| *last != source) {
             self.0 = Some((source, compile(source)?));
         }
-        self.0.as_ref().map(|(_, compiled)| compiled).ok_or_else(|| ErrorKind::Internal.with("nothing was compiled"))
+        self.0
+            .as_ref()
+            .map(|(_, compiled)| compiled)
+            .ok_or_else(|| ErrorKind::Internal.with("nothing was compiled"))
     }
 }

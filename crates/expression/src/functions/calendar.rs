@@ -2,11 +2,11 @@
 //!
 //! Every session is in UTC, so a timestamp with a zone differs from one without only in its type.
 
-use arrow::array::timezone::Tz;
 use arrow::array::ArrayRef;
+use arrow::array::timezone::Tz;
 use arrow::datatypes::{
-    DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType,
-    TimeUnit, TimestampMicrosecondType,
+    DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
 use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, Offset, TimeDelta, TimeZone};
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -26,26 +26,48 @@ const EPOCH_DAY: i32 = 719_163;
 
 pub(super) fn all() -> Vec<ScalarUDF> {
     let time = Returns::Always(DataType::Time64(TimeUnit::Microsecond));
-    const INTERVAL_PARTS: &[super::builtin::Parameter] = &[Integer, Integer, Integer, Integer, Integer, Integer, Float];
+    const INTERVAL_PARTS: &[super::builtin::Parameter] =
+        &[Integer, Integer, Integer, Integer, Integer, Integer, Float];
     vec![
         builtin("age", [overload(&[Timestamp, Timestamp], AN_INTERVAL, age)]),
-        builtin("date_bin", [overload(&[Interval, Timestamp, Timestamp], Returns::SameAs(1), date_bin).optional(1)]),
+        builtin(
+            "date_bin",
+            [overload(&[Interval, Timestamp, Timestamp], Returns::SameAs(1), date_bin).optional(1)],
+        ),
         builtin("timezone", [overload(&[Text, Timestamp], Returns::Computed(other_kind), timezone)]),
-        builtin("make_date", [overload(&[Integer, Integer, Integer], Returns::Always(DataType::Date32), |arguments| {
-            let date = date_from_parts(arguments);
-            arguments.map::<Date32Type>(|row| date(row).map(days_of))
-        })]),
-        builtin("make_time", [overload(&[Integer, Integer, Float], time, |arguments| {
-            arguments.map::<Time64MicrosecondType>(time_from_parts(arguments, 0))
-        })]),
-        builtin("make_timestamp", [overload(&INTERVAL_PARTS[1..], Returns::Always(TIMESTAMP), |arguments| {
-            let (date, time) = (date_from_parts(arguments), time_from_parts(arguments, 3));
-            arguments.map::<TimestampMicrosecondType>(|row| Ok(midnight(date(row)?) + time(row)?))
-        })]),
+        builtin(
+            "make_date",
+            [overload(&[Integer, Integer, Integer], Returns::Always(DataType::Date32), |arguments| {
+                let date = date_from_parts(arguments);
+                arguments.map::<Date32Type>(|row| date(row).map(days_of))
+            })],
+        ),
+        builtin(
+            "make_time",
+            [overload(&[Integer, Integer, Float], time, |arguments| {
+                arguments.map::<Time64MicrosecondType>(time_from_parts(arguments, 0))
+            })],
+        ),
+        builtin(
+            "make_timestamp",
+            [overload(&INTERVAL_PARTS[1..], Returns::Always(TIMESTAMP), |arguments| {
+                let (date, time) = (date_from_parts(arguments), time_from_parts(arguments, 3));
+                arguments.map::<TimestampMicrosecondType>(|row| Ok(midnight(date(row)?) + time(row)?))
+            })],
+        ),
         builtin("make_interval", [overload(INTERVAL_PARTS, AN_INTERVAL, make_interval).optional(6)]),
-        builtin("justify_hours", [overload(&[Interval], AN_INTERVAL, |arguments| justify(arguments, true, false))]),
-        builtin("justify_days", [overload(&[Interval], AN_INTERVAL, |arguments| justify(arguments, false, true))]),
-        builtin("justify_interval", [overload(&[Interval], AN_INTERVAL, |arguments| justify(arguments, true, true))]),
+        builtin(
+            "justify_hours",
+            [overload(&[Interval], AN_INTERVAL, |arguments| justify(arguments, true, false))],
+        ),
+        builtin(
+            "justify_days",
+            [overload(&[Interval], AN_INTERVAL, |arguments| justify(arguments, false, true))],
+        ),
+        builtin(
+            "justify_interval",
+            [overload(&[Interval], AN_INTERVAL, |arguments| justify(arguments, true, true))],
+        ),
     ]
 }
 
@@ -59,7 +81,8 @@ pub(super) fn overflow() -> Error {
 
 #[inline]
 pub(super) fn date_of(timestamp: i64) -> Result<NaiveDate> {
-    NaiveDate::from_num_days_from_ce_opt(timestamp.div_euclid(DAY_MICROSECONDS) as i32 + EPOCH_DAY).ok_or_else(overflow)
+    NaiveDate::from_num_days_from_ce_opt(timestamp.div_euclid(DAY_MICROSECONDS) as i32 + EPOCH_DAY)
+        .ok_or_else(overflow)
 }
 
 pub(super) fn days_of(date: NaiveDate) -> i32 {
@@ -75,7 +98,11 @@ fn date_from_parts(arguments: &Arguments) -> impl Fn(usize) -> Result<NaiveDate>
     let date = move |row| {
         // There is no year zero: the one before 1 is -1.
         let year = i32::try_from(year(row)).ok().filter(|&year| year != 0)?;
-        NaiveDate::from_ymd_opt(year + i32::from(year < 0), month(row).try_into().ok()?, day(row).try_into().ok()?)
+        NaiveDate::from_ymd_opt(
+            year + i32::from(year < 0),
+            month(row).try_into().ok()?,
+            day(row).try_into().ok()?,
+        )
     };
     move |row| date(row).ok_or_else(overflow)
 }
@@ -84,7 +111,9 @@ fn time_from_parts(arguments: &Arguments, first: usize) -> impl Fn(usize) -> Res
     let [hour, minute] = [first, first + 1].map(|index| arguments.read::<Int64Type>(index));
     let second = arguments.read::<Float64Type>(first + 2);
     move |row| match (hour(row), minute(row), second(row)) {
-        (hour @ 0..24, minute @ 0..60, second @ 0.0..=60.0) => Ok((hour * 60 + minute) * 60_000_000 + (second * 1e6).round() as i64),
+        (hour @ 0..24, minute @ 0..60, second @ 0.0..=60.0) => {
+            Ok((hour * 60 + minute) * 60_000_000 + (second * 1e6).round() as i64)
+        }
         _ => Err(overflow()),
     }
 }
@@ -97,10 +126,14 @@ fn interval(months: i128, days: i128, nanoseconds: i128) -> Result<IntervalMonth
 }
 
 fn make_interval(arguments: &Arguments) -> Result<ArrayRef> {
-    let (parts, seconds) = ([0, 1, 2, 3, 4, 5].map(|index| arguments.read::<Int64Type>(index)), arguments.read::<Float64Type>(6));
+    let (parts, seconds) = (
+        [0, 1, 2, 3, 4, 5].map(|index| arguments.read::<Int64Type>(index)),
+        arguments.read::<Float64Type>(6),
+    );
     arguments.map::<IntervalMonthDayNanoType>(|row| {
         let [years, months, weeks, days, hours, minutes] = parts.each_ref().map(|part| i128::from(part(row)));
-        let microseconds = (hours * 60 + minutes) * 60_000_000 + i128::from((seconds(row) * 1e6).round() as i64);
+        let microseconds =
+            (hours * 60 + minutes) * 60_000_000 + i128::from((seconds(row) * 1e6).round() as i64);
         interval(years * 12 + months, weeks * 7 + days, microseconds * 1000)
     })
 }
@@ -118,7 +151,11 @@ fn justify(arguments: &Arguments, hours: bool, days: bool) -> Result<ArrayRef> {
         }
         let total = interval_nanoseconds(carried);
         let months = if days { total / day / 30 } else { 0 };
-        interval(months + i128::from(kept.months), total / day - months * 30, total % day + i128::from(kept.nanoseconds))
+        interval(
+            months + i128::from(kept.months),
+            total / day - months * 30,
+            total % day + i128::from(kept.nanoseconds),
+        )
     })
 }
 
@@ -128,7 +165,9 @@ fn age(arguments: &Arguments) -> Result<ArrayRef> {
         let (earlier, later) = (start(row).min(end(row)), start(row).max(end(row)));
         let (from, to) = (date_of(earlier)?, date_of(later)?);
         let mut months = (to.year() - from.year()) * 12 + to.month() as i32 - from.month() as i32;
-        let mut rest = (i64::from(to.day()) - i64::from(from.day())) * DAY_MICROSECONDS + (later - midnight(to)) - (earlier - midnight(from));
+        let mut rest = (i64::from(to.day()) - i64::from(from.day())) * DAY_MICROSECONDS
+            + (later - midnight(to))
+            - (earlier - midnight(from));
         if rest < 0 {
             months -= 1;
             rest += i64::from(from.num_days_in_month()) * DAY_MICROSECONDS;
@@ -143,7 +182,8 @@ fn date_bin(arguments: &Arguments) -> Result<ArrayRef> {
     let [value, origin] = [1, 2].map(|index| arguments.read::<TimestampMicrosecondType>(index));
     arguments.map::<TimestampMicrosecondType>(|row| {
         if stride(row).months != 0 {
-            return Err(ErrorKind::Unsupported.with("timestamps cannot be binned into intervals containing months or years"));
+            return Err(ErrorKind::Unsupported
+                .with("timestamps cannot be binned into intervals containing months or years"));
         }
         let step = i64::try_from(interval_nanoseconds(stride(row)) / 1000).ok().filter(|&step| step > 0);
         let binned = || value(row).checked_sub(value(row).checked_sub(origin(row))?.rem_euclid(step?));
@@ -157,10 +197,13 @@ fn other_kind(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
 
 /// `AT TIME ZONE`: what clocks there show at a moment, or the moment at which they show a time.
 fn timezone(arguments: &Arguments) -> Result<ArrayRef> {
-    let (name, value, mut zones) = (arguments.text(0), arguments.read::<TimestampMicrosecondType>(1), Compiled::new());
+    let (name, value, mut zones) =
+        (arguments.text(0), arguments.read::<TimestampMicrosecondType>(1), Compiled::new());
     arguments.map::<TimestampMicrosecondType>(|row| {
         let (zone, sign) = zones.get(name(row), parse_zone)?;
-        let offset = |moment: NaiveDateTime| sign * i64::from(zone.offset_from_utc_datetime(&moment).fix().local_minus_utc());
+        let offset = |moment: NaiveDateTime| {
+            sign * i64::from(zone.offset_from_utc_datetime(&moment).fix().local_minus_utc())
+        };
         let moment = DateTime::from_timestamp_micros(value(row)).ok_or_else(overflow)?.naive_utc();
         if arguments.result == TIMESTAMP {
             return Ok(value(row) + offset(moment) * 1_000_000);
@@ -177,6 +220,7 @@ fn timezone(arguments: &Arguments) -> Result<ArrayRef> {
 /// A zone, and a sign for its offsets: as in POSIX, `+02` is two hours west of Greenwich.
 fn parse_zone(name: &str) -> Result<(Tz, i64)> {
     let zone = name.parse().or_else(|_| name.to_ascii_uppercase().parse());
-    let zone = zone.map_err(|_| ErrorKind::InvalidArgument.with(format!("time zone \"{name}\" not recognized")))?;
+    let zone =
+        zone.map_err(|_| ErrorKind::InvalidArgument.with(format!("time zone \"{name}\" not recognized")))?;
     Ok((zone, if name.starts_with(['+', '-']) { -1 } else { 1 }))
 }

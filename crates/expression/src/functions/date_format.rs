@@ -3,7 +3,9 @@
 use std::fmt::Write;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::{DataType, Date32Type, Float64Type, IntervalMonthDayNanoType, TimestampMicrosecondType};
+use arrow::datatypes::{
+    DataType, Date32Type, Float64Type, IntervalMonthDayNanoType, TimestampMicrosecondType,
+};
 use chrono::{Datelike, NaiveDate};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_expr::ScalarUDF;
@@ -18,52 +20,110 @@ use crate::kernels::temporal::{DAY_MICROSECONDS, INTERVAL};
 const TEXT: Returns = Returns::Always(DataType::Utf8View);
 
 const MONTHS: [&str; 12] = [
-    "January", "February", "March", "April", "May", "June", "July", "August", "September", "October", "November", "December",
+    "January",
+    "February",
+    "March",
+    "April",
+    "May",
+    "June",
+    "July",
+    "August",
+    "September",
+    "October",
+    "November",
+    "December",
 ];
 const WEEKDAYS: [&str; 7] = ["Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday"];
 
 /// Each code, with the digits that it is padded to, or zero for a word. Longer codes come first.
 const CODES: [(&str, usize); 31] = [
-    ("MONTH", 0), ("HH24", 2), ("HH12", 2), ("YYYY", 4), ("IYYY", 4), ("SSSS", 1), ("A.M.", 0), ("P.M.", 0), ("MON", 0),
-    ("DAY", 0), ("DDD", 3), ("YYY", 3), ("DY", 0), ("HH", 2), ("MI", 2), ("SS", 2), ("MS", 3), ("US", 6), ("AM", 0),
-    ("PM", 0), ("YY", 2), ("MM", 2), ("DD", 2), ("ID", 1), ("IW", 2), ("WW", 2), ("TZ", 0), ("OF", 0), ("D", 1), ("W", 1), ("Q", 1),
+    ("MONTH", 0),
+    ("HH24", 2),
+    ("HH12", 2),
+    ("YYYY", 4),
+    ("IYYY", 4),
+    ("SSSS", 1),
+    ("A.M.", 0),
+    ("P.M.", 0),
+    ("MON", 0),
+    ("DAY", 0),
+    ("DDD", 3),
+    ("YYY", 3),
+    ("DY", 0),
+    ("HH", 2),
+    ("MI", 2),
+    ("SS", 2),
+    ("MS", 3),
+    ("US", 6),
+    ("AM", 0),
+    ("PM", 0),
+    ("YY", 2),
+    ("MM", 2),
+    ("DD", 2),
+    ("ID", 1),
+    ("IW", 2),
+    ("WW", 2),
+    ("TZ", 0),
+    ("OF", 0),
+    ("D", 1),
+    ("W", 1),
+    ("Q", 1),
 ];
 
 pub(super) fn all() -> Vec<ScalarUDF> {
     vec![
-        builtin("to_char", [
-            overload(&[Timestamp, Text], TEXT, format_timestamps),
-            overload(&[Interval, Text], TEXT, format_intervals),
-            overload(&[Time, Text], TEXT, format_intervals),
-            overload(&[Numeric, Text], TEXT, number_format::format),
-            overload(&[Float, Text], TEXT, number_format::format),
-        ]),
-        builtin("to_date", [overload(&[Text, Text], Returns::Always(DataType::Date32), |arguments| {
-            let mut parse = parser(arguments);
-            arguments.map::<Date32Type>(|row| Ok(parse(row)?.div_euclid(DAY_MICROSECONDS) as i32))
-        })]),
-        builtin("to_timestamp", [
-            overload(&[Float], Returns::Always(zoned_timestamp()), |arguments| {
-                let seconds = arguments.read::<Float64Type>(0);
-                let convert = |seconds: f64| (seconds.abs() < 8e12).then(|| (seconds * 1e6).round_ties_even() as i64);
-                arguments.map::<TimestampMicrosecondType>(|row| convert(seconds(row)).ok_or_else(overflow))
-            }),
-            overload(&[Text, Text], Returns::Always(zoned_timestamp()), |arguments| {
-                arguments.map::<TimestampMicrosecondType>(parser(arguments))
-            }),
-        ]),
+        builtin(
+            "to_char",
+            [
+                overload(&[Timestamp, Text], TEXT, format_timestamps),
+                overload(&[Interval, Text], TEXT, format_intervals),
+                overload(&[Time, Text], TEXT, format_intervals),
+                overload(&[Numeric, Text], TEXT, number_format::format),
+                overload(&[Float, Text], TEXT, number_format::format),
+            ],
+        ),
+        builtin(
+            "to_date",
+            [overload(&[Text, Text], Returns::Always(DataType::Date32), |arguments| {
+                let mut parse = parser(arguments);
+                arguments.map::<Date32Type>(|row| Ok(parse(row)?.div_euclid(DAY_MICROSECONDS) as i32))
+            })],
+        ),
+        builtin(
+            "to_timestamp",
+            [
+                overload(&[Float], Returns::Always(zoned_timestamp()), |arguments| {
+                    let seconds = arguments.read::<Float64Type>(0);
+                    let convert = |seconds: f64| {
+                        (seconds.abs() < 8e12).then(|| (seconds * 1e6).round_ties_even() as i64)
+                    };
+                    arguments
+                        .map::<TimestampMicrosecondType>(|row| convert(seconds(row)).ok_or_else(overflow))
+                }),
+                overload(&[Text, Text], Returns::Always(zoned_timestamp()), |arguments| {
+                    arguments.map::<TimestampMicrosecondType>(parser(arguments))
+                }),
+            ],
+        ),
     ]
 }
 
 enum Token<'a> {
     Letter(char),
     /// `spelling` shows the case wanted for a word, and `ordinal` that for a suffix such as "nd".
-    Code { code: &'static str, digits: usize, spelling: &'a str, padded: bool, ordinal: Option<&'a str> },
+    Code {
+        code: &'static str,
+        digits: usize,
+        spelling: &'a str,
+        padded: bool,
+        ordinal: Option<&'a str>,
+    },
 }
 
 fn tokens(mut template: &str) -> Result<Vec<Token<'_>>> {
     let (mut tokens, mut quoted) = (Vec::new(), false);
-    let starts = |text: &str, code: &str| text.get(..code.len()).is_some_and(|start| start.eq_ignore_ascii_case(code));
+    let starts =
+        |text: &str, code: &str| text.get(..code.len()).is_some_and(|start| start.eq_ignore_ascii_case(code));
     while let Some(letter) = template.chars().next() {
         let padded = !starts(template, "FM");
         let rest = if padded { template } else { &template[2..] };
@@ -178,7 +238,9 @@ fn format(arguments: &Arguments, parts: impl Fn(usize) -> Result<Parts>) -> Resu
     let zoned = matches!(arguments.values[0].data_type(), DataType::Timestamp(_, Some(_)));
     arguments.map_text(|row, text| {
         let written = parts(row)?.write(templates.get(template(row), tokens)?, zoned, text);
-        written.ok_or_else(|| ErrorKind::InvalidDatetime.with("invalid format specification for an interval value"))?;
+        written.ok_or_else(|| {
+            ErrorKind::InvalidDatetime.with("invalid format specification for an interval value")
+        })?;
         Ok(!template(row).is_empty())
     })
 }
@@ -196,16 +258,25 @@ fn format_intervals(arguments: &Arguments) -> Result<ArrayRef> {
     let intervals = arguments.values[0].map(|array| cast(array, &INTERVAL))?;
     let values = intervals.values::<IntervalMonthDayNanoType>()?;
     format(arguments, |row| {
-        let (interval, months) = (values[intervals.index(row)], i64::from(values[intervals.index(row)].months));
+        let (interval, months) =
+            (values[intervals.index(row)], i64::from(values[intervals.index(row)].months));
         let microseconds = interval.nanoseconds / 1000;
-        Ok(Parts { date: None, year: months / 12, month: months % 12, day: interval.days.into(), microseconds })
+        Ok(Parts {
+            date: None,
+            year: months / 12,
+            month: months % 12,
+            day: interval.days.into(),
+            microseconds,
+        })
     })
 }
 
 fn parser(arguments: &Arguments) -> impl FnMut(usize) -> Result<i64> {
     let (text, template, mut templates) = (arguments.text(0), arguments.text(1), Compiled::new());
     move |row| {
-        let invalid = || ErrorKind::InvalidDatetime.with(format!("\"{}\" does not match \"{}\"", text(row), template(row)));
+        let invalid = || {
+            ErrorKind::InvalidDatetime.with(format!("\"{}\" does not match \"{}\"", text(row), template(row)))
+        };
         let mut reading = Reading { year: 0, month: 1, day: 1, ..Reading::default() };
         reading.read(text(row), templates.get(template(row), tokens)?).ok_or_else(invalid)?;
         reading.timestamp().ok_or_else(overflow)
@@ -228,14 +299,20 @@ impl Reading {
         for (position, token) in tokens.iter().enumerate() {
             let Some(next) = text.chars().next() else { break };
             match *token {
-                Token::Letter(letter) if letter.is_alphanumeric() || !next.is_alphanumeric() => text = &text[next.len_utf8()..],
+                Token::Letter(letter) if letter.is_alphanumeric() || !next.is_alphanumeric() => {
+                    text = &text[next.len_utf8()..]
+                }
                 Token::Letter(_) => {}
                 Token::Code { code, digits: 0, .. } => text = self.read_word(code, text.trim_start())?,
                 Token::Code { code, digits, ordinal, .. } => {
                     text = text.trim_start();
                     // Only a number that runs into the next has a fixed width.
                     let crowded = matches!(tokens.get(position + 1), Some(Token::Code { digits: 1.., .. }));
-                    let length = text.bytes().take(if crowded { digits } else { 9 }).take_while(u8::is_ascii_digit).count();
+                    let length = text
+                        .bytes()
+                        .take(if crowded { digits } else { 9 })
+                        .take_while(u8::is_ascii_digit)
+                        .count();
                     self.set(code, text[..length].parse().ok()?, length as u32)?;
                     text = text.get(length + ordinal.map_or(0, str::len)..)?;
                 }
@@ -254,7 +331,9 @@ impl Reading {
             "A.M." | "P.M." => vec!["A.M.", "P.M."],
             _ => return None,
         };
-        let found = words.iter().position(|word| text.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word)))?;
+        let found = words
+            .iter()
+            .position(|word| text.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word)))?;
         match words.len() {
             12 => self.month = found as u32 + 1,
             2 => self.afternoon = Some(found == 1),
@@ -286,7 +365,9 @@ impl Reading {
             None => NaiveDate::from_ymd_opt(self.year as i32, self.month, self.day)?,
         };
         let [hour, minute, second] = self.clock;
-        let hour = self.afternoon.map_or(Some(hour), |afternoon| (1..=12).contains(&hour).then_some(hour % 12 + 12 * u32::from(afternoon)))?;
+        let hour = self.afternoon.map_or(Some(hour), |afternoon| {
+            (1..=12).contains(&hour).then_some(hour % 12 + 12 * u32::from(afternoon))
+        })?;
         Some(date.and_hms_micro_opt(hour, minute, second, self.microseconds)?.and_utc().timestamp_micros())
     }
 }

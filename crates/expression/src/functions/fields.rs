@@ -2,8 +2,8 @@
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::{
-    DataType, Date32Type, Decimal128Type, IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType,
-    TimestampMicrosecondType,
+    DataType, Date32Type, Decimal128Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    Time64MicrosecondType, TimestampMicrosecondType,
 };
 use chrono::{Datelike, NaiveDate};
 use crossdock_plan::type_name;
@@ -38,15 +38,27 @@ enum Field {
 }
 
 pub(super) fn all() -> Vec<ScalarUDF> {
-    const SOURCES: [&[super::builtin::Parameter]; 4] = [&[Text, Timestamp], &[Text, Time], &[Text, Interval], &[Text, Date]];
+    const SOURCES: [&[super::builtin::Parameter]; 4] =
+        [&[Text, Timestamp], &[Text, Time], &[Text, Interval], &[Text, Date]];
     let [timestamp, time, interval, date] = SOURCES;
     vec![
-        builtin("extract", [date, timestamp, time, interval].map(|source| overload(source, Returns::Computed(exact_type), extract))),
-        builtin("date_part datepart", [timestamp, time, interval].map(|source| overload(source, Returns::Always(DataType::Float64), extract))),
-        builtin("date_trunc datetrunc", [
-            overload(timestamp, Returns::SameAs(1), truncate_timestamps),
-            overload(interval, Returns::SameAs(1), truncate_intervals),
-        ]),
+        builtin(
+            "extract",
+            [date, timestamp, time, interval]
+                .map(|source| overload(source, Returns::Computed(exact_type), extract)),
+        ),
+        builtin(
+            "date_part datepart",
+            [timestamp, time, interval]
+                .map(|source| overload(source, Returns::Always(DataType::Float64), extract)),
+        ),
+        builtin(
+            "date_trunc datetrunc",
+            [
+                overload(timestamp, Returns::SameAs(1), truncate_timestamps),
+                overload(interval, Returns::SameAs(1), truncate_intervals),
+            ],
+        ),
     ]
 }
 
@@ -143,7 +155,9 @@ fn unsupported(name: &str, source: &DataType) -> Error {
 fn exact_type(types: &[DataType], constants: &[Option<&ScalarValue>]) -> DataType {
     let field = constants[0].and_then(|name| Field::parse(name.try_as_str()??).ok());
     match field {
-        Some(Field::Epoch) | None => DataType::Decimal128(24, field.map_or(6, |field| field.scale(&types[1]))),
+        Some(Field::Epoch) | None => {
+            DataType::Decimal128(24, field.map_or(6, |field| field.scale(&types[1])))
+        }
         Some(field) => DataType::Decimal128(10, field.scale(&types[1])),
     }
 }
@@ -155,7 +169,9 @@ fn extract(arguments: &Arguments) -> Result<ArrayRef> {
             extract_with(arguments, |field, row| match field {
                 Field::Epoch => Ok(Some(i128::from(date(row)) * 86_400)),
                 Field::Clock(_) | Field::Zone => Ok(None),
-                _ => Ok(field.of_timestamp(i64::from(date(row)).saturating_mul(DAY_MICROSECONDS))?.map(i128::from)),
+                _ => Ok(field
+                    .of_timestamp(i64::from(date(row)).saturating_mul(DAY_MICROSECONDS))?
+                    .map(i128::from)),
             })
         }
         DataType::Time64(_) => {
@@ -174,12 +190,19 @@ fn extract(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 /// `read` gives a field in units of its own scale, or `None` if the source has no such field.
-fn extract_with(arguments: &Arguments, read: impl Fn(Field, usize) -> Result<Option<i128>>) -> Result<ArrayRef> {
+fn extract_with(
+    arguments: &Arguments,
+    read: impl Fn(Field, usize) -> Result<Option<i128>>,
+) -> Result<ArrayRef> {
     let (name, source, mut fields) = (arguments.text(0), arguments.values[1].data_type(), Compiled::new());
     let constant = arguments.values[0].constant.then(|| Field::parse(name(0)).ok()).flatten();
     let scale = constant.map_or(6, |field| field.scale(source));
-    let result = DataType::Decimal128(if constant.is_some_and(|field| field != Field::Epoch) { 10 } else { 24 }, scale);
-    let exact = Arguments { values: Vec::new(), rows: arguments.rows, nulls: arguments.nulls.clone(), result };
+    let result = DataType::Decimal128(
+        if constant.is_some_and(|field| field != Field::Epoch) { 10 } else { 24 },
+        scale,
+    );
+    let exact =
+        Arguments { values: Vec::new(), rows: arguments.rows, nulls: arguments.nulls.clone(), result };
     let values = exact.map::<Decimal128Type>(|row| {
         let field = match constant {
             Some(field) => field,
@@ -192,14 +215,17 @@ fn extract_with(arguments: &Arguments, read: impl Fn(Field, usize) -> Result<Opt
 }
 
 fn truncate_timestamps(arguments: &Arguments) -> Result<ArrayRef> {
-    let (name, value, mut fields) = (arguments.text(0), arguments.read::<TimestampMicrosecondType>(1), Compiled::new());
+    let (name, value, mut fields) =
+        (arguments.text(0), arguments.read::<TimestampMicrosecondType>(1), Compiled::new());
     let first_of = |year, month| NaiveDate::from_ymd_opt(year, month, 1).map(midnight).ok_or_else(overflow);
     arguments.map::<TimestampMicrosecondType>(|row| {
         let (timestamp, date) = (value(row), date_of(value(row))?);
         match *fields.get(name(row), Field::parse)? {
             Field::Clock(unit) => Ok(timestamp - timestamp.rem_euclid(unit)),
             Field::Day => Ok(midnight(date)),
-            Field::Week => Ok(midnight(date) - i64::from(date.weekday().num_days_from_monday()) * DAY_MICROSECONDS),
+            Field::Week => {
+                Ok(midnight(date) - i64::from(date.weekday().num_days_from_monday()) * DAY_MICROSECONDS)
+            }
             Field::Month => first_of(date.year(), date.month()),
             Field::Quarter => first_of(date.year(), date.quarter() * 3 - 2),
             Field::Years(years @ ..=10) => first_of(date.year().div_euclid(years) * years, 1),
@@ -210,12 +236,16 @@ fn truncate_timestamps(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 fn truncate_intervals(arguments: &Arguments) -> Result<ArrayRef> {
-    let (name, value, mut fields) = (arguments.text(0), arguments.read::<IntervalMonthDayNanoType>(1), Compiled::new());
+    let (name, value, mut fields) =
+        (arguments.text(0), arguments.read::<IntervalMonthDayNanoType>(1), Compiled::new());
     arguments.map::<IntervalMonthDayNanoType>(|row| {
         let interval = value(row);
         let whole_months = |unit: i32| IntervalMonthDayNano::new(interval.months / unit * unit, 0, 0);
         Ok(match *fields.get(name(row), Field::parse)? {
-            Field::Clock(unit) => IntervalMonthDayNano { nanoseconds: interval.nanoseconds - interval.nanoseconds % (unit * 1000), ..interval },
+            Field::Clock(unit) => IntervalMonthDayNano {
+                nanoseconds: interval.nanoseconds - interval.nanoseconds % (unit * 1000),
+                ..interval
+            },
             Field::Day => IntervalMonthDayNano { nanoseconds: 0, ..interval },
             Field::Month => whole_months(1),
             Field::Quarter => whole_months(3),

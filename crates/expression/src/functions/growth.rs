@@ -73,7 +73,9 @@ pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> 
             let longest = arguments.iter().map(|argument| length(argument, row)).max().unwrap_or(0);
             length(template, row) + specifiers * (2 * longest).max(128)
         }),
-        ("string_to_array" | "regexp_split_to_array", [text, ..]) => total(&|row| length(text, row) * (1 + ELEMENT_BYTES)),
+        ("string_to_array" | "regexp_split_to_array", [text, ..]) => {
+            total(&|row| length(text, row) * (1 + ELEMENT_BYTES))
+        }
         ("encode" | "translate" | "quote_literal" | "quote_ident", _) => all_arguments() * 2,
         ("concat" | "to_char" | "overlay" | "make_array" | "struct" | "named_struct", _) => all_arguments(),
         _ if function.starts_with("array_") || function.starts_with("arrays_") => all_arguments(),

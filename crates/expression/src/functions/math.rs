@@ -20,38 +20,76 @@ const WHOLE: Returns = Returns::Always(DataType::Decimal128(38, 0));
 pub(super) fn all() -> Vec<ScalarUDF> {
     let mut all = roundings();
     all.extend([
-        builtin("sign signum", [
-            overload(&[Numeric], Returns::Always(DataType::Decimal128(1, 0)), |arguments| {
-                let value = arguments.read::<Decimal128Type>(0);
-                arguments.map::<Decimal128Type>(|row| Ok(value(row).signum()))
-            }),
-            overload(&[Float], DOUBLE, |arguments| {
-                doubles(arguments, |value, _| Ok(if value == 0.0 || value.is_nan() { 0.0 } else { value.signum() }))
-            }),
-        ]),
-        builtin("mod", [
-            overload(&[SizedInteger, SizedInteger], Returns::Always(DataType::Int64), remainder),
-            overload(&[Numeric, Numeric], Returns::Computed(remainder_type), remainder),
-            overload(&[Float, Float], DOUBLE, remainder),
-        ]),
+        builtin(
+            "sign signum",
+            [
+                overload(&[Numeric], Returns::Always(DataType::Decimal128(1, 0)), |arguments| {
+                    let value = arguments.read::<Decimal128Type>(0);
+                    arguments.map::<Decimal128Type>(|row| Ok(value(row).signum()))
+                }),
+                overload(&[Float], DOUBLE, |arguments| {
+                    doubles(arguments, |value, _| {
+                        Ok(if value == 0.0 || value.is_nan() { 0.0 } else { value.signum() })
+                    })
+                }),
+            ],
+        ),
+        builtin(
+            "mod",
+            [
+                overload(&[SizedInteger, SizedInteger], Returns::Always(DataType::Int64), remainder),
+                overload(&[Numeric, Numeric], Returns::Computed(remainder_type), remainder),
+                overload(&[Float, Float], DOUBLE, remainder),
+            ],
+        ),
         builtin("div", [overload(&[Numeric, Numeric], WHOLE, whole_quotient)]),
-        builtin("sqrt", [overload(&[Float], DOUBLE, |arguments| {
-            doubles(arguments, |value, _| match value < 0.0 {
-                true => Err(ErrorKind::InvalidPower.with("cannot take square root of a negative number")),
-                false => Ok(value.sqrt()),
-            })
-        })]),
+        builtin(
+            "sqrt",
+            [overload(&[Float], DOUBLE, |arguments| {
+                doubles(arguments, |value, _| match value < 0.0 {
+                    true => Err(ErrorKind::InvalidPower.with("cannot take square root of a negative number")),
+                    false => Ok(value.sqrt()),
+                })
+            })],
+        ),
         builtin("power pow", [overload(&[Float, Float], DOUBLE, |arguments| doubles(arguments, power))]),
-        builtin("exp", [overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(value.exp())))]),
-        builtin("ln", [overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(positive(value)?.ln())))]),
-        builtin("log2", [overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(positive(value)?.log2())))]),
-        builtin("log log10", [
-            overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(positive(value)?.log10()))),
-            overload(&[Float, Float], DOUBLE, |arguments| doubles(arguments, logarithm)),
-        ]),
-        builtin("asin", [overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(unit(value)?.asin())))]),
-        builtin("acos", [overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(unit(value)?.acos())))]),
-        builtin("width_bucket", [overload(&[Float, Float, Float, Integer], Returns::Always(DataType::Int32), width_bucket)]),
+        builtin(
+            "exp",
+            [overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(value.exp())))],
+        ),
+        builtin(
+            "ln",
+            [overload(&[Float], DOUBLE, |arguments| {
+                doubles(arguments, |value, _| Ok(positive(value)?.ln()))
+            })],
+        ),
+        builtin(
+            "log2",
+            [overload(&[Float], DOUBLE, |arguments| {
+                doubles(arguments, |value, _| Ok(positive(value)?.log2()))
+            })],
+        ),
+        builtin(
+            "log log10",
+            [
+                overload(&[Float], DOUBLE, |arguments| {
+                    doubles(arguments, |value, _| Ok(positive(value)?.log10()))
+                }),
+                overload(&[Float, Float], DOUBLE, |arguments| doubles(arguments, logarithm)),
+            ],
+        ),
+        builtin(
+            "asin",
+            [overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(unit(value)?.asin())))],
+        ),
+        builtin(
+            "acos",
+            [overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(unit(value)?.acos())))],
+        ),
+        builtin(
+            "width_bucket",
+            [overload(&[Float, Float, Float, Integer], Returns::Always(DataType::Int32), width_bucket)],
+        ),
     ]);
     all
 }
@@ -66,7 +104,10 @@ fn roundings() -> Vec<ScalarUDF> {
         overload(&[Float, Integer], DOUBLE, |arguments| round_doubles(arguments, f64::round)),
     ];
     let trunc = [
-        overload(&[Numeric, Integer], ROUNDED, |arguments| round_decimals(arguments, |value, unit| value / unit)).optional(1),
+        overload(&[Numeric, Integer], ROUNDED, |arguments| {
+            round_decimals(arguments, |value, unit| value / unit)
+        })
+        .optional(1),
         overload(&[Float, Integer], DOUBLE, |arguments| round_doubles(arguments, f64::trunc)).optional(1),
     ];
     let floor = [
@@ -74,10 +115,17 @@ fn roundings() -> Vec<ScalarUDF> {
         overload(&[Float], DOUBLE, |arguments| round_doubles(arguments, f64::floor)),
     ];
     let ceil = [
-        overload(&[Numeric], ROUNDED, |arguments| round_decimals(arguments, |value, unit| -(-value).div_euclid(unit))),
+        overload(&[Numeric], ROUNDED, |arguments| {
+            round_decimals(arguments, |value, unit| -(-value).div_euclid(unit))
+        }),
         overload(&[Float], DOUBLE, |arguments| round_doubles(arguments, f64::ceil)),
     ];
-    vec![builtin("round", round), builtin("trunc", trunc), builtin("floor", floor), builtin("ceil ceiling", ceil)]
+    vec![
+        builtin("round", round),
+        builtin("trunc", trunc),
+        builtin("floor", floor),
+        builtin("ceil ceiling", ceil),
+    ]
 }
 
 /// The scale is the number of digits asked for, if that is a constant.
@@ -99,7 +147,11 @@ fn round_decimals(arguments: &Arguments, divide: impl Fn(i128, i128) -> i128) ->
     arguments.map::<Decimal128Type>(|row| {
         let digits = digits(row).clamp(-100, from.scale.min(to.scale).into()) as i32;
         let units = power_of_ten(from.scale - digits).map_or(0, |unit| divide(value(row), unit));
-        let result = if units == 0 { Some(0) } else { power_of_ten(to.scale - digits).and_then(|unit| units.checked_mul(unit)) };
+        let result = if units == 0 {
+            Some(0)
+        } else {
+            power_of_ten(to.scale - digits).and_then(|unit| units.checked_mul(unit))
+        };
         result.filter(|&result| to.holds(result)).ok_or_else(|| out_of_range(&arguments.result))
     })
 }
@@ -120,7 +172,9 @@ fn round_doubles(arguments: &Arguments, round: impl Fn(f64) -> f64) -> Result<Ar
 fn doubles(arguments: &Arguments, kernel: impl Fn(f64, f64) -> Result<f64>) -> Result<ArrayRef> {
     let (first, second) = (arguments.read::<Float64Type>(0), arguments.read::<Float64Type>(1));
     arguments.map::<Float64Type>(|row| match kernel(first(row), second(row))? {
-        result if result.is_infinite() && first(row).is_finite() && second(row).is_finite() => Err(out_of_range(&DataType::Float64)),
+        result if result.is_infinite() && first(row).is_finite() && second(row).is_finite() => {
+            Err(out_of_range(&DataType::Float64))
+        }
         result => Ok(result),
     })
 }
@@ -130,7 +184,8 @@ fn power(base: f64, exponent: f64) -> Result<f64> {
         return Err(ErrorKind::InvalidPower.with("zero raised to a negative power is undefined"));
     }
     if base < 0.0 && exponent.is_finite() && exponent.fract() != 0.0 {
-        return Err(ErrorKind::InvalidPower.with("a negative number raised to a non-integer power yields a complex result"));
+        return Err(ErrorKind::InvalidPower
+            .with("a negative number raised to a non-integer power yields a complex result"));
     }
     Ok(base.powf(exponent))
 }
@@ -162,24 +217,35 @@ fn remainder_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
 
 fn remainder(arguments: &Arguments) -> Result<ArrayRef> {
     let [left, right] = [0, 1].map(|index| &arguments.values[index]);
-    kernels::binary(BinaryOperator::Remainder, left, right, &arguments.result, &Room::new(0))?.into_array(arguments.rows)
+    kernels::binary(BinaryOperator::Remainder, left, right, &arguments.result, &Room::new(0))?
+        .into_array(arguments.rows)
 }
 
 fn whole_quotient(arguments: &Arguments) -> Result<ArrayRef> {
     let types: Vec<_> = arguments.values.iter().map(|value| value.data_type().clone()).collect();
     let common = remainder_type(&types, &[]);
-    let values = arguments.values.iter().map(|value| value.map(|array| cast(array, &common))).collect::<Result<_>>()?;
+    let values = arguments
+        .values
+        .iter()
+        .map(|value| value.map(|array| cast(array, &common)))
+        .collect::<Result<_>>()?;
     let aligned = Arguments { values, rows: arguments.rows, nulls: None, result: common };
     let (left, right) = (aligned.read::<Decimal128Type>(0), aligned.read::<Decimal128Type>(1));
     arguments.map::<Decimal128Type>(|row| left(row).checked_div(right(row)).ok_or_else(division_by_zero))
 }
 
 fn width_bucket(arguments: &Arguments) -> Result<ArrayRef> {
-    let ([value, low, high], count) = ([0, 1, 2].map(|index| arguments.read::<Float64Type>(index)), arguments.read::<Int64Type>(3));
+    let ([value, low, high], count) =
+        ([0, 1, 2].map(|index| arguments.read::<Float64Type>(index)), arguments.read::<Int64Type>(3));
     arguments.map::<Int32Type>(|row| {
         let (width, count) = (high(row) - low(row), count(row));
-        if !(1..i64::from(i32::MAX)).contains(&count) || width == 0.0 || !width.is_finite() || value(row).is_nan() {
-            return Err(ErrorKind::InvalidArgument.with("width_bucket needs a positive count, and finite bounds that differ"));
+        if !(1..i64::from(i32::MAX)).contains(&count)
+            || width == 0.0
+            || !width.is_finite()
+            || value(row).is_nan()
+        {
+            return Err(ErrorKind::InvalidArgument
+                .with("width_bucket needs a positive count, and finite bounds that differ"));
         }
         Ok(((value(row) - low(row)) * count as f64 / width).floor().clamp(-1.0, count as f64) as i32 + 1)
     })

@@ -18,7 +18,18 @@ pub(crate) use call::Call;
 use datafusion_expr::{AggregateUDF, ScalarUDF, WindowUDF};
 
 /// These work only inside DataFusion's own optimiser or scans.
-const UNWANTED: [&str; 10] = ["arrow_cast", "arrow_try_cast", "cast_to_type", "try_cast_to_type", "nvl2", "input_file_name", "file_row_index", "arrow_field", "arrow_metadata", "with_metadata"];
+const UNWANTED: [&str; 10] = [
+    "arrow_cast",
+    "arrow_try_cast",
+    "cast_to_type",
+    "try_cast_to_type",
+    "nvl2",
+    "input_file_name",
+    "file_row_index",
+    "arrow_field",
+    "arrow_metadata",
+    "with_metadata",
+];
 
 /// Functions by their names and their aliases, in lower case.
 #[derive(Default)]
@@ -33,8 +44,11 @@ pub fn functions() -> &'static Functions {
         let mut all = Functions::default();
         let library = datafusion_functions::all_default_functions().into_iter();
         let library = library.chain(datafusion_functions_nested::all_default_nested_functions());
-let ours = [calendar::all(), date_format::all(), fields::all(), math::all(), strings::all()];
-for function in library.filter(|function| !UNWANTED.contains(&function.name())).chain(ours.into_iter().flatten().map(Arc::new)) {
+        let ours = [calendar::all(), date_format::all(), fields::all(), math::all(), strings::all()];
+        for function in library
+            .filter(|function| !UNWANTED.contains(&function.name()))
+            .chain(ours.into_iter().flatten().map(Arc::new))
+        {
             register(&mut all.scalar, function.name(), function.aliases(), &function);
         }
         let library = datafusion_functions_aggregate::all_default_aggregate_functions().into_iter();

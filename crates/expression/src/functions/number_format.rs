@@ -39,10 +39,19 @@ impl Template {
         };
         let digits = digits.replace('G', ",").replace('D', ".");
         if digits.contains(|letter: char| letter.is_alphabetic() || letter == '"') || digits.len() > 38 {
-            return Err(ErrorKind::Unsupported.with(format!("the number format \"{source}\" is not supported")));
+            return Err(
+                ErrorKind::Unsupported.with(format!("the number format \"{source}\" is not supported"))
+            );
         }
-        let (whole, fraction) = digits.split_once('.').map_or((digits.as_str(), None), |(whole, fraction)| (whole, Some(fraction)));
-        Ok(Self { whole: whole.to_owned(), fraction: fraction.map(str::to_owned), padded: body.len() == upper.len(), sign })
+        let (whole, fraction) = digits
+            .split_once('.')
+            .map_or((digits.as_str(), None), |(whole, fraction)| (whole, Some(fraction)));
+        Ok(Self {
+            whole: whole.to_owned(),
+            fraction: fraction.map(str::to_owned),
+            padded: body.len() == upper.len(),
+            sign,
+        })
     }
 
     fn scale(&self) -> usize {
@@ -63,15 +72,20 @@ impl Template {
             Sign::AlwaysBefore | Sign::AlwaysAfter => "+",
             Sign::MinusBefore | Sign::MinusAfter => blank,
         };
-        let (before, after) = if matches!(self.sign, Sign::MinusBefore | Sign::AlwaysBefore) { (sign, "") } else { ("", sign) };
+        let (before, after) =
+            if matches!(self.sign, Sign::MinusBefore | Sign::AlwaysBefore) { (sign, "") } else { ("", sign) };
         let fraction = self.fraction.as_ref().map(|template| self.fraction_text(template, fraction));
         // A zero is shown if nothing else would be.
-        let needs_digit = !fraction.as_ref().is_some_and(|fraction| fraction.contains(|letter: char| letter.is_ascii_digit()));
+        let needs_digit = !fraction
+            .as_ref()
+            .is_some_and(|fraction| fraction.contains(|letter: char| letter.is_ascii_digit()));
         let (mut started, mut digits) = (false, whole.chars().enumerate());
         for letter in self.whole.chars() {
             match is_digit(letter).then(|| digits.next()).flatten() {
                 Some((_, digit)) if started => text.push(digit),
-                Some((place, digit)) if digit != '0' || letter == '0' || (needs_digit && place + 1 == places) => {
+                Some((place, digit))
+                    if digit != '0' || letter == '0' || (needs_digit && place + 1 == places) =>
+                {
                     text.extend(before.chars().chain([digit]));
                     started = true;
                 }
@@ -88,7 +102,8 @@ impl Template {
         let required = template.rfind('0').map_or(0, |last| template[..=last].matches(is_digit).count());
         let shown = if self.padded { digits.len() } else { digits.trim_end_matches('0').len().max(required) };
         let mut digits = digits[..shown].chars();
-        let letters = template.chars().filter_map(|letter| if is_digit(letter) { digits.next() } else { Some(letter) });
+        let letters =
+            template.chars().filter_map(|letter| if is_digit(letter) { digits.next() } else { Some(letter) });
         ['.'].into_iter().chain(letters).collect()
     }
 }
@@ -98,7 +113,8 @@ pub(super) fn format(arguments: &Arguments) -> Result<ArrayRef> {
     arguments.map_text(|row, text| {
         let template = templates.get(source(row), Template::parse)?;
         let rounded = DataType::Decimal128(38, template.scale() as i8);
-        let number = numbers.map(|numbers| cast(&numbers.slice(arguments.values[0].index(row), 1), &rounded))?;
+        let number =
+            numbers.map(|numbers| cast(&numbers.slice(arguments.values[0].index(row), 1), &rounded))?;
         template.write(number.values::<Decimal128Type>()?[0], text);
         Ok(true)
     })

@@ -22,10 +22,13 @@ const RESERVED: &str = "all and any as asc case check column create default desc
 pub(super) fn all() -> Vec<ScalarUDF> {
     let list = Returns::Always(DataType::new_list(DataType::Utf8View, true));
     vec![
-        builtin("substring substr", [
-            overload(&[Text, Integer, Integer], TEXT, substring).optional(1),
-            overload(&[Text, Text], TEXT, |arguments| first_match(arguments, true)),
-        ]),
+        builtin(
+            "substring substr",
+            [
+                overload(&[Text, Integer, Integer], TEXT, substring).optional(1),
+                overload(&[Text, Text], TEXT, |arguments| first_match(arguments, true)),
+            ],
+        ),
         builtin("regexp_substr", [overload(&[Text, Text], TEXT, |arguments| first_match(arguments, false))]),
         builtin("regexp_replace", [overload(&[Text, Text, Text, Text], TEXT, regexp_replace).optional(1)]),
         builtin("regexp_split_to_array", [overload(&[Text, Text, Text], list, regexp_split).optional(1)]),
@@ -44,11 +47,16 @@ pub(super) fn all() -> Vec<ScalarUDF> {
 #[inline]
 fn skip_characters(text: &str, count: usize) -> usize {
     let prefix = &text.as_bytes()[..count.min(text.len())];
-    if prefix.is_ascii() { prefix.len() } else { text.char_indices().nth(count).map_or(text.len(), |(at, _)| at) }
+    if prefix.is_ascii() {
+        prefix.len()
+    } else {
+        text.char_indices().nth(count).map_or(text.len(), |(at, _)| at)
+    }
 }
 
 fn substring(arguments: &Arguments) -> Result<ArrayRef> {
-    let (text, start, length) = (arguments.text(0), arguments.read::<Int64Type>(1), arguments.read::<Int64Type>(2));
+    let (text, start, length) =
+        (arguments.text(0), arguments.read::<Int64Type>(1), arguments.read::<Int64Type>(2));
     arguments.map_text(|row, result| {
         if length(row) < 0 {
             return Err(ErrorKind::InvalidSubstring.with("negative substring length not allowed"));
@@ -56,7 +64,11 @@ fn substring(arguments: &Arguments) -> Result<ArrayRef> {
         let first = start(row).max(1);
         let rest = &text(row)[skip_characters(text(row), first as usize - 1)..];
         let kept = start(row).saturating_add(length(row)).max(first) - first;
-        result.push_str(if arguments.values.len() == 2 { rest } else { &rest[..skip_characters(rest, kept as usize)] });
+        result.push_str(if arguments.values.len() == 2 {
+            rest
+        } else {
+            &rest[..skip_characters(rest, kept as usize)]
+        });
         Ok(true)
     })
 }
@@ -66,7 +78,9 @@ fn compile((pattern, flags): (&str, &str)) -> Result<Regex> {
         return Err(ErrorKind::InvalidArgument.with(format!("invalid regular expression option: \"{flag}\"")));
     }
     let by_line = flags.contains(['m', 'n']);
-    let mut builder = RegexBuilder::new(&pattern.replace("\\y", "\\b").replace("\\m", "\\b{start}").replace("\\M", "\\b{end}"));
+    let mut builder = RegexBuilder::new(
+        &pattern.replace("\\y", "\\b").replace("\\m", "\\b{start}").replace("\\M", "\\b{end}"),
+    );
     builder.case_insensitive(flags.contains('i')).ignore_whitespace(flags.contains('x'));
     let built = builder.multi_line(by_line).dot_matches_new_line(!by_line).build();
     built.map_err(|error| ErrorKind::InvalidPattern.with(format!("invalid regular expression: {error}")))
@@ -133,9 +147,12 @@ fn regexp_split(arguments: &Arguments) -> Result<ArrayRef> {
 fn as_text(arguments: &Arguments, first: usize) -> Result<Vec<StringViewArray>> {
     let convert = |value: &crate::value::Value| {
         let text = value.map(|array| match array.as_boolean_opt() {
-            Some(booleans) => {
-                Ok(Arc::new(booleans.iter().map(|value| Some(if value? { "t" } else { "f" })).collect::<StringViewArray>()) as _)
-            }
+            Some(booleans) => Ok(Arc::new(
+                booleans
+                    .iter()
+                    .map(|value| Some(if value? { "t" } else { "f" }))
+                    .collect::<StringViewArray>(),
+            ) as _),
             None => cast(array, &DataType::Utf8View),
         })?;
         Ok(text.into_array(arguments.rows)?.as_string_view().clone())
@@ -161,19 +178,34 @@ fn join(arguments: &Arguments, first: usize) -> Result<ArrayRef> {
 
 fn quoted(value: Option<&str>, style: char) -> Result<String> {
     let is_plain = |name: &str| {
-        let is_word = name.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'_');
-        is_word && name.starts_with(|first: char| !first.is_ascii_digit()) && !RESERVED.split(' ').any(|word| word == name)
+        let is_word =
+            name.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'_');
+        is_word
+            && name.starts_with(|first: char| !first.is_ascii_digit())
+            && !RESERVED.split(' ').any(|word| word == name)
     };
     Ok(match (style, value) {
         ('s', value) => value.unwrap_or_default().to_owned(),
         ('I', Some(name)) if is_plain(name) => name.to_owned(),
         ('I', Some(name)) => format!("\"{}\"", name.replace('"', "\"\"")),
-        ('I', None) => return Err(ErrorKind::InvalidArgument.with("null values cannot be formatted as an SQL identifier")),
+        ('I', None) => {
+            return Err(
+                ErrorKind::InvalidArgument.with("null values cannot be formatted as an SQL identifier")
+            );
+        }
         ('L', None) => "NULL".to_owned(),
         ('L', Some(text)) => {
-            format!("{}'{}'", if text.contains('\\') { "E" } else { "" }, text.replace('\'', "''").replace('\\', "\\\\"))
+            format!(
+                "{}'{}'",
+                if text.contains('\\') { "E" } else { "" },
+                text.replace('\'', "''").replace('\\', "\\\\")
+            )
         }
-        _ => return Err(ErrorKind::InvalidArgument.with(format!("unrecognized format() type specifier \"{style}\""))),
+        _ => {
+            return Err(
+                ErrorKind::InvalidArgument.with(format!("unrecognized format() type specifier \"{style}\""))
+            );
+        }
     })
 }
 
@@ -195,8 +227,10 @@ fn format(arguments: &Arguments) -> Result<ArrayRef> {
         let (mut rest, mut next) = (template(row), 0);
         while let Some((plain, specifier)) = rest.split_once('%') {
             result.push_str(plain);
-            let after_options = specifier.trim_start_matches(|letter: char| letter.is_ascii_digit() || "$-".contains(letter));
-            let style = after_options.chars().next().ok_or_else(|| invalid("unterminated type specifier in"))?;
+            let after_options =
+                specifier.trim_start_matches(|letter: char| letter.is_ascii_digit() || "$-".contains(letter));
+            let style =
+                after_options.chars().next().ok_or_else(|| invalid("unterminated type specifier in"))?;
             let options = &specifier[..specifier.len() - after_options.len()];
             rest = &after_options[style.len_utf8()..];
             if style == '%' {
@@ -205,10 +239,19 @@ fn format(arguments: &Arguments) -> Result<ArrayRef> {
             }
             let (position, width) = options.split_once('$').unwrap_or(("", options));
             next = position.parse().unwrap_or(next + 1);
-            let value = values.get(usize::wrapping_sub(next, 1)).ok_or_else(|| invalid("too few arguments for"))?;
-            let width: i8 = if width.is_empty() { 0 } else { width.parse().map_err(|_| invalid("width is out of range in"))? };
+            let value =
+                values.get(usize::wrapping_sub(next, 1)).ok_or_else(|| invalid("too few arguments for"))?;
+            let width: i8 = if width.is_empty() {
+                0
+            } else {
+                width.parse().map_err(|_| invalid("width is out of range in"))?
+            };
             let (text, columns) = (quoted(at(value, row), style)?, usize::from(width.unsigned_abs()));
-            result.push_str(&if width < 0 { format!("{text:<columns$}") } else { format!("{text:>columns$}") });
+            result.push_str(&if width < 0 {
+                format!("{text:<columns$}")
+            } else {
+                format!("{text:>columns$}")
+            });
         }
         result.push_str(rest);
         Ok(true)

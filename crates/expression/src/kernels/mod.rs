@@ -58,7 +58,7 @@ impl Room {
 
 pub(crate) fn out_of_range(data_type: &DataType) -> Error {
     let kind = if data_type.is_temporal() { ErrorKind::DatetimeOverflow } else { ErrorKind::OutOfRange };
- kind.with(match data_type {
+    kind.with(match data_type {
         DataType::Decimal128(..) => "numeric field overflow".to_owned(),
         DataType::Float32 | DataType::Float64 => "value out of range: overflow".to_owned(),
         other => format!("{} out of range", type_name(other)),
