@@ -157,12 +157,11 @@ impl ValueDecoder for StringDecoder {
         // SAFETY: `ListDecoder::read` makes only well-formed views, of ranges within `bytes`, and
         // there is one for each bit of `nulls`.
         let binary = unsafe { BinaryViewArray::new_unchecked(views, buffers.into(), nulls) };
+        if !self.is_text {
+            return Ok(Arc::new(binary));
+        }
         // SAFETY: text that needs no validation is ASCII, and any range of that is UTF-8.
-        Ok(if self.is_text {
-            Arc::new(unsafe { binary.to_string_view_unchecked() })
-        } else {
-            Arc::new(binary)
-        })
+        Ok(Arc::new(unsafe { binary.to_string_view_unchecked() }))
     }
 }
 
