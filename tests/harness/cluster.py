@@ -96,6 +96,10 @@ class Node:
                     self.peak_bytes = max(self.peak_bytes, int(line.split()[1]) * 1024)
         return self.peak_bytes
 
+    def cpu_seconds(self):
+        user, system = Path(f"/proc/{self.process.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+        return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
+
     def attempt_threads(self):
         """How many attempts a worker is running, as the kernel sees it."""
         names = []

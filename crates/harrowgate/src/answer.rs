@@ -92,7 +92,7 @@ impl Totals {
             quoted_on_delivery: if delivered { order.quoted() } else { 0 },
             late: (delivered && event.occurred_at() > order.promised_at()).into(),
             misrouted: (delivered && event.depot() != order.destination()).into(),
-            mislabelled: (event.scanned_tracking() != Some(order.tracking())).into(),
+            mislabelled: (event.scanned_tracking() != order.tracking()).into(),
             excess_weight: event.excess_weight(),
         }
     }

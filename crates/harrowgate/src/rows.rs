@@ -7,6 +7,8 @@ use crate::DataSet;
 pub(crate) const FIRST_SECOND: i64 = 1_767_225_600; // 2026-01-01
 const SECONDS_A_YEAR: i128 = 31_536_000;
 pub(crate) const DEPOTS: i64 = 400;
+/// Stands for a row number that is null, which has a hash too.
+const NULL: i64 = -1;
 
 impl DataSet {
     pub fn events(self) -> i64 {
@@ -45,6 +47,9 @@ pub(crate) struct Row {
 impl Row {
     /// The 64-bit mixer that DuckDB's `hash` applies to an integer.
     fn bits(self, salt: i64) -> u64 {
+        if self.number == NULL {
+            return 0xbf58_476d_1ce4_e5b9;
+        }
         let mix = |bits: u64| (bits ^ (bits >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93);
         let bits = mix(mix((self.number * 64 + salt + (self.data.seed << 44)) as u64));
         bits ^ (bits >> 32)
@@ -159,12 +164,13 @@ impl Event {
         Self { row, order }
     }
 
-    pub(crate) fn scanned_tracking(self) -> Option<u64> {
-        if self.row.pick(22, 500) == 0 {
-            Some(Order(self.row).tracking())
-        } else {
-            self.order.map(Order::tracking)
-        }
+    /// What was scanned: even freight with no order has a label and a weight.
+    pub(crate) fn freight(self) -> Order {
+        self.order.unwrap_or(self.row.data.order(NULL))
+    }
+
+    pub(crate) fn scanned_tracking(self) -> u64 {
+        if self.row.pick(22, 500) == 0 { Order(self.row) } else { self.freight() }.tracking()
     }
 
     pub(crate) fn kind(self) -> &'static str {

@@ -84,14 +84,14 @@ fn events(rows: &[Event]) -> Columns {
     vec![
         ("event_id", bigints(rows, |event| Some(event.row.number))),
         ("order_id", bigints(rows, |event| event.order.map(Order::id))),
-        ("scanned_ref", texts(rows, |event| event.scanned_tracking().map(tracking_text))),
+        ("scanned_ref", texts(rows, |event| Some(tracking_text(event.scanned_tracking())))),
         ("event_type", texts(rows, |event| Some(event.kind()))),
         ("depot_id", integers(rows, Event::depot)),
         ("occurred_at", timestamps(rows, Event::occurred_at)),
         ("charged_amount", decimals(rows, MONEY, Event::charged)),
         (
             "scanned_weight_kg",
-            decimals(rows, KILOGRAMS, |event| Some(event.order?.weight() + event.excess_weight())),
+            decimals(rows, KILOGRAMS, |event| Some(event.freight().weight() + event.excess_weight())),
         ),
     ]
 }

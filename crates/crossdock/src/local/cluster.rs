@@ -37,7 +37,7 @@ impl LocalCluster {
     /// Must be called on the main thread: the kernel ends a node when the thread that started it ends.
     pub async fn start(home: &Home, purpose: Purpose, shape: Shape) -> Result<Self> {
         let claim = home.claim(purpose)?;
-        let access = Access::prepare(&claim.folder)?;
+        let access = Access::prepare(&claim)?;
         let Access { postgres_port, http_port, flight_port, worker_port, store_port, .. } = access;
         let mut cluster = Self { nodes: Vec::new(), claim, access };
         cluster.add("store", &format!("store --host {HOST} --port {store_port}"))?;

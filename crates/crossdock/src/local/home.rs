@@ -95,7 +95,8 @@ impl Home {
         }
         lock.set_len(0)?;
         write!(lock, "{}", std::process::id())?;
-        let claim = Claim { folder, is_temporary: purpose != Purpose::Local, _lock: lock };
+        let wants_usual_ports = self.home.is_none() && purpose != Purpose::Bench;
+        let claim = Claim { folder, wants_usual_ports, is_temporary: purpose != Purpose::Local, _lock: lock };
         claim.clear_if_temporary()?;
         Ok(claim)
     }
@@ -111,6 +112,8 @@ fn owner(folder: &Path) -> Option<(File, Pid)> {
 /// The right to run the cluster in one folder.
 pub(super) struct Claim {
     pub(super) folder: PathBuf,
+    /// Clusters in other homes may be starting at the same moment, and would race for them.
+    wants_usual_ports: bool,
     is_temporary: bool,
     _lock: File,
 }
@@ -167,21 +170,24 @@ impl Access {
     }
 
     /// Keeps the credentials and ports of the last run, but moves off any port that is now taken.
-    pub(super) fn prepare(folder: &Path) -> Result<Self> {
+    pub(super) fn prepare(claim: &Claim) -> Result<Self> {
+        // Below the range from which the kernel gives ports to outgoing connections.
+        let any_port = || rand::random_range(10_000..30_000);
+        let usual = |port| if claim.wants_usual_ports { port } else { any_port() };
+        let folder = &claim.folder;
         let mut access = Self::read(folder)?.unwrap_or_else(|| Self {
             secret: hex::encode(rand::random::<[u8; 24]>()),
             password: hex::encode(rand::random::<[u8; 10]>()),
-            postgres_port: 5432,
-            http_port: 8080,
-            flight_port: 8815,
-            worker_port: 7400,
-            store_port: 9000,
+            postgres_port: usual(5432),
+            http_port: usual(8080),
+            flight_port: usual(8815),
+            worker_port: usual(7400),
+            store_port: usual(9000),
         });
         let Self { postgres_port, http_port, flight_port, worker_port, store_port, .. } = &mut access;
         let mut held = Vec::new();
         for port in [postgres_port, http_port, flight_port, worker_port, store_port] {
-            // Below the range from which the kernel gives ports to outgoing connections.
-            let others = std::iter::repeat_with(|| rand::random_range(10_000..30_000)).take(100);
+            let others = std::iter::repeat_with(any_port).take(100);
             let free =
                 std::iter::once(*port).chain(others).find_map(|port| TcpListener::bind((HOST, port)).ok());
             let listener = free.context("cannot find a free port")?;

@@ -1,0 +1,184 @@
+//! A real worker against a scripted coordinator: what it says, and when it stops by itself.
+
+use std::collections::BTreeMap;
+use std::thread::JoinHandle;
+
+use bytes::Bytes;
+use crossdock_link::{Connection, Listener};
+use crossdock_plan::{Aggregate, AggregatePhase, Partitioning, Relation, Task};
+use crossdock_protocol::messages::{Assignment, Heartbeat, Registration, ToCoordinator, ToWorker, Welcome};
+use crossdock_protocol::{
+    AttemptId, ClusterId, Epoch, ErrorKind, Manifest, QueryId, Result, Secret, WorkerId,
+};
+use crossdock_worker::{Ending, WorkerConfig};
+use tokio_util::sync::CancellationToken;
+
+const CLUSTER: ClusterId = ClusterId(uuid::Uuid::from_u128(7));
+
+struct Rig {
+    listener: Listener<ToWorker, ToCoordinator>,
+    drain: CancellationToken,
+    worker: JoinHandle<Result<Ending>>,
+    _folder: tempfile::TempDir,
+}
+
+/// The coordinator's end of one registration.
+struct Link(Connection<ToWorker, ToCoordinator>);
+
+impl Rig {
+    async fn start() -> Self {
+        let secret = Secret::new("a secret");
+        let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), secret.clone()).await.unwrap();
+        let (folder, drain) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+        let config = WorkerConfig {
+            host: "here".into(),
+            folder: folder.path().into(),
+            coordinator: listener.address().to_string(),
+            memory_bytes: 1 << 30,
+            spill_bytes: None,
+            cores: 1,
+            secret,
+        };
+        let signal = drain.clone();
+        let worker = std::thread::spawn(move || crossdock_worker::run(config, &signal));
+        Self { listener, drain, worker, _folder: folder }
+    }
+
+    /// The worker is told of a store that does not exist. Small outputs never need one.
+    async fn welcome(&mut self) -> (Link, Registration) {
+        let mut link = Link(self.listener.accept().await);
+        let Ok(ToCoordinator::Register(registration)) = link.0.receiver.receive().await else { panic!() };
+        let stores = vec!["http://127.0.0.1:1".into()];
+        link.send(ToWorker::Welcome(Welcome {
+            worker: WorkerId(1),
+            cluster: CLUSTER,
+            epoch: Epoch(1),
+            stores,
+        }))
+        .await;
+        (link, registration)
+    }
+}
+
+impl Link {
+    async fn send(&mut self, message: ToWorker) {
+        self.0.sender.send(&message).await.unwrap();
+    }
+
+    async fn start(&mut self, number: u32, task: Bytes) {
+        let attempt = attempt(number);
+        let assignment =
+            Assignment { attempt, task, memory_bytes: 64 << 20, inline_bytes: 1 << 20, background: false };
+        self.send(ToWorker::Start(assignment)).await;
+    }
+
+    /// The next message. A heartbeat is answered with a lease.
+    async fn serve(&mut self) -> Result<ToCoordinator> {
+        let message = self.0.receiver.receive().await?;
+        if let ToCoordinator::Heartbeat(Heartbeat { number, .. }) = message {
+            self.0.sender.send(&ToWorker::Lease { heartbeat: number }).await?;
+        }
+        Ok(message)
+    }
+
+    async fn outcome_of(&mut self, number: u32) -> Result<Manifest> {
+        loop {
+            if let ToCoordinator::Finished { attempt: finished, outcome, .. } = self.serve().await.unwrap() {
+                assert_eq!(finished, attempt(number));
+                return outcome;
+            }
+        }
+    }
+
+    async fn heartbeat_where(&mut self, condition: impl Fn(&Heartbeat) -> bool) {
+        while !matches!(self.serve().await.unwrap(), ToCoordinator::Heartbeat(beat) if condition(&beat)) {}
+    }
+}
+
+fn attempt(number: u32) -> AttemptId {
+    QueryId { epoch: Epoch(1), number: 1 }.stage(0).task(number).attempt(0)
+}
+
+fn encode(fragment: Relation) -> Bytes {
+    Task { fragment, sources: BTreeMap::new(), output: Partitioning::Whole }.encode().unwrap()
+}
+
+fn series(count: u64) -> Relation {
+    Relation::Series { start: 0, step: 1, count }
+}
+
+fn grouped(input: Relation, keys: Vec<usize>) -> Relation {
+    Relation::Aggregate(Box::new(Aggregate {
+        input,
+        keys,
+        calls: Vec::new(),
+        phase: AggregatePhase::Complete,
+    }))
+}
+
+fn endless() -> Bytes {
+    encode(grouped(series(1 << 62), Vec::new()))
+}
+
+#[tokio::test]
+async fn a_bad_task_or_a_panic_fails_only_its_attempt() {
+    let mut rig = Rig::start().await;
+    let (mut link, _) = rig.welcome().await;
+    link.start(1, Bytes::from_static(&[0xff; 9])).await;
+    assert_eq!(link.outcome_of(1).await.unwrap_err().kind, ErrorKind::Protocol);
+    link.start(2, encode(grouped(series(1), vec![99]))).await;
+    assert!(link.outcome_of(2).await.unwrap_err().message.contains("panicked"));
+    link.start(3, encode(series(10))).await;
+    assert_eq!(link.outcome_of(3).await.unwrap().rows(), 10);
+}
+
+#[tokio::test]
+async fn a_stopped_attempt_is_reported_once() {
+    let mut rig = Rig::start().await;
+    let (mut link, _) = rig.welcome().await;
+    link.start(1, endless()).await;
+    link.send(ToWorker::Stop { attempt: attempt(1) }).await;
+    assert_eq!(link.outcome_of(1).await.unwrap_err().kind, ErrorKind::Cancelled);
+    link.send(ToWorker::Stop { attempt: attempt(1) }).await;
+    link.start(2, encode(series(1))).await;
+    link.outcome_of(2).await.unwrap();
+}
+
+#[tokio::test]
+async fn old_leases_renew_nothing_and_the_next_registration_hears_of_no_old_attempt() {
+    let mut rig = Rig::start().await;
+    let (mut link, first) = rig.welcome().await;
+    link.start(1, endless()).await;
+    while let Ok(message) = link.0.receiver.receive().await {
+        assert!(matches!(message, ToCoordinator::Heartbeat(_)));
+        let _ = link.0.sender.send(&ToWorker::Lease { heartbeat: 0 }).await;
+    }
+
+    let (mut link, second) = rig.welcome().await;
+    assert_eq!((first.cluster, second.cluster), (None, Some(CLUSTER)));
+    assert_eq!(first.incarnation, second.incarnation);
+    link.start(2, encode(series(1))).await;
+    link.outcome_of(2).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_worker_says_that_it_cannot_reach_the_stores() {
+    let mut rig = Rig::start().await;
+    rig.welcome().await.0.heartbeat_where(|heartbeat| !heartbeat.reaches_stores).await;
+}
+
+#[tokio::test]
+async fn a_draining_worker_leaves_only_after_its_last_report() {
+    let mut rig = Rig::start().await;
+    let (mut link, _) = rig.welcome().await;
+    link.start(1, endless()).await;
+    link.heartbeat_where(|heartbeat| heartbeat.number >= 2).await;
+    rig.drain.cancel();
+    for _ in 0..3 {
+        link.heartbeat_where(|heartbeat| heartbeat.draining).await;
+    }
+    link.send(ToWorker::Stop { attempt: attempt(1) }).await;
+    assert_eq!(link.outcome_of(1).await.unwrap_err().kind, ErrorKind::Cancelled);
+    while link.serve().await.is_ok() {}
+    assert_eq!(rig.worker.join().unwrap(), Ok(Ending::Drained));
+}

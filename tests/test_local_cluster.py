@@ -1,0 +1,99 @@
+"""The first ten minutes: `demo`, `up`, `down`, `generate` and `bench`."""
+import json
+import signal
+import subprocess
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import duckdb
+import pytest
+
+from harness import BINARY, ROOT, crossdock, wait_until
+from harness.cluster import base_environment
+
+SMALL = ["--workers", "2", "--cores", "1", "--memory", "512MiB"]
+
+
+@pytest.fixture
+def home(tmp_path):
+    return tmp_path / "home"
+
+
+def node_ids(home):
+    """The processes whose --dir lies under `home`."""
+    ids = []
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with suppress(OSError):
+            ids += [int(path.parent.name)] * (f"--dir\0{home}/" in path.read_text(errors="replace"))
+    return ids
+
+
+@contextmanager
+def up(home):
+    with subprocess.Popen([BINARY, "up", "--home", home, *SMALL], env=base_environment(),
+                          stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert any("crossdock down" in line for line in process.stdout)
+            yield process
+        finally:
+            process.kill()
+
+
+def succeed(*arguments):
+    done = crossdock(*arguments)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def test_tables_outlast_down_and_up_and_no_credentials_are_typed(home, harrowgate):
+    with up(home) as process:
+        assert "already running" in crossdock("up", "--home", home).stderr
+        assert (home / "local/access.json").stat().st_mode & 0o077 == 0
+        succeed("load", "--home", home, "depots", harrowgate / "depots")
+        assert "is down" in succeed("down", "--home", home)
+        assert node_ids(home) == [] and process.wait() == 0
+    assert "No local cluster" in succeed("down", "--home", home)
+    assert "crossdock up" in crossdock("sql", "--home", home, "SELECT 1").stderr
+    with up(home):
+        assert succeed("sql", "--home", home, "--format", "csv", "SELECT count(*) AS n FROM depots") == "n\n400\n"
+
+
+@pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
+def test_no_node_outlives_up(home, ending):
+    with up(home) as process:
+        assert len(node_ids(home)) == 4
+        process.send_signal(ending)
+        wait_until(lambda: node_ids(home) == [], "the nodes to end")
+
+
+def test_the_demo_survives_its_kill(home):
+    output = succeed("demo", "--home", home, "--orders", 300_000, "--exit", *SMALL)
+    assert "was killed" in output and "Both answers match" in output
+    assert node_ids(home) == [] and not any(path.is_dir() for path in (home / "demo").iterdir())
+
+
+def test_the_benchmarks_print_their_figures(home, large_harrowgate, harrowgate):
+    job = succeed("bench", "job", "--home", home, "--data", large_harrowgate, "--runs", 1, *SMALL)
+    assert {"no_faults_s", "killed_s", "cpu_s"} <= json.loads(job.splitlines()[-1]).keys()
+    mix = succeed("bench", "mix", "--home", home, "--data", harrowgate, "--rates", "5,20", "--seconds", 1, "--alone",
+                  *SMALL)
+    assert [point["queries"] for point in json.loads(mix.splitlines()[-1])["curve"]] == [5, 20]
+
+
+def test_the_benchmark_notices_a_wrong_answer(home, tmp_path):
+    succeed("generate", tmp_path / "data", "--orders", 30_000)
+    (tmp_path / "data/events/part-00007.parquet").unlink()
+    done = crossdock("bench", "job", "--home", home, "--data", tmp_path / "data", *SMALL)
+    assert done.returncode == 1 and "WRONG ANSWER" in done.stderr
+
+
+def test_the_generators_shares_add_up_to_the_definition(tmp_path):
+    for share in range(3):
+        succeed("generate", tmp_path / f"share{share}", "--orders", 30_011, "--seed", 7, "--share", f"{share}/3")
+    db = duckdb.connect()
+    db.execute("SET VARIABLE orders = 30011; SET VARIABLE seed = 7")
+    db.execute((ROOT / "benchmarks/harrowgate/tables.sql").read_text())
+    for table, rows in db.sql("FROM table_sizes").fetchall():
+        written, defined = f"FROM '{tmp_path}/*/{table}/*.parquet'", f"FROM {table}_rows(0, {rows})"
+        assert db.sql(written).description == db.sql(defined).description
+        assert db.sql(f"{written} ORDER BY ALL").fetchall() == db.sql(f"{defined} ORDER BY ALL").fetchall()

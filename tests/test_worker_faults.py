@@ -1,0 +1,148 @@
+"""Workers are killed, paused, cut off and drained in the middle of queries."""
+import re
+import time
+from collections import defaultdict
+
+import psycopg
+import pytest
+
+from harness import Reference, Relay, Running, harrowgate_query, wait_until
+
+MAIN_JOB = harrowgate_query("reconciliation")
+# Many more tasks than cores, so that a worker has finished some while it runs others.
+SMALL_TASKS = {"crossdock.task_bytes": 4 << 20}
+ENDLESS = "SELECT max(a * b % 1009) FROM generate_series(1, 1000000000) x(a), generate_series(1, 100000) y(b)"
+
+
+@pytest.fixture
+def loaded(start_cluster, large_harrowgate):
+    cluster = start_cluster(workers=3, cores=1)
+    for table in ("orders", "events"):
+        cluster.load(table, large_harrowgate / table)
+    return cluster
+
+
+def worker_id(cluster, worker):
+    return cluster.value("SELECT worker_id FROM system.workers WHERE host = %s AND state = 'active'", [worker.host])
+
+
+def pause_mid_job(cluster, worker):
+    """Start the main job. Return it once `worker` is paused with some tasks committed and some running."""
+    committed = f"SELECT count(*) FROM system.tasks WHERE worker_id = '{worker_id(cluster, worker)}' AND state = 'committed'"
+    job = Running(cluster, MAIN_JOB, SMALL_TASKS)
+
+    def is_caught():
+        worker.pause()
+        if worker.attempt_threads() and cluster.value(committed):
+            return True
+        worker.resume()
+
+    job.wait_until(is_caught, "the worker was caught in the middle of it")
+    return job
+
+
+def attempts_by_task(cluster):
+    """For each task of the main job, its attempts in order, as (worker, state, cause)."""
+    tasks = defaultdict(list)
+    for stage, task, *attempt in cluster.query(
+            "SELECT stage, task, worker_id, state, cause FROM system.tasks ORDER BY attempt"):
+        tasks[stage, task].append(tuple(attempt))
+    for attempts in tasks.values():
+        assert [state for _, state, _ in attempts].count("committed") == 1, attempts
+    return list(tasks.values())
+
+
+def test_a_killed_worker_costs_only_its_running_attempts(loaded, large_harrowgate):
+    worker = loaded.workers[0]
+    victim = worker_id(loaded, worker)
+    job = pause_mid_job(loaded, worker)
+    worker.kill(wipe_disk=True)
+    Reference(large_harrowgate).check(MAIN_JOB, job.rows())
+
+    tasks = attempts_by_task(loaded)
+    assert [(victim, "committed", "first")] in tasks, "what the victim had finished still counts"
+    interrupted = [attempts for attempts in tasks if attempts[0][0] == victim and attempts[0][1] != "committed"]
+    assert interrupted, "the kill hit nothing"
+    for attempts in tasks:
+        # On a busy machine any task may look slow, and get a duplicate.
+        retries = [cause for _, _, cause in attempts[1:] if cause not in ("straggler", "worker silent")]
+        was_hit = any(worker == victim and state != "committed" for worker, state, _ in attempts)
+        assert retries == [] or (was_hit and retries == ["worker lost"]), attempts
+
+
+def test_a_worker_that_wakes_after_its_query_ended_leaves_nothing(loaded, large_harrowgate):
+    worker = loaded.workers[0]
+    before = worker_id(loaded, worker)
+    Reference(large_harrowgate).check(MAIN_JOB, pause_mid_job(loaded, worker).rows())
+    assert any(len(attempts) > 1 and attempts[0][0] == before for attempts in attempts_by_task(loaded))
+    wait_until(lambda: loaded.value("SELECT count(*) FROM system.workers WHERE worker_id = %s", [before]) == 0,
+               "the coordinator to give the worker up")
+
+    worker.resume()
+    loaded.wait_for_workers(3)
+    assert "the lease lapsed" in worker.log()
+    assert worker_id(loaded, worker) != before
+    assert worker.attempt_threads() == 0
+    wait_until(lambda: not loaded.spool_files(), "the spool to be empty")
+
+
+def test_a_worker_that_is_cut_off_stops_by_itself_and_comes_back(start_cluster):
+    cluster = start_cluster(workers=0, start=False)
+    relay = Relay(cluster.host, cluster.worker_port)
+    worker = cluster.add_worker(coordinator=relay.address)
+    cluster.restore()
+    query = Running(cluster, ENDLESS)
+    query.wait_until(worker.attempt_threads, "an attempt started")
+
+    relay.cut()
+    query.cancel()
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        query.rows()
+    wait_until(lambda: worker.attempt_threads() == 0, "the worker to stop, though it heard no cancel", timeout_s=5)
+    assert "the lease lapsed" in worker.log()
+
+    relay.heal()
+    assert cluster.value("SELECT sum(n) FROM generate_series(1, 100) t(n)") == 5050
+
+
+def test_workers_stop_when_the_coordinator_dies_and_serve_the_next(start_cluster):
+    cluster = start_cluster(workers=1)
+    [worker] = cluster.workers
+    query = Running(cluster, ENDLESS)
+    query.wait_until(worker.attempt_threads, "an attempt started")
+
+    cluster.coordinator.kill(wipe_disk=True)
+    with pytest.raises(psycopg.OperationalError):
+        query.rows()
+    wait_until(lambda: worker.attempt_threads() == 0, "the worker to stop", timeout_s=5)
+
+    assert cluster.restore().value("SELECT sum(n) FROM generate_series(1, 100) t(n)") == 5050
+    assert re.findall(r"registered .*epoch=(\d+)", worker.log())[-1] == "2"
+
+
+def test_sigterm_drains_a_worker_and_no_work_is_lost(loaded, large_harrowgate):
+    worker = loaded.workers[0]
+    leaver = worker_id(loaded, worker)
+    job = pause_mid_job(loaded, worker)
+    worker.terminate()
+    worker.resume()
+    assert worker.wait() == 0
+    Reference(large_harrowgate).check(MAIN_JOB, job.rows())
+    states = {state for attempts in attempts_by_task(loaded) for worker, state, _ in attempts if worker == leaver}
+    assert "committed" in states and states <= {"committed", "stopped"}
+
+
+def test_nodes_start_in_any_order(start_cluster):
+    cluster = start_cluster(workers=1, start=False)
+    cluster.workers[0].start()
+    wait_until(lambda: "waiting for the coordinator" in cluster.workers[0].log(), "the worker to wait")
+    cluster.coordinator.start()
+    wait_until(lambda: "waiting for the stores" in cluster.coordinator.log(), "the coordinator to wait")
+    assert cluster.restore().value("SELECT sum(n) FROM generate_series(1, 100) t(n)") == 5050
+
+
+def test_a_worker_without_work_is_idle(start_cluster):
+    [worker] = start_cluster(workers=1).workers
+    before = worker.cpu_seconds()
+    time.sleep(2)
+    assert worker.cpu_seconds() - before <= 0.1
