@@ -108,11 +108,15 @@ impl Control {
     }
 
     pub(crate) fn hear(&self, worker: WorkerId, heartbeat: Heartbeat) {
-        let Heartbeat { number, resident_bytes, reaches_stores, draining } = heartbeat;
+        let Heartbeat { number, resident_bytes, reaches_stores, draining, spooled_bytes } = heartbeat;
         let state = &mut *self.state.lock();
         state.peers.entry(worker).and_modify(|peer| peer.resident_bytes = resident_bytes);
         state.send(worker, Outgoing::Message(ToWorker::Lease { heartbeat: number }));
         self.apply(state, Event::Heartbeat { worker, reaches_stores, draining }, None);
+        for (attempt, bytes) in spooled_bytes {
+            state.change_run(attempt.query(), |run| run.attempt_spooled(attempt, bytes));
+            self.enforce_limits(state, attempt.query());
+        }
     }
 
     pub(crate) fn finish(
@@ -252,8 +256,8 @@ impl Control {
             match command {
                 Command::Start { worker, attempt, cause, memory_bytes, background } => {
                     let may_inline = state.held_bytes < INLINE_UNTIL_BYTES;
-                    let Some(run) = state.runs.get(&attempt.query()) else { continue };
-                    let (stage, inline_bytes) = run.stage_of(attempt);
+                    let Some(run) = state.runs.get_mut(&attempt.query()) else { continue };
+                    let (stage, inline_bytes) = run.attempt_started(attempt);
                     run.record.attempt_started(attempt, worker, cause, memory_bytes);
                     let inline_bytes = if may_inline { inline_bytes } else { 0 };
                     let assignment = Assignment {

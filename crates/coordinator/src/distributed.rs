@@ -25,7 +25,7 @@ use crate::{Coordinator, Pinned, QueryHandle};
 /// What to plan for while no worker is connected.
 const ASSUMED_CAPACITY: Capacity = Capacity { workers: 1, cores: 8, share_bytes: 48 << 20 };
 
-/// What one query may have in the spool at a time. It grows with the cluster, as honest queries do.
+/// The usual limit on what one query has in the spool. It grows with the cluster, as honest queries do.
 const SPOOL_BYTES_PER_CORE: u64 = 4 << 30;
 const LEAST_SPOOL_BYTES: u64 = 64 << 30;
 
@@ -45,8 +45,12 @@ pub(crate) async fn preview(handle: &QueryHandle, query: Query, tables: &Pinned)
 pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> Result<Delivering> {
     let (files, shape) = (files(&query, &tables).await?, shape(handle));
     let plan_bytes = files.values().map(|splits| size_of_val(splits.as_slice()) as u64).sum();
-    let spool_bytes = (u64::from(shape.cores) * SPOOL_BYTES_PER_CORE).max(LEAST_SPOOL_BYTES);
-    let run = Run::new(handle.record.clone(), plan_bytes, spool_bytes);
+    let usual_limit = (u64::from(shape.cores) * SPOOL_BYTES_PER_CORE).max(LEAST_SPOOL_BYTES);
+    let run = Run::new(
+        handle.record.clone(),
+        plan_bytes,
+        handle.coordinator.0.spool_limit_bytes.unwrap_or(usual_limit),
+    );
     let watch = Watch {
         coordinator: handle.coordinator.clone(),
         record: handle.record.clone(),

@@ -54,6 +54,8 @@ pub struct CoordinatorConfig {
     pub folder: PathBuf,
     pub stores: Vec<String>,
     pub secret: Secret,
+    /// What one query may have in the spool at a time. By default it grows with the cluster.
+    pub spool_limit_bytes: Option<u64>,
 }
 
 /// The version of each table that a query reads.
@@ -74,6 +76,7 @@ struct Parts {
     catalog: Catalog,
     storage: Storage,
     address: SocketAddr,
+    spool_limit_bytes: Option<u64>,
     control: Arc<Control>,
     scratch: Arc<Scratch>,
     local_slots: Arc<Semaphore>,
@@ -84,7 +87,7 @@ struct Parts {
 impl Coordinator {
     /// Waits for the stores, takes the next epoch, and starts listening for workers.
     pub async fn start(config: CoordinatorConfig) -> Result<Self> {
-        let CoordinatorConfig { address, folder, stores, secret } = config;
+        let CoordinatorConfig { address, folder, stores, secret, spool_limit_bytes } = config;
         let storage = Storage::connect(&stores, &secret)?;
         let identity = Identity::in_folder(&folder)?;
         let threads = ControlThreads::new()?;
@@ -108,6 +111,7 @@ impl Coordinator {
             catalog,
             storage,
             address,
+            spool_limit_bytes,
             control,
             scratch: Scratch::new(folder, local::SPILL_BYTES),
             local_slots: Arc::new(Semaphore::new(local::SLOTS)),

@@ -1,7 +1,7 @@
 //! What the coordinator holds for a query that runs on workers: its stages and their winners'
 //! manifests, with an account of the memory and the spool that they take.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use crossdock_planner::Stage;
@@ -23,6 +23,9 @@ pub(crate) struct Run {
     stages: BTreeMap<u32, StageRun>,
     /// Complete, and not yet taken by the planner.
     completed: Vec<(StageId, Vec<Arc<Manifest>>)>,
+    /// What running attempts have spooled.
+    running: HashMap<AttemptId, u64>,
+    running_bytes: u64,
     plan_bytes: u64,
     spool_limit_bytes: u64,
     stopped: bool,
@@ -54,6 +57,8 @@ impl Run {
             news: Arc::default(),
             stages: BTreeMap::new(),
             completed: Vec::new(),
+            running: HashMap::new(),
+            running_bytes: 0,
             plan_bytes,
             spool_limit_bytes,
             stopped: false,
@@ -82,12 +87,15 @@ impl Run {
     }
 
     pub(crate) fn check_spool(&self) -> Result<()> {
-        if self.stages.values().map(|stage| stage.spooled_bytes).sum::<u64>() <= self.spool_limit_bytes {
+        let committed_bytes: u64 = self.stages.values().map(|stage| stage.spooled_bytes).sum();
+        if committed_bytes + self.running_bytes <= self.spool_limit_bytes {
             return Ok(());
         }
         let message =
             format!("the query has spooled more than its limit of {} MiB", self.spool_limit_bytes >> 20);
-        Err(ErrorKind::DiskFull.with(message).with_hint("Check that every join has its condition."))
+        Err(ErrorKind::DiskFull
+            .with(message)
+            .with_hint("Check that every join has its condition, or raise the coordinator's --spool-limit."))
     }
 
     pub(crate) fn add_stage(&mut self, stage: Arc<Stage>) {
@@ -96,14 +104,22 @@ impl Run {
         self.stages.insert(number, run);
     }
 
-    /// The attempt's stage, and how much of its output may skip the spool.
-    pub(crate) fn stage_of(&self, attempt: AttemptId) -> (Arc<Stage>, u32) {
+    /// Returns the attempt's stage, and how much of its output may skip the spool.
+    pub(crate) fn attempt_started(&mut self, attempt: AttemptId) -> (Arc<Stage>, u32) {
+        self.running.insert(attempt, 0);
         let stage = self.stages[&attempt.task.stage.number].stage.clone();
         let (tasks, (least, most)) = (stage.task_count().max(1), INLINE_TASK_BYTES);
         (stage, (INLINE_STAGE_BYTES / tasks).clamp(least, most).min(INLINE_WIDE_STAGE_BYTES / tasks))
     }
 
+    pub(crate) fn attempt_spooled(&mut self, attempt: AttemptId, bytes: u64) {
+        if let Some(known) = self.running.get_mut(&attempt) {
+            self.running_bytes = self.running_bytes - std::mem::replace(known, bytes) + bytes;
+        }
+    }
+
     pub(crate) fn attempt_ended(&mut self, attempt: AttemptId, winner: Option<Arc<Manifest>>) {
+        self.running_bytes -= self.running.remove(&attempt).unwrap_or(0);
         let dirty = winner.as_ref().is_none_or(|manifest| spooled_bytes(manifest) > 0);
         self.dirty |= dirty;
         let Some(stage) = self.stages.get_mut(&attempt.task.stage.number) else { return };

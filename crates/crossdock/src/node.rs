@@ -72,6 +72,9 @@ pub struct CoordinatorOptions {
     /// The certificate's private key, as PEM
     #[arg(long, env = "CROSSDOCK_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
+    /// What one query may have in the spool at a time [default: 4GiB for each core, and at least 64GiB]
+    #[arg(long, env = "CROSSDOCK_SPOOL_LIMIT", value_name = "SIZE", value_parser = parse_bytes)]
+    spool_limit: Option<u64>,
 }
 
 #[derive(Args)]
@@ -112,8 +115,13 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
             .map_err(|error| crossdock_link::cannot_listen(address, &error))?;
     }
     let address = SocketAddr::new(host, options.worker_port);
-    let config =
-        CoordinatorConfig { address, folder: dir, stores: options.store, secret: node.secret.clone() };
+    let config = CoordinatorConfig {
+        address,
+        folder: dir,
+        stores: options.store,
+        secret: node.secret.clone(),
+        spool_limit_bytes: options.spool_limit,
+    };
     let tls_files = options.tls_certificate.zip(options.tls_key);
     let tls = tls_files.map(|(certificate, key)| Tls::load(&certificate, &key)).transpose()?;
     let frontend = FrontendConfig {

@@ -18,7 +18,7 @@ pub struct Stage {
     pub inputs: Vec<StageId>,
     /// The last stage. Its tasks' outputs, in task order, are the query's result.
     pub is_result: bool,
-    /// The stage may end as soon as its winners hold this many rows, whichever tasks they are.
+    /// The stage may end as soon as its leading tasks, from task 0 on, hold this many rows.
     pub enough_rows: Option<u64>,
     pub fragment: Relation,
     pub output: Partitioning,

@@ -68,6 +68,8 @@ pub struct Heartbeat {
     pub reaches_stores: bool,
     /// The worker is finishing what it has, and wants no more.
     pub draining: bool,
+    /// What each running attempt has spooled so far, so that a limit holds before any of them ends.
+    pub spooled_bytes: Vec<(AttemptId, u64)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -37,6 +37,7 @@ struct Inner {
     input_rows: AtomicU64,
     input_bytes: AtomicU64,
     spilled_bytes: Arc<AtomicU64>,
+    spooled_bytes: AtomicU64,
 }
 
 impl Resources {
@@ -51,6 +52,7 @@ impl Resources {
             input_rows: AtomicU64::new(0),
             input_bytes: AtomicU64::new(0),
             spilled_bytes: Arc::default(),
+            spooled_bytes: AtomicU64::new(0),
         }))
     }
 
@@ -111,6 +113,14 @@ impl Resources {
     pub fn record_input(&self, rows: u64, bytes: u64) {
         self.0.input_rows.fetch_add(rows, Relaxed);
         self.0.input_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn record_spooled(&self, bytes: u64) {
+        self.0.spooled_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn spooled_bytes(&self) -> u64 {
+        self.0.spooled_bytes.load(Relaxed)
     }
 
     /// Everything but CPU time, which only the owner of the thread can measure.

@@ -97,6 +97,12 @@ impl Attempts {
         self.running.lock().values().cloned().collect()
     }
 
+    pub(crate) fn spooled_bytes(&self) -> Vec<(AttemptId, u64)> {
+        let running = self.running.lock();
+        let spooled = running.values().map(|attempt| (attempt.id, attempt.resources.spooled_bytes()));
+        spooled.filter(|&(_, bytes)| bytes > 0).collect()
+    }
+
     /// If so, every report is already in the outbox.
     pub(crate) fn is_idle(&self) -> bool {
         self.running.lock().is_empty()

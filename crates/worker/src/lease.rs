@@ -114,6 +114,7 @@ impl Lease<'_> {
             resident_bytes: memory::resident_bytes(),
             reaches_stores: self.stores.are_reachable(),
             draining,
+            spooled_bytes: attempts.spooled_bytes(),
         };
         self.outbox
             .try_send(ToCoordinator::Heartbeat(heartbeat))

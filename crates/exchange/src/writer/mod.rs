@@ -170,6 +170,7 @@ impl Writer {
         let id = self.attempt.segment(self.manifest.segments.len() as u32);
         let bytes = self.segment.memory_bytes();
         let (segment, blocks) = self.segment.close(id, &self.router);
+        self.resources.record_spooled(segment.size().bytes.into());
         self.manifest.segments.push(segment);
         let storage = self.storage.clone();
         let task =

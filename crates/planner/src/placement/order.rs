@@ -49,14 +49,12 @@ impl StageGraph {
         if flow.tasks(&self.shape) == 1 || self.output_behind(input).is_some() {
             return Some(Flow { size: flow.size.at_most(fetch), ..flow.collapsed() });
         }
-        // With no order asked for, the first tasks to finish are as good as any.
-        let enough_rows = (!flow.ordered).then_some(needed);
         *input = Relation::Limit { input: Box::new(take(input)), skip: 0, fetch: Some(needed) };
         self.cut_early(
             input,
             Flow { size: flow.size.at_most(needed), ..flow },
             Partitioning::Whole,
-            enough_rows,
+            Some(needed),
         );
         None
     }

@@ -1,0 +1,67 @@
+//! Everything that clients and workers can make the coordinator hold is bounded.
+
+use crossdock_coordinator::QueryState;
+use crossdock_plan::{Relation, Rows, batch_of, schema_of};
+use crossdock_protocol::ErrorKind;
+use crossdock_resources::spawn;
+use futures::StreamExt;
+
+use crate::rig::{Rig, heartbeat, numbers, series, until};
+
+fn constant() -> Relation {
+    let column = std::sync::Arc::new(arrow::array::Int64Array::from(vec![42]));
+    let schema = schema_of([arrow::datatypes::DataType::Int64]);
+    Relation::Values(Rows(batch_of(&schema, vec![column], 1).unwrap()))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_queue_refuses_at_once_but_not_everything() {
+    let rig = Rig::start().await;
+    let queued =
+        || rig.coordinator.queries().iter().filter(|query| query.state == QueryState::Queued).count();
+    let flood: Vec<_> = (0..1000).map(|_| rig.run(series(10)).1).collect();
+    until(async || queued() == 1000).await;
+    assert_eq!(rig.run(series(10)).1.await.unwrap().unwrap_err().kind, ErrorKind::Overloaded);
+
+    // An operator can still look, and another user still gets in.
+    assert_eq!(rig.run(constant()).1.await.unwrap().unwrap(), [42]);
+    let other = spawn(numbers(rig.results("another", series(10))));
+    until(async || queued() == 1001).await;
+
+    let _worker = rig.worker().await.serve();
+    for client in flood.into_iter().chain([other]) {
+        assert_eq!(client.await.unwrap().unwrap().len(), 10);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_client_holds_up_only_itself() {
+    let rig = Rig::start().await;
+    let _worker = rig.worker().await.serve();
+    let mut slow = rig.results("analyst", series(400_000));
+    let first = slow.next().await.unwrap().unwrap();
+    assert_eq!(rig.run(series(50_000)).1.await.unwrap().unwrap().len(), 50_000);
+    let status = rig.coordinator.query(slow.control().id()).unwrap().status;
+    assert!(status.tasks > 200 && status.committed_tasks < 40, "{status:?}");
+    assert_eq!(first.num_rows() + numbers(slow).await.unwrap().len(), 400_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_spool_limit_holds_before_any_attempt_ends() {
+    let rig = Rig::start().await;
+    let mut worker = rig.worker().await;
+    let (_, client) = rig.run(series(4000));
+    let attempts = [worker.assignment().await.attempt, worker.assignment().await.attempt];
+    worker.send(heartbeat(attempts.map(|attempt| (attempt, 600 << 20)).into())).await;
+    let error = client.await.unwrap().unwrap_err();
+    assert!(error.kind == ErrorKind::DiskFull && error.message.contains("1024 MiB"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_keeps_the_latest_and_whatever_is_in_flight() {
+    let rig = Rig::start().await;
+    let in_flight = rig.coordinator.begin("analyst", "the first").unwrap();
+    (0..3000).for_each(|_| rig.coordinator.begin("analyst", "another").unwrap().succeed());
+    let queries = rig.coordinator.queries();
+    assert_eq!((queries.len(), queries[0].id, queries[1].id.number), (1001, in_flight.id(), 2002));
+}

@@ -1,0 +1,8 @@
+//! A real coordinator and store, with workers that do only what each test tells them to.
+//! "Trap" numbers are those of `journal/fencing.md`.
+
+mod cleanup;
+mod limits;
+mod rig;
+mod takeover;
+mod winners;

@@ -1,0 +1,259 @@
+//! A coordinator and a store for each test, and workers for it to steer.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use arrow::array::AsArray;
+use arrow::datatypes::{DataType, Int64Type};
+use crossdock_coordinator::{Coordinator, CoordinatorConfig, Pinned, QueryControl, Results, Tuning};
+use crossdock_exchange::{Writer, spool};
+use crossdock_operators::{KeyFilters, Leaves};
+use crossdock_plan::{Batches, Query, Relation, Scan, SortKey, Source, SourceId, Task, WriteTarget};
+use crossdock_protocol::messages::{
+    Assignment, HEARTBEAT_INTERVAL, Heartbeat, Registration, ToCoordinator, ToWorker, Usage,
+};
+use crossdock_protocol::{AttemptId, ClusterId, Manifest, Result};
+use crossdock_resources::{AbortOnDropHandle, Resources, spawn};
+use crossdock_storage::Storage;
+use crossdock_store::TestStore;
+use futures::TryStreamExt;
+use tempfile::TempDir;
+use tokio::sync::mpsc;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Rig {
+    pub coordinator: Coordinator,
+    pub store: TestStore,
+    pub folder: TempDir,
+}
+
+pub fn config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig {
+    CoordinatorConfig {
+        address: (store.address().ip(), 0).into(),
+        folder: folder.path().into(),
+        stores: vec![store.url()],
+        secret: TestStore::secret(),
+        spool_limit_bytes: Some(1 << 30),
+    }
+}
+
+impl Rig {
+    pub async fn start() -> Self {
+        let (store, folder) = (TestStore::start().await, tempfile::tempdir().unwrap());
+        Self { coordinator: Coordinator::start(config(&store, &folder)).await.unwrap(), store, folder }
+    }
+
+    pub async fn worker(&self) -> Puppet {
+        Puppet::join(&self.coordinator, Registration { incarnation: fresh_number(), ..registration(None) })
+            .await
+            .unwrap()
+    }
+
+    /// Cuts the query into tasks of about 1000 rows.
+    pub fn results(&self, user: &str, root: Relation) -> Results {
+        let mut handle = self.coordinator.begin(user, "a test").unwrap();
+        handle.tune(Tuning { task_bytes: Some(8000), broadcast_bytes: None });
+        handle.run(Query { shared: Vec::new(), root }, Pinned::new())
+    }
+
+    /// With a client that reads all of it.
+    pub fn run(&self, root: Relation) -> (QueryControl, AbortOnDropHandle<Result<Vec<i64>>>) {
+        let results = self.results("analyst", root);
+        (results.control(), spawn(numbers(results)))
+    }
+
+    pub async fn spool(&self) -> Vec<String> {
+        self.store.storage().list(spool::ROOT).await.unwrap().into_iter().map(|object| object.path).collect()
+    }
+
+    pub async fn until_the_spool_is_empty(&self) {
+        until(async || self.spool().await.is_empty()).await;
+    }
+}
+
+pub async fn numbers(results: Results) -> Result<Vec<i64>> {
+    results.map_ok(|batch| batch.column(0).as_primitive::<Int64Type>().values().to_vec()).try_concat().await
+}
+
+/// The numbers from 0, in one stage.
+pub fn series(count: u64) -> Relation {
+    Relation::Series { start: 0, step: 1, count }
+}
+
+/// The numbers from 0 in order, in two stages.
+pub fn sorted(count: u64) -> Relation {
+    let input = Box::new(Relation::Series { start: count as i64 - 1, step: -1, count });
+    Relation::Sort {
+        input,
+        keys: vec![SortKey { column: 0, descending: false, nulls_first: false }],
+        limit: None,
+    }
+}
+
+pub async fn until(mut condition: impl AsyncFnMut() -> bool) {
+    let deadline = tokio::time::Instant::now() + PATIENCE;
+    while !condition().await {
+        assert!(tokio::time::Instant::now() < deadline, "the condition never came about");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+fn fresh_number() -> u64 {
+    static LAST: AtomicU64 = AtomicU64::new(0);
+    LAST.fetch_add(1, Relaxed) + 1
+}
+
+pub fn registration(cluster: Option<ClusterId>) -> Registration {
+    let bytes = 1 << 30;
+    Registration {
+        host: "puppet".into(),
+        incarnation: 0,
+        cores: 2,
+        budget_bytes: bytes,
+        grantable_bytes: bytes,
+        cluster,
+    }
+}
+
+/// A worker on strings. Dropping it closes its connection.
+pub struct Puppet {
+    outbox: mpsc::Sender<ToCoordinator>,
+    orders: mpsc::Receiver<ToWorker>,
+    deferred: Vec<Assignment>,
+    muted: Arc<AtomicBool>,
+    storage: Storage,
+    _connection: AbortOnDropHandle<()>,
+}
+
+impl Puppet {
+    pub async fn join(coordinator: &Coordinator, registration: Registration) -> Result<Self> {
+        let (address, secret) = (coordinator.address().to_string(), TestStore::secret());
+        let mut link = crossdock_link::connect::<ToCoordinator, ToWorker>(&address, &secret).await?;
+        link.sender.send(&ToCoordinator::Register(registration)).await?;
+        if let ToWorker::Refused(error) = link.receiver.receive().await? {
+            return Err(error);
+        }
+        let ((outbox, mut outgoing), (inbox, orders)) = (mpsc::channel(1000), mpsc::channel(1000));
+        let muted = Arc::new(AtomicBool::new(false));
+        let (is_muted, mut beats) = (muted.clone(), tokio::time::interval(HEARTBEAT_INTERVAL));
+        let connection = spawn(async move {
+            loop {
+                let is_open = tokio::select! {
+                    _ = beats.tick() => is_muted.load(Relaxed) || link.sender.send(&heartbeat(Vec::new())).await.is_ok(),
+                    Some(message) = outgoing.recv() => link.sender.send(&message).await.is_ok(),
+                    order = link.receiver.receive() => match order {
+                        Ok(ToWorker::Lease { .. }) => true,
+                        Ok(order) => inbox.send(order).await.is_ok(),
+                        Err(_) => false,
+                    },
+                };
+                if !is_open {
+                    return;
+                }
+            }
+        });
+        Ok(Self {
+            outbox,
+            orders,
+            deferred: Vec::new(),
+            muted,
+            storage: coordinator.storage().clone(),
+            _connection: connection,
+        })
+    }
+
+    pub fn mute(&self) {
+        self.muted.store(true, Relaxed);
+    }
+
+    /// The next start or stop. `None` once the coordinator has closed the connection.
+    pub async fn order(&mut self) -> Option<ToWorker> {
+        tokio::time::timeout(PATIENCE, self.orders.recv()).await.expect("an order comes")
+    }
+
+    pub async fn assignment(&mut self) -> Assignment {
+        match self.order().await {
+            Some(ToWorker::Start(assignment)) => assignment,
+            other => panic!("expected a start, not {other:?}"),
+        }
+    }
+
+    /// Does the work, and puts its output in the spool however small it is.
+    pub async fn execute(&self, assignment: &Assignment) -> Manifest {
+        self.execute_as(assignment.attempt, Task::decode(&assignment.task).unwrap()).await.unwrap()
+    }
+
+    pub async fn execute_as(&self, attempt: AttemptId, task: Task) -> Result<Manifest> {
+        let (storage, resources) = (self.storage.clone(), Resources::standalone(64 << 20));
+        let work = move || {
+            let Task { fragment, output, .. } = task.clone();
+            let mut writer =
+                Writer::new(attempt, &fragment.types(), &output, 0, storage.clone(), resources.clone())?;
+            let leaves = Arc::new(Exchanges(task, storage, resources.clone()));
+            crossdock_operators::execute(&fragment, leaves, &resources)?
+                .try_for_each(|batch| writer.write(&batch?))?;
+            writer.finish()
+        };
+        tokio::task::spawn_blocking(work).await.unwrap()
+    }
+
+    pub async fn send(&self, message: ToCoordinator) {
+        self.outbox.send(message).await.ok();
+    }
+
+    pub async fn report(&self, attempt: AttemptId, outcome: Result<Manifest>) {
+        self.send(ToCoordinator::Finished { attempt, outcome, usage: Usage::default() }).await;
+    }
+
+    pub async fn complete(&self, assignment: &Assignment) {
+        self.report(
+            assignment.attempt,
+            self.execute_as(assignment.attempt, Task::decode(&assignment.task).unwrap()).await,
+        )
+        .await;
+    }
+
+    /// Keeps an assignment for when it serves.
+    pub fn defer(&mut self, assignment: Assignment) {
+        self.deferred.push(assignment);
+    }
+
+    /// Behaves as a worker should, until the handle is dropped.
+    pub fn serve(mut self) -> AbortOnDropHandle<()> {
+        spawn(async move {
+            for assignment in &self.deferred {
+                self.complete(assignment).await;
+            }
+            while let Some(order) = self.orders.recv().await {
+                if let ToWorker::Start(assignment) = order {
+                    self.complete(&assignment).await;
+                }
+            }
+        })
+    }
+}
+
+pub fn heartbeat(spooled_bytes: Vec<(AttemptId, u64)>) -> ToCoordinator {
+    let heartbeat =
+        Heartbeat { number: 0, resident_bytes: 0, reaches_stores: true, draining: false, spooled_bytes };
+    ToCoordinator::Heartbeat(heartbeat)
+}
+
+struct Exchanges(Task, Storage, Resources);
+
+impl Leaves for Exchanges {
+    fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches> {
+        let Source::Pieces { pieces, range } = self.0.sources[&source].clone() else { unreachable!() };
+        Ok(crossdock_exchange::read(pieces, range, types, self.1.clone(), self.2.clone()))
+    }
+
+    fn scan(&self, _: &Scan, _: KeyFilters) -> Result<Batches> {
+        unreachable!("these tests have no tables")
+    }
+
+    fn write(&self, _: Batches, _: &WriteTarget) -> Result<Batches> {
+        unreachable!("these tests have no tables")
+    }
+}

@@ -1,0 +1,183 @@
+//! Whatever attempts do, readers see each task's one winner and the client each row once.
+
+use crossdock_coordinator::{AttemptCause, AttemptState};
+use crossdock_plan::Task;
+use crossdock_protocol::messages::{Assignment, ToWorker};
+use crossdock_protocol::{ErrorKind, Manifest};
+use futures::{StreamExt, TryStreamExt};
+
+use crate::rig::{Puppet, Rig, numbers, series, sorted, until};
+
+/// Well-formed output with the wrong rows, so that the answer shows if anyone reads it.
+async fn forge(worker: &Puppet, assignment: &Assignment) -> Manifest {
+    let task = Task { fragment: series(7), ..Task::decode(&assignment.task).unwrap() };
+    worker.execute_as(assignment.attempt, task).await.unwrap()
+}
+
+fn counting(count: i64) -> Vec<i64> {
+    (0..count).collect()
+}
+
+/// Trap 4. A task travels whole in one message, so there is no last batch of input to lose.
+#[tokio::test(flavor = "multi_thread")]
+async fn every_row_passes_through_two_stages_once() {
+    let rig = Rig::start().await;
+    let _workers = [rig.worker().await.serve(), rig.worker().await.serve()];
+    let (query, client) = rig.run(sorted(50_000));
+    assert_eq!(client.await.unwrap().unwrap(), counting(50_000));
+    let stages = rig.coordinator.query(query.id()).unwrap().stages;
+    assert!(stages.len() == 2 && stages.iter().all(|stage| stage.tasks > 4), "{stages:?}");
+    rig.until_the_spool_is_empty().await;
+}
+
+/// Traps 1 and 17.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_original_that_reports_after_its_duplicate_is_never_read() {
+    let rig = Rig::start().await;
+    let mut sleeper = rig.worker().await;
+    let (query, client) = rig.run(sorted(4000));
+    let original = sleeper.assignment().await;
+    sleeper.mute();
+    let mut deputy = rig.worker().await;
+    let duplicate = loop {
+        let assignment = deputy.assignment().await;
+        if assignment.attempt.task == original.attempt.task {
+            break assignment;
+        }
+        deputy.defer(assignment);
+    };
+    deputy.complete(&duplicate).await;
+    while !matches!(sleeper.order().await, Some(ToWorker::Stop { .. }) | None) {}
+    sleeper.report(original.attempt, Ok(forge(&sleeper, &original).await)).await;
+    let attempt = || rig.coordinator.query(query.id()).unwrap().stages[0].attempts[0].clone();
+    until(async || attempt().state != AttemptState::Running).await;
+    let _deputy = deputy.serve();
+    assert_eq!(client.await.unwrap().unwrap(), counting(4000));
+    assert_ne!(attempt().state, AttemptState::Committed);
+}
+
+/// Trap 2. There is no acknowledgement to lose: a worker never deletes output, or needs to know who won.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_winner_outlasts_its_worker_and_an_unreported_output_is_ignored() {
+    let rig = Rig::start().await;
+    let mut doomed = rig.worker().await;
+    let (query, client) = rig.run(sorted(4000));
+    let (reported, unreported) = (doomed.assignment().await, doomed.assignment().await);
+    doomed.complete(&reported).await;
+    forge(&doomed, &unreported).await;
+    until(async || rig.coordinator.query(query.id()).unwrap().status.committed_tasks == 1).await;
+    drop(doomed);
+    let _successor = rig.worker().await.serve();
+    assert_eq!(client.await.unwrap().unwrap(), counting(4000));
+
+    let attempts = rig.coordinator.query(query.id()).unwrap().stages.remove(0).attempts;
+    let causes = |of: &Assignment| -> Vec<_> {
+        attempts
+            .iter()
+            .filter(|attempt| attempt.id.task == of.attempt.task)
+            .map(|attempt| attempt.cause)
+            .collect()
+    };
+    assert_eq!(causes(&reported), [AttemptCause::First]);
+    assert_eq!(causes(&unreported).len(), 2);
+    rig.until_the_spool_is_empty().await;
+}
+
+/// Trap 3. Success cannot come without its sizes, since the manifest is the report of success.
+#[tokio::test(flavor = "multi_thread")]
+async fn only_an_attempts_first_report_counts() {
+    let rig = Rig::start().await;
+    let mut worker = rig.worker().await;
+    let (_, client) = rig.run(sorted(4000));
+    let (twice, failed) = (worker.assignment().await, worker.assignment().await);
+    worker.complete(&twice).await;
+    worker.report(twice.attempt, Ok(Manifest::default())).await;
+    worker.report(failed.attempt, Err(ErrorKind::Io.with("a hiccup"))).await;
+    worker.report(failed.attempt, Ok(forge(&worker, &failed).await)).await;
+    let _worker = worker.serve();
+    assert_eq!(client.await.unwrap().unwrap(), counting(4000));
+}
+
+/// Traps 19 and 20.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_result_task_that_is_retried_after_rows_were_sent_finds_its_input_and_repeats_nothing() {
+    let rig = Rig::start().await;
+    let mut doomed = rig.worker().await;
+    let (query, client) = rig.run(sorted(4000));
+    loop {
+        let assignment = doomed.assignment().await;
+        doomed.complete(&assignment).await;
+        if assignment.attempt.task == query.id().stage(2).task(0) {
+            break;
+        }
+    }
+    let unreported = doomed.assignment().await;
+    doomed.execute(&unreported).await;
+    until(async || rig.coordinator.query(query.id()).unwrap().status.result_rows > 0).await;
+    drop(doomed);
+    let _successor = rig.worker().await.serve();
+    assert_eq!(client.await.unwrap().unwrap(), counting(4000));
+}
+
+/// Trap 20.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failure_after_the_first_rows_ends_the_stream_with_an_error() {
+    let rig = Rig::start().await;
+    let mut worker = rig.worker().await;
+    let mut results = rig.results("analyst", series(4000));
+    let first_task = async {
+        let assignment = worker.assignment().await;
+        worker.complete(&assignment).await;
+    };
+    assert!(tokio::join!(results.try_next(), first_task).0.unwrap().is_some());
+    let second = worker.assignment().await;
+    worker.report(second.attempt, Err(ErrorKind::DivisionByZero.with("division by zero"))).await;
+    assert_eq!(numbers(results).await.unwrap_err().kind, ErrorKind::DivisionByZero);
+}
+
+/// Trap 20.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_is_not_finished_until_its_last_row_has_been_taken() {
+    let rig = Rig::start().await;
+    let _worker = rig.worker().await.serve();
+    let mut results = rig.results("analyst", series(4000));
+    let query = results.control();
+    results.next().await.unwrap().unwrap();
+    let status = || rig.coordinator.query(query.id()).unwrap().status;
+    until(async || status().committed_tasks == status().tasks).await;
+    assert_eq!(status().state.name(), "running");
+    query.cancel(ErrorKind::Cancelled.with("cancelled"));
+    assert_eq!(numbers(results).await.unwrap_err().kind, ErrorKind::Cancelled);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_result_that_has_gone_from_the_spool_is_an_error() {
+    let rig = Rig::start().await;
+    let mut worker = rig.worker().await;
+    let (_, client) = rig.run(series(10));
+    let assignment = worker.assignment().await;
+    let manifest = worker.execute(&assignment).await;
+    rig.store.storage().delete(&rig.spool().await[0]).await.unwrap();
+    worker.report(assignment.attempt, Ok(manifest)).await;
+    assert_eq!(client.await.unwrap().unwrap_err().kind, ErrorKind::Corrupt);
+}
+
+/// Trap 22.
+#[tokio::test(flavor = "multi_thread")]
+async fn losing_half_of_many_workers_at_once_redoes_only_their_attempts() {
+    let rig = Rig::start().await;
+    let mut workers = Vec::new();
+    for _ in 0..40 {
+        workers.push(rig.worker().await);
+    }
+    let (query, client) = rig.run(sorted(100_000));
+    until(async || rig.coordinator.workers().iter().all(|worker| worker.running_attempts > 0)).await;
+    workers.truncate(20);
+    until(async || rig.coordinator.workers().len() == 20).await;
+    let _survivors: Vec<_> = workers.into_iter().map(Puppet::serve).collect();
+    assert_eq!(client.await.unwrap().unwrap(), counting(100_000));
+    let attempts = rig.coordinator.query(query.id()).unwrap().stages.remove(0).attempts;
+    let lost = attempts.iter().filter(|attempt| attempt.state == AttemptState::Lost).count();
+    let redone = attempts.iter().filter(|attempt| attempt.cause == AttemptCause::WorkerLost).count();
+    assert!(lost >= 20 && redone <= lost, "{lost} lost, {redone} redone");
+}
