@@ -1,10 +1,10 @@
-//! Measuring, copying and gathering batches, for operators that hold on to rows.
+//! Measuring, copying and cutting batches, for operators that hold on to rows.
 
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, GenericByteViewArray, RecordBatch, UInt32Array, make_array};
-use arrow::compute::{concat, concat_batches, interleave, take};
-use arrow::datatypes::{ByteViewType, DataType, SchemaRef};
+use arrow::compute::{concat, concat_batches, take};
+use arrow::datatypes::{ByteViewType, DataType};
 use crossdock_plan::{BATCH_ROWS, Batches, batch_of};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
@@ -30,8 +30,8 @@ pub(crate) fn bytes_of(batch: &RecordBatch) -> usize {
 pub(crate) fn column_bytes(column: &dyn Array) -> usize {
     let rows = column.len();
     let values = match column.data_type() {
-        DataType::Utf8View => 16 * rows + column.as_string_view().total_buffer_bytes_used(),
-        DataType::BinaryView => 16 * rows + column.as_binary_view().total_buffer_bytes_used(),
+        DataType::Utf8View => view_bytes(column.as_string_view()),
+        DataType::BinaryView => view_bytes(column.as_binary_view()),
         DataType::Boolean => rows / 8,
         DataType::List(_) => {
             let list = column.as_list::<i32>();
@@ -44,6 +44,11 @@ pub(crate) fn column_bytes(column: &dyn Array) -> usize {
         }
     };
     ARRAY_OVERHEAD_BYTES + values + rows / 8
+}
+
+fn view_bytes<T: ByteViewType>(views: &GenericByteViewArray<T>) -> usize {
+    let all_inline = views.data_buffers().is_empty();
+    size_of::<u128>() * views.len() + if all_inline { 0 } else { views.total_buffer_bytes_used() }
 }
 
 /// How many rows of this average width make a batch.
@@ -91,19 +96,6 @@ pub(crate) fn take_rows(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBat
     let rows = UInt32Array::from(rows);
     let columns = batch.columns().iter().map(|column| take(column, &rows, None)).collect::<Result<_, _>>()?;
     batch_of(batch.schema_ref(), columns, rows.len())
-}
-
-/// The given (batch, row) pairs of several batches. Strings are shared with them.
-pub(crate) fn gather(
-    schema: &SchemaRef,
-    batches: &[RecordBatch],
-    rows: &[(usize, usize)],
-) -> Result<RecordBatch> {
-    let column = |index: usize| {
-        let arrays: Vec<&dyn Array> = batches.iter().map(|batch| batch.column(index).as_ref()).collect();
-        interleave(&arrays, rows)
-    };
-    batch_of(schema, (0..schema.fields().len()).map(column).collect::<Result<_, _>>()?, rows.len())
 }
 
 /// Cuts a batch into slices of at most [`BATCH_ROWS`] rows and `limit_bytes`, or of one row, however

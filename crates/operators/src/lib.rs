@@ -10,6 +10,7 @@ mod aggregate;
 mod batch;
 mod expand;
 mod filter;
+mod gather;
 mod join;
 mod limit;
 mod pipeline;

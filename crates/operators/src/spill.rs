@@ -15,6 +15,7 @@ use crossdock_resources::{Reservation, Resources, ScratchFile};
 use parking_lot::Mutex;
 
 use crate::batch::{self, BATCH_BYTES};
+use crate::gather;
 
 /// Batches that can be read back in order, any number of times. The file is made at the first push.
 #[derive(Clone)]
@@ -116,7 +117,7 @@ pub(crate) struct Partitions {
     hashes: Vec<u64>,
     /// Rows wait here, so that each partition gets blocks of a useful size.
     waiting: Vec<RecordBatch>,
-    waiting_rows: Vec<Vec<(usize, usize)>>,
+    waiting_rows: Vec<Vec<(u32, u32)>>,
     waiting_bytes: usize,
     buffer_bytes: usize,
 }
@@ -150,9 +151,10 @@ impl Partitions {
         self.hashes.resize(batch.num_rows(), 0);
         let count = self.spills.len() as u64;
         for (row, hash) in self.hashes.iter().enumerate() {
-            self.waiting_rows[(((hash >> 32) * count) >> 32) as usize].push((self.waiting.len(), row));
+            self.waiting_rows[(((hash >> 32) * count) >> 32) as usize]
+                .push((self.waiting.len() as u32, row as u32));
         }
-        let index_bytes = 2 * size_of::<(usize, usize)>() * batch.num_rows();
+        let index_bytes = 2 * size_of::<(u32, u32)>() * batch.num_rows();
         let bytes = batch::bytes_of(batch);
         let pins_more = batch.get_array_memory_size() > 2 * bytes;
         self.waiting.push(if pins_more { batch::detach(batch)? } else { batch.clone() });
@@ -169,7 +171,7 @@ impl Partitions {
     fn flush(&mut self) -> Result<()> {
         for (spill, rows) in self.spills.iter_mut().zip(&mut self.waiting_rows) {
             for rows in std::mem::take(rows).chunks(BATCH_ROWS) {
-                spill.push(&batch::gather(&spill.schema, &self.waiting, rows)?)?;
+                spill.push(&gather::rows(&spill.schema, &self.waiting, rows)?)?;
             }
         }
         self.waiting.clear();

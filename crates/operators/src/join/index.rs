@@ -15,6 +15,7 @@ use crossdock_resources::Resources;
 
 use super::slots::{NO_ROW, Slots};
 use super::words::{NO_WORD, Packing, hash_word};
+use crate::gather::{PREFETCH_DISTANCE, prefetched};
 
 const SEED: u64 = 0x6a09_e667_f3bc_c908;
 
@@ -28,11 +29,11 @@ pub(super) struct Index {
     // Buffers for a lookup.
     words: Vec<u64>,
     hashes: Vec<u64>,
-    found: Vec<u32>,
 }
 
 enum Table {
-    /// Integer keys in a narrow range, or no keys at all: the word is the place.
+    /// Integer keys in a narrow range, or no keys at all: the word is the place. The last place
+    /// stays empty, for keys that have no word.
     Direct { packing: Packing, rows: Vec<u32> },
     /// Integer keys in a wide range.
     Words { packing: Packing, words: Vec<u64>, slots: Slots },
@@ -60,7 +61,7 @@ impl Index {
     pub fn new(keys: &[ArrayRef], nulls_match: &[bool], rows: usize, resources: &Resources) -> Result<Self> {
         let mut table = match Packing::new(keys, nulls_match) {
             Some(packing) if packing.words <= SMALL_TABLE_WORDS.max(5 * rows as u64) => {
-                Table::Direct { rows: vec![NO_ROW; packing.words as usize], packing }
+                Table::Direct { rows: vec![NO_ROW; packing.words as usize + 1], packing }
             }
             Some(packing) => {
                 Table::Words { packing, words: Vec::with_capacity(rows), slots: Slots::new(rows) }
@@ -76,7 +77,7 @@ impl Index {
         }
         let repeats = firsts.iter().zip(0..).any(|(&first, row)| first != row && first != NO_ROW);
         let groups = repeats.then(|| Groups::new(&firsts, resources)).transpose()?;
-        Ok(Self { table, groups, words: Vec::new(), hashes: Vec::new(), found: Vec::new() })
+        Ok(Self { table, groups, words: Vec::new(), hashes: Vec::new() })
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -91,26 +92,25 @@ impl Index {
     }
 
     pub fn find(&mut self, keys: &[ArrayRef], rows: usize) -> Result<Hits> {
-        let Self { words: wanted, hashes, found, .. } = self;
-        match &self.table {
+        let Self { words: wanted, hashes, .. } = self;
+        let found = match &self.table {
             Table::Direct { packing, rows: places } => {
                 packing.pack(keys, rows, wanted);
-                found.clear();
-                found.extend(wanted.iter().map(|&word| places.get(word as usize).copied().unwrap_or(NO_ROW)));
+                prefetched(wanted, |word| (places, word.min(packing.words) as usize))
             }
             Table::Words { packing, words, slots } => {
                 packing.pack(keys, rows, wanted);
                 hashes.clear();
                 hashes.extend(wanted.iter().map(|&word| hash_word(word)));
-                slots.find(hashes, found, |position, row| wanted[position] == words[row as usize]);
+                slots.find(hashes, |position, row| wanted[position] == words[row as usize])
             }
             Table::Columns { keys: held, slots } => {
                 hash_columns(keys, SEED, hashes)?;
                 let equality = Equality::new(keys, held)?;
-                slots.find(hashes, found, |position, row| equality.holds(position, row));
+                slots.find(hashes, |position, row| equality.holds(position, row))
             }
-        }
-        Ok(Hits::among(found))
+        };
+        Ok(Hits::among(&found))
     }
 }
 
@@ -139,21 +139,23 @@ impl Table {
                 packing.pack(keys, rows.len(), &mut packed);
                 words.extend_from_slice(&packed);
                 hashes.extend(packed.iter().map(|&word| hash_word(word)));
-                slots.warm(&hashes);
-                firsts.extend(packed.iter().zip(&hashes).zip(rows).map(|((&word, &hash), row)| match word {
-                    NO_WORD => NO_ROW,
-                    _ => slots.insert(hash, row, |other| words[other as usize] == word),
+                firsts.extend(packed.iter().zip(rows).enumerate().map(|(position, (&word, row))| {
+                    slots.expect(hashes.get(position + PREFETCH_DISTANCE));
+                    match word {
+                        NO_WORD => NO_ROW,
+                        _ => slots.insert(hashes[position], row, |other| words[other as usize] == word),
+                    }
                 }));
             }
             Self::Columns { keys: held, slots } => {
                 hash_columns(keys, SEED, &mut hashes)?;
-                slots.warm(&hashes);
                 let equality = Equality::new(keys, held)?;
                 let strict = keys.iter().zip(nulls_match).filter(|(_, nulls_match)| !**nulls_match);
                 let nulls = strict.fold(None, |nulls, (key, _)| {
                     NullBuffer::union(nulls.as_ref(), key.logical_nulls().as_ref())
                 });
                 firsts.extend(hashes.iter().zip(rows).enumerate().map(|(position, (&hash, row))| {
+                    slots.expect(hashes.get(position + PREFETCH_DISTANCE));
                     if nulls.as_ref().is_some_and(|nulls| nulls.is_null(position)) {
                         return NO_ROW;
                     }

@@ -20,7 +20,7 @@ use super::build::Build;
 use super::candidates::{Candidates, Pairs, Wanted};
 use super::index::Hits;
 use super::shape::{Alone, Shape, Source};
-use crate::batch;
+use crate::{batch, gather};
 
 /// What one chunk of a build side hands to the next.
 pub(super) struct Chunk {
@@ -192,7 +192,7 @@ impl Probe {
             && (probe.value(count - 1) - probe.value(0)) as usize == count - 1;
         let columns = sources.iter().map(|source| match *source {
             Source::Column(side, index) if side == self.build.side => {
-                Ok(take(self.build.rows.column(index), build, None)?)
+                gather::column(&[self.build.rows.column(index)], build.values())
             }
             Source::Column(_, index) if unbroken => {
                 Ok(probe_rows.column(index).slice(probe.value(0) as usize, count))

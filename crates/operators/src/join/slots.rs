@@ -2,7 +2,9 @@
 //!
 //! The bits of a slot that the row number does not need hold a tag from the hash, so a key is
 //! compared about once for each match and almost never otherwise. A batch is looked up in rounds
-//! that have no branches: the processor then overlaps the cache misses of many rows by itself.
+//! that have no branches to mispredict, after all its first slots have been fetched together.
+
+use crate::gather::{prefetch, prefetched};
 
 /// Leaves at least four bits for the tag.
 pub(super) const MOST_ROWS: usize = (1 << 28) - 1;
@@ -28,6 +30,7 @@ impl Slots {
     }
 
     /// The first row that was inserted with this key, which is `row` if the key is new.
+    #[inline]
     pub fn insert(&mut self, hash: u64, row: u32, has_key: impl Fn(u32) -> bool) -> u32 {
         let (slot, first) = self.search(hash, has_key);
         if first != NO_ROW {
@@ -37,21 +40,20 @@ impl Slots {
         row
     }
 
-    /// Brings the slots for `hashes` into the cache, all at once, ahead of inserting them one by one.
-    pub fn warm(&self, hashes: &[u64]) {
-        std::hint::black_box(hashes.iter().fold(0, |all, &hash| all ^ self.slots[self.home(hash)]));
+    /// Asks for the slot of a hash that will soon be inserted.
+    #[inline]
+    pub fn expect(&self, hash: Option<&u64>) {
+        prefetch(&self.slots, hash.map_or(0, |&hash| self.home(hash)));
     }
 
-    /// Replaces `found` by the row that has each hash's key, or `NO_ROW`. `same_key` takes a
-    /// position in `hashes` and a row.
-    pub fn find(&self, hashes: &[u64], found: &mut Vec<u32>, same_key: impl Fn(usize, u32) -> bool) {
-        found.clear();
-        found.resize(hashes.len(), NO_ROW);
+    /// The row that has each hash's key, or `NO_ROW`. `same_key` takes a position in `hashes` and a row.
+    pub fn find(&self, hashes: &[u64], same_key: impl Fn(usize, u32) -> bool) -> Vec<u32> {
+        let mut found = prefetched(hashes, |hash| (&self.slots, self.home(hash)));
         let mut unsettled = vec![0_u32; hashes.len()];
         let mut count = 0;
         for (position, (&hash, found)) in hashes.iter().zip(found.iter_mut()).enumerate() {
             unsettled[count] = position as u32;
-            count += usize::from(self.inspect(self.home(hash), hash, found));
+            count += usize::from(self.inspect(*found, hash, found));
         }
         let mut distance = 0;
         while count > 0 {
@@ -61,7 +63,7 @@ impl Slots {
                 let hash = hashes[position];
                 unsettled[count] = position as u32;
                 let slot = self.wrapped(self.home(hash) + distance);
-                count += usize::from(self.inspect(slot, hash, &mut found[position]));
+                count += usize::from(self.inspect(self.slots[slot], hash, &mut found[position]));
             }
         }
         for (position, row) in found.iter_mut().enumerate() {
@@ -69,11 +71,11 @@ impl Slots {
                 *row = self.search(hashes[position], |row| same_key(position, row)).1;
             }
         }
+        found
     }
 
     /// Notes the slot's row if its tag is right. Returns whether the search must go on.
-    fn inspect(&self, slot: usize, hash: u64, found: &mut u32) -> bool {
-        let entry = self.slots[slot];
+    fn inspect(&self, entry: u32, hash: u64, found: &mut u32) -> bool {
         let row = entry ^ self.tag(hash);
         let tagged = row < self.row_mask;
         *found = std::hint::select_unpredictable(tagged, row, NO_ROW);

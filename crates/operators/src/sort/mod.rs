@@ -143,7 +143,7 @@ impl Sorter {
         let held = std::mem::take(&mut self.held);
         let sorted = Sorted::of_all(&held, &self.sorting)?;
         if let Some((batch, row)) = sorted.place_of(self.sorting.limit - 1) {
-            self.cutoff = Some(Cutoff::new(&held[batch], row, self.first_key)?);
+            self.cutoff = Some(Cutoff::new(&held[batch as usize], row as usize, self.first_key)?);
         }
         (self.held_rows, self.held_bytes) = (0, 0);
         Ok(sorted)

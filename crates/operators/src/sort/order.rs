@@ -21,10 +21,10 @@ const WINDOW_WORDS: usize = 6;
 
 /// Up to this many rows are simply compared.
 const FEW_KEYS: usize = 16;
-const FEW_ENTRIES: usize = 32;
+const FEW_ENTRIES: usize = 16;
 
 /// More buckets than this would not all stay in the first-level cache.
-const MOST_RADIX_BITS: u32 = 10;
+const MOST_RADIX_BITS: u32 = 11;
 
 pub(super) fn sort<'a>(
     entries: &mut [Entry],
@@ -163,7 +163,7 @@ fn radix_sort(entries: &mut [Entry], scratch: &mut [Entry], resources: &Resource
         return Ok(());
     }
     let differing = entries.iter().fold(0, |differing, entry| differing | (entry ^ entries[0]));
-    let bits = MOST_RADIX_BITS.min(entries.len().ilog2() - 2);
+    let bits = MOST_RADIX_BITS.min(entries.len().ilog2());
     let shift = (differing.ilog2() + 1).saturating_sub(bits);
     let bucket = |entry: Entry| (entry >> shift) as usize & ((1 << bits) - 1);
     let mut ends = vec![0_u32; 1 << bits];
@@ -179,9 +179,25 @@ fn radix_sort(entries: &mut [Entry], scratch: &mut [Entry], resources: &Resource
     }
     let mut start = 0;
     for end in ends.into_iter().map(|end| end as usize) {
-        entries[start..end].copy_from_slice(&scratch[start..end]);
-        radix_sort(&mut entries[start..end], &mut scratch[start..end], resources)?;
+        if end - start > FEW_ENTRIES {
+            entries[start..end].copy_from_slice(&scratch[start..end]);
+            radix_sort(&mut entries[start..end], &mut scratch[start..end], resources)?;
+        } else {
+            copy_in_order(&scratch[start..end], &mut entries[start..end]);
+        }
         start = end;
     }
     Ok(())
+}
+
+/// An insertion sort, for the buckets of a row or two in which the radix sort ends.
+#[inline]
+fn copy_in_order(from: &[Entry], to: &mut [Entry]) {
+    for (mut place, &entry) in from.iter().enumerate() {
+        while place > 0 && to[place - 1] > entry {
+            to[place] = to[place - 1];
+            place -= 1;
+        }
+        to[place] = entry;
+    }
 }

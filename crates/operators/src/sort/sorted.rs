@@ -2,16 +2,15 @@
 
 use std::ops::Range;
 
-use arrow::array::RecordBatch;
+use arrow::array::{Array, BinaryArray, RecordBatch};
 use arrow::datatypes::SchemaRef;
-use arrow::row::Rows;
 use crossdock_keys::KeyEncoder;
 use crossdock_plan::BATCH_ROWS;
 use crossdock_protocol::Result;
 
 use super::Sorting;
 use super::order::{self, Entry};
-use crate::batch;
+use crate::{batch, gather};
 
 /// A row's 32-bit id is made of its batch's number and its own.
 pub(super) const MOST_BATCHES: usize = (1 << 32) / BATCH_ROWS;
@@ -22,22 +21,22 @@ pub(super) const SORTING_BYTES_PER_ROW: usize = 2 * size_of::<Entry>();
 /// At most [`BATCH_ROWS`] rows, with their encoded keys.
 pub(super) struct Keyed {
     pub rows: RecordBatch,
-    keys: Rows,
+    keys: BinaryArray,
 }
 
 impl Keyed {
     pub fn new(rows: RecordBatch, encoder: &KeyEncoder) -> Result<Self> {
-        Ok(Self { keys: encoder.encode(rows.columns())?, rows })
+        Ok(Self { keys: encoder.encode(rows.columns())?.try_into_binary()?, rows })
     }
 
     #[inline]
     pub fn key(&self, row: usize) -> &[u8] {
-        self.keys.row(row).data()
+        self.keys.value(row)
     }
 
     /// What sorting the rows takes, beyond holding them.
     pub fn sorting_bytes(&self) -> usize {
-        self.keys.size() + SORTING_BYTES_PER_ROW * self.rows.num_rows()
+        self.keys.get_buffer_memory_size() + SORTING_BYTES_PER_ROW * self.rows.num_rows()
     }
 }
 
@@ -80,7 +79,7 @@ impl Sorted {
     }
 
     /// The batch and row that come at `position`, if there are that many.
-    pub fn place_of(&self, position: usize) -> Option<(usize, usize)> {
+    pub fn place_of(&self, position: usize) -> Option<(u32, u32)> {
         self.entries.get(position).copied().map(place)
     }
 
@@ -91,13 +90,12 @@ impl Sorted {
             let places: Vec<_> = rest.iter().take(count).copied().map(place).collect();
             self.next_entry += places.len();
             self.ready =
-                batch::split(batch::gather(&self.schema, &self.batches, &places)?, batch_bytes).into_iter();
+                batch::split(gather::rows(&self.schema, &self.batches, &places)?, batch_bytes).into_iter();
         }
         Ok(self.ready.next())
     }
 }
 
-fn place(entry: Entry) -> (usize, usize) {
-    let id = entry as u32 as usize;
-    (id / BATCH_ROWS, id % BATCH_ROWS)
+fn place(entry: Entry) -> (u32, u32) {
+    (entry as u32 / BATCH_ROWS as u32, entry as u32 % BATCH_ROWS as u32)
 }
