@@ -56,7 +56,7 @@ impl Computation {
             self.resources.check()?;
             let (rows, all_rows) = (batch.num_rows().min(self.slice_rows), batch.num_rows());
             let slice = if rows == all_rows { batch.clone() } else { batch.slice(0, rows) };
-            let columns = match self.projection.evaluate(&slice, 2 * BATCH_BYTES) {
+            let columns = match self.projection.evaluate(&slice, BATCH_BYTES) {
                 Err(error) if error.kind == ErrorKind::OutOfMemory && rows > 1 => {
                     self.slice_rows = rows / 2;
                     continue;

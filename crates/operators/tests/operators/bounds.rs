@@ -8,12 +8,15 @@ use arrow::array::{ArrayRef, Int64Array, StringViewArray};
 use arrow::datatypes::DataType::{self, Int64, Utf8View};
 use crossdock_operators::{KeyFilters, Leaves, execute};
 use crossdock_plan::{
-    AggregateCall, BATCH_ROWS, Batches, BinaryOperator, Expression, Frame, FrameBound, FrameUnits, Join,
-    JoinKey, JoinKind, Relation, Scan, Side, SortKey, SourceId, Window, WindowCall, WindowFunction,
-    WriteTarget, batch_of, schema_of,
+    AggregateCall, BATCH_ROWS, Batches, BinaryOperator, Expression, ExpressionKind, Frame, FrameBound,
+    FrameUnits, Join, JoinKey, JoinKind, Relation, Scan, Side, SortKey, SourceId, Window, WindowCall,
+    WindowFunction, WriteTarget, batch_of, schema_of,
 };
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::Resources;
+use datafusion_common::ScalarValue;
+
+use crate::aggregate::{call, complete, partial};
 
 /// Counts for each thread, so that tests beside this one do not disturb it.
 struct Counting;
@@ -179,6 +182,70 @@ fn a_sort_takes_about_what_it_reserves() {
 fn a_window_takes_about_what_it_reserves() {
     check_memory(&count_of_the_rest(generated(1500), false), 20, 1_500_000, true);
     check_memory(&count_of_the_rest(generated(20), false), 4000, 20_000, true);
+}
+
+#[test]
+fn an_aggregate_takes_about_what_it_reserves() {
+    let (number, text) =
+        (Some(Expression::column(SCATTERED, Int64)), Some(Expression::column(TEXT, Utf8View)));
+    let plain = [call("count", None, Int64), call("sum", number, DataType::Decimal128(38, 0))];
+    let (least, joined) = ([call("min", text.clone(), Utf8View)], [call("string_agg", text, Utf8View)]);
+    check_memory(&complete(generated(200), &[SCATTERED], &plain), 20, 200_000, false);
+    check_memory(&complete(generated(1500), &[SCATTERED, CONSTANT], &plain), 20, 1_500_000, true);
+    check_memory(&complete(generated(900), &[TEXT], &least), 20, 900_000, true);
+    check_memory(&complete(generated(20), &[TEXT], &least), 4000, 20_000, true);
+    check_memory(&complete(generated(600), &[SCATTERED], &joined), 20, 600_000, true);
+    check_memory(&complete(generated(4), &[CONSTANT], &joined), 1000, 1, false);
+    check_memory(&partial(generated(20), &[TEXT], &least), 4000, 20_000, false);
+}
+
+fn function(name: &str, operands: Vec<Expression>, data_type: DataType) -> Expression {
+    Expression { kind: ExpressionKind::Call { function: name.into(), volatile: false }, operands, data_type }
+}
+
+fn computed(input: Relation, column: Expression) -> Relation {
+    Relation::Project { input: Box::new(input), columns: vec![column] }
+}
+
+fn repeated(times: i64) -> Expression {
+    function(
+        "repeat",
+        vec![Expression::column(TEXT, Utf8View), Expression::literal(Some(times).into())],
+        Utf8View,
+    )
+}
+
+#[test]
+fn rows_that_grow_much_wider_are_computed_a_few_at_a_time() {
+    check_memory(&computed(generated(9), repeated(2000)), 20, 9000, false);
+}
+
+#[test]
+fn an_enormous_value_is_refused_before_it_is_allocated() {
+    let (text, huge) =
+        (Expression::column(TEXT, Utf8View), Expression::literal(ScalarValue::Int64(Some(1_500_000_000))));
+    let space = Expression::literal(ScalarValue::Utf8View(Some(" ".into())));
+    let list = |element| DataType::new_list(element, true);
+    let doubled = (0..8).fold(repeated(20_000), |half, _| Expression {
+        data_type: Utf8View,
+        ..Expression::predicate(half.clone(), BinaryOperator::Concatenate, half)
+    });
+    for column in [
+        repeated(100_000_000),
+        doubled,
+        function("lpad", vec![text.clone(), huge.clone()], Utf8View),
+        function("replace", vec![repeated(10_000), space, repeated(10_000)], Utf8View),
+        function("range", vec![huge.clone()], list(Int64)),
+        function("array_repeat", vec![text, huge], list(Utf8View)),
+    ] {
+        let before = LIVE_BYTES.get();
+        PEAK_BYTES.set(before);
+        let (plan, resources) = (computed(generated(9), column), Resources::standalone(SHARE_BYTES));
+        let error =
+            execute(&plan, Arc::new(Generated { text_bytes: 20 }), &resources).unwrap().find_map(Result::err);
+        assert_eq!(error.map(|error| error.kind), Some(ErrorKind::OutOfMemory), "{plan}");
+        assert!(PEAK_BYTES.get() - before < SHARE_BYTES as isize, "{plan}");
+    }
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! Tests of the operators, through `execute`.
 
+mod aggregate;
 mod bounds;
 mod inputs;
 mod join;
 mod recursion;
 mod sort;
+mod streaming;
 mod table;
 mod window;
