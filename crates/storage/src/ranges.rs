@@ -6,6 +6,7 @@ use bytes::Bytes;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use futures::{StreamExt, stream};
 use object_store::ObjectStoreExt;
+use rand::seq::SliceRandom;
 
 use crate::retry::retry;
 use crate::shard::Shard;
@@ -59,6 +60,8 @@ impl Storage {
                 requests.push(Request { shard, positions: vec![position], bytes });
             }
         }
+        // A stage's tasks all read the same objects in the same order, and would crowd one store at a time.
+        requests.shuffle(&mut rand::rng());
         requests
     }
 }

@@ -51,6 +51,10 @@ impl Packing {
         Self { base, step, width, header }
     }
 
+    pub fn width(&self) -> usize {
+        self.width as usize
+    }
+
     /// Appends a lane of the values of `rows`.
     pub fn write(&self, rows: &[u32], value: impl Fn(usize) -> i64, output: &mut Vec<u8>) {
         output.extend_from_slice(&self.header);
@@ -127,10 +131,6 @@ impl<'a> Lane<'a> {
             rows,
             bits,
         })
-    }
-
-    pub fn is_all_zero(&self) -> bool {
-        self.width == 0 && self.base == 0
     }
 
     #[inline(never)]

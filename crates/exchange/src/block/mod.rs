@@ -8,6 +8,7 @@
 //! - whatever has a fixed width is bit-packed as offsets from the least value (`numbers`, `lane`);
 //! - strings are codes into a dictionary if few are distinct, and otherwise lose their common
 //!   prefix and, if they are hexadecimal, half of each byte (`strings`);
+//! - in both, a run of equal values is stored once (`runs`);
 //! - any other type is Arrow IPC (`ipc`).
 //!
 //! Neither side makes an Arrow array for a block. The encoder picks rows straight from a chunk into
@@ -18,6 +19,7 @@ pub(crate) mod frame;
 mod ipc;
 mod lane;
 mod numbers;
+mod runs;
 mod strings;
 mod wire;
 

@@ -1,4 +1,4 @@
-//! Values of a fixed width, as one lane of their bits. Those of 128 bits have a second lane for
+//! Values of a fixed width, as one lane of their bits. Those of 128 bits may have a second lane for
 //! what the first does not imply, so a decimal that fits 64 bits costs no more than an integer.
 
 use arrow::array::{Array, ArrayData, ArrayRef, AsArray, make_array};
@@ -7,9 +7,9 @@ use arrow::datatypes::{ArrowNativeType, DataType};
 use crossdock_protocol::Result;
 
 use super::column::{ValueDecoder, ValueEncoder, for_each_null};
-use super::damaged;
 use super::lane::{Lane, Packing};
 use super::wire::{Growing, Input, Parts, capacity_bytes};
+use super::{damaged, runs};
 
 /// `None` for a type that is not ours. The same goes for [`decoder`].
 pub fn encoder(data_type: &DataType) -> Option<Box<dyn ValueEncoder>> {
@@ -88,7 +88,9 @@ impl Staged {
 
     fn encode(&mut self, blocks: &[&[u32]], parts: &mut Parts) {
         let (packing, values) = (Packing::of(&self.values), self.values.as_slice());
-        parts.add_round(blocks, |rows, output| packing.write(rows, move |row| values[row], output));
+        let blocks =
+            runs::collapse(blocks, packing.width(), move |row, other| values[row] == values[other], parts);
+        parts.add_round(&blocks, |rows, output| packing.write(rows, move |row| values[row], output));
         self.values.clear();
         self.has_valid = false;
     }
@@ -145,11 +147,13 @@ impl ValueEncoder for WideEncoder {
     }
 
     fn encode(&mut self, blocks: &[&[u32]], parts: &mut Parts) -> Result<()> {
-        if !self.high.values.is_empty() {
-            self.high.values.resize(self.low.values.len(), 0);
-        }
+        let (rows, has_high) = (self.low.values.len(), !self.high.values.is_empty());
         self.low.encode(blocks, parts);
-        self.high.encode(blocks, parts);
+        parts.add_round(blocks, |_, output| output.push(has_high.into()));
+        if has_high {
+            self.high.values.resize(rows, 0);
+            self.high.encode(blocks, parts);
+        }
         Ok(())
     }
 
@@ -171,7 +175,7 @@ macro_rules! narrow {
     ($($native:ty),*) => {$(
         impl Native for $native {
             fn unpack(input: &mut Input, rows: usize, values: &mut Vec<Self>) -> Result<()> {
-                Lane::read(input, rows).map(|lane| lane.unpack(values, |value| value as Self))
+                unpack(input, rows, values, |value| value as Self)
             }
         }
     )*};
@@ -181,15 +185,26 @@ narrow!(i8, i16, i32, i64);
 
 impl Native for i128 {
     fn unpack(input: &mut Input, rows: usize, values: &mut Vec<Self>) -> Result<()> {
-        let (start, low, high) = (values.len(), Lane::read(input, rows)?, Lane::read(input, rows)?);
-        low.unpack(values, i128::from);
-        if !high.is_all_zero() {
+        let start = values.len();
+        unpack(input, rows, values, i128::from)?;
+        if input.byte()? != 0 {
             let mut highs = Vec::new();
-            high.unpack(&mut highs, |high| i128::from(high) << 64);
+            unpack(input, rows, &mut highs, |high| i128::from(high) << 64)?;
             values[start..].iter_mut().zip(highs).for_each(|(value, high)| *value = value.wrapping_add(high));
         }
         Ok(())
     }
+}
+
+fn unpack<T: Copy>(
+    input: &mut Input,
+    rows: usize,
+    values: &mut Vec<T>,
+    convert: impl Fn(i64) -> T,
+) -> Result<()> {
+    runs::expand(input, rows, values, |input, rows, values| {
+        Lane::read(input, rows).map(|lane| lane.unpack(values, convert))
+    })
 }
 
 struct NumberDecoder<T> {

@@ -13,9 +13,9 @@ pub struct Parts {
 
 impl Parts {
     /// `write` appends the part for a block with the given rows.
-    pub fn add_round(&mut self, blocks: &[&[u32]], mut write: impl FnMut(&[u32], &mut Vec<u8>)) {
+    pub fn add_round(&mut self, blocks: &[impl AsRef<[u32]>], mut write: impl FnMut(&[u32], &mut Vec<u8>)) {
         for rows in blocks {
-            write(rows, &mut self.bytes);
+            write(rows.as_ref(), &mut self.bytes);
             self.ends.push(self.bytes.len());
         }
     }

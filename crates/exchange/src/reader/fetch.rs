@@ -1,6 +1,7 @@
 //! Fetches the bytes of spooled pieces in order, a bounded distance ahead of the decoder.
 //!
-//! Small pieces share a fetch and large ones span several, so every fetch is about the same size.
+//! Small pieces share a fetch and large ones span several, so fetches are of about the same size.
+//! The first few are smaller, so that decoding starts soon.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -14,13 +15,17 @@ use crate::spool;
 
 const FETCHES_AHEAD: usize = 3;
 const FEWEST_FETCH_BYTES: usize = 64 << 10;
-const MOST_FETCH_BYTES: usize = 2 << 20;
-const MOST_FETCH_RANGES: usize = 256;
+/// A fetch is a request to each store, so with more stores it must be larger to be worth as much.
+const BYTES_FOR_EACH_STORE: usize = 2 << 20;
+const MOST_FETCH_BYTES: usize = 16 << 20;
+const FIRST_FETCH_BYTES: u64 = 512 << 10;
+const MOST_FETCH_RANGES: usize = 4096;
 
 pub struct Fetcher {
     storage: Storage,
     resources: Resources,
-    fetch_bytes: u64,
+    most_fetch_bytes: u64,
+    next_fetch_bytes: u64,
     total_bytes: u64,
     wanted: VecDeque<(SegmentId, Range<u64>)>,
     under_way: VecDeque<AbortOnDropHandle<Result<Vec<Bytes>>>>,
@@ -33,9 +38,11 @@ impl Fetcher {
         let range =
             |piece: &Piece| u64::from(piece.offset)..u64::from(piece.offset) + u64::from(piece.size.bytes);
         let wanted: VecDeque<_> = spooled.map(|piece| (piece.segment, range(piece))).collect();
+        let useful_bytes = (storage.each_store().count() * BYTES_FOR_EACH_STORE).min(MOST_FETCH_BYTES);
         Self {
             storage,
-            fetch_bytes: (resources.memory_bytes() / 64).clamp(FEWEST_FETCH_BYTES, MOST_FETCH_BYTES) as u64,
+            most_fetch_bytes: (resources.memory_bytes() / 48).clamp(FEWEST_FETCH_BYTES, useful_bytes) as u64,
+            next_fetch_bytes: FIRST_FETCH_BYTES,
             total_bytes: wanted.iter().map(|(_, range)| range.end - range.start).sum(),
             resources,
             wanted,
@@ -46,7 +53,7 @@ impl Fetcher {
 
     /// The most that is ever held: the fetches under way, and the one being decoded.
     pub fn memory_bytes(&self) -> usize {
-        self.total_bytes.min((FETCHES_AHEAD as u64 + 1) * self.fetch_bytes) as usize
+        self.total_bytes.min((FETCHES_AHEAD as u64 + 1) * self.most_fetch_bytes) as usize
     }
 
     /// The next bytes, which are never empty and never reach into a second piece.
@@ -66,7 +73,8 @@ impl Fetcher {
     }
 
     fn next_ranges(&mut self) -> Vec<(String, Range<u64>)> {
-        let (mut ranges, mut room) = (Vec::new(), self.fetch_bytes);
+        let (mut ranges, mut room) = (Vec::new(), self.next_fetch_bytes.min(self.most_fetch_bytes));
+        self.next_fetch_bytes = 2 * room;
         while let Some((segment, range)) = self.wanted.front_mut() {
             let end = range.end.min(range.start + room);
             ranges.push((spool::segment_path(*segment), range.start..end));

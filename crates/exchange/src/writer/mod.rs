@@ -22,9 +22,12 @@ use segment::OpenSegment;
 use crate::block::{self, Encoder};
 use crate::spool;
 
-/// Larger segments mean fewer pieces for consumers, but a longer upload after the last row.
-const MOST_SEGMENT_BYTES: usize = 32 << 20;
-const MOST_CHUNK_BYTES: usize = 32 << 20;
+/// A segment aims for extents of this size. A larger one means fewer pieces for consumers, but
+/// more left to upload after the last row, when there is no computing to overlap it with.
+const EXTENT_BYTES: usize = 64 << 10;
+const FEWEST_SEGMENT_BYTES: usize = 8 << 20;
+const MOST_SEGMENT_BYTES: usize = 128 << 20;
+const MOST_CHUNK_BYTES: usize = 64 << 20;
 /// Keeps a segment's row counts within 32 bits, even if its rows take no bytes.
 const MOST_SEGMENT_ROWS: usize = 1 << 31;
 
@@ -121,15 +124,19 @@ impl Writer {
         (self.resources.memory_bytes() / 24).min(MOST_CHUNK_BYTES)
     }
 
+    fn segment_limit_bytes(&self) -> usize {
+        let wanted = (self.router.extents() * EXTENT_BYTES).clamp(FEWEST_SEGMENT_BYTES, MOST_SEGMENT_BYTES);
+        wanted.min(self.resources.memory_bytes() / 10)
+    }
+
     fn make_room(&mut self) -> Result<()> {
-        let share = self.resources.memory_bytes();
         if self.upload.as_ref().is_some_and(|upload| upload.task.is_finished()) {
             self.finish_upload()?;
         }
         if self.router.has_full_chunk() || self.chunk_bytes >= self.chunk_limit_bytes() {
             self.encode_chunk()?;
         }
-        if self.segment.memory_bytes() >= (share / 10).min(MOST_SEGMENT_BYTES)
+        if self.segment.memory_bytes() >= self.segment_limit_bytes()
             || self.segment.rows() >= MOST_SEGMENT_ROWS
         {
             self.start_upload()?;

@@ -81,6 +81,14 @@ impl Router {
         Ok(Self { rule, rows: 0, order: Vec::new() })
     }
 
+    /// The most that a segment can have.
+    pub fn extents(&self) -> usize {
+        match self.rule {
+            Rule::Whole => 1,
+            Rule::Hash(Hashed { count, .. }) | Rule::Sorted(Sorted { count, .. }) => count,
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.rows == 0
     }

@@ -71,7 +71,7 @@ fn the_decoder_survives_any_bytes_that_have_a_good_checksum() {
     let (mut refused, mut accepted) = (0, 0);
     for seed in 0..400 {
         let random = &mut SmallRng::seed_from_u64(seed);
-        for column in columns::flat(random, [1, 9, 40][seed as usize % 3]) {
+        for column in columns::flat(random, [1, 9, 70][seed as usize % 3]) {
             let written = batch(vec![column]);
             let sound = encoded(&written);
             for _ in 0..40 {
@@ -120,7 +120,8 @@ fn common_shapes_take_few_bits() {
     let prices = draw(1024).map(|cents| (cents > 99).then_some(1_000_000 + i128::from(cents)));
     let statuses = draw(4).map(|code| ["new", "paid", "waiting for the carrier", "lost"][code as usize]);
     let codes = draw(u64::MAX).map(|code| format!("ID-{code:016x}"));
-    let shapes: [(ArrayRef, usize); 4] = [
+    let shapes: [(ArrayRef, usize); 5] = [
+        (Arc::new(Int64Array::from_iter_values((0..8000).map(|row| (row / 49i64).pow(7)))), 2),
         (Arc::new(TimestampMicrosecondArray::from_iter_values(seconds)), 12),
         (Arc::new(Decimal128Array::from_iter(prices)), 10 + 1),
         (Arc::new(StringViewArray::from_iter_values(statuses)), 2),

@@ -22,7 +22,7 @@ fn integers(random: &mut SmallRng, rows: usize) -> Vec<i128> {
         }
     }
     values.truncate(rows);
-    values
+    with_runs(random, values)
 }
 
 /// Strings of few or many values, of one length or many, from a small or a large alphabet.
@@ -49,6 +49,14 @@ fn strings(random: &mut SmallRng, rows: usize) -> Vec<String> {
         }
     }
     values.truncate(rows);
+    with_runs(random, values)
+}
+
+fn with_runs<T: Clone>(random: &mut SmallRng, mut values: Vec<T>) -> Vec<T> {
+    let repeats = [0.0, 0.0, 0.7, 0.99][random.random_range(0..4)];
+    for row in (1..values.len()).filter(|_| random.random_bool(repeats)) {
+        values[row] = values[row - 1].clone();
+    }
     values
 }
 

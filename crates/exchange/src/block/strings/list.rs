@@ -63,6 +63,22 @@ impl List {
         &self.bytes[self.offsets[row] as usize..self.offsets[row + 1] as usize]
     }
 
+    /// A null equals an empty string. Beside one of those there is no prefix, so both are stored alike.
+    #[inline]
+    pub fn are_equal(&self, row: usize, other: usize) -> bool {
+        let (left, right) = (self.get(row), self.get(other));
+        // Two overlapping loads from each save a call, for the lengths that identifiers have.
+        match (
+            left.first_chunk::<16>().zip(left.last_chunk::<16>()),
+            right.first_chunk().zip(right.last_chunk()),
+        ) {
+            (Some(left_ends), Some(right_ends)) if left.len() <= 32 => {
+                left.len() == right.len() && left_ends == right_ends
+            }
+            _ => left == right,
+        }
+    }
+
     pub fn clear(&mut self) {
         let (bytes, mut offsets) = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.offsets));
         offsets.truncate(1);

@@ -1,5 +1,5 @@
 //! Strings and byte strings. A column begins with the number of entries in its dictionary. If that
-//! is zero, the rows follow as a `list`. Otherwise the entries do, and then a lane of codes.
+//! is zero, the rows follow as `runs` of a `list`. Otherwise the entries do, and then a lane of codes.
 
 mod dictionary;
 mod hexadecimal;
@@ -17,7 +17,7 @@ use list::{List, ListDecoder};
 use super::column::{ValueDecoder, ValueEncoder, for_each_null};
 use super::lane::{Lane, Packing};
 use super::wire::{Growing, Input, Parts, capacity_bytes};
-use super::{damaged, frame};
+use super::{damaged, frame, runs};
 
 /// `None` for a type that is not ours. The same goes for [`decoder`].
 pub fn encoder(data_type: &DataType) -> Option<Box<dyn ValueEncoder>> {
@@ -101,11 +101,11 @@ impl ValueEncoder for StringEncoder {
             return Ok(());
         }
         self.dictionary.move_into(&mut self.list)?;
-        let mut scratch = Vec::new();
-        parts.add_round(blocks, |rows, output| {
-            output.push(0);
-            self.list.write(rows, &mut scratch, output);
-        });
+        let (list, mut scratch) = (&self.list, Vec::new());
+        parts.add_round(blocks, |_, output| output.push(0));
+        let blocks =
+            runs::collapse(blocks, u128::BITS as usize, |row, other| list.are_equal(row, other), parts);
+        parts.add_round(&blocks, |rows, output| list.write(rows, &mut scratch, output));
         self.list.clear();
         Ok(())
     }
@@ -129,18 +129,21 @@ impl ValueDecoder for StringDecoder {
     fn push(&mut self, input: &mut Input, rows: usize) -> Result<usize> {
         let (views, bytes) = (self.views.get(), self.bytes.get());
         let start = views.len();
-        let longest = match usize::from(input.byte()?) {
-            0 => self.list.read(input, rows, views, bytes)?,
+        let mut longest = 0;
+        let mut read_list = |input: &mut Input, rows, views: &mut _| {
+            self.list.read(input, rows, views, bytes).map(|length| longest = length)
+        };
+        match usize::from(input.byte()?) {
+            0 => runs::expand(input, rows, views, read_list)?,
             count => {
-                let longest = self.list.read(input, count, views, bytes)?;
+                read_list(input, count, views)?;
                 // A code beyond the entries, which no encoder writes, is then an empty string.
                 let mut entries = [0; 256];
                 entries[..count].copy_from_slice(&views[start..]);
                 views.truncate(start);
                 Lane::read(input, rows)?.unpack(views, |code| entries[usize::from(code as u8)]);
-                longest
             }
-        };
+        }
         let any_outside_view = longest > MAX_INLINE_VIEW_LEN as usize;
         self.any_outside_view |= any_outside_view;
         Ok(if any_outside_view { decoded_bytes(&views[start..]) } else { size_of_val(&views[start..]) })
