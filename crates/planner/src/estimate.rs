@@ -2,7 +2,11 @@
 //! whatever would be costly to get wrong waits for a finished stage's real size.
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Join, JoinKind, UnaryOperator};
+use crossdock_plan::{
+    AggregatePhase, BinaryOperator, Expression, ExpressionKind, Join, JoinKind, Relation, UnaryOperator,
+};
+
+use crate::StageGraph;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Estimate {
@@ -12,6 +16,39 @@ pub(crate) struct Estimate {
     pub kept: f64,
     /// Real bytes over those that the types suggest, where a finished stage has shown them.
     pub bulk: f64,
+}
+
+impl StageGraph {
+    pub(crate) fn bytes(&self, relation: &Relation) -> u64 {
+        self.estimate(relation).bytes(&relation.types())
+    }
+
+    pub(crate) fn estimate(&self, relation: &Relation) -> Estimate {
+        let inputs: Vec<_> = relation.inputs().into_iter().map(|input| self.estimate(input)).collect();
+        match relation {
+            Relation::Scan(scan) => scan.filter.iter().fold(self.leaf_size(scan.source), Estimate::filtered),
+            Relation::Exchange { source, .. } => self.leaf_size(*source),
+            Relation::Shared { id, .. } => self.shared_sizes[id.0],
+            Relation::Values(rows) => Estimate::of(rows.0.num_rows() as u64),
+            Relation::Series { count, .. } => Estimate::of(*count),
+            Relation::Filter { predicate, .. } => inputs[0].filtered(predicate),
+            Relation::Expand { projections, .. } => inputs[0].times(projections.len() as f64),
+            Relation::Join(join) => Estimate {
+                bulk: inputs[0].bulk.max(inputs[1].bulk),
+                ..Estimate::joined(join, inputs[0], inputs[1])
+            },
+            Relation::Aggregate(aggregate)
+                if aggregate.phase == AggregatePhase::Final && !aggregate.keys.is_empty() =>
+            {
+                inputs[0].times(0.5)
+            }
+            Relation::Aggregate(aggregate) => inputs[0].grouped(aggregate.keys.len()),
+            Relation::Sort { limit: Some(rows), .. } | Relation::Limit { fetch: Some(rows), .. } => {
+                inputs[0].at_most(*rows)
+            }
+            _ => inputs.into_iter().reduce(Estimate::plus).unwrap_or(Estimate::of(1)),
+        }
+    }
 }
 
 impl Estimate {
@@ -28,19 +65,19 @@ impl Estimate {
         Self { rows: rows as f64, kept, bulk: decoded_bytes as f64 / (rows.max(1) * row_bytes(types)) as f64 }
     }
 
-    pub fn filtered(self, predicate: &Expression) -> Self {
+    fn filtered(self, predicate: &Expression) -> Self {
         self.keeping(selectivity(predicate))
     }
 
-    pub fn keeping(self, share: f64) -> Self {
+    fn keeping(self, share: f64) -> Self {
         Self { rows: self.rows * share, kept: self.kept * share, ..self }
     }
 
-    pub fn times(self, factor: f64) -> Self {
+    fn times(self, factor: f64) -> Self {
         Self { rows: self.rows * factor, ..self }
     }
 
-    pub fn at_most(self, rows: u64) -> Self {
+    fn at_most(self, rows: u64) -> Self {
         self.keeping((rows as f64 / self.rows.max(1.0)).min(1.0))
     }
 
@@ -48,7 +85,7 @@ impl Estimate {
         if keys == 0 { Self::of(1) } else { self.times(0.25) }
     }
 
-    pub fn plus(self, other: Self) -> Self {
+    fn plus(self, other: Self) -> Self {
         Self {
             rows: self.rows + other.rows,
             kept: self.kept.max(other.kept),
@@ -57,7 +94,7 @@ impl Estimate {
     }
 
     /// Takes the side with the smaller table under it to hold the unique key, as most joins do.
-    pub fn joined(join: &Join, left: Self, right: Self) -> Self {
+    fn joined(join: &Join, left: Self, right: Self) -> Self {
         let unfiltered = |side: Self| side.rows / side.kept.max(1e-9);
         let matches = match () {
             _ if join.keys.is_empty() => left.times(right.rows),

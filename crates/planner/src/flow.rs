@@ -8,14 +8,12 @@ use std::sync::Arc;
 
 use crossdock_plan::{Partitioning, SourceId};
 
-use crate::estimate::Estimate;
 use crate::leaf::{Leaf, StageOutput};
 use crate::shape::ClusterShape;
 
 #[derive(Clone)]
 pub(crate) struct Flow {
     pub spread: Spread,
-    pub size: Estimate,
     /// Shared out among the tasks.
     pub work_bytes: u64,
     /// Repeated by every task.
@@ -55,14 +53,15 @@ pub(crate) struct HashedInput {
 }
 
 impl Flow {
-    pub fn single(size: Estimate, work_bytes: u64) -> Self {
+    pub fn single(work_bytes: u64) -> Self {
         let (spread, notes) = (Spread::Single, Vec::new());
-        Self { spread, size, work_bytes, broadcast_bytes: 0, held_bytes: 0, ordered: false, notes }
+        Self { spread, work_bytes, broadcast_bytes: 0, held_bytes: 0, ordered: false, notes }
     }
 
-    pub fn reading(source: SourceId, leaf: &Leaf, size: Estimate) -> Self {
-        let mut flow = Self::single(size, leaf.work_bytes());
+    pub fn reading(source: SourceId, leaf: &Leaf) -> Self {
+        let mut flow = Self::single(leaf.work_bytes());
         flow.spread = Spread::Scattered(vec![(source, leaf.clone())]);
+        flow.ordered = matches!(leaf, Leaf::Series(_));
         if let Leaf::Output(output) = leaf {
             flow.ordered = output.ordered;
             if let Partitioning::Hash { columns, .. } = &output.partitioning {

@@ -7,7 +7,7 @@ use crossdock_plan::{FileSplit, Partitioning, Query, Relation, SharedId, SourceI
 use crossdock_protocol::{ErrorKind, Manifest, QueryId, Result, StageId};
 
 use crate::division::divide;
-use crate::estimate::row_bytes;
+use crate::estimate::{Estimate, row_bytes};
 use crate::flow::Flow;
 use crate::leaf::{Leaf, Series, StageOutput};
 use crate::narrowing::narrow;
@@ -29,6 +29,9 @@ pub struct StageGraph {
     running: BTreeMap<StageId, Arc<Stage>>,
     /// Finished, and not yet released.
     finished: BTreeMap<StageId, Arc<StageOutput>>,
+    /// Exchanges whose keys already filter the other side of their join.
+    pub(crate) reducers: BTreeSet<SourceId>,
+    pub(crate) shared_sizes: Vec<Estimate>,
     newly_started: Vec<Arc<Stage>>,
     stage_count: u32,
     source_count: u32,
@@ -45,10 +48,11 @@ impl StageGraph {
         query.shared.iter_mut().chain([&mut query.root]).for_each(narrow);
         let leaves = query.scans().filter_map(|scan| {
             let types: Vec<_> = scan.columns.iter().map(|column| column.data_type.clone()).collect();
-            let splits = files.remove(&scan.source)?.into();
-            Some((scan.source, Leaf::Files { splits, row_bytes: row_bytes(&types) }))
+            let splits: Arc<[_]> = files.remove(&scan.source)?.into();
+            let rows = splits.iter().map(|split| split.rows).sum();
+            Some((scan.source, Leaf::Files { splits, rows, row_bytes: row_bytes(&types) }))
         });
-        Self {
+        let mut graph = Self {
             id,
             shape,
             leaves: leaves.collect(),
@@ -59,8 +63,14 @@ impl StageGraph {
             running: BTreeMap::new(),
             finished: BTreeMap::new(),
             newly_started: Vec::new(),
+            reducers: BTreeSet::new(),
+            shared_sizes: Vec::new(),
             stage_count: 0,
+        };
+        for shared in 0..graph.shared.len() {
+            graph.shared_sizes.push(graph.estimate(&graph.shared[shared]));
         }
+        graph
     }
 
     /// The stages that can start now. Call it first, and again after each [`Self::finish`].
@@ -180,6 +190,20 @@ impl StageGraph {
         Some((*source, self.finished.get(self.producers.get(source)?)?.clone()))
     }
 
+    /// The rows behind a leaf, even if its stage is still running.
+    pub(crate) fn leaf_size(&self, source: SourceId) -> Estimate {
+        match self.leaves.get(&source) {
+            Some(Leaf::Files { rows, .. }) => Estimate::of(*rows),
+            Some(Leaf::Series(series)) => Estimate::of(series.count),
+            Some(Leaf::Output(output)) => output.size,
+            None => self
+                .producers
+                .get(&source)
+                .and_then(|stage| self.running.get(stage))
+                .map_or(Estimate::of(0), |stage| stage.size),
+        }
+    }
+
     fn new_source(&mut self) -> SourceId {
         self.source_count += 1;
         SourceId(self.source_count - 1)
@@ -202,13 +226,13 @@ impl StageGraph {
             is_result: false,
             enough_rows: None,
             ordered: flow.ordered && output == Partitioning::Whole,
+            size: self.estimate(&fragment),
             fragment,
             output,
             notes: flow.notes,
             work_bytes: flow.work_bytes,
             leaves,
             portions,
-            size: flow.size,
         }
     }
 

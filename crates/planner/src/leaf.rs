@@ -10,7 +10,7 @@ use crate::estimate::Estimate;
 
 #[derive(Clone)]
 pub(crate) enum Leaf {
-    Files { splits: Arc<[FileSplit]>, row_bytes: u64 },
+    Files { splits: Arc<[FileSplit]>, rows: u64, row_bytes: u64 },
     Series(Series),
     Output(Arc<StageOutput>),
 }
@@ -34,7 +34,9 @@ impl Leaf {
     /// The work in each of the smallest parts that this leaf can be dealt out in, in order.
     pub fn units(&self) -> Vec<u64> {
         match self {
-            Self::Files { splits, row_bytes } => splits.iter().map(|split| split.rows * row_bytes).collect(),
+            Self::Files { splits, row_bytes, .. } => {
+                splits.iter().map(|split| split.rows * row_bytes).collect()
+            }
             Self::Series(series) => {
                 (0..series.parts()).map(|part| series.slice(part..part + 1).bytes()).collect()
             }
@@ -57,7 +59,8 @@ impl Leaf {
     pub fn work_bytes(&self) -> u64 {
         match self {
             Self::Output(output) => output.decoded_bytes,
-            _ => self.units().into_iter().fold(0, u64::saturating_add),
+            Self::Files { rows, row_bytes, .. } => rows.saturating_mul(*row_bytes),
+            Self::Series(series) => series.bytes(),
         }
     }
 }

@@ -39,7 +39,9 @@ impl ClusterShape {
         // An exchange costs producers times consumers, so tasks grow before they multiply further.
         let usual = (work_bytes / self.task_bytes.max(1)).min((2 * cores).max(512));
         let to_bound_a_retry = work_bytes / self.task_bytes.max(96 * MIB).saturating_mul(32);
-        to_fill_the_cores.max(usual).max(to_bound_a_retry).clamp(1, TASKS_MAX)
+        // A few waves of tasks even out the differences between them, and between workers.
+        let to_balance = (work_bytes / (4 * self.least_task_bytes())).min((3 * cores).min(512));
+        to_fill_the_cores.max(to_balance).max(usual).max(to_bound_a_retry).clamp(1, TASKS_MAX)
     }
 
     /// Partitions for an exchange whose consumers do `work_bytes` and hold `held_bytes` in memory.

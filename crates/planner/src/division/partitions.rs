@@ -32,7 +32,7 @@ pub(super) fn divide(hashed: &Hashed, tasks: u64, notes: &mut Vec<String>) -> Ve
             continue;
         }
         let (first, sizes) = (partitions[0], &sizes[partitions[0]..][..partitions.len()]);
-        for run in even_runs(sizes, sizes.iter().sum::<u64>().div_ceil(target).max(1)) {
+        for run in even_runs(sizes, ((sizes.iter().sum::<u64>() + target / 2) / target).max(1)) {
             let slice =
                 Slice::Partitions { partitions: first + run.start..first + run.end, segments: EVERY_SEGMENT };
             let portion = hashed.inputs.iter().map(|input| (input.source, slice.clone())).collect();

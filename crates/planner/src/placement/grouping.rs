@@ -10,7 +10,6 @@ use crate::flow::Flow;
 impl StageGraph {
     pub(super) fn place_aggregate(&mut self, aggregate: &mut Aggregate) -> Option<Flow> {
         let flow = self.place(&mut aggregate.input)?;
-        let groups = flow.size.grouped(aggregate.keys.len());
         let states = aggregate.calls.iter().map(state_types).collect::<Option<Vec<_>>>();
         let states = states.filter(|_| aggregate.phase == AggregatePhase::Complete);
 
@@ -19,16 +18,14 @@ impl StageGraph {
         let skewed = flow.hashed().is_some_and(|hashed| hashed.is_skewed(&self.shape));
         let in_place = flow.clustered_by(&aggregate.keys, &self.shape).is_some() && !skewed;
         if let Some(states) = states.filter(|_| !in_place) {
-            self.start_partial_phase(aggregate, Flow { size: groups, ..flow }, states.concat());
+            self.start_partial_phase(aggregate, flow, states.concat());
             return None;
         }
         let mut flow = self.cluster(&mut aggregate.input, flow, &aggregate.keys)?;
-        flow.held_bytes = flow.held_bytes.saturating_add(groups.bytes(&aggregate.types()));
-        Some(Flow {
-            size: groups,
-            ordered: false,
-            ..flow.with_columns(aggregate.keys.iter().copied().map(Some))
-        })
+        flow.held_bytes = flow.held_bytes.saturating_add(
+            self.estimate(&aggregate.input).grouped(aggregate.keys.len()).bytes(&aggregate.types()),
+        );
+        Some(Flow { ordered: false, ..flow.with_columns(aggregate.keys.iter().copied().map(Some)) })
     }
 
     fn start_partial_phase(
@@ -57,7 +54,7 @@ impl StageGraph {
         if let Relation::Sort { input, limit: None, .. } = &mut window.input {
             let flow = self.place(input)?;
             let flow = self.cluster(input, flow, &window.partition)?;
-            let held_bytes = flow.held_bytes.saturating_add(flow.size.bytes(&input.types()));
+            let held_bytes = flow.held_bytes.saturating_add(self.bytes(input));
             return Some(Flow { held_bytes, ordered: false, ..flow });
         }
         let flow = self.place(&mut window.input)?;
@@ -90,7 +87,7 @@ impl StageGraph {
     }
 
     fn cut_by_keys(&mut self, input: &mut Relation, flow: Flow, columns: &[usize]) {
-        let bytes = flow.size.bytes(&input.types());
+        let bytes = self.bytes(input);
         let output = match columns {
             [] => Partitioning::Whole,
             _ => Partitioning::Hash {

@@ -3,11 +3,11 @@
 //! The side that looks smaller runs first, hash-partitioned so that it can serve either way. Its
 //! real size then decides whether the larger side is partitioned too, or never moves at all.
 
-use crossdock_plan::{Join, JoinKey, JoinKind, Partitioning, Relation, Side};
+use crossdock_plan::{Join, JoinKind, Partitioning, Relation, Scan, Side};
 
-use super::{is_repeatable, side_by_side, take};
+use super::{is_repeatable, side_by_side};
 use crate::StageGraph;
-use crate::estimate::{Estimate, describe_bytes};
+use crate::estimate::describe_bytes;
 use crate::flow::{Flow, Hashed, Spread};
 
 /// One input of a join.
@@ -26,36 +26,62 @@ struct Scheme {
     count: u32,
 }
 
+impl Scheme {
+    fn of_all_keys(join: &Join, count: u32) -> Self {
+        Self { keys: (0..join.keys.len()).collect(), count }
+    }
+}
+
 impl StageGraph {
     pub(super) fn place_join(&mut self, join: &mut Join) -> Option<Flow> {
+        self.run_selective_side_first(join)?;
+        let flow = self.place_sides(join)?;
+        Some(Flow { ordered: false, ..flow.with_columns(join.output.iter().copied().map(Some)) })
+    }
+
+    /// The flow of the joined columns.
+    fn place_sides(&mut self, join: &mut Join) -> Option<Flow> {
         let (left, right) = (self.place(&mut join.left), self.place(&mut join.right));
         let (left, right) = (self.input(join, Side::Left, left?), self.input(join, Side::Right, right?));
-        let mut size = Estimate::joined(join, left.flow.size, right.flow.size);
-        size.bulk = left.flow.size.bulk.max(right.flow.size.bulk);
-        let pairs =
-            if join.keys.is_empty() { (left.flow.size.rows * right.flow.size.rows) as u64 } else { 0 };
+        let pairs = if join.keys.is_empty() {
+            self.estimate(&join.left).rows * self.estimate(&join.right).rows
+        } else {
+            0.0
+        };
         let (small, mut large) = if left.bytes < right.bytes { (left, right) } else { (right, left) };
-        large.flow.work_bytes = large.flow.work_bytes.saturating_add(pairs);
+        large.flow.work_bytes = large.flow.work_bytes.saturating_add(pairs as u64);
 
         join.build = small.side;
-        let flow = if small.flow.tasks(&self.shape) == 1 && large.flow.tasks(&self.shape) == 1 {
-            side_by_side(&[small.flow, large.flow]).collapsed()
+        if small.flow.tasks(&self.shape) == 1 && large.flow.tasks(&self.shape) == 1 {
+            Some(side_by_side(&[small.flow, large.flow]).collapsed())
         } else if join.keys.is_empty() {
-            self.without_keys(join, small, large)?
+            self.without_keys(join, small, large)
         } else {
-            self.with_keys(join, small, large)?
+            self.with_keys(join, small, large)
+        }
+    }
+
+    /// Holds one side back, exchanges and all, if the other's keys would spare it most of its work.
+    fn run_selective_side_first(&mut self, join: &mut Join) -> Option<()> {
+        let (left, right) = (self.bytes(&join.left), self.bytes(&join.right));
+        let side = if left < right { Side::Left } else { Side::Right };
+        let Some(target) = self.reduction_target(join, side).filter(|target| target.is_behind_exchange)
+        else {
+            return Some(());
         };
-        Some(Flow { size, ordered: false, ..flow.with_columns(join.output.iter().copied().map(Some)) })
+        let flow = self.place(join.side_mut(side))?;
+        let input = self.input(join, side, flow);
+        if input.measured {
+            return self.reduce(join, side, target);
+        }
+        let count = self.shape.partitions_for(left.saturating_add(right), input.bytes);
+        self.partition(join, input, &Scheme::of_all_keys(join, count));
+        None
     }
 
     fn input(&self, join: &Join, side: Side, flow: Flow) -> Input {
         let relation = join.side(side);
-        Input {
-            side,
-            bytes: flow.size.bytes(&relation.types()),
-            measured: self.output_behind(relation).is_some(),
-            flow,
-        }
+        Input { side, bytes: self.bytes(relation), measured: self.output_behind(relation).is_some(), flow }
     }
 
     /// Every row must meet every other, so one side is broadcast however large it is.
@@ -74,44 +100,43 @@ impl StageGraph {
         None
     }
 
-    fn with_keys(&mut self, join: &mut Join, small: Input, mut large: Input) -> Option<Flow> {
-        let count = self.shape.partitions_for(small.bytes.saturating_add(large.bytes), small.bytes);
+    fn with_keys(&mut self, join: &mut Join, small: Input, large: Input) -> Option<Flow> {
         let (small_scheme, large_scheme) = (self.scheme(join, &small), self.scheme(join, &large));
         if small_scheme.is_some() && large_scheme.is_some() && are_partitioned_alike(join, &small, &large) {
             return Some(partitioned(join, small, large));
         }
-        let worth_broadcasting =
-            self.is_cheap_to_repeat(join, &small) && self.broadcast_pays(small.bytes, &large);
-        if worth_broadcasting && join.kind.may_replicate(small.side) {
+        let may_broadcast = join.kind.may_replicate(small.side);
+        if may_broadcast && self.is_cheap_to_repeat(join, &small) && self.broadcast_pays(small.bytes, &large)
+        {
             return Some(broadcast(join, small, large));
         }
 
+        let count = self.shape.partitions_for(small.bytes.saturating_add(large.bytes), small.bytes);
         let fine_enough = |scheme: &Scheme| scheme.count >= count / 4;
         if let Some(scheme) = large_scheme.filter(fine_enough) {
             self.partition(join, small, &scheme);
             return None;
         }
-        // A side that is only guessed to be too large to broadcast is measured first.
-        let least_bytes = if small.flow.size.kept < 1.0 || !is_plain(join.side(small.side)) {
-            small.bytes / 100
-        } else {
-            small.bytes
-        };
-        let may_yet_broadcast = !small.measured && self.broadcast_pays(least_bytes, &large);
-        match small_scheme.filter(fine_enough) {
-            Some(scheme) if !may_yet_broadcast => {
-                if worth_broadcasting {
-                    self.reduce(join, &small, &mut large);
-                }
-                self.partition(join, large, &scheme);
-            }
-            _ => {
-                let scheme = Scheme { keys: (0..join.keys.len()).collect(), count };
+        // A semi join on its right side's keys is already all that a reduction would be.
+        let is_reduction = join.kind == JoinKind::Semi && small.side == Side::Right;
+        if small.measured
+            && !is_reduction
+            && let Some(target) = self.reduction_target(join, small.side)
+        {
+            self.reduce(join, small.side, target)?;
+            return self.place_sides(join);
+        }
+        // Unless it is a whole table, a side that looks large may be a hundredth of that.
+        let least_bytes = if is_whole_table(join.side(small.side)) { small.bytes } else { small.bytes / 100 };
+        let measure_first = !small.measured && self.broadcast_pays(least_bytes, &large);
+        let scheme =
+            small_scheme.filter(|scheme| fine_enough(scheme) && !measure_first).unwrap_or_else(|| {
+                let scheme = Scheme::of_all_keys(join, count);
                 self.partition(join, small, &scheme);
-                if !may_yet_broadcast && !worth_broadcasting {
-                    self.partition(join, large, &scheme);
-                }
-            }
+                scheme
+            });
+        if !measure_first {
+            self.partition(join, large, &scheme);
         }
         None
     }
@@ -142,32 +167,6 @@ impl StageGraph {
         let columns = scheme.keys.iter().map(|&key| join.keys[key].column(input.side)).collect();
         self.cut(join.side_mut(input.side), input.flow, Partitioning::Hash { columns, count: scheme.count });
     }
-
-    /// The small side cannot be broadcast to this kind of join, but it can be to a semi join that
-    /// drops the large side's useless rows before they move.
-    fn reduce(&mut self, join: &mut Join, small: &Input, large: &mut Input) {
-        if join.kind.keeps_unmatched(large.side) || small.flow.size.kept > 0.5 {
-            return;
-        }
-        let Some(right) = self.reopen(join.side(small.side)) else { return };
-        let key =
-            |key: &JoinKey| JoinKey { left: key.column(large.side), right: key.column(small.side), ..*key };
-        let keys = join.keys.iter().map(key).collect();
-        let target = join.side_mut(large.side);
-        let (output, left) = ((0..target.types().len()).collect(), take(target));
-        *target = Relation::Join(Box::new(Join {
-            left,
-            right,
-            kind: JoinKind::Semi,
-            keys,
-            residual: None,
-            build: Side::Right,
-            output,
-        }));
-        large.flow.size = large.flow.size.keeping(small.flow.size.kept);
-        large.flow.broadcast_bytes += small.bytes;
-        large.flow.notes.push(format!("filtered by the other side's keys, {}", describe_bytes(small.bytes)));
-    }
 }
 
 /// Whether rows that match are in partitions of the same number.
@@ -183,9 +182,10 @@ fn are_partitioned_alike(join: &Join, one: &Input, other: &Input) -> bool {
         && ours.keys.iter().zip(&theirs.keys).all(are_joined)
 }
 
-/// Whether a relation is as large as its table.
-fn is_plain(relation: &Relation) -> bool {
-    relation.nodes().all(|node| matches!(node, Relation::Scan(_) | Relation::Project { .. }))
+fn is_whole_table(relation: &Relation) -> bool {
+    relation
+        .nodes()
+        .all(|node| matches!(node, Relation::Scan(Scan { filter: None, .. }) | Relation::Project { .. }))
 }
 
 fn broadcast(join: &Join, whole: Input, driving: Input) -> Flow {

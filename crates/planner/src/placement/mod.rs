@@ -7,23 +7,22 @@
 mod grouping;
 mod join;
 mod order;
+mod reduction;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{AggregatePhase, Expression, Partitioning, Relation, Rows, SharedId};
+use crossdock_plan::{AggregatePhase, Expression, Partitioning, Relation, Rows, Scan, SharedId};
 
 use crate::StageGraph;
-use crate::estimate::Estimate;
 use crate::flow::{Flow, Spread};
 use crate::leaf::{Leaf, Series};
 
 impl StageGraph {
     pub(crate) fn place(&mut self, relation: &mut Relation) -> Option<Flow> {
         match relation {
-            Relation::Scan(_) | Relation::Exchange { .. } => self.place_leaf(relation),
-            Relation::Values(rows) => {
-                let size = Estimate::of(rows.0.num_rows() as u64);
-                Some(Flow::single(size, size.bytes(&relation.types())))
+            Relation::Scan(Scan { source, .. }) | Relation::Exchange { source, .. } => {
+                self.leaves.get(source).map(|leaf| Flow::reading(*source, leaf))
             }
+            Relation::Values(_) | Relation::PreviousRound { .. } => Some(Flow::single(self.bytes(relation))),
             &mut Relation::Series { start, step, count } => {
                 let source = self.add_series(Series { start, step, count });
                 *relation = Relation::Exchange { source, types: vec![DataType::Int64] };
@@ -33,20 +32,13 @@ impl StageGraph {
                 *relation = self.start_shared(id)?;
                 self.place(relation)
             }
-            Relation::PreviousRound { .. } => Some(Flow::single(Estimate::of(1), 0)),
-            Relation::Filter { input, predicate } => {
-                self.place(input).map(|flow| Flow { size: flow.size.filtered(predicate), ..flow })
-            }
+            Relation::Filter { input, .. } => self.place(input),
             Relation::Project { input, columns } => {
                 Some(self.place(input)?.with_columns(columns.iter().map(Expression::as_column)))
             }
-            Relation::Expand { input, projections } => {
-                let flow = self.place(input)?.with_columns([]);
-                Some(Flow { size: flow.size.times(projections.len() as f64), ..flow })
-            }
-            Relation::Unnest { input, .. } | Relation::Write { input, .. } => {
-                Some(self.place(input)?.with_columns([]))
-            }
+            Relation::Expand { input, .. }
+            | Relation::Unnest { input, .. }
+            | Relation::Write { input, .. } => Some(self.place(input)?.with_columns([])),
             Relation::Join(join) => self.place_join(join),
             Relation::Aggregate(aggregate) => self.place_aggregate(aggregate),
             Relation::Window(window) => self.place_window(window),
@@ -55,23 +47,6 @@ impl StageGraph {
             Relation::Union(inputs) => self.place_union(inputs),
             Relation::Recursion(_) => self.place_in_one_task(relation),
         }
-    }
-
-    fn place_leaf(&self, relation: &Relation) -> Option<Flow> {
-        let (source, filter) = match relation {
-            Relation::Scan(scan) => (scan.source, scan.filter.as_ref()),
-            Relation::Exchange { source, .. } => (*source, None),
-            _ => return None,
-        };
-        let leaf = self.leaves.get(&source)?;
-        let size = match leaf {
-            Leaf::Files { splits, .. } => Estimate::of(splits.iter().map(|split| split.rows).sum()),
-            Leaf::Series(series) => Estimate::of(series.count),
-            Leaf::Output(output) => output.size,
-        };
-        let mut flow = Flow::reading(source, leaf, filter.map_or(size, |filter| size.filtered(filter)));
-        flow.ordered |= matches!(leaf, Leaf::Series(_));
-        Some(flow)
     }
 
     /// Returns a new reader of the shared relation, once that has started.
@@ -134,8 +109,7 @@ impl StageGraph {
 
 /// The totals of several flows, in one task.
 fn side_by_side(flows: &[Flow]) -> Flow {
-    flows.iter().fold(Flow::single(Estimate::of(0), 0), |mut total, flow| {
-        total.size = total.size.plus(flow.size);
+    flows.iter().fold(Flow::single(0), |mut total, flow| {
         total.work_bytes = total.work_bytes.saturating_add(flow.work_bytes);
         total.broadcast_bytes = total.broadcast_bytes.saturating_add(flow.broadcast_bytes);
         total.held_bytes = total.held_bytes.saturating_add(flow.held_bytes);

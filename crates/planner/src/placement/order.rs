@@ -16,18 +16,17 @@ impl StageGraph {
     pub(super) fn place_sort(&mut self, relation: &mut Relation) -> Option<Flow> {
         let Relation::Sort { input, keys, limit } = relation else { return None };
         let flow = self.place(input)?;
-        let size = limit.map_or(flow.size, |limit| flow.size.at_most(limit));
         let runs = self.output_behind(input).filter(|(_, output)| {
             matches!(&output.partitioning, Partitioning::Sorted { keys: run_keys, .. } if run_keys == keys)
         });
         let few_rows = runs.is_some() && limit.is_some_and(|limit| limit <= TOP_ROWS_MAX);
         if few_rows || keys.is_empty() || flow.tasks(&self.shape) == 1 {
-            return self.gather(input, flow).map(|flow| Flow { size, ordered: true, ..flow });
+            return self.gather(input, flow).map(|flow| Flow { ordered: true, ..flow });
         }
         let Some((source, output)) = runs else {
-            let count = self.shape.extents_for(size.bytes(&input.types()));
             **input = Relation::Sort { input: Box::new(take(input)), keys: keys.clone(), limit: *limit };
-            self.cut(input, Flow { size, ..flow }, Partitioning::Sorted { keys: keys.clone(), count });
+            let count = self.shape.extents_for(self.bytes(input));
+            self.cut(input, flow, Partitioning::Sorted { keys: keys.clone(), count });
             return None;
         };
         if let Some(fetch) = limit.take() {
@@ -47,15 +46,10 @@ impl StageGraph {
         let Some(fetch) = fetch else { return self.gather(input, flow) };
         let needed = skip.saturating_add(fetch);
         if flow.tasks(&self.shape) == 1 || self.output_behind(input).is_some() {
-            return Some(Flow { size: flow.size.at_most(fetch), ..flow.collapsed() });
+            return Some(flow.collapsed());
         }
         *input = Relation::Limit { input: Box::new(take(input)), skip: 0, fetch: Some(needed) };
-        self.cut_early(
-            input,
-            Flow { size: flow.size.at_most(needed), ..flow },
-            Partitioning::Whole,
-            Some(needed),
-        );
+        self.cut_early(input, flow, Partitioning::Whole, Some(needed));
         None
     }
 }

@@ -32,6 +32,14 @@ pub struct Run {
 }
 
 impl Run {
+    pub fn joins(&self) -> usize {
+        self.stages
+            .iter()
+            .flat_map(|stage| stage.fragment.nodes())
+            .filter(|node| matches!(node, Relation::Join(_)))
+            .count()
+    }
+
     pub fn noted(&self, words: &str) -> bool {
         self.stages.iter().flat_map(|stage| &stage.notes).any(|note| note.contains(words))
     }

@@ -16,7 +16,7 @@ const WIDTH: usize = 3;
 /// A relation with more rows is cut down, so that joins of joins stay small.
 const ROWS_MAX: usize = 3000;
 
-const STRATEGIES: [&str; 5] = ["broadcast", "merged", "split hot", "must stay whole", "filtered by"];
+const STRATEGIES: [&str; 4] = ["broadcast", "merged", "split hot", "must stay whole"];
 
 #[test]
 fn any_plan_means_the_same_on_any_cluster() {
@@ -25,7 +25,7 @@ fn any_plan_means_the_same_on_any_cluster() {
     });
     let used: BTreeSet<_> =
         threads.collect_vec().into_iter().flat_map(|thread| thread.join().unwrap()).collect();
-    assert_eq!(used, BTreeSet::from(STRATEGIES), "some strategy was never exercised");
+    assert_eq!(used.len(), STRATEGIES.len() + 1, "only these strategies were exercised: {used:?}");
 }
 
 /// Returns the strategies that the planner used.
@@ -46,7 +46,9 @@ fn check(seed: u64) -> Vec<&'static str> {
     }
     assert!(run.rows == expected, "seed {seed} differs:\n{}", run.stages.iter().join("\n"));
     assert!(tables.graph(&query, shape).preview().unwrap().last().unwrap().is_result);
-    STRATEGIES.into_iter().filter(|strategy| run.noted(strategy)).collect()
+    let joins = query.nodes().filter(|node| matches!(node, Relation::Join(_))).count();
+    let reduced = (run.joins() > joins).then_some("reduced");
+    STRATEGIES.into_iter().filter(|strategy| run.noted(strategy)).chain(reduced).collect()
 }
 
 struct Generator {

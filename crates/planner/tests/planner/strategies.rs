@@ -127,3 +127,15 @@ fn an_empty_table_still_counts_to_zero() {
     let root = aggregate(unique(&mut tables, 0), vec![], vec![call("count", vec![])]);
     assert_eq!(run(&tables, root, tiny_shape(8, 0)).rows, [[Some(0)]]);
 }
+
+#[test]
+fn a_selective_side_filters_the_scan_below_the_other_sides_aggregate() {
+    let mut tables = Tables::default();
+    let few =
+        filter(filter(unique(&mut tables, 200), less(column(0), number(9))), less(column(1), number(3)));
+    let groups = aggregate(unique(&mut tables, 4000), vec![0], vec![call("count", vec![])]);
+    let run = run(&tables, joined(join(few, JoinKind::Left, groups, &[(0, 0)])), tiny_shape(8, 2000));
+    let is_scan = |node: &Relation| matches!(node, Relation::Scan(_));
+    let is_filtered_scan = |node: &Relation| matches!(node, Relation::Join(join) if join.kind == JoinKind::Semi && is_scan(&join.left));
+    assert!(run.stages.iter().flat_map(|stage| stage.fragment.nodes()).any(is_filtered_scan));
+}

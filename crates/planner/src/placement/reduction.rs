@@ -1,0 +1,113 @@
+//! Filters one side of a join by the other side's keys, before it is grouped or moved.
+//!
+//! The filter is an ordinary semi join, placed as near the scan as the keys can be followed. Its
+//! keys come from a finished stage's winners, so it can never be incomplete. A join whose build side
+//! is in the same task as its scan needs none of this: the operator passes its keys down itself.
+
+use crossdock_plan::{Expression, Join, JoinKey, JoinKind, Relation, Side};
+
+use super::take;
+use crate::StageGraph;
+
+/// A side that keeps more of its table than this drops too little to pay for a second join.
+const KEPT_MAX: f64 = 0.3;
+
+/// Where a filter would go: the way down from one side of a join, and the key columns there.
+pub(super) struct Target {
+    path: Vec<usize>,
+    columns: Vec<usize>,
+    /// Whether there is likely an exchange on the way.
+    pub is_behind_exchange: bool,
+}
+
+impl StageGraph {
+    /// Where the keys of `selective` should filter the other side, if that looks worthwhile.
+    pub(super) fn reduction_target(&self, join: &Join, selective: Side) -> Option<Target> {
+        let (source, other) = (join.side(selective), selective.other());
+        let already_done = self.output_behind(source).is_some_and(|(id, _)| self.reducers.contains(&id));
+        let size = self.estimate(source);
+        if join.keys.is_empty() || join.kind.keeps_unmatched(other) || size.kept > KEPT_MAX || already_done {
+            return None;
+        }
+        let mut target =
+            Target { path: Vec::new(), columns: join.key_columns(other), is_behind_exchange: false };
+        let mut relation = join.side(other);
+        while let Some((input, columns)) = follow(relation, &target.columns) {
+            target.is_behind_exchange |= self.needs_exchange(relation, input);
+            (target.columns, relation) = (columns, relation.inputs()[input]);
+            target.path.push(input);
+        }
+        let (types, bytes) = (source.types(), self.bytes(relation));
+        let key_bytes = size
+            .bytes(&join.key_columns(selective).iter().map(|&key| types[key].clone()).collect::<Vec<_>>());
+        let copies = self.shape.tasks_for(bytes).min(self.shape.cores.into());
+        let pays = key_bytes <= self.shape.broadcast_bytes / 2 && key_bytes.saturating_mul(copies) <= bytes;
+        let has_moved = matches!(relation, Relation::Exchange { .. } | Relation::Shared { .. });
+        (pays && bytes > self.shape.task_bytes && !has_moved).then_some(target)
+    }
+
+    /// The `selective` side must be a finished stage.
+    pub(super) fn reduce(&mut self, join: &mut Join, selective: Side, target: Target) -> Option<()> {
+        self.reducers.insert(self.output_behind(join.side(selective))?.0);
+        let whole = self.reopen(join.side(selective))?;
+        let (types, key_columns) = (whole.types(), join.key_columns(selective));
+        let right = if key_columns.iter().copied().eq(0..types.len()) {
+            whole
+        } else {
+            let columns =
+                key_columns.iter().map(|&key| Expression::column(key, types[key].clone())).collect();
+            Relation::Project { input: Box::new(whole), columns }
+        };
+        let key = |(right, key): (usize, &JoinKey)| JoinKey { left: target.columns[right], right, ..*key };
+        let keys = join.keys.iter().enumerate().map(key).collect();
+
+        let place = target.path.iter().fold(join.side_mut(selective.other()), |relation, &input| {
+            relation.inputs_mut().swap_remove(input)
+        });
+        let (output, left) = ((0..place.types().len()).collect(), take(place));
+        *place = Relation::Join(Box::new(Join {
+            left,
+            right,
+            kind: JoinKind::Semi,
+            keys,
+            residual: None,
+            build: Side::Right,
+            output,
+        }));
+        Some(())
+    }
+
+    fn needs_exchange(&self, relation: &Relation, input: usize) -> bool {
+        match relation {
+            Relation::Aggregate(_) | Relation::Window(_) => true,
+            Relation::Join(_) => self.bytes(relation.inputs()[1 - input]) > self.shape.broadcast_bytes,
+            _ => false,
+        }
+    }
+}
+
+/// The input that `columns` come from unchanged, and their numbers there; provided that dropping
+/// its rows by those columns drops only output rows with the same values.
+fn follow(relation: &Relation, columns: &[usize]) -> Option<(usize, Vec<usize>)> {
+    let each = |origin: &dyn Fn(usize) -> Option<usize>| {
+        columns.iter().map(|&column| origin(column)).collect::<Option<Vec<_>>>()
+    };
+    match relation {
+        Relation::Filter { .. } | Relation::Sort { limit: None, .. } => Some((0, columns.to_vec())),
+        Relation::Project { columns: projected, .. } => {
+            Some((0, each(&|column| projected[column].as_column())?))
+        }
+        Relation::Aggregate(aggregate) => Some((0, each(&|column| aggregate.keys.get(column).copied())?)),
+        Relation::Window(window) => {
+            Some((0, each(&|column| window.partition.contains(&column).then_some(column))?))
+        }
+        Relation::Join(join) => {
+            let left_width = join.left.types().len();
+            let left = each(&|column| Some(join.output[column]).filter(|&joined| joined < left_width));
+            let right = each(&|column| join.output[column].checked_sub(left_width));
+            let left = left.filter(|_| !join.kind.keeps_unmatched(Side::Right)).map(|columns| (0, columns));
+            left.or(right.filter(|_| !join.kind.keeps_unmatched(Side::Left)).map(|columns| (1, columns)))
+        }
+        _ => None,
+    }
+}
