@@ -3,7 +3,10 @@
 //! Every client protocol opens a [`Session`] on the one [`Database`], and gets [`Outcome`]s back.
 //! This crate knows nothing of sockets or message formats, nor of tasks beyond showing them.
 
+mod copy;
+mod cursors;
 mod database;
+mod pg_catalog;
 mod query;
 mod relations;
 mod rows;
@@ -18,6 +21,7 @@ mod users;
 mod verifier;
 
 use crossdock_protocol::{ErrorKind, Result};
+pub use copy::CopyFormat;
 pub use database::{DATABASE_NAME, Database};
 pub use query::{Canceller, Description};
 pub use relations::{Relation, RelationKind};

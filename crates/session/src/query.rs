@@ -7,11 +7,12 @@ use crossdock_coordinator::{Pinned, QueryControl, QueryHandle};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
-use crossdock_sql::{Bound, ColumnStatistics, Context, Table, TableStatistics, ast};
+use crossdock_sql::{Bound, ColumnStatistics, Context, Table, TableStatistics, ast, identifier};
 use datafusion_common::ScalarValue;
 use futures::StreamExt;
 use parking_lot::Mutex;
 
+use crate::pg_catalog::{self, Facts};
 use crate::table_builder::TableBuilder;
 use crate::{Column, Rows, Session, Statement, blocking, system};
 
@@ -38,17 +39,18 @@ impl Session {
     ) -> Result<Description> {
         self.database.users().refresh(&self.user)?;
         self.check_transaction(statement)?;
-        if let Some(ast::Statement::ShowVariable { variable }) = statement.syntax() {
-            let columns = Some(Column::all_of(&self.show(variable)?));
-            return Ok(Description { parameters: Vec::new(), columns });
-        }
         if statement.parsed.query().is_none() {
-            return Ok(Description { parameters: Vec::new(), columns: None });
+            let columns = match statement.syntax() {
+                Some(ast::Statement::ShowVariable { variable }) => Some(Column::all_of(&self.show(variable)?)),
+                Some(ast::Statement::Fetch { name, .. }) => self.cursor_columns(&identifier(name)).map(<[_]>::to_vec),
+                _ => None,
+            };
+            return Ok(Description { parameters: Vec::new(), columns });
         }
         let nulls = declared
             .iter()
             .map(|declared| ScalarValue::try_new_null(declared.as_ref().unwrap_or(&DataType::Null)));
-        let (context, _) = self.context(statement, nulls.collect::<Result<_, _>>()?).await?;
+        let (context, _) = self.gather(statement, nulls.collect::<Result<_, _>>()?, Facts::without_relations()).await?;
         let parsed = statement.parsed.clone();
         let found = blocking(move || crossdock_sql::describe(&parsed, &context)).await?;
         let columns = match statement.syntax() {
@@ -111,11 +113,16 @@ impl Session {
         Ok((blocking(move || crossdock_sql::bind(&parsed, &context)).await?, pinned))
     }
 
+    pub(crate) async fn context(&self, statement: &Statement, parameters: Vec<ScalarValue>) -> Result<(Context, Pinned)> {
+        self.gather(statement, parameters, Facts::default()).await
+    }
+
     /// Pins each table once, however often the statement and its views name it.
-    pub(crate) async fn context(
+    async fn gather(
         &self,
         statement: &Statement,
         parameters: Vec<ScalarValue>,
+        mut facts: Facts,
     ) -> Result<(Context, Pinned)> {
         let (now, user) = (chrono::Utc::now(), self.user.name.to_string());
         let mut context = Context { parameters, now, user, ..Context::default() };
@@ -130,7 +137,7 @@ impl Session {
                     ErrorKind::TooComplex.with(format!("a query may read at most {MAX_TABLES} tables"))
                 );
             }
-            let Some(table) = self.look_up(&name, &mut pinned).await? else { continue };
+            let Some(table) = self.look_up(&name, &mut pinned, &mut facts).await? else { continue };
             if let Table::View(text) = &table {
                 pending.extend(crossdock_sql::parse(text)?.iter().flat_map(crossdock_sql::table_references));
             }
@@ -139,7 +146,13 @@ impl Session {
         Ok((context, pinned))
     }
 
-    async fn look_up(&self, name: &TableRef, pinned: &mut Pinned) -> Result<Option<Table>> {
+    async fn look_up(&self, name: &TableRef, pinned: &mut Pinned, facts: &mut Facts) -> Result<Option<Table>> {
+if pg_catalog::SCHEMAS.contains(&name.schema.as_str()) {
+    return match pg_catalog::view(name) {
+        Some(text) => Ok(Some(Table::View(text))),
+        None => Ok(facts.table(&name.name, self).await?.map(Table::Rows)),
+    };
+}
         if name.schema == system::SCHEMA {
             let (database, user, name) = (self.database.clone(), self.user.clone(), name.name.clone());
             return blocking(move || Ok(system::table(&name, &database, &user)?.map(Table::Rows))).await;

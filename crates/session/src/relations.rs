@@ -3,8 +3,9 @@
 use crossdock_plan::TableRef;
 use crossdock_protocol::Result;
 use futures::StreamExt;
+use futures::future::BoxFuture;
 
-use crate::{Column, Session, Statement, system};
+use crate::{Column, Session, system};
 
 const CONCURRENT_LOOKUPS: usize = 16;
 
@@ -49,7 +50,7 @@ impl Session {
     async fn relation(&self, name: TableRef) -> Relation {
         let catalog = self.database.coordinator().catalog();
         let (kind, columns) = if let Some(definition) = catalog.view(&name) {
-            let columns = self.view_columns(&definition).await.unwrap_or_default();
+            let columns = self.view_columns(definition.clone()).await.unwrap_or_default();
             (RelationKind::View { definition }, columns)
         } else if let Ok(Some(table)) = catalog.pin(&name).await {
             let columns = table
@@ -64,8 +65,11 @@ impl Session {
         Relation { schema: name.schema, name: name.name, kind, columns }
     }
 
-    async fn view_columns(&self, definition: &str) -> Option<Vec<Column>> {
-        let statement: Statement = self.parse(definition.to_owned()).await.ok()?.pop()?;
+    /// Boxed because a view may read the catalog, which lists the views.
+    fn view_columns(&self, definition: String) -> BoxFuture<'_, Option<Vec<Column>>> {
+        Box::pin(async move {
+        let statement = self.parse(definition).await.ok()?.pop()?;
         self.describe(&statement, Vec::new()).await.ok()?.columns
+        })
     }
 }

@@ -4,9 +4,10 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, UserChange, ast, identifier};
 use datafusion_common::ScalarValue;
 
+use crate::cursors::Cursors;
 use crate::settings::Settings;
 use crate::transaction::Block;
-use crate::{Canceller, Database, Role, Rows, Statement, User, blocking};
+use crate::{Canceller, CopyFormat, Database, Role, Rows, Statement, User, blocking};
 
 /// Shorter text is parsed sooner than another thread would wake.
 const INLINE_PARSE_BYTES: usize = 256;
@@ -17,12 +18,14 @@ pub struct Session {
     pub(crate) settings: Settings,
     /// Present between `BEGIN` and its end.
     pub(crate) block: Option<Block>,
+    pub(crate) cursors: Cursors,
     pub(crate) canceller: Canceller,
     pub(crate) warnings: Vec<String>,
 }
 
 pub enum Outcome {
     Rows(Rows),
+    Copy(Rows, CopyFormat),
     /// PostgreSQL's command tag, such as `SET` or `INSERT 0 12`.
     Done(String),
     /// Prepared statements belong to the protocol, which should forget this one, or all of them.
@@ -41,7 +44,7 @@ impl Outcome {
 impl Session {
     pub(crate) fn new(database: Database, user: User) -> Self {
         let (settings, canceller) = (Settings::new(&user), Canceller::default());
-        Self { database, user, settings, block: None, canceller, warnings: Vec::new() }
+        Self { database, user, settings, block: None, cursors: Cursors::default(), canceller, warnings: Vec::new() }
     }
 
     pub fn canceller(&self) -> Canceller {
@@ -94,6 +97,15 @@ impl Session {
                 self.explain(statement, parameters, analyze).await.map(Outcome::Rows)
             }
 
+            Sql::Copy { .. } => {
+                let format = CopyFormat::of(syntax)?;
+                Ok(Outcome::Copy(self.select(statement, parameters).await?, format))
+            }
+
+            Sql::Declare { stmts } if stmts.len() == 1 => self.declare(statement, &stmts[0], parameters).await,
+            Sql::Fetch { name, direction, into: None, .. } => self.cursors.fetch(name, direction),
+            Sql::Close { cursor } => self.cursors.close(cursor),
+
             Sql::Set(ast::Set::SetTransaction { modes, session, .. }) => {
                 self.set_transaction(modes, *session)
             }
@@ -118,6 +130,7 @@ impl Session {
             }
             Sql::Discard { object_type: ast::DiscardObject::ALL } => {
                 self.reset(&ast::Reset::ALL)?;
+self.cursors.close(&ast::CloseCursor::All)?;
                 Ok(Outcome::Deallocate { statement: None, tag: "DISCARD ALL" })
             }
 

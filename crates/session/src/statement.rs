@@ -1,9 +1,12 @@
 //! A parsed statement, with what a protocol needs to know of it before it runs.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast};
+
+use crate::{copy, pg_catalog};
 
 /// The wire protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -20,7 +23,12 @@ impl Statement {
         crossdock_sql::parse(text)?.into_iter().map(Self::new).collect()
     }
 
-    fn new(parsed: crossdock_sql::Statement) -> Result<Self> {
+    fn new(mut parsed: crossdock_sql::Statement) -> Result<Self> {
+        if let StatementKind::Sql(syntax) = &mut parsed.kind
+            && let Some(ast::Statement::Copy { source, to: true, .. }) = Arc::get_mut(syntax)
+        {
+            copy::select_from_table(source)?;
+        }
         let mut parameter_count = 0;
         if let Some(query) = parsed.query() {
             let _: ControlFlow<()> = ast::visit_expressions(query, |expression| {
@@ -31,6 +39,7 @@ impl Statement {
         if parameter_count > MAX_PARAMETERS {
             return Err(ErrorKind::TooComplex.with(format!("there is no parameter ${parameter_count}")));
         }
+        pg_catalog::restate(&mut parsed)?;
         Ok(Self { parsed, parameter_count })
     }
 
@@ -39,15 +48,16 @@ impl Statement {
         self.parameter_count
     }
 
-    /// A statement that returns rows changes nothing.
+    /// A statement that returns rows changes no table.
     pub fn returns_rows(&self) -> bool {
-        use ast::Statement::{Explain, Query, ShowVariable};
-        matches!(self.syntax(), Some(Query(_) | Explain { .. } | ShowVariable { .. }))
+        use ast::Statement::{Explain, Fetch, Query, ShowVariable};
+        matches!(self.syntax(), Some(Query(_) | Explain { .. } | ShowVariable { .. } | Fetch { .. }))
     }
 
     /// Whether its only effect is on the statements that follow it in the same session.
     pub fn lasts_for_the_session(&self) -> bool {
-        matches!(self.syntax(), Some(ast::Statement::Set(_) | ast::Statement::StartTransaction { .. }))
+use ast::Statement::{Declare, Set, StartTransaction};
+matches!(self.syntax(), Some(Set(_) | StartTransaction { .. } | Declare { .. }))
     }
 
     /// `None` for the statements that are ours alone.
@@ -59,7 +69,7 @@ impl Statement {
     }
 }
 
-fn parameter_number(expression: &ast::Expr) -> Option<usize> {
+pub(crate) fn parameter_number(expression: &ast::Expr) -> Option<usize> {
     let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expression else {
         return None;
     };

@@ -5,7 +5,7 @@ use crossdock_coordinator::{AttemptStatus, QueryDetail, QueryStatus, StageStatus
 use crossdock_protocol::{QueryId, Result};
 
 use crate::table_builder::TableBuilder;
-use crate::{Database, Role, User};
+use crate::{Database, User};
 
 pub(crate) const SCHEMA: &str = "system";
 
@@ -17,11 +17,7 @@ pub(crate) fn table(name: &str, database: &Database, user: &User) -> Result<Opti
         "queries" => queries(&database.queries(user)),
         "stages" => stages(&details()),
         "tasks" => tasks(&details()),
-        "users" => {
-            let mut all = database.users().list();
-            all.retain(|other| user.role == Role::Administer || other.name == user.name);
-            users(&all)
-        }
+        "users" => users(&database.users().visible_to(user)),
         "workers" => workers(&database.coordinator().workers()),
         _ => return Ok(None),
     };

@@ -167,7 +167,11 @@ impl Users {
         }
     }
 
-    pub(crate) fn list(&self) -> Vec<User> {
+    /// Everyone, for those who administer. Others see only themselves.
+    pub(crate) fn visible_to(&self, user: &User) -> Vec<User> {
+        if user.role < Role::Administer {
+            return vec![user.clone()];
+        }
         self.directory.read().accounts.iter().map(|(name, account)| account.user(name)).collect()
     }
 

@@ -65,6 +65,7 @@ fn query_of(statement: &ast::Statement) -> Option<&ast::Query> {
         }
         ast::Statement::Explain { statement, .. } => query_of(statement),
         ast::Statement::CreateTable(create) => create.query.as_deref(),
+        ast::Statement::Declare { stmts } => stmts.first()?.for_query.as_deref(),
         ast::Statement::CreateView(create) => Some(&create.query),
         ast::Statement::Insert(insert) => insert.source.as_deref(),
         _ => None,

@@ -226,12 +226,12 @@ async fn parse(session: &Session, handle: &Handle) -> Result<Statement> {
     Ok(statement)
 }
 
-async fn submit(mut session: Session, handle: Handle) -> Result<FlightInfo> {
+async fn submit(session: Session, handle: Handle) -> Result<FlightInfo> {
     let statement = parse(&session, &handle).await?;
     if statement.returns_rows() {
         return Ok(ticket_for(TicketStatementQuery { statement_handle: handle.encode()? }.as_any()));
     }
-    session.execute(&statement, handle.parameters()?).await?;
+    update(session, handle).await?;
     Ok(FlightInfo::new().try_with_schema(&Schema::empty())?)
 }
 
@@ -253,6 +253,7 @@ async fn update(mut session: Session, handle: Handle) -> Result<i64> {
         Outcome::Done(tag) => Ok(tag.rsplit(' ').next().and_then(|count| count.parse().ok()).unwrap_or(-1)),
         Outcome::Rows(rows) => rows.try_for_each(|_| std::future::ready(Ok(()))).await.map(|()| -1),
         Outcome::Deallocate { .. } => Ok(-1),
+Outcome::Copy(..) => Err(ErrorKind::Unsupported.with("COPY needs a PostgreSQL client")),
     }
 }
 

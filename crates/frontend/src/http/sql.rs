@@ -26,7 +26,7 @@ pub(super) async fn run(
     let mut answer = json!({"tag": ""});
     for statement in session.parse(text).await? {
         answer = match session.execute(&statement, Vec::new()).await? {
-            Outcome::Rows(rows) => first_rows(&database, rows).await?,
+            Outcome::Rows(rows) | Outcome::Copy(rows, _) => first_rows(&database, rows).await?,
             Outcome::Done(tag) => json!({"tag": tag, "warnings": session.take_warnings()}),
             Outcome::Deallocate { tag, .. } => json!({ "tag": tag }),
         };

@@ -10,7 +10,7 @@ use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 
 use super::cancel::Cancels;
 use super::extended::Extended;
-use super::results::{Cursor, describe_rows, wire_columns};
+use super::results::{Cursor, copy_out, describe_rows, wire_columns};
 use super::wire::{Input, Output, Wire};
 
 pub struct Connection {
@@ -112,16 +112,17 @@ impl Connection {
                     self.output.send(describe_rows(&columns))?;
                     Cursor::new(rows, columns)?.send(&mut self.output, None).await?;
                 }
-                outcome => self.complete(outcome)?,
+                outcome => self.complete(outcome).await?,
             }
         }
         Ok(())
     }
 
-    /// Ends a statement that has no rows.
-    pub fn complete(&mut self, outcome: Outcome) -> Result<()> {
+    /// Ends a statement that has no `DataRow`s.
+    pub async fn complete(&mut self, outcome: Outcome) -> Result<()> {
         let tag = match outcome {
             Outcome::Done(tag) => tag,
+Outcome::Copy(rows, format) => return copy_out(rows, format, &mut self.output).await,
             Outcome::Deallocate { statement, tag } => {
                 self.extended.deallocate(statement.as_deref())?;
                 tag.to_owned()

@@ -148,8 +148,11 @@ impl Connection {
                 None => self.output.send(NoData::new()),
             };
         }
+        if let Some(columns) = self.session.cursor_columns(&name) {
+            return self.output.send(describe_rows(&wire_columns(columns, &[])?));
+        }
         // Drivers describe every portal just before they execute it. Starting it now saves binding
-        // it twice, and is harmless, since a statement that returns rows changes nothing.
+        // it twice, and is harmless, since a statement that returns rows changes no table.
         let portal = self.extended.take_portal(&name)?;
         let portal = self.open(portal).await?;
         match &portal {
@@ -167,7 +170,7 @@ impl Connection {
             Portal::Empty => self.output.send(EmptyQueryResponse::new()),
             Portal::Bound { statement, values, .. } => {
                 let outcome = self.session.execute(&statement, values).await?;
-                self.complete(outcome)
+                self.complete(outcome).await
             }
             Portal::Open(mut cursor) => {
                 let limit = usize::try_from(execute.max_rows).ok().filter(|&rows| rows > 0);

@@ -3,11 +3,13 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_session::{Column, PostgresType, Rows, blocking};
+use crossdock_session::{Column, CopyFormat, PostgresType, Rows, blocking};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
+use pgwire::messages::copy::{CopyData, CopyDone, CopyOutResponse};
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::CommandComplete;
@@ -85,7 +87,7 @@ pub struct Cursor {
     unsent: Option<Chunk>,
 }
 
-/// `DataRow` messages, back to back.
+/// One message for each row, back to back.
 struct Chunk {
     bytes: Bytes,
     rows: usize,
@@ -97,17 +99,8 @@ impl Cursor {
             return Err(ErrorKind::Unsupported.with("cached plan must not change result type"));
         }
         let (command, shared) = (rows.command(), columns.clone());
-        let encodings = rows.map(move |batch| {
-            let columns = shared.clone();
-            async move {
-                let batch = batch?;
-                let (rows, values) = (batch.num_rows(), batch.num_rows() * columns.len());
-                let encode = move || rows::encode(&batch, &columns);
-                let bytes = if values < INLINE_VALUES { encode() } else { blocking(encode).await }?;
-                Ok(Chunk { bytes: bytes.into(), rows })
-            }
-        });
-        Ok(Self { columns, command, chunks: encodings.buffered(BATCHES_AHEAD).fuse().boxed(), unsent: None })
+        let chunks = encode_ahead(rows, move |batch| rows::encode(batch, &shared));
+        Ok(Self { columns, command, chunks, unsent: None })
     }
 
     pub fn columns(&self) -> &[WireColumn] {
@@ -120,7 +113,7 @@ impl Cursor {
         while sent < limit {
             let Some(mut chunk) = self.next_chunk(output, sent > 0).await? else {
                 let tag = match self.command {
-                    "SELECT" => format!("SELECT {sent}"),
+                    counted @ ("SELECT" | "FETCH") => format!("{counted} {sent}"),
                     command => command.to_owned(),
                 };
                 return output.send(CommandComplete::new(tag));
@@ -147,6 +140,40 @@ impl Cursor {
         }
         self.chunks.next().await.transpose()
     }
+}
+
+/// Sends a whole result as `COPY` data, one message for each line.
+pub async fn copy_out(rows: Rows, format: CopyFormat, output: &mut Output) -> Result<()> {
+    let formats = vec![Format::Text as i16; wire_columns(rows.columns(), &[])?.len()];
+    output.send(CopyOutResponse::new(Format::Text as i8, formats.len() as i16, formats))?;
+    if let Some(header) = format.header(rows.columns()) {
+        output.send(CopyData::new(header.into()))?;
+    }
+    let mut chunks = encode_ahead(rows, move |batch| rows::encode_copy_data(batch, &format));
+    let mut sent = 0;
+    while let Some(chunk) = chunks.next().await.transpose()? {
+        sent += chunk.rows;
+        output.send_encoded(chunk.bytes);
+        output.flush().await?;
+    }
+    output.send(CopyDone::new())?;
+    output.send(CommandComplete::new(format!("COPY {sent}")))
+}
+
+fn encode_ahead(
+    rows: Rows,
+    encode: impl Fn(&RecordBatch) -> Result<Vec<u8>> + Clone + Send + 'static,
+) -> BoxStream<'static, Result<Chunk>> {
+    let encodings = rows.map(move |batch| {
+        let encode = encode.clone();
+        async move {
+            let batch = batch?;
+            let (rows, values) = (batch.num_rows(), batch.num_rows() * batch.num_columns());
+            let bytes = if values < INLINE_VALUES { encode(&batch) } else { blocking(move || encode(&batch)).await };
+            Ok(Chunk { bytes: bytes?.into(), rows })
+        }
+    });
+    encodings.buffered(BATCHES_AHEAD).fuse().boxed()
 }
 
 impl Chunk {

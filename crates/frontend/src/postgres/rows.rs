@@ -9,7 +9,7 @@ use arrow::datatypes::{
 };
 use crossdock_expression::cast;
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_session::{PostgresType, ScalarType};
+use crossdock_session::{CopyFormat, PostgresType, ScalarType};
 
 use super::results::{Format, WireColumn};
 use super::{binary, text};
@@ -33,11 +33,26 @@ pub fn encode(batch: &RecordBatch, columns: &[WireColumn]) -> Result<Vec<u8>> {
         let start = out.len() + 1;
         out.extend_from_slice(&[b'D', 0, 0, 0, 0, count_high, count_low]);
         fields.iter().for_each(|field| field.write(row, &mut out));
-        let length = i32::try_from(out.len() - start);
-        let length = length.map_err(|_| ErrorKind::OutOfRange.with("a row is too large to send"))?;
-        out[start..start + 4].copy_from_slice(&length.to_be_bytes());
+        fill_in_length(&mut out[start..])?;
     }
     Ok(out)
+}
+
+pub fn encode_copy_data(batch: &RecordBatch, format: &CopyFormat) -> Result<Vec<u8>> {
+    let mut out = Vec::new();
+    format.for_each_line(batch, |line| {
+        let start = out.len() + 1;
+        out.extend_from_slice(&[b'd', 0, 0, 0, 0]);
+        out.extend_from_slice(line.as_bytes());
+        fill_in_length(&mut out[start..])
+    })?;
+    Ok(out)
+}
+
+fn fill_in_length(message: &mut [u8]) -> Result<()> {
+    let length = i32::try_from(message.len()).map_err(|_| ErrorKind::OutOfRange.with("a row is too large to send"))?;
+    message[..4].copy_from_slice(&length.to_be_bytes());
+    Ok(())
 }
 
 /// A column, with its type and format settled once for all its rows.

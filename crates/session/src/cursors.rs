@@ -1,0 +1,120 @@
+//! `DECLARE`, `FETCH` and `CLOSE`: how psql's `FETCH_COUNT` and psycopg's named cursors read a result
+//! in parts. A cursor is a running query that waits for its reader, so it only moves forward.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_sql::ast::{self, FetchDirection};
+use crossdock_sql::identifier;
+use datafusion_common::ScalarValue;
+use futures::StreamExt;
+use futures::stream::Fuse;
+use parking_lot::Mutex;
+
+use crate::{Column, Outcome, Rows, Session, Statement};
+
+const MAX_CURSORS: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Cursors(HashMap<String, Cursor>);
+
+struct Cursor {
+    columns: Vec<Column>,
+    outlasts_block: bool,
+    /// A `FETCH` takes this, and puts it back only if it succeeds. So cancelling one cancels the query.
+    remainder: Arc<Mutex<Option<Remainder>>>,
+}
+
+struct Remainder {
+    first: Option<RecordBatch>,
+    rest: Fuse<Rows>,
+}
+
+impl Cursors {
+    pub fn end_block(&mut self) {
+        self.0.retain(|_, cursor| cursor.outlasts_block);
+    }
+
+    pub fn close(&mut self, which: &ast::CloseCursor) -> Result<Outcome> {
+        match which {
+            ast::CloseCursor::All => self.0.clear(),
+            ast::CloseCursor::Specific { name } => drop(self.0.remove(&identifier(name)).ok_or_else(|| no_cursor(name))?),
+        }
+        Outcome::done("CLOSE CURSOR")
+    }
+
+    pub fn fetch(&self, name: &ast::Ident, direction: &FetchDirection) -> Result<Outcome> {
+        let wanted = rows_wanted(direction)?;
+        let cursor = self.0.get(&identifier(name)).ok_or_else(|| no_cursor(name))?;
+        let remainder = cursor.remainder.lock().take().ok_or_else(|| no_cursor(name))?;
+        let state = (remainder, wanted, cursor.remainder.clone());
+        let batches = futures::stream::try_unfold(state, async |(mut remainder, wanted, home)| {
+            let Some(batch) = remainder.take(wanted).await? else {
+                *home.lock() = Some(remainder);
+                return Ok(None);
+            };
+            let wanted = wanted - batch.num_rows();
+            Ok(Some((batch, (remainder, wanted, home))))
+        });
+        Ok(Outcome::Rows(Rows { command: "FETCH", columns: cursor.columns.clone(), query: None, batches: batches.boxed() }))
+    }
+}
+
+impl Remainder {
+    async fn take(&mut self, most_rows: usize) -> Result<Option<RecordBatch>> {
+        if most_rows == 0 {
+            return Ok(None);
+        }
+        let batch = match self.first.take() {
+            Some(batch) => Some(batch),
+            None => self.rest.next().await.transpose()?,
+        };
+        let Some(batch) = batch else { return Ok(None) };
+        let rows = batch.num_rows().min(most_rows);
+        self.first = (rows < batch.num_rows()).then(|| batch.slice(rows, batch.num_rows() - rows));
+        Ok(Some(batch.slice(0, rows)))
+    }
+}
+
+impl Session {
+    pub fn cursor_columns(&self, name: &str) -> Option<&[Column]> {
+        self.cursors.0.get(name).map(|cursor| cursor.columns.as_slice())
+    }
+
+    pub(crate) async fn declare(&mut self, statement: &Statement, declaration: &ast::Declare, parameters: Vec<ScalarValue>) -> Result<Outcome> {
+        let outlasts_block = declaration.hold == Some(true);
+        let ([name], None | Some(false), None | Some(false)) = (&declaration.names[..], declaration.scroll, declaration.binary) else {
+            return Err(ErrorKind::Unsupported.with("scrolling and binary cursors are not supported"));
+        };
+        if self.block.is_none() && !outlasts_block {
+            return Err(ErrorKind::Unsupported.with("DECLARE CURSOR can only be used in transaction blocks"));
+        }
+        if self.cursors.0.contains_key(&identifier(name)) {
+            return Err(ErrorKind::AlreadyExists.with(format!("cursor {name} already exists")));
+        }
+        if self.cursors.0.len() >= MAX_CURSORS {
+            return Err(ErrorKind::TooComplex.with(format!("a session may have at most {MAX_CURSORS} cursors")));
+        }
+        let rows = self.select(statement, parameters).await?;
+        let columns = rows.columns.clone();
+        let remainder = Arc::new(Mutex::new(Some(Remainder { first: None, rest: rows.fuse() })));
+        self.cursors.0.insert(identifier(name), Cursor { columns, outlasts_block, remainder });
+        Outcome::done("DECLARE CURSOR")
+    }
+}
+
+fn rows_wanted(direction: &FetchDirection) -> Result<usize> {
+    let wanted = match direction {
+        FetchDirection::Next | FetchDirection::Forward { limit: None } => Some(1),
+        FetchDirection::Count { limit } | FetchDirection::Forward { limit: Some(limit) } => limit.to_string().parse().ok(),
+        FetchDirection::All | FetchDirection::ForwardAll => Some(usize::MAX),
+        _ => None,
+    };
+    wanted.ok_or_else(|| ErrorKind::Unsupported.with("a cursor can only move forward"))
+}
+
+fn no_cursor(name: &ast::Ident) -> Error {
+    ErrorKind::UndefinedCursor.with(format!("cursor \"{}\" does not exist", name.value))
+}

@@ -1,0 +1,224 @@
+//! Restates the syntax that is peculiar to catalog queries in terms that the engine knows.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::sync::Arc;
+
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_sql::ast::{
+    self, ArrayElemTypeDef, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments,
+    Ident, ObjectName, SelectItem, TableFactor, Value, VisitMut, VisitorMut,
+};
+use crossdock_sql::{Statement, StatementKind, identifier, table_references};
+
+use super::{SCHEMAS, emptiness, functions};
+use crate::statement::parameter_number;
+
+/// An argument may be copied several times, so nested calls could otherwise grow without limit.
+const MAX_COPIED_EXPRESSIONS: usize = 20_000;
+
+/// Leaves alone, and does not copy, a statement that has nothing to do with the catalog.
+pub(crate) fn restate(statement: &mut Statement) -> Result<()> {
+    let Some(query) = statement.query() else { return Ok(()) };
+    let reads_catalog = table_references(statement).iter().any(|table| SCHEMAS.contains(&table.schema.as_str()));
+    let search = |expression: &Expr| if is_peculiar(expression) { Break(()) } else { Continue(()) };
+    if (reads_catalog || ast::visit_expressions(query, search).is_break())
+        && let StatementKind::Sql(syntax) = &mut statement.kind
+    {
+        let syntax = Arc::make_mut(syntax);
+        emptiness::prune(syntax);
+        expand(syntax)?;
+    }
+    Ok(())
+}
+
+pub(super) fn expand(syntax: &mut impl VisitMut) -> Result<()> {
+    syntax.visit(&mut Expander { copied_expressions: 0 }).break_value().map_or(Ok(()), Err)
+}
+
+fn is_peculiar(expression: &Expr) -> bool {
+    match expression {
+        Expr::Function(call) => local_name(&call.name).is_some_and(|name| call.name.0.len() > 1 || functions::body(&name).is_some()),
+        Expr::Cast { data_type, .. } => catalog_type(data_type).is_some(),
+        _ => false,
+    }
+}
+
+/// The name, if it is bare or in `pg_catalog`.
+pub(super) fn local_name(name: &ObjectName) -> Option<String> {
+    match name.0.iter().map(|part| part.as_ident().map(identifier)).collect::<Option<Vec<_>>>()?.as_slice() {
+        [name] => Some(name.clone()),
+        [schema, name] if schema == SCHEMAS[0] => Some(name.clone()),
+        _ => None,
+    }
+}
+
+/// The name that PostgreSQL gives a column that has no alias, where that is not `?column?`.
+pub(super) fn column_name(expression: &Expr) -> Option<Ident> {
+    match expression {
+        Expr::Identifier(name) => Some(name.clone()),
+        Expr::CompoundIdentifier(names) => names.last().cloned(),
+        Expr::Function(call) => call.name.0.last()?.as_ident().cloned(),
+        Expr::Cast { expr, .. } | Expr::Nested(expr) | Expr::Collate { expr, .. } => column_name(expr),
+        _ => None,
+    }
+}
+
+enum CatalogType {
+    Plain(DataType),
+    /// `regclass` and its kin, which turn a name into a number and a number into a name.
+    Reference(String),
+    /// Only ever compared with a column that holds a function's name.
+    Function,
+}
+
+fn catalog_type(data_type: &DataType) -> Option<CatalogType> {
+    let name = match data_type {
+        DataType::Regclass => "regclass".to_owned(),
+        DataType::Custom(name, _) => local_name(name)?,
+        DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) => {
+            let CatalogType::Plain(element) = catalog_type(element)? else { return None };
+            return Some(CatalogType::Plain(DataType::Array(ArrayElemTypeDef::SquareBracket(element.into(), None))));
+        }
+        _ => return None,
+    };
+    Some(match name.as_str() {
+        "regclass" | "regnamespace" | "regtype" => CatalogType::Reference(name),
+        "regproc" => CatalogType::Function,
+        "oid" | "int8" => CatalogType::Plain(DataType::BigInt(None)),
+        "int4" => CatalogType::Plain(DataType::Integer(None)),
+        "int2" => CatalogType::Plain(DataType::SmallInt(None)),
+        "bool" => CatalogType::Plain(DataType::Boolean),
+        "char" | "name" | "text" | "varchar" => CatalogType::Plain(DataType::Text),
+        _ => return None,
+    })
+}
+
+fn is_text(expression: &Expr) -> bool {
+    match expression {
+        Expr::Value(literal) => !matches!(literal.value, Value::Number(..)),
+        Expr::Cast { data_type, .. } => matches!(data_type, DataType::Text | DataType::Varchar(_)),
+        Expr::Nested(inner) => is_text(inner),
+        _ => false,
+    }
+}
+
+struct Expander {
+    copied_expressions: usize,
+}
+
+impl Expander {
+    /// `None` if there is nothing to restate.
+    fn restated(&mut self, expression: &mut Expr) -> Result<Option<Expr>> {
+        match expression {
+            Expr::CompoundIdentifier(names) if names.len() == 3 && SCHEMAS.contains(&identifier(&names[0]).as_str()) => {
+                names.remove(0);
+            }
+            // Text is only ever compared byte by byte.
+            Expr::Collate { expr, collation } if matches!(local_name(collation).as_deref(), Some("default" | "C")) => {
+                return Ok(Some((**expr).clone()));
+            }
+            Expr::BinaryOp { op, .. } => *op = plain_operator(op).unwrap_or_else(|| op.clone()),
+            Expr::Cast { expr, data_type, .. } => match catalog_type(data_type) {
+                Some(CatalogType::Plain(plain)) => *data_type = plain,
+                Some(CatalogType::Reference(kind)) if is_text(expr) => return self.call(&format!("to_{kind}"), &[expr]),
+                Some(CatalogType::Reference(kind)) => return self.call(&format!("_{kind}_name"), &[expr]),
+                Some(CatalogType::Function) => {
+                    return self.substitute(&functions::expression("replace($1, 'pg_catalog.', '')"), &[expr]).map(Some);
+                }
+                None => {}
+            },
+            Expr::Function(call) => {
+                let Some(name) = local_name(&call.name) else { return Ok(None) };
+                call.name.0.drain(..call.name.0.len() - 1);
+                return self.call(&name, &arguments(&call.args));
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    fn call(&mut self, name: &str, arguments: &[&Expr]) -> Result<Option<Expr>> {
+        functions::body(name).map(|body| self.substitute(body, arguments)).transpose()
+    }
+
+    fn substitute(&mut self, body: &Expr, arguments: &[&Expr]) -> Result<Expr> {
+        let mut body = body.clone();
+        let outcome = ast::visit_expressions_mut(&mut body, |expression| {
+            let Some(number) = parameter_number(expression) else { return Continue(()) };
+            let Some(&argument) = arguments.get(number - 1) else {
+                return Break(ErrorKind::UndefinedFunction.with("a catalog function has too few arguments"));
+            };
+            ast::visit_expressions(argument, |_| self.count_copy())?;
+            *expression = Expr::Nested(Box::new(argument.clone()));
+            Continue(())
+        });
+        outcome.break_value().map_or(Ok(body), Err)
+    }
+
+    fn count_copy(&mut self) -> ControlFlow<Error> {
+        self.copied_expressions += 1;
+        match self.copied_expressions > MAX_COPIED_EXPRESSIONS {
+            true => Break(ErrorKind::TooComplex.with("catalog functions are nested too deeply")),
+            false => Continue(()),
+        }
+    }
+}
+
+impl VisitorMut for Expander {
+    type Break = Error;
+
+    /// A column keeps the name of the function that it was written with.
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
+        for item in &mut select.projection {
+            if let SelectItem::UnnamedExpr(expression) = item
+                && is_peculiar(expression)
+                && let Some(alias) = column_name(expression)
+            {
+                *item = SelectItem::ExprWithAlias { expr: expression.clone(), alias };
+            }
+        }
+        Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if let TableFactor::Table { name, args: args @ Some(_), .. } = factor
+            && let Some(function) = local_name(name)
+        {
+            name.0.drain(..name.0.len() - 1);
+            if function == "pg_get_keywords" {
+                *args = None;
+            }
+        }
+        Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Error> {
+        match self.restated(expression) {
+            Ok(Some(restated)) => *expression = restated,
+            Ok(None) => {}
+            Err(error) => return Break(error),
+        }
+        Continue(())
+    }
+}
+
+fn arguments(arguments: &FunctionArguments) -> Vec<&Expr> {
+    let FunctionArguments::List(list) = arguments else { return Vec::new() };
+    let plain = list.args.iter().filter_map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expression)) => Some(expression),
+        _ => None,
+    });
+    plain.collect()
+}
+
+/// For `OPERATOR(pg_catalog.~)`.
+fn plain_operator(operator: &BinaryOperator) -> Option<BinaryOperator> {
+    let BinaryOperator::PGCustomBinaryOperator(parts) = operator else { return None };
+    match parts.last()?.as_str() {
+        "~" => Some(BinaryOperator::PGRegexMatch),
+        "!~" => Some(BinaryOperator::PGRegexNotMatch),
+        "=" => Some(BinaryOperator::Eq),
+        "<>" => Some(BinaryOperator::NotEq),
+        _ => None,
+    }
+}
