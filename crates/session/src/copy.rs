@@ -20,7 +20,10 @@ pub struct CopyFormat {
 
 impl CopyFormat {
     pub(crate) fn of(statement: &ast::Statement) -> Result<Self> {
-        let ast::Statement::Copy { to: true, target: ast::CopyTarget::Stdout, options, legacy_options, .. } = statement else {
+        let ast::Statement::Copy {
+            to: true, target: ast::CopyTarget::Stdout, options, legacy_options, ..
+        } = statement
+        else {
             let error = ErrorKind::Unsupported.with("COPY can only send rows to the client");
             return Err(error.with_hint("Use psql's \\copy to write a file, and crossdock load to read one."));
         };
@@ -37,7 +40,9 @@ impl CopyFormat {
         }
         for option in legacy_options {
             match option {
-                CopyLegacyOption::Csv(more) if more.iter().all(|option| *option == CopyLegacyCsvOption::Header) => {
+                CopyLegacyOption::Csv(more)
+                    if more.iter().all(|option| *option == CopyLegacyCsvOption::Header) =>
+                {
                     (format.csv, format.header) = (true, format.header || !more.is_empty());
                 }
                 CopyLegacyOption::Header => format.header = true,
@@ -60,7 +65,10 @@ impl CopyFormat {
 
     /// Each line comes with its newline.
     pub fn for_each_line(&self, batch: &RecordBatch, mut emit: impl FnMut(&str) -> Result<()>) -> Result<()> {
-        let texts = batch.columns().iter().map(|column| Ok(cast(column, &DataType::Utf8View)?.as_string_view().clone()));
+        let texts = batch
+            .columns()
+            .iter()
+            .map(|column| Ok(cast(column, &DataType::Utf8View)?.as_string_view().clone()));
         let texts = texts.collect::<Result<Vec<_>>>()?;
         let mut line = String::new();
         for row in 0..batch.num_rows() {
@@ -81,13 +89,16 @@ impl CopyFormat {
     }
 
     fn write_line<'a>(&self, values: impl Iterator<Item = Option<&'a str>>, line: &mut String) {
-        let (delimiter, null) = (self.delimiter(), self.null.as_deref().unwrap_or(if self.csv { "" } else { "\\N" }));
+        let (delimiter, null) =
+            (self.delimiter(), self.null.as_deref().unwrap_or(if self.csv { "" } else { "\\N" }));
         for (index, value) in values.enumerate() {
             line.extend((index > 0).then_some(delimiter));
             match value {
                 None => line.push_str(null),
                 Some(text) if !self.csv => text.chars().for_each(|letter| escape(letter, delimiter, line)),
-                Some(text) if text == null || text == "\\." || text.contains([delimiter, '"', '\n', '\r']) => {
+                Some(text)
+                    if text == null || text == "\\." || text.contains([delimiter, '"', '\n', '\r']) =>
+                {
                     line.extend(["\"", &text.replace('"', "\"\""), "\""]);
                 }
                 Some(text) => line.push_str(text),
@@ -111,7 +122,8 @@ fn escape(letter: char, delimiter: char, line: &mut String) {
 pub(crate) fn select_from_table(source: &mut ast::CopySource) -> Result<()> {
     let ast::CopySource::Table { table_name, columns } = source else { return Ok(()) };
     let names = columns.iter().map(ast::Ident::to_string).reduce(|names, name| format!("{names}, {name}"));
-    let statements = crossdock_sql::parse(&format!("SELECT {} FROM {table_name}", names.as_deref().unwrap_or("*")))?;
+    let statements =
+        crossdock_sql::parse(&format!("SELECT {} FROM {table_name}", names.as_deref().unwrap_or("*")))?;
     if let Some(query) = statements.first().and_then(crossdock_sql::Statement::query) {
         *source = ast::CopySource::Query(Box::new(query.clone()));
     }

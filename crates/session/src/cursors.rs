@@ -40,7 +40,9 @@ impl Cursors {
     pub fn close(&mut self, which: &ast::CloseCursor) -> Result<Outcome> {
         match which {
             ast::CloseCursor::All => self.0.clear(),
-            ast::CloseCursor::Specific { name } => drop(self.0.remove(&identifier(name)).ok_or_else(|| no_cursor(name))?),
+            ast::CloseCursor::Specific { name } => {
+                drop(self.0.remove(&identifier(name)).ok_or_else(|| no_cursor(name))?)
+            }
         }
         Outcome::done("CLOSE CURSOR")
     }
@@ -58,7 +60,12 @@ impl Cursors {
             let wanted = wanted - batch.num_rows();
             Ok(Some((batch, (remainder, wanted, home))))
         });
-        Ok(Outcome::Rows(Rows { command: "FETCH", columns: cursor.columns.clone(), query: None, batches: batches.boxed() }))
+        Ok(Outcome::Rows(Rows {
+            command: "FETCH",
+            columns: cursor.columns.clone(),
+            query: None,
+            batches: batches.boxed(),
+        }))
     }
 }
 
@@ -83,9 +90,16 @@ impl Session {
         self.cursors.0.get(name).map(|cursor| cursor.columns.as_slice())
     }
 
-    pub(crate) async fn declare(&mut self, statement: &Statement, declaration: &ast::Declare, parameters: Vec<ScalarValue>) -> Result<Outcome> {
+    pub(crate) async fn declare(
+        &mut self,
+        statement: &Statement,
+        declaration: &ast::Declare,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Outcome> {
         let outlasts_block = declaration.hold == Some(true);
-        let ([name], None | Some(false), None | Some(false)) = (&declaration.names[..], declaration.scroll, declaration.binary) else {
+        let ([name], None | Some(false), None | Some(false)) =
+            (&declaration.names[..], declaration.scroll, declaration.binary)
+        else {
             return Err(ErrorKind::Unsupported.with("scrolling and binary cursors are not supported"));
         };
         if self.block.is_none() && !outlasts_block {
@@ -95,7 +109,9 @@ impl Session {
             return Err(ErrorKind::AlreadyExists.with(format!("cursor {name} already exists")));
         }
         if self.cursors.0.len() >= MAX_CURSORS {
-            return Err(ErrorKind::TooComplex.with(format!("a session may have at most {MAX_CURSORS} cursors")));
+            return Err(
+                ErrorKind::TooComplex.with(format!("a session may have at most {MAX_CURSORS} cursors"))
+            );
         }
         let rows = self.select(statement, parameters).await?;
         let columns = rows.columns.clone();
@@ -108,7 +124,9 @@ impl Session {
 fn rows_wanted(direction: &FetchDirection) -> Result<usize> {
     let wanted = match direction {
         FetchDirection::Next | FetchDirection::Forward { limit: None } => Some(1),
-        FetchDirection::Count { limit } | FetchDirection::Forward { limit: Some(limit) } => limit.to_string().parse().ok(),
+        FetchDirection::Count { limit } | FetchDirection::Forward { limit: Some(limit) } => {
+            limit.to_string().parse().ok()
+        }
         FetchDirection::All | FetchDirection::ForwardAll => Some(usize::MAX),
         _ => None,
     };

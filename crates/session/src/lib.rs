@@ -20,8 +20,8 @@ mod types;
 mod users;
 mod verifier;
 
-use crossdock_protocol::{ErrorKind, Result};
 pub use copy::CopyFormat;
+use crossdock_protocol::{ErrorKind, Result};
 pub use database::{DATABASE_NAME, Database};
 pub use query::{Canceller, Description};
 pub use relations::{Relation, RelationKind};

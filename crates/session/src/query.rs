@@ -41,8 +41,12 @@ impl Session {
         self.check_transaction(statement)?;
         if statement.parsed.query().is_none() {
             let columns = match statement.syntax() {
-                Some(ast::Statement::ShowVariable { variable }) => Some(Column::all_of(&self.show(variable)?)),
-                Some(ast::Statement::Fetch { name, .. }) => self.cursor_columns(&identifier(name)).map(<[_]>::to_vec),
+                Some(ast::Statement::ShowVariable { variable }) => {
+                    Some(Column::all_of(&self.show(variable)?))
+                }
+                Some(ast::Statement::Fetch { name, .. }) => {
+                    self.cursor_columns(&identifier(name)).map(<[_]>::to_vec)
+                }
                 _ => None,
             };
             return Ok(Description { parameters: Vec::new(), columns });
@@ -50,7 +54,8 @@ impl Session {
         let nulls = declared
             .iter()
             .map(|declared| ScalarValue::try_new_null(declared.as_ref().unwrap_or(&DataType::Null)));
-        let (context, _) = self.gather(statement, nulls.collect::<Result<_, _>>()?, Facts::without_relations()).await?;
+        let (context, _) =
+            self.gather(statement, nulls.collect::<Result<_, _>>()?, Facts::without_relations()).await?;
         let parsed = statement.parsed.clone();
         let found = blocking(move || crossdock_sql::describe(&parsed, &context)).await?;
         let columns = match statement.syntax() {
@@ -113,7 +118,11 @@ impl Session {
         Ok((blocking(move || crossdock_sql::bind(&parsed, &context)).await?, pinned))
     }
 
-    pub(crate) async fn context(&self, statement: &Statement, parameters: Vec<ScalarValue>) -> Result<(Context, Pinned)> {
+    pub(crate) async fn context(
+        &self,
+        statement: &Statement,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<(Context, Pinned)> {
         self.gather(statement, parameters, Facts::default()).await
     }
 
@@ -146,13 +155,18 @@ impl Session {
         Ok((context, pinned))
     }
 
-    async fn look_up(&self, name: &TableRef, pinned: &mut Pinned, facts: &mut Facts) -> Result<Option<Table>> {
-if pg_catalog::SCHEMAS.contains(&name.schema.as_str()) {
-    return match pg_catalog::view(name) {
-        Some(text) => Ok(Some(Table::View(text))),
-        None => Ok(facts.table(&name.name, self).await?.map(Table::Rows)),
-    };
-}
+    async fn look_up(
+        &self,
+        name: &TableRef,
+        pinned: &mut Pinned,
+        facts: &mut Facts,
+    ) -> Result<Option<Table>> {
+        if pg_catalog::SCHEMAS.contains(&name.schema.as_str()) {
+            return match pg_catalog::view(name) {
+                Some(text) => Ok(Some(Table::View(text))),
+                None => Ok(facts.table(&name.name, self).await?.map(Table::Rows)),
+            };
+        }
         if name.schema == system::SCHEMA {
             let (database, user, name) = (self.database.clone(), self.user.clone(), name.name.clone());
             return blocking(move || Ok(system::table(&name, &database, &user)?.map(Table::Rows))).await;

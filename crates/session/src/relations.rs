@@ -68,8 +68,8 @@ impl Session {
     /// Boxed because a view may read the catalog, which lists the views.
     fn view_columns(&self, definition: String) -> BoxFuture<'_, Option<Vec<Column>>> {
         Box::pin(async move {
-        let statement = self.parse(definition).await.ok()?.pop()?;
-        self.describe(&statement, Vec::new()).await.ok()?.columns
+            let statement = self.parse(definition).await.ok()?.pop()?;
+            self.describe(&statement, Vec::new()).await.ok()?.columns
         })
     }
 }

@@ -44,7 +44,15 @@ impl Outcome {
 impl Session {
     pub(crate) fn new(database: Database, user: User) -> Self {
         let (settings, canceller) = (Settings::new(&user), Canceller::default());
-        Self { database, user, settings, block: None, cursors: Cursors::default(), canceller, warnings: Vec::new() }
+        Self {
+            database,
+            user,
+            settings,
+            block: None,
+            cursors: Cursors::default(),
+            canceller,
+            warnings: Vec::new(),
+        }
     }
 
     pub fn canceller(&self) -> Canceller {
@@ -102,7 +110,9 @@ impl Session {
                 Ok(Outcome::Copy(self.select(statement, parameters).await?, format))
             }
 
-            Sql::Declare { stmts } if stmts.len() == 1 => self.declare(statement, &stmts[0], parameters).await,
+            Sql::Declare { stmts } if stmts.len() == 1 => {
+                self.declare(statement, &stmts[0], parameters).await
+            }
             Sql::Fetch { name, direction, into: None, .. } => self.cursors.fetch(name, direction),
             Sql::Close { cursor } => self.cursors.close(cursor),
 
@@ -130,7 +140,7 @@ impl Session {
             }
             Sql::Discard { object_type: ast::DiscardObject::ALL } => {
                 self.reset(&ast::Reset::ALL)?;
-self.cursors.close(&ast::CloseCursor::All)?;
+                self.cursors.close(&ast::CloseCursor::All)?;
                 Ok(Outcome::Deallocate { statement: None, tag: "DISCARD ALL" })
             }
 

@@ -56,8 +56,8 @@ impl Statement {
 
     /// Whether its only effect is on the statements that follow it in the same session.
     pub fn lasts_for_the_session(&self) -> bool {
-use ast::Statement::{Declare, Set, StartTransaction};
-matches!(self.syntax(), Some(Set(_) | StartTransaction { .. } | Declare { .. }))
+        use ast::Statement::{Declare, Set, StartTransaction};
+        matches!(self.syntax(), Some(Set(_) | StartTransaction { .. } | Declare { .. }))
     }
 
     /// `None` for the statements that are ours alone.

@@ -120,7 +120,7 @@ impl Session {
             self.warnings.push("there is no transaction in progress".into());
         }
         self.settings.end_block();
-self.cursors.end_block();
+        self.cursors.end_block();
         Outcome::done("COMMIT")
     }
 
@@ -129,7 +129,7 @@ self.cursors.end_block();
             self.warnings.push("there is no transaction in progress".into());
             return Outcome::done("ROLLBACK");
         };
-self.cursors.end_block();
+        self.cursors.end_block();
         self.return_to(block.start, block.changes)
     }
 

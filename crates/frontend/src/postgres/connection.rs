@@ -122,7 +122,7 @@ impl Connection {
     pub async fn complete(&mut self, outcome: Outcome) -> Result<()> {
         let tag = match outcome {
             Outcome::Done(tag) => tag,
-Outcome::Copy(rows, format) => return copy_out(rows, format, &mut self.output).await,
+            Outcome::Copy(rows, format) => return copy_out(rows, format, &mut self.output).await,
             Outcome::Deallocate { statement, tag } => {
                 self.extended.deallocate(statement.as_deref())?;
                 tag.to_owned()

@@ -169,7 +169,8 @@ fn encode_ahead(
         async move {
             let batch = batch?;
             let (rows, values) = (batch.num_rows(), batch.num_rows() * batch.num_columns());
-            let bytes = if values < INLINE_VALUES { encode(&batch) } else { blocking(move || encode(&batch)).await };
+            let bytes =
+                if values < INLINE_VALUES { encode(&batch) } else { blocking(move || encode(&batch)).await };
             Ok(Chunk { bytes: bytes?.into(), rows })
         }
     });

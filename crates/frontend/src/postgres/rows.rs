@@ -50,7 +50,8 @@ pub fn encode_copy_data(batch: &RecordBatch, format: &CopyFormat) -> Result<Vec<
 }
 
 fn fill_in_length(message: &mut [u8]) -> Result<()> {
-    let length = i32::try_from(message.len()).map_err(|_| ErrorKind::OutOfRange.with("a row is too large to send"))?;
+    let length =
+        i32::try_from(message.len()).map_err(|_| ErrorKind::OutOfRange.with("a row is too large to send"))?;
     message[..4].copy_from_slice(&length.to_be_bytes());
     Ok(())
 }

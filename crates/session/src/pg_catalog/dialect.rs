@@ -19,7 +19,8 @@ const MAX_COPIED_EXPRESSIONS: usize = 20_000;
 /// Leaves alone, and does not copy, a statement that has nothing to do with the catalog.
 pub(crate) fn restate(statement: &mut Statement) -> Result<()> {
     let Some(query) = statement.query() else { return Ok(()) };
-    let reads_catalog = table_references(statement).iter().any(|table| SCHEMAS.contains(&table.schema.as_str()));
+    let reads_catalog =
+        table_references(statement).iter().any(|table| SCHEMAS.contains(&table.schema.as_str()));
     let search = |expression: &Expr| if is_peculiar(expression) { Break(()) } else { Continue(()) };
     if (reads_catalog || ast::visit_expressions(query, search).is_break())
         && let StatementKind::Sql(syntax) = &mut statement.kind
@@ -37,7 +38,8 @@ pub(super) fn expand(syntax: &mut impl VisitMut) -> Result<()> {
 
 fn is_peculiar(expression: &Expr) -> bool {
     match expression {
-        Expr::Function(call) => local_name(&call.name).is_some_and(|name| call.name.0.len() > 1 || functions::body(&name).is_some()),
+        Expr::Function(call) => local_name(&call.name)
+            .is_some_and(|name| call.name.0.len() > 1 || functions::body(&name).is_some()),
         Expr::Cast { data_type, .. } => catalog_type(data_type).is_some(),
         _ => false,
     }
@@ -77,7 +79,10 @@ fn catalog_type(data_type: &DataType) -> Option<CatalogType> {
         DataType::Custom(name, _) => local_name(name)?,
         DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) => {
             let CatalogType::Plain(element) = catalog_type(element)? else { return None };
-            return Some(CatalogType::Plain(DataType::Array(ArrayElemTypeDef::SquareBracket(element.into(), None))));
+            return Some(CatalogType::Plain(DataType::Array(ArrayElemTypeDef::SquareBracket(
+                element.into(),
+                None,
+            ))));
         }
         _ => return None,
     };
@@ -110,20 +115,28 @@ impl Expander {
     /// `None` if there is nothing to restate.
     fn restated(&mut self, expression: &mut Expr) -> Result<Option<Expr>> {
         match expression {
-            Expr::CompoundIdentifier(names) if names.len() == 3 && SCHEMAS.contains(&identifier(&names[0]).as_str()) => {
+            Expr::CompoundIdentifier(names)
+                if names.len() == 3 && SCHEMAS.contains(&identifier(&names[0]).as_str()) =>
+            {
                 names.remove(0);
             }
             // Text is only ever compared byte by byte.
-            Expr::Collate { expr, collation } if matches!(local_name(collation).as_deref(), Some("default" | "C")) => {
+            Expr::Collate { expr, collation }
+                if matches!(local_name(collation).as_deref(), Some("default" | "C")) =>
+            {
                 return Ok(Some((**expr).clone()));
             }
             Expr::BinaryOp { op, .. } => *op = plain_operator(op).unwrap_or_else(|| op.clone()),
             Expr::Cast { expr, data_type, .. } => match catalog_type(data_type) {
                 Some(CatalogType::Plain(plain)) => *data_type = plain,
-                Some(CatalogType::Reference(kind)) if is_text(expr) => return self.call(&format!("to_{kind}"), &[expr]),
+                Some(CatalogType::Reference(kind)) if is_text(expr) => {
+                    return self.call(&format!("to_{kind}"), &[expr]);
+                }
                 Some(CatalogType::Reference(kind)) => return self.call(&format!("_{kind}_name"), &[expr]),
                 Some(CatalogType::Function) => {
-                    return self.substitute(&functions::expression("replace($1, 'pg_catalog.', '')"), &[expr]).map(Some);
+                    return self
+                        .substitute(&functions::expression("replace($1, 'pg_catalog.', '')"), &[expr])
+                        .map(Some);
                 }
                 None => {}
             },

@@ -9,8 +9,8 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use crossdock_expression::functions;
 use crossdock_sql::ast::{
-    self, Expr, FunctionArguments, GroupByExpr, Ident, JoinConstraint, JoinOperator, Query, Select, SelectItem,
-    SetExpr, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
+    self, Expr, FunctionArguments, GroupByExpr, Ident, JoinConstraint, JoinOperator, Query, Select,
+    SelectItem, SetExpr, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
 };
 
 use super::dialect::{column_name, local_name};
@@ -32,7 +32,8 @@ impl VisitorMut for Pruner {
             keep_only_names(select);
         }
         for join in select.from.iter_mut().flat_map(|from| &mut from.joins) {
-            if let JoinOperator::Left(JoinConstraint::On(condition)) | JoinOperator::LeftOuter(JoinConstraint::On(condition)) = &mut join.join_operator
+            if let JoinOperator::Left(JoinConstraint::On(condition))
+            | JoinOperator::LeftOuter(JoinConstraint::On(condition)) = &mut join.join_operator
                 && is_empty(&join.relation)
             {
                 *condition = Expr::value(Value::Boolean(false));
@@ -51,7 +52,8 @@ impl VisitorMut for Pruner {
     fn post_visit_expr(&mut self, node: &mut Expr) -> ControlFlow<Infallible> {
         match node {
             Expr::Subquery(query) if is_pruned(&query.body) => *node = Expr::value(Value::Null),
-            Expr::Function(call) if matches!(&call.args, FunctionArguments::Subquery(query) if is_pruned(&query.body)) => {
+            Expr::Function(call) if matches!(&call.args, FunctionArguments::Subquery(query) if is_pruned(&query.body)) =>
+            {
                 *node = expression("CAST('{}' AS text[])");
             }
             _ => {}
@@ -62,7 +64,9 @@ impl VisitorMut for Pruner {
 
 fn is_pruned(body: &SetExpr) -> bool {
     body.as_select().is_some_and(|select| {
-        select.from.is_empty() && select.selection == Some(Expr::value(Value::Boolean(false))) && !sums_up_everything(select)
+        select.from.is_empty()
+            && select.selection == Some(Expr::value(Value::Boolean(false)))
+            && !sums_up_everything(select)
     })
 }
 
@@ -82,7 +86,9 @@ fn is_empty(factor: &TableFactor) -> bool {
 
 fn joins_to_nothing(from: &TableWithJoins) -> bool {
     from.joins.iter().fold(is_empty(&from.relation), |left_is_empty, join| match join.join_operator {
-        JoinOperator::Join(_) | JoinOperator::Inner(_) | JoinOperator::CrossJoin(_) => left_is_empty || is_empty(&join.relation),
+        JoinOperator::Join(_) | JoinOperator::Inner(_) | JoinOperator::CrossJoin(_) => {
+            left_is_empty || is_empty(&join.relation)
+        }
         JoinOperator::Left(_) | JoinOperator::LeftOuter(_) => left_is_empty,
         _ => false,
     })
@@ -93,7 +99,8 @@ fn sums_up_everything(select: &Select) -> bool {
     let is_column = |key: &Expr| matches!(key, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
     match &select.group_by {
         GroupByExpr::Expressions(keys, _) if keys.is_empty() => {
-            select.having.is_some() || ast::Visit::visit(&select.projection, &mut Aggregates { depth: 0 }).is_break()
+            select.having.is_some()
+                || ast::Visit::visit(&select.projection, &mut Aggregates { depth: 0 }).is_break()
         }
         GroupByExpr::Expressions(keys, modifiers) => !modifiers.is_empty() || !keys.iter().any(is_column),
         GroupByExpr::All(_) => true,
@@ -129,7 +136,9 @@ impl ast::Visitor for Aggregates {
 fn keep_only_names(select: &mut Select) {
     let names = select.projection.iter().map(|item| match item {
         SelectItem::ExprWithAlias { alias, .. } => Some(alias.clone()),
-        SelectItem::UnnamedExpr(value) => Some(column_name(value).unwrap_or_else(|| Ident::with_quote('"', "?column?"))),
+        SelectItem::UnnamedExpr(value) => {
+            Some(column_name(value).unwrap_or_else(|| Ident::with_quote('"', "?column?")))
+        }
         _ => None,
     });
     let Some(names) = names.collect::<Option<Vec<_>>>() else { return };

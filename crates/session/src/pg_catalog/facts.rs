@@ -50,7 +50,8 @@ impl Facts {
     async fn relations(&mut self, session: &Session) -> Result<&[(u64, Relation)]> {
         if self.relations.is_none() {
             let mut oids = Oids::default();
-            let number = |relation: Relation| (oids.of(&format!("{}\0{}", relation.schema, relation.name)), relation);
+            let number =
+                |relation: Relation| (oids.of(&format!("{}\0{}", relation.schema, relation.name)), relation);
             self.relations = Some(session.relations().await?.into_iter().map(number).collect());
         }
         Ok(self.relations.as_deref().unwrap_or_default())
@@ -104,7 +105,9 @@ fn relations(relations: &[(u64, Relation)]) -> Result<RecordBatch> {
 fn columns(relations: &[(u64, Relation)]) -> Result<RecordBatch> {
     let columns: Vec<(u64, u32, &Column)> = relations
         .iter()
-        .flat_map(|(oid, relation)| relation.columns.iter().zip(1..).map(|(column, number)| (*oid, number, column)))
+        .flat_map(|(oid, relation)| {
+            relation.columns.iter().zip(1..).map(|(column, number)| (*oid, number, column))
+        })
         .collect();
     TableBuilder::new(&columns)
         .integer("_relation", |(relation, ..)| *relation)

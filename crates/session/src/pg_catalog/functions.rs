@@ -67,7 +67,8 @@ const FUNCTIONS: &[(&str, &str)] = &[
 static BODIES: LazyLock<HashMap<&str, ast::Expr>> = LazyLock::new(|| {
     let version = format!("'PostgreSQL {SERVER_VERSION}'");
     let nulls = ALWAYS_NULL.iter().map(|&name| (name, "CAST(NULL AS text)"));
-    let sizes = SIZES.iter().map(|&name| (name, "(SELECT _bytes FROM pg_catalog._relations WHERE _oid = $1)"));
+    let sizes =
+        SIZES.iter().map(|&name| (name, "(SELECT _bytes FROM pg_catalog._relations WHERE _oid = $1)"));
     let all = FUNCTIONS.iter().copied().chain(nulls).chain(sizes).chain([("version", version.as_str())]);
     all.map(|(name, text)| (name, expression(text))).collect()
 });

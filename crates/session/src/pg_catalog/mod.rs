@@ -28,7 +28,10 @@ struct Definition {
 
 static DEFINITIONS: LazyLock<HashMap<TableRef, Definition>> = LazyLock::new(|| {
     let statements = crossdock_sql::parse(include_str!("schema.sql")).expect("the schema parses");
-    statements.iter().map(|statement| define(statement).expect("the schema holds only views and tables")).collect()
+    statements
+        .iter()
+        .map(|statement| define(statement).expect("the schema holds only views and tables"))
+        .collect()
 });
 
 fn define(statement: &crossdock_sql::Statement) -> Option<(TableRef, Definition)> {
@@ -40,8 +43,12 @@ fn define(statement: &crossdock_sql::Statement) -> Option<(TableRef, Definition)
             Some((table_name(&view.name).ok()?, Definition { text: query.to_string(), is_empty: false }))
         }
         ast::Statement::CreateTable(table) => {
-            let null = |column: &ast::ColumnDef| format!("CAST(NULL AS {}) AS {}", column.data_type, column.name);
-            let text = format!("SELECT {} WHERE false", table.columns.iter().map(null).collect::<Vec<_>>().join(", "));
+            let null =
+                |column: &ast::ColumnDef| format!("CAST(NULL AS {}) AS {}", column.data_type, column.name);
+            let text = format!(
+                "SELECT {} WHERE false",
+                table.columns.iter().map(null).collect::<Vec<_>>().join(", ")
+            );
             Some((table_name(&table.name).ok()?, Definition { text, is_empty: true }))
         }
         _ => None,
