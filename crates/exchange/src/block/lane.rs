@@ -33,9 +33,14 @@ impl Packing {
             values.iter().fold((first, first), |(low, high), &value| (low.min(value), high.max(value)));
         let offset = |value: &i64| value.wrapping_sub(least) as u64;
         let samples = values.iter().step_by(values.len() / STEP_SAMPLES + 1).map(offset);
-        let step = Divisor::new(samples.fold(offset(&greatest), greatest_common_divisor).max(1));
-        let divides_all = || values.iter().fold(true, |all, value| all & step.divides(offset(value)));
-        Self::new(least, greatest, if step.value > 1 && divides_all() { step } else { Divisor::new(1) })
+        let mut step = Divisor::new(samples.fold(offset(&greatest), greatest_common_divisor).max(1));
+        // Evenly spaced samples of a steady clock share factors that the rows between them lack.
+        while step.value > 1
+            && let Some(other) = values.iter().map(offset).find(|&offset| !step.divides(offset))
+        {
+            step = Divisor::new(greatest_common_divisor(step.value, other));
+        }
+        Self::new(least, greatest, step)
     }
 
     pub fn between(least: i64, greatest: i64) -> Self {
@@ -133,15 +138,36 @@ impl<'a> Lane<'a> {
         })
     }
 
+    pub fn unpack<T: Copy>(&self, output: &mut Vec<T>, convert: impl Fn(i64) -> T) {
+        let (base, step) = (self.base, self.step);
+        match step {
+            _ if self.width == 0 => output.resize(output.len() + self.rows, convert(base)),
+            1 => self.unpack_codes(output, |code| convert(base.wrapping_add(code as i64))),
+            _ => self.unpack_codes(output, |code| convert(base.wrapping_add(code.wrapping_mul(step) as i64))),
+        }
+    }
+
+    fn unpack_codes<T>(&self, output: &mut Vec<T>, convert: impl Fn(u64) -> T) {
+        match self.width {
+            ..=7 => self.unpack_groups::<8, T>(output, convert),
+            8..=14 => self.unpack_groups::<4, T>(output, convert),
+            15..=28 => self.unpack_groups::<2, T>(output, convert),
+            _ => self.unpack_groups::<1, T>(output, convert),
+        }
+    }
+
+    /// One load brings in a whole group.
     #[inline(never)]
-    pub fn unpack<T>(&self, output: &mut Vec<T>, convert: impl Fn(i64) -> T) {
-        let Self { base, step, width, rows, bits } = *self;
-        let mask = u64::MAX.checked_shr(64 - width as u32).unwrap_or(0);
-        output.extend((0..rows).map(move |row| {
-            let bit = row * width;
-            let word = u64::from_le_bytes(bits[bit / 8..bit / 8 + 8].try_into().expect("eight bytes"));
-            convert(base.wrapping_add(((word >> (bit % 8)) & mask).wrapping_mul(step) as i64))
+    fn unpack_groups<const GROUP: usize, T>(&self, output: &mut Vec<T>, convert: impl Fn(u64) -> T) {
+        let Self { width, rows, bits, .. } = *self;
+        let (mask, end) = (u64::MAX >> (64 - width), output.len() + rows);
+        output.extend((0..rows.div_ceil(GROUP)).flat_map(move |group| {
+            let bit = group * GROUP * width;
+            let word =
+                u64::from_le_bytes(bits[bit / 8..bit / 8 + 8].try_into().expect("eight bytes")) >> (bit % 8);
+            std::array::from_fn::<T, GROUP, _>(|index| convert((word >> (index * width)) & mask))
         }));
+        output.truncate(end);
     }
 }
 

@@ -26,8 +26,9 @@ pub fn collapse<'a>(
 ) -> Vec<Cow<'a, [u32]>> {
     let are_equal = |pair: &[u32]| are_equal(pair[0] as usize, pair[1] as usize);
     let has_runs = |rows: &[u32]| {
-        let probes = (0..PROBES).map(|probe| probe * (rows.len() / PROBES));
-        probes.filter(|&row| are_equal(&rows[row..row + 2])).count() >= PROBES / 2
+        let repeats = |probe: &usize| are_equal(&rows[probe * (rows.len() / PROBES)..][..2]);
+        // Each probe misses the cache, and two are enough to dismiss most columns.
+        (0..2).any(|probe| repeats(&probe)) && (0..PROBES).filter(repeats).count() >= PROBES / 2
     };
     let mut kept = Vec::with_capacity(blocks.len());
     parts.add_round(blocks, |rows, output| {

@@ -120,7 +120,13 @@ fn common_shapes_take_few_bits() {
     let prices = draw(1024).map(|cents| (cents > 99).then_some(1_000_000 + i128::from(cents)));
     let statuses = draw(4).map(|code| ["new", "paid", "waiting for the carrier", "lost"][code as usize]);
     let codes = draw(u64::MAX).map(|code| format!("ID-{code:016x}"));
-    let shapes: [(ArrayRef, usize); 5] = [
+    let shapes: [(ArrayRef, usize); 6] = [
+        (
+            Arc::new(TimestampMicrosecondArray::from_iter_values(
+                (0..8000).map(|row| row * 2 / 3 * 1_000_000),
+            )),
+            13,
+        ),
         (Arc::new(Int64Array::from_iter_values((0..8000).map(|row| (row / 49i64).pow(7)))), 2),
         (Arc::new(TimestampMicrosecondArray::from_iter_values(seconds)), 12),
         (Arc::new(Decimal128Array::from_iter(prices)), 10 + 1),

@@ -60,7 +60,10 @@ impl List {
     }
 
     pub fn get(&self, row: usize) -> &[u8] {
-        &self.bytes[self.offsets[row] as usize..self.offsets[row + 1] as usize]
+        match self.common_length() {
+            Some(length) => &self.bytes[row * length..][..length],
+            None => &self.bytes[self.offsets[row] as usize..self.offsets[row + 1] as usize],
+        }
     }
 
     /// A null equals an empty string. Beside one of those there is no prefix, so both are stored alike.
@@ -128,23 +131,24 @@ impl List {
             output,
         );
 
-        let total = if shortest == longest {
-            longest * rows.len()
-        } else {
-            rows.iter().map(|&row| length_of(row as usize)).sum()
+        let gathered = match self.common_length() {
+            Some(length) => {
+                let spans = rows.iter().map(move |&row| (row as usize * length + prefix, longest));
+                gather(bytes, spans, longest * rows.len(), scratch)
+            }
+            None => {
+                let spans = rows
+                    .iter()
+                    .map(move |&row| (offsets[row as usize] as usize + prefix, length_of(row as usize)));
+                gather(bytes, spans.clone(), spans.map(|(_, length)| length).sum(), scratch)
+            }
         };
-        scratch.resize(scratch.len().max(total + STRIDE), 0);
-        let (gathered, mut end) = (scratch.as_mut_slice(), 0);
-        for row in rows.iter().map(|&row| row as usize) {
-            let (start, length) = if shortest == longest && !self.any_null {
-                (row * (longest + prefix), longest)
-            } else {
-                (offsets[row] as usize, length_of(row))
-            };
-            copy(&bytes[start + prefix..], length, &mut gathered[end..]);
-            end += length;
-        }
-        hexadecimal::write(&gathered[..total], output);
+        hexadecimal::write(gathered, output);
+    }
+
+    /// With one, a string is found without a look at `offsets`, which would be a cache miss.
+    fn common_length(&self) -> Option<usize> {
+        (self.shortest == self.longest && !self.any_null).then_some(self.longest)
     }
 
     /// Only ASCII, so that the prefix is valid text by itself.
@@ -226,6 +230,23 @@ impl ListDecoder {
         bytes.truncate(end);
         Ok(self.lengths.iter().copied().max().map_or(0, |longest| longest as usize + prefix))
     }
+}
+
+/// `spans` are starts and lengths, and the lengths add up to `total`.
+#[inline(never)]
+fn gather<'a>(
+    bytes: &[u8],
+    spans: impl Iterator<Item = (usize, usize)>,
+    total: usize,
+    scratch: &'a mut Vec<u8>,
+) -> &'a [u8] {
+    scratch.resize(scratch.len().max(total + STRIDE), 0);
+    let mut free = scratch.as_mut_slice();
+    for (start, length) in spans {
+        copy(&bytes[start..], length, free);
+        free = &mut free[length..];
+    }
+    &scratch[..total]
 }
 
 fn view_of(head: u128, length: u32, offset: u32) -> u128 {
