@@ -5,6 +5,7 @@
 
 mod bind;
 mod context;
+mod limits;
 mod lower;
 mod optimize;
 mod parse;
@@ -41,16 +42,16 @@ pub struct Description {
 
 /// Plans [`Statement::query`].
 pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
-    let (mut tree, column_names) = bind::bind(statement, context)?;
-    optimize::optimize(&mut tree)?;
-    Ok(Bound { query: lower::lower(tree)?, column_names })
+    limits::with_deep_stack(|| {
+        let (mut tree, column_names) = bind::bind(statement, context)?;
+        optimize::optimize(&mut tree)?;
+        Ok(Bound { query: lower::lower(tree)?, column_names })
+    })
 }
 
 /// Finds the types of the parameters and columns of [`Statement::query`]. A parameter whose type
 /// the client has declared is given in the context as a null of that type; any other is left out,
 /// or given as `ScalarValue::Null`.
 pub fn describe(statement: &Statement, context: &Context) -> Result<Description> {
-    let (tree, column_names) = bind::bind(statement, context)?;
-    let parameter_types = context.parameters.iter().map(datafusion_common::ScalarValue::data_type).collect();
-    Ok(Description { parameter_types, column_names, column_types: tree.columns.types_of(&tree.root.columns) })
+    limits::with_deep_stack(|| bind::describe(statement, context))
 }

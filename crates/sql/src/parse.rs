@@ -10,6 +10,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
+use crate::limits::too_deep;
 use crate::users::{UserChange, parse_user_statement};
 
 const MAX_TEXT_BYTES: usize = 4 << 20;
@@ -150,10 +151,6 @@ fn mark_versions(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         marked.extend(call.map(|part| TokenWithSpan::new(part, token.span)));
     }
     marked
-}
-
-pub(crate) fn too_deep() -> Error {
-    ErrorKind::TooComplex.with("statement is nested too deeply")
 }
 
 /// The parser gives an error's place only as the end of its message.

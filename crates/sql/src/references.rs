@@ -9,7 +9,7 @@ use sqlparser::ast::{self, Visit, Visitor};
 use crate::Statement;
 use crate::parse::VERSION_MARKER;
 
-const DATABASE: &str = "crossdock";
+pub(crate) const DATABASE: &str = "crossdock";
 
 /// Names are folded to lower case unless they are quoted.
 pub fn identifier(name: &ast::Ident) -> String {

@@ -13,10 +13,8 @@ use crossdock_plan::{AggregateCall, BinaryOperator, Expression, JoinKind};
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 
+use crate::limits;
 use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Tree, scalar};
-
-/// Each level of correlation can copy the levels around it.
-const MAX_COLUMNS: usize = 100_000;
 
 pub fn decorrelate(tree: &mut Tree) -> Result<()> {
     for id in super::sharing::readers_first(tree) {
@@ -29,9 +27,7 @@ pub fn decorrelate(tree: &mut Tree) -> Result<()> {
 
 fn rewrite(mut node: Node, tree: &mut Tree) -> Result<Node> {
     node.inputs = node.inputs.into_iter().map(|input| rewrite(input, tree)).try_collect()?;
-    if tree.columns.count() > MAX_COLUMNS {
-        return Err(ErrorKind::TooComplex.with("subqueries are correlated too deeply"));
-    }
+    limits::check_width(&tree.columns)?;
     match node.operator {
         Operator::Join { .. } if !node.inputs[1].free().is_empty() => join(node, tree),
         _ => Ok(node),
@@ -130,11 +126,29 @@ impl<'a> Domain<'a> {
 
     /// The distinct values of `outer`.
     fn values(&mut self) -> Output {
-        if self.left.is_unrepeatable() && self.left.can_be_shared() {
+        if self.origin().is_unrepeatable() && self.left.can_be_shared() {
             self.share_left();
         }
-        let copy = Output { node: self.left.clone(), columns: self.outer.clone() }.copy(self.columns());
+        let copy = Output { node: self.origin().clone(), columns: self.outer.clone() }.copy(self.columns());
         Output { node: copy.node.distinct(&copy.columns), columns: copy.columns }
+    }
+
+    /// `left` without the other subqueries that have been joined to it, which would make the plan
+    /// double with each. They only add columns or drop rows, and a larger domain does no harm.
+    fn origin(&self) -> &Node {
+        let (mut origin, mut node) = (&self.left, &self.left);
+        while let Some(input) = node.inputs.first() {
+            let defined = input.defined();
+            match node.operator {
+                _ if !self.outer.iter().all(|column| defined.contains(column)) => break,
+                Operator::Filter(_) | Operator::Map(_) => {}
+                Operator::Join { kind: JoinKind::Inner, .. } if node.inputs[1].has_exactly_one_row() => origin = input,
+                Operator::Join { kind, .. } if !matches!(kind, JoinKind::Inner | JoinKind::Full) => origin = input,
+                _ => break,
+            }
+            node = input;
+        }
+        origin
     }
 
     /// The domain must be of the very rows that the join sees.

@@ -9,15 +9,18 @@ mod simplify;
 
 use crossdock_protocol::Result;
 
+use crate::limits;
 use crate::tree::{Columns, Node, Tree};
 pub use distinct::combiner;
 
 pub fn optimize(tree: &mut Tree) -> Result<()> {
+    limits::check_height(tree)?;
     // Simplifying first shows which subqueries are never looked at.
     each_node(tree, |node, _| simplify::simplify(node));
     prune::prune(tree);
     decorrelate::decorrelate(tree)?;
     sharing::inline(tree)?;
+    limits::check_height(tree)?;
     each_node(tree, filters::push_down);
     each_node(tree, distinct::split_distinct_calls);
     prune::prune(tree);

@@ -6,12 +6,10 @@
 use std::collections::HashMap;
 
 use crossdock_plan::SharedId;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::Result;
 
+use crate::limits;
 use crate::tree::{Column, Node, Operator, Output, Source, Tree};
-
-/// Copying definitions that read each other can double a plan at every step.
-const MAX_COLUMNS: usize = 200_000;
 
 fn shared_reads(node: &Node) -> impl Iterator<Item = SharedId> {
     node.nodes().filter_map(|node| match node.operator {
@@ -78,7 +76,7 @@ fn copy_in(output: &mut Output, copied: &HashMap<SharedId, Output>, tree: &mut T
     let mut renamed: HashMap<Column, Column> = HashMap::new();
     output.node = output.node.take().rewrite(&mut |node| match &node.operator {
         Operator::Read { source: Source::Shared(id), columns }
-            if copied.contains_key(id) && tree.columns.count() <= MAX_COLUMNS =>
+            if copied.contains_key(id) && limits::check_width(&tree.columns).is_ok() =>
         {
             let copy = copied[id].copy(&mut tree.columns);
             renamed.extend(columns.iter().map(|&(column, position)| (column, copy.columns[position])));
@@ -86,10 +84,7 @@ fn copy_in(output: &mut Output, copied: &HashMap<SharedId, Output>, tree: &mut T
         }
         _ => node,
     });
-    if tree.columns.count() > MAX_COLUMNS {
-        return Err(ErrorKind::TooComplex
-            .with("statement is too large once its common table expressions are expanded"));
-    }
+    limits::check_width(&tree.columns)?;
     if !renamed.is_empty() {
         output.node.for_each_operator(&mut |operator| operator.rename(&renamed));
         output

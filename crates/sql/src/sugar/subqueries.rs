@@ -1,25 +1,38 @@
-//! Subqueries as joins. Each function joins a subquery to `input`, and returns the expression that
+//! Subqueries as joins. Each function adds a join to those that are pending, and returns the expression that
 //! stands for it.
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{BinaryOperator, Expression, JoinKind};
 use crossdock_protocol::{ErrorKind, Result};
+use datafusion_common::ScalarValue;
 
-use crate::tree::{Node, Output, Tree, scalar};
-use crate::typing::{calls, operators};
+use super::pending::Pending;
+use crate::tree::{Node, Operator, Output, Tree, scalar};
+use crate::typing::{self, calls, operators};
 
-pub fn scalar_value(tree: &mut Tree, input: &mut Node, subquery: Output) -> Result<Expression> {
+pub fn scalar_value(tree: &mut Tree, pending: &mut Pending, subquery: Output) -> Result<Expression> {
     let [column] = subquery.columns[..] else {
         return Err(ErrorKind::Syntax.with("subquery must return only one column"));
     };
     let kind = if subquery.node.has_exactly_one_row() { JoinKind::Inner } else { JoinKind::Single };
-    *input = input.take().join(kind, subquery.node, Vec::new());
+    pending.join(kind, subquery.node, Vec::new(), None);
     Ok(tree.columns.value(column))
 }
 
-pub fn exists(tree: &mut Tree, input: &mut Node, subquery: Node, conditions: Vec<Expression>) -> Expression {
+/// `ARRAY(subquery)`.
+pub fn array(tree: &mut Tree, pending: &mut Pending, subquery: Output) -> Result<Expression> {
+    let mut call = calls::aggregate_call("array_agg", tree.columns.values(&subquery.columns))?;
+    call.order = subquery.node.order().to_vec();
+    let empty = ScalarValue::List(ScalarValue::new_list_nullable(&[], &call.arguments[0].data_type));
+    let empty = scalar::cast(Expression::literal(empty), &call.data_type);
+    let list = tree.columns.add(call.data_type.clone());
+    pending.join(JoinKind::Inner, subquery.node.aggregate(&[], vec![(list, call)]), Vec::new(), None);
+    Ok(scalar::coalesce(tree.columns.value(list), empty))
+}
+
+pub fn exists(tree: &mut Tree, pending: &mut Pending, subquery: Node, conditions: Vec<Expression>) -> Expression {
     let mark = tree.columns.add(DataType::Boolean);
-    *input = input.take().mark_join(mark, subquery, conditions);
+    pending.join(JoinKind::Mark, subquery, conditions, Some(mark));
     tree.columns.value(mark)
 }
 
@@ -29,7 +42,7 @@ pub fn exists(tree: &mut Tree, input: &mut Node, subquery: Node, conditions: Vec
 /// are asked separately, so where null counts as false the second is pruned away.
 pub fn any(
     tree: &mut Tree,
-    input: &mut Node,
+    pending: &mut Pending,
     values: Vec<Expression>,
     operator: BinaryOperator,
     subquery: Output,
@@ -38,46 +51,37 @@ pub fn any(
         let amount = if values.len() < subquery.columns.len() { "many" } else { "few" };
         return Err(ErrorKind::Syntax.with(format!("subquery has too {amount} columns")));
     }
-    let values = values.into_iter().map(|value| once(tree, input, value)).collect::<Vec<_>>();
+    let values = values.into_iter().map(|value| pending.once(&mut tree.columns, value)).collect::<Vec<_>>();
     let compare = |tree: &Tree, rows: &Output| {
         compare_rows(values.clone(), operator, tree.columns.values(&rows.columns))
     };
     let (is_true, is_unknown) = match values.as_slice() {
         [value] if operator != BinaryOperator::Equal => {
-            compare_with_extremes(tree, input, value, operator, subquery)?
+            compare_with_extremes(tree, pending, value, operator, subquery)?
         }
         [value] => {
             let [matching, counted] = tree.duplicate(subquery);
             let condition = compare(tree, &matching)?;
-            let is_true = exists(tree, input, matching.node, vec![condition]);
-            (is_true, summarize(tree, input, value, counted, &[])?.0)
+            let is_true = exists(tree, pending, matching.node, vec![condition]);
+            (is_true, summarize(tree, pending, value, counted, &[])?.0)
         }
         _ => {
             let [matching, doubtful] = tree.duplicate(subquery);
             let (matches, may_match) =
                 (compare(tree, &matching)?, scalar::is_null(compare(tree, &doubtful)?));
             (
-                exists(tree, input, matching.node, vec![matches]),
-                exists(tree, input, doubtful.node, vec![may_match]),
+                exists(tree, pending, matching.node, vec![matches]),
+                exists(tree, pending, doubtful.node, vec![may_match]),
             )
         }
     };
     Ok(scalar::any([is_true, scalar::all([is_unknown, scalar::null(&DataType::Boolean)])]))
 }
 
-/// A value that may be used twice.
-pub fn once(tree: &mut Tree, input: &mut Node, value: Expression) -> Expression {
-    if !value.is_volatile() {
-        return value;
-    }
-    let column = tree.columns.compute(input, [value])[0];
-    tree.columns.value(column)
-}
-
 /// Some row is less than a value if the least one is, so no row need meet every other.
 fn compare_with_extremes(
     tree: &mut Tree,
-    input: &mut Node,
+    pending: &mut Pending,
     value: &Expression,
     operator: BinaryOperator,
     subquery: Output,
@@ -87,7 +91,7 @@ fn compare_with_extremes(
         BinaryOperator::Greater | BinaryOperator::GreaterOrEqual => &["min"],
         _ => &["min", "max"],
     };
-    let (is_unknown, extremes) = summarize(tree, input, value, subquery, functions)?;
+    let (is_unknown, extremes) = summarize(tree, pending, value, subquery, functions)?;
     let comparisons = extremes.into_iter().map(|extreme| operators::binary(value.clone(), operator, extreme));
     let is_true = scalar::any(comparisons.collect::<Result<Vec<_>>>()?);
     Ok((scalar::coalesce(is_true, scalar::boolean(false)), is_unknown))
@@ -96,7 +100,7 @@ fn compare_with_extremes(
 /// Whether comparing `value` with some row gives null, and the result of each of `functions`.
 fn summarize(
     tree: &mut Tree,
-    input: &mut Node,
+    pending: &mut Pending,
     value: &Expression,
     subquery: Output,
     functions: &[&str],
@@ -110,7 +114,7 @@ fn summarize(
     let calls: Vec<_> =
         calls.into_iter().map(|call| (tree.columns.add(call.data_type.clone()), call)).collect();
     let mut results: Vec<_> = calls.iter().map(|(column, _)| tree.columns.value(*column)).collect();
-    *input = input.take().join(JoinKind::Inner, subquery.node.aggregate(&[], calls), Vec::new());
+    pending.join(JoinKind::Inner, subquery.node.aggregate(&[], calls), Vec::new(), None);
     let (rows, known) = (results.remove(0), results.remove(0));
     let has_rows = Expression::predicate(rows.clone(), BinaryOperator::Greater, scalar::bigint(0));
     let has_nulls = Expression::predicate(rows, BinaryOperator::Greater, known);
@@ -142,4 +146,25 @@ pub fn compare_rows(
     let last = each(operator)?.pop().unwrap_or_else(|| scalar::boolean(false));
     let earlier = each(strict)?.into_iter().zip(each(Equal)?).rev().skip(1);
     Ok(earlier.fold(last, |rest, (decides, ties)| scalar::any([decides, scalar::all([ties, rest])])))
+}
+
+/// `value operator ANY (list)`. A list that is not constant is searched like a subquery.
+pub fn any_element(tree: &mut Tree, pending: &mut Pending, value: Expression, operator: BinaryOperator, list: Expression) -> Result<Expression> {
+    let DataType::List(element) = &list.data_type else { unreachable!("the caller has checked that this is a list") };
+    if typing::is_constant(&list)
+        && let ScalarValue::List(lists) = typing::evaluate(&list)?
+        && let Some(Some(array)) = lists.iter().next()
+    {
+        let elements = (0..array.len()).map(|index| Ok(Expression::literal(ScalarValue::try_from_array(&array, index)?)));
+        return if operator == BinaryOperator::Equal && !array.is_empty() {
+            operators::in_list([Ok(value)].into_iter().chain(elements).collect::<Result<_>>()?)
+        } else {
+            elements.map(|element| operators::binary(value.clone(), operator, element?)).collect::<Result<Vec<_>>>().map(scalar::any)
+        };
+    }
+    let element = tree.columns.add(element.data_type().clone());
+    let list = pending.once(&mut tree.columns, list);
+    let node = Node::default().under(Operator::Unnest(vec![(element, list.clone())]));
+    let found = any(tree, pending, vec![value], operator, Output { node, columns: vec![element] })?;
+    Ok(scalar::when(scalar::is_null(list), scalar::null(&DataType::Boolean), found))
 }

@@ -61,12 +61,6 @@ impl Node {
         }
     }
 
-    pub fn mark_join(self, mark: Column, right: Self, conditions: Vec<Expression>) -> Self {
-        let operator =
-            Operator::Join { kind: JoinKind::Mark, conditions, mark: Some(mark), build: Side::Right };
-        Self { operator, inputs: vec![self, right] }
-    }
-
     pub fn aggregate(self, keys: &[Column], calls: Vec<(Column, AggregateCall)>) -> Self {
         self.under(Operator::Aggregate { keys: keys.iter().copied().unique().collect(), calls })
     }
@@ -123,18 +117,8 @@ impl Columns {
 
     /// Numbers the rows of each partition from 1.
     pub fn number_rows(&mut self, node: &mut Node, partition: Vec<Column>, order: Vec<SortKey>) -> Column {
-        self.rank_rows("row_number", node, partition, order)
-    }
-
-    pub fn rank_rows(
-        &mut self,
-        function: &str,
-        node: &mut Node,
-        partition: Vec<Column>,
-        order: Vec<SortKey>,
-    ) -> Column {
         let function = WindowFunction::Positional {
-            function: function.to_owned(),
+            function: "row_number".to_owned(),
             arguments: Vec::new(),
             ignore_nulls: false,
             data_type: DataType::Int64,

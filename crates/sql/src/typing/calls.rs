@@ -73,12 +73,11 @@ pub fn aggregate_call(name: &str, arguments: Vec<Expression>) -> Result<Aggregat
     Ok(scalar::aggregate(function.name(), arguments, data_type))
 }
 
-/// `None` if no window function has this name.
 pub fn positional_call(
     name: &str,
     arguments: &[Expression],
     ignore_nulls: bool,
-) -> Result<Option<WindowFunction>> {
+) -> Result<WindowFunction> {
     let count = |value: &Expression| match value.data_type.is_integer() || is_untyped(value) {
         true => convert(value.clone(), &DataType::Int64).map(|count| fold(&count)),
         false => Err(undefined(name, arguments)),
@@ -99,10 +98,9 @@ pub fn positional_call(
             values.insert(1, count(offset)?);
             (values, data_type)
         }
-        _ if functions().window.contains_key(name) => return Err(undefined(name, arguments)),
-        _ => return Ok(None),
+        _ => return Err(undefined(name, arguments)),
     };
-    Ok(Some(WindowFunction::Positional { function: name.to_owned(), arguments, ignore_nulls, data_type }))
+    Ok(WindowFunction::Positional { function: name.to_owned(), arguments, ignore_nulls, data_type })
 }
 
 fn fields(arguments: &[Expression]) -> Vec<FieldRef> {

@@ -143,3 +143,12 @@ pub fn evaluate(constant: &Expression) -> Result<ScalarValue> {
 pub fn is_constant(value: &Expression) -> bool {
     !value.reads_any(&|_| true) && !value.is_volatile()
 }
+
+/// Converts a value for storing in a column. Text is read as another type only if it is a literal.
+pub fn assign(value: Expression, data_type: &DataType) -> Result<Expression> {
+    if is_untyped(&value) || *data_type == TEXT || common_type(&value.data_type, data_type).is_some() {
+        return convert(value, data_type);
+    }
+    let (column, found) = (type_name(data_type), type_name(&value.data_type));
+    Err(ErrorKind::TypeMismatch.with(format!("column is of type {column} but expression is of type {found}")))
+}

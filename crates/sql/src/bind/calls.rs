@@ -1,0 +1,253 @@
+//! Calls of scalar, set-returning and aggregate functions.
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{AggregateCall, BinaryOperator, Expression};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use datafusion_common::ScalarValue;
+use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments};
+use sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
+
+use super::column_names::trim_function;
+use super::scope::Clause;
+use super::select::Direction;
+use super::table_functions::{element_type, lists_of};
+use super::{Binder, refuse, unsupported};
+use crate::references::{DATABASE, name_parts};
+use crate::sugar::subqueries;
+use crate::tree::{Column, ColumnSet, Scalar, scalar};
+use crate::typing::{self, calls, calls::scalar_call, operators};
+
+/// A call's syntax, taken apart.
+pub struct Call<'a> {
+    pub name: String,
+    pub arguments: Vec<&'a Expr>,
+    pub distinct: bool,
+    pub order: &'a [ast::OrderByExpr],
+    pub within_group: &'a [ast::OrderByExpr],
+    pub filter: Option<&'a Expr>,
+    pub ignore_nulls: bool,
+}
+
+impl<'a> Call<'a> {
+    fn new(syntax: &'a ast::Function) -> Result<Self> {
+        let mut call = Self {
+            name: name_parts(&syntax.name).pop().unwrap_or_default(),
+            arguments: Vec::new(),
+            distinct: false,
+            order: &[],
+            within_group: &syntax.within_group,
+            filter: syntax.filter.as_deref(),
+            ignore_nulls: syntax.null_treatment == Some(ast::NullTreatment::IgnoreNulls),
+        };
+        let FunctionArguments::List(list) = &syntax.args else { return Ok(call) };
+        call.distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
+        match (call.name.as_str(), list.args.as_slice()) {
+            ("count", [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]) if !call.distinct => {}
+            ("count", []) => return Err(calls::undefined("count", &[])),
+            (_, arguments) => call.arguments = plain_arguments(arguments)?,
+        }
+        for clause in &list.clauses {
+            match clause {
+                FunctionArgumentClause::OrderBy(order) => call.order = order,
+                FunctionArgumentClause::IgnoreOrRespectNulls(treatment) => call.ignore_nulls = *treatment == ast::NullTreatment::IgnoreNulls,
+                _ => return Err(unsupported(format!("{clause} in a call"))),
+            }
+        }
+        Ok(call)
+    }
+
+    pub fn check_is_plain(&self) -> Result<()> {
+        if self.distinct || self.filter.is_some() || !self.order.is_empty() || !self.within_group.is_empty() {
+            return Err(ErrorKind::Syntax.with(format!("DISTINCT, FILTER or ORDER BY specified, but {} is not an aggregate function", self.name)));
+        }
+        Ok(())
+    }
+}
+
+pub fn plain_arguments(arguments: &[FunctionArg]) -> Result<Vec<&Expr>> {
+    let plain = |argument| match argument {
+        &FunctionArg::Unnamed(FunctionArgExpr::Expr(ref value)) => Ok(value),
+        _ => Err(unsupported(format!("the argument {argument}"))),
+    };
+    arguments.iter().map(plain).collect()
+}
+
+pub fn not_allowed(what: &str, clause: Clause) -> Error {
+    let place = if let Clause::Grouped(place) | Clause::Plain(place) = clause { place } else { "a select list" };
+    ErrorKind::Grouping.with(format!("{what} are not allowed in {place}"))
+}
+
+impl Binder<'_> {
+    pub(super) fn call(&mut self, syntax: &ast::Function) -> Result<Expression> {
+        let call = Call::new(syntax)?;
+        if let FunctionArguments::Subquery(query) = &syntax.args {
+            let join = if call.name == "array" { subqueries::array } else { subqueries::scalar_value };
+            let value = self.subquery(query, join)?;
+            return if call.name == "array" { Ok(value) } else { self.named_call(&call.name, vec![value]) };
+        }
+        if let Some(window) = &syntax.over {
+            return self.window_call(&call, window);
+        }
+        if calls::is_aggregate(&call.name) {
+            return self.aggregate(&call);
+        }
+        if crossdock_expression::functions().window.contains_key(&call.name) {
+            return Err(ErrorKind::Syntax.with(format!("window function {} requires an OVER clause", call.name)));
+        }
+        call.check_is_plain()?;
+        let arguments = self.values(call.arguments)?;
+        if call.name == "grouping" {
+            return self.grouping(arguments);
+        }
+        match lists_of(&call.name, &arguments)? {
+            Some(lists) => self.set_returning(lists),
+            None => self.named_call(&call.name, arguments),
+        }
+    }
+
+    pub(super) fn named_call(&mut self, name: &str, arguments: Vec<Expression>) -> Result<Expression> {
+        if let Some(body) = self.context.functions.get(name) {
+            let body = Parser::new(&PostgreSqlDialect {}).try_with_sql(body).and_then(|mut parser| parser.parse_expr());
+            let body = body.map_err(|error| ErrorKind::Internal.with(format!("function {name}: {error}")))?;
+            let outer = (self.source.take(), std::mem::replace(&mut self.parameters, arguments));
+            let value = self.value(&body);
+            (self.source, self.parameters) = outer;
+            return value;
+        }
+        match (name, arguments.as_slice()) {
+            (_, []) if let Some(value) = self.session_value(name) => Ok(value),
+            ("now" | "transaction_timestamp" | "statement_timestamp" | "clock_timestamp", []) => Ok(self.now()),
+            ("current_database", []) => Ok(scalar::text(DATABASE)),
+            ("pg_typeof", [value]) => Ok(scalar::text(typing::names::type_name(&value.data_type))),
+            ("date", [value]) => typing::convert(value.clone(), &DataType::Date32),
+            ("mod", [left, right]) => operators::binary(left.clone(), BinaryOperator::Remainder, right.clone()),
+            _ => scalar_call(name, arguments),
+        }
+    }
+
+    fn now(&self) -> Expression {
+        let now = ScalarValue::TimestampMicrosecond(Some(self.context.now.timestamp_micros()), None);
+        crossdock_expression::fold(&scalar::cast(Expression::literal(now), &typing::timestamp_with_zone()))
+    }
+
+    /// The functions that are written without brackets.
+    pub(super) fn session_value(&self, name: &str) -> Option<Expression> {
+        Some(match name {
+            "current_timestamp" => self.now(),
+            "localtimestamp" => scalar::cast(self.now(), &typing::TIMESTAMP),
+            "current_date" => scalar::cast(self.now(), &DataType::Date32),
+            "current_time" | "localtime" => scalar::cast(self.now(), &typing::TIME),
+            "current_user" | "session_user" | "current_role" | "user" => scalar::text(&self.context.user),
+            "current_catalog" => scalar::text(DATABASE),
+            "current_schema" => scalar::text("public"),
+            _ => return None,
+        })
+    }
+
+    /// The functions that have a syntax of their own.
+    pub(super) fn special_call(&mut self, syntax: &Expr) -> Result<Option<Expression>> {
+        use ast::{CeilFloorKind::DateTimeField as To, DateTimeField::NoDateTime};
+        let (name, arguments) = match syntax {
+            Expr::Extract { field, expr, .. } => {
+                ("date_part", vec![scalar::text(field.to_string().trim_matches('\'').to_lowercase()), self.value(expr)?])
+            }
+            Expr::Ceil { expr, field: To(NoDateTime) } => ("ceil", vec![self.value(expr)?]),
+            Expr::Floor { expr, field: To(NoDateTime) } => ("floor", vec![self.value(expr)?]),
+            Expr::Position { expr, r#in } => ("strpos", self.values([&**r#in, expr])?),
+            Expr::AtTimeZone { timestamp, time_zone } => ("timezone", self.values([&**time_zone, timestamp])?),
+            Expr::Substring { expr, substring_from, substring_for, .. } => {
+                let start = substring_from.as_ref().map_or(Ok(scalar::bigint(1)), |start| self.value(start))?;
+                let name = if start.data_type == typing::TEXT && substring_for.is_none() { "substring" } else { "substr" };
+                (name, [vec![self.value(expr)?, start], self.values(substring_for.as_deref())?].concat())
+            }
+            Expr::Trim { trim_where, trim_what, expr, trim_characters } => {
+                let characters = trim_what.as_deref().into_iter().chain(trim_characters.iter().flatten());
+                (trim_function(trim_where), self.values([&**expr].into_iter().chain(characters))?)
+            }
+            Expr::Overlay { expr, overlay_what, overlay_from, overlay_for } => {
+                ("overlay", self.values([&**expr, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref()))?)
+            }
+            _ => return Ok(None),
+        };
+        scalar_call(name, arguments).map(Some)
+    }
+
+    fn set_returning(&mut self, mut lists: Vec<Expression>) -> Result<Expression> {
+        let level = self.level();
+        if level.clause != Clause::Select {
+            return Err(Error { kind: ErrorKind::Unsupported, ..not_allowed("set-returning functions", level.clause) });
+        }
+        let elements = level.lists.iter().map(|(element, _)| *element).collect();
+        refuse([(lists.len() > 1, "unnest of several arrays outside FROM"), (lists[0].reads_some_of(&elements), "nesting set-returning functions")])?;
+        let element = self.tree.columns.add(element_type(&lists[0]));
+        self.level().lists.push((element, lists.remove(0)));
+        Ok(self.tree.columns.value(element))
+    }
+
+    /// An aggregate belongs to the innermost query whose columns it reads.
+    fn owning_level(&self, read: &ColumnSet) -> Result<usize> {
+        let owns = |level: &super::Level| level.fields.iter().any(|field| field.value.reads_some_of(read)) || !level.pending.defined().is_disjoint(read);
+        let index = self.levels.iter().rposition(owns).unwrap_or(self.levels.len() - 1);
+        match self.levels[index].clause {
+            clause @ Clause::Plain(_) => Err(not_allowed("aggregate functions", clause)),
+            _ => Ok(index),
+        }
+    }
+
+    fn grouping(&mut self, arguments: Vec<Expression>) -> Result<Expression> {
+        if !(1..32).contains(&arguments.len()) {
+            return Err(ErrorKind::Syntax.with("GROUPING must have from 1 to 31 arguments"));
+        }
+        let level = self.owning_level(&arguments.iter().flat_map(Scalar::reads).collect())?;
+        let result = column_for(&mut self.levels[level].groupings, arguments, || self.tree.columns.add(DataType::Int32));
+        Ok(self.tree.columns.value(result))
+    }
+
+    fn aggregate(&mut self, syntax: &Call) -> Result<Expression> {
+        let call = self.in_clause(Clause::Plain("the arguments of an aggregate"), |binder| binder.aggregate_call(syntax))?;
+        let mut read: ColumnSet = call.order.iter().map(|key| Column(key.column)).collect();
+        call.arguments.iter().chain(&call.filter).for_each(|argument| argument.add_reads(&mut read));
+        let level = self.owning_level(&read)?;
+        let (data_type, is_volatile) = (call.data_type.clone(), call.arguments.iter().chain(&call.filter).any(Expression::is_volatile));
+        let mut fresh = Vec::new();
+        let known = if is_volatile { &mut fresh } else { &mut self.levels[level].aggregates };
+        let result = column_for(known, call, || self.tree.columns.add(data_type));
+        self.levels[level].aggregates.extend(fresh);
+        Ok(self.tree.columns.value(result))
+    }
+
+    pub(super) fn aggregate_call(&mut self, syntax: &Call) -> Result<AggregateCall> {
+        refuse([(syntax.ignore_nulls, "IGNORE NULLS in an aggregate")])?;
+        let is_ordered_set = ["percentile_cont", "percentile_disc", "mode", "approx_percentile_cont"].contains(&syntax.name.as_str());
+        if !syntax.within_group.is_empty() && !is_ordered_set {
+            return Err(ErrorKind::Syntax.with(format!("{} is not an ordered-set aggregate, so it cannot have WITHIN GROUP", syntax.name)));
+        }
+        let arguments = match syntax.arguments.as_slice() {
+            [Expr::Tuple(fields)] if syntax.name == "count" => vec![scalar_call("struct", self.values(fields)?)?],
+            arguments => self.values(syntax.within_group.iter().map(|key| &key.expr).chain(arguments.iter().copied()))?,
+        };
+        let mut call = calls::aggregate_call(&syntax.name, arguments)?;
+        call.distinct = syntax.distinct;
+        call.filter = syntax.filter.map(|filter| self.condition(filter, "FILTER")).transpose()?;
+        for key in syntax.order.iter().chain(syntax.within_group) {
+            let value = self.value(&key.expr)?;
+            if call.distinct && !call.arguments.iter().any(|argument| argument.reads() == value.reads()) {
+                return Err(ErrorKind::Grouping.with("in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"));
+            }
+            let own = value.identity().filter(|_| self.level().fields.iter().any(|field| field.value == value));
+            let (tree, pending) = self.tree_and_pending();
+            call.order.push(Direction::of(key)?.key(own.unwrap_or_else(|| pending.compute(&mut tree.columns, value))));
+        }
+        Ok(call)
+    }
+}
+
+/// The column of an equal call that is `known`, or else a new one.
+fn column_for<T: PartialEq>(known: &mut Vec<(Column, T)>, call: T, new_column: impl FnOnce() -> Column) -> Column {
+    if let Some((column, _)) = known.iter().find(|(_, other)| *other == call) {
+        return *column;
+    }
+    let column = new_column();
+    known.push((column, call));
+    column
+}

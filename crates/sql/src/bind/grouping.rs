@@ -1,0 +1,170 @@
+//! `GROUP BY`, and the rule that everything above it reads only keys and aggregates.
+
+use std::collections::BTreeSet;
+
+use crossdock_plan::Expression;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use itertools::Itertools;
+use sqlparser::ast;
+
+use super::scope::{self, Clause, Field, Level};
+use super::select::{Item, selected_item};
+use super::{Binder, unsupported};
+use crate::identifier;
+use crate::limits::MAX_GROUPING_SETS;
+use crate::sugar::grouping_sets::GroupingSets;
+use crate::tree::{Column, ColumnSet, Node, Scalar, scalar};
+
+type Set = BTreeSet<usize>;
+
+pub struct GroupBy {
+    keys: Vec<Expression>,
+    /// Which keys each grouping set has. A plain `GROUP BY` is one set.
+    sets: Vec<Set>,
+}
+
+impl Default for GroupBy {
+    fn default() -> Self {
+        Self { keys: Vec::new(), sets: vec![Set::new()] }
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn group_by(&mut self, clause: &ast::GroupByExpr, items: &[Item]) -> Result<Option<GroupBy>> {
+        let elements = match clause {
+            ast::GroupByExpr::Expressions(elements, modifiers) if modifiers.is_empty() => elements,
+            _ => return Err(unsupported(clause)),
+        };
+        let mut group_by = GroupBy::default();
+        for element in elements {
+            let sets = self.grouping_element(element, items, &mut group_by.keys)?;
+            group_by.sets = bounded(group_by.sets.iter().cartesian_product(&sets).map(|(earlier, set)| earlier | set))?;
+        }
+        Ok((!elements.is_empty()).then_some(group_by))
+    }
+
+    fn grouping_element(&mut self, element: &ast::Expr, items: &[Item], keys: &mut Vec<Expression>) -> Result<Vec<Set>> {
+        let mut sets_of = |lists: &[Vec<ast::Expr>]| -> Result<Vec<Set>> {
+            lists.iter().map(|list| list.iter().map(|key| self.grouping_key(key, items, keys)).collect()).collect()
+        };
+        match element {
+            ast::Expr::GroupingSets(lists) => sets_of(lists),
+            ast::Expr::Rollup(lists) => {
+                let parts = sets_of(lists)?;
+                bounded((0..=parts.len()).rev().map(|length| parts[..length].iter().flatten().copied().collect()))
+            }
+            ast::Expr::Cube(lists) => bounded(sets_of(lists)?.iter().powerset().map(|parts| parts.into_iter().flatten().copied().collect())),
+            ast::Expr::Tuple(list) => sets_of(std::slice::from_ref(list)),
+            key => Ok(vec![Set::from([self.grouping_key(key, items, keys)?])]),
+        }
+    }
+
+    /// A bare name means a column of the input if there is one, and an output column otherwise.
+    fn grouping_key(&mut self, key: &ast::Expr, items: &[Item], keys: &mut Vec<Expression>) -> Result<usize> {
+        let value = self.within(key, |binder| {
+            let is_input = matches!(key, ast::Expr::Identifier(name) if scope::find(&binder.level().fields, None, &identifier(name)) != Ok(None));
+            let Some(index) = (if is_input { None } else { selected_item(items, key, "GROUP BY")? }) else {
+                return binder.in_clause(Clause::Plain("GROUP BY"), |binder| binder.value(key));
+            };
+            let level = binder.level();
+            let results = level.aggregates.iter().map(|call| call.0).chain(level.windows.iter().map(|window| window.result));
+            if items[index].value.reads_some_of(&results.chain(level.groupings.iter().map(|call| call.0)).collect()) {
+                return Err(ErrorKind::Grouping.with("aggregate and window functions are not allowed in GROUP BY"));
+            }
+            if items[index].value.reads_some_of(&level.lists.iter().map(|list| list.0).collect()) {
+                return Err(unsupported("a set-returning function in GROUP BY"));
+            }
+            Ok(items[index].value.clone())
+        })?;
+        Ok(keys.iter().position(|key| *key == value).unwrap_or_else(|| {
+            keys.push(value);
+            keys.len() - 1
+        }))
+    }
+
+    /// Aggregates `input`, and makes `items` and all that waits in `level` read the result.
+    pub(super) fn group<'a, 'b: 'a>(&mut self, input: Node, group_by: GroupBy, level: &mut Level, items: impl Iterator<Item = &'a mut Item<'b>>) -> Result<Node> {
+        let calls = std::mem::take(&mut level.aggregates);
+        let mut needed: ColumnSet = group_by.keys.iter().flat_map(Scalar::reads).collect();
+        needed.extend(crate::tree::Operator::Aggregate { keys: Vec::new(), calls: calls.clone() }.reads());
+        let mut input = level.pending.apply_for(input, needed);
+        let columns = &mut self.tree.columns;
+        let sources = columns.compute(&mut input, group_by.keys.clone());
+        let hidden = input.defined();
+
+        let sets = (group_by.sets.len() > 1).then(|| GroupingSets {
+            sets: group_by.sets,
+            keys: sources.iter().map(|&source| columns.add_like(source)).collect(),
+            number: columns.add(arrow::datatypes::DataType::Int32),
+        });
+        let groupings = level.groupings.iter().map(|(result, arguments)| {
+            let keys = arguments.iter().map(|argument| group_by.keys.iter().position(|key| key == argument)).collect::<Option<Vec<_>>>();
+            let keys = keys.ok_or_else(|| ErrorKind::Grouping.with("arguments to GROUPING must be grouping expressions of the associated query level"))?;
+            Ok((*result, sets.as_ref().map_or_else(|| scalar::cast(scalar::bigint(0), columns.type_of(*result)), |sets| sets.grouping(&keys))))
+        });
+        let groupings = groupings.collect::<Result<_>>()?;
+        let (node, results) = match &sets {
+            Some(sets) => (sets.aggregate(columns, input, &sources, calls), &sets.keys),
+            None => (input.aggregate(&sources, calls), &sources),
+        };
+
+        let regrouping = Regrouping { keys: group_by.keys.into_iter().zip(columns.values(results)).collect(), hidden, fields: &level.fields };
+        for item in items {
+            regrouping.whole_item(&mut item.value).map_err(|error| self.blame(error, item))?;
+        }
+        let windows = level.windows.iter_mut().flat_map(|window| window.expressions_mut());
+        windows.chain(level.lists.iter_mut().map(|(_, list)| list)).try_for_each(|value| regrouping.apply(value))?;
+        let mut outcome = Ok(());
+        level.pending.for_each_operator(&mut |operator| {
+            outcome = outcome.clone().and_then(|()| operator.expressions_mut().into_iter().try_for_each(|value| regrouping.apply(value)));
+        });
+        outcome.map(|()| node.map(groupings))
+    }
+}
+
+fn bounded(sets: impl Iterator<Item = Set>) -> Result<Vec<Set>> {
+    let sets: Vec<_> = sets.take(MAX_GROUPING_SETS + 1).collect();
+    if sets.len() > MAX_GROUPING_SETS {
+        return Err(ErrorKind::TooComplex.with(format!("too many grouping sets present (maximum {MAX_GROUPING_SETS})")));
+    }
+    Ok(sets)
+}
+
+struct Regrouping<'a> {
+    /// Each key as it was written, and as it comes out of the aggregation.
+    keys: Vec<(Expression, Expression)>,
+    /// The columns below the aggregation.
+    hidden: ColumnSet,
+    fields: &'a [Field],
+}
+
+impl Regrouping<'_> {
+    fn result_for(&self, value: &Expression) -> Option<Expression> {
+        self.keys.iter().find(|(key, _)| key == value).map(|(_, result)| result.clone())
+    }
+
+    /// A literal is taken for a key only if it is a whole item.
+    fn whole_item(&self, value: &mut Expression) -> Result<()> {
+        match self.result_for(value) {
+            Some(result) => *value = result,
+            None => self.apply(value)?,
+        }
+        Ok(())
+    }
+
+    fn apply(&self, value: &mut Expression) -> Result<()> {
+        match (self.result_for(value), value.identity()) {
+            _ if value.as_literal().is_some() => {}
+            (Some(result), _) => *value = result,
+            (None, Some(column)) if self.hidden.contains(&column) => return Err(self.ungrouped(column)),
+            _ => value.operands.iter_mut().try_for_each(|operand| self.apply(operand))?,
+        }
+        Ok(())
+    }
+
+    fn ungrouped(&self, column: Column) -> Error {
+        let field = self.fields.iter().find(|field| field.value.identity() == Some(column));
+        let name = field.map(|field| field.table.iter().chain([&field.name]).join(".")).unwrap_or_default();
+        ErrorKind::Grouping.with(format!("column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"))
+    }
+}

@@ -1,0 +1,199 @@
+//! From a syntax tree to a [`Tree`]: resolves names by PostgreSQL's rules, and types every value.
+//!
+//! Each `SELECT` being read has a [`Level`] on a stack. A name is looked up from the innermost
+//! level outwards, so a subquery simply reads the columns of the queries around it.
+
+mod calls;
+mod column_names;
+mod from;
+mod grouping;
+mod patterns;
+mod query;
+mod scope;
+mod select;
+mod table_functions;
+mod value;
+mod windows;
+mod with;
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{Expression, ExpressionKind};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use datafusion_common::ScalarValue;
+use sqlparser::ast::Spanned;
+use sqlparser::tokenizer::Span;
+
+use crate::sugar::sets::literal_behind;
+use crate::tree::{Column, Output, Scalar, Tree, scalar};
+use crate::typing::{self, TEXT};
+use crate::{Context, Description, Statement, limits, parse};
+use scope::Level;
+
+/// As in PostgreSQL's protocol.
+const MAX_PARAMETERS: usize = u16::MAX as usize;
+
+/// The tree, and the names of its result's columns.
+pub fn bind(statement: &Statement, context: &Context) -> Result<(Tree, Vec<String>)> {
+    let mut binder = Binder::new(statement, context, &context.parameters);
+    let names = binder.statement(statement)?;
+    Ok((binder.tree, names))
+}
+
+/// Binds twice: to see what each untyped parameter is converted to, and then with those types.
+pub fn describe(statement: &Statement, context: &Context) -> Result<Description> {
+    let mut binder = Binder::new(statement, context, &context.parameters);
+    binder.untyped = Some(BTreeMap::new());
+    binder.statement(statement)?;
+    let mut parameters = context.parameters.clone();
+    for (index, data_type) in binder.inferred_types() {
+        parameters.resize(parameters.len().max(index + 1), ScalarValue::Null);
+        parameters[index] = ScalarValue::try_from(&data_type)?;
+    }
+    parameters.iter_mut().filter(|value| **value == ScalarValue::Null).for_each(|value| *value = ScalarValue::Utf8View(None));
+    let mut binder = Binder::new(statement, context, &parameters);
+    let column_names = binder.statement(statement)?;
+    let column_types = binder.tree.columns.types_of(&binder.tree.root.columns);
+    Ok(Description { parameter_types: parameters.iter().map(ScalarValue::data_type).collect(), column_names, column_types })
+}
+
+struct Binder<'a> {
+    context: &'a Context,
+    /// `None` inside a view or a function, whose text is not the client's.
+    source: Option<&'a str>,
+    tree: Tree,
+    levels: Vec<Level>,
+    /// The common table expressions in scope, innermost last.
+    common_tables: Vec<with::CommonTable>,
+    /// What `$1` and so on stand for: the client's values, or a function's arguments.
+    parameters: Vec<Expression>,
+    /// While describing: a made-up column for each parameter whose type is to be found.
+    untyped: Option<BTreeMap<usize, Column>>,
+    /// While describing: expressions that were used up, and so are not in the tree.
+    consumed: Vec<Expression>,
+    nesting: usize,
+    clauses: usize,
+}
+
+/// A query's result, with the names of its columns.
+#[derive(Clone)]
+struct Named {
+    output: Output,
+    names: Vec<String>,
+}
+
+fn unsupported(what: impl Display) -> Error {
+    ErrorKind::Unsupported.with(format!("{what} is not supported"))
+}
+
+/// Refuses the first of `features` that is used.
+fn refuse<const COUNT: usize>(features: [(bool, &str); COUNT]) -> Result<()> {
+    features.into_iter().find(|(is_used, _)| *is_used).map_or(Ok(()), |(_, name)| Err(unsupported(name)))
+}
+
+impl<'a> Binder<'a> {
+    fn new(statement: &'a Statement, context: &'a Context, parameters: &[ScalarValue]) -> Self {
+        let canonical = |value: &ScalarValue| {
+            let literal = Expression::literal(value.clone());
+            crossdock_expression::fold(&scalar::cast(literal, &crossdock_expression::canonical_type(&value.data_type())))
+        };
+        Self {
+            context,
+            source: Some(&statement.source),
+            tree: Tree::new(),
+            levels: Vec::new(),
+            common_tables: Vec::new(),
+            parameters: parameters.iter().map(canonical).collect(),
+            untyped: None,
+            consumed: Vec::new(),
+            nesting: 0,
+            clauses: 0,
+        }
+    }
+
+    fn statement(&mut self, statement: &Statement) -> Result<Vec<String>> {
+        let query = statement.query().ok_or_else(|| unsupported("planning a statement that has no query"))?;
+        let wanted = self.context.result_types.as_deref();
+        let Named { output, names } = match (&*query.body, wanted) {
+            (sqlparser::ast::SetExpr::Values(rows), Some(_)) if query::is_bare(query) => self.rows(rows, wanted)?,
+            _ => self.query(query)?,
+        };
+        let values = (0..names.len()).map(|position| {
+            let value = self.tree.columns.value(output.columns[position]);
+            match wanted.and_then(|types| types.get(position)) {
+                Some(data_type) => typing::assign(literal_behind(&output, position).unwrap_or(value), data_type),
+                None if value.data_type == DataType::Null => typing::convert(value, &TEXT),
+                None => Ok(value),
+            }
+        });
+        let values = values.collect::<Result<Vec<_>>>()?;
+        if wanted.is_some_and(|types| types.len() != values.len()) {
+            return Err(ErrorKind::Syntax.with("INSERT must have as many expressions as target columns"));
+        }
+        self.tree.root = self.tree.columns.project(output.node, values);
+        Ok(names)
+    }
+
+    fn parameter(&mut self, name: &str) -> Result<Expression> {
+        let number = name.strip_prefix('$').and_then(|number| number.parse::<usize>().ok());
+        let missing = || ErrorKind::UndefinedObject.with(format!("there is no parameter {name}"));
+        let index = number.filter(|number| (1..=MAX_PARAMETERS).contains(number)).ok_or_else(missing)? - 1;
+        match (self.parameters.get(index), &mut self.untyped) {
+            (value, Some(untyped)) if self.source.is_some() && value.is_none_or(|value| value.data_type == DataType::Null) => {
+                let column = *untyped.entry(index).or_insert_with(|| self.tree.columns.add(DataType::Null));
+                Ok(self.tree.columns.value(column))
+            }
+            (value, _) => value.cloned().ok_or_else(missing),
+        }
+    }
+
+    /// The first type that each untyped parameter is cast to.
+    fn inferred_types(&self) -> Vec<(usize, DataType)> {
+        fn cast_of(column: Column, value: &Expression) -> Option<&DataType> {
+            match value.kind {
+                ExpressionKind::Cast { .. } if value.operands[0].identity() == Some(column) => Some(&value.data_type),
+                _ => value.operands.iter().find_map(|operand| cast_of(column, operand)),
+            }
+        }
+        let outputs = self.tree.shared.iter().map(|shared| &shared.output).chain([&self.tree.root]);
+        let values = outputs.flat_map(|output| output.node.nodes()).flat_map(|node| node.operator.expressions());
+        let values: Vec<_> = values.chain(&self.consumed).collect();
+        let type_of = |column| values.iter().find_map(|value| cast_of(column, value)).cloned().unwrap_or(TEXT);
+        self.untyped.iter().flatten().map(|(&index, &column)| (index, type_of(column))).collect()
+    }
+
+    /// The value of something that must be known before the query runs, such as a limit.
+    fn constant(&mut self, value: Expression, clause: &str) -> Result<ScalarValue> {
+        if typing::is_constant(&value) {
+            return typing::evaluate(&value);
+        }
+        if self.untyped.is_none() {
+            return Err(unsupported(format!("{clause} that is not a constant")));
+        }
+        let null = ScalarValue::try_from(&value.data_type)?;
+        self.consumed.push(value);
+        Ok(null)
+    }
+
+    /// Runs `bind` one level deeper. An error that has no position yet gets that of `syntax`.
+    fn within<T>(&mut self, syntax: &impl Spanned, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.nesting += 1;
+        let result = if self.nesting > limits::MAX_NESTING { Err(limits::too_deep()) } else { bind(self) };
+        self.nesting -= 1;
+        result.map_err(|error| match error {
+            Error { position: Some(_), .. } | Error { kind: ErrorKind::TooComplex, .. } => error,
+            _ => self.locate(error, syntax.span()),
+        })
+    }
+
+    fn locate(&self, error: Error, span: Span) -> Error {
+        Error { position: error.position.or_else(|| parse::position(self.source?, span.start)), ..error }
+    }
+
+    fn count_clause(&mut self) -> Result<()> {
+        self.clauses += 1;
+        if self.clauses > limits::MAX_CLAUSES { Err(limits::too_large()) } else { limits::check_width(&self.tree.columns) }
+    }
+}

@@ -1,0 +1,177 @@
+//! Whole queries: set operations, `VALUES`, and the `ORDER BY` and `LIMIT` around them.
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{Expression, JoinKind, batch_of, schema_of};
+use crossdock_protocol::{ErrorKind, Result};
+use datafusion_common::ScalarValue;
+use itertools::Itertools;
+use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
+
+use super::scope::{Clause, Level};
+use super::{Binder, Named, refuse, unsupported};
+use crate::sugar::sets;
+use crate::tree::{Node, Output, Source};
+use crate::typing;
+
+/// Whether a query is only its body.
+pub fn is_bare(query: &ast::Query) -> bool {
+    query.with.is_none() && query.order_by.is_none() && query.limit_clause.is_none() && query.fetch.is_none()
+}
+
+/// Whether a set operation keeps repeated rows.
+pub fn keeps_all(quantifier: SetQuantifier) -> Result<bool> {
+    match quantifier {
+        SetQuantifier::All => Ok(true),
+        SetQuantifier::Distinct | SetQuantifier::None => Ok(false),
+        _ => Err(unsupported("BY NAME")),
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn query(&mut self, query: &ast::Query) -> Result<Named> {
+        self.within(query, |binder| {
+            refuse([
+                (!query.locks.is_empty(), "locking rows"),
+                (query.for_clause.is_some() || query.format_clause.is_some(), "choosing an output format"),
+                (query.settings.is_some(), "SETTINGS"),
+                (!query.pipe_operators.is_empty(), "pipe syntax"),
+            ])?;
+            let outer_tables = binder.common_tables.len();
+            query.with.iter().try_for_each(|with| binder.with(with))?;
+            let mut result = binder.ordered(&query.body, order_of(query)?)?;
+            let (skip, fetch) = binder.limit(query)?;
+            result.output.node = result.output.node.limit(skip, fetch);
+            binder.common_tables.truncate(outer_tables);
+            Ok(result)
+        })
+    }
+
+    fn ordered(&mut self, body: &SetExpr, order: &[ast::OrderByExpr]) -> Result<Named> {
+        match body {
+            SetExpr::Select(select) => self.select(select, order),
+            _ if order.is_empty() => self.body(body),
+            _ => {
+                let result = self.body(body)?;
+                self.sorted(result, order)
+            }
+        }
+    }
+
+    pub(super) fn body(&mut self, body: &SetExpr) -> Result<Named> {
+        self.within(body, |binder| match body {
+            SetExpr::Select(select) => binder.select(select, &[]),
+            SetExpr::Query(query) => binder.query(query),
+            SetExpr::Values(rows) => binder.rows(rows, None),
+            SetExpr::SetOperation { op: SetOperator::Union, set_quantifier, .. } => binder.union(body, keeps_all(*set_quantifier)?),
+            SetExpr::SetOperation { left, op, set_quantifier, right } => {
+                let (Named { output, names }, right) = (binder.body(left)?, binder.body(right)?);
+                let columns = &mut binder.tree.columns;
+                let mut sides = sets::align(columns, vec![output, right.output], &op.to_string())?;
+                let kind = if *op == SetOperator::Intersect { JoinKind::Semi } else { JoinKind::Anti };
+                let output = sets::intersect_or_except(columns, sides.remove(0), kind, sides.remove(0), keeps_all(*set_quantifier)?);
+                Ok(Named { output, names })
+            }
+            SetExpr::Table(_) => Err(unsupported("TABLE as a query")),
+            _ => Err(unsupported("changing data inside a query")),
+        })
+    }
+
+    /// A chain of unions becomes one. A distinct union absorbs any union on its left.
+    fn union(&mut self, mut body: &SetExpr, all: bool) -> Result<Named> {
+        let mut later = Vec::new();
+        while let SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right } = body
+            && (keeps_all(*set_quantifier)? || !all)
+        {
+            later.push(&**right);
+            body = left;
+        }
+        let Named { output, names } = self.body(body)?;
+        let mut inputs = vec![output];
+        for body in later.into_iter().rev() {
+            inputs.push(self.body(body)?.output);
+        }
+        Ok(Named { output: self.unite(inputs, all)?, names })
+    }
+
+    pub(super) fn unite(&mut self, inputs: Vec<Output>, all: bool) -> Result<Output> {
+        let inputs = sets::align(&mut self.tree.columns, inputs, "UNION")?;
+        let Output { node, columns } = self.tree.columns.union(inputs);
+        Ok(Output { node: if all { node } else { node.distinct(&columns) }, columns })
+    }
+
+    /// `VALUES`. Each column has the type that is `wanted`, or else the one that fits all its values.
+    pub(super) fn rows(&mut self, rows: &ast::Values, wanted: Option<&[DataType]>) -> Result<Named> {
+        let width = rows.rows.first().map_or(0, |row| row.len());
+        if width == 0 || rows.rows.iter().any(|row| row.len() != width) {
+            return Err(ErrorKind::Syntax.with("VALUES lists must all be the same length"));
+        }
+        let (columns, mut level) = self.in_level(Level::new(Vec::new(), Clause::Plain("VALUES")), |binder| {
+            let column = |position: usize| {
+                let values = binder.values(rows.rows.iter().map(|row| &row[position]))?;
+                match wanted.and_then(|types| types.get(position)) {
+                    Some(data_type) => values.into_iter().map(|value| typing::assign(value, data_type)).collect(),
+                    None => typing::unify(values, "VALUES"),
+                }
+            };
+            (0..width).map(column).collect::<Result<Vec<Vec<Expression>>>>()
+        })?;
+        let output = if columns.iter().flatten().all(typing::is_constant) {
+            self.constant_rows(&columns)?
+        } else {
+            let rows = (0..rows.rows.len()).map(|row| {
+                let values = columns.iter().map(|column| column[row].clone()).collect_vec();
+                let node = level.pending.apply_for(Node::default(), values.iter().flat_map(crate::tree::Scalar::reads).collect());
+                self.tree.columns.project(node, values)
+            });
+            let rows = rows.collect();
+            self.tree.columns.union(rows)
+        };
+        Ok(Named { output, names: (1..=width).map(|number| format!("column{number}")).collect() })
+    }
+
+    fn constant_rows(&mut self, columns: &[Vec<Expression>]) -> Result<Output> {
+        let types = columns.iter().map(|values| values[0].data_type.clone()).collect_vec();
+        let array = |values: &Vec<Expression>| -> Result<_> {
+            Ok(ScalarValue::iter_to_array(values.iter().map(typing::evaluate).collect::<Result<Vec<_>>>()?)?)
+        };
+        let rows = batch_of(&schema_of(types.clone()), columns.iter().map(array).try_collect()?, columns[0].len())?;
+        Ok(self.tree.columns.read(Source::Rows(rows), types))
+    }
+
+    fn limit(&mut self, query: &ast::Query) -> Result<(u64, Option<u64>)> {
+        let (limit, offset) = match &query.limit_clause {
+            None => (None, None),
+            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => (limit.as_ref(), offset.as_ref()),
+            Some(_) => return Err(unsupported("this form of LIMIT")),
+        };
+        let skip = offset.map_or(Ok(None), |offset| self.count(&offset.value, "OFFSET"))?;
+        let fetch = match (&query.fetch, limit) {
+            (Some(_), Some(_)) => return Err(ErrorKind::Syntax.with("multiple LIMIT clauses not allowed")),
+            (Some(fetch), None) => {
+                refuse([(fetch.with_ties, "FETCH WITH TIES"), (fetch.percent, "FETCH PERCENT")])?;
+                fetch.quantity.as_ref().map_or(Ok(Some(1)), |count| self.count(count, "LIMIT"))?
+            }
+            (None, limit) => limit.map_or(Ok(None), |count| self.count(count, "LIMIT"))?,
+        };
+        Ok((skip.unwrap_or(0), fetch))
+    }
+
+    /// A number of rows. `None` for null.
+    pub(super) fn count(&mut self, count: &ast::Expr, clause: &'static str) -> Result<Option<u64>> {
+        self.within(count, |binder| {
+            let (value, _) = binder.in_level(Level::new(Vec::new(), Clause::Plain(clause)), |binder| binder.value(count))?;
+            let ScalarValue::Int64(Some(count)) = binder.constant(typing::assign(value, &DataType::Int64)?, clause)? else {
+                return Ok(None);
+            };
+            count.try_into().map(Some).map_err(|_| ErrorKind::InvalidArgument.with(format!("{clause} must not be negative")))
+        })
+    }
+}
+
+fn order_of(query: &ast::Query) -> Result<&[ast::OrderByExpr]> {
+    match &query.order_by {
+        None => Ok(&[]),
+        Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), interpolate: None }) => Ok(keys),
+        Some(_) => Err(unsupported("this form of ORDER BY")),
+    }
+}

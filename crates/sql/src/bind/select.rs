@@ -1,0 +1,236 @@
+//! One `SELECT`. Its clauses are read first, and then stacked in the order in which they apply:
+//! filter, grouping, `HAVING`, windows, set-returning functions, `DISTINCT` and sort.
+
+use crossdock_plan::{Expression, SortKey};
+use crossdock_protocol::{ErrorKind, Result};
+use itertools::Itertools;
+use sqlparser::ast::{self, SelectItem, Spanned};
+
+use super::column_names::column_name;
+use super::grouping::GroupBy;
+use super::scope::{Clause, FromItem, Level, has_table, missing_table};
+use super::{Binder, Named, refuse, unsupported};
+use crate::references::name_parts;
+use crate::sugar::sets;
+use crate::tree::{Column, Node, Operator, Output, Scalar};
+use crate::{identifier, limits, typing};
+
+/// An expression of the select list, or of a clause that is evaluated with it.
+#[derive(Clone)]
+pub struct Item<'a> {
+    pub name: String,
+    pub value: Expression,
+    /// `None` for one that a `*` stands for.
+    pub syntax: Option<&'a ast::Expr>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Direction {
+    descending: bool,
+    nulls_first: bool,
+}
+
+impl Direction {
+    pub fn of(key: &ast::OrderByExpr) -> Result<Self> {
+        refuse([(matches!(key.options.sort, Some(ast::OrderBySort::Using(_))), "ORDER BY USING"), (key.with_fill.is_some(), "WITH FILL")])?;
+        let descending = key.options.sort == Some(ast::OrderBySort::Desc);
+        Ok(Self { descending, nulls_first: key.options.nulls_first.unwrap_or(descending) })
+    }
+
+    pub fn key(self, column: Column) -> SortKey {
+        SortKey { column: column.0, descending: self.descending, nulls_first: self.nulls_first }
+    }
+}
+
+/// The clauses after `WHERE`. `order` and `distinct` point into `items`.
+#[derive(Default)]
+struct Clauses<'a> {
+    /// The select list, and then what is only sorted by.
+    items: Vec<Item<'a>>,
+    selected: usize,
+    group_by: Option<GroupBy>,
+    having: Option<Item<'a>>,
+    order: Vec<(usize, Direction)>,
+    distinct: Distinct,
+}
+
+#[derive(Default)]
+enum Distinct {
+    #[default]
+    No,
+    Rows,
+    On(Vec<usize>),
+}
+
+impl Binder<'_> {
+    pub(super) fn select(&mut self, select: &ast::Select, order: &[ast::OrderByExpr]) -> Result<Named> {
+        self.count_clause()?;
+        refuse([
+            (select.top.is_some(), "TOP"),
+            (select.into.is_some(), "SELECT INTO"),
+            (select.qualify.is_some(), "QUALIFY"),
+            (select.exclude.is_some(), "EXCLUDE"),
+            (select.prewhere.is_some(), "PREWHERE"),
+            (!select.lateral_views.is_empty(), "LATERAL VIEW"),
+            (!select.connect_by.is_empty(), "CONNECT BY"),
+            (!(select.cluster_by.is_empty() && select.distribute_by.is_empty() && select.sort_by.is_empty()), "CLUSTER, DISTRIBUTE or SORT BY"),
+        ])?;
+        let FromItem { mut node, fields } = self.tables(&select.from)?;
+        let level = Level { named_windows: select.named_window.clone(), ..Level::new(fields, Clause::Select) };
+        let (clauses, level) = self.in_level(level, |binder| {
+            if let Some(condition) = &select.selection {
+                let condition = binder.in_clause(Clause::Plain("WHERE"), |binder| binder.condition(condition, "WHERE"))?;
+                node = binder.level().pending.filter(node.take(), condition);
+            }
+            binder.clauses(select, order)
+        })?;
+        self.stack(node, clauses, level)
+    }
+
+    /// Sorts the result of a set operation.
+    pub(super) fn sorted(&mut self, result: Named, order: &[ast::OrderByExpr]) -> Result<Named> {
+        let FromItem { node, fields } = self.as_from_item(result, None);
+        let items = fields.iter().map(|field| Item { name: field.name.clone(), value: field.value.clone(), syntax: None });
+        let mut clauses = Clauses { items: items.collect(), selected: fields.len(), ..Clauses::default() };
+        let ((), level) = self.in_level(Level::new(fields, Clause::Plain("ORDER BY")), |binder| binder.order(&mut clauses, order))?;
+        self.stack(node, clauses, level)
+    }
+
+    fn clauses<'a>(&mut self, select: &'a ast::Select, order: &'a [ast::OrderByExpr]) -> Result<Clauses<'a>> {
+        let mut clauses = Clauses::default();
+        for item in &select.projection {
+            self.within(item, |binder| binder.select_item(item, &mut clauses.items))?;
+        }
+        clauses.selected = clauses.items.len();
+        clauses.group_by = self.group_by(&select.group_by, &clauses.items)?;
+        if let Some(having) = &select.having {
+            let value = self.in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"))?;
+            clauses.having = Some(Item { name: String::new(), value, syntax: Some(having) });
+        }
+        self.order(&mut clauses, order)?;
+        clauses.distinct = match &select.distinct {
+            None | Some(ast::Distinct::All) => Distinct::No,
+            Some(ast::Distinct::Distinct) => Distinct::Rows,
+            Some(ast::Distinct::On(keys)) => Distinct::On(keys.iter().map(|key| self.find_item(&mut clauses, key, "DISTINCT ON")).try_collect()?),
+        };
+        self.check_distinct(&clauses)?;
+        Ok(clauses)
+    }
+
+    fn check_distinct(&self, clauses: &Clauses) -> Result<()> {
+        let mut order = clauses.order.iter().map(|&(index, _)| index).unique();
+        let (culprit, message) = match &clauses.distinct {
+            Distinct::No => return Ok(()),
+            Distinct::Rows => (order.find(|&index| index >= clauses.selected), "for SELECT DISTINCT, ORDER BY expressions must appear in select list"),
+            Distinct::On(keys) => (
+                order.take(keys.iter().unique().count()).find(|index| !keys.contains(index)),
+                "SELECT DISTINCT ON expressions must match initial ORDER BY expressions",
+            ),
+        };
+        culprit.map_or(Ok(()), |index| Err(self.blame(ErrorKind::Grouping.with(message), &clauses.items[index])))
+    }
+
+    pub(super) fn blame(&self, error: crossdock_protocol::Error, item: &Item) -> crossdock_protocol::Error {
+        match item.syntax {
+            Some(syntax) => self.locate(error, syntax.span()),
+            None => error,
+        }
+    }
+
+    fn select_item<'a>(&mut self, item: &'a SelectItem, items: &mut Vec<Item<'a>>) -> Result<()> {
+        match item {
+            SelectItem::UnnamedExpr(syntax) => items.push(Item { name: column_name(syntax), value: self.value(syntax)?, syntax: Some(syntax) }),
+            SelectItem::ExprWithAlias { expr, alias } => items.push(Item { name: identifier(alias), value: self.value(expr)?, syntax: Some(expr) }),
+            SelectItem::Wildcard(options) => items.extend(self.wildcard(None, options)?),
+            SelectItem::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::ObjectName(table), options) => {
+                items.extend(self.wildcard(name_parts(table).pop(), options)?);
+            }
+            _ => return Err(unsupported(item)),
+        }
+        if items.len() > limits::MAX_SELECTED_COLUMNS {
+            return Err(ErrorKind::TooComplex.with(format!("target lists can have at most {} entries", limits::MAX_SELECTED_COLUMNS)));
+        }
+        Ok(())
+    }
+
+    fn wildcard<'a>(&mut self, table: Option<String>, options: &ast::WildcardAdditionalOptions) -> Result<Vec<Item<'a>>> {
+        refuse([(!options.to_string().is_empty(), "modifying *")])?;
+        let fields = match &table {
+            None if self.level().fields.is_empty() => return Err(ErrorKind::Syntax.with("SELECT * with no tables specified is not valid")),
+            None => &self.level().fields,
+            Some(table) => &self.levels.iter().rfind(|level| has_table(&level.fields, table)).ok_or_else(|| missing_table(table))?.fields,
+        };
+        let fields = fields.iter().filter(|field| if table.is_some() { field.table == table } else { !field.is_merged });
+        Ok(fields.map(|field| Item { name: field.name.clone(), value: field.value.clone(), syntax: None }).collect())
+    }
+
+    fn order<'a>(&mut self, clauses: &mut Clauses<'a>, order: &'a [ast::OrderByExpr]) -> Result<()> {
+        for key in order {
+            let index = self.find_item(clauses, &key.expr, "ORDER BY")?;
+            clauses.order.push((index, Direction::of(key)?));
+        }
+        Ok(())
+    }
+
+    /// The item that a key stands for, which is added if there is none.
+    fn find_item<'a>(&mut self, clauses: &mut Clauses<'a>, key: &'a ast::Expr, clause: &str) -> Result<usize> {
+        let value = match self.within(key, |_| selected_item(&clauses.items[..clauses.selected], key, clause))? {
+            Some(index) if clauses.items[index].value.is_volatile() => return Ok(index),
+            Some(index) => clauses.items[index].value.clone(),
+            None => self.value(key)?,
+        };
+        Ok(clauses.items.iter().position(|item| item.value == value).unwrap_or_else(|| {
+            clauses.items.push(Item { name: String::new(), value, syntax: Some(key) });
+            clauses.items.len() - 1
+        }))
+    }
+
+    fn stack(&mut self, mut node: Node, mut clauses: Clauses, mut level: Level) -> Result<Named> {
+        if clauses.group_by.is_some() || clauses.having.is_some() || !level.aggregates.is_empty() || !level.groupings.is_empty() {
+            let items = clauses.items.iter_mut().chain(&mut clauses.having);
+            node = self.group(node, clauses.group_by.unwrap_or_default(), &mut level, items)?;
+        }
+        if let Some(having) = clauses.having {
+            node = level.pending.filter(node, having.value);
+        }
+        node = self.stack_windows(node, &mut level);
+        if !level.lists.is_empty() {
+            node = level.pending.apply_for(node, level.lists.iter().flat_map(|(_, list)| list.reads()).collect());
+            node = node.under(Operator::Unnest(level.lists));
+        }
+        node = level.pending.apply_all(node);
+
+        let (mut names, values): (Vec<_>, Vec<_>) = clauses.items.into_iter().map(|item| (item.name, item.value)).unzip();
+        let mut columns = self.tree.columns.compute(&mut node, values);
+        let order: Vec<_> = clauses.order.iter().map(|&(index, direction)| direction.key(columns[index])).collect();
+        node = match clauses.distinct {
+            Distinct::No => node,
+            Distinct::Rows => node.distinct(&columns),
+            Distinct::On(keys) => sets::distinct_on(&mut self.tree.columns, node, keys.iter().map(|&key| columns[key]).collect(), &order),
+        };
+        names.truncate(clauses.selected);
+        columns.truncate(clauses.selected);
+        Ok(Named { output: Output { node: node.sort(order), columns }, names })
+    }
+
+    pub(super) fn condition(&mut self, syntax: &ast::Expr, construct: &str) -> Result<Expression> {
+        self.within(syntax, |binder| typing::condition(binder.value(syntax)?, construct))
+    }
+}
+
+/// The item that `key` names by its position, by its name, or by repeating it.
+pub fn selected_item(items: &[Item], key: &ast::Expr, clause: &str) -> Result<Option<usize>> {
+    if let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(number, _), .. }) = key {
+        let index = number.parse::<usize>().ok().filter(|position| (1..=items.len()).contains(position));
+        return index.map(|position| Some(position - 1)).ok_or_else(|| ErrorKind::UndefinedColumn.with(format!("{clause} position {number} is not in select list")));
+    }
+    let ast::Expr::Identifier(name) = key else {
+        return Ok(items.iter().position(|item| item.syntax == Some(key)));
+    };
+    let name = identifier(name);
+    let named = items.iter().positions(|item| item.name == name).collect_vec();
+    if !named.iter().map(|&index| &items[index].value).all_equal() {
+        return Err(ErrorKind::AmbiguousColumn.with(format!("{clause} \"{name}\" is ambiguous")));
+    }
+    Ok(named.first().copied())
+}

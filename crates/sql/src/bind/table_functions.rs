@@ -1,0 +1,114 @@
+//! Functions in `FROM`. None of them can reach a file.
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{BinaryOperator, Expression};
+use crossdock_protocol::{ErrorKind, Result};
+use datafusion_common::ScalarValue;
+use itertools::Itertools;
+use sqlparser::ast;
+
+use super::calls::plain_arguments;
+use super::scope::{FromItem, Level};
+use super::{Binder, Named};
+use crate::identifier;
+use crate::references::name_parts;
+use crate::tree::{Node, Operator, Output, Source, scalar};
+use crate::typing::{self, calls, operators};
+
+/// The lists whose elements a set-returning function gives, or `None` if `name` is not one.
+pub fn lists_of(name: &str, arguments: &[Expression]) -> Result<Option<Vec<Expression>>> {
+    let lists = match (name, arguments) {
+        ("unnest", [_, ..]) => arguments.to_vec(),
+        ("generate_series", [start, stop, step @ ..]) => {
+            let mut arguments = typing::unify(vec![start.clone(), stop.clone()], name)?;
+            if arguments[0].data_type == DataType::Date32 {
+                arguments = arguments.into_iter().map(|day| scalar::cast(day, &typing::TIMESTAMP)).collect();
+            }
+            let (element, step_type) = match arguments[0].data_type.clone() {
+                moment @ DataType::Timestamp(..) => (moment, typing::INTERVAL),
+                DataType::Int32 => (DataType::Int32, DataType::Int64),
+                integer if integer.is_integer() || integer == DataType::Null => (DataType::Int64, DataType::Int64),
+                _ => return Err(calls::undefined(name, &arguments)),
+            };
+            for step in step {
+                arguments.push(typing::assign(step.clone(), &step_type)?);
+            }
+            vec![scalar::cast(calls::scalar_call(name, arguments)?, &typing::list_of(element))]
+        }
+        ("unnest" | "generate_series", _) => Vec::new(),
+        _ => return Ok(None),
+    };
+    if lists.is_empty() || lists.iter().any(|list| !matches!(list.data_type, DataType::List(_))) {
+        return Err(calls::undefined(name, arguments));
+    }
+    Ok(Some(lists))
+}
+
+pub fn element_type(list: &Expression) -> DataType {
+    match &list.data_type {
+        DataType::List(element) => element.data_type().clone(),
+        _ => DataType::Null,
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn table_function(&mut self, name: &ast::ObjectName, arguments: &[ast::FunctionArg], numbered: bool, alias: &Option<ast::TableAlias>, level: Level) -> Result<FromItem> {
+        self.function_rows(&name_parts(name).pop().unwrap_or_default(), plain_arguments(arguments)?, numbered, alias, level)
+    }
+
+    pub(super) fn function_rows(&mut self, name: &str, arguments: Vec<&ast::Expr>, numbered: bool, alias: &Option<ast::TableAlias>, level: Level) -> Result<FromItem> {
+        let (arguments, mut level) = self.in_level(level, |binder| binder.values(arguments))?;
+        let mut output = match (name, constant_integers(&arguments)?.as_deref()) {
+            ("generate_series", Some(&[start, stop])) => self.series(start, stop, 1, &arguments)?,
+            ("generate_series", Some(&[start, stop, step])) => self.series(start, stop, step, &arguments)?,
+            _ => self.elements(name, arguments, &mut level)?,
+        };
+        let numbers = output.columns.pop();
+        // A lone column takes the name of its table.
+        let column_name = alias.as_ref().filter(|_| output.columns.len() == 1).map_or(name.to_owned(), |alias| identifier(&alias.name));
+        let mut names = vec![column_name; output.columns.len()];
+        if numbered {
+            output.columns.extend(numbers);
+            names.push("ordinality".to_owned());
+        }
+        Ok(self.as_from_item(Named { output, names }, Some(name.to_owned())))
+    }
+
+    /// The values and their ordinals. A series can be split among tasks, and needs no list in memory.
+    fn series(&mut self, start: i64, stop: i64, step: i64, arguments: &[Expression]) -> Result<Output> {
+        let distance = i128::from(stop) - i128::from(start);
+        let count = match step {
+            0 => return Err(ErrorKind::InvalidArgument.with("step size cannot equal zero")),
+            _ if distance * i128::from(step.signum()) < 0 => 0,
+            _ => u64::try_from(distance / i128::from(step) + 1).map_err(|_| ErrorKind::OutOfRange.with("series is too long"))?,
+        };
+        let Output { node, columns } = self.tree.columns.read(Source::Series { start, step, count }, [DataType::Int64]);
+        let value = self.tree.columns.value(columns[0]);
+        let mut steps = [(BinaryOperator::Subtract, start), (BinaryOperator::Divide, step), (BinaryOperator::Add, 1)].into_iter();
+        let ordinal = steps.try_fold(value.clone(), |so_far, (operator, operand)| operators::binary(so_far, operator, scalar::bigint(operand)))?;
+        let is_wide = arguments.iter().any(|argument| argument.data_type == DataType::Int64);
+        Ok(self.tree.columns.project(node, [if is_wide { value } else { scalar::cast(value, &DataType::Int32) }, ordinal]))
+    }
+
+    /// The elements of each list and their ordinals, or the one value of an ordinary function.
+    fn elements(&mut self, name: &str, arguments: Vec<Expression>, level: &mut Level) -> Result<Output> {
+        let Some(lists) = lists_of(name, &arguments)? else {
+            let (value, mut inner) = self.in_level(std::mem::take(level), |binder| binder.named_call(name, arguments))?;
+            return Ok(self.tree.columns.project(inner.pending.apply_all(Node::default()), [value, scalar::bigint(1)]));
+        };
+        let mut lists = lists.into_iter().map(|list| level.pending.once(&mut self.tree.columns, list)).collect_vec();
+        let lengths = lists.iter().map(|list| calls::scalar_call("array_length", vec![list.clone()])).try_collect()?;
+        lists.push(calls::scalar_call("generate_series", vec![scalar::bigint(1), calls::scalar_call("greatest", lengths)?])?);
+        let columns = lists.iter().map(|list| self.tree.columns.add(element_type(list))).collect_vec();
+        let node = level.pending.apply_all(Node::default()).under(Operator::Unnest(columns.iter().copied().zip(lists).collect()));
+        Ok(Output { node, columns })
+    }
+}
+
+fn constant_integers(arguments: &[Expression]) -> Result<Option<Vec<i64>>> {
+    if !arguments.iter().all(|argument| argument.data_type.is_integer() && typing::is_constant(argument)) {
+        return Ok(None);
+    }
+    let values: Vec<_> = arguments.iter().map(|argument| typing::evaluate(&scalar::cast(argument.clone(), &DataType::Int64))).try_collect()?;
+    Ok(values.into_iter().map(|value| if let ScalarValue::Int64(value) = value { value } else { None }).collect())
+}

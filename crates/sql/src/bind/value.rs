@@ -1,0 +1,351 @@
+//! Expressions, other than calls.
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind};
+use crossdock_protocol::{ErrorKind, Result};
+use datafusion_common::ScalarValue;
+use itertools::Itertools;
+use sqlparser::ast::{self, Expr};
+
+use super::{Binder, patterns, unsupported};
+use crate::references::name_parts;
+use crate::sugar::{pending::Pending, subqueries};
+use crate::tree::{Scalar, Tree, scalar};
+use crate::typing::{self, INTERVAL, TEXT, calls::scalar_call, literals, names, operators};
+use crate::{identifier, limits};
+
+fn negated_if(negated: bool, test: Expression) -> Expression {
+    if negated { scalar::not(test) } else { test }
+}
+
+impl Binder<'_> {
+    pub(super) fn values<'a>(&mut self, syntax: impl IntoIterator<Item = &'a Expr>) -> Result<Vec<Expression>> {
+        syntax.into_iter().map(|syntax| self.value(syntax)).collect()
+    }
+
+    pub(super) fn value(&mut self, syntax: &Expr) -> Result<Expression> {
+        let value = self.within(syntax, |binder| binder.any_value(syntax))?;
+        if value.size() > limits::MAX_EXPRESSION_SIZE { Err(limits::too_large()) } else { Ok(value) }
+    }
+
+    fn any_value(&mut self, syntax: &Expr) -> Result<Expression> {
+        match syntax {
+            Expr::Identifier(name) => self.column(std::slice::from_ref(name)).or_else(|error| match name.quote_style {
+                None => self.session_value(&identifier(name)).ok_or(error),
+                Some(_) => Err(error),
+            }),
+            Expr::CompoundIdentifier(parts) => self.column(parts),
+            Expr::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
+            Expr::Nested(inner) => self.value(inner),
+            Expr::Value(value) => self.literal(&value.value),
+            Expr::TypedString(typed) => cast(self.literal(&typed.value.value)?, &typed.data_type),
+            Expr::Interval(interval) => self.interval(interval),
+            Expr::Array(array) => scalar_call("make_array", self.values(&array.elem)?),
+            Expr::Cast { kind: ast::CastKind::Cast | ast::CastKind::DoubleColon, expr, data_type, format: None } => cast(self.value(expr)?, data_type),
+            Expr::Cast { expr, data_type, format: None, .. } => {
+                let (operands, data_type) = (vec![self.value(expr)?], names::data_type(data_type)?);
+                Ok(Expression { kind: ExpressionKind::Cast { null_on_failure: true }, operands, data_type })
+            }
+            Expr::Collate { expr, collation } => match name_parts(collation).pop().unwrap_or_default().as_str() {
+                "C" | "POSIX" | "default" | "ucs_basic" => self.value(expr),
+                _ => Err(unsupported(format!("collation {collation}"))),
+            },
+            Expr::UnaryOp { op, expr } => self.unary(op, expr),
+            Expr::BinaryOp { left, op, right } => self.binary(left, op, right),
+            Expr::Case { operand, conditions, else_result, .. } => self.case(operand.as_deref(), conditions, else_result.as_deref()),
+            Expr::Subquery(query) => self.subquery(query, subqueries::scalar_value),
+            Expr::Function(call) => self.call(call),
+            _ => match self.special_call(syntax)? {
+                Some(call) => Ok(call),
+                None => self.test(syntax),
+            },
+        }
+    }
+
+    /// The expressions that give a boolean.
+    fn test(&mut self, syntax: &Expr) -> Result<Expression> {
+        use BinaryOperator::{GreaterOrEqual, IsDistinctFrom, IsNotDistinctFrom, LessOrEqual};
+        let mut is = |operand, truth| Ok(scalar::not_distinct(self.condition(operand, "IS")?, Expression::literal(ScalarValue::Boolean(truth))));
+        match syntax {
+            Expr::IsTrue(operand) => is(operand, Some(true)),
+            Expr::IsFalse(operand) => is(operand, Some(false)),
+            Expr::IsUnknown(operand) => is(operand, None),
+            Expr::IsNotTrue(operand) => is(operand, Some(true)).map(scalar::not),
+            Expr::IsNotFalse(operand) => is(operand, Some(false)).map(scalar::not),
+            Expr::IsNotUnknown(operand) => is(operand, None).map(scalar::not),
+            Expr::IsNull(operand) => Ok(scalar::all(self.row(operand)?.into_iter().map(scalar::is_null))),
+            Expr::IsNotNull(operand) => Ok(scalar::all(self.row(operand)?.into_iter().map(scalar::is_not_null))),
+            Expr::IsDistinctFrom(left, right) => self.compare(left, IsDistinctFrom, right),
+            Expr::IsNotDistinctFrom(left, right) => self.compare(left, IsNotDistinctFrom, right),
+            Expr::Between { expr, negated, low, high } => {
+                let row = self.repeatable_row(expr)?;
+                let above = subqueries::compare_rows(row.clone(), GreaterOrEqual, self.row(low)?)?;
+                Ok(negated_if(*negated, scalar::all([above, subqueries::compare_rows(row, LessOrEqual, self.row(high)?)?])))
+            }
+            Expr::InList { expr, list, negated } => Ok(negated_if(*negated, self.in_list(expr, list)?)),
+            Expr::InSubquery { expr, subquery, negated } => Ok(negated_if(*negated, self.any_row(expr, BinaryOperator::Equal, subquery)?)),
+            Expr::Exists { subquery, negated } => {
+                let exists = self.subquery(subquery, |tree, pending, rows| Ok(subqueries::exists(tree, pending, rows.node, Vec::new())))?;
+                Ok(negated_if(*negated, exists))
+            }
+            Expr::AnyOp { left, compare_op, right, .. } => self.quantified(left, comparison(compare_op)?, right),
+            Expr::AllOp { left, compare_op, right } => {
+                let opposite = scalar::negated(comparison(compare_op)?).ok_or_else(|| unsupported(syntax))?;
+                self.quantified(left, opposite, right).map(scalar::not)
+            }
+            Expr::Like { negated, any: false, expr, pattern, escape_char } | Expr::ILike { negated, any: false, expr, pattern, escape_char } => {
+                let pattern = match escape_char {
+                    None => self.value(pattern)?,
+                    Some(_) => self.pattern(pattern, escape_char, patterns::with_backslashes)?,
+                };
+                Ok(negated_if(*negated, operators::like(self.value(expr)?, pattern, matches!(syntax, Expr::ILike { .. }))?))
+            }
+            Expr::SimilarTo { negated, expr, pattern, escape_char } => {
+                let arguments = vec![self.value(expr)?, self.pattern(pattern, escape_char, patterns::similar_to)?];
+                Ok(negated_if(*negated, scalar_call("regexp_like", arguments)?))
+            }
+            Expr::Tuple(_) => Err(unsupported("a row value outside a comparison")),
+            _ => Err(unsupported(syntax)),
+        }
+    }
+
+    fn literal(&mut self, value: &ast::Value) -> Result<Expression> {
+        use ast::Value::*;
+        match value {
+            Number(digits, _) => literals::number(digits),
+            SingleQuotedString(text) | EscapedStringLiteral(text) | UnicodeStringLiteral(text) | NationalStringLiteral(text) => Ok(scalar::text(text)),
+            DollarQuotedString(text) => Ok(scalar::text(&text.value)),
+            Boolean(value) => Ok(scalar::boolean(*value)),
+            Null => Ok(Expression::literal(ScalarValue::Null)),
+            Placeholder(name) => self.parameter(name),
+            _ => Err(unsupported(format!("the literal {value}"))),
+        }
+    }
+
+    fn interval(&mut self, interval: &ast::Interval) -> Result<Expression> {
+        let value = self.value(&interval.value)?;
+        match (&interval.leading_field, &interval.last_field, typing::untyped_text(&value)) {
+            (_, Some(_), _) => Err(unsupported(interval)),
+            (Some(unit), _, Some(amount)) if amount.trim().parse::<f64>().is_ok() => typing::convert(scalar::text(format!("{amount} {unit}")), &INTERVAL),
+            (Some(unit), _, None) => operators::binary(typing::convert(scalar::text(format!("1 {unit}")), &INTERVAL)?, BinaryOperator::Multiply, value),
+            _ => typing::convert(value, &INTERVAL),
+        }
+    }
+
+    /// `table.column[index]`, which the parser gives as one chain.
+    fn access(&mut self, root: &Expr, chain: &[ast::AccessExpr]) -> Result<Expression> {
+        let names = chain.iter().map_while(|access| if let ast::AccessExpr::Dot(Expr::Identifier(name)) = access { Some(name) } else { None });
+        let (mut value, rest) = match root {
+            Expr::Identifier(first) => {
+                let parts = [first].into_iter().chain(names).cloned().collect_vec();
+                (self.column(&parts)?, &chain[parts.len() - 1..])
+            }
+            _ => (self.value(root)?, chain),
+        };
+        for access in rest {
+            value = match access {
+                ast::AccessExpr::Subscript(ast::Subscript::Index { index }) => {
+                    // The function would count a negative index from the end.
+                    scalar_call("array_element", vec![value, scalar_call("greatest", vec![self.value(index)?, scalar::bigint(0)])?])?
+                }
+                ast::AccessExpr::Dot(Expr::Identifier(field)) => scalar_call("get_field", vec![value, scalar::text(identifier(field))])?,
+                _ => return Err(unsupported("slicing an array")),
+            };
+        }
+        Ok(value)
+    }
+
+    fn unary(&mut self, operator: &ast::UnaryOperator, operand: &Expr) -> Result<Expression> {
+        use ast::UnaryOperator::*;
+        match (operator, operand) {
+            (Minus, Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. })) => literals::number(&format!("-{digits}")),
+            (Minus, _) => operators::negate(self.value(operand)?),
+            (Plus, _) => self.value(operand),
+            (Not, _) => self.condition(operand, "NOT").map(scalar::not),
+            (BitwiseNot, _) => operators::binary(self.value(operand)?, BinaryOperator::BitwiseXor, literals::number("-1")?),
+            (PGAbs, _) => scalar_call("abs", vec![self.value(operand)?]),
+            (PGSquareRoot, _) => scalar_call("sqrt", vec![self.value(operand)?]),
+            (PGCubeRoot, _) => scalar_call("cbrt", vec![self.value(operand)?]),
+            _ => Err(unsupported(format!("operator {operator}"))),
+        }
+    }
+
+    fn binary(&mut self, left: &Expr, operator: &ast::BinaryOperator, right: &Expr) -> Result<Expression> {
+        use ast::BinaryOperator as Sql;
+        let operator = &unqualified(operator);
+        match operator {
+            Sql::And => return self.chain(left, operator, right, BinaryOperator::And),
+            Sql::Or => return self.chain(left, operator, right, BinaryOperator::Or),
+            _ if let Ok(comparison) = comparison(operator) => return self.compare(left, comparison, right),
+            _ => {}
+        }
+        let (left, right) = (self.value(left)?, self.value(right)?);
+        let is_negated = matches!(operator, Sql::PGRegexNotMatch | Sql::PGRegexNotIMatch | Sql::PGNotLikeMatch | Sql::PGNotILikeMatch);
+        let result = match operator {
+            Sql::PGExp => scalar_call("power", vec![left, right]),
+            Sql::PGStartsWith => scalar_call("starts_with", vec![left, right]),
+            Sql::AtArrow => scalar_call("array_has_all", vec![left, right]),
+            Sql::ArrowAt => scalar_call("array_has_all", vec![right, left]),
+            Sql::PGOverlap => scalar_call("array_has_any", vec![left, right]),
+            Sql::PGRegexMatch | Sql::PGRegexNotMatch => scalar_call("regexp_like", vec![left, right]),
+            Sql::PGRegexIMatch | Sql::PGRegexNotIMatch => scalar_call("regexp_like", vec![left, right, scalar::text("i")]),
+            Sql::PGLikeMatch | Sql::PGNotLikeMatch => operators::like(left, right, false),
+            Sql::PGILikeMatch | Sql::PGNotILikeMatch => operators::like(left, right, true),
+            _ => operators::binary(left, arithmetic(operator)?, right),
+        };
+        Ok(negated_if(is_negated, result?))
+    }
+
+    /// Reads `a OR b OR c` without recursion, since programs write very long ones.
+    fn chain(&mut self, mut left: &Expr, written: &ast::BinaryOperator, right: &Expr, operator: BinaryOperator) -> Result<Expression> {
+        let mut later = vec![right];
+        while let Expr::BinaryOp { left: earlier, op, right } = left
+            && op == written
+        {
+            later.push(right);
+            left = earlier;
+        }
+        let construct = written.to_string();
+        let terms = [left].into_iter().chain(later.into_iter().rev()).map(|term| self.condition(term, &construct));
+        Ok(scalar::chain(operator, terms.try_collect()?))
+    }
+
+    /// The fields of a row value. Any other value is a row of one field.
+    fn row(&mut self, syntax: &Expr) -> Result<Vec<Expression>> {
+        match syntax {
+            Expr::Tuple(fields) => self.values(fields),
+            Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) if name_parts(name) == ["row"] => {
+                self.values(super::calls::plain_arguments(&list.args)?)
+            }
+            _ => Ok(vec![self.value(syntax)?]),
+        }
+    }
+
+    fn repeatable_row(&mut self, syntax: &Expr) -> Result<Vec<Expression>> {
+        let row = self.row(syntax)?;
+        let (tree, pending) = self.tree_and_pending();
+        Ok(row.into_iter().map(|value| pending.once(&mut tree.columns, value)).collect())
+    }
+
+    fn compare(&mut self, left: &Expr, operator: BinaryOperator, right: &Expr) -> Result<Expression> {
+        subqueries::compare_rows(self.row(left)?, operator, self.row(right)?)
+    }
+
+    fn in_list(&mut self, value: &Expr, list: &[Expr]) -> Result<Expression> {
+        let row = self.repeatable_row(value)?;
+        if row.len() == 1 {
+            return operators::in_list([row, self.values(list)?].concat());
+        }
+        let matches = list.iter().map(|other| subqueries::compare_rows(row.clone(), BinaryOperator::Equal, self.row(other)?));
+        Ok(scalar::any(matches.collect::<Result<Vec<_>>>()?))
+    }
+
+    fn case(&mut self, operand: Option<&Expr>, branches: &[ast::CaseWhen], otherwise: Option<&Expr>) -> Result<Expression> {
+        let operand = operand.map(|operand| self.repeatable_row(operand)).transpose()?;
+        let mut bound = Vec::new();
+        for branch in branches {
+            let condition = match &operand {
+                Some(operand) => subqueries::compare_rows(operand.clone(), BinaryOperator::Equal, self.row(&branch.condition)?)?,
+                None => self.condition(&branch.condition, "CASE/WHEN")?,
+            };
+            bound.push((condition, self.value(&branch.result)?));
+        }
+        operators::case(bound, otherwise.map(|value| self.value(value)).transpose()?)
+    }
+
+    fn pattern(&mut self, pattern: &Expr, escape: &Option<Box<Expr>>, rewrite: fn(&str, Option<char>) -> Result<String>) -> Result<Expression> {
+        let mut text = |syntax| {
+            let value = typing::convert(self.value(syntax)?, &TEXT)?;
+            Ok::<_, crossdock_protocol::Error>(self.constant(value, "an escaped or SIMILAR TO pattern")?.try_as_str().flatten().map(str::to_owned))
+        };
+        match (text(pattern)?, escape.as_deref().map_or(Ok(Some("\\".to_owned())), text)?) {
+            (Some(pattern), Some(escape)) => rewrite(&pattern, patterns::escape_character(&escape)?).map(scalar::text),
+            _ => Ok(scalar::null(&TEXT)),
+        }
+    }
+
+    pub(super) fn tree_and_pending(&mut self) -> (&mut Tree, &mut Pending) {
+        (&mut self.tree, &mut self.levels.last_mut().expect("expressions are bound inside a level").pending)
+    }
+
+    pub(super) fn subquery(&mut self, query: &ast::Query, join: impl FnOnce(&mut Tree, &mut Pending, crate::tree::Output) -> Result<Expression>) -> Result<Expression> {
+        let rows = self.query(query)?.output;
+        let (tree, pending) = self.tree_and_pending();
+        join(tree, pending, rows)
+    }
+
+    fn any_row(&mut self, left: &Expr, operator: BinaryOperator, query: &ast::Query) -> Result<Expression> {
+        let row = self.row(left)?;
+        self.subquery(query, |tree, pending, rows| subqueries::any(tree, pending, row, operator, rows))
+    }
+
+    /// `left operator ANY (right)`, over a subquery or an array.
+    fn quantified(&mut self, left: &Expr, operator: BinaryOperator, right: &Expr) -> Result<Expression> {
+        if let Expr::Subquery(query) = right {
+            return self.any_row(left, operator, query);
+        }
+        let (value, mut list) = (self.repeatable_row(left)?.remove(0), self.value(right)?);
+        if typing::is_untyped(&list) {
+            list = typing::convert(list, &typing::list_of(value.data_type.clone()))?;
+        }
+        if !matches!(list.data_type, DataType::List(_)) {
+            return Err(ErrorKind::TypeMismatch.with("op ANY/ALL (array) requires array on right side"));
+        }
+        let (tree, pending) = self.tree_and_pending();
+        subqueries::any_element(tree, pending, value, operator, list)
+    }
+}
+
+/// `OPERATOR(pg_catalog.~)` is `~`.
+fn unqualified(operator: &ast::BinaryOperator) -> ast::BinaryOperator {
+    use ast::BinaryOperator::*;
+    let PGCustomBinaryOperator(parts) = operator else { return operator.clone() };
+    let known = [Eq, NotEq, Lt, LtEq, Gt, GtEq, PGRegexMatch, PGRegexNotMatch, PGRegexIMatch, PGLikeMatch, StringConcat];
+    known.into_iter().find(|known| parts.last() == Some(&known.to_string())).unwrap_or_else(|| operator.clone())
+}
+
+fn comparison(operator: &ast::BinaryOperator) -> Result<BinaryOperator> {
+    use ast::BinaryOperator::*;
+    Ok(match operator {
+        Eq => BinaryOperator::Equal,
+        NotEq => BinaryOperator::NotEqual,
+        Lt => BinaryOperator::Less,
+        LtEq => BinaryOperator::LessOrEqual,
+        Gt => BinaryOperator::Greater,
+        GtEq => BinaryOperator::GreaterOrEqual,
+        _ => return Err(unsupported(format!("operator {operator} with ANY or ALL"))),
+    })
+}
+
+fn arithmetic(operator: &ast::BinaryOperator) -> Result<BinaryOperator> {
+    use ast::BinaryOperator::*;
+    Ok(match operator {
+        Plus => BinaryOperator::Add,
+        Minus => BinaryOperator::Subtract,
+        Multiply => BinaryOperator::Multiply,
+        Divide => BinaryOperator::Divide,
+        Modulo => BinaryOperator::Remainder,
+        StringConcat => BinaryOperator::Concatenate,
+        BitwiseAnd => BinaryOperator::BitwiseAnd,
+        BitwiseOr => BinaryOperator::BitwiseOr,
+        PGBitwiseXor => BinaryOperator::BitwiseXor,
+        PGBitwiseShiftLeft => BinaryOperator::ShiftLeft,
+        PGBitwiseShiftRight => BinaryOperator::ShiftRight,
+        _ => return Err(unsupported(format!("operator {operator}"))),
+    })
+}
+
+fn cast(mut value: Expression, name: &ast::DataType) -> Result<Expression> {
+    use ast::DataType::{Char, Character, CharacterVarying, Dec, Decimal, Numeric, Varchar};
+    match name {
+        Numeric(ast::ExactNumberInfo::None) | Decimal(ast::ExactNumberInfo::None) | Dec(ast::ExactNumberInfo::None) => {
+            literals::read_as_number(&mut value)?;
+            let exact = typing::digits(&value.data_type).map(|(precision, scale)| DataType::Decimal128(precision, scale));
+            typing::convert(value, &exact.unwrap_or(names::NUMERIC))
+        }
+        Varchar(Some(length)) | CharacterVarying(Some(length)) | Char(Some(length)) | Character(Some(length)) => {
+            scalar_call("left", vec![typing::convert(value, &TEXT)?, literals::number(&length.to_string())?])
+        }
+        _ => typing::convert(value, &names::data_type(name)?),
+    }
+}

@@ -1,0 +1,88 @@
+//! Operators that expressions have asked for, waiting for their place in the plan.
+//!
+//! A subquery in a select list belongs below the aggregation if an aggregate reads it, and above
+//! it otherwise. That is known only once the whole clause has been read.
+
+use crossdock_plan::{Expression, JoinKind, Side};
+
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar};
+
+#[derive(Default)]
+pub struct Pending {
+    /// Each lacks its first input, and may read the columns of those before it.
+    steps: Vec<Node>,
+}
+
+impl Pending {
+    pub fn is_empty(&self) -> bool {
+        self.steps.is_empty()
+    }
+
+    pub fn join(&mut self, kind: JoinKind, right: Node, conditions: Vec<Expression>, mark: Option<Column>) {
+        self.steps.push(Node { operator: Operator::Join { kind, conditions, mark, build: Side::Right }, inputs: vec![right] });
+    }
+
+    pub fn compute(&mut self, columns: &mut Columns, value: Expression) -> Column {
+        let column = columns.add(value.data_type.clone());
+        self.steps.push(Node { operator: Operator::Map(vec![(column, value)]), inputs: Vec::new() });
+        column
+    }
+
+    /// A value that is the same each time that it is used.
+    pub fn once(&mut self, columns: &mut Columns, value: Expression) -> Expression {
+        if !value.is_volatile() {
+            return value;
+        }
+        let column = self.compute(columns, value);
+        columns.value(column)
+    }
+
+    pub fn defined(&self) -> ColumnSet {
+        self.steps.iter().flat_map(Node::defined).collect()
+    }
+
+    pub fn for_each_operator(&mut self, visit: &mut impl FnMut(&mut Operator)) {
+        self.steps.iter_mut().for_each(|step| step.for_each_operator(visit));
+    }
+
+    /// Puts on `input` the steps that `needed` comes from.
+    pub fn apply_for(&mut self, input: Node, mut needed: ColumnSet) -> Node {
+        let mut chosen = Vec::new();
+        for index in (0..self.steps.len()).rev() {
+            if !self.steps[index].defined().is_disjoint(&needed) {
+                needed.extend(self.steps[index].free());
+                chosen.push(self.steps.remove(index));
+            }
+        }
+        chosen.into_iter().rev().fold(input, stack)
+    }
+
+    /// Puts on `input` the steps that can do without `unavailable`.
+    pub fn apply_without(&mut self, input: Node, mut unavailable: ColumnSet) -> Node {
+        let is_ready = |step: &mut Node| {
+            let is_ready = step.free().is_disjoint(&unavailable);
+            if !is_ready {
+                unavailable.extend(step.defined());
+            }
+            is_ready
+        };
+        self.steps.extract_if(.., is_ready).fold(input, stack)
+    }
+
+    pub fn apply_all(&mut self, input: Node) -> Node {
+        self.steps.drain(..).fold(input, stack)
+    }
+
+    /// Each subquery sees only the rows that have passed the conditions before it.
+    pub fn filter(&mut self, input: Node, condition: Expression) -> Node {
+        let waiting = self.defined();
+        let conditions = condition.into_terms(crossdock_plan::BinaryOperator::And).into_iter();
+        let (later, plain): (Vec<_>, Vec<_>) = conditions.partition(|condition| condition.reads_some_of(&waiting));
+        later.into_iter().fold(input.filter(plain), |input, condition| self.apply_for(input, condition.reads()).filter(vec![condition]))
+    }
+}
+
+fn stack(input: Node, mut step: Node) -> Node {
+    step.inputs.insert(0, input);
+    step
+}
