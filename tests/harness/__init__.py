@@ -1,8 +1,9 @@
 """Real Crossdock clusters for tests, and DuckDB to compare their answers with."""
+from .answers import check_answer
 from .background import Relay, Running
 from .cluster import BINARY, ROOT, Cluster, Node, crossdock
 from .reference import Reference, harrowgate_query
 from .waiting import require, wait_until
 
-__all__ = ["BINARY", "ROOT", "Cluster", "Node", "Reference", "Relay", "Running", "crossdock", "harrowgate_query",
-           "require", "wait_until"]
+__all__ = ["BINARY", "ROOT", "Cluster", "Node", "Reference", "Relay", "Running", "check_answer", "crossdock",
+           "harrowgate_query", "require", "wait_until"]

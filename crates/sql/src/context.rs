@@ -17,9 +17,6 @@ pub struct Context {
     pub parameters: Vec<ScalarValue>,
     pub now: DateTime<Utc>,
     pub user: String,
-    /// More functions, by name. Each is the text of a SQL expression in which `$1`, `$2` and so on
-    /// stand for the arguments. They hide built-in functions of the same name.
-    pub functions: HashMap<String, String>,
     /// For `INSERT`: the types that the result's columns are converted to.
     pub result_types: Option<Vec<DataType>>,
 }

@@ -5,7 +5,6 @@ use crossdock_plan::{AggregateCall, BinaryOperator, Expression};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments};
-use sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
 
 use super::column_names::trim_function;
 use super::scope::Clause;
@@ -105,20 +104,16 @@ impl Binder<'_> {
         }
     }
 
-    pub(super) fn named_call(&mut self, name: &str, arguments: Vec<Expression>) -> Result<Expression> {
-        if let Some(body) = self.context.functions.get(name) {
-            let body = Parser::new(&PostgreSqlDialect {}).try_with_sql(body).and_then(|mut parser| parser.parse_expr());
-            let body = body.map_err(|error| ErrorKind::Internal.with(format!("function {name}: {error}")))?;
-            let outer = (self.source.take(), std::mem::replace(&mut self.parameters, arguments));
-            let value = self.value(&body);
-            (self.source, self.parameters) = outer;
-            return value;
-        }
+    pub(super) fn named_call(&self, name: &str, arguments: Vec<Expression>) -> Result<Expression> {
         match (name, arguments.as_slice()) {
             (_, []) if let Some(value) = self.session_value(name) => Ok(value),
             ("now" | "transaction_timestamp" | "statement_timestamp" | "clock_timestamp", []) => Ok(self.now()),
             ("current_database", []) => Ok(scalar::text(DATABASE)),
             ("pg_typeof", [value]) => Ok(scalar::text(typing::names::type_name(&value.data_type))),
+            ("age", [since]) => {
+                let midnight = scalar::cast(scalar::cast(self.now(), &DataType::Date32), &typing::TIMESTAMP);
+                scalar_call(name, vec![midnight, since.clone()])
+            }
             ("date", [value]) => typing::convert(value.clone(), &DataType::Date32),
             ("mod", [left, right]) => operators::binary(left.clone(), BinaryOperator::Remainder, right.clone()),
             _ => scalar_call(name, arguments),
@@ -149,15 +144,15 @@ impl Binder<'_> {
         use ast::{CeilFloorKind::DateTimeField as To, DateTimeField::NoDateTime};
         let (name, arguments) = match syntax {
             Expr::Extract { field, expr, .. } => {
-                ("date_part", vec![scalar::text(field.to_string().trim_matches('\'').to_lowercase()), self.value(expr)?])
+                ("extract", vec![scalar::text(field.to_string().trim_matches('\'').to_lowercase()), self.value(expr)?])
             }
             Expr::Ceil { expr, field: To(NoDateTime) } => ("ceil", vec![self.value(expr)?]),
             Expr::Floor { expr, field: To(NoDateTime) } => ("floor", vec![self.value(expr)?]),
             Expr::Position { expr, r#in } => ("strpos", self.values([&**r#in, expr])?),
             Expr::AtTimeZone { timestamp, time_zone } => ("timezone", self.values([&**time_zone, timestamp])?),
-            Expr::Substring { expr, substring_from, substring_for, .. } => {
+            Expr::Substring { expr, substring_from, substring_for, shorthand, .. } => {
                 let start = substring_from.as_ref().map_or(Ok(scalar::bigint(1)), |start| self.value(start))?;
-                let name = if start.data_type == typing::TEXT && substring_for.is_none() { "substring" } else { "substr" };
+                let name = if *shorthand { "substr" } else { "substring" };
                 (name, [vec![self.value(expr)?, start], self.values(substring_for.as_deref())?].concat())
             }
             Expr::Trim { trim_where, trim_what, expr, trim_characters } => {

@@ -61,13 +61,12 @@ pub fn describe(statement: &Statement, context: &Context) -> Result<Description>
 
 struct Binder<'a> {
     context: &'a Context,
-    /// `None` inside a view or a function, whose text is not the client's.
+    /// `None` inside a view, whose text is not the client's.
     source: Option<&'a str>,
     tree: Tree,
     levels: Vec<Level>,
     /// The common table expressions in scope, innermost last.
     common_tables: Vec<with::CommonTable>,
-    /// What `$1` and so on stand for: the client's values, or a function's arguments.
     parameters: Vec<Expression>,
     /// While describing: a made-up column for each parameter whose type is to be found.
     untyped: Option<BTreeMap<usize, Column>>,

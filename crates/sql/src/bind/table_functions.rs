@@ -93,8 +93,8 @@ impl Binder<'_> {
     /// The elements of each list and their ordinals, or the one value of an ordinary function.
     fn elements(&mut self, name: &str, arguments: Vec<Expression>, level: &mut Level) -> Result<Output> {
         let Some(lists) = lists_of(name, &arguments)? else {
-            let (value, mut inner) = self.in_level(std::mem::take(level), |binder| binder.named_call(name, arguments))?;
-            return Ok(self.tree.columns.project(inner.pending.apply_all(Node::default()), [value, scalar::bigint(1)]));
+            let value = self.named_call(name, arguments)?;
+            return Ok(self.tree.columns.project(level.pending.apply_all(Node::default()), [value, scalar::bigint(1)]));
         };
         let mut lists = lists.into_iter().map(|list| level.pending.once(&mut self.tree.columns, list)).collect_vec();
         let lengths = lists.iter().map(|list| calls::scalar_call("array_length", vec![list.clone()])).try_collect()?;

@@ -172,7 +172,6 @@ impl Binder<'_> {
 
     fn binary(&mut self, left: &Expr, operator: &ast::BinaryOperator, right: &Expr) -> Result<Expression> {
         use ast::BinaryOperator as Sql;
-        let operator = &unqualified(operator);
         match operator {
             Sql::And => return self.chain(left, operator, right, BinaryOperator::And),
             Sql::Or => return self.chain(left, operator, right, BinaryOperator::Or),
@@ -294,14 +293,6 @@ impl Binder<'_> {
         let (tree, pending) = self.tree_and_pending();
         subqueries::any_element(tree, pending, value, operator, list)
     }
-}
-
-/// `OPERATOR(pg_catalog.~)` is `~`.
-fn unqualified(operator: &ast::BinaryOperator) -> ast::BinaryOperator {
-    use ast::BinaryOperator::*;
-    let PGCustomBinaryOperator(parts) = operator else { return operator.clone() };
-    let known = [Eq, NotEq, Lt, LtEq, Gt, GtEq, PGRegexMatch, PGRegexNotMatch, PGRegexIMatch, PGLikeMatch, StringConcat];
-    known.into_iter().find(|known| parts.last() == Some(&known.to_string())).unwrap_or_else(|| operator.clone())
 }
 
 fn comparison(operator: &ast::BinaryOperator) -> Result<BinaryOperator> {
