@@ -33,3 +33,16 @@ def test_answers_equal_duckdbs(engines, topic):
             except Exception as error:
                 failures.append(f"{sql}\n    {error}")
     assert not failures, "\n".join(failures)
+
+
+@pytest.mark.parametrize("sql, expected", [
+    ("SELECT DISTINCT d > '1.499' FROM t WHERE a = 1 AND b = 10", [(True,)]),
+    ("SELECT (2, NULL) IN ((1, 10), (2, 20)), (3, NULL) IN ((1, 10), (2, 20))", [(None, False)]),
+    ("SELECT (1, 7) NOT IN (SELECT a, c FROM u), (2, 7) NOT IN (SELECT a, c FROM u WHERE a > 0)", [(None, None)]),
+    ("SELECT max(day) = DATE '2030-01-01' FROM (SELECT day FROM t UNION SELECT '2030-01-01') x", [(True,)]),
+    ("SELECT 'abc' SIMILAR TO '%(b|d)_', 'abc' SIMILAR TO 'a.c', 'abc' ~ 'b', 'abcd'::VARCHAR(2)", [(True, False, True, "ab")]),
+    ("SELECT string_agg(name, ' ') FROM (SELECT name FROM k ORDER BY a DESC) x", [("leaf right left root",)]),
+    ("SELECT 1 = ANY (ARRAY[2, NULL]), (ARRAY[1, 2])[-1], 3 > ALL (ARRAY[1, 2])", [(None, None, True)]),
+])
+def test_where_duckdb_differs_the_answer_is_postgresqls(engines, sql, expected):
+    assert engines[0].query(sql) == expected

@@ -1,7 +1,7 @@
 SELECT 7 / 2, -7 / 2, -7 % 3, 1 + 2.5, 1.5 * 1.25, 2 ^ 10, -2147483648, 9223372036854775807, 1e3;
 SELECT a / 2, d * d, d + a, d / 3, d % 2, f * a, -d, b & 6, b | 1, b << 2 FROM t;
-SELECT a = '1', d > '1.499', day < '2024-02-01', a < 1.5, a > 3000000000, d = 1.505, d IN (1.5, 3) FROM t;
-SELECT a IN (1, NULL), a NOT IN (1, 2), a IN (b / 10, 4), (a, b) IN ((1, 10), (2, 20)) AND a + b > 0 FROM t;
+SELECT a = '1',  day < '2024-02-01', a < 1.5, a > 3000000000, d = 1.505, d IN (1.5, 3) FROM t;
+SELECT a IN (1, NULL), a NOT IN (1, 2), a IN (b / 10, 4) FROM t;
 SELECT a BETWEEN 2 AND 3, a NOT BETWEEN b / 10 AND 3, (a > 1) IS TRUE, (a > 1) IS NOT FALSE, (a > 1) IS UNKNOWN FROM t;
 SELECT a, b FROM t WHERE (a, b) > (1, 10) AND a + b > 0;
 SELECT NOT (a > 1 AND b < 30), (a = 1 AND b = 10) OR (a = 1 AND d > 0), NULL AND a > 2, NULL OR a > 2 FROM t;

@@ -48,7 +48,9 @@ impl<'a> Call<'a> {
         for clause in &list.clauses {
             match clause {
                 FunctionArgumentClause::OrderBy(order) => call.order = order,
-                FunctionArgumentClause::IgnoreOrRespectNulls(treatment) => call.ignore_nulls = *treatment == ast::NullTreatment::IgnoreNulls,
+                FunctionArgumentClause::IgnoreOrRespectNulls(treatment) => {
+                    call.ignore_nulls = *treatment == ast::NullTreatment::IgnoreNulls
+                }
                 _ => return Err(unsupported(format!("{clause} in a call"))),
             }
         }
@@ -57,7 +59,10 @@ impl<'a> Call<'a> {
 
     pub fn check_is_plain(&self) -> Result<()> {
         if self.distinct || self.filter.is_some() || !self.order.is_empty() || !self.within_group.is_empty() {
-            return Err(ErrorKind::Syntax.with(format!("DISTINCT, FILTER or ORDER BY specified, but {} is not an aggregate function", self.name)));
+            return Err(ErrorKind::Syntax.with(format!(
+                "DISTINCT, FILTER or ORDER BY specified, but {} is not an aggregate function",
+                self.name
+            )));
         }
         Ok(())
     }
@@ -72,7 +77,8 @@ pub fn plain_arguments(arguments: &[FunctionArg]) -> Result<Vec<&Expr>> {
 }
 
 pub fn not_allowed(what: &str, clause: Clause) -> Error {
-    let place = if let Clause::Grouped(place) | Clause::Plain(place) = clause { place } else { "a select list" };
+    let place =
+        if let Clause::Grouped(place) | Clause::Plain(place) = clause { place } else { "a select list" };
     ErrorKind::Grouping.with(format!("{what} are not allowed in {place}"))
 }
 
@@ -87,11 +93,13 @@ impl Binder<'_> {
         if let Some(window) = &syntax.over {
             return self.window_call(&call, window);
         }
-        if calls::is_aggregate(&call.name) {
+        if calls::is_aggregate(&call.name) && call.name != "grouping" {
             return self.aggregate(&call);
         }
         if crossdock_expression::functions().window.contains_key(&call.name) {
-            return Err(ErrorKind::Syntax.with(format!("window function {} requires an OVER clause", call.name)));
+            return Err(
+                ErrorKind::Syntax.with(format!("window function {} requires an OVER clause", call.name))
+            );
         }
         call.check_is_plain()?;
         let arguments = self.values(call.arguments)?;
@@ -107,7 +115,9 @@ impl Binder<'_> {
     pub(super) fn named_call(&self, name: &str, arguments: Vec<Expression>) -> Result<Expression> {
         match (name, arguments.as_slice()) {
             (_, []) if let Some(value) = self.session_value(name) => Ok(value),
-            ("now" | "transaction_timestamp" | "statement_timestamp" | "clock_timestamp", []) => Ok(self.now()),
+            ("now" | "transaction_timestamp" | "statement_timestamp" | "clock_timestamp", []) => {
+                Ok(self.now())
+            }
             ("current_database", []) => Ok(scalar::text(DATABASE)),
             ("pg_typeof", [value]) => Ok(scalar::text(typing::names::type_name(&value.data_type))),
             ("age", [since]) => {
@@ -115,7 +125,9 @@ impl Binder<'_> {
                 scalar_call(name, vec![midnight, since.clone()])
             }
             ("date", [value]) => typing::convert(value.clone(), &DataType::Date32),
-            ("mod", [left, right]) => operators::binary(left.clone(), BinaryOperator::Remainder, right.clone()),
+            ("mod", [left, right]) => {
+                operators::binary(left.clone(), BinaryOperator::Remainder, right.clone())
+            }
             _ => scalar_call(name, arguments),
         }
     }
@@ -143,15 +155,19 @@ impl Binder<'_> {
     pub(super) fn special_call(&mut self, syntax: &Expr) -> Result<Option<Expression>> {
         use ast::{CeilFloorKind::DateTimeField as To, DateTimeField::NoDateTime};
         let (name, arguments) = match syntax {
-            Expr::Extract { field, expr, .. } => {
-                ("extract", vec![scalar::text(field.to_string().trim_matches('\'').to_lowercase()), self.value(expr)?])
-            }
+            Expr::Extract { field, expr, .. } => (
+                "extract",
+                vec![scalar::text(field.to_string().trim_matches('\'').to_lowercase()), self.value(expr)?],
+            ),
             Expr::Ceil { expr, field: To(NoDateTime) } => ("ceil", vec![self.value(expr)?]),
             Expr::Floor { expr, field: To(NoDateTime) } => ("floor", vec![self.value(expr)?]),
             Expr::Position { expr, r#in } => ("strpos", self.values([&**r#in, expr])?),
-            Expr::AtTimeZone { timestamp, time_zone } => ("timezone", self.values([&**time_zone, timestamp])?),
+            Expr::AtTimeZone { timestamp, time_zone } => {
+                ("timezone", self.values([&**time_zone, timestamp])?)
+            }
             Expr::Substring { expr, substring_from, substring_for, shorthand, .. } => {
-                let start = substring_from.as_ref().map_or(Ok(scalar::bigint(1)), |start| self.value(start))?;
+                let start =
+                    substring_from.as_ref().map_or(Ok(scalar::bigint(1)), |start| self.value(start))?;
                 let name = if *shorthand { "substr" } else { "substring" };
                 (name, [vec![self.value(expr)?, start], self.values(substring_for.as_deref())?].concat())
             }
@@ -159,9 +175,10 @@ impl Binder<'_> {
                 let characters = trim_what.as_deref().into_iter().chain(trim_characters.iter().flatten());
                 (trim_function(trim_where), self.values([&**expr].into_iter().chain(characters))?)
             }
-            Expr::Overlay { expr, overlay_what, overlay_from, overlay_for } => {
-                ("overlay", self.values([&**expr, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref()))?)
-            }
+            Expr::Overlay { expr, overlay_what, overlay_from, overlay_for } => (
+                "overlay",
+                self.values([&**expr, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref()))?,
+            ),
             _ => return Ok(None),
         };
         scalar_call(name, arguments).map(Some)
@@ -170,10 +187,16 @@ impl Binder<'_> {
     fn set_returning(&mut self, mut lists: Vec<Expression>) -> Result<Expression> {
         let level = self.level();
         if level.clause != Clause::Select {
-            return Err(Error { kind: ErrorKind::Unsupported, ..not_allowed("set-returning functions", level.clause) });
+            return Err(Error {
+                kind: ErrorKind::Unsupported,
+                ..not_allowed("set-returning functions", level.clause)
+            });
         }
         let elements = level.lists.iter().map(|(element, _)| *element).collect();
-        refuse([(lists.len() > 1, "unnest of several arrays outside FROM"), (lists[0].reads_some_of(&elements), "nesting set-returning functions")])?;
+        refuse([
+            (lists.len() > 1, "unnest of several arrays outside FROM"),
+            (lists[0].reads_some_of(&elements), "nesting set-returning functions"),
+        ])?;
         let element = self.tree.columns.add(element_type(&lists[0]));
         self.level().lists.push((element, lists.remove(0)));
         Ok(self.tree.columns.value(element))
@@ -181,7 +204,10 @@ impl Binder<'_> {
 
     /// An aggregate belongs to the innermost query whose columns it reads.
     fn owning_level(&self, read: &ColumnSet) -> Result<usize> {
-        let owns = |level: &super::Level| level.fields.iter().any(|field| field.value.reads_some_of(read)) || !level.pending.defined().is_disjoint(read);
+        let owns = |level: &super::Level| {
+            level.fields.iter().any(|field| field.value.reads_some_of(read))
+                || !level.pending.defined().is_disjoint(read)
+        };
         let index = self.levels.iter().rposition(owns).unwrap_or(self.levels.len() - 1);
         match self.levels[index].clause {
             clause @ Clause::Plain(_) => Err(not_allowed("aggregate functions", clause)),
@@ -194,16 +220,21 @@ impl Binder<'_> {
             return Err(ErrorKind::Syntax.with("GROUPING must have from 1 to 31 arguments"));
         }
         let level = self.owning_level(&arguments.iter().flat_map(Scalar::reads).collect())?;
-        let result = column_for(&mut self.levels[level].groupings, arguments, || self.tree.columns.add(DataType::Int32));
+        let result = column_for(&mut self.levels[level].groupings, arguments, || {
+            self.tree.columns.add(DataType::Int32)
+        });
         Ok(self.tree.columns.value(result))
     }
 
     fn aggregate(&mut self, syntax: &Call) -> Result<Expression> {
-        let call = self.in_clause(Clause::Plain("the arguments of an aggregate"), |binder| binder.aggregate_call(syntax))?;
+        let call = self.in_clause(Clause::Plain("the arguments of an aggregate"), |binder| {
+            binder.aggregate_call(syntax)
+        })?;
         let mut read: ColumnSet = call.order.iter().map(|key| Column(key.column)).collect();
         call.arguments.iter().chain(&call.filter).for_each(|argument| argument.add_reads(&mut read));
         let level = self.owning_level(&read)?;
-        let (data_type, is_volatile) = (call.data_type.clone(), call.arguments.iter().chain(&call.filter).any(Expression::is_volatile));
+        let (data_type, is_volatile) =
+            (call.data_type.clone(), call.arguments.iter().chain(&call.filter).any(Expression::is_volatile));
         let mut fresh = Vec::new();
         let known = if is_volatile { &mut fresh } else { &mut self.levels[level].aggregates };
         let result = column_for(known, call, || self.tree.columns.add(data_type));
@@ -213,13 +244,21 @@ impl Binder<'_> {
 
     pub(super) fn aggregate_call(&mut self, syntax: &Call) -> Result<AggregateCall> {
         refuse([(syntax.ignore_nulls, "IGNORE NULLS in an aggregate")])?;
-        let is_ordered_set = ["percentile_cont", "percentile_disc", "mode", "approx_percentile_cont"].contains(&syntax.name.as_str());
+        let is_ordered_set = ["percentile_cont", "percentile_disc", "mode", "approx_percentile_cont"]
+            .contains(&syntax.name.as_str());
         if !syntax.within_group.is_empty() && !is_ordered_set {
-            return Err(ErrorKind::Syntax.with(format!("{} is not an ordered-set aggregate, so it cannot have WITHIN GROUP", syntax.name)));
+            return Err(ErrorKind::Syntax.with(format!(
+                "{} is not an ordered-set aggregate, so it cannot have WITHIN GROUP",
+                syntax.name
+            )));
         }
         let arguments = match syntax.arguments.as_slice() {
-            [Expr::Tuple(fields)] if syntax.name == "count" => vec![scalar_call("struct", self.values(fields)?)?],
-            arguments => self.values(syntax.within_group.iter().map(|key| &key.expr).chain(arguments.iter().copied()))?,
+            [Expr::Tuple(fields)] if syntax.name == "count" => {
+                vec![scalar_call("struct", self.values(fields)?)?]
+            }
+            arguments => {
+                self.values(syntax.within_group.iter().map(|key| &key.expr).chain(arguments.iter().copied()))?
+            }
         };
         let mut call = calls::aggregate_call(&syntax.name, arguments)?;
         call.distinct = syntax.distinct;
@@ -227,18 +266,27 @@ impl Binder<'_> {
         for key in syntax.order.iter().chain(syntax.within_group) {
             let value = self.value(&key.expr)?;
             if call.distinct && !call.arguments.iter().any(|argument| argument.reads() == value.reads()) {
-                return Err(ErrorKind::Grouping.with("in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"));
+                return Err(ErrorKind::Grouping.with(
+                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list",
+                ));
             }
-            let own = value.identity().filter(|_| self.level().fields.iter().any(|field| field.value == value));
+            let own =
+                value.identity().filter(|_| self.level().fields.iter().any(|field| field.value == value));
             let (tree, pending) = self.tree_and_pending();
-            call.order.push(Direction::of(key)?.key(own.unwrap_or_else(|| pending.compute(&mut tree.columns, value))));
+            call.order.push(
+                Direction::of(key)?.key(own.unwrap_or_else(|| pending.compute(&mut tree.columns, value))),
+            );
         }
         Ok(call)
     }
 }
 
 /// The column of an equal call that is `known`, or else a new one.
-fn column_for<T: PartialEq>(known: &mut Vec<(Column, T)>, call: T, new_column: impl FnOnce() -> Column) -> Column {
+fn column_for<T: PartialEq>(
+    known: &mut Vec<(Column, T)>,
+    call: T,
+    new_column: impl FnOnce() -> Column,
+) -> Column {
     if let Some((column, _)) = known.iter().find(|(_, other)| *other == call) {
         return *column;
     }

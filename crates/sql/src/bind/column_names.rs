@@ -15,10 +15,15 @@ fn strong_name(value: &Expr) -> Option<String> {
         Expr::Identifier(name) => return Some(identifier(name)),
         Expr::CompoundIdentifier(parts) => return parts.last().map(identifier),
         Expr::Function(call) => return name_parts(&call.name).pop(),
-        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } | Expr::Collate { expr: inner, .. } => return strong_name(inner),
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } | Expr::Collate { expr: inner, .. } => {
+            return strong_name(inner);
+        }
         Expr::Case { else_result, .. } => return strong_name(else_result.as_ref()?),
         Expr::CompoundFieldAccess { root, access_chain } => {
-            let field = access_chain.iter().rev().find_map(|access| if let ast::AccessExpr::Dot(field) = access { Some(field) } else { None });
+            let field = access_chain
+                .iter()
+                .rev()
+                .find_map(|access| if let ast::AccessExpr::Dot(field) = access { Some(field) } else { None });
             return strong_name(field.unwrap_or(root));
         }
         Expr::Subquery(query) => {
@@ -55,7 +60,9 @@ pub fn trim_function(side: &Option<ast::TrimWhereField>) -> &'static str {
 fn weak_name(value: &Expr) -> Option<String> {
     match value {
         Expr::Nested(inner) => weak_name(inner),
-        Expr::Cast { data_type, .. } | Expr::TypedString(ast::TypedString { data_type, .. }) => Some(internal_name(data_type)),
+        Expr::Cast { data_type, .. } | Expr::TypedString(ast::TypedString { data_type, .. }) => {
+            Some(internal_name(data_type))
+        }
         Expr::Case { .. } => Some("case".to_owned()),
         Expr::Interval(_) => Some("interval".to_owned()),
         _ => None,

@@ -36,7 +36,9 @@ impl Binder<'_> {
                     JoinOperator::CrossJoin(on) => (JoinKind::Inner, on),
                     _ => return Err(unsupported(join.to_string().trim())),
                 };
-                if *constraint == JoinConstraint::None && !matches!(join.join_operator, JoinOperator::CrossJoin(_)) {
+                if *constraint == JoinConstraint::None
+                    && !matches!(join.join_operator, JoinOperator::CrossJoin(_))
+                {
                     return Err(ErrorKind::Syntax.with("JOIN needs ON or USING"));
                 }
                 let right = binder.factor(&join.relation, &[lateral, &[&left.fields]].concat())?;
@@ -50,22 +52,52 @@ impl Binder<'_> {
             binder.count_clause()?;
             let beside = || Level::new(lateral.concat(), Clause::Plain("functions in FROM"));
             let (item, alias) = match factor {
-                TableFactor::Table { name, alias, args, with_ordinality, with_hints, partitions, sample, .. } => {
-                    refuse([(sample.is_some(), "TABLESAMPLE"), (!with_hints.is_empty() || !partitions.is_empty(), "a table hint")])?;
+                TableFactor::Table {
+                    name,
+                    alias,
+                    args,
+                    with_ordinality,
+                    with_hints,
+                    partitions,
+                    sample,
+                    ..
+                } => {
+                    refuse([
+                        (sample.is_some(), "TABLESAMPLE"),
+                        (!with_hints.is_empty() || !partitions.is_empty(), "a table hint"),
+                    ])?;
                     match (args, args.as_ref().and_then(requested_version)) {
-                        (Some(call), None) => (binder.table_function(name, &call.args, *with_ordinality, alias, beside())?, alias),
+                        (Some(call), None) => (
+                            binder.table_function(name, &call.args, *with_ordinality, alias, beside())?,
+                            alias,
+                        ),
                         (_, version) => (binder.table(name, version)?, alias),
                     }
                 }
-                TableFactor::Function { name, args, with_ordinality, alias, .. } => (binder.table_function(name, args, *with_ordinality, alias, beside())?, alias),
-                TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality, .. } => {
-                    (binder.function_rows("unnest", array_exprs.iter().collect(), *with_ordinality, alias, beside())?, alias)
+                TableFactor::Function { name, args, with_ordinality, alias, .. } => {
+                    (binder.table_function(name, args, *with_ordinality, alias, beside())?, alias)
                 }
+                TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality, .. } => (
+                    binder.function_rows(
+                        "unnest",
+                        array_exprs.iter().collect(),
+                        *with_ordinality,
+                        alias,
+                        beside(),
+                    )?,
+                    alias,
+                ),
                 TableFactor::Derived { lateral: is_lateral, subquery, alias, sample: None } => {
-                    let result = if *is_lateral { binder.in_level(beside(), |binder| binder.query(subquery))?.0 } else { binder.query(subquery)? };
+                    let result = if *is_lateral {
+                        binder.in_level(beside(), |binder| binder.query(subquery))?.0
+                    } else {
+                        binder.query(subquery)?
+                    };
                     (binder.as_from_item(result, None), alias)
                 }
-                TableFactor::NestedJoin { table_with_joins, alias } => (binder.joined(table_with_joins, lateral)?, alias),
+                TableFactor::NestedJoin { table_with_joins, alias } => {
+                    (binder.joined(table_with_joins, lateral)?, alias)
+                }
                 _ => return Err(unsupported(format!("{factor} in FROM"))),
             };
             aliased(item, alias)
@@ -81,11 +113,18 @@ impl Binder<'_> {
         {
             return Ok(self.as_from_item(result, label));
         }
-        let missing = || ErrorKind::UndefinedTable.with(format!("relation \"{}\" does not exist", name_parts(name).join(".")));
+        let missing = || {
+            ErrorKind::UndefinedTable
+                .with(format!("relation \"{}\" does not exist", name_parts(name).join(".")))
+        };
         let result = match self.context.tables.get(&reference).ok_or_else(missing)? {
             Table::Stored { columns, statistics } => {
-                let table = StoredTable { name: reference, columns: columns.clone(), statistics: statistics.clone() };
-                let output = self.tree.columns.read(Source::Table(Arc::new(table)), columns.iter().map(|column| column.data_type.clone()));
+                let table =
+                    StoredTable { name: reference, columns: columns.clone(), statistics: statistics.clone() };
+                let output = self.tree.columns.read(
+                    Source::Table(Arc::new(table)),
+                    columns.iter().map(|column| column.data_type.clone()),
+                );
                 Named { output, names: columns.iter().map(|column| column.name.clone()).collect() }
             }
             Table::Rows(rows) => {
@@ -101,40 +140,76 @@ impl Binder<'_> {
     /// A view sees nothing of the query that reads it.
     fn view(&mut self, text: &str) -> Result<Named> {
         let statements = parse(text)?;
-        let query = statements.first().and_then(crate::Statement::query).ok_or_else(|| ErrorKind::Corrupt.with("a view's text is not a query"))?;
+        let query = statements
+            .first()
+            .and_then(crate::Statement::query)
+            .ok_or_else(|| ErrorKind::Corrupt.with("a view's text is not a query"))?;
         use std::mem::take;
-        let outer = (take(&mut self.source), take(&mut self.levels), take(&mut self.common_tables), take(&mut self.parameters));
+        let outer = (
+            take(&mut self.source),
+            take(&mut self.levels),
+            take(&mut self.common_tables),
+            take(&mut self.parameters),
+        );
         let result = self.query(query);
         (self.source, self.levels, self.common_tables, self.parameters) = outer;
         result
     }
 
-    fn join(&mut self, mut left: FromItem, kind: JoinKind, mut right: FromItem, constraint: &JoinConstraint) -> Result<FromItem> {
-        if let Some(table) = right.fields.iter().filter_map(|field| field.table.as_deref()).dedup().find(|table| has_table(&left.fields, table)) {
-            return Err(ErrorKind::AmbiguousColumn.with(format!("table name \"{table}\" specified more than once")));
+    fn join(
+        &mut self,
+        mut left: FromItem,
+        kind: JoinKind,
+        mut right: FromItem,
+        constraint: &JoinConstraint,
+    ) -> Result<FromItem> {
+        if let Some(table) = right
+            .fields
+            .iter()
+            .filter_map(|field| field.table.as_deref())
+            .dedup()
+            .find(|table| has_table(&left.fields, table))
+        {
+            return Err(
+                ErrorKind::AmbiguousColumn.with(format!("table name \"{table}\" specified more than once"))
+            );
         }
-        if matches!(kind, JoinKind::Right | JoinKind::Full) && !right.node.free().is_disjoint(&left.node.defined()) {
-            return Err(ErrorKind::UndefinedTable.with("the combining JOIN type must be INNER or LEFT for a LATERAL reference"));
+        if matches!(kind, JoinKind::Right | JoinKind::Full)
+            && !right.node.free().is_disjoint(&left.node.defined())
+        {
+            return Err(ErrorKind::UndefinedTable
+                .with("the combining JOIN type must be INNER or LEFT for a LATERAL reference"));
         }
         let shared_names = match constraint {
             JoinConstraint::Using(names) => names.iter().filter_map(|name| name_parts(name).pop()).collect(),
             JoinConstraint::Natural => {
-                let in_both = |field: &&Field| !field.is_merged && right.fields.iter().any(|other| !other.is_merged && other.name == field.name);
+                let in_both = |field: &&Field| {
+                    !field.is_merged
+                        && right.fields.iter().any(|other| !other.is_merged && other.name == field.name)
+                };
                 left.fields.iter().filter(in_both).map(|field| field.name.clone()).collect()
             }
             JoinConstraint::On(_) | JoinConstraint::None => Vec::new(),
         };
-        let merged = shared_names.into_iter().map(|name| merge(name, &mut left.fields, kind, &mut right.fields));
-        let (mut merged, conditions): (Vec<Field>, Vec<Expression>) = merged.collect::<Result<Vec<_>>>()?.into_iter().unzip();
+        let merged =
+            shared_names.into_iter().map(|name| merge(name, &mut left.fields, kind, &mut right.fields));
+        let (mut merged, conditions): (Vec<Field>, Vec<Expression>) =
+            merged.collect::<Result<Vec<_>>>()?.into_iter().unzip();
         left.fields.append(&mut right.fields);
         if let JoinConstraint::On(condition) = constraint {
             let level = Level::new(left.fields, Clause::Plain("JOIN conditions"));
             let (condition, level) = self.in_level(level, |binder| binder.condition(condition, "JOIN/ON"))?;
-            return Ok(FromItem { node: join_on(left.node, kind, right.node, condition, level.pending)?, fields: level.fields });
+            return Ok(FromItem {
+                node: join_on(left.node, kind, right.node, condition, level.pending)?,
+                fields: level.fields,
+            });
         }
         let mut node = left.node.join(kind, right.node, conditions);
         let columns = self.tree.columns.compute(&mut node, merged.iter().map(|field| field.value.clone()));
-        merged.iter_mut().zip(columns).for_each(|(field, column)| field.value = self.tree.columns.value(column));
+        merged
+            .iter_mut()
+            .zip(columns)
+            .for_each(|(field, column)| field.value = self.tree.columns.value(column));
         merged.append(&mut left.fields);
         Ok(FromItem { node, fields: merged })
     }
@@ -150,10 +225,18 @@ fn aliased(mut item: FromItem, alias: &Option<ast::TableAlias>) -> Result<FromIt
 }
 
 /// The one field that `USING (name)` makes of two, and the condition that they be equal.
-fn merge(name: String, left: &mut [Field], kind: JoinKind, right: &mut [Field]) -> Result<(Field, Expression)> {
+fn merge(
+    name: String,
+    left: &mut [Field],
+    kind: JoinKind,
+    right: &mut [Field],
+) -> Result<(Field, Expression)> {
     let mut values = Vec::new();
     for (fields, side) in [(left, "left"), (right, "right")] {
-        let missing = || ErrorKind::UndefinedColumn.with(format!("column \"{name}\" specified in USING clause does not exist in {side} table"));
+        let missing = || {
+            ErrorKind::UndefinedColumn
+                .with(format!("column \"{name}\" specified in USING clause does not exist in {side} table"))
+        };
         values.push(scope::find(fields, None, &name)?.ok_or_else(missing)?.value.clone());
         fields.iter_mut().for_each(|field| field.is_merged |= field.name == name);
     }
@@ -170,7 +253,13 @@ fn merge(name: String, left: &mut [Field], kind: JoinKind, right: &mut [Field]) 
 
 /// A subquery in an outer join's condition is joined to the side that it reads. If it reads both,
 /// the condition becomes a filter on the optional side, which is then lateral.
-fn join_on(left: Node, kind: JoinKind, right: Node, condition: Expression, mut pending: Pending) -> Result<Node> {
+fn join_on(
+    left: Node,
+    kind: JoinKind,
+    right: Node,
+    condition: Expression,
+    mut pending: Pending,
+) -> Result<Node> {
     match kind {
         _ if pending.is_empty() => Ok(left.join(kind, right, vec![condition])),
         JoinKind::Inner => Ok(pending.filter(left.join(kind, right, Vec::new()), condition)),

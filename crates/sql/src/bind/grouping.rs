@@ -38,22 +38,35 @@ impl Binder<'_> {
         let mut group_by = GroupBy::default();
         for element in elements {
             let sets = self.grouping_element(element, items, &mut group_by.keys)?;
-            group_by.sets = bounded(group_by.sets.iter().cartesian_product(&sets).map(|(earlier, set)| earlier | set))?;
+            group_by.sets =
+                bounded(group_by.sets.iter().cartesian_product(&sets).map(|(earlier, set)| earlier | set))?;
         }
         Ok((!elements.is_empty()).then_some(group_by))
     }
 
-    fn grouping_element(&mut self, element: &ast::Expr, items: &[Item], keys: &mut Vec<Expression>) -> Result<Vec<Set>> {
+    fn grouping_element(
+        &mut self,
+        element: &ast::Expr,
+        items: &[Item],
+        keys: &mut Vec<Expression>,
+    ) -> Result<Vec<Set>> {
         let mut sets_of = |lists: &[Vec<ast::Expr>]| -> Result<Vec<Set>> {
-            lists.iter().map(|list| list.iter().map(|key| self.grouping_key(key, items, keys)).collect()).collect()
+            lists
+                .iter()
+                .map(|list| list.iter().map(|key| self.grouping_key(key, items, keys)).collect())
+                .collect()
         };
         match element {
             ast::Expr::GroupingSets(lists) => sets_of(lists),
             ast::Expr::Rollup(lists) => {
                 let parts = sets_of(lists)?;
-                bounded((0..=parts.len()).rev().map(|length| parts[..length].iter().flatten().copied().collect()))
+                bounded(
+                    (0..=parts.len()).rev().map(|length| parts[..length].iter().flatten().copied().collect()),
+                )
             }
-            ast::Expr::Cube(lists) => bounded(sets_of(lists)?.iter().powerset().map(|parts| parts.into_iter().flatten().copied().collect())),
+            ast::Expr::Cube(lists) => bounded(
+                sets_of(lists)?.iter().powerset().map(|parts| parts.into_iter().flatten().copied().collect()),
+            ),
             ast::Expr::Tuple(list) => sets_of(std::slice::from_ref(list)),
             key => Ok(vec![Set::from([self.grouping_key(key, items, keys)?])]),
         }
@@ -83,7 +96,13 @@ impl Binder<'_> {
     }
 
     /// Aggregates `input`, and makes `items` and all that waits in `level` read the result.
-    pub(super) fn group<'a, 'b: 'a>(&mut self, input: Node, group_by: GroupBy, level: &mut Level, items: impl Iterator<Item = &'a mut Item<'b>>) -> Result<Node> {
+    pub(super) fn group<'a, 'b: 'a>(
+        &mut self,
+        input: Node,
+        group_by: GroupBy,
+        level: &mut Level,
+        items: impl Iterator<Item = &'a mut Item<'b>>,
+    ) -> Result<Node> {
         let calls = std::mem::take(&mut level.aggregates);
         let mut needed: ColumnSet = group_by.keys.iter().flat_map(Scalar::reads).collect();
         needed.extend(crate::tree::Operator::Aggregate { keys: Vec::new(), calls: calls.clone() }.reads());
@@ -98,9 +117,21 @@ impl Binder<'_> {
             number: columns.add(arrow::datatypes::DataType::Int32),
         });
         let groupings = level.groupings.iter().map(|(result, arguments)| {
-            let keys = arguments.iter().map(|argument| group_by.keys.iter().position(|key| key == argument)).collect::<Option<Vec<_>>>();
-            let keys = keys.ok_or_else(|| ErrorKind::Grouping.with("arguments to GROUPING must be grouping expressions of the associated query level"))?;
-            Ok((*result, sets.as_ref().map_or_else(|| scalar::cast(scalar::bigint(0), columns.type_of(*result)), |sets| sets.grouping(&keys))))
+            let keys = arguments
+                .iter()
+                .map(|argument| group_by.keys.iter().position(|key| key == argument))
+                .collect::<Option<Vec<_>>>();
+            let keys = keys.ok_or_else(|| {
+                ErrorKind::Grouping
+                    .with("arguments to GROUPING must be grouping expressions of the associated query level")
+            })?;
+            Ok((
+                *result,
+                sets.as_ref().map_or_else(
+                    || scalar::cast(scalar::bigint(0), columns.type_of(*result)),
+                    |sets| sets.grouping(&keys),
+                ),
+            ))
         });
         let groupings = groupings.collect::<Result<_>>()?;
         let (node, results) = match &sets {
@@ -108,15 +139,23 @@ impl Binder<'_> {
             None => (input.aggregate(&sources, calls), &sources),
         };
 
-        let regrouping = Regrouping { keys: group_by.keys.into_iter().zip(columns.values(results)).collect(), hidden, fields: &level.fields };
+        let regrouping = Regrouping {
+            keys: group_by.keys.into_iter().zip(columns.values(results)).collect(),
+            hidden,
+            fields: &level.fields,
+        };
         for item in items {
             regrouping.whole_item(&mut item.value).map_err(|error| self.blame(error, item))?;
         }
         let windows = level.windows.iter_mut().flat_map(|window| window.expressions_mut());
-        windows.chain(level.lists.iter_mut().map(|(_, list)| list)).try_for_each(|value| regrouping.apply(value))?;
+        windows
+            .chain(level.lists.iter_mut().map(|(_, list)| list))
+            .try_for_each(|value| regrouping.apply(value))?;
         let mut outcome = Ok(());
         level.pending.for_each_operator(&mut |operator| {
-            outcome = outcome.clone().and_then(|()| operator.expressions_mut().into_iter().try_for_each(|value| regrouping.apply(value)));
+            outcome = outcome.clone().and_then(|()| {
+                operator.expressions_mut().into_iter().try_for_each(|value| regrouping.apply(value))
+            });
         });
         outcome.map(|()| node.map(groupings))
     }
@@ -125,7 +164,8 @@ impl Binder<'_> {
 fn bounded(sets: impl Iterator<Item = Set>) -> Result<Vec<Set>> {
     let sets: Vec<_> = sets.take(MAX_GROUPING_SETS + 1).collect();
     if sets.len() > MAX_GROUPING_SETS {
-        return Err(ErrorKind::TooComplex.with(format!("too many grouping sets present (maximum {MAX_GROUPING_SETS})")));
+        return Err(ErrorKind::TooComplex
+            .with(format!("too many grouping sets present (maximum {MAX_GROUPING_SETS})")));
     }
     Ok(sets)
 }
@@ -165,6 +205,8 @@ impl Regrouping<'_> {
     fn ungrouped(&self, column: Column) -> Error {
         let field = self.fields.iter().find(|field| field.value.identity() == Some(column));
         let name = field.map(|field| field.table.iter().chain([&field.name]).join(".")).unwrap_or_default();
-        ErrorKind::Grouping.with(format!("column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"))
+        ErrorKind::Grouping.with(format!(
+            "column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"
+        ))
     }
 }

@@ -52,11 +52,18 @@ pub fn describe(statement: &Statement, context: &Context) -> Result<Description>
         parameters.resize(parameters.len().max(index + 1), ScalarValue::Null);
         parameters[index] = ScalarValue::try_from(&data_type)?;
     }
-    parameters.iter_mut().filter(|value| **value == ScalarValue::Null).for_each(|value| *value = ScalarValue::Utf8View(None));
+    parameters
+        .iter_mut()
+        .filter(|value| **value == ScalarValue::Null)
+        .for_each(|value| *value = ScalarValue::Utf8View(None));
     let mut binder = Binder::new(statement, context, &parameters);
     let column_names = binder.statement(statement)?;
     let column_types = binder.tree.columns.types_of(&binder.tree.root.columns);
-    Ok(Description { parameter_types: parameters.iter().map(ScalarValue::data_type).collect(), column_names, column_types })
+    Ok(Description {
+        parameter_types: parameters.iter().map(ScalarValue::data_type).collect(),
+        column_names,
+        column_types,
+    })
 }
 
 struct Binder<'a> {
@@ -96,7 +103,10 @@ impl<'a> Binder<'a> {
     fn new(statement: &'a Statement, context: &'a Context, parameters: &[ScalarValue]) -> Self {
         let canonical = |value: &ScalarValue| {
             let literal = Expression::literal(value.clone());
-            crossdock_expression::fold(&scalar::cast(literal, &crossdock_expression::canonical_type(&value.data_type())))
+            crossdock_expression::fold(&scalar::cast(
+                literal,
+                &crossdock_expression::canonical_type(&value.data_type()),
+            ))
         };
         Self {
             context,
@@ -116,13 +126,17 @@ impl<'a> Binder<'a> {
         let query = statement.query().ok_or_else(|| unsupported("planning a statement that has no query"))?;
         let wanted = self.context.result_types.as_deref();
         let Named { output, names } = match (&*query.body, wanted) {
-            (sqlparser::ast::SetExpr::Values(rows), Some(_)) if query::is_bare(query) => self.rows(rows, wanted)?,
+            (sqlparser::ast::SetExpr::Values(rows), Some(_)) if query::is_bare(query) => {
+                self.rows(rows, wanted)?
+            }
             _ => self.query(query)?,
         };
         let values = (0..names.len()).map(|position| {
             let value = self.tree.columns.value(output.columns[position]);
             match wanted.and_then(|types| types.get(position)) {
-                Some(data_type) => typing::assign(literal_behind(&output, position).unwrap_or(value), data_type),
+                Some(data_type) => {
+                    typing::assign(literal_behind(&output, position).unwrap_or(value), data_type)
+                }
                 None if value.data_type == DataType::Null => typing::convert(value, &TEXT),
                 None => Ok(value),
             }
@@ -140,7 +154,9 @@ impl<'a> Binder<'a> {
         let missing = || ErrorKind::UndefinedObject.with(format!("there is no parameter {name}"));
         let index = number.filter(|number| (1..=MAX_PARAMETERS).contains(number)).ok_or_else(missing)? - 1;
         match (self.parameters.get(index), &mut self.untyped) {
-            (value, Some(untyped)) if self.source.is_some() && value.is_none_or(|value| value.data_type == DataType::Null) => {
+            (value, Some(untyped))
+                if self.source.is_some() && value.is_none_or(|value| value.data_type == DataType::Null) =>
+            {
                 let column = *untyped.entry(index).or_insert_with(|| self.tree.columns.add(DataType::Null));
                 Ok(self.tree.columns.value(column))
             }
@@ -152,14 +168,18 @@ impl<'a> Binder<'a> {
     fn inferred_types(&self) -> Vec<(usize, DataType)> {
         fn cast_of(column: Column, value: &Expression) -> Option<&DataType> {
             match value.kind {
-                ExpressionKind::Cast { .. } if value.operands[0].identity() == Some(column) => Some(&value.data_type),
+                ExpressionKind::Cast { .. } if value.operands[0].identity() == Some(column) => {
+                    Some(&value.data_type)
+                }
                 _ => value.operands.iter().find_map(|operand| cast_of(column, operand)),
             }
         }
         let outputs = self.tree.shared.iter().map(|shared| &shared.output).chain([&self.tree.root]);
-        let values = outputs.flat_map(|output| output.node.nodes()).flat_map(|node| node.operator.expressions());
+        let values =
+            outputs.flat_map(|output| output.node.nodes()).flat_map(|node| node.operator.expressions());
         let values: Vec<_> = values.chain(&self.consumed).collect();
-        let type_of = |column| values.iter().find_map(|value| cast_of(column, value)).cloned().unwrap_or(TEXT);
+        let type_of =
+            |column| values.iter().find_map(|value| cast_of(column, value)).cloned().unwrap_or(TEXT);
         self.untyped.iter().flatten().map(|(&index, &column)| (index, type_of(column))).collect()
     }
 
@@ -193,6 +213,10 @@ impl<'a> Binder<'a> {
 
     fn count_clause(&mut self) -> Result<()> {
         self.clauses += 1;
-        if self.clauses > limits::MAX_CLAUSES { Err(limits::too_large()) } else { limits::check_width(&self.tree.columns) }
+        if self.clauses > limits::MAX_CLAUSES {
+            Err(limits::too_large())
+        } else {
+            limits::check_width(&self.tree.columns)
+        }
     }
 }

@@ -7,7 +7,9 @@ pub fn escape_character(escape: &str) -> Result<Option<char>> {
     let mut characters = escape.chars();
     match (characters.next(), characters.next()) {
         (character, None) => Ok(character),
-        _ => Err(ErrorKind::InvalidArgument.with("invalid escape string").with_hint("Escape string must be empty or one character.")),
+        _ => Err(ErrorKind::InvalidArgument
+            .with("invalid escape string")
+            .with_hint("Escape string must be empty or one character.")),
     }
 }
 
@@ -16,14 +18,20 @@ fn characters(pattern: &str, escape: Option<char>) -> Result<Vec<(char, bool)>> 
     let mut remaining = pattern.chars();
     let next = || {
         let character = remaining.next()?;
-        Some(if Some(character) == escape { remaining.next().map(|escaped| (escaped, true)) } else { Some((character, false)) })
+        Some(if Some(character) == escape {
+            remaining.next().map(|escaped| (escaped, true))
+        } else {
+            Some((character, false))
+        })
     };
     let characters: Option<_> = std::iter::from_fn(next).collect();
     characters.ok_or_else(|| ErrorKind::InvalidArgument.with("pattern must not end with escape character"))
 }
 
 pub fn with_backslashes(pattern: &str, escape: Option<char>) -> Result<String> {
-    let spell = |(character, is_escaped)| (is_escaped || character == '\\').then_some('\\').into_iter().chain([character]);
+    let spell = |(character, is_escaped)| {
+        (is_escaped || character == '\\').then_some('\\').into_iter().chain([character])
+    };
     Ok(characters(pattern, escape)?.into_iter().flat_map(spell).collect())
 }
 

@@ -62,13 +62,21 @@ impl Binder<'_> {
             SetExpr::Select(select) => binder.select(select, &[]),
             SetExpr::Query(query) => binder.query(query),
             SetExpr::Values(rows) => binder.rows(rows, None),
-            SetExpr::SetOperation { op: SetOperator::Union, set_quantifier, .. } => binder.union(body, keeps_all(*set_quantifier)?),
+            SetExpr::SetOperation { op: SetOperator::Union, set_quantifier, .. } => {
+                binder.union(body, keeps_all(*set_quantifier)?)
+            }
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
                 let (Named { output, names }, right) = (binder.body(left)?, binder.body(right)?);
                 let columns = &mut binder.tree.columns;
                 let mut sides = sets::align(columns, vec![output, right.output], &op.to_string())?;
                 let kind = if *op == SetOperator::Intersect { JoinKind::Semi } else { JoinKind::Anti };
-                let output = sets::intersect_or_except(columns, sides.remove(0), kind, sides.remove(0), keeps_all(*set_quantifier)?);
+                let output = sets::intersect_or_except(
+                    columns,
+                    sides.remove(0),
+                    kind,
+                    sides.remove(0),
+                    keeps_all(*set_quantifier)?,
+                );
                 Ok(Named { output, names })
             }
             SetExpr::Table(_) => Err(unsupported("TABLE as a query")),
@@ -105,22 +113,27 @@ impl Binder<'_> {
         if width == 0 || rows.rows.iter().any(|row| row.len() != width) {
             return Err(ErrorKind::Syntax.with("VALUES lists must all be the same length"));
         }
-        let (columns, mut level) = self.in_level(Level::new(Vec::new(), Clause::Plain("VALUES")), |binder| {
-            let column = |position: usize| {
-                let values = binder.values(rows.rows.iter().map(|row| &row[position]))?;
-                match wanted.and_then(|types| types.get(position)) {
-                    Some(data_type) => values.into_iter().map(|value| typing::assign(value, data_type)).collect(),
-                    None => typing::unify(values, "VALUES"),
-                }
-            };
-            (0..width).map(column).collect::<Result<Vec<Vec<Expression>>>>()
-        })?;
+        let (columns, mut level) =
+            self.in_level(Level::new(Vec::new(), Clause::Plain("VALUES")), |binder| {
+                let column = |position: usize| {
+                    let values = binder.values(rows.rows.iter().map(|row| &row[position]))?;
+                    match wanted.and_then(|types| types.get(position)) {
+                        Some(data_type) => {
+                            values.into_iter().map(|value| typing::assign(value, data_type)).collect()
+                        }
+                        None => typing::unify(values, "VALUES"),
+                    }
+                };
+                (0..width).map(column).collect::<Result<Vec<Vec<Expression>>>>()
+            })?;
         let output = if columns.iter().flatten().all(typing::is_constant) {
             self.constant_rows(&columns)?
         } else {
             let rows = (0..rows.rows.len()).map(|row| {
                 let values = columns.iter().map(|column| column[row].clone()).collect_vec();
-                let node = level.pending.apply_for(Node::default(), values.iter().flat_map(crate::tree::Scalar::reads).collect());
+                let node = level
+                    .pending
+                    .apply_for(Node::default(), values.iter().flat_map(crate::tree::Scalar::reads).collect());
                 self.tree.columns.project(node, values)
             });
             let rows = rows.collect();
@@ -134,14 +147,17 @@ impl Binder<'_> {
         let array = |values: &Vec<Expression>| -> Result<_> {
             Ok(ScalarValue::iter_to_array(values.iter().map(typing::evaluate).collect::<Result<Vec<_>>>()?)?)
         };
-        let rows = batch_of(&schema_of(types.clone()), columns.iter().map(array).try_collect()?, columns[0].len())?;
+        let rows =
+            batch_of(&schema_of(types.clone()), columns.iter().map(array).try_collect()?, columns[0].len())?;
         Ok(self.tree.columns.read(Source::Rows(rows), types))
     }
 
     fn limit(&mut self, query: &ast::Query) -> Result<(u64, Option<u64>)> {
         let (limit, offset) = match &query.limit_clause {
             None => (None, None),
-            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => (limit.as_ref(), offset.as_ref()),
+            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (limit.as_ref(), offset.as_ref())
+            }
             Some(_) => return Err(unsupported("this form of LIMIT")),
         };
         let skip = offset.map_or(Ok(None), |offset| self.count(&offset.value, "OFFSET"))?;
@@ -159,11 +175,17 @@ impl Binder<'_> {
     /// A number of rows. `None` for null.
     pub(super) fn count(&mut self, count: &ast::Expr, clause: &'static str) -> Result<Option<u64>> {
         self.within(count, |binder| {
-            let (value, _) = binder.in_level(Level::new(Vec::new(), Clause::Plain(clause)), |binder| binder.value(count))?;
-            let ScalarValue::Int64(Some(count)) = binder.constant(typing::assign(value, &DataType::Int64)?, clause)? else {
+            let (value, _) = binder
+                .in_level(Level::new(Vec::new(), Clause::Plain(clause)), |binder| binder.value(count))?;
+            let ScalarValue::Int64(Some(count)) =
+                binder.constant(typing::assign(value, &DataType::Int64)?, clause)?
+            else {
                 return Ok(None);
             };
-            count.try_into().map(Some).map_err(|_| ErrorKind::InvalidArgument.with(format!("{clause} must not be negative")))
+            count
+                .try_into()
+                .map(Some)
+                .map_err(|_| ErrorKind::InvalidArgument.with(format!("{clause} must not be negative")))
         })
     }
 }

@@ -61,10 +61,13 @@ impl Level {
 
 /// The one field with this name, if any.
 pub fn find<'a>(fields: &'a [Field], table: Option<&str>, name: &str) -> Result<Option<&'a Field>> {
-    let is_reached = |field: &Field| if table.is_some() { field.table.as_deref() == table } else { !field.is_merged };
+    let is_reached =
+        |field: &Field| if table.is_some() { field.table.as_deref() == table } else { !field.is_merged };
     let mut found = fields.iter().filter(|field| field.name == name && is_reached(field));
     match (found.next(), found.next()) {
-        (_, Some(_)) => Err(ErrorKind::AmbiguousColumn.with(format!("column reference \"{name}\" is ambiguous"))),
+        (_, Some(_)) => {
+            Err(ErrorKind::AmbiguousColumn.with(format!("column reference \"{name}\" is ambiguous")))
+        }
         (field, None) => Ok(field),
     }
 }
@@ -83,14 +86,22 @@ impl Binder<'_> {
     }
 
     /// Runs `bind` with `level` as the innermost, and hands the level back.
-    pub(super) fn in_level<T>(&mut self, level: Level, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<(T, Level)> {
+    pub(super) fn in_level<T>(
+        &mut self,
+        level: Level,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(T, Level)> {
         self.levels.push(level);
         let result = bind(self);
         let level = self.levels.pop().unwrap_or_default();
         Ok((result?, level))
     }
 
-    pub(super) fn in_clause<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+    pub(super) fn in_clause<T>(
+        &mut self,
+        clause: Clause,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
         let outer = std::mem::replace(&mut self.level().clause, clause);
         let result = bind(self);
         self.level().clause = outer;
@@ -108,7 +119,10 @@ impl Binder<'_> {
                 return Err(ErrorKind::UndefinedColumn.with(format!("column {table}.{name} does not exist")));
             }
         }
-        Err(table.map_or_else(|| ErrorKind::UndefinedColumn.with(format!("column \"{name}\" does not exist")), |table| missing_table(&table)))
+        Err(table.map_or_else(
+            || ErrorKind::UndefinedColumn.with(format!("column \"{name}\" does not exist")),
+            |table| missing_table(&table),
+        ))
     }
 
     pub(super) fn as_from_item(&self, Named { output, names }: Named, table: Option<String>) -> FromItem {
@@ -119,10 +133,15 @@ impl Binder<'_> {
 }
 
 /// Gives the first of `names` those in an alias's list.
-pub fn rename_columns<'a>(names: impl ExactSizeIterator<Item = &'a mut String>, alias: &ast::TableAlias) -> Result<()> {
+pub fn rename_columns<'a>(
+    names: impl ExactSizeIterator<Item = &'a mut String>,
+    alias: &ast::TableAlias,
+) -> Result<()> {
     if alias.columns.len() > names.len() {
         let (table, available, given) = (identifier(&alias.name), names.len(), alias.columns.len());
-        return Err(ErrorKind::UndefinedColumn.with(format!("table \"{table}\" has {available} columns available but {given} columns specified")));
+        return Err(ErrorKind::UndefinedColumn.with(format!(
+            "table \"{table}\" has {available} columns available but {given} columns specified"
+        )));
     }
     names.zip(&alias.columns).for_each(|(name, column)| *name = identifier(&column.name));
     Ok(())

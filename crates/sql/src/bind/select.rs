@@ -32,7 +32,10 @@ pub struct Direction {
 
 impl Direction {
     pub fn of(key: &ast::OrderByExpr) -> Result<Self> {
-        refuse([(matches!(key.options.sort, Some(ast::OrderBySort::Using(_))), "ORDER BY USING"), (key.with_fill.is_some(), "WITH FILL")])?;
+        refuse([
+            (matches!(key.options.sort, Some(ast::OrderBySort::Using(_))), "ORDER BY USING"),
+            (key.with_fill.is_some(), "WITH FILL"),
+        ])?;
         let descending = key.options.sort == Some(ast::OrderBySort::Desc);
         Ok(Self { descending, nulls_first: key.options.nulls_first.unwrap_or(descending) })
     }
@@ -73,13 +76,20 @@ impl Binder<'_> {
             (select.prewhere.is_some(), "PREWHERE"),
             (!select.lateral_views.is_empty(), "LATERAL VIEW"),
             (!select.connect_by.is_empty(), "CONNECT BY"),
-            (!(select.cluster_by.is_empty() && select.distribute_by.is_empty() && select.sort_by.is_empty()), "CLUSTER, DISTRIBUTE or SORT BY"),
+            (
+                !(select.cluster_by.is_empty()
+                    && select.distribute_by.is_empty()
+                    && select.sort_by.is_empty()),
+                "CLUSTER, DISTRIBUTE or SORT BY",
+            ),
         ])?;
         let FromItem { mut node, fields } = self.tables(&select.from)?;
-        let level = Level { named_windows: select.named_window.clone(), ..Level::new(fields, Clause::Select) };
+        let level =
+            Level { named_windows: select.named_window.clone(), ..Level::new(fields, Clause::Select) };
         let (clauses, level) = self.in_level(level, |binder| {
             if let Some(condition) = &select.selection {
-                let condition = binder.in_clause(Clause::Plain("WHERE"), |binder| binder.condition(condition, "WHERE"))?;
+                let condition = binder
+                    .in_clause(Clause::Plain("WHERE"), |binder| binder.condition(condition, "WHERE"))?;
                 node = binder.level().pending.filter(node.take(), condition);
             }
             binder.clauses(select, order)
@@ -90,9 +100,15 @@ impl Binder<'_> {
     /// Sorts the result of a set operation.
     pub(super) fn sorted(&mut self, result: Named, order: &[ast::OrderByExpr]) -> Result<Named> {
         let FromItem { node, fields } = self.as_from_item(result, None);
-        let items = fields.iter().map(|field| Item { name: field.name.clone(), value: field.value.clone(), syntax: None });
+        let items = fields.iter().map(|field| Item {
+            name: field.name.clone(),
+            value: field.value.clone(),
+            syntax: None,
+        });
         let mut clauses = Clauses { items: items.collect(), selected: fields.len(), ..Clauses::default() };
-        let ((), level) = self.in_level(Level::new(fields, Clause::Plain("ORDER BY")), |binder| binder.order(&mut clauses, order))?;
+        let ((), level) = self.in_level(Level::new(fields, Clause::Plain("ORDER BY")), |binder| {
+            binder.order(&mut clauses, order)
+        })?;
         self.stack(node, clauses, level)
     }
 
@@ -104,14 +120,17 @@ impl Binder<'_> {
         clauses.selected = clauses.items.len();
         clauses.group_by = self.group_by(&select.group_by, &clauses.items)?;
         if let Some(having) = &select.having {
-            let value = self.in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"))?;
+            let value =
+                self.in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"))?;
             clauses.having = Some(Item { name: String::new(), value, syntax: Some(having) });
         }
         self.order(&mut clauses, order)?;
         clauses.distinct = match &select.distinct {
             None | Some(ast::Distinct::All) => Distinct::No,
             Some(ast::Distinct::Distinct) => Distinct::Rows,
-            Some(ast::Distinct::On(keys)) => Distinct::On(keys.iter().map(|key| self.find_item(&mut clauses, key, "DISTINCT ON")).try_collect()?),
+            Some(ast::Distinct::On(keys)) => Distinct::On(
+                keys.iter().map(|key| self.find_item(&mut clauses, key, "DISTINCT ON")).try_collect()?,
+            ),
         };
         self.check_distinct(&clauses)?;
         Ok(clauses)
@@ -121,13 +140,17 @@ impl Binder<'_> {
         let mut order = clauses.order.iter().map(|&(index, _)| index).unique();
         let (culprit, message) = match &clauses.distinct {
             Distinct::No => return Ok(()),
-            Distinct::Rows => (order.find(|&index| index >= clauses.selected), "for SELECT DISTINCT, ORDER BY expressions must appear in select list"),
+            Distinct::Rows => (
+                order.find(|&index| index >= clauses.selected),
+                "for SELECT DISTINCT, ORDER BY expressions must appear in select list",
+            ),
             Distinct::On(keys) => (
                 order.take(keys.iter().unique().count()).find(|index| !keys.contains(index)),
                 "SELECT DISTINCT ON expressions must match initial ORDER BY expressions",
             ),
         };
-        culprit.map_or(Ok(()), |index| Err(self.blame(ErrorKind::Grouping.with(message), &clauses.items[index])))
+        culprit
+            .map_or(Ok(()), |index| Err(self.blame(ErrorKind::Grouping.with(message), &clauses.items[index])))
     }
 
     pub(super) fn blame(&self, error: crossdock_protocol::Error, item: &Item) -> crossdock_protocol::Error {
@@ -139,29 +162,56 @@ impl Binder<'_> {
 
     fn select_item<'a>(&mut self, item: &'a SelectItem, items: &mut Vec<Item<'a>>) -> Result<()> {
         match item {
-            SelectItem::UnnamedExpr(syntax) => items.push(Item { name: column_name(syntax), value: self.value(syntax)?, syntax: Some(syntax) }),
-            SelectItem::ExprWithAlias { expr, alias } => items.push(Item { name: identifier(alias), value: self.value(expr)?, syntax: Some(expr) }),
+            SelectItem::UnnamedExpr(syntax) => items.push(Item {
+                name: column_name(syntax),
+                value: self.value(syntax)?,
+                syntax: Some(syntax),
+            }),
+            SelectItem::ExprWithAlias { expr, alias } => {
+                items.push(Item { name: identifier(alias), value: self.value(expr)?, syntax: Some(expr) })
+            }
             SelectItem::Wildcard(options) => items.extend(self.wildcard(None, options)?),
-            SelectItem::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::ObjectName(table), options) => {
+            SelectItem::QualifiedWildcard(
+                ast::SelectItemQualifiedWildcardKind::ObjectName(table),
+                options,
+            ) => {
                 items.extend(self.wildcard(name_parts(table).pop(), options)?);
             }
             _ => return Err(unsupported(item)),
         }
         if items.len() > limits::MAX_SELECTED_COLUMNS {
-            return Err(ErrorKind::TooComplex.with(format!("target lists can have at most {} entries", limits::MAX_SELECTED_COLUMNS)));
+            return Err(ErrorKind::TooComplex
+                .with(format!("target lists can have at most {} entries", limits::MAX_SELECTED_COLUMNS)));
         }
         Ok(())
     }
 
-    fn wildcard<'a>(&mut self, table: Option<String>, options: &ast::WildcardAdditionalOptions) -> Result<Vec<Item<'a>>> {
+    fn wildcard<'a>(
+        &mut self,
+        table: Option<String>,
+        options: &ast::WildcardAdditionalOptions,
+    ) -> Result<Vec<Item<'a>>> {
         refuse([(!options.to_string().is_empty(), "modifying *")])?;
         let fields = match &table {
-            None if self.level().fields.is_empty() => return Err(ErrorKind::Syntax.with("SELECT * with no tables specified is not valid")),
+            None if self.level().fields.is_empty() => {
+                return Err(ErrorKind::Syntax.with("SELECT * with no tables specified is not valid"));
+            }
             None => &self.level().fields,
-            Some(table) => &self.levels.iter().rfind(|level| has_table(&level.fields, table)).ok_or_else(|| missing_table(table))?.fields,
+            Some(table) => {
+                &self
+                    .levels
+                    .iter()
+                    .rfind(|level| has_table(&level.fields, table))
+                    .ok_or_else(|| missing_table(table))?
+                    .fields
+            }
         };
-        let fields = fields.iter().filter(|field| if table.is_some() { field.table == table } else { !field.is_merged });
-        Ok(fields.map(|field| Item { name: field.name.clone(), value: field.value.clone(), syntax: None }).collect())
+        let fields = fields
+            .iter()
+            .filter(|field| if table.is_some() { field.table == table } else { !field.is_merged });
+        Ok(fields
+            .map(|field| Item { name: field.name.clone(), value: field.value.clone(), syntax: None })
+            .collect())
     }
 
     fn order<'a>(&mut self, clauses: &mut Clauses<'a>, order: &'a [ast::OrderByExpr]) -> Result<()> {
@@ -173,12 +223,18 @@ impl Binder<'_> {
     }
 
     /// The item that a key stands for, which is added if there is none.
-    fn find_item<'a>(&mut self, clauses: &mut Clauses<'a>, key: &'a ast::Expr, clause: &str) -> Result<usize> {
-        let value = match self.within(key, |_| selected_item(&clauses.items[..clauses.selected], key, clause))? {
-            Some(index) if clauses.items[index].value.is_volatile() => return Ok(index),
-            Some(index) => clauses.items[index].value.clone(),
-            None => self.value(key)?,
-        };
+    fn find_item<'a>(
+        &mut self,
+        clauses: &mut Clauses<'a>,
+        key: &'a ast::Expr,
+        clause: &str,
+    ) -> Result<usize> {
+        let value =
+            match self.within(key, |_| selected_item(&clauses.items[..clauses.selected], key, clause))? {
+                Some(index) if clauses.items[index].value.is_volatile() => return Ok(index),
+                Some(index) => clauses.items[index].value.clone(),
+                None => self.value(key)?,
+            };
         Ok(clauses.items.iter().position(|item| item.value == value).unwrap_or_else(|| {
             clauses.items.push(Item { name: String::new(), value, syntax: Some(key) });
             clauses.items.len() - 1
@@ -186,7 +242,11 @@ impl Binder<'_> {
     }
 
     fn stack(&mut self, mut node: Node, mut clauses: Clauses, mut level: Level) -> Result<Named> {
-        if clauses.group_by.is_some() || clauses.having.is_some() || !level.aggregates.is_empty() || !level.groupings.is_empty() {
+        if clauses.group_by.is_some()
+            || clauses.having.is_some()
+            || !level.aggregates.is_empty()
+            || !level.groupings.is_empty()
+        {
             let items = clauses.items.iter_mut().chain(&mut clauses.having);
             node = self.group(node, clauses.group_by.unwrap_or_default(), &mut level, items)?;
         }
@@ -195,18 +255,27 @@ impl Binder<'_> {
         }
         node = self.stack_windows(node, &mut level);
         if !level.lists.is_empty() {
-            node = level.pending.apply_for(node, level.lists.iter().flat_map(|(_, list)| list.reads()).collect());
+            node = level
+                .pending
+                .apply_for(node, level.lists.iter().flat_map(|(_, list)| list.reads()).collect());
             node = node.under(Operator::Unnest(level.lists));
         }
         node = level.pending.apply_all(node);
 
-        let (mut names, values): (Vec<_>, Vec<_>) = clauses.items.into_iter().map(|item| (item.name, item.value)).unzip();
+        let (mut names, values): (Vec<_>, Vec<_>) =
+            clauses.items.into_iter().map(|item| (item.name, item.value)).unzip();
         let mut columns = self.tree.columns.compute(&mut node, values);
-        let order: Vec<_> = clauses.order.iter().map(|&(index, direction)| direction.key(columns[index])).collect();
+        let order: Vec<_> =
+            clauses.order.iter().map(|&(index, direction)| direction.key(columns[index])).collect();
         node = match clauses.distinct {
             Distinct::No => node,
             Distinct::Rows => node.distinct(&columns),
-            Distinct::On(keys) => sets::distinct_on(&mut self.tree.columns, node, keys.iter().map(|&key| columns[key]).collect(), &order),
+            Distinct::On(keys) => sets::distinct_on(
+                &mut self.tree.columns,
+                node,
+                keys.iter().map(|&key| columns[key]).collect(),
+                &order,
+            ),
         };
         names.truncate(clauses.selected);
         columns.truncate(clauses.selected);
@@ -222,7 +291,9 @@ impl Binder<'_> {
 pub fn selected_item(items: &[Item], key: &ast::Expr, clause: &str) -> Result<Option<usize>> {
     if let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(number, _), .. }) = key {
         let index = number.parse::<usize>().ok().filter(|position| (1..=items.len()).contains(position));
-        return index.map(|position| Some(position - 1)).ok_or_else(|| ErrorKind::UndefinedColumn.with(format!("{clause} position {number} is not in select list")));
+        return index.map(|position| Some(position - 1)).ok_or_else(|| {
+            ErrorKind::UndefinedColumn.with(format!("{clause} position {number} is not in select list"))
+        });
     }
     let ast::Expr::Identifier(name) = key else {
         return Ok(items.iter().position(|item| item.syntax == Some(key)));

@@ -27,7 +27,9 @@ pub fn lists_of(name: &str, arguments: &[Expression]) -> Result<Option<Vec<Expre
             let (element, step_type) = match arguments[0].data_type.clone() {
                 moment @ DataType::Timestamp(..) => (moment, typing::INTERVAL),
                 DataType::Int32 => (DataType::Int32, DataType::Int64),
-                integer if integer.is_integer() || integer == DataType::Null => (DataType::Int64, DataType::Int64),
+                integer if integer.is_integer() || integer == DataType::Null => {
+                    (DataType::Int64, DataType::Int64)
+                }
                 _ => return Err(calls::undefined(name, &arguments)),
             };
             for step in step {
@@ -52,11 +54,31 @@ pub fn element_type(list: &Expression) -> DataType {
 }
 
 impl Binder<'_> {
-    pub(super) fn table_function(&mut self, name: &ast::ObjectName, arguments: &[ast::FunctionArg], numbered: bool, alias: &Option<ast::TableAlias>, level: Level) -> Result<FromItem> {
-        self.function_rows(&name_parts(name).pop().unwrap_or_default(), plain_arguments(arguments)?, numbered, alias, level)
+    pub(super) fn table_function(
+        &mut self,
+        name: &ast::ObjectName,
+        arguments: &[ast::FunctionArg],
+        numbered: bool,
+        alias: &Option<ast::TableAlias>,
+        level: Level,
+    ) -> Result<FromItem> {
+        self.function_rows(
+            &name_parts(name).pop().unwrap_or_default(),
+            plain_arguments(arguments)?,
+            numbered,
+            alias,
+            level,
+        )
     }
 
-    pub(super) fn function_rows(&mut self, name: &str, arguments: Vec<&ast::Expr>, numbered: bool, alias: &Option<ast::TableAlias>, level: Level) -> Result<FromItem> {
+    pub(super) fn function_rows(
+        &mut self,
+        name: &str,
+        arguments: Vec<&ast::Expr>,
+        numbered: bool,
+        alias: &Option<ast::TableAlias>,
+        level: Level,
+    ) -> Result<FromItem> {
         let (arguments, mut level) = self.in_level(level, |binder| binder.values(arguments))?;
         let mut output = match (name, constant_integers(&arguments)?.as_deref()) {
             ("generate_series", Some(&[start, stop])) => self.series(start, stop, 1, &arguments)?,
@@ -65,7 +87,10 @@ impl Binder<'_> {
         };
         let numbers = output.columns.pop();
         // A lone column takes the name of its table.
-        let column_name = alias.as_ref().filter(|_| output.columns.len() == 1).map_or(name.to_owned(), |alias| identifier(&alias.name));
+        let column_name = alias
+            .as_ref()
+            .filter(|_| output.columns.len() == 1)
+            .map_or(name.to_owned(), |alias| identifier(&alias.name));
         let mut names = vec![column_name; output.columns.len()];
         if numbered {
             output.columns.extend(numbers);
@@ -80,27 +105,47 @@ impl Binder<'_> {
         let count = match step {
             0 => return Err(ErrorKind::InvalidArgument.with("step size cannot equal zero")),
             _ if distance * i128::from(step.signum()) < 0 => 0,
-            _ => u64::try_from(distance / i128::from(step) + 1).map_err(|_| ErrorKind::OutOfRange.with("series is too long"))?,
+            _ => u64::try_from(distance / i128::from(step) + 1)
+                .map_err(|_| ErrorKind::OutOfRange.with("series is too long"))?,
         };
-        let Output { node, columns } = self.tree.columns.read(Source::Series { start, step, count }, [DataType::Int64]);
+        let Output { node, columns } =
+            self.tree.columns.read(Source::Series { start, step, count }, [DataType::Int64]);
         let value = self.tree.columns.value(columns[0]);
-        let mut steps = [(BinaryOperator::Subtract, start), (BinaryOperator::Divide, step), (BinaryOperator::Add, 1)].into_iter();
-        let ordinal = steps.try_fold(value.clone(), |so_far, (operator, operand)| operators::binary(so_far, operator, scalar::bigint(operand)))?;
+        let mut steps =
+            [(BinaryOperator::Subtract, start), (BinaryOperator::Divide, step), (BinaryOperator::Add, 1)]
+                .into_iter();
+        let ordinal = steps.try_fold(value.clone(), |so_far, (operator, operand)| {
+            operators::binary(so_far, operator, scalar::bigint(operand))
+        })?;
         let is_wide = arguments.iter().any(|argument| argument.data_type == DataType::Int64);
-        Ok(self.tree.columns.project(node, [if is_wide { value } else { scalar::cast(value, &DataType::Int32) }, ordinal]))
+        Ok(self
+            .tree
+            .columns
+            .project(node, [if is_wide { value } else { scalar::cast(value, &DataType::Int32) }, ordinal]))
     }
 
     /// The elements of each list and their ordinals, or the one value of an ordinary function.
     fn elements(&mut self, name: &str, arguments: Vec<Expression>, level: &mut Level) -> Result<Output> {
         let Some(lists) = lists_of(name, &arguments)? else {
             let value = self.named_call(name, arguments)?;
-            return Ok(self.tree.columns.project(level.pending.apply_all(Node::default()), [value, scalar::bigint(1)]));
+            return Ok(self
+                .tree
+                .columns
+                .project(level.pending.apply_all(Node::default()), [value, scalar::bigint(1)]));
         };
-        let mut lists = lists.into_iter().map(|list| level.pending.once(&mut self.tree.columns, list)).collect_vec();
-        let lengths = lists.iter().map(|list| calls::scalar_call("array_length", vec![list.clone()])).try_collect()?;
-        lists.push(calls::scalar_call("generate_series", vec![scalar::bigint(1), calls::scalar_call("greatest", lengths)?])?);
+        let mut lists =
+            lists.into_iter().map(|list| level.pending.once(&mut self.tree.columns, list)).collect_vec();
+        let lengths =
+            lists.iter().map(|list| calls::scalar_call("array_length", vec![list.clone()])).try_collect()?;
+        lists.push(calls::scalar_call(
+            "generate_series",
+            vec![scalar::bigint(1), calls::scalar_call("greatest", lengths)?],
+        )?);
         let columns = lists.iter().map(|list| self.tree.columns.add(element_type(list))).collect_vec();
-        let node = level.pending.apply_all(Node::default()).under(Operator::Unnest(columns.iter().copied().zip(lists).collect()));
+        let node = level
+            .pending
+            .apply_all(Node::default())
+            .under(Operator::Unnest(columns.iter().copied().zip(lists).collect()));
         Ok(Output { node, columns })
     }
 }
@@ -109,6 +154,12 @@ fn constant_integers(arguments: &[Expression]) -> Result<Option<Vec<i64>>> {
     if !arguments.iter().all(|argument| argument.data_type.is_integer() && typing::is_constant(argument)) {
         return Ok(None);
     }
-    let values: Vec<_> = arguments.iter().map(|argument| typing::evaluate(&scalar::cast(argument.clone(), &DataType::Int64))).try_collect()?;
-    Ok(values.into_iter().map(|value| if let ScalarValue::Int64(value) = value { value } else { None }).collect())
+    let values: Vec<_> = arguments
+        .iter()
+        .map(|argument| typing::evaluate(&scalar::cast(argument.clone(), &DataType::Int64)))
+        .try_collect()?;
+    Ok(values
+        .into_iter()
+        .map(|value| if let ScalarValue::Int64(value) = value { value } else { None })
+        .collect())
 }

@@ -19,7 +19,10 @@ fn negated_if(negated: bool, test: Expression) -> Expression {
 }
 
 impl Binder<'_> {
-    pub(super) fn values<'a>(&mut self, syntax: impl IntoIterator<Item = &'a Expr>) -> Result<Vec<Expression>> {
+    pub(super) fn values<'a>(
+        &mut self,
+        syntax: impl IntoIterator<Item = &'a Expr>,
+    ) -> Result<Vec<Expression>> {
         syntax.into_iter().map(|syntax| self.value(syntax)).collect()
     }
 
@@ -30,10 +33,12 @@ impl Binder<'_> {
 
     fn any_value(&mut self, syntax: &Expr) -> Result<Expression> {
         match syntax {
-            Expr::Identifier(name) => self.column(std::slice::from_ref(name)).or_else(|error| match name.quote_style {
-                None => self.session_value(&identifier(name)).ok_or(error),
-                Some(_) => Err(error),
-            }),
+            Expr::Identifier(name) => {
+                self.column(std::slice::from_ref(name)).or_else(|error| match name.quote_style {
+                    None => self.session_value(&identifier(name)).ok_or(error),
+                    Some(_) => Err(error),
+                })
+            }
             Expr::CompoundIdentifier(parts) => self.column(parts),
             Expr::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
             Expr::Nested(inner) => self.value(inner),
@@ -41,18 +46,27 @@ impl Binder<'_> {
             Expr::TypedString(typed) => cast(self.literal(&typed.value.value)?, &typed.data_type),
             Expr::Interval(interval) => self.interval(interval),
             Expr::Array(array) => scalar_call("make_array", self.values(&array.elem)?),
-            Expr::Cast { kind: ast::CastKind::Cast | ast::CastKind::DoubleColon, expr, data_type, format: None } => cast(self.value(expr)?, data_type),
+            Expr::Cast {
+                kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
+                expr,
+                data_type,
+                format: None,
+            } => cast(self.value(expr)?, data_type),
             Expr::Cast { expr, data_type, format: None, .. } => {
                 let (operands, data_type) = (vec![self.value(expr)?], names::data_type(data_type)?);
                 Ok(Expression { kind: ExpressionKind::Cast { null_on_failure: true }, operands, data_type })
             }
-            Expr::Collate { expr, collation } => match name_parts(collation).pop().unwrap_or_default().as_str() {
-                "C" | "POSIX" | "default" | "ucs_basic" => self.value(expr),
-                _ => Err(unsupported(format!("collation {collation}"))),
-            },
+            Expr::Collate { expr, collation } => {
+                match name_parts(collation).pop().unwrap_or_default().as_str() {
+                    "C" | "POSIX" | "default" | "ucs_basic" => self.value(expr),
+                    _ => Err(unsupported(format!("collation {collation}"))),
+                }
+            }
             Expr::UnaryOp { op, expr } => self.unary(op, expr),
             Expr::BinaryOp { left, op, right } => self.binary(left, op, right),
-            Expr::Case { operand, conditions, else_result, .. } => self.case(operand.as_deref(), conditions, else_result.as_deref()),
+            Expr::Case { operand, conditions, else_result, .. } => {
+                self.case(operand.as_deref(), conditions, else_result.as_deref())
+            }
             Expr::Subquery(query) => self.subquery(query, subqueries::scalar_value),
             Expr::Function(call) => self.call(call),
             _ => match self.special_call(syntax)? {
@@ -65,7 +79,12 @@ impl Binder<'_> {
     /// The expressions that give a boolean.
     fn test(&mut self, syntax: &Expr) -> Result<Expression> {
         use BinaryOperator::{GreaterOrEqual, IsDistinctFrom, IsNotDistinctFrom, LessOrEqual};
-        let mut is = |operand, truth| Ok(scalar::not_distinct(self.condition(operand, "IS")?, Expression::literal(ScalarValue::Boolean(truth))));
+        let mut is = |operand, truth| {
+            Ok(scalar::not_distinct(
+                self.condition(operand, "IS")?,
+                Expression::literal(ScalarValue::Boolean(truth)),
+            ))
+        };
         match syntax {
             Expr::IsTrue(operand) => is(operand, Some(true)),
             Expr::IsFalse(operand) => is(operand, Some(false)),
@@ -74,34 +93,50 @@ impl Binder<'_> {
             Expr::IsNotFalse(operand) => is(operand, Some(false)).map(scalar::not),
             Expr::IsNotUnknown(operand) => is(operand, None).map(scalar::not),
             Expr::IsNull(operand) => Ok(scalar::all(self.row(operand)?.into_iter().map(scalar::is_null))),
-            Expr::IsNotNull(operand) => Ok(scalar::all(self.row(operand)?.into_iter().map(scalar::is_not_null))),
+            Expr::IsNotNull(operand) => {
+                Ok(scalar::all(self.row(operand)?.into_iter().map(scalar::is_not_null)))
+            }
             Expr::IsDistinctFrom(left, right) => self.compare(left, IsDistinctFrom, right),
             Expr::IsNotDistinctFrom(left, right) => self.compare(left, IsNotDistinctFrom, right),
             Expr::Between { expr, negated, low, high } => {
                 let row = self.repeatable_row(expr)?;
                 let above = subqueries::compare_rows(row.clone(), GreaterOrEqual, self.row(low)?)?;
-                Ok(negated_if(*negated, scalar::all([above, subqueries::compare_rows(row, LessOrEqual, self.row(high)?)?])))
+                Ok(negated_if(
+                    *negated,
+                    scalar::all([above, subqueries::compare_rows(row, LessOrEqual, self.row(high)?)?]),
+                ))
             }
             Expr::InList { expr, list, negated } => Ok(negated_if(*negated, self.in_list(expr, list)?)),
-            Expr::InSubquery { expr, subquery, negated } => Ok(negated_if(*negated, self.any_row(expr, BinaryOperator::Equal, subquery)?)),
+            Expr::InSubquery { expr, subquery, negated } => {
+                Ok(negated_if(*negated, self.any_row(expr, BinaryOperator::Equal, subquery)?))
+            }
             Expr::Exists { subquery, negated } => {
-                let exists = self.subquery(subquery, |tree, pending, rows| Ok(subqueries::exists(tree, pending, rows.node, Vec::new())))?;
+                let exists = self.subquery(subquery, |tree, pending, rows| {
+                    Ok(subqueries::exists(tree, pending, rows.node, Vec::new()))
+                })?;
                 Ok(negated_if(*negated, exists))
             }
-            Expr::AnyOp { left, compare_op, right, .. } => self.quantified(left, comparison(compare_op)?, right),
+            Expr::AnyOp { left, compare_op, right, .. } => {
+                self.quantified(left, comparison(compare_op)?, right)
+            }
             Expr::AllOp { left, compare_op, right } => {
                 let opposite = scalar::negated(comparison(compare_op)?).ok_or_else(|| unsupported(syntax))?;
                 self.quantified(left, opposite, right).map(scalar::not)
             }
-            Expr::Like { negated, any: false, expr, pattern, escape_char } | Expr::ILike { negated, any: false, expr, pattern, escape_char } => {
+            Expr::Like { negated, any: false, expr, pattern, escape_char }
+            | Expr::ILike { negated, any: false, expr, pattern, escape_char } => {
                 let pattern = match escape_char {
                     None => self.value(pattern)?,
                     Some(_) => self.pattern(pattern, escape_char, patterns::with_backslashes)?,
                 };
-                Ok(negated_if(*negated, operators::like(self.value(expr)?, pattern, matches!(syntax, Expr::ILike { .. }))?))
+                Ok(negated_if(
+                    *negated,
+                    operators::like(self.value(expr)?, pattern, matches!(syntax, Expr::ILike { .. }))?,
+                ))
             }
             Expr::SimilarTo { negated, expr, pattern, escape_char } => {
-                let arguments = vec![self.value(expr)?, self.pattern(pattern, escape_char, patterns::similar_to)?];
+                let arguments =
+                    vec![self.value(expr)?, self.pattern(pattern, escape_char, patterns::similar_to)?];
                 Ok(negated_if(*negated, scalar_call("regexp_like", arguments)?))
             }
             Expr::Tuple(_) => Err(unsupported("a row value outside a comparison")),
@@ -113,7 +148,10 @@ impl Binder<'_> {
         use ast::Value::*;
         match value {
             Number(digits, _) => literals::number(digits),
-            SingleQuotedString(text) | EscapedStringLiteral(text) | UnicodeStringLiteral(text) | NationalStringLiteral(text) => Ok(scalar::text(text)),
+            SingleQuotedString(text)
+            | EscapedStringLiteral(text)
+            | UnicodeStringLiteral(text)
+            | NationalStringLiteral(text) => Ok(scalar::text(text)),
             DollarQuotedString(text) => Ok(scalar::text(&text.value)),
             Boolean(value) => Ok(scalar::boolean(*value)),
             Null => Ok(Expression::literal(ScalarValue::Null)),
@@ -126,15 +164,23 @@ impl Binder<'_> {
         let value = self.value(&interval.value)?;
         match (&interval.leading_field, &interval.last_field, typing::untyped_text(&value)) {
             (_, Some(_), _) => Err(unsupported(interval)),
-            (Some(unit), _, Some(amount)) if amount.trim().parse::<f64>().is_ok() => typing::convert(scalar::text(format!("{amount} {unit}")), &INTERVAL),
-            (Some(unit), _, None) => operators::binary(typing::convert(scalar::text(format!("1 {unit}")), &INTERVAL)?, BinaryOperator::Multiply, value),
+            (Some(unit), _, Some(amount)) if amount.trim().parse::<f64>().is_ok() => {
+                typing::convert(scalar::text(format!("{amount} {unit}")), &INTERVAL)
+            }
+            (Some(unit), _, None) => operators::binary(
+                typing::convert(scalar::text(format!("1 {unit}")), &INTERVAL)?,
+                BinaryOperator::Multiply,
+                value,
+            ),
             _ => typing::convert(value, &INTERVAL),
         }
     }
 
     /// `table.column[index]`, which the parser gives as one chain.
     fn access(&mut self, root: &Expr, chain: &[ast::AccessExpr]) -> Result<Expression> {
-        let names = chain.iter().map_while(|access| if let ast::AccessExpr::Dot(Expr::Identifier(name)) = access { Some(name) } else { None });
+        let names = chain.iter().map_while(|access| {
+            if let ast::AccessExpr::Dot(Expr::Identifier(name)) = access { Some(name) } else { None }
+        });
         let (mut value, rest) = match root {
             Expr::Identifier(first) => {
                 let parts = [first].into_iter().chain(names).cloned().collect_vec();
@@ -146,9 +192,14 @@ impl Binder<'_> {
             value = match access {
                 ast::AccessExpr::Subscript(ast::Subscript::Index { index }) => {
                     // The function would count a negative index from the end.
-                    scalar_call("array_element", vec![value, scalar_call("greatest", vec![self.value(index)?, scalar::bigint(0)])?])?
+                    scalar_call(
+                        "array_element",
+                        vec![value, scalar_call("greatest", vec![self.value(index)?, scalar::bigint(0)])?],
+                    )?
                 }
-                ast::AccessExpr::Dot(Expr::Identifier(field)) => scalar_call("get_field", vec![value, scalar::text(identifier(field))])?,
+                ast::AccessExpr::Dot(Expr::Identifier(field)) => {
+                    scalar_call("get_field", vec![value, scalar::text(identifier(field))])?
+                }
                 _ => return Err(unsupported("slicing an array")),
             };
         }
@@ -158,11 +209,15 @@ impl Binder<'_> {
     fn unary(&mut self, operator: &ast::UnaryOperator, operand: &Expr) -> Result<Expression> {
         use ast::UnaryOperator::*;
         match (operator, operand) {
-            (Minus, Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. })) => literals::number(&format!("-{digits}")),
+            (Minus, Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. })) => {
+                literals::number(&format!("-{digits}"))
+            }
             (Minus, _) => operators::negate(self.value(operand)?),
             (Plus, _) => self.value(operand),
             (Not, _) => self.condition(operand, "NOT").map(scalar::not),
-            (BitwiseNot, _) => operators::binary(self.value(operand)?, BinaryOperator::BitwiseXor, literals::number("-1")?),
+            (BitwiseNot, _) => {
+                operators::binary(self.value(operand)?, BinaryOperator::BitwiseXor, literals::number("-1")?)
+            }
             (PGAbs, _) => scalar_call("abs", vec![self.value(operand)?]),
             (PGSquareRoot, _) => scalar_call("sqrt", vec![self.value(operand)?]),
             (PGCubeRoot, _) => scalar_call("cbrt", vec![self.value(operand)?]),
@@ -179,7 +234,10 @@ impl Binder<'_> {
             _ => {}
         }
         let (left, right) = (self.value(left)?, self.value(right)?);
-        let is_negated = matches!(operator, Sql::PGRegexNotMatch | Sql::PGRegexNotIMatch | Sql::PGNotLikeMatch | Sql::PGNotILikeMatch);
+        let is_negated = matches!(
+            operator,
+            Sql::PGRegexNotMatch | Sql::PGRegexNotIMatch | Sql::PGNotLikeMatch | Sql::PGNotILikeMatch
+        );
         let result = match operator {
             Sql::PGExp => scalar_call("power", vec![left, right]),
             Sql::PGStartsWith => scalar_call("starts_with", vec![left, right]),
@@ -187,7 +245,9 @@ impl Binder<'_> {
             Sql::ArrowAt => scalar_call("array_has_all", vec![right, left]),
             Sql::PGOverlap => scalar_call("array_has_any", vec![left, right]),
             Sql::PGRegexMatch | Sql::PGRegexNotMatch => scalar_call("regexp_like", vec![left, right]),
-            Sql::PGRegexIMatch | Sql::PGRegexNotIMatch => scalar_call("regexp_like", vec![left, right, scalar::text("i")]),
+            Sql::PGRegexIMatch | Sql::PGRegexNotIMatch => {
+                scalar_call("regexp_like", vec![left, right, scalar::text("i")])
+            }
             Sql::PGLikeMatch | Sql::PGNotLikeMatch => operators::like(left, right, false),
             Sql::PGILikeMatch | Sql::PGNotILikeMatch => operators::like(left, right, true),
             _ => operators::binary(left, arithmetic(operator)?, right),
@@ -196,7 +256,13 @@ impl Binder<'_> {
     }
 
     /// Reads `a OR b OR c` without recursion, since programs write very long ones.
-    fn chain(&mut self, mut left: &Expr, written: &ast::BinaryOperator, right: &Expr, operator: BinaryOperator) -> Result<Expression> {
+    fn chain(
+        &mut self,
+        mut left: &Expr,
+        written: &ast::BinaryOperator,
+        right: &Expr,
+        operator: BinaryOperator,
+    ) -> Result<Expression> {
         let mut later = vec![right];
         while let Expr::BinaryOp { left: earlier, op, right } = left
             && op == written
@@ -205,7 +271,8 @@ impl Binder<'_> {
             left = earlier;
         }
         let construct = written.to_string();
-        let terms = [left].into_iter().chain(later.into_iter().rev()).map(|term| self.condition(term, &construct));
+        let terms =
+            [left].into_iter().chain(later.into_iter().rev()).map(|term| self.condition(term, &construct));
         Ok(scalar::chain(operator, terms.try_collect()?))
     }
 
@@ -213,7 +280,9 @@ impl Binder<'_> {
     fn row(&mut self, syntax: &Expr) -> Result<Vec<Expression>> {
         match syntax {
             Expr::Tuple(fields) => self.values(fields),
-            Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) if name_parts(name) == ["row"] => {
+            Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
+                if name_parts(name) == ["row"] =>
+            {
                 self.values(super::calls::plain_arguments(&list.args)?)
             }
             _ => Ok(vec![self.value(syntax)?]),
@@ -235,16 +304,27 @@ impl Binder<'_> {
         if row.len() == 1 {
             return operators::in_list([row, self.values(list)?].concat());
         }
-        let matches = list.iter().map(|other| subqueries::compare_rows(row.clone(), BinaryOperator::Equal, self.row(other)?));
+        let matches = list
+            .iter()
+            .map(|other| subqueries::compare_rows(row.clone(), BinaryOperator::Equal, self.row(other)?));
         Ok(scalar::any(matches.collect::<Result<Vec<_>>>()?))
     }
 
-    fn case(&mut self, operand: Option<&Expr>, branches: &[ast::CaseWhen], otherwise: Option<&Expr>) -> Result<Expression> {
+    fn case(
+        &mut self,
+        operand: Option<&Expr>,
+        branches: &[ast::CaseWhen],
+        otherwise: Option<&Expr>,
+    ) -> Result<Expression> {
         let operand = operand.map(|operand| self.repeatable_row(operand)).transpose()?;
         let mut bound = Vec::new();
         for branch in branches {
             let condition = match &operand {
-                Some(operand) => subqueries::compare_rows(operand.clone(), BinaryOperator::Equal, self.row(&branch.condition)?)?,
+                Some(operand) => subqueries::compare_rows(
+                    operand.clone(),
+                    BinaryOperator::Equal,
+                    self.row(&branch.condition)?,
+                )?,
                 None => self.condition(&branch.condition, "CASE/WHEN")?,
             };
             bound.push((condition, self.value(&branch.result)?));
@@ -252,13 +332,25 @@ impl Binder<'_> {
         operators::case(bound, otherwise.map(|value| self.value(value)).transpose()?)
     }
 
-    fn pattern(&mut self, pattern: &Expr, escape: &Option<Box<Expr>>, rewrite: fn(&str, Option<char>) -> Result<String>) -> Result<Expression> {
+    fn pattern(
+        &mut self,
+        pattern: &Expr,
+        escape: &Option<Box<Expr>>,
+        rewrite: fn(&str, Option<char>) -> Result<String>,
+    ) -> Result<Expression> {
         let mut text = |syntax| {
             let value = typing::convert(self.value(syntax)?, &TEXT)?;
-            Ok::<_, crossdock_protocol::Error>(self.constant(value, "an escaped or SIMILAR TO pattern")?.try_as_str().flatten().map(str::to_owned))
+            Ok::<_, crossdock_protocol::Error>(
+                self.constant(value, "an escaped or SIMILAR TO pattern")?
+                    .try_as_str()
+                    .flatten()
+                    .map(str::to_owned),
+            )
         };
         match (text(pattern)?, escape.as_deref().map_or(Ok(Some("\\".to_owned())), text)?) {
-            (Some(pattern), Some(escape)) => rewrite(&pattern, patterns::escape_character(&escape)?).map(scalar::text),
+            (Some(pattern), Some(escape)) => {
+                rewrite(&pattern, patterns::escape_character(&escape)?).map(scalar::text)
+            }
             _ => Ok(scalar::null(&TEXT)),
         }
     }
@@ -267,7 +359,11 @@ impl Binder<'_> {
         (&mut self.tree, &mut self.levels.last_mut().expect("expressions are bound inside a level").pending)
     }
 
-    pub(super) fn subquery(&mut self, query: &ast::Query, join: impl FnOnce(&mut Tree, &mut Pending, crate::tree::Output) -> Result<Expression>) -> Result<Expression> {
+    pub(super) fn subquery(
+        &mut self,
+        query: &ast::Query,
+        join: impl FnOnce(&mut Tree, &mut Pending, crate::tree::Output) -> Result<Expression>,
+    ) -> Result<Expression> {
         let rows = self.query(query)?.output;
         let (tree, pending) = self.tree_and_pending();
         join(tree, pending, rows)
@@ -329,12 +425,18 @@ fn arithmetic(operator: &ast::BinaryOperator) -> Result<BinaryOperator> {
 fn cast(mut value: Expression, name: &ast::DataType) -> Result<Expression> {
     use ast::DataType::{Char, Character, CharacterVarying, Dec, Decimal, Numeric, Varchar};
     match name {
-        Numeric(ast::ExactNumberInfo::None) | Decimal(ast::ExactNumberInfo::None) | Dec(ast::ExactNumberInfo::None) => {
+        Numeric(ast::ExactNumberInfo::None)
+        | Decimal(ast::ExactNumberInfo::None)
+        | Dec(ast::ExactNumberInfo::None) => {
             literals::read_as_number(&mut value)?;
-            let exact = typing::digits(&value.data_type).map(|(precision, scale)| DataType::Decimal128(precision, scale));
+            let exact = typing::digits(&value.data_type)
+                .map(|(precision, scale)| DataType::Decimal128(precision, scale));
             typing::convert(value, &exact.unwrap_or(names::NUMERIC))
         }
-        Varchar(Some(length)) | CharacterVarying(Some(length)) | Char(Some(length)) | Character(Some(length)) => {
+        Varchar(Some(length))
+        | CharacterVarying(Some(length))
+        | Char(Some(length))
+        | Character(Some(length)) => {
             scalar_call("left", vec![typing::convert(value, &TEXT)?, literals::number(&length.to_string())?])
         }
         _ => typing::convert(value, &names::data_type(name)?),

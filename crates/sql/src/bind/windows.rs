@@ -28,7 +28,11 @@ impl PendingWindow {
             WindowFunction::Aggregate(call) => (&mut call.arguments, call.filter.as_mut()),
             WindowFunction::Positional { arguments, .. } => (arguments, None),
         };
-        self.partition.iter_mut().chain(self.order.iter_mut().map(|(key, _)| key)).chain(arguments).chain(filter)
+        self.partition
+            .iter_mut()
+            .chain(self.order.iter_mut().map(|(key, _)| key))
+            .chain(arguments)
+            .chain(filter)
     }
 
     fn has_keys_of(&self, other: &Self) -> bool {
@@ -46,9 +50,14 @@ impl Binder<'_> {
             ast::WindowType::NamedWindow(name) => named_window(definitions, name)?,
             ast::WindowType::WindowSpec(specification) => completed(definitions, specification)?,
         };
-        let window = self.in_clause(Clause::Grouped("window functions"), |binder| binder.window(call, &specification))?;
+        let window = self
+            .in_clause(Clause::Grouped("window functions"), |binder| binder.window(call, &specification))?;
         let windows = &mut self.level().windows;
-        let result = windows.iter().find(|other| other.has_keys_of(&window) && other.call == window.call).unwrap_or(&window).result;
+        let result = windows
+            .iter()
+            .find(|other| other.has_keys_of(&window) && other.call == window.call)
+            .unwrap_or(&window)
+            .result;
         if result == window.result {
             windows.push(window);
         }
@@ -56,8 +65,13 @@ impl Binder<'_> {
     }
 
     fn window(&mut self, call: &Call, specification: &ast::WindowSpec) -> Result<PendingWindow> {
-        let function = if calls::is_aggregate(&call.name) && !crossdock_expression::functions().window.contains_key(&call.name) {
-            refuse([(!call.order.is_empty() || !call.within_group.is_empty(), "an ordered aggregate as a window function")])?;
+        let function = if calls::is_aggregate(&call.name)
+            && !crossdock_expression::functions().window.contains_key(&call.name)
+        {
+            refuse([(
+                !call.order.is_empty() || !call.within_group.is_empty(),
+                "an ordered aggregate as a window function",
+            )])?;
             WindowFunction::Aggregate(self.aggregate_call(call)?)
         } else {
             call.check_is_plain()?;
@@ -65,10 +79,13 @@ impl Binder<'_> {
             calls::positional_call(&call.name, &arguments, call.ignore_nulls)?
         };
         let partition = self.values(&specification.partition_by)?;
-        let order = specification.order_by.iter().map(|key| Ok((self.value(&key.expr)?, Direction::of(key)?)));
+        let order =
+            specification.order_by.iter().map(|key| Ok((self.value(&key.expr)?, Direction::of(key)?)));
         let mut order = order.collect::<Result<Vec<_>>>()?;
         let frame = match &specification.window_frame {
-            None => Frame { units: FrameUnits::Range, start: FrameBound::Unbounded, end: FrameBound::CurrentRow },
+            None => {
+                Frame { units: FrameUnits::Range, start: FrameBound::Unbounded, end: FrameBound::CurrentRow }
+            }
             Some(frame) => self.frame(frame, &mut order)?,
         };
         let call = WindowCall { function, frame };
@@ -78,7 +95,13 @@ impl Binder<'_> {
     fn frame(&mut self, frame: &ast::WindowFrame, order: &mut [(Expression, Direction)]) -> Result<Frame> {
         use WindowFrameBound::{CurrentRow, Following, Preceding};
         let (start, end) = (&frame.start_bound, frame.end_bound.as_ref().unwrap_or(&CurrentRow));
-        if matches!((start, end), (Following(None), _) | (_, Preceding(None)) | (CurrentRow | Following(_), Preceding(_)) | (Following(_), CurrentRow)) {
+        if matches!(
+            (start, end),
+            (Following(None), _)
+                | (_, Preceding(None))
+                | (CurrentRow | Following(_), Preceding(_))
+                | (Following(_), CurrentRow)
+        ) {
             return Err(ErrorKind::Syntax.with(format!("a frame cannot start at {start} and end at {end}")));
         }
         let units = match frame.units {
@@ -86,10 +109,14 @@ impl Binder<'_> {
             ast::WindowFrameUnits::Range => FrameUnits::Range,
             ast::WindowFrameUnits::Groups => FrameUnits::Groups,
         };
-        let written = [start, end].into_iter().filter_map(|bound| if let Preceding(offset) | Following(offset) = bound { offset.as_deref() } else { None });
+        let written = [start, end].into_iter().filter_map(|bound| {
+            if let Preceding(offset) | Following(offset) = bound { offset.as_deref() } else { None }
+        });
         let offsets = match units {
             FrameUnits::Range => self.range_offsets(written.collect(), order)?,
-            _ => written.map(|offset| self.count(offset, "a frame offset").map(ScalarValue::UInt64)).try_collect()?,
+            _ => written
+                .map(|offset| self.count(offset, "a frame offset").map(ScalarValue::UInt64))
+                .try_collect()?,
         };
         // A parameter is null while a statement is only being described.
         if offsets.iter().any(ScalarValue::is_null) && self.parameters.is_empty() && self.untyped.is_none() {
@@ -106,40 +133,67 @@ impl Binder<'_> {
     }
 
     /// Converts the offsets and the one sort key to types that can be added.
-    fn range_offsets(&mut self, written: Vec<&ast::Expr>, order: &mut [(Expression, Direction)]) -> Result<Vec<ScalarValue>> {
+    fn range_offsets(
+        &mut self,
+        written: Vec<&ast::Expr>,
+        order: &mut [(Expression, Direction)],
+    ) -> Result<Vec<ScalarValue>> {
         let (mut offsets, key) = match order {
             _ if written.is_empty() => return Ok(Vec::new()),
             [(key, _)] => (self.values(written)?, key),
-            _ => return Err(ErrorKind::Syntax.with("RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column")),
+            _ => {
+                return Err(ErrorKind::Syntax
+                    .with("RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column"));
+            }
         };
         if key.data_type.is_temporal() {
-            offsets = offsets.into_iter().map(|offset| typing::assign(offset, &typing::INTERVAL)).try_collect()?;
+            offsets =
+                offsets.into_iter().map(|offset| typing::assign(offset, &typing::INTERVAL)).try_collect()?;
             if key.data_type == DataType::Date32 {
                 *key = scalar::cast(key.clone(), &typing::TIMESTAMP);
             }
         } else {
-            refuse([(!key.data_type.is_numeric(), "RANGE with an offset over a type that is not a number or a time")])?;
+            refuse([(
+                !key.data_type.is_numeric(),
+                "RANGE with an offset over a type that is not a number or a time",
+            )])?;
             offsets = typing::unify([offsets, vec![key.clone()]].concat(), "RANGE")?;
             *key = offsets.remove(offsets.len() - 1);
         }
-        let offsets: Vec<_> = offsets.into_iter().map(|offset| self.constant(offset, "a frame offset")).try_collect()?;
-        if offsets.iter().any(|offset| !offset.is_null() && ScalarValue::new_zero(&offset.data_type()).is_ok_and(|zero| *offset < zero)) {
-            return Err(ErrorKind::InvalidArgument.with("invalid preceding or following size in window function"));
+        let offsets: Vec<_> =
+            offsets.into_iter().map(|offset| self.constant(offset, "a frame offset")).try_collect()?;
+        if offsets.iter().any(|offset| {
+            !offset.is_null() && ScalarValue::new_zero(&offset.data_type()).is_ok_and(|zero| *offset < zero)
+        }) {
+            return Err(
+                ErrorKind::InvalidArgument.with("invalid preceding or following size in window function")
+            );
         }
         Ok(offsets)
     }
 
     pub(super) fn stack_windows(&mut self, input: Node, level: &mut Level) -> Node {
         let mut windows = std::mem::take(&mut level.windows);
-        let needed = windows.iter_mut().flat_map(PendingWindow::expressions_mut).flat_map(|value| value.reads()).collect();
+        let needed = windows
+            .iter_mut()
+            .flat_map(PendingWindow::expressions_mut)
+            .flat_map(|value| value.reads())
+            .collect();
         let mut node = level.pending.apply_for(input, needed);
         // Every key is computed first, so that nothing comes between windows that can share a sort.
-        let keys = windows.iter().flat_map(|window| window.partition.iter().chain(window.order.iter().map(|(key, _)| key)));
+        let keys = windows
+            .iter()
+            .flat_map(|window| window.partition.iter().chain(window.order.iter().map(|(key, _)| key)));
         let mut keys = self.tree.columns.compute(&mut node, keys.cloned()).into_iter();
         let mut operators: Vec<(Vec<Column>, Vec<_>, Vec<_>)> = Vec::new();
         for window in windows {
             let partition = keys.by_ref().take(window.partition.len()).sorted().dedup().collect_vec();
-            let order = window.order.iter().zip(keys.by_ref()).map(|((_, direction), key)| direction.key(key)).collect_vec();
+            let order = window
+                .order
+                .iter()
+                .zip(keys.by_ref())
+                .map(|((_, direction), key)| direction.key(key))
+                .collect_vec();
             match operators.iter_mut().find(|other| other.0 == partition && other.1 == order) {
                 Some((.., calls)) => calls.push((window.result, window.call)),
                 None => operators.push((partition, order, vec![(window.result, window.call)])),
@@ -147,14 +201,17 @@ impl Binder<'_> {
         }
         // A window can reuse the sort of one with the same partition and a longer order.
         operators.sort_by_key(|(partition, order, _)| std::cmp::Reverse((partition.clone(), order.len())));
-        operators.into_iter().fold(node, |node, (partition, order, calls)| node.under(Operator::Window { partition, order, calls }))
+        operators.into_iter().fold(node, |node, (partition, order, calls)| {
+            node.under(Operator::Window { partition, order, calls })
+        })
     }
 }
 
 fn named_window(definitions: &[ast::NamedWindowDefinition], name: &ast::Ident) -> Result<ast::WindowSpec> {
     let name = identifier(name);
     let index = definitions.iter().position(|definition| identifier(&definition.0) == name);
-    let index = index.ok_or_else(|| ErrorKind::UndefinedObject.with(format!("window \"{name}\" does not exist")))?;
+    let index =
+        index.ok_or_else(|| ErrorKind::UndefinedObject.with(format!("window \"{name}\" does not exist")))?;
     match &definitions[index].1 {
         ast::NamedWindowExpr::NamedWindow(other) => named_window(&definitions[..index], other),
         ast::NamedWindowExpr::WindowSpec(specification) => completed(&definitions[..index], specification),
@@ -162,11 +219,21 @@ fn named_window(definitions: &[ast::NamedWindowDefinition], name: &ast::Ident) -
 }
 
 /// Fills in what a window takes from the one that it names.
-fn completed(definitions: &[ast::NamedWindowDefinition], window: &ast::WindowSpec) -> Result<ast::WindowSpec> {
+fn completed(
+    definitions: &[ast::NamedWindowDefinition],
+    window: &ast::WindowSpec,
+) -> Result<ast::WindowSpec> {
     let Some(name) = &window.window_name else { return Ok(window.clone()) };
     let base = named_window(definitions, name)?;
-    if !window.partition_by.is_empty() || base.window_frame.is_some() || !(window.order_by.is_empty() || base.order_by.is_empty()) {
+    if !window.partition_by.is_empty()
+        || base.window_frame.is_some()
+        || !(window.order_by.is_empty() || base.order_by.is_empty())
+    {
         return Err(ErrorKind::Syntax.with(format!("cannot override the clauses of window \"{name}\"")));
     }
-    Ok(ast::WindowSpec { order_by: [base.order_by.as_slice(), &window.order_by].concat(), window_frame: window.window_frame.clone(), ..base })
+    Ok(ast::WindowSpec {
+        order_by: [base.order_by.as_slice(), &window.order_by].concat(),
+        window_frame: window.window_frame.clone(),
+        ..base
+    })
 }

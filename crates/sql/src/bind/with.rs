@@ -24,17 +24,26 @@ enum Rows {
     /// It reads an enclosing query, so each reader gets a copy.
     Correlated(Output),
     /// A recursive query, as its own step sees it.
-    PreviousRound { types: Vec<DataType>, is_read: bool },
+    PreviousRound {
+        types: Vec<DataType>,
+        is_read: bool,
+    },
 }
 
 impl Binder<'_> {
     pub(super) fn with(&mut self, with: &ast::With) -> Result<()> {
-        if let Some(name) = with.cte_tables.iter().map(|table| identifier(&table.alias.name)).duplicates().next() {
-            return Err(ErrorKind::Syntax.with(format!("WITH query name \"{name}\" specified more than once")));
+        if let Some(name) =
+            with.cte_tables.iter().map(|table| identifier(&table.alias.name)).duplicates().next()
+        {
+            return Err(
+                ErrorKind::Syntax.with(format!("WITH query name \"{name}\" specified more than once"))
+            );
         }
         for table in &with.cte_tables {
             let Named { output, mut names } = match &*table.query.body {
-                SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right } if with.recursive && is_bare(&table.query) => {
+                SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right }
+                    if with.recursive && is_bare(&table.query) =>
+                {
                     self.recursion(&table.alias, left, right, keeps_all(*set_quantifier)?)?
                 }
                 _ => self.query(&table.query)?,
@@ -42,18 +51,28 @@ impl Binder<'_> {
             rename_columns(names.iter_mut(), &table.alias)?;
             // With a single reader, materialising changes nothing that can be seen.
             let rows = if output.node.can_be_shared() {
-                Rows::Shared(self.tree.share(output, table.materialized == Some(ast::CteAsMaterialized::Materialized)))
+                Rows::Shared(
+                    self.tree.share(output, table.materialized == Some(ast::CteAsMaterialized::Materialized)),
+                )
             } else {
                 Rows::Correlated(output)
             };
-            self.common_tables.push(CommonTable { name: identifier(&table.alias.name), column_names: names, rows });
+            self.common_tables.push(CommonTable {
+                name: identifier(&table.alias.name),
+                column_names: names,
+                rows,
+            });
         }
         Ok(())
     }
 
     pub(super) fn common_table(&mut self, name: &str) -> Result<Option<Named>> {
-        let Some(index) = self.common_tables.iter().rposition(|table| table.name == name) else { return Ok(None) };
-        let is_in_inner_step = self.common_tables[index + 1..].iter().any(|table| matches!(table.rows, Rows::PreviousRound { .. }));
+        let Some(index) = self.common_tables.iter().rposition(|table| table.name == name) else {
+            return Ok(None);
+        };
+        let is_in_inner_step = self.common_tables[index + 1..]
+            .iter()
+            .any(|table| matches!(table.rows, Rows::PreviousRound { .. }));
         let table = &mut self.common_tables[index];
         let output = match &mut table.rows {
             Rows::Shared(id) => self.tree.read_shared(*id),
@@ -67,7 +86,13 @@ impl Binder<'_> {
         Ok(Some(Named { output, names: table.column_names.clone() }))
     }
 
-    fn recursion(&mut self, alias: &ast::TableAlias, seed: &SetExpr, step: &SetExpr, all: bool) -> Result<Named> {
+    fn recursion(
+        &mut self,
+        alias: &ast::TableAlias,
+        seed: &SetExpr,
+        step: &SetExpr,
+        all: bool,
+    ) -> Result<Named> {
         let Named { output: seed, mut names } = self.body(seed)?;
         rename_columns(names.iter_mut(), alias)?;
         let mut types = self.tree.columns.types_of(&seed.columns);
@@ -75,7 +100,10 @@ impl Binder<'_> {
         if !is_recursive || rows.columns.len() != types.len() {
             return Ok(Named { output: self.unite(vec![seed, rows], all)?, names });
         }
-        let widened = types.iter().zip(self.tree.columns.types_of(&rows.columns)).map(|(seed, step)| room_to_grow(seed, &step));
+        let widened = types
+            .iter()
+            .zip(self.tree.columns.types_of(&rows.columns))
+            .map(|(seed, step)| room_to_grow(seed, &step));
         let widened: Vec<_> = widened.collect();
         if widened != types {
             types = widened;
@@ -83,20 +111,34 @@ impl Binder<'_> {
         }
         let mut convert = |output: Output| -> Result<Output> {
             let values = self.tree.columns.values(&output.columns).into_iter().zip(&types);
-            let values: Vec<_> = values.map(|(value, data_type)| typing::assign(value, data_type)).try_collect()?;
+            let values: Vec<_> =
+                values.map(|(value, data_type)| typing::assign(value, data_type)).try_collect()?;
             Ok(self.tree.columns.project(output.node, values))
         };
         let inputs = [convert(seed)?, convert(rows)?];
         let sources = self.tree.columns.union_columns(&inputs);
         let columns = sources.iter().map(|(column, _)| *column).collect();
-        let node = Node { operator: Operator::Recursion { columns: sources, distinct: !all }, inputs: inputs.map(|input| input.node).into() };
+        let node = Node {
+            operator: Operator::Recursion { columns: sources, distinct: !all },
+            inputs: inputs.map(|input| input.node).into(),
+        };
         Ok(Named { output: Output { node, columns }, names })
     }
 
     /// The step's rows, and whether it reads the previous round at all.
-    fn step(&mut self, alias: &ast::TableAlias, names: &[String], types: &[DataType], step: &SetExpr) -> Result<(Output, bool)> {
+    fn step(
+        &mut self,
+        alias: &ast::TableAlias,
+        names: &[String],
+        types: &[DataType],
+        step: &SetExpr,
+    ) -> Result<(Output, bool)> {
         let rows = Rows::PreviousRound { types: types.to_vec(), is_read: false };
-        self.common_tables.push(CommonTable { name: identifier(&alias.name), column_names: names.to_vec(), rows });
+        self.common_tables.push(CommonTable {
+            name: identifier(&alias.name),
+            column_names: names.to_vec(),
+            rows,
+        });
         let output = self.body(step)?.output;
         let rows = self.common_tables.pop().map(|table| table.rows);
         Ok((output, matches!(rows, Some(Rows::PreviousRound { is_read: true, .. }))))
@@ -107,7 +149,9 @@ impl Binder<'_> {
 fn room_to_grow(seed: &DataType, step: &DataType) -> DataType {
     match typing::common_type(seed, step) {
         Some(common) if common == *seed => common,
-        Some(DataType::Decimal128(_, scale)) if typing::digits(seed).is_some_and(|(_, seed_scale)| seed_scale == scale) => {
+        Some(DataType::Decimal128(_, scale))
+            if typing::digits(seed).is_some_and(|(_, seed_scale)| seed_scale == scale) =>
+        {
             DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale)
         }
         Some(DataType::Decimal128(..)) => NUMERIC,

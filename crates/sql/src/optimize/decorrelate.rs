@@ -142,8 +142,12 @@ impl<'a> Domain<'a> {
             match node.operator {
                 _ if !self.outer.iter().all(|column| defined.contains(column)) => break,
                 Operator::Filter(_) | Operator::Map(_) => {}
-                Operator::Join { kind: JoinKind::Inner, .. } if node.inputs[1].has_exactly_one_row() => origin = input,
-                Operator::Join { kind, .. } if !matches!(kind, JoinKind::Inner | JoinKind::Full) => origin = input,
+                Operator::Join { kind: JoinKind::Inner, .. } if node.inputs[1].has_exactly_one_row() => {
+                    origin = input
+                }
+                Operator::Join { kind, .. } if !matches!(kind, JoinKind::Inner | JoinKind::Full) => {
+                    origin = input
+                }
                 _ => break,
             }
             node = input;

@@ -19,7 +19,10 @@ impl Pending {
     }
 
     pub fn join(&mut self, kind: JoinKind, right: Node, conditions: Vec<Expression>, mark: Option<Column>) {
-        self.steps.push(Node { operator: Operator::Join { kind, conditions, mark, build: Side::Right }, inputs: vec![right] });
+        self.steps.push(Node {
+            operator: Operator::Join { kind, conditions, mark, build: Side::Right },
+            inputs: vec![right],
+        });
     }
 
     pub fn compute(&mut self, columns: &mut Columns, value: Expression) -> Column {
@@ -77,8 +80,11 @@ impl Pending {
     pub fn filter(&mut self, input: Node, condition: Expression) -> Node {
         let waiting = self.defined();
         let conditions = condition.into_terms(crossdock_plan::BinaryOperator::And).into_iter();
-        let (later, plain): (Vec<_>, Vec<_>) = conditions.partition(|condition| condition.reads_some_of(&waiting));
-        later.into_iter().fold(input.filter(plain), |input, condition| self.apply_for(input, condition.reads()).filter(vec![condition]))
+        let (later, plain): (Vec<_>, Vec<_>) =
+            conditions.partition(|condition| condition.reads_some_of(&waiting));
+        later.into_iter().fold(input.filter(plain), |input, condition| {
+            self.apply_for(input, condition.reads()).filter(vec![condition])
+        })
     }
 }
 

@@ -30,7 +30,12 @@ pub fn array(tree: &mut Tree, pending: &mut Pending, subquery: Output) -> Result
     Ok(scalar::coalesce(tree.columns.value(list), empty))
 }
 
-pub fn exists(tree: &mut Tree, pending: &mut Pending, subquery: Node, conditions: Vec<Expression>) -> Expression {
+pub fn exists(
+    tree: &mut Tree,
+    pending: &mut Pending,
+    subquery: Node,
+    conditions: Vec<Expression>,
+) -> Expression {
     let mark = tree.columns.add(DataType::Boolean);
     pending.join(JoinKind::Mark, subquery, conditions, Some(mark));
     tree.columns.value(mark)
@@ -149,17 +154,29 @@ pub fn compare_rows(
 }
 
 /// `value operator ANY (list)`. A list that is not constant is searched like a subquery.
-pub fn any_element(tree: &mut Tree, pending: &mut Pending, value: Expression, operator: BinaryOperator, list: Expression) -> Result<Expression> {
-    let DataType::List(element) = &list.data_type else { unreachable!("the caller has checked that this is a list") };
+pub fn any_element(
+    tree: &mut Tree,
+    pending: &mut Pending,
+    value: Expression,
+    operator: BinaryOperator,
+    list: Expression,
+) -> Result<Expression> {
+    let DataType::List(element) = &list.data_type else {
+        unreachable!("the caller has checked that this is a list")
+    };
     if typing::is_constant(&list)
         && let ScalarValue::List(lists) = typing::evaluate(&list)?
         && let Some(Some(array)) = lists.iter().next()
     {
-        let elements = (0..array.len()).map(|index| Ok(Expression::literal(ScalarValue::try_from_array(&array, index)?)));
+        let elements = (0..array.len())
+            .map(|index| Ok(Expression::literal(ScalarValue::try_from_array(&array, index)?)));
         return if operator == BinaryOperator::Equal && !array.is_empty() {
             operators::in_list([Ok(value)].into_iter().chain(elements).collect::<Result<_>>()?)
         } else {
-            elements.map(|element| operators::binary(value.clone(), operator, element?)).collect::<Result<Vec<_>>>().map(scalar::any)
+            elements
+                .map(|element| operators::binary(value.clone(), operator, element?))
+                .collect::<Result<Vec<_>>>()
+                .map(scalar::any)
         };
     }
     let element = tree.columns.add(element.data_type().clone());

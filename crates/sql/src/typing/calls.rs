@@ -73,11 +73,7 @@ pub fn aggregate_call(name: &str, arguments: Vec<Expression>) -> Result<Aggregat
     Ok(scalar::aggregate(function.name(), arguments, data_type))
 }
 
-pub fn positional_call(
-    name: &str,
-    arguments: &[Expression],
-    ignore_nulls: bool,
-) -> Result<WindowFunction> {
+pub fn positional_call(name: &str, arguments: &[Expression], ignore_nulls: bool) -> Result<WindowFunction> {
     let count = |value: &Expression| match value.data_type.is_integer() || is_untyped(value) {
         true => convert(value.clone(), &DataType::Int64).map(|count| fold(&count)),
         false => Err(undefined(name, arguments)),
