@@ -140,3 +140,26 @@ async fn a_runaway_query_is_refused_while_others_go_on() {
     storage.delete_prefix("spool").await.unwrap();
     assert_eq!(fill("next").await, 14);
 }
+
+/// Without TCP's own time limits, each of these would wait a minute.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_path_that_silently_drops_packets_is_given_up() {
+    let store = TestStore::start().await;
+    store.storage().put("table", noise(1000)).await.unwrap();
+    let through_black_hole = async |case: u8| {
+        let proxy = Proxy::to(&store).await;
+        let (storage, path) = (proxy.storage(), format!("spool/q/{case}"));
+        // Waiting for an answer, and then in the middle of sending, over each kind of connection.
+        proxy.plan(Fault::BlackHole([0, 0, 100_000, 100_000][usize::from(case)]));
+        match case {
+            0 => assert_eq!(storage.get_range("table", 0..1000).await.unwrap(), noise(1000)),
+            1 => assert_eq!(storage.get("table").await.unwrap(), noise(1000)),
+            2 => storage.put(&path, noise(30 << 20)).await.unwrap(),
+            _ => drop(storage.put_if_absent(&path, noise(30 << 20)).await.unwrap()),
+        }
+        assert_eq!(proxy.strikes(), 1);
+    };
+    let all = futures::future::join_all((0..4).map(through_black_hole));
+    tokio::time::timeout(Duration::from_secs(40), all).await.expect("the dead path was noticed");
+}

@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-/// Each fault strikes once, and closes the connection.
+/// Each fault strikes once, and ends that connection.
 pub enum Fault {
     /// After that many more bytes of requests have passed.
     CutRequest(usize),
@@ -20,6 +20,9 @@ pub enum Fault {
     CutAnswer(usize),
     /// Loses the next answer, and keeps the client waiting until the test says so.
     LoseAnswerAfter(oneshot::Receiver<()>),
+    /// After that many more bytes of requests, every packet from the client is dropped in silence.
+    #[cfg(target_os = "linux")]
+    BlackHole(usize),
 }
 
 pub struct Proxy {
@@ -79,6 +82,13 @@ async fn relay(mut client: TcpStream, target: SocketAddr, state: Arc<State>) -> 
             Some(Fault::CutRequest(last) | Fault::CutAnswer(last)) => {
                 return peer.write_all(&bytes[..last]).await;
             }
+            #[cfg(target_os = "linux")]
+            Some(Fault::BlackHole(_)) => {
+                const RETURN: u16 = 6;
+                socket2::SockRef::from(&client)
+                    .attach_filter(&[socket2::SockFilter::new(RETURN, 0, 0, 0)])?;
+                std::future::pending::<()>().await;
+            }
             Some(Fault::LoseAnswerAfter(signal)) => return signal.await.map_err(std::io::Error::other),
         }
     }
@@ -87,16 +97,21 @@ async fn relay(mut client: TcpStream, target: SocketAddr, state: Arc<State>) -> 
 impl State {
     fn strike(&self, is_request: bool, length: usize) -> Option<Fault> {
         let mut fault = self.fault.lock();
-        match (fault.as_mut()?, is_request) {
-            (Fault::CutRequest(left), true) | (Fault::CutAnswer(left), false) if *left >= length => {
-                *left -= length;
-                None
-            }
-            (Fault::CutRequest(_), true) | (Fault::CutAnswer(_) | Fault::LoseAnswerAfter(_), false) => {
-                self.strikes.fetch_add(1, SeqCst);
-                fault.take()
-            }
-            _ => None,
+        let (left, strikes_requests) = match fault.as_mut()? {
+            Fault::CutRequest(left) => (left, true),
+            Fault::CutAnswer(left) => (left, false),
+            Fault::LoseAnswerAfter(_) => (&mut 0, false),
+            #[cfg(target_os = "linux")]
+            Fault::BlackHole(left) => (left, true),
+        };
+        if strikes_requests != is_request {
+            return None;
         }
+        if *left >= length {
+            *left -= length;
+            return None;
+        }
+        self.strikes.fetch_add(1, SeqCst);
+        fault.take()
     }
 }

@@ -22,10 +22,7 @@ pub struct List {
     bytes: Vec<u8>,
     /// Where each string starts, and then where the last one ends.
     offsets: Vec<u32>,
-    /// The rest is about the strings that are not null.
-    first_head: Option<u128>,
-    /// The bits in which any string's first 16 bytes differ from `first_head`.
-    differences: u128,
+    /// Of the strings that are not null.
     shortest: usize,
     longest: usize,
     any_null: bool,
@@ -34,15 +31,7 @@ pub struct List {
 impl Default for List {
     fn default() -> Self {
         let (bytes, offsets) = (Vec::new(), vec![0]);
-        Self {
-            bytes,
-            offsets,
-            first_head: None,
-            differences: 0,
-            shortest: usize::MAX,
-            longest: 0,
-            any_null: false,
-        }
+        Self { bytes, offsets, shortest: usize::MAX, longest: 0, any_null: false }
     }
 }
 
@@ -89,8 +78,8 @@ impl List {
     }
 
     pub fn add(&mut self, rows: Views) -> Result<()> {
-        let (first, mut end) = (self.len(), self.bytes());
-        self.make_room(rows.views.iter().map(|&view| view as u32 as usize).sum())?;
+        let mut end = self.bytes();
+        self.make_room(rows.views.iter().map(|&view| (view != NULL).then_some(view as u32 as usize)))?;
         let bytes = self.bytes.as_mut_slice();
         self.offsets.extend(rows.views.iter().map(move |view| {
             let length = *view as u32 as usize;
@@ -102,25 +91,23 @@ impl List {
             end += length;
             end as u32
         }));
-        self.observe(first, rows.views.iter().map(|&view| view == NULL));
         Ok(())
     }
 
     /// `None` is a null.
     pub fn add_one(&mut self, value: Option<&[u8]>) -> Result<()> {
-        let (row, start, bytes) = (self.len(), self.bytes(), value.unwrap_or_default());
-        self.make_room(bytes.len())?;
+        let (start, bytes) = (self.bytes(), value.unwrap_or_default());
+        self.make_room([value.map(<[u8]>::len)].into_iter())?;
         self.bytes[start..start + bytes.len()].copy_from_slice(bytes);
         self.offsets.push((start + bytes.len()) as u32);
-        self.observe(row, [value.is_none()].into_iter());
         Ok(())
     }
 
-    /// Appends the given rows as a list. A null comes back as the prefix.
-    pub fn write(&self, rows: &[u32], scratch: &mut Vec<u8>, output: &mut Vec<u8>) {
-        let (head, prefix) = self.prefix();
-        output.push(prefix as u8);
-        output.extend_from_slice(&head[..prefix]);
+    /// Appends the given rows as a list, given [`Self::prefix`]. A null comes back as the prefix.
+    pub fn write(&self, rows: &[u32], prefix: &[u8], scratch: &mut Vec<u8>, output: &mut Vec<u8>) {
+        output.push(prefix.len() as u8);
+        output.extend_from_slice(prefix);
+        let prefix = prefix.len();
         let (offsets, bytes) = (self.offsets.as_slice(), self.bytes.as_slice());
         let length_of = move |row: usize| ((offsets[row + 1] - offsets[row]) as usize).saturating_sub(prefix);
         let longest = self.longest - prefix;
@@ -151,34 +138,33 @@ impl List {
         (self.shortest == self.longest && !self.any_null).then_some(self.longest)
     }
 
-    /// Only ASCII, so that the prefix is valid text by itself.
-    fn prefix(&self) -> ([u8; MOST_PREFIX_BYTES], usize) {
-        let Some(head) = self.first_head else { return Default::default() };
-        let unusable = self.differences | (head & u128::from_le_bytes([0x80; 16]));
-        (head.to_le_bytes(), (unusable.trailing_zeros() as usize / 8).min(self.shortest))
+    /// What every string that is not null begins with: only ASCII, so that it is valid text by itself.
+    /// This reads all the strings in order, which also brings them into the cache for `write`.
+    pub fn prefix(&self) -> &[u8] {
+        let mut starts =
+            self.offsets.windows(2).filter(|span| span[0] < span[1]).map(|span| span[0] as usize);
+        let Some(first) = starts.next() else { return &[] };
+        // A head may run into the next string, but the prefix is no longer than the shortest.
+        let head = head_at(&self.bytes, first);
+        let not_ascii = head & u128::from_le_bytes([0x80; MOST_PREFIX_BYTES]);
+        let unusable = starts.fold(not_ascii, |bits, start| bits | (head ^ head_at(&self.bytes, start)));
+        &self.bytes[first..][..(unusable.trailing_zeros() as usize / 8).min(self.shortest)]
     }
 
-    fn make_room(&mut self, bytes: usize) -> Result<()> {
-        let end = self.bytes() + bytes;
+    /// For strings of these lengths, which are about to be added. `None` is a null.
+    fn make_room(&mut self, lengths: impl Iterator<Item = Option<usize>>) -> Result<()> {
+        let (mut end, mut shortest, mut longest, mut any_null) =
+            (self.bytes(), self.shortest, self.longest, self.any_null);
+        for length in lengths {
+            end += length.unwrap_or(0);
+            (shortest, longest) =
+                (shortest.min(length.unwrap_or(usize::MAX)), longest.max(length.unwrap_or(0)));
+            any_null |= length.is_none();
+        }
         check_size(end)?;
+        (self.shortest, self.longest, self.any_null) = (shortest, longest, any_null);
         self.bytes.resize(self.bytes.len().max(end + STRIDE), 0);
         Ok(())
-    }
-
-    /// Takes note of the rows from `first` on. A head may run into the next string, but the prefix
-    /// is never longer than the shortest.
-    fn observe(&mut self, first: usize, nulls: impl Iterator<Item = bool>) {
-        let (mut differences, mut shortest, mut longest) = (self.differences, self.shortest, self.longest);
-        for (span, is_null) in self.offsets[first..].windows(2).zip(nulls) {
-            if is_null {
-                self.any_null = true;
-                continue;
-            }
-            let (head, length) = (head_at(&self.bytes, span[0] as usize), (span[1] - span[0]) as usize);
-            differences |= head ^ *self.first_head.get_or_insert(head);
-            (shortest, longest) = (shortest.min(length), longest.max(length));
-        }
-        (self.differences, self.shortest, self.longest) = (differences, shortest, longest);
     }
 }
 

@@ -91,7 +91,12 @@ impl ValueEncoder for StringEncoder {
     fn encode(&mut self, blocks: &[&[u32]], parts: &mut Parts) -> Result<()> {
         if let Some((entries, codes)) = self.dictionary.if_worth_repeating(blocks.len()) {
             let mut header = vec![entries.len() as u8];
-            entries.write(&(0..entries.len() as u32).collect::<Vec<_>>(), &mut Vec::new(), &mut header);
+            entries.write(
+                &(0..entries.len() as u32).collect::<Vec<_>>(),
+                entries.prefix(),
+                &mut Vec::new(),
+                &mut header,
+            );
             let packing = Packing::between(0, entries.len() as i64 - 1);
             parts.add_round(blocks, |rows, output| {
                 output.extend_from_slice(&header);
@@ -101,11 +106,11 @@ impl ValueEncoder for StringEncoder {
             return Ok(());
         }
         self.dictionary.move_into(&mut self.list)?;
-        let (list, mut scratch) = (&self.list, Vec::new());
+        let (list, prefix, mut scratch) = (&self.list, self.list.prefix(), Vec::new());
         parts.add_round(blocks, |_, output| output.push(0));
         let blocks =
             runs::collapse(blocks, u128::BITS as usize, |row, other| list.are_equal(row, other), parts);
-        parts.add_round(&blocks, |rows, output| list.write(rows, &mut scratch, output));
+        parts.add_round(&blocks, |rows, output| list.write(rows, prefix, &mut scratch, output));
         self.list.clear();
         Ok(())
     }
