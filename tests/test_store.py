@@ -1,0 +1,109 @@
+"""The engine on another S3 service, our store under another S3 client, and our store without power."""
+import hashlib
+import hmac
+import os
+import shutil
+import subprocess
+from contextlib import ExitStack, contextmanager
+
+import boto3
+import pytest
+from botocore.config import Config
+from botocore.exceptions import ClientError
+from moto.server import ThreadedMotoServer
+
+from harness import Reference, harrowgate_query, require, wait_until
+
+
+def s3_client(endpoint, key, secret):
+    return boto3.client("s3", endpoint_url=endpoint, aws_access_key_id=key, aws_secret_access_key=secret,
+                        region_name="us-east-1", config=Config(proxies={}, retries={"total_max_attempts": 1}))
+
+
+def client_of(cluster):
+    secret = hmac.new(cluster.secret.encode(), b"crossdock store credentials", hashlib.sha256).hexdigest()
+    return s3_client(cluster.store_urls[0], "crossdock", secret)
+
+
+def keys(client, bucket, prefix=""):
+    pages = client.get_paginator("list_objects_v2").paginate(Bucket=bucket, Prefix=prefix)
+    return [entry["Key"] for page in pages for entry in page.get("Contents", [])]
+
+
+@pytest.fixture
+def moto():
+    server = ThreadedMotoServer("127.0.0.1", port=0, verbose=False)
+    server.start()
+    yield "http://%s:%d" % server.get_host_and_port()
+    server.stop()
+
+
+def test_the_engine_runs_on_another_s3_service(start_cluster, moto, large_harrowgate, tmp_path):
+    client = s3_client(moto, "key", "secret")
+    client.create_bucket(Bucket="lake")
+    client.put_object(Bucket="lake", Key="neighbour/spool/q1_1/0", Body=b"not ours")
+    cluster = start_cluster(store_urls=["s3://lake/team/crossdock"], environment={
+        "AWS_ENDPOINT_URL": moto, "AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret"})
+    reference = Reference(large_harrowgate)
+    # One file, so that it is large enough for a multipart upload.
+    reference.db.execute(f"COPY orders TO '{tmp_path}/orders.parquet'")
+    cluster.load("orders", tmp_path / "orders.parquet")
+    cluster.load("events", large_harrowgate / "events")
+
+    cluster.coordinator.restart(wipe_disk=True)
+    cluster.restore()
+    job = harrowgate_query("reconciliation")
+    reference.check(job, cluster.query(job))
+    assert cluster.value("SELECT max(output_bytes) FROM system.tasks") > 1 << 20, "too small to have been spooled"
+    wait_until(lambda: not keys(client, "lake", "team/crossdock/spool/"), "an empty spool")
+    assert [key for key in keys(client, "lake") if not key.startswith("team/crossdock/")] == ["neighbour/spool/q1_1/0"]
+
+
+def test_a_stock_s3_client_can_use_our_store(start_cluster, tmp_path):
+    client, where = client_of(start_cluster(workers=0)), {"Bucket": "crossdock", "Key": "mine/a b+é.bin"}
+    contents = os.urandom(20 << 20)
+    (tmp_path / "up").write_bytes(contents)
+    client.upload_file(tmp_path / "up", **where)
+    client.download_file(**where, Filename=tmp_path / "down")
+    assert (tmp_path / "down").read_bytes() == contents
+    assert client.get_object(**where, Range="bytes=-7")["Body"].read() == contents[-7:]
+
+    tag = client.head_object(**where)["ETag"]
+    client.put_object(**where, Body=b"second", IfMatch=tag)
+    for condition in ({"IfMatch": tag}, {"IfNoneMatch": "*"}):
+        with pytest.raises(ClientError, match="PreconditionFailed"):
+            client.put_object(**where, Body=b"third", **condition)
+    assert keys(client, "crossdock", "mine/a") == [where["Key"]]
+    client.delete_objects(Bucket="crossdock", Delete={"Objects": [{"Key": where["Key"]}]})
+    with pytest.raises(ClientError, match="NoSuchKey"):
+        client.get_object(**where)
+
+
+@contextmanager
+def mounted(image, folder):
+    """The journal is committed only on demand, so the image holds just what was synced."""
+    folder.mkdir()
+    done = subprocess.run(["mount", "-o", "loop,commit=600", image, folder], capture_output=True)
+    require(done.returncode == 0, "root, to mount a disk image")
+    try:
+        yield folder
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+def test_an_acknowledged_load_survives_the_loss_of_power(start_cluster, harrowgate, tmp_path):
+    require(shutil.which("mkfs.ext4"), "mkfs.ext4")
+    subprocess.run(["mkfs.ext4", "-q", tmp_path / "disk.img", "64M"], check=True, capture_output=True)
+    with ExitStack() as mounts:
+        cluster = start_cluster(start=False)
+        store = cluster.stores[0]
+        store.dir = mounts.enter_context(mounted(tmp_path / "disk.img", tmp_path / "before")) / "store"
+        cluster.restore().load("orders", harrowgate / "orders")
+        for node in cluster.nodes:
+            node.kill()
+        (store.dir / "never synced").write_text("lost")
+
+        shutil.copyfile(tmp_path / "disk.img", tmp_path / "after the cut.img")
+        store.dir = mounts.enter_context(mounted(tmp_path / "after the cut.img", tmp_path / "after")) / "store"
+        assert not (store.dir / "never synced").exists(), "the cut lost nothing, so it proves nothing"
+        assert cluster.restore().value("SELECT count(DISTINCT tracking_ref) FROM orders") == 60_000
