@@ -10,7 +10,7 @@ SELECT coalesce(a, d, 0), nullif(a, 1), greatest(a, d), least(s, 'o') FROM t;
 SELECT s LIKE 'o%', s ILIKE 'O_E', s NOT LIKE '%!_%' ESCAPE '!', s || a, 'n' || d FROM t;
 SELECT upper(s), length(s), substring(s FROM 2 FOR 2), substr(s, 2), position('n' IN s), trim(BOTH 'oe' FROM s), trim(s), left(s, 1) FROM t;
 SELECT replace(s, 'o', '0'), lpad(s, 5, '*'), concat(s, a), concat_ws('-', a, s), split_part(s, 'n', 1), reverse(s), md5(s) FROM t;
-SELECT abs(d), round(d), round(d, 1), round(f), ceil(d), floor(f), sqrt(b), power(a, 2), sign(a), mod(b, 3), trunc(d), ln(b), log(b) FROM t;
+SELECT abs(d), round(d), round(d, 1), round(f + 0.1), ceil(d), floor(f), sqrt(b), power(a, 2), sign(a), mod(b, 3), trunc(d), ln(b), log(b) FROM t;
 SELECT d::INTEGER, 2.5::INTEGER, a::TEXT, '12'::BIGINT, d::FLOAT8, f::DECIMAL(5, 1), a::BOOLEAN, day::TEXT, day::TIMESTAMP FROM t;
 SELECT day + 1, day - 31, day - DATE '2024-01-01', day + INTERVAL '1 month', day - INTERVAL '1' DAY, day + a * INTERVAL '2 hours' FROM t;
 SELECT extract(YEAR FROM day), extract(DOW FROM day), extract(QUARTER FROM day), date_part('month', day), date_trunc('month', day::TIMESTAMP) FROM t;

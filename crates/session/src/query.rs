@@ -180,7 +180,7 @@ impl Session {
             min: column.min.clone(),
             max: column.max.clone(),
             nulls: column.nulls,
-            distinct: None,
+            stored_bytes: Some(column.bytes),
         });
         let statistics =
             Arc::new(TableStatistics { rows: table.statistics().rows, columns: columns.collect() });

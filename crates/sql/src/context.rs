@@ -46,5 +46,6 @@ pub struct ColumnStatistics {
     pub min: Option<ScalarValue>,
     pub max: Option<ScalarValue>,
     pub nulls: Option<u64>,
-    pub distinct: Option<u64>,
+    /// As stored, so compressed. It hints at how many distinct values there are.
+    pub stored_bytes: Option<u64>,
 }

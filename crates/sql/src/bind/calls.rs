@@ -119,7 +119,7 @@ impl Binder<'_> {
                 Ok(self.now())
             }
             ("current_database", []) => Ok(scalar::text(DATABASE)),
-            ("pg_typeof", [value]) => Ok(scalar::text(typing::names::type_name(&value.data_type))),
+            ("pg_typeof", [value]) => Ok(scalar::text(crossdock_plan::type_name(&value.data_type))),
             ("age", [since]) => {
                 let midnight = scalar::cast(scalar::cast(self.now(), &DataType::Date32), &typing::TIMESTAMP);
                 scalar_call(name, vec![midnight, since.clone()])

@@ -15,6 +15,9 @@ use crate::identifier;
 use crate::tree::{Column, Node, Operator, Scalar, scalar};
 use crate::typing::{self, calls};
 
+const DEFAULT_FRAME: Frame =
+    Frame { units: FrameUnits::Range, start: FrameBound::Unbounded, end: FrameBound::CurrentRow };
+
 pub struct PendingWindow {
     pub result: Column,
     partition: Vec<Expression>,
@@ -83,9 +86,7 @@ impl Binder<'_> {
             specification.order_by.iter().map(|key| Ok((self.value(&key.expr)?, Direction::of(key)?)));
         let mut order = order.collect::<Result<Vec<_>>>()?;
         let frame = match &specification.window_frame {
-            None => {
-                Frame { units: FrameUnits::Range, start: FrameBound::Unbounded, end: FrameBound::CurrentRow }
-            }
+            None => DEFAULT_FRAME,
             Some(frame) => self.frame(frame, &mut order)?,
         };
         let call = WindowCall { function, frame };
@@ -180,13 +181,12 @@ impl Binder<'_> {
             .flat_map(|value| value.reads())
             .collect();
         let mut node = level.pending.apply_for(input, needed);
-        // Every key is computed first, so that nothing comes between windows that can share a sort.
+
         let keys = windows
             .iter()
             .flat_map(|window| window.partition.iter().chain(window.order.iter().map(|(key, _)| key)));
         let mut keys = self.tree.columns.compute(&mut node, keys.cloned()).into_iter();
-        let mut operators: Vec<(Vec<Column>, Vec<_>, Vec<_>)> = Vec::new();
-        for window in windows {
+        let with_keys = |window: PendingWindow| {
             let partition = keys.by_ref().take(window.partition.len()).sorted().dedup().collect_vec();
             let order = window
                 .order
@@ -194,13 +194,27 @@ impl Binder<'_> {
                 .zip(keys.by_ref())
                 .map(|((_, direction), key)| direction.key(key))
                 .collect_vec();
-            match operators.iter_mut().find(|other| other.0 == partition && other.1 == order) {
-                Some((.., calls)) => calls.push((window.result, window.call)),
-                None => operators.push((partition, order, vec![(window.result, window.call)])),
+            (partition, order, window.result, window.call)
+        };
+        let mut operators: Vec<(Vec<Column>, Vec<_>, Vec<_>)> = Vec::new();
+        for (partition, order, result, mut call) in
+            windows.into_iter().map(with_keys).sorted_by_key(|window| window.1.is_empty())
+        {
+            // An aggregate of the whole partition can use any order that another call needs.
+            let takes_any_order = order.is_empty()
+                && call.frame == DEFAULT_FRAME
+                && matches!(call.function, WindowFunction::Aggregate(_));
+            if takes_any_order {
+                call.frame.end = FrameBound::Unbounded;
+            }
+            match operators
+                .iter_mut()
+                .find(|other| other.0 == partition && (takes_any_order || other.1 == order))
+            {
+                Some((.., calls)) => calls.push((result, call)),
+                None => operators.push((partition, order, vec![(result, call)])),
             }
         }
-        // A window can reuse the sort of one with the same partition and a longer order.
-        operators.sort_by_key(|(partition, order, _)| std::cmp::Reverse((partition.clone(), order.len())));
         operators.into_iter().fold(node, |node, (partition, order, calls)| {
             node.under(Operator::Window { partition, order, calls })
         })

@@ -3,17 +3,62 @@
 
 use std::collections::HashMap;
 
-use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind, UnaryOperator};
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind, SharedId, UnaryOperator};
 use itertools::Itertools;
 
 use super::simplify::conditions_of;
-use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, scalar};
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, Source, Tree, scalar};
 
 /// A condition stays above a computed column rather than grow by more than this to pass it.
 const MAX_GROWTH: usize = 64;
 
-pub fn push_down(node: Node, columns: &mut Columns) -> Node {
-    push(node, Vec::new(), columns)
+pub fn push_down(tree: &mut Tree) {
+    let definitions = super::sharing::readers_first(tree);
+    tree.root.node = push(tree.root.node.take(), Vec::new(), &tree.columns);
+    for (index, &id) in definitions.iter().enumerate() {
+        let readers = definitions[..index]
+            .iter()
+            .map(|reader| &tree.shared[reader.0].output.node)
+            .chain([&tree.root.node]);
+        let mut wanted = Vec::new();
+        readers
+            .for_each(|reader| find_wanted(reader, &[], id, &tree.shared[id.0].output.columns, &mut wanted));
+        let output = &mut tree.shared[id.0].output;
+        output.node = push(output.node.take(), for_every_reader(wanted), &tree.columns);
+    }
+}
+
+/// Adds, for each place where `node` reads a shared definition, the conditions that are applied
+/// there, in terms of the definition's own columns.
+fn find_wanted(
+    node: &Node,
+    above: &[Expression],
+    id: SharedId,
+    own: &[Column],
+    wanted: &mut Vec<Expression>,
+) {
+    match &node.operator {
+        Operator::Read { source: Source::Shared(read), columns } if *read == id => {
+            let renamed = columns.iter().map(|&(column, position)| (column, own[position])).collect();
+            wanted.push(scalar::all(
+                above
+                    .iter()
+                    .filter(|condition| cannot_fail(condition))
+                    .map(|condition| with_names(condition, &renamed)),
+            ));
+        }
+        Operator::Filter(conditions) => find_wanted(&node.inputs[0], conditions, id, own, wanted),
+        _ => node.inputs.iter().for_each(|input| find_wanted(input, &[], id, own, wanted)),
+    }
+}
+
+/// Conditions that keep every row that some reader wants. Each reads one column, so that it can
+/// go down to that column's scan.
+fn for_every_reader(wanted: Vec<Expression>) -> Vec<Expression> {
+    let wanted = scalar::any(wanted);
+    let shares =
+        wanted.reads().into_iter().filter_map(|column| share_of(&wanted, &ColumnSet::from([column])));
+    shares.flat_map(conditions_of).collect()
 }
 
 fn push(mut node: Node, mut conditions: Vec<Expression>, columns: &Columns) -> Node {
@@ -93,6 +138,9 @@ fn push_into_join(node: Node, mut above: Vec<Expression>, columns: &Columns) -> 
     let (left_columns, right_columns) = (left.defined(), right.defined());
     let rejects = |side: &ColumnSet| above.iter().any(|condition| rejects_nulls(condition, side));
     match kind {
+        JoinKind::Single if matches_at_most_once(&right, &conditions) => {
+            return push(left.join(JoinKind::Left, right, conditions), above, columns);
+        }
         JoinKind::Left if rejects(&right_columns) => {
             return push(left.join(JoinKind::Inner, right, conditions), above, columns);
         }
@@ -132,8 +180,41 @@ fn push_into_join(node: Node, mut above: Vec<Expression>, columns: &Columns) -> 
             left = push(left, news, columns);
         }
     }
+    conditions.iter_mut().for_each(|condition| prefer_equality(condition, &right));
     Node { operator: Operator::Join { kind, conditions, mark, build }, inputs: vec![left, right] }
         .filter(above)
+}
+
+/// Whether `right` has one row for each value of its join keys.
+fn matches_at_most_once(right: &Node, conditions: &[Expression]) -> bool {
+    match &right.operator {
+        Operator::Aggregate { keys, .. } => {
+            let own = right.defined();
+            let joined: Vec<_> =
+                conditions.iter().filter_map(|condition| condition.as_join_key(&own)).collect();
+
+            keys.iter().all(|&key| joined.iter().any(|(ours, _, _)| ours.identity() == Some(key)))
+        }
+        Operator::Filter(_) => matches_at_most_once(&right.inputs[0], conditions),
+        Operator::Map(added) => {
+            let added = added.iter().map(|(column, _)| *column).collect();
+            let conditions: Vec<_> =
+                conditions.iter().filter(|condition| !condition.reads_some_of(&added)).cloned().collect();
+            matches_at_most_once(&right.inputs[0], &conditions)
+        }
+        _ => false,
+    }
+}
+
+/// Where one side is never null, `IS NOT DISTINCT FROM` is `=`, which more rewrites understand.
+fn prefer_equality(condition: &mut Expression, side: &Node) {
+    let is_never_null =
+        |column| facts(side, column).iter().any(|fact| rejects_nulls(fact, &ColumnSet::from([column])));
+    if condition.kind == ExpressionKind::Binary(BinaryOperator::IsNotDistinctFrom)
+        && condition.operands.iter().filter_map(Scalar::identity).any(is_never_null)
+    {
+        condition.kind = ExpressionKind::Binary(BinaryOperator::Equal);
+    }
 }
 
 /// Removes the conditions that read only `side`, and adds what the others imply about it.

@@ -2,7 +2,9 @@
 
 mod decorrelate;
 mod distinct;
+mod estimate;
 mod filters;
+mod join_order;
 mod prune;
 mod sharing;
 mod simplify;
@@ -21,9 +23,10 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     decorrelate::decorrelate(tree)?;
     sharing::inline(tree)?;
     limits::check_height(tree)?;
-    each_node(tree, filters::push_down);
+    filters::push_down(tree);
     each_node(tree, distinct::split_distinct_calls);
     prune::prune(tree);
+    join_order::order_joins(tree);
     sharing::compact(tree);
     Ok(())
 }

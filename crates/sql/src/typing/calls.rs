@@ -10,9 +10,9 @@ use datafusion_expr::type_coercion::functions::{UDFCoercionExt, fields_with_udf}
 use datafusion_expr::{ReturnFieldArgs, Volatility};
 use itertools::Itertools;
 
-use super::names::type_name;
 use super::{TEXT, convert, is_untyped, operators, unify};
 use crate::tree::scalar;
+use crossdock_plan::type_name;
 
 pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression> {
     let arguments = match (name, arguments.as_slice()) {

@@ -16,7 +16,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
 use crate::tree::{Scalar, scalar};
-use names::type_name;
+use crossdock_plan::type_name;
 
 pub const TEXT: DataType = DataType::Utf8View;
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);

@@ -1,4 +1,4 @@
-//! The SQL names of types, in both directions.
+//! The SQL names of types.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use crossdock_protocol::{ErrorKind, Result};
@@ -67,27 +67,4 @@ fn decimal(digits: &ExactNumberInfo) -> Result<DataType> {
             .with_hint("The precision may be from 1 to 38, and the scale from 0 to the precision."));
     }
     Ok(DataType::Decimal128(precision as u8, scale as i8))
-}
-
-pub fn type_name(data_type: &DataType) -> String {
-    let name = match data_type {
-        DataType::Null => "unknown",
-        DataType::Boolean => "boolean",
-        DataType::Int8 | DataType::Int16 => "smallint",
-        DataType::Int32 => "integer",
-        DataType::Int64 => "bigint",
-        DataType::Float32 => "real",
-        DataType::Float64 => "double precision",
-        DataType::Decimal128(..) => "numeric",
-        DataType::Utf8View => "text",
-        DataType::BinaryView => "bytea",
-        DataType::Date32 => "date",
-        DataType::Time64(_) => "time without time zone",
-        DataType::Timestamp(_, None) => "timestamp without time zone",
-        DataType::Timestamp(_, Some(_)) => "timestamp with time zone",
-        DataType::Interval(_) => "interval",
-        DataType::List(element) => return format!("{}[]", type_name(element.data_type())),
-        other => return other.to_string(),
-    };
-    name.to_owned()
 }

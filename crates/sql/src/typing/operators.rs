@@ -6,12 +6,12 @@ use crossdock_plan::{Expression, ExpressionKind, UnaryOperator};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
-use super::names::type_name;
 use super::{
     INTERVAL, TEXT, TIMESTAMP, calls, common_type, condition, convert, decimal, digits, is_untyped, literals,
     unify, whole_digits,
 };
 use crate::tree::scalar;
+use crossdock_plan::type_name;
 
 /// PostgreSQL gives a quotient at least 16 significant digits. A column has one scale, so ours
 /// has 16 after the point.
