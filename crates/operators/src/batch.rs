@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, GenericByteViewArray, RecordBatch, UInt32Array, make_array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN, RecordBatch, UInt32Array, make_array,
+};
 use arrow::compute::{concat, concat_batches, take};
 use arrow::datatypes::{ByteViewType, DataType};
 use crossdock_plan::{BATCH_ROWS, Batches, batch_of};
@@ -38,6 +40,11 @@ pub(crate) fn column_bytes(column: &dyn Array) -> usize {
             let (first, last) = (list.offsets()[0] as usize, list.offsets()[rows] as usize);
             4 * rows + column_bytes(&list.values().slice(first, last - first))
         }
+        DataType::Map(..) => {
+            let map = column.as_map();
+            let (first, last) = (map.offsets()[0] as usize, map.offsets()[rows] as usize);
+            4 * rows + column_bytes(&map.entries().slice(first, last - first))
+        }
         DataType::Struct(_) => column.as_struct().columns().iter().map(|field| column_bytes(field)).sum(),
         other => {
             other.primitive_width().map_or_else(|| column.get_buffer_memory_size(), |width| width * rows)
@@ -49,6 +56,38 @@ pub(crate) fn column_bytes(column: &dyn Array) -> usize {
 fn view_bytes<T: ByteViewType>(views: &GenericByteViewArray<T>) -> usize {
     let all_inline = views.data_buffers().is_empty();
     size_of::<u128>() * views.len() + if all_inline { 0 } else { views.total_buffer_bytes_used() }
+}
+
+/// About what each row adds to [`bytes_of`].
+pub(crate) fn bytes_of_each_row(batch: &RecordBatch) -> Vec<usize> {
+    fn add_long_strings(bytes: &mut [usize], views: &[u128]) {
+        let lengths = views
+            .iter()
+            .map(|&view| view as u32)
+            .map(|length| if length > MAX_INLINE_VIEW_LEN { length } else { 0 });
+        bytes
+            .iter_mut()
+            .zip(lengths)
+            .for_each(|(bytes, length)| *bytes += size_of::<u128>() + length as usize);
+    }
+    let widths = batch.columns().iter().filter_map(|column| column.data_type().primitive_width());
+    let mut bytes = vec![widths.sum::<usize>() + batch.num_columns().div_ceil(4); batch.num_rows()];
+    for column in batch.columns() {
+        match column.data_type() {
+            DataType::Utf8View => add_long_strings(&mut bytes, column.as_string_view().views()),
+            DataType::BinaryView => add_long_strings(&mut bytes, column.as_binary_view().views()),
+            other if other.is_primitive() || matches!(other, DataType::Boolean | DataType::Null) => {}
+            _ => bytes.iter_mut().enumerate().for_each(|(row, bytes)| {
+                *bytes += column_bytes(&column.slice(row, 1)) - ARRAY_OVERHEAD_BYTES;
+            }),
+        }
+    }
+    bytes
+}
+
+/// What any batch of this many columns takes, beyond its rows.
+pub(crate) fn overhead_bytes(columns: usize) -> usize {
+    ARRAY_OVERHEAD_BYTES * columns
 }
 
 /// How many rows of this average width make a batch.
@@ -102,7 +141,7 @@ pub(crate) fn take_rows(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBat
 /// uneven its rows are.
 pub(crate) fn split(batch: RecordBatch, limit_bytes: usize) -> Vec<RecordBatch> {
     let rows = batch.num_rows();
-    let overhead = ARRAY_OVERHEAD_BYTES * batch.num_columns();
+    let overhead = overhead_bytes(batch.num_columns());
     if rows <= 1 || (rows <= BATCH_ROWS && bytes_of(&batch) <= limit_bytes + overhead) {
         return vec![batch];
     }
@@ -117,7 +156,7 @@ pub(crate) fn pick(batch: &RecordBatch, columns: &[usize]) -> Vec<ArrayRef> {
 
 /// `bytes`, as [`bytes_of`] gave them, without the overhead that does not grow with the rows.
 pub(crate) fn value_bytes(batch: &RecordBatch, bytes: usize) -> usize {
-    bytes.saturating_sub(ARRAY_OVERHEAD_BYTES * batch.num_columns())
+    bytes.saturating_sub(overhead_bytes(batch.num_columns()))
 }
 
 /// The same rows in detached batches of at most [`BATCH_ROWS`] rows and about `limit_bytes`, with

@@ -69,10 +69,16 @@ impl Pipeline {
                 expand::open(self.open(input)?, projections, schema, resources)
             }
             Relation::Unnest { input, lists } => unnest::open(self.open(input)?, lists, schema),
-            Relation::Join(plan) => join::open(plan, filters, schema, self),
+            Relation::Join(plan) => join::open(plan, filters, false, self),
             Relation::Aggregate(plan) => {
                 let filters = move_filters(filters, |column| plan.keys.get(column).copied());
-                aggregate::open(self.open_filtered(&plan.input, filters)?, plan, schema, resources)
+                let input = match &plan.input {
+                    Relation::Join(below) if join::only_build_side_gives(below, &plan.keys) => {
+                        self.guarded(join::open(below, filters, true, self)?)
+                    }
+                    input => self.open_filtered(input, filters)?,
+                };
+                aggregate::open(input, plan, schema, resources)
             }
             Relation::Window(plan) => window::open(self.open(&plan.input)?, plan, schema, resources),
             Relation::Sort { input, keys, limit } => {
@@ -86,7 +92,11 @@ impl Pipeline {
             Relation::Recursion(plan) => recursion::open(plan, schema, self),
             Relation::Write { input, target } => self.leaves.write(self.open(input)?, target),
         }?;
-        Ok(Box::new(Guard { operator: Some(operator), resources: resources.clone() }))
+        Ok(self.guarded(operator))
+    }
+
+    fn guarded(&self, operator: Batches) -> Batches {
+        Box::new(Guard { operator: Some(operator), resources: self.resources.clone() })
     }
 
     /// The scan starts at the first pull, when its filters are known. Until then a stand-in keeps

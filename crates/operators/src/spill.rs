@@ -3,6 +3,7 @@
 //! A [`Spill`] is a sequence of batches. [`Partitions`] divides rows among several by hash, and a
 //! [`RowStore`] is a sequence that stays in memory for as long as it may.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
@@ -15,7 +16,6 @@ use crossdock_resources::{Reservation, Resources, ScratchFile};
 use parking_lot::Mutex;
 
 use crate::batch::{self, BATCH_BYTES};
-use crate::gather;
 
 /// Batches that can be read back in order, any number of times. The file is made at the first push.
 #[derive(Clone)]
@@ -29,10 +29,28 @@ pub(crate) struct Spill {
     largest_block_bytes: usize,
 }
 
-#[derive(Clone, Copy)]
+/// Rows that are read back as one batch. They may have been written in several goes.
+#[derive(Clone, Default)]
 struct Block {
-    offset: u64,
-    length: usize,
+    extents: Vec<Range<u64>>,
+    size: Size,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Size {
+    rows: usize,
+    /// Of the rows in memory.
+    bytes: usize,
+}
+
+impl Size {
+    fn plus(self, other: Self) -> Self {
+        Self { rows: self.rows + other.rows, bytes: self.bytes + other.bytes }
+    }
+
+    fn fits_a_block(self, block_bytes: usize) -> bool {
+        self.rows <= BATCH_ROWS && self.bytes <= block_bytes
+    }
 }
 
 impl Spill {
@@ -56,18 +74,38 @@ impl Spill {
             self.resources.check()?;
             encoded.clear();
             block::encode(&part, &mut encoded)?;
-            let mut file = self.file.lock();
-            let file = match &mut *file {
-                Some(file) => file,
-                absent => absent.insert(self.resources.scratch_file()?),
-            };
-            self.blocks.push(Block { offset: file.append(&encoded)?, length: encoded.len() });
-            let bytes = batch::bytes_of(&part);
-            self.rows += part.num_rows();
-            self.bytes += bytes;
-            self.largest_block_bytes = self.largest_block_bytes.max(bytes);
+            let extent = self.append(&encoded)?;
+            let bytes = batch::value_bytes(&part, batch::bytes_of(&part));
+            self.record(extent, Size { rows: part.num_rows(), bytes }, false);
         }
         Ok(())
+    }
+
+    fn append(&self, encoded: &[u8]) -> Result<Range<u64>> {
+        let mut file = self.file.lock();
+        let file = match &mut *file {
+            Some(file) => file,
+            absent => absent.insert(self.resources.scratch_file()?),
+        };
+        let start = file.append(encoded)?;
+        Ok(start..start + encoded.len() as u64)
+    }
+
+    fn record(&mut self, extent: Range<u64>, size: Size, may_extend_block: bool) {
+        let overhead_bytes = batch::overhead_bytes(self.schema.fields().len());
+        let has_room = |block: &mut Block| block.size.plus(size).fits_a_block(block_bytes(&self.resources));
+        let mut block =
+            self.blocks.pop_if(|block| may_extend_block && has_room(block)).unwrap_or_else(|| {
+                self.bytes += overhead_bytes;
+                Block::default()
+            });
+        block.extents.reserve_exact(1);
+        block.extents.push(extent);
+        block.size = block.size.plus(size);
+        self.rows += size.rows;
+        self.bytes += size.bytes;
+        self.largest_block_bytes = self.largest_block_bytes.max(block.size.bytes + overhead_bytes);
+        self.blocks.push(block);
     }
 
     pub fn rows(&self) -> usize {
@@ -96,12 +134,14 @@ impl Spill {
 
     pub fn block(&self, index: usize) -> Result<RecordBatch> {
         self.resources.check()?;
-        let Block { offset, length } = self.blocks[index];
-        let mut encoded = vec![0; length];
-        if let Some(file) = &*self.file.lock() {
-            file.read_at(offset, &mut encoded)?;
-        }
-        block::decode(encoded.into(), &self.schema)
+        let read = |extent: &Range<u64>| {
+            let mut encoded = vec![0; (extent.end - extent.start) as usize];
+            if let Some(file) = &*self.file.lock() {
+                file.read_at(extent.start, &mut encoded)?;
+            }
+            Ok(encoded.into())
+        };
+        block::decode_together(self.blocks[index].extents.iter().map(read), &self.schema)
     }
 }
 
@@ -115,10 +155,12 @@ pub(crate) struct Partitions {
     spills: Vec<Spill>,
     seed: u64,
     hashes: Vec<u64>,
-    /// Rows wait here, so that each partition gets blocks of a useful size.
-    waiting: Vec<RecordBatch>,
-    waiting_rows: Vec<Vec<(u32, u32)>>,
-    waiting_bytes: usize,
+    /// Rows wait here, so that each partition gets extents of a useful size.
+    encoder: block::Encoder,
+    /// For each partition, its rows among those waiting, cut into extents. The last is still open.
+    extents: Vec<Vec<(Vec<u32>, usize)>>,
+    waiting: Size,
+    block_bytes: usize,
     buffer_bytes: usize,
 }
 
@@ -132,14 +174,15 @@ impl Partitions {
         buffer_bytes: usize,
         resources: &Resources,
     ) -> Self {
-        let first = Spill::new(schema, resources);
+        let first = Spill::new(schema.clone(), resources);
         Self {
             spills: (0..count).map(|_| first.sibling()).collect(),
             seed: 0x5b11_1ed0_9e37_79b9_u64.wrapping_mul(2 * u64::from(level) + 1),
             hashes: Vec::new(),
-            waiting: Vec::new(),
-            waiting_rows: vec![Vec::new(); count],
-            waiting_bytes: 0,
+            encoder: block::Encoder::new(&schema),
+            extents: vec![Vec::new(); count],
+            waiting: Size::default(),
+            block_bytes: block_bytes(resources),
             buffer_bytes,
         }
     }
@@ -150,16 +193,24 @@ impl Partitions {
         hash_columns(keys, self.seed, &mut self.hashes)?;
         self.hashes.resize(batch.num_rows(), 0);
         let count = self.spills.len() as u64;
-        for (row, hash) in self.hashes.iter().enumerate() {
-            self.waiting_rows[(((hash >> 32) * count) >> 32) as usize]
-                .push((self.waiting.len() as u32, row as u32));
+        for (hash, bytes) in self.hashes.iter().zip(batch::bytes_of_each_row(batch)) {
+            let extents = &mut self.extents[(((hash >> 32) * count) >> 32) as usize];
+            let (row, size) = (self.waiting.rows as u32, Size { rows: 1, bytes });
+            match extents.last_mut() {
+                Some((rows, held))
+                    if size.plus(Size { rows: rows.len(), bytes: *held }).fits_a_block(self.block_bytes) =>
+                {
+                    rows.push(row);
+                    *held += bytes;
+                }
+                _ => extents.push((vec![row], bytes)),
+            }
+            self.waiting = self.waiting.plus(size);
         }
-        let index_bytes = 2 * size_of::<(u32, u32)>() * batch.num_rows();
-        let bytes = batch::bytes_of(batch);
-        let pins_more = batch.get_array_memory_size() > 2 * bytes;
-        self.waiting.push(if pins_more { batch::detach(batch)? } else { batch.clone() });
-        self.waiting_bytes += bytes + index_bytes;
-        if self.waiting_bytes >= self.buffer_bytes { self.flush() } else { Ok(()) }
+        self.encoder.push(batch)?;
+        // The encoder holds the rows up to three times: as they came, by column, and by extent.
+        let bytes = 3 * self.waiting.bytes + 2 * size_of::<u32>() * self.waiting.rows;
+        if bytes >= self.buffer_bytes { self.flush() } else { Ok(()) }
     }
 
     /// Always `count` spills, some of which may be empty.
@@ -169,13 +220,20 @@ impl Partitions {
     }
 
     fn flush(&mut self) -> Result<()> {
-        for (spill, rows) in self.spills.iter_mut().zip(&mut self.waiting_rows) {
-            for rows in std::mem::take(rows).chunks(BATCH_ROWS) {
-                spill.push(&gather::rows(&spill.schema, &self.waiting, rows)?)?;
+        if std::mem::take(&mut self.waiting).rows == 0 {
+            return Ok(());
+        }
+        self.spills[0].resources.check()?;
+        let lists: Vec<&[u32]> = self.extents.iter().flatten().map(|(rows, _)| rows.as_slice()).collect();
+        let mut encoded = Vec::new();
+        let mut places = self.encoder.encode(&lists, &mut encoded)?.into_iter();
+        let start = self.spills[0].append(&encoded)?.start;
+        for (spill, extents) in self.spills.iter_mut().zip(&mut self.extents) {
+            for ((rows, bytes), place) in extents.drain(..).zip(&mut places) {
+                let extent = start + place.start as u64..start + place.end as u64;
+                spill.record(extent, Size { rows: rows.len(), bytes }, true);
             }
         }
-        self.waiting.clear();
-        self.waiting_bytes = 0;
         Ok(())
     }
 }

@@ -47,11 +47,22 @@ pub fn encode(batch: &RecordBatch, output: &mut Vec<u8>) -> Result<()> {
 
 /// The inverse of one call of [`encode`]. Bytes that were changed or cut short are an error.
 pub fn decode(bytes: Bytes, schema: &SchemaRef) -> Result<RecordBatch> {
-    if frame::length(&bytes) != Some(bytes.len()) {
-        return Err(damaged("its length is wrong"));
-    }
+    decode_together([Ok(bytes)], schema)
+}
+
+/// One batch with the rows of several blocks.
+pub fn decode_together(
+    blocks: impl IntoIterator<Item = Result<Bytes>>,
+    schema: &SchemaRef,
+) -> Result<RecordBatch> {
     let mut decoder = Decoder::new(schema);
-    decoder.push(&Frame::open(&bytes, Place::NOWHERE)?)?;
+    for bytes in blocks {
+        let bytes = bytes?;
+        if frame::length(&bytes) != Some(bytes.len()) {
+            return Err(damaged("its length is wrong"));
+        }
+        decoder.push(&Frame::open(&bytes, Place::NOWHERE)?)?;
+    }
     decoder.finish()
 }
 
@@ -69,7 +80,7 @@ pub(crate) fn decoded_bytes(batch: &RecordBatch) -> usize {
 }
 
 /// Gathers a chunk of rows, copying them, and then writes them as blocks in any order.
-pub(crate) struct Encoder {
+pub struct Encoder {
     columns: Vec<ColumnEncoder>,
     parts: Parts,
 }

@@ -11,6 +11,7 @@ use crossdock_resources::{Reservation, Resources};
 
 use super::input::Chunk;
 use super::key_table::KeyTable;
+use super::memo::Memo;
 use crate::batch::{BATCH_BYTES, rows_within};
 
 /// However little memory is free, this many groups are held, or else the query is refused.
@@ -25,6 +26,7 @@ pub(super) enum Form {
 pub(super) struct Groups {
     /// Without keys there is always exactly one group.
     table: Option<KeyTable>,
+    memo: Memo,
     accumulators: Vec<Box<dyn Accumulator>>,
     state_widths: Vec<usize>,
     state_schema: SchemaRef,
@@ -61,6 +63,7 @@ impl Groups {
         let row_groups = Vec::new();
         Ok(Self {
             table,
+            memo: Memo::default(),
             accumulators,
             state_widths,
             state_schema,
@@ -122,9 +125,13 @@ impl Groups {
     }
 
     fn add(&mut self, chunk: &Chunk) -> Result<()> {
-        match &mut self.table {
-            Some(table) => table.find_or_add(&chunk.keys, &mut self.row_groups)?,
-            None => self.row_groups.resize(chunk.rows, 0),
+        match (&mut self.table, &chunk.build_rows) {
+            (Some(table), Some(build_rows)) => {
+                let room_bytes = self.memory.available() / 4;
+                self.memo.find_or_add(table, &chunk.keys, build_rows, room_bytes, &mut self.row_groups)?;
+            }
+            (Some(table), None) => table.find_or_add(&chunk.keys, &mut self.row_groups)?,
+            (None, _) => self.row_groups.resize(chunk.rows, 0),
         }
         self.accumulate(chunk)
     }
@@ -198,6 +205,7 @@ impl Groups {
 
     fn clear(&mut self) {
         self.table.iter_mut().for_each(KeyTable::clear);
+        self.memo = Memo::default();
         let len = self.len();
         for accumulator in &mut self.accumulators {
             accumulator.clear();
@@ -209,6 +217,6 @@ impl Groups {
 
     fn memory_bytes(&self) -> usize {
         let states: usize = self.accumulators.iter().map(|accumulator| accumulator.memory_bytes()).sum();
-        states + self.table.as_ref().map_or(0, KeyTable::memory_bytes)
+        states + self.memo.memory_bytes() + self.table.as_ref().map_or(0, KeyTable::memory_bytes)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use crossdock_expression::{aggregate, cast};
@@ -16,6 +16,8 @@ use crate::project::Computation;
 pub(super) struct Chunk {
     pub rows: usize,
     pub keys: Vec<ArrayRef>,
+    /// From a join that numbers them. Rows with the same number have the same keys.
+    pub build_rows: Option<UInt32Array>,
     pub calls: Vec<CallInput>,
     pub holds_states: bool,
 }
@@ -32,13 +34,22 @@ impl Chunk {
             columns: slice(&call.columns),
             filter: call.filter.as_ref().map(|filter| filter.slice(start, rows)),
         });
-        Self { rows, keys: slice(&self.keys), calls: calls.collect(), holds_states: self.holds_states }
+        let build_rows = self.build_rows.as_ref().map(|numbers| numbers.slice(start, rows));
+        Self {
+            rows,
+            keys: slice(&self.keys),
+            build_rows,
+            calls: calls.collect(),
+            holds_states: self.holds_states,
+        }
     }
 }
 
 pub(super) struct Input {
     batches: Batches,
     keys: Vec<usize>,
+    /// The column, past those in the plan, that a join below may add.
+    build_row_column: Option<usize>,
     /// All the calls' expressions together, so that what they share is computed once.
     /// `None` when the input holds states, which follow the keys.
     computation: Option<Computation>,
@@ -63,7 +74,14 @@ impl Input {
             calls.push(CallColumns { columns: start..expressions.len(), filter });
         }
         let computation = Some(Computation::new(&expressions, resources)?);
-        Ok(Self { batches, keys: plan.keys.clone(), computation, calls, put_back: None })
+        Ok(Self {
+            batches,
+            keys: plan.keys.clone(),
+            build_row_column: Some(types.len()),
+            computation,
+            calls,
+            put_back: None,
+        })
     }
 
     /// `widths` are the numbers of columns in the calls' states.
@@ -73,7 +91,14 @@ impl Input {
             end += width;
             CallColumns { columns: end - width..end, filter: None }
         });
-        Self { batches, calls: calls.collect(), keys, computation: None, put_back: None }
+        Self {
+            batches,
+            calls: calls.collect(),
+            keys,
+            build_row_column: None,
+            computation: None,
+            put_back: None,
+        }
     }
 
     pub fn next(&mut self) -> Result<Option<Chunk>> {
@@ -92,6 +117,9 @@ impl Input {
         Ok(Some(Chunk {
             rows: batch.num_rows(),
             keys: pick(&batch, &self.keys),
+            build_rows: self
+                .build_row_column
+                .and_then(|column| Some(batch.columns().get(column)?.as_primitive().clone())),
             calls: self.calls.iter().map(call).collect::<Result<_>>()?,
             holds_states: self.computation.is_none(),
         }))

@@ -9,6 +9,7 @@ mod groups;
 mod input;
 mod key_layout;
 mod key_table;
+mod memo;
 mod partial;
 
 use arrow::datatypes::SchemaRef;

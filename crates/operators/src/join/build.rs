@@ -18,6 +18,7 @@ pub(super) struct BuildRows {
     rows: usize,
     bytes: usize,
     set_aside_bytes: usize,
+    least_spare_bytes: usize,
 }
 
 /// An indexed build side.
@@ -43,30 +44,32 @@ impl BuildRows {
         self.set_aside_bytes = bytes;
     }
 
+    /// Makes sure that `bytes` of the reservation stay unused for as long as there is no index.
+    pub fn keep_spare(&mut self, bytes: usize) {
+        self.least_spare_bytes = bytes;
+    }
+
     pub fn is_empty(&self) -> bool {
         self.rows == 0
     }
 
     /// The reservation is never made smaller, so that room won for one partition is kept for the next.
     pub fn try_push(&mut self, batch: &RecordBatch, memory: &mut Reservation) -> Result<bool> {
-        let fits = self.rows + batch.num_rows() <= MOST_ROWS && self.needed_with(batch) <= memory.available();
-        if fits {
-            self.push(batch, memory)?;
+        let (bytes, rows) = (self.bytes + batch::bytes_of(batch), self.rows + batch.num_rows());
+        let needed = self.set_aside_bytes + Self::bytes_needed(bytes, rows);
+        if rows > MOST_ROWS || needed.max(bytes + self.least_spare_bytes) > memory.available() {
+            return Ok(false);
         }
-        Ok(fits)
+        self.push(batch, memory).map(|()| true)
     }
 
     pub fn push(&mut self, batch: &RecordBatch, memory: &mut Reservation) -> Result<()> {
-        memory.resize(self.needed_with(batch).max(memory.bytes()))?;
         self.rows += batch.num_rows();
         self.bytes += batch::bytes_of(batch);
+        let needed = self.set_aside_bytes + Self::bytes_needed(self.bytes, self.rows);
+        memory.resize(needed.max(memory.bytes()))?;
         self.batches.push(batch::detach(batch)?);
         Ok(())
-    }
-
-    fn needed_with(&self, batch: &RecordBatch) -> usize {
-        self.set_aside_bytes
-            + Self::bytes_needed(self.bytes + batch::bytes_of(batch), self.rows + batch.num_rows())
     }
 
     pub fn into_batches(self) -> Vec<RecordBatch> {

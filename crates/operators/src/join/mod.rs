@@ -18,7 +18,6 @@ mod words;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
 use crossdock_plan::{Batches, Join, Side};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
@@ -36,13 +35,22 @@ const FAN_OUT: usize = 32;
 /// More than this makes the blocks of a partition no more efficient.
 const PARTITION_BUFFER_BYTES: usize = 8 << 20;
 
+/// Whether there are some `columns` of the output, and the build row of a pair decides them all.
+pub(crate) fn only_build_side_gives(plan: &Join, columns: &[usize]) -> bool {
+    let left_width = plan.left.types().len();
+    let is_built = |&column: &usize| (plan.output[column] < left_width) == (plan.build == Side::Left);
+    shape::emits_pairs(plan.kind) && !columns.is_empty() && columns.iter().all(is_built)
+}
+
+/// With `number_build_rows`, there is one more column than the plan says: a `UInt32` that stands for
+/// the pair's build row. It is null for a row alone, and for every row of a join that spills.
 pub(crate) fn open(
     plan: &Join,
     filters: Vec<PromisedFilter>,
-    schema: SchemaRef,
+    number_build_rows: bool,
     pipeline: &Pipeline,
 ) -> Result<Batches> {
-    let shape = Arc::new(Shape::new(plan, schema)?);
+    let shape = Arc::new(Shape::new(plan, number_build_rows)?);
     let (build_side, probe_side) = (plan.build, plan.build.other());
     // Dropping a row early must not turn a row of the other side into an unmatched one that is kept.
     let inherited = |side: Side| {
@@ -144,6 +152,7 @@ impl HashJoin {
 
     fn start(&mut self, Inputs { build_side, mut build, probe, promises }: Inputs) -> Result<()> {
         let mut rows = BuildRows::default();
+        rows.keep_spare(self.partition_buffer_bytes());
         while let Some(batch) = build.next().transpose()? {
             if !rows.try_push(&batch, &mut self.memory)? {
                 let build = rows.into_batches().into_iter().chain([batch]).map(Ok).chain(build);
@@ -168,7 +177,7 @@ impl HashJoin {
         }
         let with_output = bytes + batch::batch_bytes(&self.resources);
         self.memory.resize(with_output.min(self.memory.available()))?;
-        self.probe = Some(Probe::new(self.shape.clone(), build, probe, Chunk::only(), &self.resources));
+        self.probe = Some(Probe::new(self.shape.clone(), build, probe, Chunk::whole_side(), &self.resources));
         Ok(())
     }
 
@@ -176,7 +185,7 @@ impl HashJoin {
         let needed = BuildRows::bytes_for(&pair.build);
         let available = self.memory.available();
         if needed <= available || !pair.shrank || pair.build.blocks() <= 1 {
-            return self.start_chunk(pair, 0, Chunk::only());
+            return self.start_chunk(pair, 0, Chunk::first_of_partition());
         }
         let count = (2 * needed / available.max(1)).clamp(2, FAN_OUT);
         self.partition(
@@ -236,11 +245,15 @@ impl HashJoin {
         Ok(())
     }
 
+    fn partition_buffer_bytes(&self) -> usize {
+        PARTITION_BUFFER_BYTES.min(self.memory.available() / 8)
+    }
+
     fn partition_side(&mut self, side: Side, rows: Batches, count: usize, level: u32) -> Result<Vec<Spill>> {
-        let buffer_bytes = PARTITION_BUFFER_BYTES.min(self.memory.available() / 4);
+        let buffer_bytes = self.partition_buffer_bytes();
         let schema = self.shape.side(side).schema.clone();
         let mut partitions = Partitions::new(schema, count, level, buffer_bytes, &self.resources);
-        self.memory.resize(self.memory.bytes().max(2 * buffer_bytes))?;
+        self.memory.resize(self.memory.available().min(self.memory.bytes() + 2 * buffer_bytes))?;
         for batch in rows {
             let batch = batch?;
             partitions.push(&batch, &self.shape.keys(side, &batch))?;

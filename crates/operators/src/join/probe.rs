@@ -19,19 +19,24 @@ use crossdock_resources::Resources;
 use super::build::Build;
 use super::candidates::{Candidates, Pairs, Wanted};
 use super::index::Hits;
-use super::shape::{Alone, Shape, Source};
+use super::shape::{Alone, Shape, Source, emits_pairs};
 use crate::{batch, gather};
 
 /// What one chunk of a build side hands to the next.
 pub(super) struct Chunk {
     pub is_last: bool,
+    is_whole_side: bool,
     /// A bit for each probe row that matched in an earlier chunk. Empty in the first.
     probe_matched: BooleanBufferBuilder,
 }
 
 impl Chunk {
-    pub fn only() -> Self {
-        Self { is_last: true, probe_matched: BooleanBufferBuilder::new(0) }
+    pub fn whole_side() -> Self {
+        Self { is_last: true, is_whole_side: true, probe_matched: BooleanBufferBuilder::new(0) }
+    }
+
+    pub fn first_of_partition() -> Self {
+        Self { is_whole_side: false, ..Self::whole_side() }
     }
 
     /// The bits grow by doubling.
@@ -131,7 +136,7 @@ impl Probe {
         let mut matched = no_matches(&self.shape, side, &rows);
         self.chunk.recall(self.probe_rows_done, &mut matched);
         let mut hits = self.build.index.find(&self.shape.keys(side, &rows), rows.num_rows())?;
-        if !self.shape.emits_pairs() && self.shape.residual.is_none() {
+        if !emits_pairs(self.shape.kind) && self.shape.residual.is_none() {
             self.note_hits(&std::mem::take(&mut hits), &mut matched);
         }
         // A probe row that is gathered at most once makes the output no larger than the input.
@@ -171,7 +176,7 @@ impl Probe {
         }
         note_matches(self.shape.kind, probe.values(), &mut current.matched)?;
         note_matches(self.shape.kind, build.values(), &mut self.build_matched)?;
-        if probe.is_empty() || !self.shape.emits_pairs() {
+        if probe.is_empty() || !emits_pairs(self.shape.kind) {
             return Ok(None);
         }
         self.gather(&self.shape.output, &self.shape.schema, &current.rows, &probe, &build).map(Some)
@@ -198,6 +203,8 @@ impl Probe {
                 Ok(probe_rows.column(index).slice(probe.value(0) as usize, count))
             }
             Source::Column(_, index) => Ok(take(probe_rows.column(index), probe, None)?),
+            Source::BuildRowNumber if self.chunk.is_whole_side => Ok(Arc::new(build.clone()) as ArrayRef),
+            Source::BuildRowNumber => Ok(Arc::new(UInt32Array::new_null(count)) as ArrayRef),
             Source::Mark => Err(ErrorKind::Internal.with("a pair of rows has no mark")),
         });
         batch_of(schema, columns.collect::<Result<_>>()?, count)
@@ -236,6 +243,7 @@ impl Probe {
                 (Source::Column(from, _), _) if from != side => new_null_array(field.data_type(), count),
                 (Source::Column(_, index), Some(chosen)) => take(rows.column(index), chosen, None)?,
                 (Source::Column(_, index), None) => rows.column(index).clone(),
+                (Source::BuildRowNumber, _) => new_null_array(field.data_type(), count),
                 (Source::Mark, _) => Arc::new(BooleanArray::new(matched.clone(), None)) as ArrayRef,
             })
         });
@@ -271,7 +279,7 @@ fn wanted<'a>(
     probe_matched: &'a [bool],
 ) -> Wanted<'a> {
     match build_side {
-        _ if shape.emits_pairs() => Wanted::All,
+        _ if emits_pairs(shape.kind) => Wanted::All,
         Side::Left => Wanted::OfUnmatchedBuildRows(build_matched),
         Side::Right => Wanted::OfUnmatchedProbeRows(probe_matched),
     }

@@ -1,7 +1,7 @@
 //! What a join's plan says, worked out once, in a form that treats both sides alike.
 
 use arrow::array::{ArrayRef, RecordBatch};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use crossdock_expression::Evaluator;
 use crossdock_plan::{Join, JoinKind, Side, schema_of};
 use crossdock_protocol::Result;
@@ -36,6 +36,7 @@ pub(super) enum Source {
     Column(Side, usize),
     /// Whether the left row has a match.
     Mark,
+    BuildRowNumber,
 }
 
 /// Which rows of a side are emitted by themselves, once all their matches are known.
@@ -48,7 +49,7 @@ pub(super) enum Alone {
 }
 
 impl Shape {
-    pub fn new(plan: &Join, schema: SchemaRef) -> Result<Self> {
+    pub fn new(plan: &Join, number_build_rows: bool) -> Result<Self> {
         let side = |side| SideShape { schema: plan.side(side).schema(), keys: plan.key_columns(side) };
         let (left, right) = (side(Side::Left), side(Side::Right));
         let left_width = left.schema.fields().len();
@@ -70,12 +71,14 @@ impl Shape {
                 schema: schema_of(read.iter().map(|&column| fields[column].data_type().clone())),
             })
         });
+        let joined_types = plan.joined_types();
+        let types = plan.output.iter().map(|&column| joined_types[column].clone());
         Ok(Self {
             kind: plan.kind,
             nulls_match: plan.keys.iter().map(|key| key.nulls_match).collect(),
             residual: residual.transpose()?,
-            output: output.collect(),
-            schema,
+            output: output.chain(number_build_rows.then_some(Source::BuildRowNumber)).collect(),
+            schema: schema_of(types.chain(number_build_rows.then_some(DataType::UInt32))),
             left,
             right,
         })
@@ -92,11 +95,6 @@ impl Shape {
         batch::pick(rows, &self.side(side).keys)
     }
 
-    /// Otherwise only the existence of a match matters.
-    pub fn emits_pairs(&self) -> bool {
-        !matches!(self.kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark)
-    }
-
     pub fn alone(&self, side: Side) -> Alone {
         match (self.kind, side) {
             (JoinKind::Semi, Side::Left) => Alone::Matched,
@@ -105,4 +103,9 @@ impl Shape {
             _ => Alone::None,
         }
     }
+}
+
+/// Otherwise only the existence of a match matters.
+pub(super) fn emits_pairs(kind: JoinKind) -> bool {
+    !matches!(kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark)
 }

@@ -1,7 +1,10 @@
 //! Joins against a nested loop, in memory and spilled.
 
 use arrow::datatypes::DataType::{Int32, Int64, Utf8View};
-use crossdock_plan::{BinaryOperator, Expression, Join, JoinKey, JoinKind, Relation, Side};
+use crossdock_plan::{
+    Aggregate, AggregateCall, AggregatePhase, BinaryOperator, Expression, Join, JoinKey, JoinKind, Relation,
+    Side,
+};
 use crossdock_protocol::ErrorKind;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -254,4 +257,36 @@ fn key_filters_pass_through_a_lower_join_without_changing_the_result() {
         }
     }
     assert!(filtered > 30, "{filtered} scans were filtered");
+}
+
+/// The aggregate remembers groups by build row. A projection in between keeps it from doing so.
+#[test]
+fn grouping_by_build_columns_gives_the_same_groups_however_it_is_done() {
+    let left = keyed(60_000, |row| Cell::of(row * 31 % 6100 / 2 + row / 20));
+    let mut right = keyed(6000, |row| Cell::of(row + row % 2));
+    right.rows.iter_mut().zip(0..).for_each(|(row, number)| row[1] = Cell::of(number % 2500));
+    let inputs = inputs_of(&[&left, &right]);
+    let arguments = vec![Expression::column(1, Int64)];
+    let function = "sum".into();
+    let sum =
+        AggregateCall { function, arguments, filter: None, distinct: false, order: vec![], data_type: Int64 };
+    let grouped = |input| {
+        let aggregate =
+            Aggregate { input, keys: vec![4], calls: vec![sum.clone()], phase: AggregatePhase::Complete };
+        Relation::Aggregate(Box::new(aggregate))
+    };
+    for kind in [JoinKind::Inner, JoinKind::Full] {
+        let join = relation(join_of(&left, &right, kind, Side::Right, &[false], false));
+        let columns =
+            join.types().into_iter().enumerate().map(|(index, of)| Expression::column(index, of)).collect();
+        let hidden = grouped(Relation::Project { input: Box::new(join.clone()), columns });
+        let expected = sorted(inputs.run(&hidden, PLENTY).unwrap().rows);
+        let mut spills = 0;
+        for memory_bytes in [PLENTY, 16 * TINY, 14 * TINY, 12 * TINY, 4 * TINY] {
+            let outcome = inputs.run(&grouped(join.clone()), memory_bytes).unwrap();
+            spills += usize::from(outcome.spilled_bytes > 0);
+            assert_same(&sorted(outcome.rows), &expected, &format!("{kind:?} in {memory_bytes} bytes"));
+        }
+        assert!(spills > 0);
+    }
 }
