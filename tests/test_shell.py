@@ -84,7 +84,7 @@ def shell(cluster, url, home):
 
 def test_ctrl_c_cancels_the_query_and_not_the_shell(cluster, url, tmp_path):
     with shell(cluster, url, tmp_path) as terminal:
-        terminal.type("SELECT max(a * b % 1013) FROM generate_series(1, 1000000000) x(a), generate_series(1, 9999) y(b);\r")
+        terminal.type("SELECT max(a::bigint * b % 1013) FROM generate_series(1, 1000000000) x(a), generate_series(1, 9999) y(b);\r")
         terminal.expect(" tasks")
         terminal.type("\x03")
         terminal.expect("[57014]")

@@ -11,7 +11,7 @@ from harness import Reference, Relay, Running, harrowgate_query, wait_until
 MAIN_JOB = harrowgate_query("reconciliation")
 # Many more tasks than cores, so that a worker has finished some while it runs others.
 SMALL_TASKS = {"crossdock.task_bytes": 4 << 20}
-ENDLESS = "SELECT max(a * b % 1009) FROM generate_series(1, 1000000000) x(a), generate_series(1, 100000) y(b)"
+ENDLESS = "SELECT max(a::bigint * b % 1009) FROM generate_series(1, 1000000000) x(a), generate_series(1, 100000) y(b)"
 
 
 @pytest.fixture

@@ -77,9 +77,10 @@ impl Attempts {
         }
     }
 
-    pub(crate) fn stop_all(&self) {
+    /// The coordinator runs them again without counting it against them.
+    pub(crate) fn stop_all(&self, reason: &str) {
         for attempt in self.snapshot() {
-            attempt.resources.stop(ErrorKind::Cancelled.with("the worker lost its lease"));
+            attempt.resources.stop(ErrorKind::Cancelled.with(reason));
         }
     }
 

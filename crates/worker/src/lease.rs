@@ -83,6 +83,7 @@ impl Lease<'_> {
                 biased;
                 () = sleep_until(self.expires_at) => None,
                 _ = ticks.tick() => None,
+                () = self.worker.drain.cancelled(), if self.draining_since.is_none() => None,
                 message = receiver.receive() => Some(message?),
             };
             if Instant::now() >= self.expires_at {

@@ -38,7 +38,7 @@ pub(crate) async fn serve(worker: &Worker) -> Result<()> {
                 tracing::warn!(worker = %id, %error, "no longer registered: stopping every attempt")
             }
         }
-        worker.attempts.stop_all();
+        worker.attempts.stop_all("the worker lost its lease");
     }
 }
 

@@ -53,7 +53,15 @@ impl Watchdog {
     fn patrol(&mut self) {
         let attempts = self.attempts.snapshot();
         self.stopped.retain(|id, _| attempts.iter().any(|attempt| attempt.id == *id));
-        relieve_memory(&attempts);
+        let wanted = attempts.iter().map(|attempt| attempt.account.wanted_bytes());
+        if memory::is_short(wanted.fold(0, u64::saturating_add)) {
+            if self.attempts.any_abandoned() {
+                // The culprit's memory will not come back, and the others must not take the blame.
+                self.attempts.stop_all("the worker is restarting");
+            } else {
+                stop_the_greediest(&attempts);
+            }
+        }
         for attempt in &attempts {
             let Some(thread) = attempt.thread.get() else { continue };
             let cpu = thread.cpu_time();
@@ -78,12 +86,7 @@ impl Watchdog {
     }
 }
 
-fn relieve_memory(attempts: &[Arc<Attempt>]) {
-    let wanted_bytes =
-        attempts.iter().map(|attempt| attempt.account.wanted_bytes()).fold(0, u64::saturating_add);
-    if !memory::is_short(wanted_bytes) {
-        return;
-    }
+fn stop_the_greediest(attempts: &[Arc<Attempt>]) {
     let needs = attempts.iter().map(|attempt| (attempt, attempt.account.needed_bytes()));
     let excess = |&(attempt, needed): &(&Arc<Attempt>, u64)| {
         (needed.saturating_sub(attempt.resources.memory_bytes() as u64), needed)

@@ -1,7 +1,7 @@
 //! The interactive latency curve.
 //!
 //! Traffic is open-loop: a query's latency counts from when it was due, so a slow cluster cannot
-//! hide behind clients that wait. Answers are not checked here; `tests/test_load.py` does that.
+//! hide behind clients that wait. Answers are not checked here; `tests/test_faults_under_load.py` does that.
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;

@@ -14,7 +14,10 @@ use super::{Budget, account, jemalloc};
 
 /// Close to a line, memory is measured again after no less than this has been allocated.
 const LEAST_HEADROOM_BYTES: u64 = 2 << 20;
-const WAIT_STEP: Duration = Duration::from_millis(5);
+
+/// A waiting allocation looks less and less often, since each look empties the cache of free pages.
+const FIRST_PAUSE: Duration = Duration::from_millis(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 static CEILING: OnceLock<Ceiling> = OnceLock::new();
 
@@ -61,6 +64,7 @@ impl Drop for Admission {
 #[cold]
 pub(super) fn admit(bytes: u64) -> Option<Admission> {
     let ceiling = CEILING.get()?;
+    let mut pause = FIRST_PAUSE;
     loop {
         let mut state = ceiling.lock();
         let fits = if bytes <= state.headroom_bytes {
@@ -78,7 +82,8 @@ pub(super) fn admit(bytes: u64) -> Option<Admission> {
             return Some(Admission(ceiling, bytes));
         }
         drop(state);
-        std::thread::sleep(WAIT_STEP);
+        std::thread::sleep(pause);
+        pause = LONGEST_PAUSE.min(2 * pause);
     }
 }
 

@@ -8,10 +8,10 @@ use tikv_jemalloc_ctl::{epoch, raw, stats};
 
 /// A page fault costs more than filling the page, so freed pages are kept for reuse: large blocks
 /// too (`oversize_threshold`), and a large free block may be split for a small request
-/// (`lg_extent_max_active_fit`). One background thread returns those that stay unused.
+/// (`lg_extent_max_active_fit`). One background thread returns those unused for two minutes.
 #[unsafe(export_name = "malloc_conf")]
 static SETTINGS: &u8 = &c"background_thread:true,max_background_threads:1,narenas:4,\
-    oversize_threshold:0,lg_extent_max_active_fit:63"
+    oversize_threshold:0,lg_extent_max_active_fit:63,dirty_decay_ms:120000"
     .to_bytes_with_nul()[0];
 
 /// Everything that jemalloc has handed out or keeps for reuse. Brings all statistics up to date.
