@@ -1,9 +1,10 @@
 """Real Crossdock clusters for tests, and DuckDB to compare their answers with."""
 from .answers import check_answer
 from .background import Relay, Running
+from .client import Reading
 from .cluster import BINARY, ROOT, Cluster, Node, crossdock
 from .reference import Reference, harrowgate_query
 from .waiting import require, wait_until
 
-__all__ = ["BINARY", "ROOT", "Cluster", "Node", "Reference", "Relay", "Running", "check_answer", "crossdock",
+__all__ = ["BINARY", "ROOT", "Cluster", "Node", "Reading", "Reference", "Relay", "Running", "check_answer", "crossdock",
            "harrowgate_query", "require", "wait_until"]

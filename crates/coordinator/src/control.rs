@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use crossdock_planner::Stage;
 use crossdock_protocol::messages::{Assignment, Heartbeat, Registration, ToWorker, Usage, Welcome};
@@ -178,6 +178,8 @@ impl Control {
         let spec = StageSpec {
             id: stage.id,
             tasks: stage.task_count(),
+            // About a nanosecond for each decoded byte.
+            task_cpu: Duration::from_nanos(stage.work_bytes / u64::from(stage.task_count().max(1))),
             inputs: stage.inputs.iter().map(|input| input.number).collect(),
             enough_rows: stage.enough_rows,
             streamed: stage.is_result,

@@ -5,14 +5,15 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::time::Instant;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use crossdock_plan::{FileSplit, Query, Scan, SourceId};
 use crossdock_planner::{ClusterShape, Stage, StageGraph};
-use crossdock_protocol::{ErrorKind, Manifest, Result, StageId};
+use crossdock_protocol::{Error, ErrorKind, Manifest, Result, StageId};
 use crossdock_resources::Resources;
-use crossdock_scheduler::Capacity;
+use crossdock_scheduler::{Capacity, STORE_PATIENCE};
 use futures::future::try_join_all;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -70,7 +71,29 @@ async fn files(query: &Query, tables: &Pinned) -> Result<HashMap<SourceId, Vec<F
 
 async fn splits(scan: &Scan, tables: &Pinned) -> Result<(SourceId, Vec<FileSplit>)> {
     let unpinned = || ErrorKind::Internal.with(format!("table {} was not pinned", scan.table.name));
-    Ok((scan.source, tables.get(&scan.table).ok_or_else(unpinned)?.splits(scan).await?))
+    let (table, mut outage) = (tables.get(&scan.table).ok_or_else(unpinned)?, Outage::default());
+    loop {
+        match table.splits(scan).await {
+            Ok(splits) => return Ok((scan.source, splits)),
+            Err(error) => outage.endure(error)?,
+        }
+    }
+}
+
+/// The coordinator's own reads wait for a store as long as tasks do. Each try already takes seconds.
+#[derive(Default)]
+struct Outage(Option<Instant>);
+
+impl Outage {
+    /// Gives the error back unless another try is due.
+    fn endure(&mut self, error: Error) -> Result<()> {
+        let since = *self.0.get_or_insert_with(Instant::now);
+        if error.kind != ErrorKind::StoreUnavailable || since.elapsed() >= STORE_PATIENCE {
+            return Err(error);
+        }
+        tracing::warn!(%error, "a query is waiting for a store");
+        Ok(())
+    }
 }
 
 fn shape(handle: &QueryHandle) -> ClusterShape {
@@ -134,35 +157,67 @@ pub(crate) struct Delivering {
     stage: StageId,
     types: Vec<DataType>,
     next_task: u32,
-    reading: Option<(Rows, Vec<Arc<Manifest>>)>,
+    reading: Option<Reading>,
     /// Keeps the files of the pinned versions from being deleted.
     _tables: Pinned,
 }
 
 impl Delivering {
     pub(crate) async fn next(&mut self) -> Result<Option<RecordBatch>> {
+        let coordinator = &self.watch.coordinator;
         loop {
-            if let Some((rows, outputs)) = &mut self.reading {
-                if let Some(batch) = rows.next().await? {
+            if let Some(reading) = &mut self.reading {
+                if let Some(batch) = reading.next(coordinator, &self.types).await? {
                     return Ok(Some(batch));
                 }
-                self.watch.coordinator.0.control.consume(self.stage, self.next_task, outputs);
+                coordinator.0.control.consume(self.stage, self.next_task, &reading.outputs);
                 self.reading = None;
             }
             let delivery =
                 self.watch.until(|run| run.take_results(self.stage, self.next_task, TASKS_AT_ONCE));
             let Delivery::Outputs(outputs) = delivery.await? else { return Ok(None) };
             self.next_task += outputs.len() as u32;
-            self.reading = Some((self.read(&outputs), outputs));
+            let rows = read(coordinator, &outputs, &self.types);
+            self.reading = Some(Reading { outputs, rows, position: 0, delivered: 0 });
         }
     }
+}
 
-    fn read(&self, outputs: &[Arc<Manifest>]) -> Rows {
-        let parts = &self.watch.coordinator.0;
-        let resources = Resources::new(READER_MEMORY_BYTES, parts.scratch.clone(), Handle::current());
-        let pieces = outputs.iter().flat_map(|manifest| manifest.pieces()).collect();
-        let batches =
-            crossdock_exchange::read(pieces, None, &self.types, parts.storage.clone(), resources.clone());
-        Rows::new(resources, || Ok(batches))
+/// Some result tasks' output. After an outage it is read again from its start.
+struct Reading {
+    outputs: Vec<Arc<Manifest>>,
+    rows: Rows,
+    /// In rows. It is behind `delivered` only while catching up.
+    position: usize,
+    delivered: usize,
+}
+
+impl Reading {
+    async fn next(&mut self, coordinator: &Coordinator, types: &[DataType]) -> Result<Option<RecordBatch>> {
+        let mut outage = Outage::default();
+        loop {
+            match self.rows.next().await {
+                Ok(None) => return Ok(None),
+                Ok(Some(batch)) => {
+                    self.position += batch.num_rows();
+                    let fresh = self.position.saturating_sub(self.delivered);
+                    if fresh > 0 {
+                        self.delivered = self.position;
+                        return Ok(Some(batch.slice(batch.num_rows() - fresh, fresh)));
+                    }
+                }
+                Err(error) => {
+                    outage.endure(error)?;
+                    (self.rows, self.position) = (read(coordinator, &self.outputs, types), 0);
+                }
+            }
+        }
     }
+}
+
+fn read(Coordinator(parts): &Coordinator, outputs: &[Arc<Manifest>], types: &[DataType]) -> Rows {
+    let resources = Resources::new(READER_MEMORY_BYTES, parts.scratch.clone(), Handle::current());
+    let pieces = outputs.iter().flat_map(|manifest| manifest.pieces()).collect();
+    let batches = crossdock_exchange::read(pieces, None, types, parts.storage.clone(), resources.clone());
+    Rows::new(resources, || Ok(batches))
 }

@@ -129,10 +129,19 @@ impl Scheduler {
         task.running.push((attempt, worker));
         query.running += 1;
         self.last_staffed = self.now;
+        if grant.lane == Lane::Bulk {
+            self.last_bulk_start = self.now;
+        }
         self.turns[query.lane as usize].charge(query.user, id.stage.query, prepaid, Default::default());
         self.pool.change(worker, |worker| {
             assert!(worker.has_room(grant), "{attempt} does not fit on {}", worker.spec.id);
-            worker.attempts.push(Attempt { id: attempt, grant, started: self.now, prepaid });
+            worker.attempts.push(Attempt {
+                id: attempt,
+                grant,
+                started: self.now,
+                prepaid,
+                preempted: false,
+            });
         });
         let (memory_bytes, background) = (grant.bytes, query.lane == Lane::Bulk);
         self.commands.push(Command::Start { worker, attempt, cause, memory_bytes, background });

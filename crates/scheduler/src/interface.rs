@@ -96,6 +96,8 @@ pub struct WorkerSpec {
 pub struct StageSpec {
     pub id: StageId,
     pub tasks: u32,
+    /// A guess at what a task costs, used until one has finished.
+    pub task_cpu: Duration,
     /// The numbers of the stages that it reads.
     pub inputs: Vec<u32>,
     /// The stage is complete as soon as its first few tasks hold this many rows.
@@ -167,7 +169,7 @@ named! {
         Failed = "failed",
         /// Its worker went away, or lost its lease.
         Lost = "lost",
-        /// It was no longer needed.
+        /// It was no longer needed, or had to make room.
         Stopped = "stopped",
     }
 
@@ -178,6 +180,8 @@ named! {
         WorkerSilent = "worker silent",
         StoreUnreachable = "store unreachable",
         Straggler = "straggler",
+        /// The one before was stopped to make room for another query.
+        Preempted = "preemption",
         OutOfMemory = "out of memory",
         Failure = "failure",
     }

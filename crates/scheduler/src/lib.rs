@@ -13,7 +13,7 @@
 //!
 //! `dispatch` places the tasks of the queries that `admission` lets run, in the order that
 //! `fairness` chooses and where `pool` has room. `outcomes` and `suspicion` decide what follows an
-//! attempt, and `timers` what follows from time passing.
+//! attempt, and `timers` and `preemption` what follows from time passing.
 
 mod admission;
 mod dispatch;
@@ -21,6 +21,7 @@ mod fairness;
 mod interface;
 mod outcomes;
 mod pool;
+mod preemption;
 mod query;
 mod suspicion;
 mod timers;
@@ -39,7 +40,7 @@ pub use interface::{
 use pool::Pool;
 use query::{Query, Stage};
 use suspicion::Deaths;
-pub use timers::TICK;
+pub use timers::{STORE_PATIENCE, TICK};
 
 pub struct Scheduler {
     now: Instant,
@@ -53,6 +54,7 @@ pub struct Scheduler {
     delayed: BTreeSet<(Instant, TaskId)>,
     /// The last time that any worker could take tasks.
     last_staffed: Instant,
+    last_bulk_start: Instant,
     deaths: Deaths,
     commands: Vec<Command>,
 }
@@ -68,6 +70,7 @@ impl Scheduler {
             turns: Default::default(),
             delayed: BTreeSet::new(),
             last_staffed: now,
+            last_bulk_start: now,
             deaths: Deaths::default(),
             commands: Vec::new(),
         }
@@ -176,8 +179,7 @@ impl Scheduler {
     fn requeue(&mut self, id: QueryId) {
         let Some(query) = self.queries.get_mut(&id).filter(|query| !query.ended) else { return };
         if query.lane == Lane::Express && query.is_heavy() {
-            query.lane = Lane::Bulk;
-            self.turns[Lane::Express as usize].remove(query.user, id);
+            return self.make_bulk(id);
         }
         let before = query.standing;
         query.standing = match before {
@@ -197,6 +199,14 @@ impl Scheduler {
             }
             (Standing::Waiting | Standing::Placed, Standing::Paced) => self.vacate(id),
             _ => {}
+        }
+    }
+
+    fn make_bulk(&mut self, id: QueryId) {
+        if let Some(query) = self.queries.get_mut(&id).filter(|query| query.lane == Lane::Express) {
+            query.lane = Lane::Bulk;
+            self.turns[Lane::Express as usize].remove(query.user, id);
+            self.requeue(id);
         }
     }
 

@@ -39,6 +39,7 @@ impl Scheduler {
         let state = match &outcome {
             _ if self.task(id.task).is_none() => AttemptState::Stopped,
             Ok(_) => AttemptState::Committed,
+            Err(error) if error.kind == ErrorKind::Cancelled && attempt.preempted => AttemptState::Stopped,
             // We did not stop it, so its worker did: the lease ran out, or it is shutting down.
             Err(error) if matches!(error.kind, ErrorKind::Cancelled | ErrorKind::Superseded) => {
                 AttemptState::Lost
@@ -50,7 +51,7 @@ impl Scheduler {
             (AttemptState::Committed, Ok(rows)) => self.commit(&attempt, rows, cpu),
             (AttemptState::Failed, Err(error)) => self.recover(&attempt, worker, error),
             (AttemptState::Lost, _) => self.retry_lost(id.task),
-            _ => {}
+            _ => self.retry(id.task, AttemptCause::Preempted),
         }
         self.review_claim(worker);
         self.requeue(id.query());

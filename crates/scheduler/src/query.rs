@@ -21,8 +21,9 @@ const HEAVY_CPU: Duration = Duration::from_secs(1);
 const LARGE_CPU_PER_CORE: Duration = Duration::from_millis(250);
 const LEAST_LARGE_CPU: Duration = Duration::from_secs(5);
 
-/// What a task is taken to cost until one of its stage has finished.
-const NOMINAL_TASK_CPU: Duration = Duration::from_millis(20);
+/// Bounds on the guess at a task's cost. Even a tiny task takes a slot, and a wild guess must not
+/// put its user at the back of the queue for good.
+const GUESSED_TASK_CPU: (Duration, Duration) = (Duration::from_millis(5), Duration::from_secs(2));
 
 pub(crate) struct Query {
     pub(crate) user: UserId,
@@ -120,6 +121,11 @@ impl Query {
         !self.retries.is_empty() || self.stages.values().any(Stage::may_begin)
     }
 
+    pub(crate) fn waiting_tasks(&self) -> u32 {
+        let fresh = self.stages.values().map(|stage| stage.allowed().saturating_sub(stage.begun));
+        self.retries.len() as u32 + fresh.sum::<u32>()
+    }
+
     /// A retry that this returns may have been settled since it was asked for.
     pub(crate) fn take_work(&mut self) -> Option<TaskId> {
         let fresh = || self.stages.values_mut().find(|stage| stage.may_begin()).map(Stage::begin);
@@ -190,7 +196,8 @@ impl Stage {
     }
 
     pub(crate) fn cpu_per_task(&self) -> Duration {
-        self.winners.cpu.checked_div(self.winners.count).unwrap_or(NOMINAL_TASK_CPU)
+        let guess = self.spec.task_cpu.clamp(GUESSED_TASK_CPU.0, GUESSED_TASK_CPU.1);
+        self.winners.cpu.checked_div(self.winners.count).unwrap_or(guess)
     }
 
     /// How long a winner took on average, once at least half of the begun tasks have one.

@@ -6,7 +6,7 @@ use crossdock_protocol::messages::LEASE;
 use crossdock_protocol::{ErrorKind, TaskId, WorkerId};
 
 use crate::fairness::Lane;
-use crate::worker::{Attempt, Need};
+use crate::worker::{Attempt, Need, Worker};
 use crate::{AttemptCause, Command, Scheduler, WorkerState};
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -20,9 +20,6 @@ const EXPEL_AFTER: Duration = LEASE.saturating_add(Duration::from_secs(2));
 /// A longer gap between ticks means that we stood still ourselves, which is not the workers' silence.
 const OWN_STALL: Duration = Duration::from_millis(250);
 
-/// An express attempt that runs for this long was misjudged, and gives its slot back.
-const EXPRESS_OVERSTAY: Duration = Duration::from_secs(2);
-
 /// A straggler has taken this many times as long as its stage's winners, and `STRAGGLER_SLACK` more.
 const STRAGGLER_FACTOR: u32 = 3;
 const STRAGGLER_SLACK: Duration = Duration::from_millis(500);
@@ -34,7 +31,7 @@ const STRAGGLER_WITHOUT_PEERS: Duration = Duration::from_secs(10);
 const WORKER_PATIENCE: Duration = Duration::from_secs(30);
 
 /// How long queries wait for a store.
-pub(crate) const STORE_PATIENCE: Duration = Duration::from_secs(120);
+pub const STORE_PATIENCE: Duration = Duration::from_secs(120);
 
 impl Scheduler {
     pub(crate) fn hear(&mut self, id: WorkerId, reaches_stores: bool, draining: bool) {
@@ -60,9 +57,10 @@ impl Scheduler {
             self.delayed.pop_first();
             self.enqueue(task);
         }
-        self.demote_overstayers();
+        self.bill_long_attempts();
         // Cores are idle only if they stay so after every waiting task has had its chance.
         self.dispatch();
+        self.preempt();
         self.duplicate_stragglers();
         self.fail_the_unserved();
     }
@@ -93,23 +91,8 @@ impl Scheduler {
         tasks.into_iter().for_each(|task| self.retry(task, cause));
     }
 
-    fn demote_overstayers(&mut self) {
-        let now = self.now;
-        let overstays = |attempt: &Attempt| {
-            attempt.grant.lane == Lane::Express && now - attempt.started > EXPRESS_OVERSTAY
-        };
-        let hosts = self.pool.iter().filter(|worker| worker.attempts.iter().any(overstays));
-        for id in hosts.map(|worker| worker.spec.id).collect::<Vec<_>>() {
-            self.pool.change(id, |worker| {
-                for attempt in worker.attempts.iter_mut().filter(|attempt| overstays(attempt)) {
-                    attempt.grant.lane = Lane::Bulk;
-                }
-            });
-        }
-    }
-
     fn duplicate_stragglers(&mut self) {
-        let has_idle_core = |worker: &&crate::worker::Worker| worker.has_idle_core(Lane::Bulk);
+        let has_idle_core = |worker: &&Worker| worker.has_idle_core(Lane::Bulk);
         if !self.pool.open(Lane::Bulk).any(|worker| has_idle_core(&worker)) {
             return;
         }

@@ -30,8 +30,10 @@ pub(crate) struct Attempt {
     pub(crate) id: AttemptId,
     pub(crate) grant: Grant,
     pub(crate) started: Instant,
-    /// What its query was billed when it started.
+    /// What its query has been billed for it so far.
     pub(crate) prepaid: Duration,
+    /// It was stopped to make room, so its task still needs running.
+    pub(crate) preempted: bool,
 }
 
 #[derive(Clone, Copy)]

@@ -45,6 +45,7 @@ scripts! {
     input_outlasts_its_readers
     slow_client
     large_queries_queue
+    endless_tasks_make_room
 }
 
 fn run(script: &str) {
@@ -108,6 +109,7 @@ impl Player {
             ["stage", name, ..] => Event::StageAdded(StageSpec {
                 id: stage(name),
                 tasks: number("tasks").unwrap_or(1) as u32,
+                task_cpu: Duration::from_millis(20),
                 inputs: number("reads").into_iter().map(|input| input as u32).collect(),
                 enough_rows: number("enough"),
                 streamed: words.contains(&"streamed"),

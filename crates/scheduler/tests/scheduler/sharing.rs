@@ -48,7 +48,15 @@ impl Cluster {
         self.task_time.insert(query, Duration::from_millis(task_ms));
         self.handle(Event::QueryStarted { query, user: UserId(user) });
         let id = query.stage(1);
-        let spec = StageSpec { id, tasks, inputs: Vec::new(), enough_rows: None, streamed: false, affinity };
+        let spec = StageSpec {
+            id,
+            tasks,
+            task_cpu: Duration::from_millis(20),
+            inputs: Vec::new(),
+            enough_rows: None,
+            streamed: false,
+            affinity,
+        };
         self.handle(Event::StageAdded(spec));
         query
     }

@@ -9,11 +9,12 @@ use crossdock_scheduler::{AttemptState, Command, Event, StageSpec};
 /// How often each thing worth testing came about.
 pub type Coverage = BTreeMap<&'static str, u64>;
 
-pub const MUST_HAPPEN: [&str; 14] = [
+pub const MUST_HAPPEN: [&str; 15] = [
     "worker lost",
     "worker silent",
     "store unreachable",
     "straggler",
+    "preemption",
     "out of memory",
     "failure",
     "success after the winner",
@@ -71,15 +72,17 @@ impl Checker {
         self.note(event);
         commands.iter().for_each(|command| self.judge(event, command));
         // Whatever has just become useless must have been stopped in the same step.
-        let ended = if let Event::QueryEnded(query) = event { Some(*query) } else { None };
-        let changed = commands.iter().filter_map(|command| match command {
-            Command::Ended { attempt, state: AttemptState::Committed } => Some(attempt.query()),
-            Command::Fail { query, .. } => Some(*query),
+        let whole_query = |query: QueryId| (query.stage(0).task(0), query.stage(u32::MAX).task(u32::MAX));
+        let ended = if let Event::QueryEnded(query) = event { Some(whole_query(*query)) } else { None };
+        let settled = commands.iter().filter_map(|command| match *command {
+            Command::Ended { attempt, state: AttemptState::Committed } => Some((attempt.task, attempt.task)),
+            Command::StageComplete { stage, .. } => Some((stage.task(0), stage.task(u32::MAX))),
+            Command::Fail { query, .. } => Some(whole_query(query)),
             _ => None,
         });
-        for query in changed.chain(ended) {
-            for (&attempt, running) in self.attempts_of(query) {
-                assert!(running.stopped || self.is_wanted(attempt.task), "{attempt} was not stopped");
+        for (first, last) in settled.chain(ended) {
+            for (attempt, running) in self.running.range(first.attempt(0)..=last.attempt(u32::MAX)) {
+                assert!(running.stopped, "{attempt} was not stopped");
             }
         }
     }
@@ -146,7 +149,12 @@ impl Checker {
                 self.start(attempt, worker, memory_bytes);
             }
             Command::Stop { worker, attempt } => {
-                assert!(!self.is_wanted(attempt.task), "{attempt} was stopped while wanted");
+                // Wanted work may be stopped only to make room, and never all of a query's.
+                let goes_on =
+                    |(&other, running): (&AttemptId, &Running)| other != attempt && !running.stopped;
+                let makes_room =
+                    matches!(event, Event::Tick) && self.attempts_of(attempt.query()).any(goes_on);
+                assert!(makes_room || !self.is_wanted(attempt.task), "{attempt} was stopped while wanted");
                 let running = self.running.get_mut(&attempt).expect("only a running attempt is stopped");
                 assert_eq!(running.worker, worker);
                 running.stopped = true;

@@ -4,7 +4,7 @@
 //! `checker` sees only what goes into and comes out of the scheduler. A run has faults for a while,
 //! and must then finish every query and leave nothing behind.
 //!
-//! `SEED=n` replays one run and prints it. `SEEDS=n` sets how many are tried.
+//! `SEED=n` replays one run, and prints it and what it cost the scheduler. `SEEDS=n` sets how many are tried.
 
 mod checker;
 mod queries;

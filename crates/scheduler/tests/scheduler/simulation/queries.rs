@@ -40,6 +40,7 @@ impl Query {
             StageSpec {
                 id: id.stage(number),
                 tasks,
+                task_cpu: Duration::from_millis(20),
                 inputs: (0..number).filter(|_| is_last || random.random()).collect(),
                 enough_rows: (!is_last && random.random_ratio(1, 6)).then(|| random.random_range(0..50)),
                 streamed: is_last,
@@ -55,7 +56,14 @@ impl Query {
             5 if may_kill => Some(Flaw::KillsWorkers),
             _ => None,
         };
-        let task_time = Duration::from_millis(if is_heavy { 200 } else { 10 });
+        let is_sluggish = !is_heavy && random.random_ratio(1, 30);
+        let task_time = Duration::from_millis(if is_heavy {
+            200
+        } else if is_sluggish {
+            4000
+        } else {
+            10
+        });
         let (added, released) = (vec![false; count as usize], vec![false; count as usize]);
         Self { stages, task_time, flaw, ended: false, outputs: BTreeMap::new(), consumed: 0, added, released }
     }

@@ -82,6 +82,8 @@ enum Happening {
 pub struct World {
     scenario: Scenario,
     verbose: bool,
+    /// The real time that the scheduler took for each event, with ticks apart.
+    costs: [Vec<Duration>; 2],
     random: StdRng,
     origin: Instant,
     now: Duration,
@@ -107,6 +109,7 @@ impl World {
         Self {
             scenario,
             verbose,
+            costs: Default::default(),
             random,
             origin,
             now: Duration::ZERO,
@@ -137,6 +140,15 @@ impl World {
             self.now = at;
             assert!(at < DEADLINE, "no progress, long after the last fault");
             self.happen(happening);
+        }
+        for (what, mut costs) in ["events", "ticks"].into_iter().zip(self.costs).filter(|_| self.verbose) {
+            costs.sort_unstable();
+            let (count, total) = (costs.len(), costs.iter().sum::<Duration>());
+            let (median, p99) = (costs[count / 2], costs[count * 99 / 100]);
+            println!(
+                "{count} {what} in {:.1?} took {total:.1?}: median {median:.1?}, p99 {p99:.1?}",
+                self.now
+            );
         }
         self.checker.finish();
         assert!(
@@ -195,7 +207,11 @@ impl World {
     // The coordinator.
 
     fn tell(&mut self, event: Event) {
-        let mut commands = self.scheduler.handle(self.origin + self.now, event.clone());
+        let (input, began) = (event.clone(), Instant::now());
+        let mut commands = self.scheduler.handle(self.origin + self.now, input);
+        if self.verbose {
+            self.costs[usize::from(matches!(event, Event::Tick))].push(began.elapsed());
+        }
         self.scenario.defect.inspect(|defect| defect(&event, &mut commands));
         if self.verbose && !(commands.is_empty() && matches!(event, Event::Tick | Event::Heartbeat { .. })) {
             println!("{:?} {event:?}", self.now);
@@ -266,7 +282,10 @@ impl World {
             return self.end_query(id);
         }
         self.tell(Event::Consumed { stage, tasks: consumed });
-        self.within(Duration::from_millis(if id.number % 7 == 0 { 3000 } else { 200 }), Happening::Read(id));
+        self.within(
+            Duration::from_millis(if id.number.is_multiple_of(7) { 3000 } else { 200 }),
+            Happening::Read(id),
+        );
     }
 
     fn end_query(&mut self, id: QueryId) {

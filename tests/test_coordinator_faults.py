@@ -1,0 +1,83 @@
+"""The coordinator crashes, is paused, and is replaced."""
+import psycopg
+import pytest
+
+from harness import Reading, wait_until
+
+# Far more than the sockets between the coordinator and its client can hold.
+ROWS = 3_000_000
+LONG_RESULT = f"SELECT n, md5(n::text) FROM generate_series(1, {ROWS}) AS series(n)"
+
+
+def stalled_mid_result(cluster):
+    client = Reading(cluster, LONG_RESULT)
+    client.read_some()
+    wait_until(cluster.spool_files, "the rest of the result to be spooled")
+    assert client.rows
+    return client
+
+
+def start_successor(cluster):
+    """On another address, as if on another machine. The cluster's clients and new workers use it from now on."""
+    stale, successor = cluster.coordinator, cluster.add_node("coordinator", cluster.coordinator.options).start()
+    cluster.coordinator, cluster.host = successor, successor.host
+    cluster.add_worker().start()
+    cluster.wait_for_workers(1)
+    return stale
+
+
+def test_a_crash_cuts_the_result_short_and_a_successor_with_an_empty_disk_takes_over(start_cluster, harrowgate):
+    cluster = start_cluster()
+    cluster.load("orders", harrowgate / "orders")
+    cluster.query("CREATE USER ada PASSWORD 'her-own-password'")
+    client = stalled_mid_result(cluster)
+
+    cluster.coordinator.kill(wipe_disk=True)
+    client.read_all()
+    assert client.error and not client.complete and len(client.rows) < ROWS
+    assert cluster.spool_files()
+
+    cluster.restore()
+    with cluster.connect("ada", "her-own-password") as connection:
+        assert connection.execute("SELECT count(*) FROM orders").fetchall() == [(60_000,)]
+    wait_until(lambda: not cluster.spool_files(), "the old spool to be cleared")
+
+
+def test_sigterm_fails_queries_with_a_reason_and_clears_their_spool(start_cluster):
+    cluster = start_cluster()
+    client = stalled_mid_result(cluster)
+    wait_until(lambda: not any(worker.attempt_threads() for worker in cluster.workers), "the result to be written")
+    cluster.coordinator.terminate()
+    assert cluster.coordinator.wait() == 0
+    assert not client.read_all().complete and not cluster.spool_files()
+
+
+def test_a_pause_that_outlasts_every_lease_costs_only_time(start_cluster):
+    cluster = start_cluster()
+    client = stalled_mid_result(cluster)
+    cluster.coordinator.pause()
+    wait_until(lambda: all("lease lapsed" in worker.log() for worker in cluster.workers), "every lease to lapse")
+    cluster.coordinator.resume()
+    assert client.read_all().complete and [n for n, _ in client.rows] == list(range(1, ROWS + 1))
+
+
+def test_a_stale_coordinator_that_wakes_commits_nothing_and_deletes_nothing(start_cluster):
+    cluster = start_cluster()
+    to_the_stale = cluster.connect()
+    cluster.coordinator.pause()
+    # This waits in its socket, to be read the moment that it wakes.
+    to_the_stale.pgconn.send_query(b"CREATE USER intruder PASSWORD 'written-too-late'")
+    to_the_stale.pgconn.flush()
+
+    stale = start_successor(cluster)
+    client = stalled_mid_result(cluster)
+    stale.should_run = False
+    stale.resume()
+    assert stale.wait() != 0 and "has been replaced" in stale.log()
+    assert client.read_all().complete and len(client.rows) == ROWS
+
+    cluster.coordinator.restart(wipe_disk=True)
+    cluster.wait_for_workers(1)
+    assert cluster.query("SELECT user_name FROM system.users") == [("admin",)]
+    with pytest.raises(psycopg.OperationalError):
+        cluster.connect("intruder", "written-too-late")

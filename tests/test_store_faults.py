@@ -1,0 +1,160 @@
+"""Stores restart, pause, lose or damage data, fill up, and come back empty."""
+import os
+import shutil
+import subprocess
+
+import psycopg
+import pytest
+
+from harness import Reading, Running, require, wait_until
+
+ROWS = 4_000_000
+# Every row passes through the spool, in many small tasks, and any that is lost or repeated shows.
+SHUFFLE = f"""SELECT count(*), sum(n), min(copies), max(copies) FROM (
+    SELECT md5(n::text), min(n) AS n, count(*) AS copies FROM generate_series(1, {ROWS}) AS series(n) GROUP BY 1) AS groups"""
+ANSWER = [(ROWS, ROWS * (ROWS + 1) // 2, 1, 1)]
+SMALL_TASKS = {"crossdock.task_bytes": 1 << 20}
+
+
+def paused_with_committed_output(cluster):
+    """Start the shuffle. Return it with the workers paused, and the file of a winner that is yet to be read."""
+    job = Running(cluster, SHUFFLE, SMALL_TASKS)
+
+    def find_winner():
+        for worker in cluster.workers:
+            worker.pause()
+        winners = cluster.query("""SELECT task, attempt FROM system.tasks WHERE state = 'committed' AND stage = 1
+                                   AND (SELECT max(stage) FROM system.stages) = 1""")
+        names = {f"{task}.{attempt}.0" for task, attempt in winners}
+        return next((file for file in cluster.spool_files() if file.name in names), None) or resume(cluster)
+
+    return job, job.wait_until(find_winner, "a task of the first stage had committed")
+
+
+def resume(cluster):
+    for worker in cluster.workers:
+        worker.resume()
+
+
+def test_a_restart_costs_time_and_not_the_query(start_cluster):
+    cluster = start_cluster(stores=2)
+    job, _ = paused_with_committed_output(cluster)
+    cluster.stores[1].kill()
+    resume(cluster)
+    job.wait_until(lambda: cluster.value("SELECT count(*) FROM system.workers WHERE state = 'cut off'"), "it was missed")
+    cluster.stores[1].start()
+    assert job.rows() == ANSWER
+    wait_until(lambda: not cluster.spool_files(), "an empty spool")
+
+
+def test_a_pause_costs_time_and_not_the_query(start_cluster):
+    cluster = start_cluster()
+    job, _ = paused_with_committed_output(cluster)
+    cluster.stores[0].pause()
+    resume(cluster)
+    job.wait_until(lambda: cluster.value("SELECT count(*) FROM system.workers WHERE state = 'cut off'"), "it was missed")
+    cluster.stores[0].resume()
+    assert job.rows() == ANSWER
+    wait_until(lambda: not cluster.spool_files(), "an empty spool")
+
+
+def test_a_long_outage_in_the_middle_of_a_result_repeats_no_row(start_cluster):
+    cluster = start_cluster(workers=1, cores=1)
+    client = Reading(cluster, f"SELECT n, md5(n::text) FROM generate_series(1, {ROWS}) AS series(n)")
+    client.read_some()
+    cluster.stores[0].kill()
+    # This takes until the storage client's own retries have run out.
+    while "a query is waiting for a store" not in cluster.coordinator.log():
+        assert client.read_some(timeout_s=0.1), client.error
+    cluster.stores[0].start()
+    assert client.read_all().complete and [n for n, _ in client.rows] == list(range(1, ROWS + 1))
+
+
+def flip_a_bit(file):
+    with open(file, "r+b") as opened:
+        opened.seek(file.stat().st_size // 2)
+        byte = opened.read(1)[0]
+        opened.seek(-1, os.SEEK_CUR)
+        opened.write(bytes([byte ^ 4]))
+
+
+def cut_short(file):
+    os.truncate(file, file.stat().st_size // 2)
+
+
+def empty(file):
+    os.truncate(file, 0)
+
+
+@pytest.mark.parametrize("damage", [flip_a_bit, cut_short, empty, os.unlink])
+def test_damaged_spool_data_is_an_error_and_never_fewer_rows(start_cluster, damage):
+    cluster = start_cluster()
+    job, file = paused_with_committed_output(cluster)
+    damage(file)
+    resume(cluster)
+    with pytest.raises(psycopg.errors.DataCorrupted, match="stage 2"):
+        job.rows()
+    wait_until(lambda: not cluster.spool_files(), "an empty spool")
+    assert cluster.query(SHUFFLE) == ANSWER
+
+
+@pytest.fixture
+def small_disk(tmp_path):
+    mounted = subprocess.run(["mount", "-t", "tmpfs", "-o", "size=40m", "none", tmp_path], capture_output=True)
+    require(mounted.returncode == 0, "root, to mount a small disk")
+    yield tmp_path
+    subprocess.run(["umount", "--lazy", tmp_path], check=True)
+
+
+def test_a_full_disk_fails_the_query_that_needs_it_and_frees_its_space(start_cluster, small_disk, harrowgate):
+    cluster = start_cluster(start=False)
+    cluster.stores[0].dir = small_disk / "store"
+    cluster.restore()
+    with pytest.raises(psycopg.errors.DiskFull, match="full"):
+        cluster.query(SHUFFLE)
+    wait_until(lambda: not cluster.spool_files(), "an empty spool")
+    cluster.load("orders", harrowgate / "orders")
+    assert cluster.value("SELECT count(DISTINCT order_id) FROM orders") == 60_000
+
+
+def test_one_query_cannot_spool_without_limit(start_cluster):
+    cluster = start_cluster(coordinator_options=["--spool-limit", "32MiB"])
+    # No task of this would ever end.
+    endless = "SELECT random() FROM generate_series(1, 1000000000) x(a), generate_series(1, 1000000) y(b)"
+    client = Reading(cluster, endless).read_all()
+    assert client.sqlstate == "53100" and "--spool-limit" in client.error
+    wait_until(lambda: not cluster.spool_files(), "an empty spool")
+
+
+def assert_refuses(coordinator, explanation):
+    assert coordinator.wait() != 0
+    assert explanation in coordinator.log().splitlines()[-2], coordinator.log()
+
+
+def test_an_emptied_store_is_refused_while_any_node_remembers_the_cluster(start_cluster, harrowgate, tmp_path):
+    cluster = start_cluster()
+    cluster.load("depots", harrowgate / "depots")
+    store, coordinator = cluster.stores[0], cluster.coordinator
+    store.kill()
+    shutil.move(store.dir, tmp_path / "old")
+    store.start()
+    assert_refuses(coordinator, "back empty")
+    # It remembers after a restart. With an empty disk, the workers remind it.
+    assert_refuses(coordinator.start(), "came back empty")
+    shutil.rmtree(coordinator.dir)
+    assert_refuses(coordinator.start(), "cluster")
+
+    store.kill(wipe_disk=True)
+    shutil.move(tmp_path / "old", store.dir)
+    assert cluster.restore().value("SELECT count(*) FROM depots") > 0
+
+
+@pytest.mark.parametrize("change", [lambda urls: urls[::-1], lambda urls: urls[:1]], ids=["reordered", "shortened"])
+def test_a_changed_list_of_stores_is_refused(start_cluster, change):
+    cluster = start_cluster(stores=2, workers=0)
+    coordinator, options = cluster.coordinator, cluster.coordinator.options
+    coordinator.options = ["--store", ",".join(change(cluster.store_urls)), *options[2:]]
+    coordinator.restart(wipe_disk=True)
+    assert_refuses(coordinator, "list of stores")
+    coordinator.options = options
+    cluster.restore()
