@@ -4,54 +4,46 @@
 //! The commit turns that note from open to committed in the same swap that moves the table's
 //! pointer. So it happens at most once, and the sweeper always knows what in the folder is waste.
 
-use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
 
-use arrow::datatypes::DataType;
-use crossdock_datafile::Footer;
-use crossdock_plan::{TableColumn, TableRef};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_datafile::{Footer, WrittenFile};
+use crossdock_plan::{TableColumn, TableRef, WriteTarget};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{
-    DataFile, FormatVersion, MAIN_BRANCH, ManifestFile, MappedField, NameMapping, NestedField,
-    NestedFieldRef, Operation, Schema, Snapshot, SortOrder, Struct, Summary, TableMetadata,
-    TableMetadataBuilder, Type, UnboundPartitionSpec,
-};
+use iceberg::spec::{DataFile, FormatVersion, Literal, PartitionSpec, Struct, TableMetadata, UnboundPartitionSpec};
 use uuid::Uuid;
 
-use crate::files::refused;
+use crate::definitions::{check_name, missing, not_a_table};
+use crate::layout::{NewColumn, TableDefinition, built, columns_of, name_mapping, partitioning_of, with_name_mapping};
 use crate::root::{Entry, Pointer, Root, already_exists, quoted};
+use crate::snapshot::NewSnapshot;
 use crate::sweep::{Chore, Writer};
-use crate::types::to_iceberg;
-use crate::version::{NAME_MAPPING, columns_of};
+use crate::types::to_datum;
+use crate::version::CONCURRENT_READS;
 use crate::{Catalog, fit};
 
-/// A query that wants one file decodes its whole manifest.
-const FILES_IN_A_MANIFEST: usize = 2000;
-const LONGEST_NAME_BYTES: usize = 255;
-
-#[derive(Clone, Debug)]
-pub struct TableDefinition {
-    pub columns: Vec<NewColumn>,
-}
-
-#[derive(Clone, Debug)]
-pub struct NewColumn {
-    pub name: String,
-    pub data_type: DataType,
-    pub not_null: bool,
+/// What an append expects of its table.
+#[derive(Clone, Copy, Debug)]
+pub enum Destination<'a> {
+    Existing,
+    New(&'a TableDefinition),
+    /// If there is none, the first file defines it.
+    Either,
 }
 
 /// Dropping it before it commits deletes everything in its folder.
 pub struct Append {
     catalog: Catalog,
     name: TableRef,
+    must_create: bool,
     table_folder: String,
     writer: Writer,
-    /// The table as the files are written for it. `None` until a new table is defined.
+    /// The table as the files are made for it. `None` until a new table is defined.
     layout: Option<Layout>,
     files: Vec<DataFile>,
+    /// Loaded files are not cut up, so they belong to no partition.
+    has_loaded_files: bool,
+    has_files_without_ids: bool,
 }
 
 struct Layout {
@@ -60,39 +52,43 @@ struct Layout {
 }
 
 impl Catalog {
-    /// The table need not exist yet.
-    pub async fn begin_append(&self, name: &TableRef) -> Result<Append> {
+    pub async fn begin_append(&self, name: &TableRef, destination: Destination<'_>) -> Result<Append> {
         check_name(&name.name)?;
-        let writer = Writer::new(&self.shared);
+        let mut writer = Writer::new(&self.shared);
         let open = |root: &mut Root| {
+            let pointer = match (root.entry(name), destination) {
+                (Some(_), Destination::New(_)) => return Err(already_exists(name)),
+                (Some(Entry::View(_)), _) => return Err(not_a_table(name)),
+                (None, Destination::Existing) => return Err(missing(name)),
+                _ => root.table(name).cloned(),
+            };
             root.schema_mut(&name.schema)?;
-            if let Some(Entry::View(_)) = root.entry(name) {
-                return Err(ErrorKind::Unsupported.with(format!("{} is a view, not a table", quoted(name))));
-            }
-            let pointer = root.table(name).cloned();
-            // Appends that race to create one table share its folder, so that all of them can land.
+            // Loads that race to create one table share its folder, so that all of them can land.
             let rival = || root.chores.values().find_map(|chore| chore.folder_opened_for(name));
             let folder = pointer.as_ref().map(|pointer| pointer.folder.as_str()).or_else(rival);
-            let folder = folder.map_or_else(|| format!("tables/{}", Uuid::new_v4()), str::to_owned);
-            let chore =
-                Chore::Open { table: name.clone(), table_folder: folder.clone(), writer: writer.id() };
+            let folder = folder.map_or_else(new_table_folder, str::to_owned);
+            let chore = Chore::Open { table: name.clone(), table_folder: folder.clone(), writer: writer.id() };
             root.chores.insert(writer.folder_in(&folder), chore);
             Ok((folder, pointer))
         };
         let (table_folder, pointer) = self.shared.ledger.commit(open).await?;
-        let mut append = Append {
+        writer.discard_on_drop(Some(writer.folder_in(&table_folder)));
+        let metadata = match (pointer, destination) {
+            (Some(pointer), _) => Some(self.shared.files.metadata(&pointer.metadata).await?),
+            (None, Destination::New(definition)) => Some(definition.to_metadata(self.shared.files.storage.url_of(&table_folder))?),
+            (None, _) => None,
+        };
+        Ok(Append {
             catalog: self.clone(),
             name: name.clone(),
+            must_create: matches!(destination, Destination::New(_)),
             table_folder,
             writer,
-            layout: None,
+            layout: metadata.map(Layout::of).transpose()?,
             files: Vec::new(),
-        };
-        append.writer.discard_on_drop(Some(append.folder()));
-        if let Some(pointer) = pointer {
-            append.layout = Some(Layout::of(self.shared.files.metadata(&pointer.metadata).await?)?);
-        }
-        Ok(append)
+            has_loaded_files: false,
+            has_files_without_ids: false,
+        })
     }
 }
 
@@ -102,7 +98,7 @@ impl Append {
         self.writer.folder_in(&self.table_folder)
     }
 
-    /// `None` if the table neither existed nor has been defined.
+    /// `None` until the table is defined.
     pub fn columns(&self) -> Option<&[TableColumn]> {
         self.layout.as_ref().map(|layout| layout.columns.as_slice())
     }
@@ -111,233 +107,127 @@ impl Append {
         self.files.len()
     }
 
-    /// Takes a file that is in this append's folder. The first one defines a table that is new.
+    /// How a query should write the files for [`Self::add_written_files`].
+    pub fn target(&self) -> Result<WriteTarget> {
+        let Layout { metadata, columns } = self.layout.as_ref().ok_or_else(undefined)?;
+        let partitioning = partitioning_of(metadata.default_partition_spec(), columns)?;
+        Ok(WriteTarget { folder: self.folder(), columns: columns.clone(), partitioning })
+    }
+
+    /// Takes a file that was put in this append's folder as it came.
     pub async fn add_loaded_file(&mut self, path: &str, bytes: u64) -> Result<()> {
         let files = &self.catalog.shared.files;
         let footer = files.reader.footer(&path.into(), bytes).await?;
-        let layout = match &self.layout {
-            Some(layout) => layout,
-            None => self
-                .layout
-                .insert(Layout::new(&definition_of(&footer), files.storage.url_of(&self.table_folder))?),
-        };
-        let schema = layout.metadata.current_schema();
-        fit::check(&footer, schema, &layout.columns)?;
-        self.files.push(fit::describe(
-            &footer,
-            files.storage.url_of(path),
-            schema,
-            &layout.columns,
-            Struct::empty(),
-        )?);
+        if self.layout.is_none() {
+            let columns = footer.fields().iter().map(|field| NewColumn {
+                name: field.name().clone(),
+                data_type: field.data_type().clone(),
+                not_null: false,
+            });
+            let definition = TableDefinition { columns: columns.collect(), partitioning: Vec::new() };
+            self.layout = Some(Layout::of(definition.to_metadata(files.storage.url_of(&self.table_folder))?)?);
+        }
+        self.has_loaded_files = true;
+        self.add(&footer, Struct::empty())
+    }
+
+    /// Reading each footer back gives its statistics, and proves that the file is there.
+    pub async fn add_written_files(&mut self, written: Vec<WrittenFile>) -> Result<()> {
+        let reader = &self.catalog.shared.files.reader.clone();
+        let partition_type = self.layout.as_ref().ok_or_else(undefined)?.metadata.default_partition_type().clone();
+        let reads = written.into_iter().map(|file| async move {
+            Ok::<_, Error>((reader.footer(&file.path.into(), file.bytes).await?, file.partition))
+        });
+        let mut reads = stream::iter(reads).buffered(CONCURRENT_READS);
+        while let Some((footer, partition)) = reads.try_next().await? {
+            let values = partition.iter().zip(partition_type.fields());
+            self.add(&footer, values.map(|(value, field)| to_datum(&value.0, &field.field_type).map(Literal::from)).collect())?;
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, footer: &Footer, partition: Struct) -> Result<()> {
+        let Layout { metadata, columns } = self.layout.as_ref().ok_or_else(undefined)?;
+        fit::check(footer, metadata.current_schema(), columns)?;
+        let url = self.catalog.shared.files.storage.url_of(&footer.path);
+        self.files.push(fit::describe(footer, url, metadata.current_schema(), columns, partition)?);
+        self.has_files_without_ids |= (0..footer.fields().len()).any(|field| footer.field_id(field).is_none());
         Ok(())
     }
 
     /// Returns the number of rows added, once they are durable.
     pub async fn commit(mut self) -> Result<u64> {
-        let layout = self
-            .layout
-            .take()
-            .ok_or_else(|| ErrorKind::InvalidArgument.with("a new table needs at least one file"))?;
         let (shared, folder) = (self.catalog.shared.clone(), self.folder());
+        let (planned, spec) = self.prepared(self.layout.as_ref().ok_or_else(undefined)?.metadata.clone())?;
         let rows = self.files.iter().map(DataFile::record_count).sum();
-        let snapshot_id = (Uuid::new_v4().as_u64_pair().1 >> 2) as i64 + 1;
-        let manifests = self.write_manifests(&layout.metadata, snapshot_id).await?;
-        let urls: Vec<_> = manifests.iter().map(|manifest| manifest.manifest_path.clone()).collect();
+        let files = std::mem::take(&mut self.files);
+        let snapshot = NewSnapshot::write(&shared.files, &folder, planned.current_schema(), &spec, files).await?;
 
         let _turn = shared.table_commits.lock().await;
         let pointer = self.check_open(&shared.ledger.root())?;
-        let base = match &pointer {
-            Some(pointer) => shared.files.metadata(&pointer.metadata).await?,
-            None => layout.metadata.clone(),
+        let (base, spec_now) = match &pointer {
+            Some(pointer) => self.prepared(shared.files.metadata(&pointer.metadata).await?)?,
+            None => (planned.clone(), spec.clone()),
         };
-        if base.current_schema().as_struct() != layout.metadata.current_schema().as_struct()
-            || base.default_partition_spec() != layout.metadata.default_partition_spec()
-        {
-            return Err(ErrorKind::Conflict
-                .with(format!("the columns of {} were changed meanwhile", quoted(&self.name))));
+        if base.current_schema().as_struct() != planned.current_schema().as_struct() || spec_now != spec {
+            let message = format!("the columns of {} were changed meanwhile", quoted(&self.name));
+            return Err(ErrorKind::Conflict.with(message));
         }
-        let metadata = self.add_snapshot(base, pointer.as_deref(), snapshot_id, manifests).await?;
-        let metadata = shared.files.write_metadata(&folder, &metadata).await?;
+        let manifests = snapshot.manifest_urls();
+        let metadata = snapshot.add_to(base, pointer.as_deref()).await?;
         // From here on only the root can say whether the files are wanted.
         self.writer.discard_on_drop(None);
         let commit = shared.ledger.commit(|root| {
             self.check_open(root)?;
             root.swap_table(&self.name, pointer.as_deref(), &self.table_folder, &metadata)?;
-            root.chores.insert(folder.clone(), Chore::Committed { manifests: urls.clone() });
+            root.chores.insert(folder.clone(), Chore::Committed { manifests: manifests.clone() });
             Ok(rows)
         });
         commit.await
+    }
+
+    /// Gives the table what it needs to hold these files. Also returns their partition spec.
+    fn prepared(&self, mut metadata: TableMetadata) -> Result<(TableMetadata, PartitionSpec)> {
+        if self.has_files_without_ids {
+            let known = name_mapping(&metadata)?;
+            metadata = with_name_mapping(metadata, known)?;
+        }
+        let mut spec = metadata.default_partition_spec().clone();
+        if self.has_loaded_files && !spec.fields().is_empty() {
+            metadata = built(metadata.into_builder(None).add_partition_spec(UnboundPartitionSpec::builder().build()))?;
+            let plain = metadata.partition_specs_iter().find(|spec| spec.fields().is_empty());
+            spec = plain.cloned().ok_or_else(|| ErrorKind::Internal.with("a partition spec was not added"))?;
+        }
+        Ok((metadata, PartitionSpec::clone(&spec)))
     }
 
     /// Returns the table's pointer, if it has one.
     fn check_open(&self, root: &Root) -> Result<Option<Arc<Pointer>>> {
         let pointer = root.table(&self.name);
         if !matches!(root.chores.get(&self.folder()), Some(Chore::Open { .. })) {
-            Err(ErrorKind::UndefinedTable
-                .with(format!("table {} was dropped or renamed meanwhile", quoted(&self.name))))
-        } else if pointer.is_some_and(|pointer| pointer.folder != self.table_folder) {
+            let message = format!("table {} was dropped or renamed meanwhile", quoted(&self.name));
+            Err(ErrorKind::UndefinedTable.with(message))
+        } else if pointer.is_some_and(|pointer| self.must_create || pointer.folder != self.table_folder) {
             Err(already_exists(&self.name))
         } else {
             Ok(pointer.cloned())
         }
     }
-
-    async fn write_manifests(
-        &mut self,
-        metadata: &TableMetadata,
-        snapshot_id: i64,
-    ) -> Result<Vec<ManifestFile>> {
-        let (folder, mut files) = (self.folder(), std::mem::take(&mut self.files));
-        files.sort_by(|left, right| left.file_path().cmp(right.file_path()));
-        let (schema, spec) = (metadata.current_schema(), metadata.default_partition_spec());
-        let mut files = files.into_iter().filter(|file| file.record_count() > 0).peekable();
-        let mut writes = Vec::new();
-        while files.peek().is_some() {
-            let files = files.by_ref().take(FILES_IN_A_MANIFEST).collect();
-            writes.push(self.catalog.shared.files.write_manifest(&folder, snapshot_id, schema, spec, files));
-        }
-        stream::iter(writes).buffered(4).try_collect().await
-    }
-
-    async fn add_snapshot(
-        &self,
-        base: TableMetadata,
-        pointer: Option<&Pointer>,
-        snapshot_id: i64,
-        added: Vec<ManifestFile>,
-    ) -> Result<TableMetadata> {
-        let files = &self.catalog.shared.files;
-        let mut manifests = match base.current_snapshot() {
-            Some(parent) => files.manifest_list(parent, base.format_version()).await?,
-            None => Vec::new(),
-        };
-        let summary = summary_of(&manifests, &added);
-        manifests.extend(added);
-        let snapshot = Snapshot::builder()
-            .with_snapshot_id(snapshot_id)
-            .with_parent_snapshot_id(base.current_snapshot_id())
-            .with_sequence_number(base.next_sequence_number())
-            .with_timestamp_ms(now_ms().max(base.last_updated_ms()))
-            .with_manifest_list(
-                files.storage.url_of(&format!("{}/snapshot-{snapshot_id}.avro", self.folder())),
-            )
-            .with_summary(summary)
-            .with_schema_id(base.current_schema_id())
-            .build();
-        files.write_manifest_list(&snapshot, manifests).await?;
-        let builder = base.into_builder(pointer.map(|pointer| files.storage.url_of(&pointer.metadata)));
-        Ok(builder
-            .set_branch_snapshot(snapshot, MAIN_BRANCH)
-            .and_then(TableMetadataBuilder::build)
-            .map_err(refused)?
-            .metadata)
-    }
 }
 
 impl Layout {
-    fn new(definition: &TableDefinition, location: String) -> Result<Self> {
-        let mut last_id = definition.columns.len() as i32;
-        let mut fields: Vec<NestedFieldRef> = Vec::new();
-        for (id, column) in (1..).zip(&definition.columns) {
-            if fields.iter().any(|field| field.name == column.name) {
-                return Err(
-                    ErrorKind::AmbiguousColumn.with(format!("column \"{}\" is named twice", column.name))
-                );
-            }
-            let stored = to_iceberg(&column.data_type, &mut last_id);
-            let stored = stored.map_err(|error| error.context(format_args!("column \"{}\"", column.name)))?;
-            fields.push(Arc::new(NestedField::new(id, &column.name, stored, column.not_null)));
-        }
-        let build = || {
-            let (schema, spec) =
-                (Schema::builder().with_fields(fields).build()?, UnboundPartitionSpec::builder().build());
-            TableMetadataBuilder::new(
-                schema,
-                spec,
-                SortOrder::unsorted_order(),
-                location,
-                FormatVersion::V2,
-                HashMap::new(),
-            )?
-            .build()
-        };
-        Self::of(build().map_err(refused)?.metadata)
-    }
-
-    /// Makes sure of a name mapping, by which any reader finds the columns of files that have no ids.
-    fn of(mut metadata: TableMetadata) -> Result<Self> {
+    fn of(metadata: TableMetadata) -> Result<Self> {
         if metadata.format_version() != FormatVersion::V2 {
-            return Err(
-                ErrorKind::Unsupported.with("only tables of Iceberg's format version 2 can be written to")
-            );
-        }
-        if !metadata.properties().contains_key(NAME_MAPPING) {
-            let mapping = NameMapping::new(
-                metadata.current_schema().as_struct().fields().iter().map(mapping_of).collect(),
-            );
-            let property = (NAME_MAPPING.to_owned(), serde_json::json!(mapping).to_string());
-            let builder = metadata.into_builder(None).set_properties(HashMap::from([property]));
-            metadata = builder.and_then(TableMetadataBuilder::build).map_err(refused)?.metadata;
+            return Err(ErrorKind::Unsupported.with("only tables of Iceberg's format version 2 can be written to"));
         }
         Ok(Self { columns: columns_of(&metadata, metadata.current_schema())?, metadata })
     }
 }
 
-fn mapping_of(field: &NestedFieldRef) -> MappedField {
-    let members = match &*field.field_type {
-        Type::Struct(members) => members.fields().iter().map(mapping_of).collect(),
-        Type::List(list) => vec![mapping_of(&list.element_field)],
-        Type::Map(map) => vec![mapping_of(&map.key_field), mapping_of(&map.value_field)],
-        _ => Vec::new(),
-    };
-    MappedField::new(Some(field.id), vec![field.name.clone()], members)
+pub(crate) fn new_table_folder() -> String {
+    format!("{}/{}", crate::TABLES_FOLDER, Uuid::new_v4().simple())
 }
 
-fn definition_of(footer: &Footer) -> TableDefinition {
-    let columns = footer.fields().iter().map(|field| NewColumn {
-        name: field.name().clone(),
-        data_type: field.data_type().clone(),
-        not_null: false,
-    });
-    TableDefinition { columns: columns.collect() }
-}
-
-fn summary_of(kept: &[ManifestFile], added: &[ManifestFile]) -> Summary {
-    let files = |manifests: &[ManifestFile]| -> u64 {
-        manifests
-            .iter()
-            .flat_map(|manifest| [manifest.added_files_count, manifest.existing_files_count])
-            .flatten()
-            .map(u64::from)
-            .sum()
-    };
-    let rows = |manifests: &[ManifestFile]| -> u64 {
-        manifests
-            .iter()
-            .flat_map(|manifest| [manifest.added_rows_count, manifest.existing_rows_count])
-            .flatten()
-            .sum()
-    };
-    let counts = [
-        ("added-data-files", files(added)),
-        ("added-records", rows(added)),
-        ("total-data-files", files(kept) + files(added)),
-        ("total-records", rows(kept) + rows(added)),
-    ];
-    let additional_properties =
-        counts.into_iter().map(|(name, count)| (name.to_owned(), count.to_string())).collect();
-    Summary { operation: Operation::Append, additional_properties }
-}
-
-fn now_ms() -> i64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as i64)
-}
-
-pub(crate) fn check_name(name: &str) -> Result<()> {
-    if name.is_empty() || name.len() > LONGEST_NAME_BYTES || name.contains(char::is_control) {
-        let message = format!("a name must have 1 to {LONGEST_NAME_BYTES} bytes, and no control characters");
-        return Err(ErrorKind::InvalidArgument.with(message));
-    }
-    Ok(())
+fn undefined() -> Error {
+    ErrorKind::InvalidArgument.with("a new table needs at least one file")
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use crossdock_datafile::{Cache, Reader};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::Storage;
+use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::io::FileIO;
 use iceberg::spec::{
     DataFile, FormatVersion, ManifestFile, ManifestList, ManifestListWriter, ManifestWriterBuilder,
@@ -16,6 +17,8 @@ use uuid::Uuid;
 
 use crate::manifest::Manifest;
 
+pub(crate) const METADATA_SUFFIX: &str = "metadata.json";
+const CONCURRENT_DELETIONS: usize = 16;
 const MANIFEST_CACHE_BYTES: usize = 1 << 30;
 
 #[derive(Clone)]
@@ -35,14 +38,20 @@ impl Files {
         serde_json::from_slice(&self.storage.get(path).await?).map_err(|error| damaged(path, error))
     }
 
-    /// Returns the new file's path.
-    pub async fn write_metadata(&self, folder: &str, metadata: &TableMetadata) -> Result<String> {
-        let path =
-            format!("{folder}/{:05}-{}.metadata.json", metadata.last_sequence_number(), Uuid::new_v4());
-        let bytes =
-            serde_json::to_vec(metadata).map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
-        self.storage.put(&path, bytes.into()).await?;
-        Ok(path)
+    pub async fn write_metadata(&self, path: &str, metadata: &TableMetadata) -> Result<()> {
+        let bytes = serde_json::to_vec(metadata).map_err(|error| ErrorKind::InvalidArgument.with(error.to_string()))?;
+        self.storage.put(path, bytes.into()).await
+    }
+
+    /// For metadata that comes with no snapshot of ours. Returns the new file's path.
+    pub async fn write_loose_metadata(&self, table_folder: &str, metadata: &TableMetadata) -> Result<String> {
+        let path = format!("{table_folder}/metadata/{}.{METADATA_SUFFIX}", Uuid::new_v4().simple());
+        self.write_metadata(&path, metadata).await.map(|()| path)
+    }
+
+    pub async fn delete(&self, paths: impl IntoIterator<Item = String>) -> Result<()> {
+        let deletions: Vec<_> = paths.into_iter().map(|path| async move { self.storage.delete(&path).await }).collect();
+        stream::iter(deletions).buffer_unordered(CONCURRENT_DELETIONS).try_collect().await
     }
 
     pub async fn manifest_list(
@@ -110,10 +119,15 @@ impl Files {
     }
 }
 
+/// Only the tables' folder counts, or a client's manifest could name the spool or the root.
 pub(crate) fn path_of<'a>(storage: &Storage, url: &'a str) -> Result<&'a str> {
-    storage
-        .path_of(url)
-        .ok_or_else(|| ErrorKind::Unsupported.with(format!("{url} lies outside the cluster's store")))
+    let path = storage.path_of(url).filter(|path| path.split('/').next() == Some(crate::TABLES_FOLDER));
+    path.ok_or_else(|| ErrorKind::Unsupported.with(format!("{url} lies outside the cluster's tables")))
+}
+
+/// The path of a file that lives and dies with a manifest list.
+pub(crate) fn beside(list: &str, suffix: &str) -> String {
+    format!("{}.{suffix}", list.strip_suffix(".avro").unwrap_or(list))
 }
 
 /// For a change that Iceberg's rules do not allow.

@@ -43,7 +43,10 @@ pub(crate) fn check(footer: &Footer, schema: &Schema, columns: &[TableColumn]) -
         }
         if declared.required && field.is_nullable() && footer.rows() > 0 && footer.nulls_of(index) != Some(0)
         {
-            return Err(misfit(format!("column \"{name}\" is NOT NULL, and the file may hold nulls in it")));
+            return Err(ErrorKind::NotNull.with(match footer.nulls_of(index) {
+                Some(_) => format!("null value in column \"{name}\" violates its NOT NULL constraint"),
+                None => format!("column \"{name}\" is NOT NULL, and the file does not say whether it holds nulls"),
+    }));
         }
     }
     match columns.iter().find(|column| footer.locate(column).is_none()) {

@@ -6,10 +6,16 @@
 //! under a fresh name, and cached by that name. This crate knows nothing of queries.
 
 mod append;
+mod definitions;
+mod expiry;
 mod files;
 mod fit;
+mod foreign;
+mod layout;
 mod manifest;
+mod outline;
 mod root;
+mod snapshot;
 mod stores;
 mod sweep;
 mod table;
@@ -18,7 +24,10 @@ mod version;
 
 use std::sync::Arc;
 
-pub use append::{Append, NewColumn, TableDefinition};
+pub use append::{Append, Destination};
+pub use definitions::{ColumnChange, Kind, PastVersion};
+pub use foreign::{ForeignCommit, ForeignCreation, ForeignTable};
+pub use layout::{NewColumn, TableDefinition};
 use crossdock_datafile::{Cache, Reader};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ClusterId, Epoch, Result};
@@ -30,6 +39,8 @@ pub use table::{ColumnStatistics, Table, TableStatistics};
 use version::Version;
 
 pub const DEFAULT_SCHEMA: &str = "public";
+/// Every table's folder is in this one, and nothing else is.
+pub const TABLES_FOLDER: &str = "tables";
 
 const VERSION_CACHE_BYTES: usize = 128 << 20;
 /// Only the part of a reader's cache that is for footers is used here.

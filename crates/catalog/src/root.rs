@@ -118,7 +118,7 @@ impl Root {
 }
 
 impl Entry {
-    fn pointer(&self) -> Option<&Arc<Pointer>> {
+    pub fn pointer(&self) -> Option<&Arc<Pointer>> {
         match self {
             Self::Table(pointer) => Some(pointer),
             Self::View(_) => None,

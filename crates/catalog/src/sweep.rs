@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::Result;
-use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -19,6 +18,7 @@ use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::Shared;
+use crate::expiry::{delete_expired, unless_gone};
 
 const TICK: Duration = Duration::from_secs(1);
 /// A stalled attempt may finish a file long after its write has ended, so a folder is looked at
@@ -39,6 +39,8 @@ pub(crate) enum Chore {
     Abandoned,
     /// The folder of a table, which queries that began before `revision` may still be reading.
     Dropped { revision: u64 },
+    /// A table's metadata as it was until `revision`. What only its expired snapshots had is waste.
+    Expired { table_folder: String, successor: String, revision: u64 },
 }
 
 impl Chore {
@@ -162,33 +164,37 @@ impl Sweeper {
         commit.await
     }
 
-    /// False if it is too soon.
+    /// Whether to start watching the folder.
     async fn sweep(&self, path: &str, chore: &Chore) -> Result<bool> {
         let Shared { files, ledger, .. } = &*self.shared;
         let waste = match chore {
             Chore::Open { .. } => return Ok(false),
             Chore::Dropped { revision } if ledger.is_pinned_before(path, *revision) => return Ok(false),
+            Chore::Expired { table_folder, successor, revision } => {
+                // An earlier expiry must still read what a later one deletes.
+                let is_earlier = |other: &Chore| matches!(other, Chore::Expired { table_folder: folder, revision: when, .. } if folder == table_folder && when < revision);
+                if !ledger.is_pinned_before(table_folder, *revision) && !ledger.root().chores.values().any(is_earlier) {
+                    ledger.confirm_current().await?;
+                    delete_expired(files, table_folder, path, successor).await?;
+                    ledger.commit(|root| Ok(root.chores.remove(path))).await?;
+                }
+                return Ok(false);
+            }
             Chore::Abandoned | Chore::Dropped { .. } => self.list(path).await?,
             Chore::Committed { manifests } => {
                 let mut waste = self.list(path).await?;
                 waste.retain(|path| path.ends_with(".parquet"));
                 for url in manifests {
-                    if !waste.is_empty() {
-                        files
-                            .manifest(url)
-                            .await?
-                            .files
-                            .iter()
-                            .for_each(|file| _ = waste.remove(&*file.path));
-                    }
+                    // If the manifest has expired since, we no longer know which files were wanted.
+                    let Some(manifest) = unless_gone(files.manifest(url).await)? else { return Ok(true) };
+                    manifest.files.iter().for_each(|file| _ = waste.remove(&*file.path));
                 }
                 waste
             }
         };
         if !waste.is_empty() {
             ledger.confirm_current().await?;
-            let deletions: Vec<_> = waste.iter().map(|path| files.storage.delete(path)).collect();
-            futures::stream::iter(deletions).buffer_unordered(16).try_collect::<()>().await?;
+            files.delete(waste).await?;
         }
         Ok(true)
     }

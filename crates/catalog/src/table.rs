@@ -77,7 +77,7 @@ impl Table {
         });
         let wanted: Vec<_> = wanted.may_be_true.set_indices().collect();
         let reads = wanted.into_iter().map(|index| async move {
-            let manifest = self.files.manifest(&manifests[index].manifest_path).await?;
+            let manifest = self.files.manifest(&manifests[index]).await?;
             let bounds = |column: usize| manifest.bounds(&scan.columns[column]);
             let wanted = Outcomes::of_filter(scan.filter.as_ref(), manifest.files.len(), &bounds).may_be_true;
             let files = wanted.set_indices().map(|index| &manifest.files[index]).filter(|file| file.rows > 0);

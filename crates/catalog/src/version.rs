@@ -5,21 +5,19 @@ use std::collections::HashMap;
 use crossdock_datafile::prune::Bounds;
 use crossdock_plan::TableColumn;
 use crossdock_protocol::{ErrorKind, Result};
-use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{ManifestContentType, ManifestFile, NameMapping, Schema, SnapshotRef, TableMetadata};
+use iceberg::spec::{ManifestContentType, SnapshotRef, TableMetadata};
 
 use crate::files::{Files, refused};
-use crate::types::from_iceberg;
+use crate::layout::columns_of;
+use crate::outline::{self, Outline};
 use crate::{ColumnStatistics, TableStatistics};
 
 pub(crate) const CONCURRENT_READS: usize = 32;
-/// The property that gives field ids to the columns of files that have none.
-pub(crate) const NAME_MAPPING: &str = "schema.name-mapping.default";
 
 pub(crate) struct Version {
-    pub metadata: TableMetadata,
     pub columns: Vec<TableColumn>,
-    pub manifests: Vec<ManifestFile>,
+    /// Their URLs.
+    pub manifests: Vec<String>,
     /// By field id, for each manifest.
     pub bounds: HashMap<i32, Bounds>,
     pub statistics: TableStatistics,
@@ -48,37 +46,33 @@ impl Version {
                 .with("it has delete files, which cannot be read")
                 .with_hint(hint));
         }
-        let reads: Vec<_> =
-            manifests.iter().map(|manifest| files.manifest(&manifest.manifest_path)).collect();
-        let contents: Vec<_> = stream::iter(reads).buffered(CONCURRENT_READS).try_collect().await?;
-        let mut statistics = TableStatistics { rows: 0, files: 0, bytes: 0, columns: Vec::new() };
-        for file in contents.iter().flat_map(|manifest| &manifest.files) {
-            statistics.rows += file.rows;
-            statistics.files += 1;
-            statistics.bytes += file.bytes;
-        }
-        let mut bounds = HashMap::new();
-        for column in &columns {
-            let parts: Vec<_> = contents.iter().map(|manifest| manifest.bounds(column).merged()).collect();
-            let each = Bounds::joined(&column.data_type, &parts);
-            let all = each.merged();
-            let found = || contents.iter().map(|manifest| manifest.columns.get(&column.field_id));
-            statistics.columns.push(ColumnStatistics {
-                min: all.least(),
-                max: all.greatest(),
-                nulls: found().map(|column| column?.nulls).sum(),
-                bytes: found().flatten().map(|column| column.bytes).sum(),
-            });
-            bounds.insert(column.field_id, each);
-        }
-        Ok(Self { metadata, columns, manifests, bounds, statistics })
+        let outlines = match snapshot {
+            Some(snapshot) => outline::of_snapshot(files, &metadata, snapshot, &manifests).await?,
+            None => Vec::new(),
+        };
+        let bounds = columns.iter().map(|column| (column.field_id, outline::bounds(&outlines, column))).collect();
+        let statistics = statistics_of(&outlines, &columns, &bounds);
+        let manifests = manifests.into_iter().map(|manifest| manifest.manifest_path).collect();
+        Ok(Self { columns, manifests, bounds, statistics })
     }
 
     /// A rough figure.
     pub fn memory_bytes(&self) -> usize {
-        let items = self.metadata.snapshots().len() + self.manifests.len() + self.columns.len();
-        items * 1024 + self.bounds.values().map(Bounds::memory_bytes).sum::<usize>()
+        let bounds = self.bounds.values().map(Bounds::memory_bytes);
+        bounds.chain(self.manifests.iter().map(String::len)).sum::<usize>() + self.columns.len() * 512
     }
+}
+
+fn statistics_of(outlines: &[Outline], columns: &[TableColumn], bounds: &HashMap<i32, Bounds>) -> TableStatistics {
+    let columns = columns.iter().map(|column| {
+        let all = bounds[&column.field_id].merged();
+        let each = || outlines.iter().map(|outline| outline.columns.get(&column.field_id));
+        let (nulls, bytes) = (each().map(|found| found?.nulls).sum(), each().flatten().map(|found| found.bytes).sum());
+        ColumnStatistics { min: all.least(), max: all.greatest(), nulls, bytes }
+    });
+    let total = |of: fn(&Outline) -> u64| outlines.iter().map(of).sum();
+    let (rows, files, bytes) = (total(|each| each.rows), total(|each| each.files), total(|each| each.bytes));
+    TableStatistics { rows, files, bytes, columns: columns.collect() }
 }
 
 /// Versions count from 1, as Iceberg's sequence numbers do. A snapshot's id names it too.
@@ -93,30 +87,3 @@ fn find_snapshot(metadata: &TableMetadata, number: i64) -> Result<&SnapshotRef> 
     metadata.snapshot_by_id(number).or_else(by_sequence).ok_or_else(missing)
 }
 
-pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Vec<TableColumn>> {
-    let mapping =
-        metadata.properties().get(NAME_MAPPING).map(|json| serde_json::from_str::<NameMapping>(json));
-    let mapping = mapping
-        .transpose()
-        .map_err(|error| ErrorKind::Corrupt.with(format!("its name mapping is damaged: {error}")))?;
-    let columns = schema.as_struct().fields().iter().map(|field| {
-        let unsupported =
-            |what: &str| ErrorKind::Unsupported.with(format!("column \"{}\" {what}", field.name));
-        if field.initial_default.is_some() {
-            return Err(unsupported("has a default value for older files, which cannot be read"));
-        }
-        // The members of a nested column are matched by name, which is only right if they never changed.
-        let mut earlier = metadata.schemas_iter().filter_map(|schema| schema.field_by_id(field.id));
-        let data_type = from_iceberg(&field.field_type)?;
-        if field.field_type.is_nested() && earlier.any(|earlier| earlier.field_type != field.field_type) {
-            return Err(unsupported("has nested fields that were changed, which cannot be read"));
-        }
-        let mut column = TableColumn::new(field.id, &field.name, data_type);
-        if let Some(mapping) = &mapping {
-            let mapped = mapping.fields().iter().filter(|mapped| mapped.field_id() == Some(field.id));
-            column.stored_names = mapped.flat_map(|mapped| mapped.names().to_vec()).collect();
-        }
-        Ok(column)
-    });
-    columns.collect()
-}

@@ -26,6 +26,9 @@ pub enum ErrorKind {
     UndefinedObject,
     AmbiguousColumn,
     AlreadyExists,
+    HasDependents,
+    WrongObjectType,
+    DuplicateColumn,
     Grouping,
     TypeMismatch,
     TooComplex,
@@ -44,6 +47,7 @@ pub enum ErrorKind {
     InvalidPattern,
     Cardinality,
     BadFile,
+    NotNull,
 
     // The client is not allowed.
     Authentication,
@@ -107,6 +111,10 @@ impl ErrorKind {
             Self::InvalidPattern => "2201B",
             Self::InvalidArgument => "22023",
             Self::Cardinality => "21000",
+            Self::DuplicateColumn => "42701",
+            Self::WrongObjectType => "42809",
+            Self::HasDependents => "2BP01",
+            Self::NotNull => "23502",
             Self::BadFile => "22P04",
             Self::Authentication => "28P01",
             Self::Forbidden => "42501",
@@ -142,7 +150,8 @@ impl ErrorKind {
             | InvalidLogarithm | InvalidPower | InvalidSubstring | InvalidPattern | InvalidArgument
             | Cardinality | BadFile | Authentication | Forbidden | Protocol | Cancelled
             | NotEnoughWorkers | CrashesWorkers | UndefinedDatabase | UndefinedStatement
-            | UndefinedCursor | FailedTransaction | ReadOnlyTransaction | Superseded | Configuration
+            | UndefinedCursor | FailedTransaction | ReadOnlyTransaction | DuplicateColumn | WrongObjectType | HasDependents | NotNull
+            | Superseded | Configuration
             | Internal => false,
         }
     }

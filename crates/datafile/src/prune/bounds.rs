@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, make_comparator, new_null_array};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::{SortOptions, concat, nullif};
+use arrow::compute::{SortOptions, nullif};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
 use crossdock_expression::cast;
 use crossdock_keys::normalize;
@@ -85,22 +85,6 @@ impl Bounds {
             max: extreme(&self.max, true).unwrap_or_else(unknown),
             may_have_nulls: any(&self.may_have_nulls),
             may_have_values: any(&self.may_have_values),
-        }
-    }
-
-    /// The containers of all `parts`, in order.
-    pub fn joined(data_type: &DataType, parts: &[Self]) -> Self {
-        let values = |side: fn(&Self) -> &dyn Array| concat(&parts.iter().map(side).collect::<Vec<_>>()).ok();
-        let flags =
-            |which: fn(&Self) -> &BooleanBuffer| parts.iter().flat_map(|part| which(part).iter()).collect();
-        match (values(|part| &part.min), values(|part| &part.max)) {
-            (Some(min), Some(max)) => Self {
-                min,
-                max,
-                may_have_nulls: flags(|part| &part.may_have_nulls),
-                may_have_values: flags(|part| &part.may_have_values),
-            },
-            _ => Self::unknown(data_type, parts.iter().map(|part| part.min.len()).sum()),
         }
     }
 

@@ -1,0 +1,261 @@
+//! Creates, changes and drops schemas, tables and views. Tables are created by an [`crate::Append`].
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use crossdock_plan::TableRef;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use iceberg::spec::{NestedField, NestedFieldRef, TableMetadata};
+
+use crate::layout::{NewColumn, built, name_mapping, schema_of, with_name_mapping};
+use crate::root::{Entry, Pointer, Root, already_exists, quoted};
+use crate::sweep::Chore;
+use crate::{Catalog, DEFAULT_SCHEMA};
+
+const LONGEST_NAME_BYTES: usize = 255;
+/// Views are kept in the root, which is rewritten by every commit.
+const LONGEST_VIEW_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Table,
+    View,
+}
+
+#[derive(Clone, Debug)]
+pub enum ColumnChange {
+    Add(NewColumn),
+    Rename { from: String, to: String },
+    Drop(String),
+}
+
+/// One entry of a table's history.
+#[derive(Clone, Debug)]
+pub struct PastVersion {
+    pub number: i64,
+    pub snapshot_id: i64,
+    pub committed: SystemTime,
+    pub operation: String,
+    pub added_rows: Option<u64>,
+    pub total_rows: Option<u64>,
+    pub total_files: Option<u64>,
+    pub is_current: bool,
+}
+
+impl Catalog {
+    pub async fn create_schema(&self, schema: &str) -> Result<()> {
+        check_name(schema)?;
+        if matches!(schema, "system" | "information_schema") || schema.starts_with("pg_") {
+            return Err(ErrorKind::InvalidArgument.with(format!("the schema name \"{schema}\" is reserved")));
+        }
+        let commit = self.shared.ledger.commit(|root| match root.schemas.insert(schema.to_owned(), Default::default()) {
+            Some(_) => Err(ErrorKind::AlreadyExists.with(format!("schema \"{schema}\" already exists"))),
+            None => Ok(()),
+        });
+        commit.await
+    }
+
+    /// With `cascade`, its tables and views go too.
+    pub async fn drop_schema(&self, schema: &str, cascade: bool) -> Result<()> {
+        if schema == DEFAULT_SCHEMA {
+            return Err(ErrorKind::InvalidArgument.with(format!("schema \"{schema}\" cannot be dropped")));
+        }
+        let commit = self.shared.ledger.commit(|root| {
+            let entries = std::mem::take(root.schema_mut(schema)?);
+            if !entries.is_empty() && !cascade {
+                let error = ErrorKind::HasDependents.with(format!("schema \"{schema}\" is not empty"));
+                return Err(error.with_hint("Use DROP SCHEMA ... CASCADE to drop what it holds too."));
+            }
+            root.schemas.remove(schema);
+            entries.values().filter_map(Entry::pointer).for_each(|pointer| root.leave_to_sweeper(pointer));
+            Ok(())
+        });
+        commit.await
+    }
+
+    pub async fn create_view(&self, name: &TableRef, query: &str, replace: bool) -> Result<()> {
+        check_name(&name.name)?;
+        if query.len() > LONGEST_VIEW_BYTES {
+            return Err(ErrorKind::TooComplex.with(format!("a view may have at most {LONGEST_VIEW_BYTES} bytes")));
+        }
+        let commit = self.shared.ledger.commit(|root| {
+            match root.schema_mut(&name.schema)?.insert(name.name.clone(), Entry::View(query.to_owned())) {
+                None => Ok(()),
+                Some(Entry::View(_)) if replace => Ok(()),
+                Some(_) => Err(already_exists(name)),
+            }
+        });
+        commit.await
+    }
+
+    /// Drops all of `names` or none. A table's files stay until the queries that pinned it have ended.
+    pub async fn drop(&self, kind: Kind, names: &[TableRef], if_exists: bool) -> Result<()> {
+        let commit = self.shared.ledger.commit(|root| {
+            for name in names {
+                match (root.schemas.get_mut(&name.schema).and_then(|entries| entries.remove(&name.name)), kind) {
+                    (Some(Entry::Table(pointer)), Kind::Table) => root.leave_to_sweeper(&pointer),
+                    (Some(Entry::View(_)), Kind::View) => {}
+                    (Some(_), Kind::Table) => return Err(not_a_table(name)),
+                    (Some(_), Kind::View) => return Err(ErrorKind::WrongObjectType.with(format!("{} is a table, not a view", quoted(name)))),
+                    (None, _) if if_exists => {}
+                    (None, _) => return Err(missing(name)),
+                }
+            }
+            Ok(())
+        });
+        commit.await
+    }
+
+    pub async fn rename(&self, from: &TableRef, to: &TableRef) -> Result<()> {
+        check_name(&to.name)?;
+        let commit = self.shared.ledger.commit(|root| {
+            let entry = root.schemas.get_mut(&from.schema).and_then(|entries| entries.remove(&from.name));
+            let entry = entry.ok_or_else(|| missing(from))?;
+            entry.pointer().inspect(|pointer| root.abandon_appends_to(&pointer.folder));
+            root.schema_mut(&to.schema)?.insert(to.name.clone(), entry).map_or(Ok(()), |_| Err(already_exists(to)))
+        });
+        commit.await
+    }
+
+    /// No data file is rewritten.
+    pub async fn change_columns(&self, name: &TableRef, changes: &[ColumnChange]) -> Result<()> {
+        let update = self.update_table(name, |metadata, previous| {
+            let (mut fields, mut last_id) = (metadata.current_schema().as_struct().fields().to_vec(), metadata.last_column_id());
+            changes.iter().try_for_each(|change| change.apply(&mut fields, &mut last_id, &metadata))?;
+            built(metadata.into_builder(Some(previous)).add_current_schema(schema_of(fields)?))
+        });
+        update.await.map(drop)
+    }
+
+    /// Oldest first.
+    pub async fn history(&self, name: &TableRef) -> Result<Vec<PastVersion>> {
+        let metadata = self.shared.files.metadata(&self.pointer(name)?.metadata).await?;
+        let versions = metadata.snapshots().map(|snapshot| {
+            let count = |name: &str| snapshot.summary().additional_properties.get(name)?.parse().ok();
+            PastVersion {
+                number: snapshot.sequence_number(),
+                snapshot_id: snapshot.snapshot_id(),
+                committed: UNIX_EPOCH + Duration::from_millis(snapshot.timestamp_ms().max(0) as u64),
+                operation: snapshot.summary().operation.as_str().to_owned(),
+                added_rows: count("added-records"),
+                total_rows: count("total-records"),
+                total_files: count("total-data-files"),
+                is_current: metadata.current_snapshot_id() == Some(snapshot.snapshot_id()),
+            }
+        });
+        let mut versions: Vec<_> = versions.collect();
+        versions.sort_by_key(|version| (version.number, version.committed));
+        Ok(versions)
+    }
+
+    /// Forgets all but the newest `keep` versions, and those that a branch or tag names. Returns how
+    /// many went. Files that only they had are deleted once no query can be reading them.
+    pub async fn expire_versions(&self, name: &TableRef, keep: usize) -> Result<usize> {
+        let mut expired_count = 0;
+        let update = self.update_table(name, |metadata, previous| {
+            let json = serde_json::json!(metadata);
+            let references = json["refs"].as_object().into_iter().flatten();
+            let named: Vec<_> = references.map(|(_, reference)| reference["snapshot-id"].as_i64()).collect();
+            let mut snapshots: Vec<_> = metadata.snapshots().collect();
+            snapshots.sort_by_key(|snapshot| (snapshot.sequence_number(), snapshot.timestamp_ms()));
+            let expired = snapshots.iter().rev().skip(keep).map(|snapshot| snapshot.snapshot_id());
+            let expired: Vec<_> = expired.filter(|&id| !named.contains(&Some(id)) && metadata.current_snapshot_id() != Some(id)).collect();
+            expired_count = expired.len();
+            built(Ok(metadata.into_builder(Some(previous)).remove_snapshots(&expired)))
+        });
+        update.await?;
+        Ok(expired_count)
+    }
+
+    pub(crate) fn pointer(&self, name: &TableRef) -> Result<Arc<Pointer>> {
+        let root = self.shared.ledger.root();
+        root.entry(name).ok_or_else(|| missing(name))?.pointer().cloned().ok_or_else(|| not_a_table(name))
+    }
+
+    /// `change` is given the current metadata and its URL. Returns the new metadata and its path.
+    pub(crate) async fn update_table(
+        &self,
+        name: &TableRef,
+        change: impl FnOnce(TableMetadata, String) -> Result<TableMetadata>,
+    ) -> Result<(String, TableMetadata)> {
+        let (files, _turn) = (&self.shared.files, self.shared.table_commits.lock().await);
+        let pointer = self.pointer(name)?;
+        let before = files.metadata(&pointer.metadata).await?;
+        let mut after = change(before.clone(), files.storage.url_of(&pointer.metadata))?;
+        if let Some(known) = name_mapping(&before)? {
+            after = with_name_mapping(after, Some(known))?;
+        }
+        let path = files.write_loose_metadata(&pointer.folder, &after).await?;
+        let has_expired = before.snapshots().any(|snapshot| after.snapshot_by_id(snapshot.snapshot_id()).is_none());
+        let commit = self.shared.ledger.commit(|root| {
+            root.swap_table(name, Some(&pointer), &pointer.folder, &path)?;
+            if has_expired {
+                let chore = Chore::Expired { table_folder: pointer.folder.clone(), successor: path.clone(), revision: root.revision };
+                root.chores.insert(pointer.metadata.clone(), chore);
+            }
+            Ok(())
+        });
+        commit.await?;
+        Ok((path, after))
+    }
+}
+
+impl ColumnChange {
+    fn apply(&self, fields: &mut Vec<NestedFieldRef>, last_id: &mut i32, metadata: &TableMetadata) -> Result<()> {
+        let position = |name: &str| {
+            let unknown = || ErrorKind::UndefinedColumn.with(format!("column \"{name}\" does not exist"));
+            fields.iter().position(|field| field.name == name).ok_or_else(unknown)
+        };
+        match self {
+            Self::Add(column) if column.not_null => {
+                return Err(ErrorKind::Unsupported.with("an added column is null in older rows, so it cannot be NOT NULL"));
+            }
+            Self::Add(column) => {
+                *last_id += 1;
+                fields.push(column.to_field(*last_id, last_id)?);
+            }
+            Self::Rename { from, to } => {
+                let index = position(from)?;
+                fields[index] = Arc::new(NestedField { name: to.clone(), ..NestedField::clone(&fields[index]) });
+            }
+            Self::Drop(name) => {
+                let id = fields.remove(position(name)?).id;
+                if metadata.partition_specs_iter().flat_map(|spec| spec.fields()).any(|field| field.source_id == id) {
+                    return Err(ErrorKind::HasDependents.with(format!("the table is partitioned by column \"{name}\"")));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Root {
+    /// For a table that has just left the root.
+    fn leave_to_sweeper(&mut self, pointer: &Pointer) {
+        self.abandon_appends_to(&pointer.folder);
+        self.chores.retain(|_, chore| !matches!(chore, Chore::Expired { table_folder, .. } if *table_folder == pointer.folder));
+        self.chores.insert(pointer.folder.clone(), Chore::Dropped { revision: self.revision });
+    }
+
+    /// Otherwise one of them could bring the old name back, and two tables would share a folder.
+    fn abandon_appends_to(&mut self, folder: &str) {
+        let is_there = |chore: &&mut Chore| matches!(chore, Chore::Open { table_folder, .. } if table_folder == folder);
+        self.chores.values_mut().filter(is_there).for_each(Chore::abandon_if_open);
+    }
+}
+
+pub(crate) fn check_name(name: &str) -> Result<()> {
+    if name.is_empty() || name.len() > LONGEST_NAME_BYTES || name.contains(char::is_control) {
+        let message = format!("a name must have 1 to {LONGEST_NAME_BYTES} bytes, and no control characters");
+        return Err(ErrorKind::InvalidArgument.with(message));
+    }
+    Ok(())
+}
+
+pub(crate) fn missing(name: &TableRef) -> Error {
+    ErrorKind::UndefinedTable.with(format!("relation {} does not exist", quoted(name)))
+}
+
+pub(crate) fn not_a_table(name: &TableRef) -> Error {
+    ErrorKind::WrongObjectType.with(format!("{} is a view, not a table", quoted(name)))
+}

@@ -1,0 +1,170 @@
+//! A table's shape as Iceberg metadata: its columns, its partitioning and its name mapping.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{PartitionKey, TableColumn, Transform};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use iceberg::spec::{
+    FormatVersion, MappedField, NameMapping, NestedField, NestedFieldRef, PartitionSpec, Schema, SortOrder, TableMetadata,
+    TableMetadataBuilder, Transform as IcebergTransform, Type, UnboundPartitionSpec,
+};
+
+use crate::files::refused;
+use crate::types::{from_iceberg, to_iceberg};
+
+/// The property that gives field ids to the columns of files that have none.
+const NAME_MAPPING: &str = "schema.name-mapping.default";
+
+#[derive(Clone, Debug, Default)]
+pub struct TableDefinition {
+    pub columns: Vec<NewColumn>,
+    pub partitioning: Vec<PartitionKey>,
+}
+
+#[derive(Clone, Debug)]
+pub struct NewColumn {
+    pub name: String,
+    pub data_type: DataType,
+    pub not_null: bool,
+}
+
+impl NewColumn {
+    /// Fields inside it get ids after `last_id`.
+    pub(crate) fn to_field(&self, id: i32, last_id: &mut i32) -> Result<NestedFieldRef> {
+        let stored = to_iceberg(&self.data_type, last_id);
+        let stored = stored.map_err(|error| error.context(format_args!("column \"{}\"", self.name)))?;
+        Ok(Arc::new(NestedField::new(id, &self.name, stored, self.not_null)))
+    }
+}
+
+impl TableDefinition {
+    pub(crate) fn to_metadata(&self, location: String) -> Result<TableMetadata> {
+        let mut last_id = self.columns.len() as i32;
+        let fields = (1..).zip(&self.columns).map(|(id, column)| column.to_field(id, &mut last_id));
+        let schema = schema_of(fields.collect::<Result<_>>()?)?;
+        let mut spec = UnboundPartitionSpec::builder();
+        for key in &self.partitioning {
+            let (transform, column) = (to_iceberg_transform(key.transform), &self.columns[key.column].name);
+            let name = match key.transform {
+                Transform::Identity => column.clone(),
+                _ => format!("{column}_{}", transform.to_string().replace(['[', ']'], "")),
+            };
+            spec = spec.add_partition_field(key.column as i32 + 1, name, transform).map_err(refused)?;
+        }
+        let order = SortOrder::unsorted_order();
+        built(TableMetadataBuilder::new(schema, spec.build(), order, location, FormatVersion::V2, HashMap::new()))
+    }
+}
+
+pub(crate) fn built(builder: iceberg::Result<TableMetadataBuilder>) -> Result<TableMetadata> {
+    Ok(builder.and_then(TableMetadataBuilder::build).map_err(refused)?.metadata)
+}
+
+pub(crate) fn schema_of(fields: Vec<NestedFieldRef>) -> Result<Schema> {
+    let mut names = std::collections::HashSet::new();
+    if let Some(field) = fields.iter().find(|field| !names.insert(&field.name)) {
+        return Err(ErrorKind::DuplicateColumn.with(format!("column \"{}\" is named twice", field.name)));
+    }
+    if fields.is_empty() {
+        return Err(ErrorKind::InvalidArgument.with("a table needs at least one column"));
+    }
+    Schema::builder().with_fields(fields).build().map_err(refused)
+}
+
+pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Vec<TableColumn>> {
+    let mapping = name_mapping(metadata)?;
+    let columns = schema.as_struct().fields().iter().map(|field| {
+        let unsupported = |what: &str| ErrorKind::Unsupported.with(format!("column \"{}\" {what}", field.name));
+        if field.initial_default.is_some() {
+            return Err(unsupported("has a default value for older files, which cannot be read"));
+        }
+        // The members of a nested column are matched by name, which is only right if they never changed.
+        let mut earlier = metadata.schemas_iter().filter_map(|schema| schema.field_by_id(field.id));
+        if field.field_type.is_nested() && earlier.any(|earlier| earlier.field_type != field.field_type) {
+            return Err(unsupported("has nested fields that were changed, which cannot be read"));
+        }
+        let mut column = TableColumn::new(field.id, &field.name, from_iceberg(&field.field_type)?);
+        if let Some(mapping) = &mapping {
+            let mapped = mapping.fields().iter().filter(|mapped| mapped.field_id() == Some(field.id));
+            column.stored_names = mapped.flat_map(|mapped| mapped.names().to_vec()).collect();
+        }
+        Ok(column)
+    });
+    columns.collect()
+}
+
+pub(crate) fn partitioning_of(spec: &PartitionSpec, columns: &[TableColumn]) -> Result<Vec<PartitionKey>> {
+    let keys = spec.fields().iter().map(|field| {
+        let column = columns.iter().position(|column| column.field_id == field.source_id);
+        let key = column.zip(from_iceberg_transform(field.transform)).map(|(column, transform)| PartitionKey { column, transform });
+        key.ok_or_else(|| ErrorKind::Unsupported.with(format!("the partition field \"{}\" cannot be written", field.name)))
+    });
+    keys.collect()
+}
+
+fn to_iceberg_transform(transform: Transform) -> IcebergTransform {
+    match transform {
+        Transform::Identity => IcebergTransform::Identity,
+        Transform::Year => IcebergTransform::Year,
+        Transform::Month => IcebergTransform::Month,
+        Transform::Day => IcebergTransform::Day,
+        Transform::Hour => IcebergTransform::Hour,
+        Transform::Bucket(count) => IcebergTransform::Bucket(count),
+        Transform::Truncate(width) => IcebergTransform::Truncate(width),
+    }
+}
+
+pub(crate) fn from_iceberg_transform(transform: IcebergTransform) -> Option<Transform> {
+    Some(match transform {
+        IcebergTransform::Identity => Transform::Identity,
+        IcebergTransform::Year => Transform::Year,
+        IcebergTransform::Month => Transform::Month,
+        IcebergTransform::Day => Transform::Day,
+        IcebergTransform::Hour => Transform::Hour,
+        IcebergTransform::Bucket(count) => Transform::Bucket(count),
+        IcebergTransform::Truncate(width) => Transform::Truncate(width),
+        IcebergTransform::Void | IcebergTransform::Unknown => return None,
+    })
+}
+
+pub(crate) fn name_mapping(metadata: &TableMetadata) -> Result<Option<NameMapping>> {
+    let mapping = metadata.properties().get(NAME_MAPPING).map(|json| serde_json::from_str(json));
+    mapping.transpose().map_err(|error| ErrorKind::Corrupt.with(format!("its name mapping is damaged: {error}")))
+}
+
+/// Adds the current columns' names to `known`, and makes that the table's name mapping.
+///
+/// Files without ids know a column by whatever name it had when they were added. So a name stays
+/// with its column for good: given to another, it would hand that one the old column's values.
+pub(crate) fn with_name_mapping(metadata: TableMetadata, known: Option<NameMapping>) -> Result<TableMetadata> {
+    let mut mapped = known.map_or_else(Vec::new, |known| known.fields().to_vec());
+    for field in metadata.current_schema().as_struct().fields() {
+        let owner = mapped.iter().find(|mapped| mapped.names().contains(&field.name)).map(MappedField::field_id);
+        match (owner, mapped.iter().position(|mapped| mapped.field_id() == Some(field.id))) {
+            (Some(owner), _) if owner == Some(field.id) => {}
+            (Some(_), _) => return Err(name_is_taken(&field.name)),
+            (None, Some(index)) => mapped[index] = mapping_of(field, mapped[index].names()),
+            (None, None) => mapped.push(mapping_of(field, &[])),
+        }
+    }
+    let property = (NAME_MAPPING.to_owned(), serde_json::json!(NameMapping::new(mapped)).to_string());
+    built(metadata.into_builder(None).set_properties(HashMap::from([property])))
+}
+
+fn mapping_of(field: &NestedField, former_names: &[String]) -> MappedField {
+    let members = match &*field.field_type {
+        Type::Struct(members) => members.fields().iter().collect(),
+        Type::List(list) => vec![&list.element_field],
+        Type::Map(map) => vec![&map.key_field, &map.value_field],
+        _ => Vec::new(),
+    };
+    let names = former_names.iter().chain([&field.name]).cloned().collect();
+    MappedField::new(Some(field.id), names, members.into_iter().map(|member| mapping_of(member, &[])).collect())
+}
+
+fn name_is_taken(name: &str) -> Error {
+    let message = format!("the name \"{name}\" still means an earlier column in files that were loaded");
+    ErrorKind::DuplicateColumn.with(message).with_hint("Choose another name, or copy the table with CREATE TABLE AS.")
+}
