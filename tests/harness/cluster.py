@@ -205,6 +205,10 @@ class Cluster:
         return [Path(folder, name) for store in self.stores for folder, _, names in os.walk(store.dir)
                 if "spool" in Path(folder).relative_to(store.dir).parts for name in names]
 
+    def table_files(self):
+        return {Path(folder, name) for store in self.stores for folder, _, names in os.walk(store.dir)
+                if "tables" in Path(folder).relative_to(store.dir).parts for name in names}
+
     def check_no_node_crashed(self):
         for node in self.nodes:
             assert node.is_running() or not node.should_run, f"{node.name} exited by itself:\n{node.log()[-3000:]}"

@@ -39,7 +39,6 @@ pub struct PastVersion {
     pub added_rows: Option<u64>,
     pub total_rows: Option<u64>,
     pub total_files: Option<u64>,
-    pub is_current: bool,
 }
 
 impl Catalog {
@@ -129,7 +128,8 @@ impl Catalog {
 
     /// Oldest first.
     pub async fn history(&self, name: &TableRef) -> Result<Vec<PastVersion>> {
-        let metadata = self.shared.files.metadata(&self.pointer(name)?.metadata).await?;
+        let pointer = self.pointer(name)?;
+        let metadata = self.shared.files.metadata(&pointer.metadata).await?;
         let versions = metadata.snapshots().map(|snapshot| {
             let count = |name: &str| snapshot.summary().additional_properties.get(name)?.parse().ok();
             PastVersion {
@@ -140,7 +140,6 @@ impl Catalog {
                 added_rows: count("added-records"),
                 total_rows: count("total-records"),
                 total_files: count("total-data-files"),
-                is_current: metadata.current_snapshot_id() == Some(snapshot.snapshot_id()),
             }
         });
         let mut versions: Vec<_> = versions.collect();

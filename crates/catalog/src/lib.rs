@@ -14,6 +14,7 @@ mod foreign;
 mod layout;
 mod manifest;
 mod outline;
+mod partitions;
 mod root;
 mod snapshot;
 mod stores;

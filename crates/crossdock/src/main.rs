@@ -45,7 +45,7 @@ enum Command {
     Coordinator(node::CoordinatorOptions),
     /// Run a worker
     Worker(node::WorkerOptions),
-    /// Append Parquet files to a table, as one new version
+    /// Append Parquet or CSV files to a table, as one new version
     Load(load::Options),
     /// Write the Harrowgate data set as Parquet files
     Generate(generate::Options),

@@ -15,6 +15,7 @@ mod settings;
 mod statement;
 mod system;
 mod table_builder;
+mod tables;
 mod transaction;
 mod types;
 mod users;

@@ -168,6 +168,9 @@ impl Session {
             };
         }
         if name.schema == system::SCHEMA {
+            if let Some(rows) = system::catalog_table(&name.name, &self.database).await? {
+                return Ok(Some(Table::Rows(rows)));
+            }
             let (database, user, name) = (self.database.clone(), self.user.clone(), name.name.clone());
             return blocking(move || Ok(system::table(&name, &database, &user)?.map(Table::Rows))).await;
         }

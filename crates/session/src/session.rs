@@ -144,6 +144,7 @@ impl Session {
                 Ok(Outcome::Deallocate { statement: None, tag: "DISCARD ALL" })
             }
 
+            _ if crate::tables::handles(syntax) => self.change_tables(statement, syntax, parameters).await,
             _ => {
                 let words = statement.parsed.text().split_whitespace().take(2).collect::<Vec<_>>().join(" ");
                 Err(ErrorKind::Unsupported

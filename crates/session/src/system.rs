@@ -2,7 +2,9 @@
 
 use arrow::array::RecordBatch;
 use crossdock_coordinator::{AttemptStatus, QueryDetail, QueryStatus, StageStatus, WorkerStatus};
-use crossdock_protocol::{QueryId, Result};
+use crossdock_catalog::PastVersion;
+use crossdock_plan::TableRef;
+use crossdock_protocol::{ErrorKind, QueryId, Result};
 
 use crate::table_builder::TableBuilder;
 use crate::{Database, User};
@@ -24,11 +26,28 @@ pub(crate) fn table(name: &str, database: &Database, user: &User) -> Result<Opti
     table.map(Some)
 }
 
+/// The tables that are read from the catalog, and so may wait for the store.
+pub(crate) async fn catalog_table(name: &str, database: &Database) -> Result<Option<RecordBatch>> {
+    if name != "table_versions" {
+        return Ok(None);
+    }
+    let (catalog, mut versions) = (database.coordinator().catalog(), Vec::new());
+    for table in catalog.tables() {
+        match catalog.history(&table).await {
+            Ok(history) => versions.extend(history.into_iter().map(|version| (table.clone(), version))),
+            Err(error) if error.kind == ErrorKind::UndefinedTable => {}
+            Err(error) => return Err(error),
+        }
+    }
+    table_versions(&versions).map(Some)
+}
+
 /// Every table, with no rows.
-pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 5]> {
+pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 6]> {
     Ok([
         ("queries", queries(&[])?),
         ("stages", stages(&[])?),
+        ("table_versions", table_versions(&[])?),
         ("tasks", tasks(&[])?),
         ("users", users(&[])?),
         ("workers", workers(&[])?),
@@ -125,5 +144,21 @@ fn users(users: &[User]) -> Result<RecordBatch> {
     TableBuilder::new(users)
         .text("user_name", |user| &user.name)
         .text("role", |user| user.role.name())
+        .finish()
+}
+
+fn table_versions(versions: &[(TableRef, PastVersion)]) -> Result<RecordBatch> {
+    // A count that another writer left out does not fit a bigint, and so shows as null.
+    let count = |count: Option<u64>| count.unwrap_or(u64::MAX);
+    TableBuilder::new(versions)
+        .text("table_schema", |(table, _)| &table.schema)
+        .text("table_name", |(table, _)| &table.name)
+        .integer("version", |(_, version)| version.number)
+        .time("committed_at", |(_, version)| version.committed)
+        .text("operation", |(_, version)| &version.operation)
+        .integer("added_rows", |(_, version)| count(version.added_rows))
+        .integer("total_rows", |(_, version)| count(version.total_rows))
+        .integer("total_files", |(_, version)| count(version.total_files))
+        .integer("snapshot_id", |(_, version)| version.snapshot_id)
         .finish()
 }

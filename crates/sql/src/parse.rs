@@ -50,6 +50,14 @@ impl Statement {
         self.source[self.text.clone()].trim_end()
     }
 
+    /// The query of a `CREATE VIEW`, as it was written.
+    pub fn view_text(&self) -> Option<&str> {
+        let text = self.text();
+        let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().ok()?.into_iter();
+        let keyword = tokens.find(|token| is_word(&token.token, "as"))?;
+        Some(text[Cursor::new(text).advance_to(keyword.span.end)..].trim_start())
+    }
+
     /// The query that this statement is, explains, stores or inserts.
     pub fn query(&self) -> Option<&ast::Query> {
         match &self.kind {

@@ -83,6 +83,19 @@ impl Storage {
         Ok(self.get_versioned(path).await?.ok_or_else(|| missing(path))?.0)
     }
 
+    /// `None` if there is no such object.
+    pub async fn find(&self, path: &str) -> Result<Option<Object>> {
+        let (shard, location) = self.locate(path)?;
+        let head = || async {
+            match shard.objects.head(&location).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                found => found.map(Some),
+            }
+        };
+        let found = shard.retry(path, head).await?;
+        Ok(found.map(|found| Object { path: path.to_owned(), bytes: found.size, modified: found.last_modified.into() }))
+    }
+
     /// Readers see all of the object or none of it.
     pub async fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
         self.put_chunks(path, vec![bytes]).await

@@ -1,23 +1,30 @@
 //! `crossdock load`: appends files to a table as one new version.
 //!
-//! Every file is read to its end here before it is sent. The coordinator looks only at footers,
+//! Every Parquet file is read to its end here before it is sent. The coordinator looks only at footers,
 //! and a damaged page that got into a table would fail its queries from then on.
 
 mod client;
+mod csv;
 
 use std::fs::File;
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use client::Load;
+use crossdock_plan::TableColumn;
 use crossdock_protocol::Secret;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::errors::ParquetError;
+use tokio::sync::mpsc;
+use tokio_util::io::ReaderStream;
 
 use crate::{local::Home, progress, settings};
 
+const CHUNK_BYTES: usize = 1 << 20;
 const MOST_FILES_AT_ONCE: usize = 16;
 /// Stops a loop of symbolic links.
 const DEEPEST_FOLDER: usize = 32;
@@ -32,7 +39,7 @@ pub struct Options {
     user: String,
     /// TABLE or SCHEMA.TABLE, which is created if it does not exist
     table: String,
-    /// Parquet files, or folders of them
+    /// Parquet or CSV files, or folders of them. A CSV file ends in .csv or .tsv, and its first line names its columns
     #[arg(required = true, value_name = "FILE_OR_FOLDER")]
     paths: Vec<PathBuf>,
     #[command(flatten)]
@@ -71,8 +78,18 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf]) -> Result<Strin
     let bytes = files.iter().map(|(_, bytes)| bytes).sum();
     let bar = progress::bar("Loading", bytes);
     let load = Load::begin(login, table).await?;
+    let columns = match &load.columns {
+        Some(columns) => columns.clone(),
+        None => {
+            let paths: Vec<_> = files.iter().map(|(path, _)| path.clone()).filter(|path| csv::is_csv(path)).collect();
+            tokio::task::spawn_blocking(move || csv::infer_columns(&paths)).await??
+        }
+    };
     let mut sends = files.iter().enumerate().map(|(number, (path, _))| {
-        let sent = send(&load, number, path, &bar);
+        let sent = match csv::is_csv(path) {
+            true => send_csv(&load, number, path, &columns, &bar).left_future(),
+            false => send_parquet(&load, number, path, &bar).right_future(),
+        };
         async move { sent.await.with_context(|| format!("cannot load {}", path.display())) }
     });
     // The first file defines a new table, so it must not race the others.
@@ -110,11 +127,37 @@ fn collect(path: &Path, depth: usize, files: &mut Vec<(PathBuf, u64)>) -> Result
     names.iter().try_for_each(|name| collect(&path.join(name), depth + 1, files))
 }
 
-async fn send(load: &Load<'_>, number: usize, path: &Path, bar: &ProgressBar) -> Result<()> {
+async fn send_csv(load: &Load<'_>, number: usize, path: &Path, columns: &[TableColumn], bar: &ProgressBar) -> Result<()> {
+    let (output, mut input) = mpsc::channel(2);
+    let (path, columns, bar, output) = (path.to_owned(), columns.to_vec(), bar.clone(), BufWriter::with_capacity(CHUNK_BYTES, Pipe(output)));
+    let conversion = tokio::task::spawn_blocking(move || csv::convert(&path, &columns, output, &bar));
+    let chunks = stream::poll_fn(move |context| input.poll_recv(context)).map(anyhow::Ok);
+    let sent = load.upload(number, reqwest::Body::wrap_stream(chunks)).await;
+    // Each side's failure breaks the other, so report the cause and not its echo.
+    match conversion.await? {
+        Err(error) if !error.is::<ParquetError>() => Err(error),
+        converted => sent.and(converted),
+    }
+}
+
+/// From a thread that encodes to the task that uploads.
+struct Pipe(mpsc::Sender<Vec<u8>>);
+
+impl Write for Pipe {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.blocking_send(bytes.to_vec()).map(|()| bytes.len()).map_err(|_| std::io::ErrorKind::BrokenPipe.into())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+async fn send_parquet(load: &Load<'_>, number: usize, path: &Path, bar: &ProgressBar) -> Result<()> {
     let checked = path.to_owned();
     tokio::task::spawn_blocking(move || check_parquet(&checked)).await.context("it is damaged")??;
     let bar = bar.clone();
-    let chunks = tokio_util::io::ReaderStream::with_capacity(tokio::fs::File::open(path).await?, 1 << 20);
+    let chunks = ReaderStream::with_capacity(tokio::fs::File::open(path).await?, CHUNK_BYTES);
     load.upload(
         number,
         reqwest::Body::wrap_stream(chunks.inspect_ok(move |chunk| bar.inc(chunk.len() as u64))),

@@ -36,7 +36,7 @@ const MAX_LOADS: usize = 256;
 const MAX_UPLOADS: usize = 32;
 /// Writing to a client that has vanished is how we find out.
 const PULSE: Duration = Duration::from_secs(1);
-const SILENCE_LIMIT: Duration = Duration::from_secs(60);
+pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 
 struct Loads {
     open: Mutex<HashMap<Uuid, Arc<Load>>>,

@@ -3,6 +3,7 @@
 
 mod console;
 mod error;
+mod iceberg;
 mod load;
 mod login;
 mod metrics;
@@ -34,11 +35,12 @@ const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src '
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types 'none'";
 
-fn router(database: Database) -> Router {
+fn router(database: Database, has_tls: bool) -> Router {
     Router::new()
         .merge(console::files())
         .route("/health", get(async || "ok\n"))
         .merge(load::routes())
+        .merge(iceberg::routes(&database, has_tls))
         .route("/ready", get(ready))
         .route("/metrics", get(metrics::render))
         .route("/api/login", post(login::issue_token))
@@ -54,7 +56,7 @@ fn router(database: Database) -> Router {
 
 /// Serves until dropped, which closes every connection.
 pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>) {
-    let router = router(database);
+    let router = router(database, tls.is_some());
     serve_each(listener, tls, b"http/1.1", move |socket| {
         let connection = hyper::server::conn::http1::Builder::new()
             .timer(TokioTimer::new())

@@ -1,0 +1,187 @@
+//! CSV files, turned into Parquet on their way to the coordinator.
+//!
+//! The first line names the columns, and shows whether commas, semicolons, tabs or bars part them.
+//! An empty field is null. Any other is read as `CAST` reads text.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, bail};
+use arrow::array::{Array, ArrayRef, RecordBatch, StringViewBuilder};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use crossdock_expression::cast;
+use crossdock_plan::{BATCH_ROWS, TableColumn};
+use csv::StringRecord;
+use indicatif::ProgressBar;
+
+const DELIMITERS: [u8; 4] = [b'|', b'\t', b';', b','];
+const LONGEST_HEADER_BYTES: u64 = 1 << 20;
+const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+
+pub fn is_csv(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv") || extension.eq_ignore_ascii_case("tsv"))
+}
+
+/// Gives each column the first type that holds all its values in all the files, so it reads them all.
+pub fn infer_columns(paths: &[PathBuf]) -> Result<Vec<TableColumn>> {
+    let mut columns: Vec<TableColumn> = Vec::new();
+    for path in paths {
+        let mut infer = || {
+            let (mut reader, header) = open(path, &ProgressBar::hidden())?;
+            if columns.is_empty() {
+                columns = header.iter().map(|name| TableColumn::new(0, name, DataType::Null)).collect();
+            }
+            let (places, mut record) = (places_of(&header, &columns)?, StringRecord::new());
+            while reader.read_record(&mut record).map_err(explain)? {
+                for (column, &place) in columns.iter_mut().zip(&places).filter(|(column, _)| column.data_type != DataType::Utf8View) {
+                    column.data_type = common_type(&column.data_type, type_of(&record[place]));
+                }
+            }
+            anyhow::Ok(())
+        };
+        infer().with_context(|| format!("cannot load {}", path.display()))?;
+    }
+    columns.iter_mut().filter(|column| column.data_type.is_null()).for_each(|column| column.data_type = DataType::Utf8View);
+    Ok(columns)
+}
+
+pub fn convert(path: &Path, columns: &[TableColumn], output: impl Write + Send, bar: &ProgressBar) -> Result<()> {
+    let (mut reader, header) = open(path, bar)?;
+    let places = places_of(&header, columns)?;
+    let fields = columns.iter().map(|column| Field::new(&column.name, column.data_type.clone(), true));
+    let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+    let mut writer = crossdock_datafile::parquet_writer(output, schema.clone())?;
+    let mut texts: Vec<_> = columns.iter().map(|_| StringViewBuilder::new()).collect();
+    let (mut record, mut lines) = (StringRecord::new(), Vec::new());
+    loop {
+        while lines.len() < BATCH_ROWS && reader.read_record(&mut record).map_err(explain)? {
+            lines.push(record.position().map_or(0, csv::Position::line));
+            for (text, &place) in texts.iter_mut().zip(&places) {
+                text.append_option(Some(&record[place]).filter(|field| !field.is_empty()));
+            }
+        }
+        if lines.is_empty() {
+            return Ok(writer.close().map(drop)?);
+        }
+        writer.write(&parse(&mut texts, &schema, &lines)?)?;
+        lines.clear();
+    }
+}
+
+/// On an error, looks for the first row that causes one.
+fn parse(texts: &mut [StringViewBuilder], schema: &SchemaRef, lines: &[u64]) -> Result<RecordBatch> {
+    let texts: Vec<ArrayRef> = texts.iter_mut().map(|text| Arc::new(text.finish()) as ArrayRef).collect();
+    let columns = || texts.iter().zip(schema.fields());
+    let values = columns().map(|(text, field)| cast(text, field.data_type())).collect::<Result<Vec<_>, _>>();
+    if values.is_err() {
+        for (row, line) in lines.iter().enumerate() {
+            for (text, field) in columns() {
+                cast(&text.slice(row, 1), field.data_type()).with_context(|| format!("line {line}, column \"{}\"", field.name()))?;
+            }
+        }
+    }
+    Ok(RecordBatch::try_new(schema.clone(), values?)?)
+}
+
+fn open(path: &Path, bar: &ProgressBar) -> Result<(csv::Reader<impl Read + use<>>, StringRecord)> {
+    let mut first_line = Vec::new();
+    BufReader::new(File::open(path)?.take(LONGEST_HEADER_BYTES)).read_until(b'\n', &mut first_line)?;
+    let unquoted = || first_line.split(|&byte| byte == b'"').step_by(2).flatten();
+    let delimiter = DELIMITERS.into_iter().max_by_key(|delimiter| unquoted().filter(|&byte| byte == delimiter).count());
+    let delimiter = delimiter.unwrap_or(b',');
+    let file = Quotes { file: File::open(path)?, delimiter, line: 1, opened: None, may_open: true };
+    let mut builder = csv::ReaderBuilder::new();
+    let mut reader = builder.delimiter(delimiter).buffer_capacity(1 << 18).from_reader(bar.wrap_read(file));
+    let header = reader.headers().map_err(explain)?.clone();
+    if header.is_empty() || header.iter().any(str::is_empty) {
+        bail!("line 1 must name every column");
+    }
+    Ok((reader, header))
+}
+
+/// For each column, where the file has it.
+fn places_of(header: &StringRecord, columns: &[TableColumn]) -> Result<Vec<usize>> {
+    let place = |column: &TableColumn| {
+        let loosely = || header.iter().position(|name| name.eq_ignore_ascii_case(&column.name));
+        let place = header.iter().position(|name| name == column.name).or_else(loosely);
+        place.with_context(|| format!("line 1 names no column \"{}\"", column.name))
+    };
+    let places = columns.iter().map(place).collect::<Result<Vec<_>>>()?;
+    match (0..header.len()).find(|place| !places.contains(place)) {
+        Some(place) => bail!("line 1 names a column \"{}\" that the table does not have, or names it twice", &header[place]),
+        None => Ok(places),
+    }
+}
+
+fn explain(error: csv::Error) -> anyhow::Error {
+    let line = error.position().map_or(0, csv::Position::line);
+    match error.kind() {
+        csv::ErrorKind::UnequalLengths { expected_len, len, .. } => anyhow!("line {line} has {len} fields, not {expected_len}"),
+        csv::ErrorKind::Utf8 { .. } => anyhow!("line {line} is not UTF-8"),
+        _ => anyhow!("{error}"),
+    }
+}
+
+/// Fails at the end of a file that ends inside quotes. The `csv` crate would take all the lines after
+/// a stray quote for one field, and so lose their rows without a word.
+struct Quotes {
+    file: File,
+    delimiter: u8,
+    line: u64,
+    /// The line on which the quotes that we are inside began.
+    opened: Option<u64>,
+    /// Whether a quote here would open, as it does at a field's start and just after a closing quote.
+    may_open: bool,
+}
+
+impl Read for Quotes {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        let length = self.file.read(buffer)?;
+        if let (0, Some(line)) = (length, self.opened) {
+            return Err(std::io::Error::other(format!("line {line} opens a quote that is never closed")));
+        }
+        for &byte in &buffer[..length] {
+            self.line += u64::from(byte == b'\n');
+            self.may_open = match (byte, self.opened) {
+                (b'"', Some(_)) => self.opened.take().is_some(),
+                (b'"', None) if self.may_open => self.opened.replace(self.line).is_some(),
+                _ => byte == b'\n' || byte == b'\r' || byte == self.delimiter,
+            };
+        }
+        Ok(length)
+    }
+}
+
+/// By its shape alone. A number with leading zeros, or too long to hold exactly, is a code.
+fn type_of(text: &str) -> DataType {
+    let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
+    let fits = |pattern: &str| {
+        text.len() >= pattern.len() && pattern.bytes().zip(text.bytes()).all(|(wanted, byte)| wanted == byte || (wanted == b'9' && byte.is_ascii_digit()))
+    };
+    match digits {
+        _ if text.is_empty() => DataType::Null,
+        _ if text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false") => DataType::Boolean,
+        _ if fits("9999-99-99") && text.len() == 10 => DataType::Date32,
+        _ if fits("9999-99-99 99:99") || fits("9999-99-99T99:99") => match text[16..].trim_start_matches(|c: char| c.is_ascii_digit() || c == ':' || c == '.') {
+            "" => TIMESTAMP,
+            zone if zone == "Z" || zone.starts_with(['+', '-']) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
+            _ => DataType::Utf8View,
+        },
+        [b'0', b'0'..=b'9', ..] => DataType::Utf8View,
+        [b'0'..=b'9', ..] if text.parse::<i64>().is_ok() => DataType::Int64,
+        [b'0'..=b'9' | b'.', ..] if !digits.iter().all(u8::is_ascii_digit) && text.parse().is_ok_and(f64::is_finite) => DataType::Float64,
+        _ => DataType::Utf8View,
+    }
+}
+
+fn common_type(known: &DataType, found: DataType) -> DataType {
+    match (known, &found) {
+        (_, DataType::Null) => known.clone(),
+        _ if known.is_null() || *known == found => found,
+        _ if known.is_numeric() && found.is_numeric() => DataType::Float64,
+        (DataType::Date32, &TIMESTAMP) | (&TIMESTAMP, DataType::Date32) => TIMESTAMP,
+        _ => DataType::Utf8View,
+    }
+}

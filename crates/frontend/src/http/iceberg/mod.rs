@@ -1,0 +1,191 @@
+//! Iceberg's REST catalog protocol, under `/iceberg`, so that other engines can share the tables.
+//!
+//! A namespace is a schema. With our own stores, a table comes with credentials for [`objects`];
+//! with another S3 service, clients go there directly with credentials of their own.
+
+mod objects;
+
+use axum::extract::{Path, Query, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router};
+use crossdock_catalog::{Catalog, ForeignCommit, ForeignCreation, ForeignTable, Kind};
+use crossdock_plan::TableRef;
+use crossdock_protocol::{Error, ErrorKind};
+use crossdock_session::{Database, Role, User};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{HttpError, LoggedIn};
+
+type Answer<T = Json<Value>> = Result<T, Refusal>;
+
+/// `http` or `https`, as this port is served.
+#[derive(Clone, Copy)]
+struct Scheme(&'static str);
+
+pub(super) fn routes(database: &Database, has_tls: bool) -> Router<Database> {
+    let catalog = Router::new()
+        .route("/config", get(async |_: LoggedIn| Json(json!({"defaults": {}, "overrides": {}}))))
+        .route("/namespaces", get(list_namespaces).post(create_namespace))
+        .route("/namespaces/{schema}", get(load_namespace).delete(drop_namespace))
+        .route("/namespaces/{schema}/tables", get(list_tables).post(create_table))
+        .route("/namespaces/{schema}/tables/{name}", get(load_table).post(commit_table).delete(drop_table))
+        .route("/tables/rename", post(rename_table))
+        .layer(Extension(Scheme(if has_tls { "https" } else { "http" })));
+    Router::new().nest("/iceberg/v1", catalog).merge(objects::routes(database))
+}
+
+#[derive(Deserialize)]
+struct Listing {
+    parent: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Namespace {
+    namespace: [String; 1],
+}
+
+#[derive(Deserialize)]
+struct Identifier {
+    namespace: [String; 1],
+    name: String,
+}
+
+#[derive(Deserialize)]
+struct Rename {
+    source: Identifier,
+    destination: Identifier,
+}
+
+async fn list_namespaces(State(database): State<Database>, _: LoggedIn, Query(listing): Query<Listing>) -> Answer {
+    let schemas = catalog(&database).schemas().into_iter().filter(|_| listing.parent.is_none());
+    Ok(Json(json!({"namespaces": schemas.map(|schema| [schema]).collect::<Vec<_>>()})))
+}
+
+async fn create_namespace(State(database): State<Database>, LoggedIn(user): LoggedIn, Json(request): Json<Namespace>) -> Answer {
+    user.require(Role::Write)?;
+    catalog(&database).create_schema(&request.namespace[0]).await?;
+    Ok(Json(json!({"namespace": request.namespace, "properties": {}})))
+}
+
+async fn load_namespace(State(database): State<Database>, _: LoggedIn, Path(schema): Path<String>) -> Answer {
+    require_schema(&database, &schema)?;
+    Ok(Json(json!({"namespace": [schema], "properties": {}})))
+}
+
+async fn drop_namespace(State(database): State<Database>, LoggedIn(user): LoggedIn, Path(schema): Path<String>) -> Answer<StatusCode> {
+    user.require(Role::Write)?;
+    catalog(&database).drop_schema(&schema, false).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+async fn list_tables(State(database): State<Database>, _: LoggedIn, Path(schema): Path<String>) -> Answer {
+    require_schema(&database, &schema)?;
+    let tables = catalog(&database).tables().into_iter().filter(|table| table.schema == schema);
+    let identifiers: Vec<_> = tables.map(|table| json!({"namespace": [table.schema], "name": table.name})).collect();
+    Ok(Json(json!({ "identifiers": identifiers })))
+}
+
+async fn create_table(
+    State(database): State<Database>,
+    LoggedIn(user): LoggedIn,
+    Extension(scheme): Extension<Scheme>,
+    Path(schema): Path<String>,
+    headers: HeaderMap,
+    Json(creation): Json<ForeignCreation>,
+) -> Answer {
+    user.require(Role::Write)?;
+    let table = catalog(&database).create_foreign(&schema, creation).await?;
+    Ok(with_credentials(table, &database, &user, scheme, &headers))
+}
+
+async fn load_table(
+    State(database): State<Database>,
+    LoggedIn(user): LoggedIn,
+    Extension(scheme): Extension<Scheme>,
+    Path((schema, name)): Path<(String, String)>,
+    headers: HeaderMap,
+) -> Answer {
+    let table = catalog(&database).load_foreign(&TableRef { schema, name, version: None }).await?;
+    Ok(with_credentials(table, &database, &user, scheme, &headers))
+}
+
+async fn commit_table(
+    State(database): State<Database>,
+    LoggedIn(user): LoggedIn,
+    Path((schema, name)): Path<(String, String)>,
+    Json(commit): Json<ForeignCommit>,
+) -> Answer<Json<ForeignTable>> {
+    user.require(Role::Write)?;
+    Ok(Json(catalog(&database).commit_foreign(&TableRef { schema, name, version: None }, commit).await?))
+}
+
+async fn drop_table(State(database): State<Database>, LoggedIn(user): LoggedIn, Path((schema, name)): Path<(String, String)>) -> Answer<StatusCode> {
+    user.require(Role::Write)?;
+    catalog(&database).drop(Kind::Table, &[TableRef { schema, name, version: None }], false).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+async fn rename_table(State(database): State<Database>, LoggedIn(user): LoggedIn, Json(rename): Json<Rename>) -> Answer<StatusCode> {
+    user.require(Role::Write)?;
+    let [from, to] = [rename.source, rename.destination].map(|Identifier { namespace: [schema], name }| TableRef { schema, name, version: None });
+    catalog(&database).rename(&from, &to).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+fn catalog(database: &Database) -> &Catalog {
+    database.coordinator().catalog()
+}
+
+fn require_schema(database: &Database, schema: &str) -> Result<(), Error> {
+    match catalog(database).schemas().iter().any(|known| known == schema) {
+        true => Ok(()),
+        false => Err(ErrorKind::UndefinedObject.with(format!("schema \"{schema}\" does not exist"))),
+    }
+}
+
+fn with_credentials(table: ForeignTable, database: &Database, user: &User, scheme: Scheme, headers: &HeaderMap) -> Json<Value> {
+    let mut answer = json!(table);
+    let host = headers.get(header::HOST).and_then(|host| host.to_str().ok());
+    if let Some(host) = host.filter(|_| objects::serves(database.coordinator().storage())) {
+        let token = database.users().issue_token(user);
+        answer["config"] = json!({
+            "s3.endpoint": format!("{}://{host}", scheme.0),
+            "s3.access-key-id": token,
+            "s3.secret-access-key": token,
+            "s3.path-style-access": "true",
+            "s3.region": "us-east-1",
+            "client.region": "us-east-1",
+        });
+    }
+    Json(answer)
+}
+
+/// An error in the protocol's own form.
+struct Refusal(Error);
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let (status, kind) = match self.0.kind {
+            ErrorKind::UndefinedTable | ErrorKind::WrongObjectType => (StatusCode::NOT_FOUND, "NoSuchTableException"),
+            ErrorKind::UndefinedObject => (StatusCode::NOT_FOUND, "NoSuchNamespaceException"),
+            ErrorKind::AlreadyExists => (StatusCode::CONFLICT, "AlreadyExistsException"),
+            ErrorKind::Conflict => (StatusCode::CONFLICT, "CommitFailedException"),
+            ErrorKind::HasDependents => (StatusCode::CONFLICT, "NamespaceNotEmptyException"),
+            // Told anything else, a client would delete files that the commit may have added.
+            ErrorKind::StoreUnavailable | ErrorKind::Superseded | ErrorKind::DiskFull => {
+                (StatusCode::INTERNAL_SERVER_ERROR, "CommitStateUnknownException")
+            }
+            _ => (HttpError(self.0.clone()).into_response().status(), "RESTException"),
+        };
+        (status, Json(json!({"error": {"message": self.0.message, "type": kind, "code": status.as_u16()}}))).into_response()
+    }
+}

@@ -1,0 +1,238 @@
+//! The tables' files as an S3 bucket, for clients of the Iceberg catalog.
+//!
+//! Clients cannot go to our stores themselves: the files are spread over several, and a store's key
+//! opens the spool and the users' records too. Here both keys are the user's login token. Readers
+//! read any table's files. Writers may also add files, and delete them, where Iceberg clients keep
+//! theirs. No file is ever replaced, since every cache relies on that.
+
+use async_trait::async_trait;
+use axum::Router;
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use axum::routing::any;
+use crossdock_catalog::TABLES_FOLDER;
+use crossdock_protocol::{Error, ErrorKind};
+use crossdock_session::{Database, Role};
+use crossdock_storage::wire::BUCKET;
+use crossdock_storage::{Object as Stored, Storage, Upload};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use s3s::auth::{S3Auth, SecretKey};
+use s3s::dto::*;
+use s3s::service::S3ServiceBuilder;
+use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+use tokio::sync::Semaphore;
+use uuid::Uuid;
+
+use crate::http::load::SILENCE_LIMIT;
+
+const READ_BYTES: u64 = 1 << 20;
+const MOST_KEYS: usize = 1000;
+/// Each holds about 10 MiB. Further ones wait.
+const MOST_UPLOADS: usize = 32;
+
+type Answer<T> = S3Result<S3Response<T>>;
+
+/// Whether the tables' URLs are in our own bucket.
+pub(super) fn serves(storage: &Storage) -> bool {
+    storage.url_of("") == format!("s3://{BUCKET}/")
+}
+
+pub(super) fn routes(database: &Database) -> Router<Database> {
+    let storage = database.coordinator().storage().clone();
+    let mut service = S3ServiceBuilder::new(Bucket { database: database.clone(), storage, uploads: Semaphore::new(MOST_UPLOADS) });
+    service.set_auth(Tokens(database.clone()));
+    let service = service.build();
+    let serve = any(async move |request: Request| match service.call(request.map(s3s::Body::http_body_unsync)).await {
+        Ok(response) => response.map(axum::body::Body::new),
+        Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
+    });
+    let paths = [format!("/{BUCKET}"), format!("/{BUCKET}/"), format!("/{BUCKET}/{{*key}}")];
+    paths.iter().fold(Router::new(), |router, path| router.route(path, serve.clone()))
+}
+
+struct Tokens(Database);
+
+#[async_trait]
+impl S3Auth for Tokens {
+    async fn get_secret_key(&self, token: &str) -> S3Result<SecretKey> {
+        self.0.users().redeem_token(token).map(|_| token.into()).map_err(failure)
+    }
+}
+
+struct Bucket {
+    database: Database,
+    storage: Storage,
+    uploads: Semaphore,
+}
+
+#[async_trait]
+impl S3 for Bucket {
+    async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
+        let found = self.find(&request.input.key).await?;
+        let (content_length, last_modified) = (Some(found.bytes as i64), Some(found.modified.into()));
+        Ok(S3Response::new(HeadObjectOutput { content_length, last_modified, e_tag: tag(), ..Default::default() }))
+    }
+
+    async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
+        let found = self.find(&request.input.key).await?;
+        let asked = request.input.range.map(|range| range.check(found.bytes)).transpose()?;
+        let content_range = asked.as_ref().map(|range| format!("bytes {}-{}/{}", range.start, range.end - 1, found.bytes));
+        let range = asked.unwrap_or(0..found.bytes);
+        Ok(S3Response::new(GetObjectOutput {
+            content_length: Some((range.end - range.start) as i64),
+            content_range,
+            last_modified: Some(found.modified.into()),
+            e_tag: tag(),
+            body: Some(s3s::Body::http_body_unsync(axum::body::Body::from_stream(self.read(found.path, range))).into()),
+            ..Default::default()
+        }))
+    }
+
+    /// Clients list a path only to learn whether it is a folder, so the listing is flat.
+    async fn list_objects_v2(&self, request: S3Request<ListObjectsV2Input>) -> Answer<ListObjectsV2Output> {
+        let input = request.input;
+        let prefix = input.prefix.unwrap_or_default();
+        let listing = self.storage.list(check_readable(prefix.trim_end_matches('/'))?).await.map_err(failure)?;
+        let after = input.continuation_token.or(input.start_after).unwrap_or_default();
+        let rest = &listing[listing.partition_point(|object| object.path <= after)..];
+        let page = &rest[..rest.len().min(input.max_keys.map_or(MOST_KEYS, |most| most.clamp(1, MOST_KEYS as i32) as usize))];
+        let entry = |object: &Stored| Object {
+            key: Some(object.path.clone()),
+            size: Some(object.bytes as i64),
+            last_modified: Some(object.modified.into()),
+            ..Default::default()
+        };
+        Ok(S3Response::new(ListObjectsV2Output {
+            key_count: Some(page.len() as i32),
+            contents: Some(page.iter().map(entry).collect()),
+            is_truncated: Some(page.len() < rest.len()),
+            next_continuation_token: page.last().filter(|_| page.len() < rest.len()).map(|last| last.path.clone()),
+            ..Default::default()
+        }))
+    }
+
+    async fn put_object(&self, request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
+        self.check_writable(&request, &request.input.key)?;
+        self.check_absent(&request.input.key).await?;
+        self.receive(&request.input.key, request.input.body).await?;
+        Ok(S3Response::new(PutObjectOutput { e_tag: tag(), ..Default::default() }))
+    }
+
+    async fn delete_object(&self, request: S3Request<DeleteObjectInput>) -> Answer<DeleteObjectOutput> {
+        self.check_writable(&request, &request.input.key)?;
+        self.storage.delete(&request.input.key).await.map_err(failure)?;
+        Ok(S3Response::new(DeleteObjectOutput::default()))
+    }
+
+    async fn create_multipart_upload(&self, request: S3Request<CreateMultipartUploadInput>) -> Answer<CreateMultipartUploadOutput> {
+        self.check_writable(&request, &request.input.key)?;
+        let (bucket, key, upload_id) = (Some(request.input.bucket), Some(request.input.key), Some(Uuid::new_v4().to_string()));
+        Ok(S3Response::new(CreateMultipartUploadOutput { bucket, key, upload_id, ..Default::default() }))
+    }
+
+    async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Answer<UploadPartOutput> {
+        self.check_writable(&request, &request.input.key)?;
+        let input = request.input;
+        self.receive(&format!("{}/{}", parts_folder(&input.key, &input.upload_id)?, input.part_number), input.body).await?;
+        Ok(S3Response::new(UploadPartOutput { e_tag: tag(), ..Default::default() }))
+    }
+
+    async fn complete_multipart_upload(&self, request: S3Request<CompleteMultipartUploadInput>) -> Answer<CompleteMultipartUploadOutput> {
+        self.check_writable(&request, &request.input.key)?;
+        let CompleteMultipartUploadInput { bucket, key, upload_id, multipart_upload, .. } = request.input;
+        self.check_absent(&key).await?;
+        let (folder, _turn) = (parts_folder(&key, &upload_id)?, self.uploads.acquire().await);
+        let mut upload = self.storage.upload(&key).map_err(failure)?;
+        for part in multipart_upload.and_then(|upload| upload.parts).unwrap_or_default() {
+            let part = self.find(&format!("{folder}/{}", part.part_number.unwrap_or_default())).await?;
+            copy(self.read(part.path, 0..part.bytes), &mut upload).await?;
+        }
+        upload.finish().await.map_err(failure)?;
+        self.storage.delete_prefix(&folder).await.map_err(failure)?;
+        Ok(S3Response::new(CompleteMultipartUploadOutput { bucket: Some(bucket), key: Some(key), e_tag: tag(), ..Default::default() }))
+    }
+
+    async fn abort_multipart_upload(&self, request: S3Request<AbortMultipartUploadInput>) -> Answer<AbortMultipartUploadOutput> {
+        self.check_writable(&request, &request.input.key)?;
+        self.storage.delete_prefix(&parts_folder(&request.input.key, &request.input.upload_id)?).await.map_err(failure)?;
+        Ok(S3Response::new(AbortMultipartUploadOutput::default()))
+    }
+}
+
+impl Bucket {
+    async fn find(&self, key: &str) -> S3Result<Stored> {
+        self.storage.find(check_readable(key)?).await.map_err(failure)?.ok_or_else(|| s3_error!(NoSuchKey))
+    }
+
+    fn check_writable<T>(&self, request: &S3Request<T>, key: &str) -> S3Result<()> {
+        let token = request.credentials.as_ref().map_or("", |credentials| &credentials.access_key);
+        self.database.users().redeem_token(token).and_then(|user| user.require(Role::Write)).map_err(failure)?;
+        match check_readable(key)?.split('/').collect::<Vec<_>>()[..] {
+            [_, _, "data" | "metadata", _, ..] => Ok(()),
+            _ => Err(s3_error!(AccessDenied, "files may be written only under a table's data/ and metadata/")),
+        }
+    }
+
+    async fn check_absent(&self, key: &str) -> S3Result<()> {
+        match self.storage.find(key).await.map_err(failure)? {
+            Some(_) => Err(s3_error!(PreconditionFailed, "a table's files cannot be replaced")),
+            None => Ok(()),
+        }
+    }
+
+    fn read(&self, path: String, range: std::ops::Range<u64>) -> impl Stream<Item = Result<bytes::Bytes, Error>> + use<> {
+        let (storage, end) = (self.storage.clone(), range.end);
+        let reads = range.step_by(READ_BYTES as usize).map(move |start| {
+            let (storage, path) = (storage.clone(), path.clone());
+            async move { storage.get_range(&path, start..end.min(start + READ_BYTES)).await }
+        });
+        stream::iter(reads).buffered(2)
+    }
+
+    async fn receive(&self, path: &str, body: Option<StreamingBlob>) -> S3Result<()> {
+        let _turn = self.uploads.acquire().await;
+        let mut upload = self.storage.upload(path).map_err(failure)?;
+        let broken = |error| ErrorKind::Protocol.with(format!("the upload broke off: {error}"));
+        copy(stream::iter(body).flatten().map_err(broken), &mut upload).await?;
+        upload.finish().await.map(drop).map_err(failure)
+    }
+}
+
+async fn copy(chunks: impl Stream<Item = Result<bytes::Bytes, Error>>, upload: &mut Upload) -> S3Result<()> {
+    let mut chunks = std::pin::pin!(chunks);
+    while let Some(chunk) = tokio::time::timeout(SILENCE_LIMIT, chunks.next()).await.map_err(|_| s3_error!(RequestTimeout))? {
+        upload.write(chunk.map_err(failure)?).await.map_err(failure)?;
+    }
+    Ok(())
+}
+
+fn check_readable(key: &str) -> S3Result<&str> {
+    let parts: Vec<_> = key.split('/').collect();
+    match parts[..] {
+        [TABLES_FOLDER, _, ..] if parts.iter().all(|part| !matches!(*part, "" | "." | "..")) => Ok(key),
+        _ => Err(s3_error!(AccessDenied, "only the tables' files are served here")),
+    }
+}
+
+/// Parts arrive in any order, so each waits as an object of its own, in the table's folder.
+fn parts_folder(key: &str, upload_id: &str) -> S3Result<String> {
+    let id = Uuid::parse_str(upload_id).map_err(|_| s3_error!(NoSuchUpload))?;
+    Ok(format!("{}/uploads/{id}", key.split('/').take(2).collect::<Vec<_>>().join("/")))
+}
+
+/// A path never has two contents, so one tag serves all.
+fn tag() -> Option<ETag> {
+    Some(ETag::Strong("immutable".into()))
+}
+
+fn failure(error: Error) -> S3Error {
+    let code = match error.kind {
+        ErrorKind::Authentication => S3ErrorCode::InvalidAccessKeyId,
+        ErrorKind::Forbidden => S3ErrorCode::AccessDenied,
+        ErrorKind::InvalidArgument | ErrorKind::Protocol => S3ErrorCode::InvalidArgument,
+        ErrorKind::StoreUnavailable => S3ErrorCode::ServiceUnavailable,
+        _ => S3ErrorCode::InternalError,
+    };
+    S3Error::with_message(code, error.message)
+}

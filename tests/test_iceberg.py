@@ -1,0 +1,158 @@
+"""No lock-in: PyIceberg reads our tables and we read its tables, through the REST catalog."""
+import datetime
+from decimal import Decimal
+
+import psycopg
+import pyarrow as pa
+import pytest
+from harness import wait_until
+from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.exceptions import CommitFailedException, ForbiddenError, NoSuchTableError, UnauthorizedError
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent, ManifestWriterV2, write_manifest_list
+from pyiceberg.manifest import ManifestEntry, ManifestEntryStatus
+from pyiceberg.table.snapshots import Operation, Snapshot, Summary
+from pyiceberg.table.update import AddSnapshotUpdate, SetSnapshotRefUpdate
+from pyiceberg.transforms import BucketTransform, DayTransform
+from pyiceberg.typedef import Record
+from pyiceberg.types import LongType, StringType
+
+
+@pytest.fixture(autouse=True)
+def no_proxy(monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+
+
+def catalog_of(cluster, user="admin", password=None):
+    login = {"type": "basic", "basic": {"username": user, "password": password or cluster.password}}
+    return RestCatalog("crossdock", uri=f"{cluster.http_url}/iceberg", auth=login)
+
+
+def rows_of(table, **options):
+    return sorted(tuple(row.values()) for row in table.scan(**options).to_arrow().to_pylist())
+
+
+def test_pyiceberg_reads_what_we_load_and_write(start_cluster, harrowgate):
+    cluster = start_cluster(stores=2)
+    cluster.load("orders", harrowgate / "orders")
+    cluster.query("CREATE TABLE parted PARTITION BY (month(ordered_at), bucket(3, tracking_ref), service_level) AS SELECT * FROM orders")
+    cluster.load("parted", harrowgate / "orders")
+    cluster.query("CREATE TABLE nested (id int NOT NULL, tags text[], at timestamptz)")
+    cluster.query("INSERT INTO nested VALUES (1, ARRAY['a', NULL], '2026-01-01 12:00+01')")
+    catalog = catalog_of(cluster)
+    assert catalog.list_tables("public") == [("public", "nested"), ("public", "orders"), ("public", "parted")]
+    for name in ["orders", "parted", "nested"]:
+        assert rows_of(catalog.load_table(f"public.{name}")) == sorted(cluster.query(f"SELECT * FROM {name}"))
+    # It prunes by our partition values and bounds, so it would lose rows if they were wrong.
+    [(reference,)] = cluster.query("SELECT min(tracking_ref) FROM orders")
+    for condition in [f"tracking_ref = '{reference}'", "ordered_at >= '2026-12-01T00:00:00' AND quoted_amount > 2000.00"]:
+        assert rows_of(catalog.load_table("public.parted"), row_filter=condition) == sorted(
+            cluster.query(f"SELECT * FROM parted WHERE {condition}")) != []
+
+
+def test_we_read_in_place_what_pyiceberg_writes_and_evolves(cluster):
+    catalog = catalog_of(cluster)
+    catalog.create_namespace("theirs")
+    start = datetime.datetime(2026, 1, 1)
+    data = pa.table({"id": pa.array(range(1000), pa.int32()), "name": [f"n{n}" for n in range(1000)],
+                     "at": [start + datetime.timedelta(minutes=7 * n) for n in range(1000)],
+                     "price": pa.array([Decimal(n) / 4 for n in range(1000)], pa.decimal128(9, 2))})
+    table = catalog.create_table("theirs.things", data.schema)
+    with table.update_spec() as spec:
+        spec.add_field("at", DayTransform())
+        spec.add_field("id", BucketTransform(4))
+    table.append(data)
+    with table.update_schema() as schema:
+        schema.rename_column("name", "label")
+        schema.update_column("id", LongType())
+    with table.update_schema() as schema:
+        schema.add_column("name", StringType())
+    table.delete("id < 10")
+    cluster.query("INSERT INTO theirs.things VALUES (5000, 'ours', '2026-03-01', 1, 'new')")
+
+    assert cluster.query("SELECT id, label, name FROM theirs.things WHERE id IN (3, 500, 5000) ORDER BY id") == [
+        (500, "n500", None), (5000, "ours", "new")]
+    assert sorted(cluster.query("SELECT * FROM theirs.things")) == rows_of(table.refresh())
+    assert cluster.value("SELECT count(name) FROM theirs.things FOR VERSION AS OF 1") == 1000
+
+
+def test_a_large_file_passes_through_in_parts(cluster):
+    data = pa.table({"noise": pa.compute.random(4_000_000)})
+    table = catalog_of(cluster).create_table("public.noise", data.schema)
+    table.append(data)
+    assert table.inspect.files()["file_size_in_bytes"][0].as_py() > 20 << 20
+    assert cluster.query("SELECT count(*), max(noise) FROM noise") == [(4_000_000, pa.compute.max(data["noise"]).as_py())]
+
+
+def test_a_stale_commit_is_refused(cluster):
+    cluster.query("CREATE TABLE contested AS SELECT 1::bigint AS n")
+    table = catalog_of(cluster).load_table("public.contested")
+    with pytest.raises(CommitFailedException), table.update_schema() as schema:
+        schema.add_column("theirs", LongType())
+        cluster.query("ALTER TABLE contested ADD COLUMN ours int")
+    assert cluster.query("SELECT * FROM contested") == [(1, None)]
+
+
+def test_expiry_deletes_only_what_no_kept_version_has(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1::bigint AS n")
+    [first] = [path for path in cluster.table_files() if path.suffix == ".parquet"]
+    cluster.query("INSERT INTO t VALUES (2)")
+    catalog_of(cluster).load_table("public.t").delete("n = 1")
+    cluster.query("INSERT INTO t VALUES (3)")
+    assert cluster.value("SELECT sum(n) FROM t FOR VERSION AS OF 2") == 3
+    cluster.query("CALL expire_versions(t, 2)")
+    wait_until(lambda: first not in cluster.table_files(), "the file that only expired versions had to go")
+    assert cluster.query("SELECT version FROM system.table_versions ORDER BY 1") == [(3,), (4,)]
+    assert cluster.value("SELECT sum(n) FROM t FOR VERSION AS OF 3") == 2
+    assert rows_of(catalog_of(cluster).load_table("public.t")) == [(2,), (3,)]
+
+
+class DeleteManifestWriter(ManifestWriterV2):
+    """PyIceberg cannot write delete files by itself."""
+
+    def content(self):
+        return ManifestContent.DELETES
+
+    @property
+    def _meta(self):
+        return super()._meta | {"content": "deletes"}
+
+
+def test_a_table_with_delete_files_is_refused_by_name(cluster):
+    cluster.query("CREATE TABLE merged_on_read AS SELECT 1 AS n")
+    table = catalog_of(cluster).load_table("public.merged_on_read")
+    parent, folder = table.current_snapshot(), f"{table.location()}/metadata"
+    deletes = DataFile.from_args(content=DataFileContent.POSITION_DELETES, file_path=f"{table.location()}/data/deletes.parquet",
+                                 file_format=FileFormat.PARQUET, partition=Record(), record_count=1, file_size_in_bytes=1)
+    with DeleteManifestWriter(table.spec(), table.schema(), table.io.new_output(f"{folder}/deletes.avro"), 7, "deflate") as manifest:
+        manifest.add(ManifestEntry.from_args(status=ManifestEntryStatus.ADDED, data_file=deletes))
+    with write_manifest_list(2, table.io.new_output(f"{folder}/list.avro"), 7, parent.snapshot_id, 2, "deflate") as manifests:
+        manifests.add_manifests([*parent.manifests(table.io), manifest.to_manifest_file()])
+    snapshot = Snapshot(snapshot_id=7, parent_snapshot_id=parent.snapshot_id, sequence_number=2, schema_id=0,
+                        manifest_list=f"{folder}/list.avro", summary=Summary(Operation.DELETE))
+    updates = (AddSnapshotUpdate(snapshot=snapshot), SetSnapshotRefUpdate(ref_name="main", type="branch", snapshot_id=7))
+    table.catalog.commit_table(table, (), updates)
+
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="merged_on_read.*delete files"):
+        cluster.query("SELECT * FROM merged_on_read")
+    assert cluster.value("SELECT n FROM merged_on_read FOR VERSION AS OF 1") == 1
+
+
+def test_the_catalog_and_its_files_keep_to_a_users_role(cluster):
+    cluster.query("CREATE USER iceberg_reader PASSWORD 'secret' ROLE read")
+    with pytest.raises(UnauthorizedError):
+        catalog_of(cluster, password="wrong")
+    catalog = catalog_of(cluster, "iceberg_reader", "secret")
+    table = catalog.load_table("public.depots")
+    assert len(rows_of(table)) == 400
+    with pytest.raises(NoSuchTableError):
+        catalog.load_table("public.nothing")
+    with pytest.raises(ForbiddenError):
+        catalog.drop_table("public.depots")
+    writer = catalog_of(cluster).load_table("public.depots").io
+    [file] = table.inspect.files()["file_path"].to_pylist()
+    for io, url in [(table.io, f"{table.location()}/data/new.parquet"), (writer, file), (writer, "s3://crossdock/catalog/root.json")]:
+        with pytest.raises(OSError), io.new_output(url).create(overwrite=True) as output:
+            output.write(b"mine")
+    with pytest.raises(OSError):
+        writer.new_input("s3://crossdock/catalog/root.json").open()

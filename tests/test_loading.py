@@ -1,0 +1,124 @@
+"""`crossdock load`: good files become one version, and bad or interrupted ones change nothing."""
+import datetime
+import json
+import subprocess
+import urllib.request
+from base64 import b64encode
+from decimal import Decimal
+
+import duckdb
+import pytest
+from harness import BINARY, wait_until
+
+
+def parquet(path, query):
+    duckdb.connect().execute(f"COPY ({query}) TO '{path}' (COMPRESSION zstd)")
+    return path
+
+
+def refusal(cluster, table, *paths):
+    done = cluster.command("load", "--server", cluster.http_url, table, *paths)
+    assert done.returncode == 1, done.stdout
+    return done.stderr
+
+
+def versions(cluster, table):
+    return cluster.value("SELECT count(*) FROM system.table_versions WHERE table_name = %s", [table])
+
+
+def test_files_of_every_type_read_back_as_they_were(cluster, tmp_path):
+    query = """SELECT n::tinyint AS a, n::ubigint AS b, n / 4 AS c, (n * 1.25)::decimal(30, 2) AS d, 'é' || n AS e,
+               DATE '2026-01-01' + n::int AS f, (TIMESTAMP '2026-01-01' + to_hours(n))::timestamp_ms AS g,
+               [n, NULL] AS h, n % 2 = 0 AS i, nullif(n, 3) AS j, ('x' || n)::blob AS k FROM range(5) t(n)"""
+    cluster.load("every_type", parquet(tmp_path / "a.parquet", query))
+    assert cluster.query("SELECT * FROM every_type ORDER BY a") == duckdb.connect().execute(query).fetchall()
+
+
+def test_columns_may_be_reordered_or_narrower(cluster, tmp_path):
+    cluster.load("reordered", parquet(tmp_path / "a.parquet", "SELECT 1::bigint AS id, 'a' AS name"))
+    cluster.load("Public.Reordered", parquet(tmp_path / "b.parquet", "SELECT 'b' AS name, 2::int AS id"))
+    assert cluster.query("SELECT * FROM reordered WHERE id > 0 ORDER BY id") == [(1, "a"), (2, "b")]
+
+
+def test_a_bad_file_fails_the_whole_load_and_leaves_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    good = parquet(tmp_path / "good.parquet", "SELECT range AS id, range::text AS name FROM range(50000)")
+    cluster.load("t", good)
+    before, whole = cluster.table_files(), good.read_bytes()
+    (tmp_path / "text.parquet").write_text("not Parquet at all")
+    (tmp_path / "short.parquet").write_bytes(whole[:-100])
+    (tmp_path / "torn.parquet").write_bytes(whole[:1000] + bytes(30000) + whole[31000:])
+    parquet(tmp_path / "retyped.parquet", "SELECT 'x' AS id, 'y' AS name")
+    parquet(tmp_path / "fewer.parquet", "SELECT 1 AS id")
+    parquet(tmp_path / "more.parquet", "SELECT 1 AS id, 'y' AS name, 2 AS extra")
+    reasons = {"text": "not a Parquet file", "short": "not a Parquet file", "torn": "damaged",
+               "retyped": '"id" is string in the file and long in the table', "fewer": 'no column "name"',
+               "more": 'no column "extra"', "absent": "No such file"}
+    for name, reason in reasons.items():
+        for table in ["t", "never_made"]:
+            message = refusal(cluster, table, good, tmp_path / f"{name}.parquet")
+            assert f"{name}.parquet" in message and reason in message
+    assert 'schema "nowhere" does not exist' in refusal(cluster, "nowhere.t", good)
+    assert cluster.query("SELECT table_name, total_rows FROM system.table_versions") == [("t", 50000)]
+    wait_until(lambda: cluster.table_files() == before, "the failed loads' files to go")
+
+
+@pytest.mark.parametrize("victim", ["client", "coordinator"])
+def test_an_interrupted_load_leaves_nothing(start_cluster, tmp_path, victim):
+    cluster = start_cluster(workers=1)
+    # Opening a pipe blocks, so the load stalls for certain after its first file.
+    subprocess.run(["mkfifo", tmp_path / "b.parquet"], check=True)
+    first = parquet(tmp_path / "a.parquet", "SELECT 1 AS id")
+    with subprocess.Popen([BINARY, "load", "--server", cluster.http_url, "t", first, tmp_path / "b.parquet"],
+                          env=cluster.environment) as load:
+        try:
+            wait_until(cluster.table_files, "the first file to reach the store")
+            if victim == "coordinator":
+                cluster.coordinator.kill(wipe_disk=True)
+                cluster.restore()
+                wait_until(lambda: not cluster.table_files(), "the successor to delete the file")
+        finally:
+            load.kill()
+    wait_until(lambda: not cluster.table_files(), "the file to go")
+    assert versions(cluster, "t") == 0
+
+
+def test_the_coordinator_checks_what_a_client_sends(cluster):
+    def send(method, route, body=None, password=cluster.password):
+        login = {"Authorization": "Basic " + b64encode(f"admin:{password}".encode()).decode()}
+        request = urllib.request.Request(f"{cluster.http_url}/api/loads{route}", body, login, method=method)
+        return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
+
+    with pytest.raises(urllib.error.HTTPError, match="401"):
+        send("POST", "?table=unchecked", password="wrong")
+    with send("POST", "?table=unchecked") as lease:
+        load = json.loads(lease.readline())["id"]
+        for number, garbage in enumerate([b"", b"PAR1", b"PAR1" + bytes(99) + b"\x20\0\0\0PAR1", b"\xff" * 99 + b"PAR1"]):
+            with pytest.raises(urllib.error.HTTPError, match="400"):
+                send("PUT", f"/{load}/files/{number}", garbage)
+        with pytest.raises(urllib.error.HTTPError, match="400"):
+            send("POST", f"/{load}/commit?files=4")
+    assert versions(cluster, "unchecked") == 0
+
+
+def test_csv_types_are_inferred_from_every_row_of_every_file(cluster, tmp_path):
+    (tmp_path / "a.csv").write_text('id,code,price,day,seen,ok,note\n1,007,2,2026-01-31,2026-01-31,true,"a, ""b""\nc"\n')
+    (tmp_path / "b.csv").write_text("\ufeffnote;id;code;price;day;seen;ok\r\n;2;12;2.5;;2026-02-01 10:00:00;FALSE\r\n")
+    cluster.load("inferred", tmp_path)
+    assert cluster.query("SELECT * FROM inferred ORDER BY id") == [
+        (1, "007", 2.0, datetime.date(2026, 1, 31), datetime.datetime(2026, 1, 31), True, 'a, "b"\nc'),
+        (2, "12", 2.5, None, datetime.datetime(2026, 2, 1, 10), False, None)]
+
+
+def test_a_bad_csv_row_is_named_by_file_and_line(cluster, tmp_path):
+    cluster.query("CREATE TABLE typed_csv (id int, amount numeric(9, 2), note text)")
+    rows = b"ID,amount,note\n" + b'1,1.50,"two\nlines"\n' * 10000
+    for last, reason in [(b"2,much,x", 'line 20002, column "amount"'), (b"2,3", "line 20002 has 2 fields, not 3"),
+                         (b"2,3,\xff", "line 20002 is not UTF-8"), (b"99999999999,1,x", 'line 20002, column "id"'),
+                         (b'2,3,"open\n4,5,x', "line 20002 opens a quote")]:
+        (tmp_path / "bad.csv").write_bytes(rows + last + b"\n")
+        message = refusal(cluster, "typed_csv", tmp_path / "bad.csv")
+        assert "bad.csv" in message and reason in message
+    (tmp_path / "good.csv").write_bytes(rows)
+    cluster.load("typed_csv", tmp_path / "good.csv")
+    assert cluster.query("SELECT count(*), sum(amount) FROM typed_csv") == [(10000, Decimal("15000.00"))]
