@@ -10,11 +10,15 @@ use crossdock_datafile::{Footer, WrittenFile};
 use crossdock_plan::{TableColumn, TableRef, WriteTarget};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{DataFile, FormatVersion, Literal, PartitionSpec, Struct, TableMetadata, UnboundPartitionSpec};
+use iceberg::spec::{
+    DataFile, FormatVersion, Literal, PartitionSpec, Struct, TableMetadata, UnboundPartitionSpec,
+};
 use uuid::Uuid;
 
 use crate::definitions::{check_name, missing, not_a_table};
-use crate::layout::{NewColumn, TableDefinition, built, columns_of, name_mapping, partitioning_of, with_name_mapping};
+use crate::layout::{
+    NewColumn, TableDefinition, built, columns_of, name_mapping, partitioning_of, with_name_mapping,
+};
 use crate::root::{Entry, Pointer, Root, already_exists, quoted};
 use crate::snapshot::NewSnapshot;
 use crate::sweep::{Chore, Writer};
@@ -67,7 +71,8 @@ impl Catalog {
             let rival = || root.chores.values().find_map(|chore| chore.folder_opened_for(name));
             let folder = pointer.as_ref().map(|pointer| pointer.folder.as_str()).or_else(rival);
             let folder = folder.map_or_else(new_table_folder, str::to_owned);
-            let chore = Chore::Open { table: name.clone(), table_folder: folder.clone(), writer: writer.id() };
+            let chore =
+                Chore::Open { table: name.clone(), table_folder: folder.clone(), writer: writer.id() };
             root.chores.insert(writer.folder_in(&folder), chore);
             Ok((folder, pointer))
         };
@@ -75,7 +80,9 @@ impl Catalog {
         writer.discard_on_drop(Some(writer.folder_in(&table_folder)));
         let metadata = match (pointer, destination) {
             (Some(pointer), _) => Some(self.shared.files.metadata(&pointer.metadata).await?),
-            (None, Destination::New(definition)) => Some(definition.to_metadata(self.shared.files.storage.url_of(&table_folder))?),
+            (None, Destination::New(definition)) => {
+                Some(definition.to_metadata(self.shared.files.storage.url_of(&table_folder))?)
+            }
             (None, _) => None,
         };
         Ok(Append {
@@ -125,7 +132,8 @@ impl Append {
                 not_null: false,
             });
             let definition = TableDefinition { columns: columns.collect(), partitioning: Vec::new() };
-            self.layout = Some(Layout::of(definition.to_metadata(files.storage.url_of(&self.table_folder))?)?);
+            self.layout =
+                Some(Layout::of(definition.to_metadata(files.storage.url_of(&self.table_folder))?)?);
         }
         self.has_loaded_files = true;
         self.add(&footer, Struct::empty())
@@ -134,14 +142,20 @@ impl Append {
     /// Reading each footer back gives its statistics, and proves that the file is there.
     pub async fn add_written_files(&mut self, written: Vec<WrittenFile>) -> Result<()> {
         let reader = &self.catalog.shared.files.reader.clone();
-        let partition_type = self.layout.as_ref().ok_or_else(undefined)?.metadata.default_partition_type().clone();
+        let partition_type =
+            self.layout.as_ref().ok_or_else(undefined)?.metadata.default_partition_type().clone();
         let reads = written.into_iter().map(|file| async move {
             Ok::<_, Error>((reader.footer(&file.path.into(), file.bytes).await?, file.partition))
         });
         let mut reads = stream::iter(reads).buffered(CONCURRENT_READS);
         while let Some((footer, partition)) = reads.try_next().await? {
             let values = partition.iter().zip(partition_type.fields());
-            self.add(&footer, values.map(|(value, field)| to_datum(&value.0, &field.field_type).map(Literal::from)).collect())?;
+            self.add(
+                &footer,
+                values
+                    .map(|(value, field)| to_datum(&value.0, &field.field_type).map(Literal::from))
+                    .collect(),
+            )?;
         }
         Ok(())
     }
@@ -151,7 +165,8 @@ impl Append {
         fit::check(footer, metadata.current_schema(), columns)?;
         let url = self.catalog.shared.files.storage.url_of(&footer.path);
         self.files.push(fit::describe(footer, url, metadata.current_schema(), columns, partition)?);
-        self.has_files_without_ids |= (0..footer.fields().len()).any(|field| footer.field_id(field).is_none());
+        self.has_files_without_ids |=
+            (0..footer.fields().len()).any(|field| footer.field_id(field).is_none());
         Ok(())
     }
 
@@ -161,7 +176,8 @@ impl Append {
         let (planned, spec) = self.prepared(self.layout.as_ref().ok_or_else(undefined)?.metadata.clone())?;
         let rows = self.files.iter().map(DataFile::record_count).sum();
         let files = std::mem::take(&mut self.files);
-        let snapshot = NewSnapshot::write(&shared.files, &folder, planned.current_schema(), &spec, files).await?;
+        let snapshot =
+            NewSnapshot::write(&shared.files, &folder, planned.current_schema(), &spec, files).await?;
 
         let _turn = shared.table_commits.lock().await;
         let pointer = self.check_open(&shared.ledger.root())?;
@@ -194,9 +210,12 @@ impl Append {
         }
         let mut spec = metadata.default_partition_spec().clone();
         if self.has_loaded_files && !spec.fields().is_empty() {
-            metadata = built(metadata.into_builder(None).add_partition_spec(UnboundPartitionSpec::builder().build()))?;
+            metadata = built(
+                metadata.into_builder(None).add_partition_spec(UnboundPartitionSpec::builder().build()),
+            )?;
             let plain = metadata.partition_specs_iter().find(|spec| spec.fields().is_empty());
-            spec = plain.cloned().ok_or_else(|| ErrorKind::Internal.with("a partition spec was not added"))?;
+            spec =
+                plain.cloned().ok_or_else(|| ErrorKind::Internal.with("a partition spec was not added"))?;
         }
         Ok((metadata, PartitionSpec::clone(&spec)))
     }
@@ -218,7 +237,9 @@ impl Append {
 impl Layout {
     fn of(metadata: TableMetadata) -> Result<Self> {
         if metadata.format_version() != FormatVersion::V2 {
-            return Err(ErrorKind::Unsupported.with("only tables of Iceberg's format version 2 can be written to"));
+            return Err(
+                ErrorKind::Unsupported.with("only tables of Iceberg's format version 2 can be written to")
+            );
         }
         Ok(Self { columns: columns_of(&metadata, metadata.current_schema())?, metadata })
     }

@@ -47,9 +47,11 @@ impl Catalog {
         if matches!(schema, "system" | "information_schema") || schema.starts_with("pg_") {
             return Err(ErrorKind::InvalidArgument.with(format!("the schema name \"{schema}\" is reserved")));
         }
-        let commit = self.shared.ledger.commit(|root| match root.schemas.insert(schema.to_owned(), Default::default()) {
-            Some(_) => Err(ErrorKind::AlreadyExists.with(format!("schema \"{schema}\" already exists"))),
-            None => Ok(()),
+        let commit = self.shared.ledger.commit(|root| {
+            match root.schemas.insert(schema.to_owned(), Default::default()) {
+                Some(_) => Err(ErrorKind::AlreadyExists.with(format!("schema \"{schema}\" already exists"))),
+                None => Ok(()),
+            }
         });
         commit.await
     }
@@ -75,7 +77,9 @@ impl Catalog {
     pub async fn create_view(&self, name: &TableRef, query: &str, replace: bool) -> Result<()> {
         check_name(&name.name)?;
         if query.len() > LONGEST_VIEW_BYTES {
-            return Err(ErrorKind::TooComplex.with(format!("a view may have at most {LONGEST_VIEW_BYTES} bytes")));
+            return Err(
+                ErrorKind::TooComplex.with(format!("a view may have at most {LONGEST_VIEW_BYTES} bytes"))
+            );
         }
         let commit = self.shared.ledger.commit(|root| {
             match root.schema_mut(&name.schema)?.insert(name.name.clone(), Entry::View(query.to_owned())) {
@@ -91,11 +95,17 @@ impl Catalog {
     pub async fn drop(&self, kind: Kind, names: &[TableRef], if_exists: bool) -> Result<()> {
         let commit = self.shared.ledger.commit(|root| {
             for name in names {
-                match (root.schemas.get_mut(&name.schema).and_then(|entries| entries.remove(&name.name)), kind) {
+                match (
+                    root.schemas.get_mut(&name.schema).and_then(|entries| entries.remove(&name.name)),
+                    kind,
+                ) {
                     (Some(Entry::Table(pointer)), Kind::Table) => root.leave_to_sweeper(&pointer),
                     (Some(Entry::View(_)), Kind::View) => {}
                     (Some(_), Kind::Table) => return Err(not_a_table(name)),
-                    (Some(_), Kind::View) => return Err(ErrorKind::WrongObjectType.with(format!("{} is a table, not a view", quoted(name)))),
+                    (Some(_), Kind::View) => {
+                        return Err(ErrorKind::WrongObjectType
+                            .with(format!("{} is a table, not a view", quoted(name))));
+                    }
                     (None, _) if if_exists => {}
                     (None, _) => return Err(missing(name)),
                 }
@@ -111,7 +121,9 @@ impl Catalog {
             let entry = root.schemas.get_mut(&from.schema).and_then(|entries| entries.remove(&from.name));
             let entry = entry.ok_or_else(|| missing(from))?;
             entry.pointer().inspect(|pointer| root.abandon_appends_to(&pointer.folder));
-            root.schema_mut(&to.schema)?.insert(to.name.clone(), entry).map_or(Ok(()), |_| Err(already_exists(to)))
+            root.schema_mut(&to.schema)?
+                .insert(to.name.clone(), entry)
+                .map_or(Ok(()), |_| Err(already_exists(to)))
         });
         commit.await
     }
@@ -119,7 +131,8 @@ impl Catalog {
     /// No data file is rewritten.
     pub async fn change_columns(&self, name: &TableRef, changes: &[ColumnChange]) -> Result<()> {
         let update = self.update_table(name, |metadata, previous| {
-            let (mut fields, mut last_id) = (metadata.current_schema().as_struct().fields().to_vec(), metadata.last_column_id());
+            let (mut fields, mut last_id) =
+                (metadata.current_schema().as_struct().fields().to_vec(), metadata.last_column_id());
             changes.iter().try_for_each(|change| change.apply(&mut fields, &mut last_id, &metadata))?;
             built(metadata.into_builder(Some(previous)).add_current_schema(schema_of(fields)?))
         });
@@ -158,7 +171,9 @@ impl Catalog {
             let mut snapshots: Vec<_> = metadata.snapshots().collect();
             snapshots.sort_by_key(|snapshot| (snapshot.sequence_number(), snapshot.timestamp_ms()));
             let expired = snapshots.iter().rev().skip(keep).map(|snapshot| snapshot.snapshot_id());
-            let expired: Vec<_> = expired.filter(|&id| !named.contains(&Some(id)) && metadata.current_snapshot_id() != Some(id)).collect();
+            let expired: Vec<_> = expired
+                .filter(|&id| !named.contains(&Some(id)) && metadata.current_snapshot_id() != Some(id))
+                .collect();
             expired_count = expired.len();
             built(Ok(metadata.into_builder(Some(previous)).remove_snapshots(&expired)))
         });
@@ -185,11 +200,16 @@ impl Catalog {
             after = with_name_mapping(after, Some(known))?;
         }
         let path = files.write_loose_metadata(&pointer.folder, &after).await?;
-        let has_expired = before.snapshots().any(|snapshot| after.snapshot_by_id(snapshot.snapshot_id()).is_none());
+        let has_expired =
+            before.snapshots().any(|snapshot| after.snapshot_by_id(snapshot.snapshot_id()).is_none());
         let commit = self.shared.ledger.commit(|root| {
             root.swap_table(name, Some(&pointer), &pointer.folder, &path)?;
             if has_expired {
-                let chore = Chore::Expired { table_folder: pointer.folder.clone(), successor: path.clone(), revision: root.revision };
+                let chore = Chore::Expired {
+                    table_folder: pointer.folder.clone(),
+                    successor: path.clone(),
+                    revision: root.revision,
+                };
                 root.chores.insert(pointer.metadata.clone(), chore);
             }
             Ok(())
@@ -200,14 +220,20 @@ impl Catalog {
 }
 
 impl ColumnChange {
-    fn apply(&self, fields: &mut Vec<NestedFieldRef>, last_id: &mut i32, metadata: &TableMetadata) -> Result<()> {
+    fn apply(
+        &self,
+        fields: &mut Vec<NestedFieldRef>,
+        last_id: &mut i32,
+        metadata: &TableMetadata,
+    ) -> Result<()> {
         let position = |name: &str| {
             let unknown = || ErrorKind::UndefinedColumn.with(format!("column \"{name}\" does not exist"));
             fields.iter().position(|field| field.name == name).ok_or_else(unknown)
         };
         match self {
             Self::Add(column) if column.not_null => {
-                return Err(ErrorKind::Unsupported.with("an added column is null in older rows, so it cannot be NOT NULL"));
+                return Err(ErrorKind::Unsupported
+                    .with("an added column is null in older rows, so it cannot be NOT NULL"));
             }
             Self::Add(column) => {
                 *last_id += 1;
@@ -215,12 +241,18 @@ impl ColumnChange {
             }
             Self::Rename { from, to } => {
                 let index = position(from)?;
-                fields[index] = Arc::new(NestedField { name: to.clone(), ..NestedField::clone(&fields[index]) });
+                fields[index] =
+                    Arc::new(NestedField { name: to.clone(), ..NestedField::clone(&fields[index]) });
             }
             Self::Drop(name) => {
                 let id = fields.remove(position(name)?).id;
-                if metadata.partition_specs_iter().flat_map(|spec| spec.fields()).any(|field| field.source_id == id) {
-                    return Err(ErrorKind::HasDependents.with(format!("the table is partitioned by column \"{name}\"")));
+                if metadata
+                    .partition_specs_iter()
+                    .flat_map(|spec| spec.fields())
+                    .any(|field| field.source_id == id)
+                {
+                    return Err(ErrorKind::HasDependents
+                        .with(format!("the table is partitioned by column \"{name}\"")));
                 }
             }
         }
@@ -238,7 +270,8 @@ impl Root {
 
     /// Otherwise one of them could bring the old name back, and two tables would share a folder.
     fn abandon_appends_to(&mut self, folder: &str) {
-        let is_there = |chore: &&mut Chore| matches!(chore, Chore::Open { table_folder, .. } if table_folder == folder);
+        let is_there =
+            |chore: &&mut Chore| matches!(chore, Chore::Open { table_folder, .. } if table_folder == folder);
         self.chores.values_mut().filter(is_there).for_each(Chore::abandon_if_open);
     }
 }

@@ -11,7 +11,12 @@ use crate::outline;
 ///
 /// Files are deleted before whatever names them, so a run that is interrupted can be repeated: what
 /// it finds missing has been dealt with. Files outside `table_folder` are not ours, and stay.
-pub(crate) async fn delete_expired(files: &Files, table_folder: &str, before: &str, after: &str) -> Result<()> {
+pub(crate) async fn delete_expired(
+    files: &Files,
+    table_folder: &str,
+    before: &str,
+    after: &str,
+) -> Result<()> {
     let Some(before) = unless_gone(files.metadata(before).await)? else { return Ok(()) };
     let after = files.metadata(after).await?;
     let (mut kept_manifests, mut manifests, mut lists) = (HashSet::new(), HashSet::new(), Vec::new());
@@ -19,9 +24,16 @@ pub(crate) async fn delete_expired(files: &Files, table_folder: &str, before: &s
         let list = files.manifest_list(snapshot, after.format_version()).await?;
         kept_manifests.extend(list.into_iter().map(|manifest| manifest.manifest_path));
     }
-    for snapshot in before.snapshots().filter(|snapshot| after.snapshot_by_id(snapshot.snapshot_id()).is_none()) {
+    for snapshot in
+        before.snapshots().filter(|snapshot| after.snapshot_by_id(snapshot.snapshot_id()).is_none())
+    {
         let list = unless_gone(files.manifest_list(snapshot, before.format_version()).await)?;
-        manifests.extend(list.into_iter().flatten().map(|manifest| manifest.manifest_path).filter(|url| !kept_manifests.contains(url)));
+        manifests.extend(
+            list.into_iter()
+                .flatten()
+                .map(|manifest| manifest.manifest_path)
+                .filter(|url| !kept_manifests.contains(url)),
+        );
         let path = path_of(&files.storage, snapshot.manifest_list())?;
         lists.extend([path.to_owned(), beside(path, outline::SUFFIX), beside(path, METADATA_SUFFIX)]);
     }
@@ -36,7 +48,8 @@ pub(crate) async fn delete_expired(files: &Files, table_folder: &str, before: &s
             files.manifest(url).await?.files.iter().for_each(|file| _ = data.remove(&*file.path));
         }
     }
-    let manifests = manifests.iter().filter_map(|url| files.storage.path_of(url)).map(str::to_owned).collect();
+    let manifests =
+        manifests.iter().filter_map(|url| files.storage.path_of(url)).map(str::to_owned).collect();
     for mut paths in [Vec::from_iter(data), manifests, lists] {
         paths.retain(|path| path.strip_prefix(table_folder).is_some_and(|rest| rest.starts_with('/')));
         files.delete(paths).await?;

@@ -39,7 +39,8 @@ impl Files {
     }
 
     pub async fn write_metadata(&self, path: &str, metadata: &TableMetadata) -> Result<()> {
-        let bytes = serde_json::to_vec(metadata).map_err(|error| ErrorKind::InvalidArgument.with(error.to_string()))?;
+        let bytes = serde_json::to_vec(metadata)
+            .map_err(|error| ErrorKind::InvalidArgument.with(error.to_string()))?;
         self.storage.put(path, bytes.into()).await
     }
 
@@ -50,7 +51,8 @@ impl Files {
     }
 
     pub async fn delete(&self, paths: impl IntoIterator<Item = String>) -> Result<()> {
-        let deletions: Vec<_> = paths.into_iter().map(|path| async move { self.storage.delete(&path).await }).collect();
+        let deletions: Vec<_> =
+            paths.into_iter().map(|path| async move { self.storage.delete(&path).await }).collect();
         stream::iter(deletions).buffer_unordered(CONCURRENT_DELETIONS).try_collect().await
     }
 

@@ -45,8 +45,10 @@ pub(crate) fn check(footer: &Footer, schema: &Schema, columns: &[TableColumn]) -
         {
             return Err(ErrorKind::NotNull.with(match footer.nulls_of(index) {
                 Some(_) => format!("null value in column \"{name}\" violates its NOT NULL constraint"),
-                None => format!("column \"{name}\" is NOT NULL, and the file does not say whether it holds nulls"),
-    }));
+                None => {
+                    format!("column \"{name}\" is NOT NULL, and the file does not say whether it holds nulls")
+                }
+            }));
         }
     }
     match columns.iter().find(|column| footer.locate(column).is_none()) {

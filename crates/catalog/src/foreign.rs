@@ -5,7 +5,9 @@ use std::collections::HashMap;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
-use iceberg::spec::{FormatVersion, Schema, SortOrder, TableMetadata, TableMetadataBuilder, UnboundPartitionSpec};
+use iceberg::spec::{
+    FormatVersion, Schema, SortOrder, TableMetadata, TableMetadataBuilder, UnboundPartitionSpec,
+};
 use iceberg::{TableRequirement, TableUpdate};
 use serde::{Deserialize, Serialize};
 
@@ -49,7 +51,9 @@ impl Catalog {
     pub async fn create_foreign(&self, schema: &str, mut creation: ForeignCreation) -> Result<ForeignTable> {
         check_name(&creation.name)?;
         if creation.location.is_some() || creation.stage_create == Some(true) {
-            return Err(ErrorKind::Unsupported.with("a table cannot be staged, or given a location of its own"));
+            return Err(
+                ErrorKind::Unsupported.with("a table cannot be staged, or given a location of its own")
+            );
         }
         let name = TableRef { schema: schema.to_owned(), name: creation.name, version: None };
         let (files, folder) = (&self.shared.files, new_table_folder());
@@ -57,11 +61,20 @@ impl Catalog {
         let format = match properties.remove("format-version").as_deref() {
             Some("1") => FormatVersion::V1,
             Some("2") | None => FormatVersion::V2,
-            Some(other) => return Err(ErrorKind::Unsupported.with(format!("format version {other} is not supported"))),
+            Some(other) => {
+                return Err(ErrorKind::Unsupported.with(format!("format version {other} is not supported")));
+            }
         };
         let spec = creation.partition_spec.unwrap_or_default();
         let order = creation.write_order.unwrap_or_else(SortOrder::unsorted_order);
-        let metadata = built(TableMetadataBuilder::new(creation.schema, spec, order, files.storage.url_of(&folder), format, properties))?;
+        let metadata = built(TableMetadataBuilder::new(
+            creation.schema,
+            spec,
+            order,
+            files.storage.url_of(&folder),
+            format,
+            properties,
+        ))?;
         // A dry run, so that the usual refusals leave no file behind.
         crate::root::Root::clone(&self.shared.ledger.root()).swap_table(&name, None, &folder, "")?;
         let path = files.write_loose_metadata(&folder, &metadata).await?;
@@ -73,14 +86,25 @@ impl Catalog {
     pub async fn commit_foreign(&self, name: &TableRef, commit: ForeignCommit) -> Result<ForeignTable> {
         let update = self.update_table(name, |before, previous| {
             for requirement in &commit.requirements {
-                requirement.check(Some(&before)).map_err(|error| ErrorKind::Conflict.with(error.message()))?;
+                requirement
+                    .check(Some(&before))
+                    .map_err(|error| ErrorKind::Conflict.with(error.message()))?;
             }
             let location = before.location().to_owned();
-            let after = built(commit.updates.into_iter().try_fold(before.into_builder(Some(previous)), |builder, update| update.apply(builder)))?;
+            let after = built(
+                commit
+                    .updates
+                    .into_iter()
+                    .try_fold(before.into_builder(Some(previous)), |builder, update| update.apply(builder)),
+            )?;
             if after.location() != location || after.format_version() > FormatVersion::V2 {
-                return Err(ErrorKind::Unsupported.with("a table cannot be moved, or go beyond format version 2"));
+                return Err(
+                    ErrorKind::Unsupported.with("a table cannot be moved, or go beyond format version 2")
+                );
             }
-            after.snapshots().try_for_each(|snapshot| path_of(&self.shared.files.storage, snapshot.manifest_list()).map(drop))?;
+            after.snapshots().try_for_each(|snapshot| {
+                path_of(&self.shared.files.storage, snapshot.manifest_list()).map(drop)
+            })?;
             Ok(after)
         });
         let (path, metadata) = update.await?;

@@ -7,8 +7,8 @@ use arrow::datatypes::DataType;
 use crossdock_plan::{PartitionKey, TableColumn, Transform};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use iceberg::spec::{
-    FormatVersion, MappedField, NameMapping, NestedField, NestedFieldRef, PartitionSpec, Schema, SortOrder, TableMetadata,
-    TableMetadataBuilder, Transform as IcebergTransform, Type, UnboundPartitionSpec,
+    FormatVersion, MappedField, NameMapping, NestedField, NestedFieldRef, PartitionSpec, Schema, SortOrder,
+    TableMetadata, TableMetadataBuilder, Transform as IcebergTransform, Type, UnboundPartitionSpec,
 };
 
 use crate::files::refused;
@@ -54,7 +54,14 @@ impl TableDefinition {
             spec = spec.add_partition_field(key.column as i32 + 1, name, transform).map_err(refused)?;
         }
         let order = SortOrder::unsorted_order();
-        built(TableMetadataBuilder::new(schema, spec.build(), order, location, FormatVersion::V2, HashMap::new()))
+        built(TableMetadataBuilder::new(
+            schema,
+            spec.build(),
+            order,
+            location,
+            FormatVersion::V2,
+            HashMap::new(),
+        ))
     }
 }
 
@@ -76,7 +83,8 @@ pub(crate) fn schema_of(fields: Vec<NestedFieldRef>) -> Result<Schema> {
 pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Vec<TableColumn>> {
     let mapping = name_mapping(metadata)?;
     let columns = schema.as_struct().fields().iter().map(|field| {
-        let unsupported = |what: &str| ErrorKind::Unsupported.with(format!("column \"{}\" {what}", field.name));
+        let unsupported =
+            |what: &str| ErrorKind::Unsupported.with(format!("column \"{}\" {what}", field.name));
         if field.initial_default.is_some() {
             return Err(unsupported("has a default value for older files, which cannot be read"));
         }
@@ -98,8 +106,12 @@ pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Ve
 pub(crate) fn partitioning_of(spec: &PartitionSpec, columns: &[TableColumn]) -> Result<Vec<PartitionKey>> {
     let keys = spec.fields().iter().map(|field| {
         let column = columns.iter().position(|column| column.field_id == field.source_id);
-        let key = column.zip(from_iceberg_transform(field.transform)).map(|(column, transform)| PartitionKey { column, transform });
-        key.ok_or_else(|| ErrorKind::Unsupported.with(format!("the partition field \"{}\" cannot be written", field.name)))
+        let key = column
+            .zip(from_iceberg_transform(field.transform))
+            .map(|(column, transform)| PartitionKey { column, transform });
+        key.ok_or_else(|| {
+            ErrorKind::Unsupported.with(format!("the partition field \"{}\" cannot be written", field.name))
+        })
     });
     keys.collect()
 }
@@ -131,17 +143,23 @@ pub(crate) fn from_iceberg_transform(transform: IcebergTransform) -> Option<Tran
 
 pub(crate) fn name_mapping(metadata: &TableMetadata) -> Result<Option<NameMapping>> {
     let mapping = metadata.properties().get(NAME_MAPPING).map(|json| serde_json::from_str(json));
-    mapping.transpose().map_err(|error| ErrorKind::Corrupt.with(format!("its name mapping is damaged: {error}")))
+    mapping
+        .transpose()
+        .map_err(|error| ErrorKind::Corrupt.with(format!("its name mapping is damaged: {error}")))
 }
 
 /// Adds the current columns' names to `known`, and makes that the table's name mapping.
 ///
 /// Files without ids know a column by whatever name it had when they were added. So a name stays
 /// with its column for good: given to another, it would hand that one the old column's values.
-pub(crate) fn with_name_mapping(metadata: TableMetadata, known: Option<NameMapping>) -> Result<TableMetadata> {
+pub(crate) fn with_name_mapping(
+    metadata: TableMetadata,
+    known: Option<NameMapping>,
+) -> Result<TableMetadata> {
     let mut mapped = known.map_or_else(Vec::new, |known| known.fields().to_vec());
     for field in metadata.current_schema().as_struct().fields() {
-        let owner = mapped.iter().find(|mapped| mapped.names().contains(&field.name)).map(MappedField::field_id);
+        let owner =
+            mapped.iter().find(|mapped| mapped.names().contains(&field.name)).map(MappedField::field_id);
         match (owner, mapped.iter().position(|mapped| mapped.field_id() == Some(field.id))) {
             (Some(owner), _) if owner == Some(field.id) => {}
             (Some(_), _) => return Err(name_is_taken(&field.name)),
@@ -161,10 +179,16 @@ fn mapping_of(field: &NestedField, former_names: &[String]) -> MappedField {
         _ => Vec::new(),
     };
     let names = former_names.iter().chain([&field.name]).cloned().collect();
-    MappedField::new(Some(field.id), names, members.into_iter().map(|member| mapping_of(member, &[])).collect())
+    MappedField::new(
+        Some(field.id),
+        names,
+        members.into_iter().map(|member| mapping_of(member, &[])).collect(),
+    )
 }
 
 fn name_is_taken(name: &str) -> Error {
     let message = format!("the name \"{name}\" still means an earlier column in files that were loaded");
-    ErrorKind::DuplicateColumn.with(message).with_hint("Choose another name, or copy the table with CREATE TABLE AS.")
+    ErrorKind::DuplicateColumn
+        .with(message)
+        .with_hint("Choose another name, or copy the table with CREATE TABLE AS.")
 }

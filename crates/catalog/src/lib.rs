@@ -26,15 +26,15 @@ mod version;
 use std::sync::Arc;
 
 pub use append::{Append, Destination};
-pub use definitions::{ColumnChange, Kind, PastVersion};
-pub use foreign::{ForeignCommit, ForeignCreation, ForeignTable};
-pub use layout::{NewColumn, TableDefinition};
 use crossdock_datafile::{Cache, Reader};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ClusterId, Epoch, Result};
 use crossdock_resources::AbortOnDropHandle;
 use crossdock_storage::Storage;
+pub use definitions::{ColumnChange, Kind, PastVersion};
 use files::Files;
+pub use foreign::{ForeignCommit, ForeignCreation, ForeignTable};
+pub use layout::{NewColumn, TableDefinition};
 use root::{Entry, Ledger};
 pub use table::{ColumnStatistics, Table, TableStatistics};
 use version::Version;

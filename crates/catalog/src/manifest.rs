@@ -12,7 +12,7 @@ use iceberg::spec::{DataFile, DataFileFormat, Datum};
 use crate::files::path_of;
 use crate::layout::from_iceberg_transform;
 use crate::partitions::PartitionValues;
-use crate::types::{encode_literal, decode_values, from_iceberg};
+use crate::types::{decode_values, encode_literal, from_iceberg};
 
 pub(crate) struct Manifest {
     pub files: Vec<File>,
@@ -84,17 +84,26 @@ impl Manifest {
         });
         let (spec, schema) = (manifest.metadata().partition_spec(), manifest.metadata().schema());
         let partitions = spec.fields().iter().enumerate().filter_map(|(index, field)| {
-            let result_type = field.transform.result_type(&schema.field_by_id(field.source_id)?.field_type).ok()?;
-            let encode = |file: &&DataFile| Some(match file.partition().fields().get(index)? {
-                None => None,
-                Some(value) => Some(encode_literal(&value.as_primitive_literal()?)?),
-            });
+            let result_type =
+                field.transform.result_type(&schema.field_by_id(field.source_id)?.field_type).ok()?;
+            let encode = |file: &&DataFile| {
+                Some(match file.partition().fields().get(index)? {
+                    None => None,
+                    Some(value) => Some(encode_literal(&value.as_primitive_literal()?)?),
+                })
+            };
             let encoded: Vec<_> = live.iter().map(encode).collect::<Option<_>>()?;
-            let values = decode_values(encoded.iter().map(Option::as_deref), &from_iceberg(&result_type).ok()?);
+            let values =
+                decode_values(encoded.iter().map(Option::as_deref), &from_iceberg(&result_type).ok()?);
             let (source_id, transform) = (field.source_id, from_iceberg_transform(field.transform)?);
-            (values.null_count() == encoded.iter().filter(|value| value.is_none()).count()).then_some(PartitionValues { source_id, transform, values })
+            (values.null_count() == encoded.iter().filter(|value| value.is_none()).count())
+                .then_some(PartitionValues { source_id, transform, values })
         });
-        Ok(Self { files: files.collect::<Result<_>>()?, columns: columns.collect(), partitions: partitions.collect() })
+        Ok(Self {
+            files: files.collect::<Result<_>>()?,
+            columns: columns.collect(),
+            partitions: partitions.collect(),
+        })
     }
 
     /// For each file.

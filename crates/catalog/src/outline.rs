@@ -43,12 +43,19 @@ pub(crate) struct ColumnOutline {
 }
 
 /// One for each of `manifests`.
-pub(crate) async fn of_snapshot(files: &Files, metadata: &TableMetadata, snapshot: &Snapshot, manifests: &[ManifestFile]) -> Result<Vec<Outline>> {
+pub(crate) async fn of_snapshot(
+    files: &Files,
+    metadata: &TableMetadata,
+    snapshot: &Snapshot,
+    manifests: &[ManifestFile],
+) -> Result<Vec<Outline>> {
     let parent = |child: &&Snapshot| metadata.snapshot_by_id(child.parent_snapshot_id()?).map(AsRef::as_ref);
     let lineage: Vec<_> = std::iter::successors(Some(snapshot), parent).take(ANCESTORS_TRIED).collect();
     let (mut known, mut is_saved) = (HashMap::new(), false);
     for ancestor in lineage {
-        if let Some(found) = files.storage.get_versioned(&path(files, ancestor)?).await?.and_then(|(bytes, _)| decode(&bytes)) {
+        if let Some(found) =
+            files.storage.get_versioned(&path(files, ancestor)?).await?.and_then(|(bytes, _)| decode(&bytes))
+        {
             (known, is_saved) = (found, ancestor.snapshot_id() == snapshot.snapshot_id());
             break;
         }
@@ -61,7 +68,8 @@ pub(crate) async fn of_snapshot(files: &Files, metadata: &TableMetadata, snapsho
             None => files.manifest(url).await.map(|manifest| (url, Outline::of(&manifest))),
         }
     });
-    let outlines: Vec<_> = stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await?;
+    let outlines: Vec<_> =
+        stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await?;
     if !is_saved && let Ok(mut bytes) = postcard::to_stdvec(&outlines) {
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         if let Err(error) = files.storage.put(&path(files, snapshot)?, bytes.into()).await {
@@ -86,8 +94,20 @@ impl Outline {
     fn of(manifest: &Manifest) -> Self {
         let columns = manifest.columns.iter().map(|(&id, column)| {
             let bounds = column.bounds.merged();
-            let (min, max) = (bounds.least().as_ref().and_then(encode_value), bounds.greatest().as_ref().and_then(encode_value));
-            (id, ColumnOutline { min, max, may_have_values: bounds.may_have_values.value(0), nulls: column.nulls, bytes: column.bytes })
+            let (min, max) = (
+                bounds.least().as_ref().and_then(encode_value),
+                bounds.greatest().as_ref().and_then(encode_value),
+            );
+            (
+                id,
+                ColumnOutline {
+                    min,
+                    max,
+                    may_have_values: bounds.may_have_values.value(0),
+                    nulls: column.nulls,
+                    bytes: column.bytes,
+                },
+            )
         });
         Self {
             files: manifest.files.len() as u64,

@@ -21,8 +21,10 @@ pub(crate) struct PartitionValues {
 impl PartitionValues {
     pub fn may_match(&self, scan: &Scan) -> BooleanBuffer {
         let column = scan.columns.iter().position(|column| column.field_id == self.source_id);
-        let implied = scan.filter.as_ref().zip(column).and_then(|(filter, column)| self.implied(filter, column));
-        Outcomes::of_filter(implied.as_ref(), self.values.len(), &|_| Bounds::exactly(self.values.clone())).may_be_true
+        let implied =
+            scan.filter.as_ref().zip(column).and_then(|(filter, column)| self.implied(filter, column));
+        Outcomes::of_filter(implied.as_ref(), self.values.len(), &|_| Bounds::exactly(self.values.clone()))
+            .may_be_true
     }
 
     /// `None` if `predicate` says nothing about the partition.
@@ -30,8 +32,12 @@ impl PartitionValues {
         use BinaryOperator::*;
         let implied = |operand| self.implied(operand, column);
         match (&predicate.kind, predicate.operands.as_slice()) {
-            (ExpressionKind::Binary(And), operands) => Expression::all_of(operands.iter().filter_map(implied)),
-            (ExpressionKind::Binary(Or), [left, right]) => Some(Expression::predicate(implied(left)?, Or, implied(right)?)),
+            (ExpressionKind::Binary(And), operands) => {
+                Expression::all_of(operands.iter().filter_map(implied))
+            }
+            (ExpressionKind::Binary(Or), [left, right]) => {
+                Some(Expression::predicate(implied(left)?, Or, implied(right)?))
+            }
             _ if self.transform == Transform::Identity => {
                 predicate.columns().into_iter().eq([column]).then(|| predicate.clone())
             }
@@ -39,16 +45,27 @@ impl PartitionValues {
                 let keeps_order = !matches!(self.transform, Transform::Bucket(_));
                 let kind = match kind {
                     ExpressionKind::InList | ExpressionKind::Binary(Equal) => kind.clone(),
-                    ExpressionKind::Binary(Less | LessOrEqual) if keeps_order => ExpressionKind::Binary(LessOrEqual),
-                    ExpressionKind::Binary(Greater | GreaterOrEqual) if keeps_order => ExpressionKind::Binary(GreaterOrEqual),
+                    ExpressionKind::Binary(Less | LessOrEqual) if keeps_order => {
+                        ExpressionKind::Binary(LessOrEqual)
+                    }
+                    ExpressionKind::Binary(Greater | GreaterOrEqual) if keeps_order => {
+                        ExpressionKind::Binary(GreaterOrEqual)
+                    }
                     _ => return None,
                 };
                 let partition_of = |value: &Expression| {
-                    let value = value.as_literal().filter(|_| value.data_type == subject.data_type)?.to_array().ok()?;
-                    ScalarValue::try_from_array(&transform(&value, self.transform).ok()?, 0).ok().map(Expression::literal)
+                    let value = value
+                        .as_literal()
+                        .filter(|_| value.data_type == subject.data_type)?
+                        .to_array()
+                        .ok()?;
+                    ScalarValue::try_from_array(&transform(&value, self.transform).ok()?, 0)
+                        .ok()
+                        .map(Expression::literal)
                 };
                 let partition = Some(Expression::column(column, self.values.data_type().clone()));
-                let operands = [partition].into_iter().chain(values.iter().map(partition_of)).collect::<Option<_>>()?;
+                let operands =
+                    [partition].into_iter().chain(values.iter().map(partition_of)).collect::<Option<_>>()?;
                 Some(Expression { kind, operands, data_type: predicate.data_type.clone() })
             }
             _ => None,

@@ -4,7 +4,10 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use crossdock_protocol::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{DataFile, MAIN_BRANCH, ManifestFile, Operation, PartitionSpec, SchemaRef, Snapshot, Summary, TableMetadata};
+use iceberg::spec::{
+    DataFile, MAIN_BRANCH, ManifestFile, Operation, PartitionSpec, SchemaRef, Snapshot, Summary,
+    TableMetadata,
+};
 use uuid::Uuid;
 
 use crate::files::{Files, METADATA_SUFFIX, beside};
@@ -25,13 +28,25 @@ pub(crate) struct NewSnapshot<'a> {
 
 impl<'a> NewSnapshot<'a> {
     /// Writes the manifests, which do not depend on what else is committed meanwhile.
-    pub async fn write(files: &'a Files, folder: &'a str, schema: &SchemaRef, spec: &PartitionSpec, mut added: Vec<DataFile>) -> Result<Self> {
+    pub async fn write(
+        files: &'a Files,
+        folder: &'a str,
+        schema: &SchemaRef,
+        spec: &PartitionSpec,
+        mut added: Vec<DataFile>,
+    ) -> Result<Self> {
         let id = (Uuid::new_v4().as_u64_pair().1 >> 2) as i64 + 1;
         added.sort_by(|left, right| left.file_path().cmp(right.file_path()));
         let mut added = added.into_iter().filter(|file| file.record_count() > 0).peekable();
         let mut writes = Vec::new();
         while added.peek().is_some() {
-            writes.push(files.write_manifest(folder, id, schema, spec, added.by_ref().take(FILES_IN_A_MANIFEST).collect()));
+            writes.push(files.write_manifest(
+                folder,
+                id,
+                schema,
+                spec,
+                added.by_ref().take(FILES_IN_A_MANIFEST).collect(),
+            ));
         }
         let manifests = stream::iter(writes).buffered(CONCURRENT_WRITES).try_collect().await?;
         Ok(Self { files, folder, id, manifests })
@@ -51,7 +66,8 @@ impl<'a> NewSnapshot<'a> {
         let summary = summary_of(&manifests, &added);
         manifests.extend(added);
         let list = format!("{folder}/snapshot-{id}.avro");
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as i64);
+        let now =
+            SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as i64);
         let snapshot = Snapshot::builder()
             .with_snapshot_id(id)
             .with_parent_snapshot_id(base.current_snapshot_id())
@@ -75,10 +91,19 @@ impl<'a> NewSnapshot<'a> {
 
 fn summary_of(kept: &[ManifestFile], added: &[ManifestFile]) -> Summary {
     let files = |manifests: &[ManifestFile]| -> u64 {
-        manifests.iter().flat_map(|manifest| [manifest.added_files_count, manifest.existing_files_count]).flatten().map(u64::from).sum()
+        manifests
+            .iter()
+            .flat_map(|manifest| [manifest.added_files_count, manifest.existing_files_count])
+            .flatten()
+            .map(u64::from)
+            .sum()
     };
     let rows = |manifests: &[ManifestFile]| -> u64 {
-        manifests.iter().flat_map(|manifest| [manifest.added_rows_count, manifest.existing_rows_count]).flatten().sum()
+        manifests
+            .iter()
+            .flat_map(|manifest| [manifest.added_rows_count, manifest.existing_rows_count])
+            .flatten()
+            .sum()
     };
     let counts = [
         ("added-data-files", files(added)),
@@ -86,6 +111,7 @@ fn summary_of(kept: &[ManifestFile], added: &[ManifestFile]) -> Summary {
         ("total-data-files", files(kept) + files(added)),
         ("total-records", rows(kept) + rows(added)),
     ];
-    let additional_properties = counts.into_iter().map(|(name, count)| (name.to_owned(), count.to_string())).collect();
+    let additional_properties =
+        counts.into_iter().map(|(name, count)| (name.to_owned(), count.to_string())).collect();
     Summary { operation: Operation::Append, additional_properties }
 }

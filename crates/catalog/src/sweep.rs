@@ -173,7 +173,9 @@ impl Sweeper {
             Chore::Expired { table_folder, successor, revision } => {
                 // An earlier expiry must still read what a later one deletes.
                 let is_earlier = |other: &Chore| matches!(other, Chore::Expired { table_folder: folder, revision: when, .. } if folder == table_folder && when < revision);
-                if !ledger.is_pinned_before(table_folder, *revision) && !ledger.root().chores.values().any(is_earlier) {
+                if !ledger.is_pinned_before(table_folder, *revision)
+                    && !ledger.root().chores.values().any(is_earlier)
+                {
                     ledger.confirm_current().await?;
                     delete_expired(files, table_folder, path, successor).await?;
                     ledger.commit(|root| Ok(root.chores.remove(path))).await?;

@@ -80,7 +80,8 @@ impl Table {
             let manifest = self.files.manifest(&manifests[index]).await?;
             let bounds = |column: usize| manifest.bounds(&scan.columns[column]);
             let wanted = Outcomes::of_filter(scan.filter.as_ref(), manifest.files.len(), &bounds).may_be_true;
-            let wanted = manifest.partitions.iter().fold(wanted, |wanted, field| &wanted & &field.may_match(scan));
+            let wanted =
+                manifest.partitions.iter().fold(wanted, |wanted, field| &wanted & &field.may_match(scan));
             let files = wanted.set_indices().map(|index| &manifest.files[index]).filter(|file| file.rows > 0);
             let whole = |file: &crate::manifest::File| FileSplit {
                 path: file.path.clone(),

@@ -12,7 +12,9 @@ use arrow::datatypes::{
 use crossdock_expression::canonical_type;
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
-use iceberg::spec::{Datum, ListType, MapType, NestedField, PrimitiveLiteral, PrimitiveType, StructType, Type};
+use iceberg::spec::{
+    Datum, ListType, MapType, NestedField, PrimitiveLiteral, PrimitiveType, StructType, Type,
+};
 
 /// The narrowest Iceberg type that holds every value of `data_type`. Nested fields get ids after `last_id`.
 pub(crate) fn to_iceberg(data_type: &DataType, last_id: &mut i32) -> Result<Type> {

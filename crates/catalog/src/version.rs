@@ -50,7 +50,8 @@ impl Version {
             Some(snapshot) => outline::of_snapshot(files, &metadata, snapshot, &manifests).await?,
             None => Vec::new(),
         };
-        let bounds = columns.iter().map(|column| (column.field_id, outline::bounds(&outlines, column))).collect();
+        let bounds =
+            columns.iter().map(|column| (column.field_id, outline::bounds(&outlines, column))).collect();
         let statistics = statistics_of(&outlines, &columns, &bounds);
         let manifests = manifests.into_iter().map(|manifest| manifest.manifest_path).collect();
         Ok(Self { columns, manifests, bounds, statistics })
@@ -63,11 +64,16 @@ impl Version {
     }
 }
 
-fn statistics_of(outlines: &[Outline], columns: &[TableColumn], bounds: &HashMap<i32, Bounds>) -> TableStatistics {
+fn statistics_of(
+    outlines: &[Outline],
+    columns: &[TableColumn],
+    bounds: &HashMap<i32, Bounds>,
+) -> TableStatistics {
     let columns = columns.iter().map(|column| {
         let all = bounds[&column.field_id].merged();
         let each = || outlines.iter().map(|outline| outline.columns.get(&column.field_id));
-        let (nulls, bytes) = (each().map(|found| found?.nulls).sum(), each().flatten().map(|found| found.bytes).sum());
+        let (nulls, bytes) =
+            (each().map(|found| found?.nulls).sum(), each().flatten().map(|found| found.bytes).sum());
         ColumnStatistics { min: all.least(), max: all.greatest(), nulls, bytes }
     });
     let total = |of: fn(&Outline) -> u64| outlines.iter().map(of).sum();
@@ -86,4 +92,3 @@ fn find_snapshot(metadata: &TableMetadata, number: i64) -> Result<&SnapshotRef> 
     };
     metadata.snapshot_by_id(number).or_else(by_sequence).ok_or_else(missing)
 }
-

@@ -150,9 +150,8 @@ impl ErrorKind {
             | InvalidLogarithm | InvalidPower | InvalidSubstring | InvalidPattern | InvalidArgument
             | Cardinality | BadFile | Authentication | Forbidden | Protocol | Cancelled
             | NotEnoughWorkers | CrashesWorkers | UndefinedDatabase | UndefinedStatement
-            | UndefinedCursor | FailedTransaction | ReadOnlyTransaction | DuplicateColumn | WrongObjectType | HasDependents | NotNull
-            | Superseded | Configuration
-            | Internal => false,
+            | UndefinedCursor | FailedTransaction | ReadOnlyTransaction | DuplicateColumn
+            | WrongObjectType | HasDependents | NotNull | Superseded | Configuration | Internal => false,
         }
     }
 }

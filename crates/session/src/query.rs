@@ -54,8 +54,9 @@ impl Session {
         let nulls = declared
             .iter()
             .map(|declared| ScalarValue::try_new_null(declared.as_ref().unwrap_or(&DataType::Null)));
-        let (context, _) =
+        let (mut context, _) =
             self.gather(statement, nulls.collect::<Result<_, _>>()?, Facts::without_relations()).await?;
+        context.result_types = self.inserted_types(statement).await?;
         let parsed = statement.parsed.clone();
         let found = blocking(move || crossdock_sql::describe(&parsed, &context)).await?;
         let columns = match statement.syntax() {

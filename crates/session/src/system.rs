@@ -1,8 +1,8 @@
 //! The `system` schema: the cluster's state as tables, as of the moment that a query is planned.
 
 use arrow::array::RecordBatch;
-use crossdock_coordinator::{AttemptStatus, QueryDetail, QueryStatus, StageStatus, WorkerStatus};
 use crossdock_catalog::PastVersion;
+use crossdock_coordinator::{AttemptStatus, QueryDetail, QueryStatus, StageStatus, WorkerStatus};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, QueryId, Result};
 

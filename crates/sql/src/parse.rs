@@ -53,7 +53,8 @@ impl Statement {
     /// The query of a `CREATE VIEW`, as it was written.
     pub fn view_text(&self) -> Option<&str> {
         let text = self.text();
-        let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().ok()?.into_iter();
+        let mut tokens =
+            Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().ok()?.into_iter();
         let keyword = tokens.find(|token| is_word(&token.token, "as"))?;
         Some(text[Cursor::new(text).advance_to(keyword.span.end)..].trim_start())
     }

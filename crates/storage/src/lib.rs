@@ -93,7 +93,11 @@ impl Storage {
             }
         };
         let found = shard.retry(path, head).await?;
-        Ok(found.map(|found| Object { path: path.to_owned(), bytes: found.size, modified: found.last_modified.into() }))
+        Ok(found.map(|found| Object {
+            path: path.to_owned(),
+            bytes: found.size,
+            modified: found.last_modified.into(),
+        }))
     }
 
     /// Readers see all of the object or none of it.

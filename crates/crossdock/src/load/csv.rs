@@ -21,7 +21,9 @@ const LONGEST_HEADER_BYTES: u64 = 1 << 20;
 const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
 pub fn is_csv(path: &Path) -> bool {
-    path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv") || extension.eq_ignore_ascii_case("tsv"))
+    path.extension().is_some_and(|extension| {
+        extension.eq_ignore_ascii_case("csv") || extension.eq_ignore_ascii_case("tsv")
+    })
 }
 
 /// Gives each column the first type that holds all its values in all the files, so it reads them all.
@@ -35,7 +37,11 @@ pub fn infer_columns(paths: &[PathBuf]) -> Result<Vec<TableColumn>> {
             }
             let (places, mut record) = (places_of(&header, &columns)?, StringRecord::new());
             while reader.read_record(&mut record).map_err(explain)? {
-                for (column, &place) in columns.iter_mut().zip(&places).filter(|(column, _)| column.data_type != DataType::Utf8View) {
+                for (column, &place) in columns
+                    .iter_mut()
+                    .zip(&places)
+                    .filter(|(column, _)| column.data_type != DataType::Utf8View)
+                {
                     column.data_type = common_type(&column.data_type, type_of(&record[place]));
                 }
             }
@@ -43,11 +49,19 @@ pub fn infer_columns(paths: &[PathBuf]) -> Result<Vec<TableColumn>> {
         };
         infer().with_context(|| format!("cannot load {}", path.display()))?;
     }
-    columns.iter_mut().filter(|column| column.data_type.is_null()).for_each(|column| column.data_type = DataType::Utf8View);
+    columns
+        .iter_mut()
+        .filter(|column| column.data_type.is_null())
+        .for_each(|column| column.data_type = DataType::Utf8View);
     Ok(columns)
 }
 
-pub fn convert(path: &Path, columns: &[TableColumn], output: impl Write + Send, bar: &ProgressBar) -> Result<()> {
+pub fn convert(
+    path: &Path,
+    columns: &[TableColumn],
+    output: impl Write + Send,
+    bar: &ProgressBar,
+) -> Result<()> {
     let (mut reader, header) = open(path, bar)?;
     let places = places_of(&header, columns)?;
     let fields = columns.iter().map(|column| Field::new(&column.name, column.data_type.clone(), true));
@@ -78,7 +92,8 @@ fn parse(texts: &mut [StringViewBuilder], schema: &SchemaRef, lines: &[u64]) -> 
     if values.is_err() {
         for (row, line) in lines.iter().enumerate() {
             for (text, field) in columns() {
-                cast(&text.slice(row, 1), field.data_type()).with_context(|| format!("line {line}, column \"{}\"", field.name()))?;
+                cast(&text.slice(row, 1), field.data_type())
+                    .with_context(|| format!("line {line}, column \"{}\"", field.name()))?;
             }
         }
     }
@@ -89,7 +104,8 @@ fn open(path: &Path, bar: &ProgressBar) -> Result<(csv::Reader<impl Read + use<>
     let mut first_line = Vec::new();
     BufReader::new(File::open(path)?.take(LONGEST_HEADER_BYTES)).read_until(b'\n', &mut first_line)?;
     let unquoted = || first_line.split(|&byte| byte == b'"').step_by(2).flatten();
-    let delimiter = DELIMITERS.into_iter().max_by_key(|delimiter| unquoted().filter(|&byte| byte == delimiter).count());
+    let delimiter =
+        DELIMITERS.into_iter().max_by_key(|delimiter| unquoted().filter(|&byte| byte == delimiter).count());
     let delimiter = delimiter.unwrap_or(b',');
     let file = Quotes { file: File::open(path)?, delimiter, line: 1, opened: None, may_open: true };
     let mut builder = csv::ReaderBuilder::new();
@@ -110,7 +126,10 @@ fn places_of(header: &StringRecord, columns: &[TableColumn]) -> Result<Vec<usize
     };
     let places = columns.iter().map(place).collect::<Result<Vec<_>>>()?;
     match (0..header.len()).find(|place| !places.contains(place)) {
-        Some(place) => bail!("line 1 names a column \"{}\" that the table does not have, or names it twice", &header[place]),
+        Some(place) => bail!(
+            "line 1 names a column \"{}\" that the table does not have, or names it twice",
+            &header[place]
+        ),
         None => Ok(places),
     }
 }
@@ -118,7 +137,9 @@ fn places_of(header: &StringRecord, columns: &[TableColumn]) -> Result<Vec<usize
 fn explain(error: csv::Error) -> anyhow::Error {
     let line = error.position().map_or(0, csv::Position::line);
     match error.kind() {
-        csv::ErrorKind::UnequalLengths { expected_len, len, .. } => anyhow!("line {line} has {len} fields, not {expected_len}"),
+        csv::ErrorKind::UnequalLengths { expected_len, len, .. } => {
+            anyhow!("line {line} has {len} fields, not {expected_len}")
+        }
         csv::ErrorKind::Utf8 { .. } => anyhow!("line {line} is not UTF-8"),
         _ => anyhow!("{error}"),
     }
@@ -158,20 +179,32 @@ impl Read for Quotes {
 fn type_of(text: &str) -> DataType {
     let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
     let fits = |pattern: &str| {
-        text.len() >= pattern.len() && pattern.bytes().zip(text.bytes()).all(|(wanted, byte)| wanted == byte || (wanted == b'9' && byte.is_ascii_digit()))
+        text.len() >= pattern.len()
+            && pattern
+                .bytes()
+                .zip(text.bytes())
+                .all(|(wanted, byte)| wanted == byte || (wanted == b'9' && byte.is_ascii_digit()))
     };
     match digits {
         _ if text.is_empty() => DataType::Null,
         _ if text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false") => DataType::Boolean,
         _ if fits("9999-99-99") && text.len() == 10 => DataType::Date32,
-        _ if fits("9999-99-99 99:99") || fits("9999-99-99T99:99") => match text[16..].trim_start_matches(|c: char| c.is_ascii_digit() || c == ':' || c == '.') {
-            "" => TIMESTAMP,
-            zone if zone == "Z" || zone.starts_with(['+', '-']) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
-            _ => DataType::Utf8View,
-        },
+        _ if fits("9999-99-99 99:99") || fits("9999-99-99T99:99") => {
+            match text[16..].trim_start_matches(|c: char| c.is_ascii_digit() || c == ':' || c == '.') {
+                "" => TIMESTAMP,
+                zone if zone == "Z" || zone.starts_with(['+', '-']) => {
+                    DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))
+                }
+                _ => DataType::Utf8View,
+            }
+        }
         [b'0', b'0'..=b'9', ..] => DataType::Utf8View,
         [b'0'..=b'9', ..] if text.parse::<i64>().is_ok() => DataType::Int64,
-        [b'0'..=b'9' | b'.', ..] if !digits.iter().all(u8::is_ascii_digit) && text.parse().is_ok_and(f64::is_finite) => DataType::Float64,
+        [b'0'..=b'9' | b'.', ..]
+            if !digits.iter().all(u8::is_ascii_digit) && text.parse().is_ok_and(f64::is_finite) =>
+        {
+            DataType::Float64
+        }
         _ => DataType::Utf8View,
     }
 }

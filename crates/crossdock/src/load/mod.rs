@@ -81,7 +81,8 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf]) -> Result<Strin
     let columns = match &load.columns {
         Some(columns) => columns.clone(),
         None => {
-            let paths: Vec<_> = files.iter().map(|(path, _)| path.clone()).filter(|path| csv::is_csv(path)).collect();
+            let paths: Vec<_> =
+                files.iter().map(|(path, _)| path.clone()).filter(|path| csv::is_csv(path)).collect();
             tokio::task::spawn_blocking(move || csv::infer_columns(&paths)).await??
         }
     };
@@ -127,9 +128,16 @@ fn collect(path: &Path, depth: usize, files: &mut Vec<(PathBuf, u64)>) -> Result
     names.iter().try_for_each(|name| collect(&path.join(name), depth + 1, files))
 }
 
-async fn send_csv(load: &Load<'_>, number: usize, path: &Path, columns: &[TableColumn], bar: &ProgressBar) -> Result<()> {
+async fn send_csv(
+    load: &Load<'_>,
+    number: usize,
+    path: &Path,
+    columns: &[TableColumn],
+    bar: &ProgressBar,
+) -> Result<()> {
     let (output, mut input) = mpsc::channel(2);
-    let (path, columns, bar, output) = (path.to_owned(), columns.to_vec(), bar.clone(), BufWriter::with_capacity(CHUNK_BYTES, Pipe(output)));
+    let (path, columns, bar, output) =
+        (path.to_owned(), columns.to_vec(), bar.clone(), BufWriter::with_capacity(CHUNK_BYTES, Pipe(output)));
     let conversion = tokio::task::spawn_blocking(move || csv::convert(&path, &columns, output, &bar));
     let chunks = stream::poll_fn(move |context| input.poll_recv(context)).map(anyhow::Ok);
     let sent = load.upload(number, reqwest::Body::wrap_stream(chunks)).await;
@@ -145,7 +153,10 @@ struct Pipe(mpsc::Sender<Vec<u8>>);
 
 impl Write for Pipe {
     fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        self.0.blocking_send(bytes.to_vec()).map(|()| bytes.len()).map_err(|_| std::io::ErrorKind::BrokenPipe.into())
+        self.0
+            .blocking_send(bytes.to_vec())
+            .map(|()| bytes.len())
+            .map_err(|_| std::io::ErrorKind::BrokenPipe.into())
     }
 
     fn flush(&mut self) -> std::io::Result<()> {

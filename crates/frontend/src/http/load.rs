@@ -87,7 +87,11 @@ async fn begin(
     if loads.open.lock().len() >= MAX_LOADS {
         return Err(ErrorKind::Overloaded.with(format!("{MAX_LOADS} loads are under way already")).into());
     }
-    let append = database.coordinator().catalog().begin_append(&table_name(&request.table)?, Destination::Either).await?;
+    let append = database
+        .coordinator()
+        .catalog()
+        .begin_append(&table_name(&request.table)?, Destination::Either)
+        .await?;
     let id = Uuid::new_v4();
     let greeting = format!("{}\n", json!({"id": id, "columns": append.columns()}));
     let load = Load { user, folder: append.folder(), numbers: Mutex::default(), append: Some(append).into() };

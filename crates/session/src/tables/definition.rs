@@ -38,7 +38,10 @@ pub(super) fn column(column: &ast::ColumnDef) -> Result<NewColumn> {
     Ok(NewColumn { name: identifier(&column.name), data_type: data_type(&column.data_type)?, not_null })
 }
 
-pub(super) fn partitioned(columns: Vec<NewColumn>, partition_by: Option<&ast::Expr>) -> Result<TableDefinition> {
+pub(super) fn partitioned(
+    columns: Vec<NewColumn>,
+    partition_by: Option<&ast::Expr>,
+) -> Result<TableDefinition> {
     let keys = match partition_by {
         None => &[],
         Some(ast::Expr::Tuple(keys)) => keys.as_slice(),
@@ -47,12 +50,14 @@ pub(super) fn partitioned(columns: Vec<NewColumn>, partition_by: Option<&ast::Ex
     };
     let partitioning = keys.iter().map(|key| {
         let Some((ast::Expr::Identifier(name), transform)) = transform_of(key) else {
-            let hint = "A key is a column c, year(c), month(c), day(c), hour(c), bucket(N, c) or truncate(N, c).";
+            let hint =
+                "A key is a column c, year(c), month(c), day(c), hour(c), bucket(N, c) or truncate(N, c).";
             return Err(unsupported(format_args!("PARTITION BY {key}")).with_hint(hint));
         };
         let name = identifier(name);
         let column = columns.iter().position(|column| column.name == name);
-        let column = column.ok_or_else(|| ErrorKind::UndefinedColumn.with(format!("column \"{name}\" does not exist")))?;
+        let column = column
+            .ok_or_else(|| ErrorKind::UndefinedColumn.with(format!("column \"{name}\" does not exist")))?;
         Ok(PartitionKey { column, transform })
     });
     Ok(TableDefinition { partitioning: partitioning.collect::<Result<_>>()?, columns })

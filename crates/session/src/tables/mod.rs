@@ -13,11 +13,25 @@ use crate::{Outcome, Role, Session, Statement, blocking};
 
 pub(crate) fn handles(syntax: &ast::Statement) -> bool {
     use ast::Statement::*;
-    matches!(syntax, CreateSchema { .. } | CreateTable(_) | CreateView(_) | Insert(_) | AlterTable(_) | Drop { .. } | Call(_))
+    matches!(
+        syntax,
+        CreateSchema { .. }
+            | CreateTable(_)
+            | CreateView(_)
+            | Insert(_)
+            | AlterTable(_)
+            | Drop { .. }
+            | Call(_)
+    )
 }
 
 impl Session {
-    pub(crate) async fn change_tables(&mut self, statement: &Statement, syntax: &ast::Statement, parameters: Vec<ScalarValue>) -> Result<Outcome> {
+    pub(crate) async fn change_tables(
+        &mut self,
+        statement: &Statement,
+        syntax: &ast::Statement,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Outcome> {
         use ast::Statement as Sql;
         self.permit_change(Role::Write)?;
         let tag = match syntax {
@@ -33,13 +47,22 @@ impl Session {
                 let outcome = self.create_view(statement, create).await;
                 self.unless_it_exists(create.if_not_exists, outcome).map(|_| "CREATE VIEW".into())?
             }
-            Sql::CreateSchema { schema_name: ast::SchemaName::Simple(name), if_not_exists, or_replace: false, .. } => {
+            Sql::CreateSchema {
+                schema_name: ast::SchemaName::Simple(name),
+                if_not_exists,
+                or_replace: false,
+                ..
+            } => {
                 let outcome = self.catalog().create_schema(&simple_name(name)?).await;
                 self.unless_it_exists(*if_not_exists, outcome).map(|_| "CREATE SCHEMA".into())?
             }
-            Sql::Drop { object_type, names, if_exists, cascade, .. } => self.drop(*object_type, names, *if_exists, *cascade).await?,
+            Sql::Drop { object_type, names, if_exists, cascade, .. } => {
+                self.drop(*object_type, names, *if_exists, *cascade).await?
+            }
             Sql::AlterTable(alter) => match self.alter_table(alter).await {
-                Err(error) if !(alter.if_exists && error.kind == ErrorKind::UndefinedTable) => return Err(error),
+                Err(error) if !(alter.if_exists && error.kind == ErrorKind::UndefinedTable) => {
+                    return Err(error);
+                }
                 _ => "ALTER TABLE".into(),
             },
             Sql::Call(call) => self.call(call).await.map(|()| "CALL".into())?,
@@ -69,7 +92,8 @@ impl Session {
             return Err(unsupported("a view that is materialized, is temporary or has parameters"));
         }
         let name = table_name(&create.name)?;
-        let mut query = statement.parsed.view_text().ok_or_else(|| unsupported("this form of CREATE VIEW"))?.to_owned();
+        let mut query =
+            statement.parsed.view_text().ok_or_else(|| unsupported("this form of CREATE VIEW"))?.to_owned();
         if !create.columns.is_empty() {
             let names: Vec<_> = create.columns.iter().map(|column| column.name.to_string()).collect();
             query = format!("SELECT * FROM (\n{query}\n) AS renamed ({})", names.join(", "));
@@ -77,7 +101,9 @@ impl Session {
         let stored = self.parse(query.clone()).await?.pop().ok_or_else(|| unsupported("an empty view"))?;
         let (context, _pinned) = self.context(&stored, Vec::new()).await?;
         if context.tables.contains_key(&name) && create.or_replace {
-            return Err(ErrorKind::InvalidArgument.with(format!("view \"{}\" would depend on itself", name.name)));
+            return Err(
+                ErrorKind::InvalidArgument.with(format!("view \"{}\" would depend on itself", name.name))
+            );
         }
         let bound = blocking(move || crossdock_sql::bind(&stored.parsed, &context)).await;
         // A position would count from the start of the query, not of the statement.
@@ -89,15 +115,23 @@ impl Session {
         self.catalog().create_view(&name, &query, create.or_replace).await
     }
 
-    async fn drop(&self, what: ast::ObjectType, names: &[ast::ObjectName], if_exists: bool, cascade: bool) -> Result<String> {
+    async fn drop(
+        &self,
+        what: ast::ObjectType,
+        names: &[ast::ObjectName],
+        if_exists: bool,
+        cascade: bool,
+    ) -> Result<String> {
         let relations = || names.iter().map(table_name).collect::<Result<Vec<_>>>();
         match (what, names) {
             (ast::ObjectType::Table, _) => self.catalog().drop(Kind::Table, &relations()?, if_exists).await?,
             (ast::ObjectType::View, _) => self.catalog().drop(Kind::View, &relations()?, if_exists).await?,
-            (ast::ObjectType::Schema, [name]) => match self.catalog().drop_schema(&simple_name(name)?, cascade).await {
-                Err(error) if if_exists && error.kind == ErrorKind::UndefinedObject => {}
-                outcome => outcome?,
-            },
+            (ast::ObjectType::Schema, [name]) => {
+                match self.catalog().drop_schema(&simple_name(name)?, cascade).await {
+                    Err(error) if if_exists && error.kind == ErrorKind::UndefinedObject => {}
+                    outcome => outcome?,
+                }
+            }
             _ => return Err(unsupported(format_args!("this form of DROP {what}"))),
         }
         Ok(format!("DROP {what}"))
@@ -106,15 +140,25 @@ impl Session {
     async fn alter_table(&self, alter: &ast::AlterTable) -> Result<()> {
         use ast::AlterTableOperation::{AddColumn, DropColumn, RenameColumn, RenameTable};
         let name = table_name(&alter.name)?;
-        if let [RenameTable { table_name: ast::RenameTableNameKind::To(new_name) }] = alter.operations.as_slice() {
-            return self.catalog().rename(&name, &TableRef { name: simple_name(new_name)?, ..name.clone() }).await;
+        if let [RenameTable { table_name: ast::RenameTableNameKind::To(new_name) }] =
+            alter.operations.as_slice()
+        {
+            return self
+                .catalog()
+                .rename(&name, &TableRef { name: simple_name(new_name)?, ..name.clone() })
+                .await;
         }
         let changes = alter.operations.iter().map(|operation| match operation {
-            AddColumn { column_def, if_not_exists: false, column_position: None, .. } => definition::column(column_def).map(ColumnChange::Add),
-            RenameColumn { old_column_name, new_column_name } => {
-                Ok(ColumnChange::Rename { from: identifier(old_column_name), to: identifier(new_column_name) })
+            AddColumn { column_def, if_not_exists: false, column_position: None, .. } => {
+                definition::column(column_def).map(ColumnChange::Add)
             }
-            DropColumn { column_names, if_exists: false, .. } if column_names.len() == 1 => Ok(ColumnChange::Drop(identifier(&column_names[0]))),
+            RenameColumn { old_column_name, new_column_name } => Ok(ColumnChange::Rename {
+                from: identifier(old_column_name),
+                to: identifier(new_column_name),
+            }),
+            DropColumn { column_names, if_exists: false, .. } if column_names.len() == 1 => {
+                Ok(ColumnChange::Drop(identifier(&column_names[0])))
+            }
             other => Err(unsupported(format_args!("ALTER TABLE ... {other}"))),
         });
         self.catalog().change_columns(&name, &changes.collect::<Result<Vec<_>>>()?).await

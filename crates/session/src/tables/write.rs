@@ -8,7 +8,9 @@ use arrow::datatypes::DataType;
 use crossdock_catalog::{Append, Destination, NewColumn};
 use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_datafile::WrittenFile;
-use crossdock_plan::{Expression, ExpressionKind, Query, Relation, SortKey, TableColumn, TableRef, Transform, WriteTarget};
+use crossdock_plan::{
+    Expression, ExpressionKind, Query, Relation, SortKey, TableColumn, TableRef, Transform, WriteTarget,
+};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{Bound, ast, table_name};
 use datafusion_common::ScalarValue;
@@ -26,7 +28,12 @@ struct Plan {
 
 impl Session {
     /// Returns the number of rows written.
-    pub(super) async fn insert(&self, statement: &Statement, insert: &ast::Insert, parameters: Vec<ScalarValue>) -> Result<u64> {
+    pub(super) async fn insert(
+        &self,
+        statement: &Statement,
+        insert: &ast::Insert,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<u64> {
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
             let append = self.catalog().begin_append(&table_of(insert)?, Destination::Existing).await?;
@@ -39,7 +46,12 @@ impl Session {
         plan.await?.run(handle).await
     }
 
-    pub(super) async fn create_table(&self, statement: &Statement, create: &ast::CreateTable, parameters: Vec<ScalarValue>) -> Result<u64> {
+    pub(super) async fn create_table(
+        &self,
+        statement: &Statement,
+        create: &ast::CreateTable,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<u64> {
         let (name, mut columns) = (table_name(&create.name)?, definition::declared_columns(create)?);
         if create.query.is_none() {
             let definition = definition::partitioned(columns, create.partition_by.as_deref())?;
@@ -47,11 +59,14 @@ impl Session {
         }
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
-            let declared = (!columns.is_empty()).then(|| columns.iter().map(|column| column.data_type.clone()).collect());
-            let (Bound { query, column_names }, pinned) = self.bind_as(statement, parameters, declared).await?;
+            let declared = (!columns.is_empty())
+                .then(|| columns.iter().map(|column| column.data_type.clone()).collect());
+            let (Bound { query, column_names }, pinned) =
+                self.bind_as(statement, parameters, declared).await?;
             if columns.is_empty() {
                 let found = column_names.into_iter().zip(query.root.types());
-                columns = found.map(|(name, data_type)| NewColumn { name, data_type, not_null: false }).collect();
+                columns =
+                    found.map(|(name, data_type)| NewColumn { name, data_type, not_null: false }).collect();
             }
             let given: Vec<_> = (0..columns.len()).collect();
             let definition = definition::partitioned(columns, create.partition_by.as_deref())?;
@@ -108,7 +123,10 @@ fn table_of(insert: &ast::Insert) -> Result<TableRef> {
         && !(insert.overwrite || insert.ignore || insert.replace_into);
     match &insert.table {
         ast::TableObject::TableName(name) if is_plain => table_name(name),
-        _ => Err(unsupported("this form of INSERT").with_hint("The form is INSERT INTO name [(columns)] query.")),
+        _ => {
+            Err(unsupported("this form of INSERT")
+                .with_hint("The form is INSERT INTO name [(columns)] query."))
+        }
     }
 }
 
@@ -132,7 +150,11 @@ fn given_columns(insert: &ast::Insert, columns: &[TableColumn]) -> Result<Vec<us
 fn writing(query: Query, given: &[usize], target: WriteTarget) -> Result<Query> {
     let types = query.root.types();
     if types.len() != given.len() {
-        return Err(ErrorKind::Syntax.with(format!("the query has {} columns, and {} are expected", types.len(), given.len())));
+        return Err(ErrorKind::Syntax.with(format!(
+            "the query has {} columns, and {} are expected",
+            types.len(),
+            given.len()
+        )));
     }
     let columns = target.columns.iter().enumerate().map(|(index, column)| {
         let Some(position) = given.iter().position(|&given| given == index) else {
@@ -141,15 +163,24 @@ fn writing(query: Query, given: &[usize], target: WriteTarget) -> Result<Query> 
         let value = Expression::column(position, types[position].clone());
         Ok(match value.data_type == column.data_type {
             true => value,
-            false => Expression { kind: ExpressionKind::Cast { null_on_failure: false }, operands: vec![value], data_type: column.data_type.clone() },
+            false => Expression {
+                kind: ExpressionKind::Cast { null_on_failure: false },
+                operands: vec![value],
+                data_type: column.data_type.clone(),
+            },
         })
     });
-    let mut rows = Relation::Project { columns: columns.collect::<Result<_>>()?, input: Box::new(query.root) };
+    let mut rows =
+        Relation::Project { columns: columns.collect::<Result<_>>()?, input: Box::new(query.root) };
     // Unsorted, every task would write a sliver of every partition. No order of values gathers a bucket.
-    let mut ordered: Vec<_> = target.partitioning.iter().filter(|key| !matches!(key.transform, Transform::Bucket(_))).collect();
+    let mut ordered: Vec<_> =
+        target.partitioning.iter().filter(|key| !matches!(key.transform, Transform::Bucket(_))).collect();
     ordered.sort_by_key(|key| key.transform != Transform::Identity);
     if !ordered.is_empty() {
-        let keys = ordered.iter().map(|key| SortKey { column: key.column, descending: false, nulls_first: true }).collect();
+        let keys = ordered
+            .iter()
+            .map(|key| SortKey { column: key.column, descending: false, nulls_first: true })
+            .collect();
         rows = Relation::Sort { input: Box::new(rows), keys, limit: None };
     }
     Ok(Query { root: Relation::Write { input: Box::new(rows), target }, ..query })

@@ -59,12 +59,20 @@ struct Rename {
     destination: Identifier,
 }
 
-async fn list_namespaces(State(database): State<Database>, _: LoggedIn, Query(listing): Query<Listing>) -> Answer {
+async fn list_namespaces(
+    State(database): State<Database>,
+    _: LoggedIn,
+    Query(listing): Query<Listing>,
+) -> Answer {
     let schemas = catalog(&database).schemas().into_iter().filter(|_| listing.parent.is_none());
     Ok(Json(json!({"namespaces": schemas.map(|schema| [schema]).collect::<Vec<_>>()})))
 }
 
-async fn create_namespace(State(database): State<Database>, LoggedIn(user): LoggedIn, Json(request): Json<Namespace>) -> Answer {
+async fn create_namespace(
+    State(database): State<Database>,
+    LoggedIn(user): LoggedIn,
+    Json(request): Json<Namespace>,
+) -> Answer {
     user.require(Role::Write)?;
     catalog(&database).create_schema(&request.namespace[0]).await?;
     Ok(Json(json!({"namespace": request.namespace, "properties": {}})))
@@ -75,7 +83,11 @@ async fn load_namespace(State(database): State<Database>, _: LoggedIn, Path(sche
     Ok(Json(json!({"namespace": [schema], "properties": {}})))
 }
 
-async fn drop_namespace(State(database): State<Database>, LoggedIn(user): LoggedIn, Path(schema): Path<String>) -> Answer<StatusCode> {
+async fn drop_namespace(
+    State(database): State<Database>,
+    LoggedIn(user): LoggedIn,
+    Path(schema): Path<String>,
+) -> Answer<StatusCode> {
     user.require(Role::Write)?;
     catalog(&database).drop_schema(&schema, false).await?;
     Ok(StatusCode::NO_CONTENT)
@@ -84,7 +96,8 @@ async fn drop_namespace(State(database): State<Database>, LoggedIn(user): Logged
 async fn list_tables(State(database): State<Database>, _: LoggedIn, Path(schema): Path<String>) -> Answer {
     require_schema(&database, &schema)?;
     let tables = catalog(&database).tables().into_iter().filter(|table| table.schema == schema);
-    let identifiers: Vec<_> = tables.map(|table| json!({"namespace": [table.schema], "name": table.name})).collect();
+    let identifiers: Vec<_> =
+        tables.map(|table| json!({"namespace": [table.schema], "name": table.name})).collect();
     Ok(Json(json!({ "identifiers": identifiers })))
 }
 
@@ -122,15 +135,24 @@ async fn commit_table(
     Ok(Json(catalog(&database).commit_foreign(&TableRef { schema, name, version: None }, commit).await?))
 }
 
-async fn drop_table(State(database): State<Database>, LoggedIn(user): LoggedIn, Path((schema, name)): Path<(String, String)>) -> Answer<StatusCode> {
+async fn drop_table(
+    State(database): State<Database>,
+    LoggedIn(user): LoggedIn,
+    Path((schema, name)): Path<(String, String)>,
+) -> Answer<StatusCode> {
     user.require(Role::Write)?;
     catalog(&database).drop(Kind::Table, &[TableRef { schema, name, version: None }], false).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
-async fn rename_table(State(database): State<Database>, LoggedIn(user): LoggedIn, Json(rename): Json<Rename>) -> Answer<StatusCode> {
+async fn rename_table(
+    State(database): State<Database>,
+    LoggedIn(user): LoggedIn,
+    Json(rename): Json<Rename>,
+) -> Answer<StatusCode> {
     user.require(Role::Write)?;
-    let [from, to] = [rename.source, rename.destination].map(|Identifier { namespace: [schema], name }| TableRef { schema, name, version: None });
+    let [from, to] = [rename.source, rename.destination]
+        .map(|Identifier { namespace: [schema], name }| TableRef { schema, name, version: None });
     catalog(&database).rename(&from, &to).await?;
     Ok(StatusCode::NO_CONTENT)
 }
@@ -146,7 +168,13 @@ fn require_schema(database: &Database, schema: &str) -> Result<(), Error> {
     }
 }
 
-fn with_credentials(table: ForeignTable, database: &Database, user: &User, scheme: Scheme, headers: &HeaderMap) -> Json<Value> {
+fn with_credentials(
+    table: ForeignTable,
+    database: &Database,
+    user: &User,
+    scheme: Scheme,
+    headers: &HeaderMap,
+) -> Json<Value> {
     let mut answer = json!(table);
     let host = headers.get(header::HOST).and_then(|host| host.to_str().ok());
     if let Some(host) = host.filter(|_| objects::serves(database.coordinator().storage())) {
@@ -175,7 +203,9 @@ impl From<Error> for Refusal {
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let (status, kind) = match self.0.kind {
-            ErrorKind::UndefinedTable | ErrorKind::WrongObjectType => (StatusCode::NOT_FOUND, "NoSuchTableException"),
+            ErrorKind::UndefinedTable | ErrorKind::WrongObjectType => {
+                (StatusCode::NOT_FOUND, "NoSuchTableException")
+            }
             ErrorKind::UndefinedObject => (StatusCode::NOT_FOUND, "NoSuchNamespaceException"),
             ErrorKind::AlreadyExists => (StatusCode::CONFLICT, "AlreadyExistsException"),
             ErrorKind::Conflict => (StatusCode::CONFLICT, "CommitFailedException"),
@@ -186,6 +216,7 @@ impl IntoResponse for Refusal {
             }
             _ => (HttpError(self.0.clone()).into_response().status(), "RESTException"),
         };
-        (status, Json(json!({"error": {"message": self.0.message, "type": kind, "code": status.as_u16()}}))).into_response()
+        (status, Json(json!({"error": {"message": self.0.message, "type": kind, "code": status.as_u16()}})))
+            .into_response()
     }
 }

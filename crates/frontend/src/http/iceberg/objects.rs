@@ -40,12 +40,18 @@ pub(super) fn serves(storage: &Storage) -> bool {
 
 pub(super) fn routes(database: &Database) -> Router<Database> {
     let storage = database.coordinator().storage().clone();
-    let mut service = S3ServiceBuilder::new(Bucket { database: database.clone(), storage, uploads: Semaphore::new(MOST_UPLOADS) });
+    let mut service = S3ServiceBuilder::new(Bucket {
+        database: database.clone(),
+        storage,
+        uploads: Semaphore::new(MOST_UPLOADS),
+    });
     service.set_auth(Tokens(database.clone()));
     let service = service.build();
-    let serve = any(async move |request: Request| match service.call(request.map(s3s::Body::http_body_unsync)).await {
-        Ok(response) => response.map(axum::body::Body::new),
-        Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
+    let serve = any(async move |request: Request| {
+        match service.call(request.map(s3s::Body::http_body_unsync)).await {
+            Ok(response) => response.map(axum::body::Body::new),
+            Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
+        }
     });
     let paths = [format!("/{BUCKET}"), format!("/{BUCKET}/"), format!("/{BUCKET}/{{*key}}")];
     paths.iter().fold(Router::new(), |router, path| router.route(path, serve.clone()))
@@ -71,20 +77,29 @@ impl S3 for Bucket {
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
         let found = self.find(&request.input.key).await?;
         let (content_length, last_modified) = (Some(found.bytes as i64), Some(found.modified.into()));
-        Ok(S3Response::new(HeadObjectOutput { content_length, last_modified, e_tag: tag(), ..Default::default() }))
+        Ok(S3Response::new(HeadObjectOutput {
+            content_length,
+            last_modified,
+            e_tag: tag(),
+            ..Default::default()
+        }))
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
         let found = self.find(&request.input.key).await?;
         let asked = request.input.range.map(|range| range.check(found.bytes)).transpose()?;
-        let content_range = asked.as_ref().map(|range| format!("bytes {}-{}/{}", range.start, range.end - 1, found.bytes));
+        let content_range =
+            asked.as_ref().map(|range| format!("bytes {}-{}/{}", range.start, range.end - 1, found.bytes));
         let range = asked.unwrap_or(0..found.bytes);
         Ok(S3Response::new(GetObjectOutput {
             content_length: Some((range.end - range.start) as i64),
             content_range,
             last_modified: Some(found.modified.into()),
             e_tag: tag(),
-            body: Some(s3s::Body::http_body_unsync(axum::body::Body::from_stream(self.read(found.path, range))).into()),
+            body: Some(
+                s3s::Body::http_body_unsync(axum::body::Body::from_stream(self.read(found.path, range)))
+                    .into(),
+            ),
             ..Default::default()
         }))
     }
@@ -93,10 +108,13 @@ impl S3 for Bucket {
     async fn list_objects_v2(&self, request: S3Request<ListObjectsV2Input>) -> Answer<ListObjectsV2Output> {
         let input = request.input;
         let prefix = input.prefix.unwrap_or_default();
-        let listing = self.storage.list(check_readable(prefix.trim_end_matches('/'))?).await.map_err(failure)?;
+        let listing =
+            self.storage.list(check_readable(prefix.trim_end_matches('/'))?).await.map_err(failure)?;
         let after = input.continuation_token.or(input.start_after).unwrap_or_default();
         let rest = &listing[listing.partition_point(|object| object.path <= after)..];
-        let page = &rest[..rest.len().min(input.max_keys.map_or(MOST_KEYS, |most| most.clamp(1, MOST_KEYS as i32) as usize))];
+        let page = &rest[..rest
+            .len()
+            .min(input.max_keys.map_or(MOST_KEYS, |most| most.clamp(1, MOST_KEYS as i32) as usize))];
         let entry = |object: &Stored| Object {
             key: Some(object.path.clone()),
             size: Some(object.bytes as i64),
@@ -107,7 +125,10 @@ impl S3 for Bucket {
             key_count: Some(page.len() as i32),
             contents: Some(page.iter().map(entry).collect()),
             is_truncated: Some(page.len() < rest.len()),
-            next_continuation_token: page.last().filter(|_| page.len() < rest.len()).map(|last| last.path.clone()),
+            next_continuation_token: page
+                .last()
+                .filter(|_| page.len() < rest.len())
+                .map(|last| last.path.clone()),
             ..Default::default()
         }))
     }
@@ -125,20 +146,31 @@ impl S3 for Bucket {
         Ok(S3Response::new(DeleteObjectOutput::default()))
     }
 
-    async fn create_multipart_upload(&self, request: S3Request<CreateMultipartUploadInput>) -> Answer<CreateMultipartUploadOutput> {
+    async fn create_multipart_upload(
+        &self,
+        request: S3Request<CreateMultipartUploadInput>,
+    ) -> Answer<CreateMultipartUploadOutput> {
         self.check_writable(&request, &request.input.key)?;
-        let (bucket, key, upload_id) = (Some(request.input.bucket), Some(request.input.key), Some(Uuid::new_v4().to_string()));
+        let (bucket, key, upload_id) =
+            (Some(request.input.bucket), Some(request.input.key), Some(Uuid::new_v4().to_string()));
         Ok(S3Response::new(CreateMultipartUploadOutput { bucket, key, upload_id, ..Default::default() }))
     }
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Answer<UploadPartOutput> {
         self.check_writable(&request, &request.input.key)?;
         let input = request.input;
-        self.receive(&format!("{}/{}", parts_folder(&input.key, &input.upload_id)?, input.part_number), input.body).await?;
+        self.receive(
+            &format!("{}/{}", parts_folder(&input.key, &input.upload_id)?, input.part_number),
+            input.body,
+        )
+        .await?;
         Ok(S3Response::new(UploadPartOutput { e_tag: tag(), ..Default::default() }))
     }
 
-    async fn complete_multipart_upload(&self, request: S3Request<CompleteMultipartUploadInput>) -> Answer<CompleteMultipartUploadOutput> {
+    async fn complete_multipart_upload(
+        &self,
+        request: S3Request<CompleteMultipartUploadInput>,
+    ) -> Answer<CompleteMultipartUploadOutput> {
         self.check_writable(&request, &request.input.key)?;
         let CompleteMultipartUploadInput { bucket, key, upload_id, multipart_upload, .. } = request.input;
         self.check_absent(&key).await?;
@@ -150,12 +182,23 @@ impl S3 for Bucket {
         }
         upload.finish().await.map_err(failure)?;
         self.storage.delete_prefix(&folder).await.map_err(failure)?;
-        Ok(S3Response::new(CompleteMultipartUploadOutput { bucket: Some(bucket), key: Some(key), e_tag: tag(), ..Default::default() }))
+        Ok(S3Response::new(CompleteMultipartUploadOutput {
+            bucket: Some(bucket),
+            key: Some(key),
+            e_tag: tag(),
+            ..Default::default()
+        }))
     }
 
-    async fn abort_multipart_upload(&self, request: S3Request<AbortMultipartUploadInput>) -> Answer<AbortMultipartUploadOutput> {
+    async fn abort_multipart_upload(
+        &self,
+        request: S3Request<AbortMultipartUploadInput>,
+    ) -> Answer<AbortMultipartUploadOutput> {
         self.check_writable(&request, &request.input.key)?;
-        self.storage.delete_prefix(&parts_folder(&request.input.key, &request.input.upload_id)?).await.map_err(failure)?;
+        self.storage
+            .delete_prefix(&parts_folder(&request.input.key, &request.input.upload_id)?)
+            .await
+            .map_err(failure)?;
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
     }
 }
@@ -167,10 +210,16 @@ impl Bucket {
 
     fn check_writable<T>(&self, request: &S3Request<T>, key: &str) -> S3Result<()> {
         let token = request.credentials.as_ref().map_or("", |credentials| &credentials.access_key);
-        self.database.users().redeem_token(token).and_then(|user| user.require(Role::Write)).map_err(failure)?;
+        self.database
+            .users()
+            .redeem_token(token)
+            .and_then(|user| user.require(Role::Write))
+            .map_err(failure)?;
         match check_readable(key)?.split('/').collect::<Vec<_>>()[..] {
             [_, _, "data" | "metadata", _, ..] => Ok(()),
-            _ => Err(s3_error!(AccessDenied, "files may be written only under a table's data/ and metadata/")),
+            _ => {
+                Err(s3_error!(AccessDenied, "files may be written only under a table's data/ and metadata/"))
+            }
         }
     }
 
@@ -181,7 +230,11 @@ impl Bucket {
         }
     }
 
-    fn read(&self, path: String, range: std::ops::Range<u64>) -> impl Stream<Item = Result<bytes::Bytes, Error>> + use<> {
+    fn read(
+        &self,
+        path: String,
+        range: std::ops::Range<u64>,
+    ) -> impl Stream<Item = Result<bytes::Bytes, Error>> + use<> {
         let (storage, end) = (self.storage.clone(), range.end);
         let reads = range.step_by(READ_BYTES as usize).map(move |start| {
             let (storage, path) = (storage.clone(), path.clone());
@@ -201,7 +254,9 @@ impl Bucket {
 
 async fn copy(chunks: impl Stream<Item = Result<bytes::Bytes, Error>>, upload: &mut Upload) -> S3Result<()> {
     let mut chunks = std::pin::pin!(chunks);
-    while let Some(chunk) = tokio::time::timeout(SILENCE_LIMIT, chunks.next()).await.map_err(|_| s3_error!(RequestTimeout))? {
+    while let Some(chunk) =
+        tokio::time::timeout(SILENCE_LIMIT, chunks.next()).await.map_err(|_| s3_error!(RequestTimeout))?
+    {
         upload.write(chunk.map_err(failure)?).await.map_err(failure)?;
     }
     Ok(())
