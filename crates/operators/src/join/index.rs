@@ -91,9 +91,10 @@ impl Index {
         table + groups.unwrap_or(0)
     }
 
-    pub fn find(&mut self, keys: &[ArrayRef], rows: usize) -> Result<Hits> {
+    /// The first build row with each row's key, or `NO_ROW`.
+    pub fn find(&mut self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
         let Self { words: wanted, hashes, .. } = self;
-        let found = match &self.table {
+        Ok(match &self.table {
             Table::Direct { packing, rows: places } => {
                 packing.pack(keys, rows, wanted);
                 prefetched(wanted, |word| (places, word.min(packing.words) as usize))
@@ -109,8 +110,7 @@ impl Index {
                 let equality = Equality::new(keys, held)?;
                 slots.find(hashes, |position, row| equality.holds(position, row))
             }
-        };
-        Ok(Hits::among(&found))
+        })
     }
 }
 
@@ -213,7 +213,7 @@ impl Groups {
 }
 
 impl Hits {
-    fn among(found: &[u32]) -> Self {
+    pub fn among(found: &[u32]) -> Self {
         let (mut probe, mut first) = (vec![0; found.len()], vec![0; found.len()]);
         let mut count = 0;
         for (position, &row) in found.iter().enumerate() {

@@ -13,6 +13,7 @@ mod key_filter;
 mod probe;
 mod shape;
 mod slots;
+mod swaps;
 mod words;
 
 use std::sync::Arc;

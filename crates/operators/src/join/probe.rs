@@ -20,6 +20,7 @@ use super::build::Build;
 use super::candidates::{Candidates, Pairs, Wanted};
 use super::index::Hits;
 use super::shape::{Alone, Shape, Source, emits_pairs};
+use super::swaps::hits_first;
 use crate::{batch, gather};
 
 /// What one chunk of a build side hands to the next.
@@ -135,12 +136,19 @@ impl Probe {
         let side = self.build.side.other();
         let mut matched = no_matches(&self.shape, side, &rows);
         self.chunk.recall(self.probe_rows_done, &mut matched);
-        let mut hits = self.build.index.find(&self.shape.keys(side, &rows), rows.num_rows())?;
+        let found = self.build.index.find(&self.shape.keys(side, &rows), rows.num_rows())?;
+        let repeated = self.build.index.groups.is_some();
+        // From one chunk to the next, a probe row is known by its place.
+        let may_reorder = self.chunk.is_last && self.chunk.probe_matched.is_empty();
+        let (rows, mut hits) = if may_reorder && !repeated && emits_pairs(self.shape.kind) {
+            hits_first(rows, found)?
+        } else {
+            (rows, Hits::among(&found))
+        };
         if !emits_pairs(self.shape.kind) && self.shape.residual.is_none() {
             self.note_hits(&std::mem::take(&mut hits), &mut matched);
         }
         // A probe row that is gathered at most once makes the output no larger than the input.
-        let repeated = self.build.index.groups.is_some();
         let row_bytes = if repeated { gathered_row_bytes(&rows, batch::bytes_of(&rows)) } else { 0 };
         let most_pairs =
             batch::rows_within(batch::batch_bytes(&self.resources), self.build_row_bytes + row_bytes, 1);

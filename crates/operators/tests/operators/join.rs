@@ -290,3 +290,23 @@ fn grouping_by_build_columns_gives_the_same_groups_however_it_is_done() {
         assert!(spills > 0);
     }
 }
+
+#[test]
+fn a_few_rows_without_a_partner_do_not_disturb_the_others() {
+    let random = &mut StdRng::seed_from_u64(5);
+    let keys = Domain { data_type: Int64, distinct: 300, wide: true, null_share: 0.02, hot_share: 0.0 };
+    let domains: Vec<_> = [keys].into_iter().chain((0..24).map(|_| Domain::any(1000, random))).collect();
+    let (left, mut right) = (draw_table(&domains, 2000, random), draw_table(&domains, 1000, random));
+    right.rows.sort();
+    right.rows.dedup_by(|row, before| row[0] == before[0]);
+    let inputs = inputs_of(&[&left, &right]);
+    for kind in [JoinKind::Inner, JoinKind::Full] {
+        let join = join_of(&left, &right, kind, Side::Right, &[false], false);
+        let expected = nested_loop(&join, &left.rows, &right.rows).unwrap();
+        assert_same(
+            &sorted(inputs.run(&relation(join), PLENTY).unwrap().rows),
+            &expected,
+            &format!("{kind:?}"),
+        );
+    }
+}
