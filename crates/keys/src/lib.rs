@@ -7,7 +7,9 @@
 mod encoder;
 mod floats;
 mod hash;
+mod prefetch;
 
 pub use encoder::KeyEncoder;
 pub use floats::normalize;
 pub use hash::hash_columns;
+pub use prefetch::prefetch;

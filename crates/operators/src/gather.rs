@@ -12,24 +12,12 @@ use arrow::array::{
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::compute::interleave;
 use arrow::datatypes::{BinaryViewType, ByteViewType, DataType, SchemaRef, StringViewType};
+pub(crate) use crossdock_keys::prefetch;
 use crossdock_plan::batch_of;
 use crossdock_protocol::Result;
 
 /// How many steps ahead to ask for memory: about as many misses as a core can have outstanding.
 pub(crate) const PREFETCH_DISTANCE: usize = 48;
-
-/// Asks for `values[index]` to be brought into the cache. Any index is allowed.
-#[inline(always)]
-pub(crate) fn prefetch<T>(values: &[T], index: usize) {
-    let address = values.as_ptr().wrapping_add(index);
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch is only a hint, and cannot fault.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = address;
-}
 
 /// Says which array a row is in, and where in it.
 pub(crate) trait Place: Copy {

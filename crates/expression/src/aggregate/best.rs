@@ -9,14 +9,15 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BinaryViewBuilder,
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
-use crossdock_keys::KeyEncoder;
+use crossdock_keys::{KeyEncoder, prefetch};
 use crossdock_plan::{AggregateCall, SortKey};
 use crossdock_protocol::Result;
 
 use super::collected::order_encoder;
-use super::{Accumulator, capacity_bytes, for_each_row, grow_to, wanted_rows};
+use super::words::{CACHED_BYTES, Words, prefetch_states};
+use super::{Function, capacity_bytes, for_each_row, grow_to, wanted_rows};
 
-pub(super) fn extreme(argument: &DataType, greatest: bool) -> Result<Box<dyn Accumulator>> {
+pub(super) fn extreme(argument: &DataType, greatest: bool) -> Result<Box<dyn Function>> {
     let better = if greatest { Ordering::Greater } else { Ordering::Less };
     if matches!(argument, DataType::Utf8View | DataType::BinaryView) {
         return Ok(Box::new(ExtremeBytes { better, is_text: argument.is_string(), best: Slots::default() }));
@@ -26,7 +27,7 @@ pub(super) fn extreme(argument: &DataType, greatest: bool) -> Result<Box<dyn Acc
     BestRow::boxed(argument, Some(order), better, true)
 }
 
-pub(super) fn positional(call: &AggregateCall, types: &[DataType]) -> Result<Box<dyn Accumulator>> {
+pub(super) fn positional(call: &AggregateCall, types: &[DataType]) -> Result<Box<dyn Function>> {
     let better = if call.function == "last_value" { Ordering::Greater } else { Ordering::Less };
     BestRow::boxed(&types[0], order_encoder(call, types)?, better, call.function == "any_value")
 }
@@ -50,6 +51,14 @@ impl Slots {
     #[inline]
     fn get(&self, group: usize) -> Option<&[u8]> {
         self.slots[group].map(|slot| &self.bytes[slot.start..][..slot.length as usize])
+    }
+
+    fn prefetch(&self, groups: &[u32]) {
+        if self.bytes.len() > CACHED_BYTES {
+            prefetch_states(&self.slots, groups);
+            let start = |group: u32| self.slots[group as usize].map_or(0, |slot| slot.start);
+            groups.iter().for_each(|&group| prefetch(&self.bytes, start(group)));
+        }
     }
 
     fn set(&mut self, group: usize, value: &[u8]) {
@@ -88,16 +97,23 @@ struct ExtremeBytes {
     best: Slots,
 }
 
-impl Accumulator for ExtremeBytes {
+impl Function for ExtremeBytes {
     fn grow(&mut self, groups: usize) {
         grow_to(&mut self.best.slots, groups, || None);
     }
 
-    fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
+    fn update(
+        &mut self,
+        _: Words,
+        inputs: &[ArrayRef],
+        groups: &[u32],
+        filter: Option<&BooleanBuffer>,
+    ) -> Result<()> {
         let values = match inputs[0].as_string_view_opt() {
             Some(text) => text.clone().to_binary_view(),
             None => inputs[0].as_binary_view().clone(),
         };
+        self.best.prefetch(groups);
         for_each_row(groups, wanted_rows(&inputs[..1], filter).as_ref(), |row, group| {
             let value = values.value(row);
             if self.best.get(group).is_none_or(|best| value.cmp(best) == self.better) {
@@ -107,15 +123,15 @@ impl Accumulator for ExtremeBytes {
         Ok(())
     }
 
-    fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
-        self.update(states, groups, None)
+    fn merge(&mut self, words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+        self.update(words, states, groups, None)
     }
 
-    fn states(&mut self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+    fn states(&mut self, _: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
         Ok(vec![Arc::new(self.best.array(groups))])
     }
 
-    fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef> {
+    fn results(&mut self, _: Words, groups: Range<usize>) -> Result<ArrayRef> {
         let values = self.best.array(groups);
         Ok(if self.is_text { Arc::new(values.to_string_view()?) } else { Arc::new(values) })
     }
@@ -145,7 +161,7 @@ impl BestRow {
         order: Option<KeyEncoder>,
         better: Ordering,
         skips_nulls: bool,
-    ) -> Result<Box<dyn Accumulator>> {
+    ) -> Result<Box<dyn Function>> {
         let converter = RowConverter::new(vec![SortField::new(argument.clone())])?;
         Ok(Box::new(Self {
             order,
@@ -167,16 +183,23 @@ impl BestRow {
     }
 }
 
-impl Accumulator for BestRow {
+impl Function for BestRow {
     fn grow(&mut self, groups: usize) {
         grow_to(&mut self.ranks.slots, groups, || None);
         grow_to(&mut self.values.slots, groups, || None);
     }
 
-    fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
+    fn update(
+        &mut self,
+        _: Words,
+        inputs: &[ArrayRef],
+        groups: &[u32],
+        filter: Option<&BooleanBuffer>,
+    ) -> Result<()> {
         let ranks = self.order.as_ref().map(|order| order.encode(inputs)).transpose()?;
         let values = self.converter.convert_columns(&inputs[..1])?;
         let wanted = wanted_rows(&inputs[..usize::from(self.skips_nulls)], filter);
+        self.ranks.prefetch(groups);
         for_each_row(groups, wanted.as_ref(), |row, group| {
             self.offer(
                 group,
@@ -187,19 +210,20 @@ impl Accumulator for BestRow {
         Ok(())
     }
 
-    fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+    fn merge(&mut self, _: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
         let (ranks, values) = (states[0].as_binary_view(), states[1].as_binary_view());
+        self.ranks.prefetch(groups);
         for_each_row(groups, wanted_rows(states, None).as_ref(), |row, group| {
             self.offer(group, ranks.value(row), values.value(row));
         });
         Ok(())
     }
 
-    fn states(&mut self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+    fn states(&mut self, _: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
         Ok(vec![Arc::new(self.ranks.array(groups.clone())), Arc::new(self.values.array(groups))])
     }
 
-    fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef> {
+    fn results(&mut self, _: Words, groups: Range<usize>) -> Result<ArrayRef> {
         let parser = self.converter.parser();
         let found = groups.clone().filter_map(|group| self.values.get(group));
         let found = self.converter.convert_rows(found.map(|bytes| parser.parse(bytes)))?.swap_remove(0);

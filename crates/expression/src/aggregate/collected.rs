@@ -14,7 +14,8 @@ use crossdock_plan::{AggregateCall, SortKey};
 use crossdock_protocol::Result;
 
 use super::finish::{Finish, Members};
-use super::{Accumulator, capacity_bytes, for_each_row, grow_to, wanted_rows};
+use super::words::Words;
+use super::{Function, capacity_bytes, for_each_row, grow_to, wanted_rows};
 
 /// Finishing a group takes its rows, an index to sort them, their decoded columns and the result.
 const COPIES_TO_FINISH: usize = 4;
@@ -100,12 +101,18 @@ impl Collected {
     }
 }
 
-impl Accumulator for Collected {
+impl Function for Collected {
     fn grow(&mut self, groups: usize) {
         grow_to(&mut self.groups, groups, Vec::new);
     }
 
-    fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
+    fn update(
+        &mut self,
+        _: Words,
+        inputs: &[ArrayRef],
+        groups: &[u32],
+        filter: Option<&BooleanBuffer>,
+    ) -> Result<()> {
         let mut arguments = inputs[..self.call.arguments.len()].to_vec();
         if self.call.distinct || self.finish.ranks_values() {
             arguments = arguments.iter().map(normalize).collect();
@@ -121,7 +128,7 @@ impl Accumulator for Collected {
         Ok(())
     }
 
-    fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+    fn merge(&mut self, _: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
         for (&group, state) in groups.iter().zip(states[0].as_binary_view()) {
             let state = state.unwrap_or_default();
             self.append(group as usize, state.len(), |bytes| bytes.extend(state));
@@ -129,13 +136,13 @@ impl Accumulator for Collected {
         Ok(())
     }
 
-    fn states(&mut self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+    fn states(&mut self, _: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
         let mut builder = BinaryViewBuilder::with_capacity(groups.len());
         self.groups[groups].iter().try_for_each(|bytes| builder.try_append_value(bytes))?;
         Ok(vec![Arc::new(builder.finish())])
     }
 
-    fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef> {
+    fn results(&mut self, _: Words, groups: Range<usize>) -> Result<ArrayRef> {
         let (mut rows, mut offsets) = (Vec::new(), vec![0]);
         for group in groups {
             rows.extend(self.entries_in_order(group).iter().map(|entry| entry.arguments));

@@ -8,60 +8,53 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::Int64Type;
 use crossdock_protocol::Result;
 
-use super::{Accumulator, capacity_bytes, for_each_row, grow_to, wanted_rows};
-
-pub(super) fn counter(arguments: usize) -> Box<dyn Accumulator> {
-    Box::new(Count::new(arguments))
-}
+use super::words::Words;
+use super::{Function, for_each_row, wanted_rows};
 
 /// Counts the rows in which no argument is null.
 pub(super) struct Count {
-    arguments: usize,
-    pub counts: Vec<i64>,
+    pub arguments: usize,
 }
 
-impl Count {
-    pub fn new(arguments: usize) -> Self {
-        Self { arguments, counts: Vec::new() }
-    }
-}
-
-impl Accumulator for Count {
-    fn grow(&mut self, groups: usize) {
-        grow_to(&mut self.counts, groups, || 0);
+impl Function for Count {
+    fn empty_words(&self) -> Vec<i64> {
+        vec![0]
     }
 
-    fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
+    fn update(
+        &mut self,
+        mut words: Words,
+        inputs: &[ArrayRef],
+        groups: &[u32],
+        filter: Option<&BooleanBuffer>,
+    ) -> Result<()> {
         let wanted = wanted_rows(&inputs[..self.arguments], filter);
-        match self.counts.as_mut_slice() {
-            [only] => *only += wanted.map_or(groups.len(), |wanted| wanted.count_set_bits()) as i64,
-            counts => for_each_row(groups, wanted.as_ref(), |_, group| counts[group] += 1),
+        if words.has_one_group() && !groups.is_empty() {
+            *words.first(0) += wanted.map_or(groups.len(), |wanted| wanted.count_set_bits()) as i64;
+        } else {
+            for_each_row(groups, wanted.as_ref(), |_, group| *words.first(group) += 1);
         }
         Ok(())
     }
 
-    fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
-        let (counts, partial) =
-            (self.counts.as_mut_slice(), &states[0].as_primitive::<Int64Type>().values()[..]);
-        for_each_row(groups, wanted_rows(&states[..1], None).as_ref(), |row, group| {
-            counts[group] += partial[row]
-        });
+    fn merge(&mut self, mut words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+        let (counts, wanted) =
+            (&states[0].as_primitive::<Int64Type>().values()[..], wanted_rows(&states[..1], None));
+        for_each_row(groups, wanted.as_ref(), |row, group| *words.first(group) += counts[row]);
         Ok(())
     }
 
-    fn states(&mut self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
-        Ok(vec![self.results(groups)?])
+    fn states(&mut self, words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+        Ok(vec![self.results(words, groups)?])
     }
 
-    fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef> {
-        Ok(Arc::new(Int64Array::from(self.counts[groups].to_vec())))
+    fn results(&mut self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
+        Ok(Arc::new(Int64Array::from(groups.map(|group| *words.first(group)).collect::<Vec<_>>())))
     }
 
-    fn clear(&mut self) {
-        self.counts = Vec::new();
-    }
+    fn clear(&mut self) {}
 
     fn memory_bytes(&self) -> usize {
-        capacity_bytes(&self.counts)
+        0
     }
 }

@@ -14,6 +14,7 @@ use crossdock_plan::AggregateCall;
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::streaming;
+use super::words::WordTable;
 use crate::cast::cast;
 use crate::functions;
 use crate::kernels::out_of_range;
@@ -80,11 +81,13 @@ impl Finish {
             Self::Replay => {
                 let types: Vec<_> =
                     members.arguments.iter().map(|column| column.data_type().clone()).collect();
-                let mut accumulator = streaming(call, &types)?;
+                let (mut function, mut words) = (streaming(call, &types)?, WordTable::default());
                 let groups = members.groups().zip(0..).flat_map(|(rows, group)| rows.map(move |_| group));
-                accumulator.grow(members.groups().len());
-                accumulator.update(&members.arguments, &groups.collect::<Vec<_>>(), None)?;
-                accumulator.results(0..members.groups().len())
+                words.add_words(function.empty_words());
+                words.grow(members.groups().len());
+                function.grow(members.groups().len());
+                function.update(words.from(0), &members.arguments, &groups.collect::<Vec<_>>(), None)?;
+                function.results(words.from(0), 0..members.groups().len())
             }
         }
     }

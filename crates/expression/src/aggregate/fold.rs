@@ -8,25 +8,26 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::*;
 use crossdock_protocol::Result;
 
-use super::{Accumulator, capacity_bytes, for_each_row, grow_to, wanted_rows};
+use super::words::Words;
+use super::{Function, for_each_row, wanted_rows};
 use crate::cast::cast;
 use crate::kernels::temporal::interval_nanoseconds;
 
 /// `None` if the type has no fixed width.
-pub(super) fn extreme(argument: &DataType, greatest: bool) -> Option<Box<dyn Accumulator>> {
-    fn ordered<T: ArrowPrimitiveType<Native: Ord>>(
+pub(super) fn extreme(argument: &DataType, greatest: bool) -> Option<Box<dyn Function>> {
+    fn ordered<T: ArrowPrimitiveType<Native: Ord + InWords>>(
         held_as: &DataType,
         greatest: bool,
-    ) -> Box<dyn Accumulator> {
+    ) -> Box<dyn Function> {
         match greatest {
             true => Fold::<T, _>::boxed(held_as, T::Native::MIN_TOTAL_ORDER, Ord::max),
             false => Fold::<T, _>::boxed(held_as, T::Native::MAX_TOTAL_ORDER, Ord::min),
         }
     }
     Some(match argument {
-        DataType::Boolean => ordered::<Int8Type>(&DataType::Int8, greatest),
+        DataType::Boolean => ordered::<Int32Type>(&DataType::Int32, greatest),
         DataType::Int64 => ordered::<Int64Type>(argument, greatest),
-        DataType::UInt64 => ordered::<UInt64Type>(argument, greatest),
+        DataType::UInt64 => ordered::<Decimal128Type>(&DataType::Decimal128(20, 0), greatest),
         DataType::UInt32 => ordered::<Int64Type>(&DataType::Int64, greatest),
         integer if integer.is_integer() => ordered::<Int32Type>(&DataType::Int32, greatest),
         DataType::Decimal128(..) => ordered::<Decimal128Type>(argument, greatest),
@@ -52,7 +53,7 @@ pub(super) fn extreme(argument: &DataType, greatest: bool) -> Option<Box<dyn Acc
     })
 }
 
-pub(super) fn bitwise(function: &str, argument: &DataType) -> Option<Box<dyn Accumulator>> {
+pub(super) fn bitwise(function: &str, argument: &DataType) -> Option<Box<dyn Function>> {
     let (held_as, is_integer) = (&DataType::Int64, argument.is_integer() || argument.is_null());
     match function {
         "bool_and" | "bool_or" => extreme(&DataType::Boolean, function == "bool_or"),
@@ -63,68 +64,127 @@ pub(super) fn bitwise(function: &str, argument: &DataType) -> Option<Box<dyn Acc
     }
 }
 
+/// A value that can be kept in a group's words.
+trait InWords: Copy {
+    const WORDS: usize;
+    fn load(words: &[i64]) -> Self;
+    fn store(self, words: &mut [i64]);
+}
+
+macro_rules! in_words {
+    ($type:ty, $count:literal, |$words:ident| $load:expr, |$value:ident| $store:expr) => {
+        impl InWords for $type {
+            const WORDS: usize = $count;
+
+            #[inline(always)]
+            fn load($words: &[i64]) -> Self {
+                $load
+            }
+
+            #[inline(always)]
+            fn store(self, words: &mut [i64]) {
+                let $value = self;
+                words.copy_from_slice(&$store);
+            }
+        }
+    };
+}
+
+in_words!(i32, 1, |words| words[0] as i32, |value| [value.into()]);
+in_words!(i64, 1, |words| words[0], |value| [value]);
+in_words!(f64, 1, |words| f64::from_bits(words[0] as u64), |value| [value.to_bits() as i64]);
+in_words!(i128, 2, |words| i128::from(words[0] as u64) | i128::from(words[1]) << 64, |value| [
+    value as i64,
+    (value >> 64) as i64
+]);
+in_words!(
+    IntervalMonthDayNano,
+    2,
+    |words| Self::new((words[0] >> 32) as i32, words[0] as i32, words[1]),
+    |value| [i64::from(value.months) << 32 | i64::from(value.days as u32), value.nanoseconds]
+);
+
 struct Fold<T: ArrowPrimitiveType, Combine> {
     /// Arguments are converted to this type, which spares a copy of the code for each rare one.
     held_as: DataType,
     empty: T::Native,
     combine: Combine,
-    values: Vec<T::Native>,
-    seen: Vec<bool>,
+    /// Marks the groups that have rows although their value is `empty`. It is usually not needed.
+    only_look_empty: Vec<bool>,
 }
 
-impl<T: ArrowPrimitiveType, Combine: Fn(T::Native, T::Native) -> T::Native + Send + 'static>
-    Fold<T, Combine>
+impl<T, Combine> Fold<T, Combine>
+where
+    T: ArrowPrimitiveType<Native: InWords>,
+    Combine: Fn(T::Native, T::Native) -> T::Native + Send + 'static,
 {
-    fn boxed(held_as: &DataType, empty: T::Native, combine: Combine) -> Box<dyn Accumulator> {
-        Box::new(Self { held_as: held_as.clone(), empty, combine, values: Vec::new(), seen: Vec::new() })
+    fn boxed(held_as: &DataType, empty: T::Native, combine: Combine) -> Box<dyn Function> {
+        Box::new(Self { held_as: held_as.clone(), empty, combine, only_look_empty: Vec::new() })
     }
 }
 
-impl<T: ArrowPrimitiveType, Combine: Fn(T::Native, T::Native) -> T::Native + Send> Accumulator
-    for Fold<T, Combine>
+#[cold]
+fn mark(marks: &mut Vec<bool>, group: usize) {
+    marks.resize(marks.len().max(group + 1), false);
+    marks[group] = true;
+}
+
+impl<T, Combine> Function for Fold<T, Combine>
+where
+    T: ArrowPrimitiveType<Native: InWords>,
+    Combine: Fn(T::Native, T::Native) -> T::Native + Send,
 {
-    fn grow(&mut self, groups: usize) {
-        grow_to(&mut self.values, groups, || self.empty);
-        grow_to(&mut self.seen, groups, || false);
+    fn empty_words(&self) -> Vec<i64> {
+        let mut words = vec![0; T::Native::WORDS];
+        self.empty.store(&mut words);
+        words
     }
 
-    fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
+    fn update(
+        &mut self,
+        mut words: Words,
+        inputs: &[ArrayRef],
+        groups: &[u32],
+        filter: Option<&BooleanBuffer>,
+    ) -> Result<()> {
         let input = cast(&inputs[0], &self.held_as)?;
-        let (input, values) = (&input.as_primitive::<T>().values()[..], self.values.as_mut_slice());
-        let seen = &mut self.seen[..values.len()];
+        let (input, empty) = (&input.as_primitive::<T>().values()[..], self.empty);
         for_each_row(groups, wanted_rows(&inputs[..1], filter).as_ref(), |row, group| {
-            (values[group], seen[group]) = ((self.combine)(values[group], input[row]), true);
+            let words = words.several(group, T::Native::WORDS);
+            let value = (self.combine)(T::Native::load(words), input[row]);
+            value.store(words);
+            if value.is_eq(empty) {
+                mark(&mut self.only_look_empty, group);
+            }
         });
         Ok(())
     }
 
-    fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
-        self.update(states, groups, None)
+    fn merge(&mut self, words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+        self.update(words, states, groups, None)
     }
 
-    fn states(&mut self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
-        Ok(vec![self.results(groups)?])
+    fn states(&mut self, words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+        Ok(vec![self.results(words, groups)?])
     }
 
-    fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef> {
-        let (mut values, seen) = (self.values[groups.clone()].to_vec(), &self.seen[groups]);
-        let nulls = seen.contains(&false).then(|| {
-            // An extreme value under a null would widen the column when it is packed.
-            values
-                .iter_mut()
-                .zip(seen)
-                .filter(|(_, seen)| !**seen)
-                .for_each(|(value, _)| *value = T::Native::ZERO);
-            NullBuffer::from(seen)
+    fn results(&mut self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
+        let mut values: Vec<_> =
+            groups.clone().map(|group| T::Native::load(words.several(group, T::Native::WORDS))).collect();
+        let seen = BooleanBuffer::collect_bool(values.len(), |index| {
+            values[index].is_ne(self.empty) || self.only_look_empty.get(groups.start + index) == Some(&true)
         });
+        // An extreme value under a null would widen the column when it is packed.
+        (!&seen).set_indices().for_each(|index| values[index] = T::Native::ZERO);
+        let nulls = Some(NullBuffer::new(seen)).filter(|nulls| nulls.null_count() > 0);
         Ok(Arc::new(PrimitiveArray::<T>::new(values.into(), nulls).with_data_type(self.held_as.clone())))
     }
 
     fn clear(&mut self) {
-        (self.values, self.seen) = (Vec::new(), Vec::new());
+        self.only_look_empty = Vec::new();
     }
 
     fn memory_bytes(&self) -> usize {
-        capacity_bytes(&self.values) + capacity_bytes(&self.seen)
+        self.only_look_empty.capacity()
     }
 }

@@ -16,13 +16,14 @@ use datafusion_physical_expr::PhysicalExpr;
 use datafusion_physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 use datafusion_physical_expr::expressions::{Column, Literal};
 
-use super::{Accumulator, capacity_bytes, for_each_row, grow_to};
+use super::words::Words;
+use super::{Function, capacity_bytes, for_each_row, grow_to};
 use crate::cast::{canonical_type, cast};
 use crate::{fold, functions};
 
 type Single = Box<dyn datafusion_expr::Accumulator>;
 
-pub(super) fn accumulator(call: &AggregateCall) -> Result<Box<dyn Accumulator>> {
+pub(super) fn accumulator(call: &AggregateCall) -> Result<Box<dyn Function>> {
     let unknown = || ErrorKind::UndefinedFunction.with(format!("function {} does not exist", call.function));
     let declaration = functions().aggregate.get(&call.function).ok_or_else(unknown)?;
     let fields =
@@ -103,22 +104,28 @@ fn column_of(values: Vec<ScalarValue>, data_type: &DataType) -> Result<ArrayRef>
     cast(&column, &canonical_type(data_type))
 }
 
-impl Accumulator for Library {
+impl Function for Library {
     fn grow(&mut self, groups: usize) {
         grow_to(&mut self.groups, groups, || None);
     }
 
-    fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
+    fn update(
+        &mut self,
+        _: Words,
+        inputs: &[ArrayRef],
+        groups: &[u32],
+        filter: Option<&BooleanBuffer>,
+    ) -> Result<()> {
         self.feed(converted(inputs, &self.parameters)?, groups, filter, |single, rows| {
             single.update_batch(rows)
         })
     }
 
-    fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+    fn merge(&mut self, _: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
         self.feed(converted(states, &self.states)?, groups, None, |single, rows| single.merge_batch(rows))
     }
 
-    fn states(&mut self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+    fn states(&mut self, _: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
         let mut columns = vec![Vec::new(); self.states.len()];
         for group in groups {
             let state = self.with_group(group, |single| single.state())?;
@@ -131,7 +138,7 @@ impl Accumulator for Library {
             .collect()
     }
 
-    fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef> {
+    fn results(&mut self, _: Words, groups: Range<usize>) -> Result<ArrayRef> {
         let values =
             groups.map(|group| self.with_group(group, |single| single.evaluate())).collect::<Result<_>>()?;
         column_of(values, self.function.field().data_type())

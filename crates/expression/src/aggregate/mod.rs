@@ -12,6 +12,7 @@ mod fold;
 mod library;
 mod moments;
 mod sum;
+mod words;
 
 use std::ops::Range;
 
@@ -23,45 +24,122 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use self::collected::Collected;
 use self::finish::Finish;
+use self::words::{WordTable, Words};
 use crate::cast::cast;
 
-/// One call's states for groups numbered from zero.
-pub trait Accumulator: Send {
+/// The states of some calls, for groups numbered from zero. A call is named by its position.
+/// Each honours its `distinct` and its `order`. Evaluating its `filter` is left to the caller.
+pub struct Accumulators {
+    calls: Vec<Call>,
+    words: WordTable,
+}
+
+struct Call {
+    function: Box<dyn Function>,
+    first_word: usize,
+    data_type: DataType,
+}
+
+impl Accumulators {
+    pub fn new(calls: &[AggregateCall], input_types: &[DataType]) -> Result<Self> {
+        let mut words = WordTable::default();
+        let mut prepare = |call: &AggregateCall| {
+            let types: Vec<_> = inputs(call, input_types).into_iter().map(|input| input.data_type).collect();
+            let function = match Finish::of(call)? {
+                Some(finish) => Box::new(Collected::new(call, &types, finish)?),
+                None => streaming(call, &types)?,
+            };
+            let first_word = words.add_words(function.empty_words());
+            Ok(Call { function, first_word, data_type: call.data_type.clone() })
+        };
+        Ok(Self { calls: calls.iter().map(&mut prepare).collect::<Result<_>>()?, words })
+    }
+
     /// Adds empty groups until there are `groups`. Call it before naming a new group.
-    fn grow(&mut self, groups: usize);
+    pub fn grow(&mut self, groups: usize) {
+        self.words.grow(groups);
+        self.calls.iter_mut().for_each(|call| call.function.grow(groups));
+    }
+
+    /// Starts to bring these groups into the cache, for the calls that are about to be updated.
+    pub fn prefetch(&self, groups: &[u32]) {
+        self.words.prefetch(groups);
+    }
 
     /// Adds row `n` of `inputs` to group `groups[n]`, unless `filter` is false for it.
-    fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()>;
+    pub fn update(
+        &mut self,
+        call: usize,
+        inputs: &[ArrayRef],
+        groups: &[u32],
+        filter: Option<&BooleanBuffer>,
+    ) -> Result<()> {
+        let call = &mut self.calls[call];
+        call.function.update(self.words.from(call.first_word), inputs, groups, filter)
+    }
 
     /// Like `update`, for rows that came from `states`.
-    fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()>;
+    pub fn merge(&mut self, call: usize, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+        let call = &mut self.calls[call];
+        call.function.merge(self.words.from(call.first_word), states, groups)
+    }
 
     /// The groups may be updated further afterwards.
-    fn states(&mut self, groups: Range<usize>) -> Result<Vec<ArrayRef>>;
+    pub fn states(&mut self, call: usize, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+        let call = &mut self.calls[call];
+        call.function.states(self.words.from(call.first_word), groups)
+    }
 
     /// Values of the call's type. The groups may be updated further afterwards.
-    fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef>;
+    pub fn results(&mut self, call: usize, groups: Range<usize>) -> Result<ArrayRef> {
+        let call = &mut self.calls[call];
+        cast(&call.function.results(self.words.from(call.first_word), groups)?, &call.data_type)
+    }
 
     /// Forgets every group, and frees its memory.
+    pub fn clear(&mut self) {
+        self.words.clear();
+        self.calls.iter_mut().for_each(|call| call.function.clear());
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.words.memory_bytes() + self.calls.iter().map(|call| call.function.memory_bytes()).sum::<usize>()
+    }
+}
+
+/// One aggregate function. Its state for a group is a few [`Words`], and whatever it holds itself.
+/// The methods mean what those of [`Accumulators`] do.
+trait Function: Send {
+    /// The words of a group that has no rows.
+    fn empty_words(&self) -> Vec<i64> {
+        Vec::new()
+    }
+
+    fn grow(&mut self, _groups: usize) {}
+
+    fn update(
+        &mut self,
+        words: Words,
+        inputs: &[ArrayRef],
+        groups: &[u32],
+        filter: Option<&BooleanBuffer>,
+    ) -> Result<()>;
+
+    fn merge(&mut self, words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()>;
+
+    fn states(&mut self, words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>>;
+
+    fn results(&mut self, words: Words, groups: Range<usize>) -> Result<ArrayRef>;
+
     fn clear(&mut self);
 
     fn memory_bytes(&self) -> usize;
 }
 
-/// What [`Accumulator::update`] takes: the call's arguments, then the columns that order its rows.
+/// What [`Accumulators::update`] takes: the call's arguments, then the columns that order its rows.
 pub fn inputs(call: &AggregateCall, input_types: &[DataType]) -> Vec<Expression> {
     let order = call.order.iter().map(|key| Expression::column(key.column, input_types[key.column].clone()));
     call.arguments.iter().cloned().chain(order).collect()
-}
-
-/// It honours `distinct` and `order`. Evaluating `filter` is left to the caller.
-pub fn accumulator(call: &AggregateCall, input_types: &[DataType]) -> Result<Box<dyn Accumulator>> {
-    let types: Vec<_> = inputs(call, input_types).into_iter().map(|input| input.data_type).collect();
-    let inner = match Finish::of(call)? {
-        Some(finish) => Box::new(Collected::new(call, &types, finish)?),
-        None => streaming(call, &types)?,
-    };
-    Ok(Box::new(Typed { inner, data_type: call.data_type.clone() }))
 }
 
 /// The columns in which a call's partial state travels. `None` if the state would be as large as
@@ -72,15 +150,15 @@ pub fn state_types(call: &AggregateCall) -> Option<Vec<DataType>> {
     }
     // No state's type depends on the types of the columns that order the rows.
     let unordered = AggregateCall { order: Vec::new(), ..call.clone() };
-    let states = accumulator(&unordered, &[]).ok()?.states(0..0).ok()?;
+    let states = Accumulators::new(&[unordered], &[]).ok()?.states(0, 0..0).ok()?;
     Some(states.iter().map(|state| state.data_type().clone()).collect())
 }
 
-/// An accumulator that does not keep its rows, and so cannot honour `distinct`.
-fn streaming(call: &AggregateCall, types: &[DataType]) -> Result<Box<dyn Accumulator>> {
+/// A function that does not keep its rows, and so cannot honour `distinct`.
+fn streaming(call: &AggregateCall, types: &[DataType]) -> Result<Box<dyn Function>> {
     let function = call.function.as_str();
     let accumulator = match (function, call.arguments.first().map(|first| &first.data_type)) {
-        ("count", _) => Some(count::counter(call.arguments.len())),
+        ("count", _) => Some(Box::new(count::Count { arguments: call.arguments.len() }) as _),
         (_, None) => None,
         ("sum" | "avg" | "mean", Some(argument)) => sum::summer(argument, function != "sum", &call.data_type),
         ("min" | "max", Some(argument)) => match fold::extreme(argument, function == "max") {
@@ -100,42 +178,6 @@ fn streaming(call: &AggregateCall, types: &[DataType]) -> Result<Box<dyn Accumul
         let argument = types.first().map(type_name).unwrap_or_default();
         ErrorKind::UndefinedFunction.with(format!("function {function}({argument}) does not exist"))
     })
-}
-
-/// Converts results to the type that the plan asks for.
-struct Typed {
-    inner: Box<dyn Accumulator>,
-    data_type: DataType,
-}
-
-impl Accumulator for Typed {
-    fn grow(&mut self, groups: usize) {
-        self.inner.grow(groups);
-    }
-
-    fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
-        self.inner.update(inputs, groups, filter)
-    }
-
-    fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
-        self.inner.merge(states, groups)
-    }
-
-    fn states(&mut self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
-        self.inner.states(groups)
-    }
-
-    fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef> {
-        cast(&self.inner.results(groups)?, &self.data_type)
-    }
-
-    fn clear(&mut self) {
-        self.inner.clear();
-    }
-
-    fn memory_bytes(&self) -> usize {
-        self.inner.memory_bytes()
-    }
 }
 
 /// The rows that pass `filter` and are null in none of `columns`. `None` means all.

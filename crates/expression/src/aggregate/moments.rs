@@ -14,7 +14,8 @@ use num_bigint::Sign;
 
 use super::count::Count;
 use super::exact_sum::{Exact, ExactSum};
-use super::{Accumulator, capacity_bytes, for_each_row, grow_to, wanted_rows};
+use super::words::{Words, prefetch_states};
+use super::{Function, capacity_bytes, for_each_row, grow_to, wanted_rows};
 use crate::cast::cast;
 use crate::functions;
 use crate::kernels::out_of_range;
@@ -45,17 +46,17 @@ enum Paired {
 /// What is summed: an argument, or the product of two. Each statistic needs the first few.
 const TERMS: [(usize, Option<usize>); 5] = [(0, None), (0, Some(0)), (1, None), (1, Some(1)), (0, Some(1))];
 
-pub(super) fn float_sum(average: bool) -> Box<dyn Accumulator> {
+pub(super) fn float_sum(average: bool) -> Box<dyn Function> {
     Box::new(Moments::new(if average { Statistic::Average } else { Statistic::Sum }))
 }
 
-pub(super) fn statistic(function: &str) -> Option<Box<dyn Accumulator>> {
+pub(super) fn statistic(function: &str) -> Option<Box<dyn Function>> {
     let statistic = match functions().aggregate.get(function)?.name() {
         "var" => Statistic::Variance { sample: true, root: false },
         "var_pop" => Statistic::Variance { sample: false, root: false },
         "stddev" => Statistic::Variance { sample: true, root: true },
         "stddev_pop" => Statistic::Variance { sample: false, root: true },
-        "regr_count" => return Some(Box::new(Count::new(2))),
+        "regr_count" => return Some(Box::new(Count { arguments: 2 })),
         paired => Statistic::Paired(match paired {
             "covar_samp" => Paired::Covariance { sample: true },
             "covar_pop" => Paired::Covariance { sample: false },
@@ -76,7 +77,6 @@ pub(super) fn statistic(function: &str) -> Option<Box<dyn Accumulator>> {
 
 struct Moments {
     statistic: Statistic,
-    arguments: usize,
     count: Count,
     /// For each of the first few [`TERMS`], each group's sum.
     sums: Vec<Vec<ExactSum>>,
@@ -91,11 +91,10 @@ impl Moments {
             Statistic::Paired(_) => (2, 5),
         };
         let sums = (0..terms).map(|_| Vec::new()).collect();
-        Self { statistic, arguments, count: Count::new(arguments), sums, heap_bytes: 0 }
+        Self { statistic, count: Count { arguments }, sums, heap_bytes: 0 }
     }
 
-    fn result(&self, group: usize) -> Result<Option<f64>> {
-        let count = self.count.counts[group];
+    fn result(&self, group: usize, count: i64) -> Result<Option<f64>> {
         let sum = || self.sums[0][group].rounded().ok_or_else(|| out_of_range(&DataType::Float64));
         let exact = || self.sums.iter().map(|sums| sums[group].exact()).collect::<Option<Vec<_>>>();
         let pairs = |sample: bool| &Exact::from(count) * &Exact::from(count - i64::from(sample));
@@ -144,20 +143,30 @@ fn paired(statistic: Paired, count: i64, sums: &[Exact]) -> Option<f64> {
     })
 }
 
-impl Accumulator for Moments {
+impl Function for Moments {
+    fn empty_words(&self) -> Vec<i64> {
+        self.count.empty_words()
+    }
+
     fn grow(&mut self, groups: usize) {
-        self.count.grow(groups);
         self.sums.iter_mut().for_each(|sums| grow_to(sums, groups, ExactSum::default));
     }
 
-    fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
-        let inputs = inputs[..self.arguments].iter().map(|input| cast(input, &DataType::Float64));
+    fn update(
+        &mut self,
+        words: Words,
+        inputs: &[ArrayRef],
+        groups: &[u32],
+        filter: Option<&BooleanBuffer>,
+    ) -> Result<()> {
+        let inputs = inputs[..self.count.arguments].iter().map(|input| cast(input, &DataType::Float64));
         let inputs = inputs.collect::<Result<Vec<_>>>()?;
         let wanted = wanted_rows(&inputs, filter);
         let values = |argument: usize| &inputs[argument].as_primitive::<Float64Type>().values()[..];
         let mut grown = 0;
         for (sums, (left, right)) in self.sums.iter_mut().zip(TERMS) {
             let (sums, left) = (sums.as_mut_slice(), values(left));
+            prefetch_states(sums, groups);
             match right.map(values) {
                 None => {
                     for_each_row(groups, wanted.as_ref(), |row, group| grown += sums[group].add(left[row]))
@@ -168,20 +177,21 @@ impl Accumulator for Moments {
             }
         }
         self.heap_bytes += grown;
-        self.count.update(&inputs, groups, filter)
+        self.count.update(words, &inputs, groups, filter)
     }
 
-    fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+    fn merge(&mut self, words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
         for (sums, state) in self.sums.iter_mut().zip(&states[1..]) {
+            prefetch_states(sums, groups);
             for (&group, encoded) in groups.iter().zip(state.as_binary_view()) {
                 self.heap_bytes += sums[group as usize].add_encoded(encoded.unwrap_or_default())?;
             }
         }
-        self.count.merge(states, groups)
+        self.count.merge(words, states, groups)
     }
 
-    fn states(&mut self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
-        let (mut states, mut encoded) = (self.count.states(groups.clone())?, Vec::new());
+    fn states(&mut self, words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+        let (mut states, mut encoded) = (self.count.states(words, groups.clone())?, Vec::new());
         for sums in &self.sums {
             let mut builder = BinaryViewBuilder::with_capacity(groups.len());
             for sum in &sums[groups.clone()] {
@@ -194,8 +204,10 @@ impl Accumulator for Moments {
         Ok(states)
     }
 
-    fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef> {
-        Ok(Arc::new(groups.map(|group| self.result(group)).collect::<Result<Float64Array>>()?))
+    fn results(&mut self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
+        Ok(Arc::new(
+            groups.map(|group| self.result(group, *words.first(group))).collect::<Result<Float64Array>>()?,
+        ))
     }
 
     fn clear(&mut self) {
@@ -203,6 +215,6 @@ impl Accumulator for Moments {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.count.memory_bytes() + self.sums.iter().map(capacity_bytes).sum::<usize>() + self.heap_bytes
+        self.sums.iter().map(capacity_bytes).sum::<usize>() + self.heap_bytes
     }
 }

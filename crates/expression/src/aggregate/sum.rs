@@ -1,11 +1,9 @@
 //! `sum` and `avg` of integers, decimals and intervals.
 //!
-//! Sums are kept wider than their results, and are checked only at the end. So whether a sum
-//! overflows does not depend on the order of its rows.
+//! A sum is one word for as long as that is enough, and what does not fit is set aside in 256 bits.
+//! Only the total is checked, so whether a sum overflows does not depend on the order of its rows.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::slice;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -18,7 +16,8 @@ use arrow::datatypes::{
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::count::Count;
-use super::{Accumulator, capacity_bytes, for_each_row, grow_to, moments, wanted_rows};
+use super::words::Words;
+use super::{Function, capacity_bytes, for_each_row, moments, wanted_rows};
 use crate::kernels::decimal::{Shape, scaled_quotient};
 use crate::kernels::out_of_range;
 use crate::kernels::temporal::{INTERVAL, scale_interval};
@@ -26,154 +25,185 @@ use crate::kernels::temporal::{INTERVAL, scale_interval};
 /// With no more digits than this, it takes over ten trillion rows to overflow 128 bits.
 const NEVER_CARRIES_DIGITS: u8 = 25;
 
-pub(super) fn summer(argument: &DataType, average: bool, result: &DataType) -> Option<Box<dyn Accumulator>> {
+/// The word of a group that has no rows.
+const EMPTY: i64 = i64::MIN;
+
+const COUNT: Count = Count { arguments: 1 };
+
+pub(super) fn summer(argument: &DataType, average: bool, result: &DataType) -> Option<Box<dyn Function>> {
     let sum = match *argument {
         DataType::Null | DataType::Float32 | DataType::Float64 => return Some(moments::float_sum(average)),
         DataType::Interval(_) => {
-            let parts = [(); 3].map(|()| Sum::new(0, false));
-            return Some(Box::new(IntervalSum { parts, count: Count::new(1), average }));
+            return Some(Box::new(IntervalSum {
+                parts: [(); 3].map(|()| Sum::new(0, false)),
+                count: COUNT,
+                average,
+            }));
         }
         DataType::Decimal128(precision, scale) => Sum::new(scale, precision > NEVER_CARRIES_DIGITS),
         _ if argument.is_integer() => Sum::new(0, false),
         _ => return None,
     };
     let scale = if let DataType::Decimal128(_, scale) = *result { scale } else { sum.scale.max(18) };
-    Some(if average { Box::new(Average { sum, count: Count::new(1), scale }) } else { Box::new(sum) })
+    Some(if average { Box::new(Average { sum, count: COUNT, scale }) } else { Box::new(sum) })
 }
 
+/// Its state is the low 128 bits of the total, and, if those may not be enough, what they carry.
 struct Sum {
     scale: i8,
-    /// Each wraps around, and `carries` counts how often.
-    sums: Vec<i128>,
-    seen: Vec<bool>,
-    carries: BTreeMap<usize, i64>,
-    /// Whether the state has a second column, for the carry.
     may_carry: bool,
+    /// Only as long as the last group that has needed it.
+    set_aside: Vec<i256>,
 }
 
 impl Sum {
     fn new(scale: i8, may_carry: bool) -> Self {
-        Self { scale, sums: Vec::new(), seen: Vec::new(), carries: BTreeMap::new(), may_carry }
+        Self { scale, may_carry, set_aside: Vec::new() }
     }
 
-    fn add<T: Copy + Into<i128>>(&mut self, values: &[T], groups: &[u32], wanted: Option<&BooleanBuffer>) {
-        let (sums, carries) = (self.sums.as_mut_slice(), &mut self.carries);
-        let seen = &mut self.seen[..sums.len()];
+    fn add<T: Copy + Into<i128>>(
+        &mut self,
+        mut words: Words,
+        values: &[T],
+        groups: &[u32],
+        wanted: Option<&BooleanBuffer>,
+    ) {
         for_each_row(groups, wanted, |row, group| {
-            let (sum, wrapped) = sums[group].overflowing_add(values[row].into());
-            (sums[group], seen[group]) = (sum, true);
-            if wrapped {
-                carry(carries, group, if sum < 0 { 1 } else { -1 });
+            let (word, value) = (words.first(group), values[row].into());
+            let before = std::hint::select_unpredictable(*word == EMPTY, 0, *word);
+            let (sum, wrapped) = before.overflowing_add(value as i64);
+            *word = sum;
+            if wrapped | (sum == EMPTY) | (i128::from(value as i64) != value) {
+                *word = 0;
+                self.set_aside(group, i256::from(before) + i256::from_i128(value));
             }
         });
     }
 
-    fn total(&self, group: usize) -> i256 {
-        let carry = self.carries.get(&group).copied().unwrap_or(0);
-        i256::from_i128(self.sums[group]) + i256::from_parts(0, carry.into())
+    #[cold]
+    fn set_aside(&mut self, group: usize, amount: i256) {
+        if group >= self.set_aside.len() {
+            self.set_aside.resize(group + 1, i256::ZERO);
+        }
+        self.set_aside[group] = self.set_aside[group].wrapping_add(amount);
     }
 
-    fn wrapped_sums(&self, groups: Range<usize>) -> Decimal128Array {
-        let seen = &self.seen[groups.clone()];
-        let nulls = seen.contains(&false).then(|| NullBuffer::from(seen));
-        Decimal128Array::new(self.sums[groups].to_vec().into(), nulls)
-            .with_data_type(DataType::Decimal128(38, self.scale))
+    fn total(&self, mut words: Words, group: usize) -> i256 {
+        let word = Some(*words.first(group)).filter(|&word| word != EMPTY).unwrap_or(0);
+        self.set_aside.get(group).map_or(word.into(), |&rest| rest + i256::from(word))
+    }
+
+    fn low_bits(&self, mut words: Words, groups: Range<usize>) -> Decimal128Array {
+        let seen =
+            BooleanBuffer::collect_bool(groups.len(), |index| *words.first(groups.start + index) != EMPTY);
+        let nulls = Some(NullBuffer::new(seen)).filter(|nulls| nulls.null_count() > 0);
+        let sums: Vec<_> = groups.map(|group| self.total(words.from(0), group).as_i128()).collect();
+        Decimal128Array::new(sums.into(), nulls).with_data_type(DataType::Decimal128(38, self.scale))
     }
 }
 
-#[cold]
-fn carry(carries: &mut BTreeMap<usize, i64>, group: usize, carry: i64) {
-    *carries.entry(group).or_default() += carry;
-}
-
-impl Accumulator for Sum {
-    fn grow(&mut self, groups: usize) {
-        grow_to(&mut self.sums, groups, || 0);
-        grow_to(&mut self.seen, groups, || false);
+impl Function for Sum {
+    fn empty_words(&self) -> Vec<i64> {
+        vec![EMPTY]
     }
 
-    fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
+    fn update(
+        &mut self,
+        words: Words,
+        inputs: &[ArrayRef],
+        groups: &[u32],
+        filter: Option<&BooleanBuffer>,
+    ) -> Result<()> {
         let (values, wanted) = (inputs[0].as_ref(), wanted_rows(&inputs[..1], filter));
         downcast_integer_array!(
-            values => self.add(values.values(), groups, wanted.as_ref()),
-            DataType::Decimal128(..) => self.add(values.as_primitive::<Decimal128Type>().values(), groups, wanted.as_ref()),
+            values => self.add(words, values.values(), groups, wanted.as_ref()),
+            DataType::Decimal128(..) => {
+                self.add(words, values.as_primitive::<Decimal128Type>().values(), groups, wanted.as_ref());
+            }
             other => return Err(ErrorKind::Internal.with(format!("cannot sum {other}"))),
         );
         Ok(())
     }
 
-    fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+    fn merge(&mut self, words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
         if self.may_carry {
-            for (&group, count) in groups.iter().zip(states[1].as_primitive::<Int64Type>()) {
-                if let Some(count) = count.filter(|&count| count != 0) {
-                    carry(&mut self.carries, group as usize, count);
+            for (&group, carry) in groups.iter().zip(states[1].as_primitive::<Int64Type>()) {
+                if let Some(carry) = carry.filter(|&carry| carry != 0) {
+                    self.set_aside(group as usize, i256::from_parts(0, carry.into()));
                 }
             }
         }
-        self.update(states, groups, None)
+        self.update(words, states, groups, None)
     }
 
-    fn states(&mut self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
-        let mut states: Vec<ArrayRef> = vec![Arc::new(self.wrapped_sums(groups.clone()))];
+    fn states(&mut self, mut words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+        let mut states: Vec<ArrayRef> = vec![Arc::new(self.low_bits(words.from(0), groups.clone()))];
         if self.may_carry {
-            let carries = groups.map(|group| self.carries.get(&group).copied().unwrap_or(0));
+            let carry = |total: i256| (total - i256::from_i128(total.as_i128())).to_parts().1 as i64;
+            let carries = groups.map(|group| carry(self.total(words.from(0), group)));
             states.push(Arc::new(Int64Array::from_iter_values(carries)));
         }
         Ok(states)
     }
 
-    fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef> {
-        let sums = self.wrapped_sums(groups.clone());
+    fn results(&mut self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
+        let sums = self.low_bits(words.from(0), groups.clone());
         let shape = Shape::of(sums.data_type())?;
-        if self.carries.range(groups).any(|(_, &carry)| carry != 0)
-            || !sums.values().iter().all(|&sum| shape.holds(sum))
-        {
-            return Err(out_of_range(sums.data_type()));
+        let fits = |group| self.total(words.from(0), group).to_i128().is_some_and(|total| shape.holds(total));
+        match (groups.start..groups.end.min(self.set_aside.len())).all(fits) {
+            true => Ok(Arc::new(sums)),
+            false => Err(out_of_range(sums.data_type())),
         }
-        Ok(Arc::new(sums))
     }
 
     fn clear(&mut self) {
-        *self = Self::new(self.scale, self.may_carry);
+        self.set_aside = Vec::new();
     }
 
     fn memory_bytes(&self) -> usize {
-        capacity_bytes(&self.sums) + capacity_bytes(&self.seen) + 32 * self.carries.len()
+        capacity_bytes(&self.set_aside)
     }
 }
 
+/// Its words, and its state's columns, are the count's and then the sum's.
 struct Average {
-    sum: Sum,
     count: Count,
+    sum: Sum,
     scale: i8,
 }
 
-impl Accumulator for Average {
-    fn grow(&mut self, groups: usize) {
-        self.count.grow(groups);
-        self.sum.grow(groups);
+impl Function for Average {
+    fn empty_words(&self) -> Vec<i64> {
+        vec![0, EMPTY]
     }
 
-    fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
-        self.count.update(inputs, groups, filter)?;
-        self.sum.update(inputs, groups, filter)
+    fn update(
+        &mut self,
+        mut words: Words,
+        inputs: &[ArrayRef],
+        groups: &[u32],
+        filter: Option<&BooleanBuffer>,
+    ) -> Result<()> {
+        self.count.update(words.from(0), inputs, groups, filter)?;
+        self.sum.update(words.from(1), inputs, groups, filter)
     }
 
-    fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
-        self.count.merge(states, groups)?;
-        self.sum.merge(&states[1..], groups)
+    fn merge(&mut self, mut words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+        self.count.merge(words.from(0), states, groups)?;
+        self.sum.merge(words.from(1), &states[1..], groups)
     }
 
-    fn states(&mut self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
-        Ok([self.count.states(groups.clone())?, self.sum.states(groups)?].concat())
+    fn states(&mut self, mut words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+        Ok([self.count.states(words.from(0), groups.clone())?, self.sum.states(words.from(1), groups)?]
+            .concat())
     }
 
-    fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef> {
+    fn results(&mut self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
         let data_type = DataType::Decimal128(38, self.scale);
         let (shape, exponent) = (Shape::of(&data_type)?, i32::from(self.scale) - i32::from(self.sum.scale));
-        let average = |group: usize| match self.count.counts[group] {
+        let average = |group: usize| match *words.first(group) {
             0 => Ok(None),
-            count => match scaled_quotient(self.sum.total(group), exponent, count.into()) {
+            count => match scaled_quotient(self.sum.total(words.from(1), group), exponent, count.into()) {
                 Some(average) if shape.holds(average) => Ok(Some(average)),
                 _ => Err(out_of_range(&data_type)),
             },
@@ -182,30 +212,31 @@ impl Accumulator for Average {
     }
 
     fn clear(&mut self) {
-        self.count.clear();
         self.sum.clear();
     }
 
     fn memory_bytes(&self) -> usize {
-        self.count.memory_bytes() + self.sum.memory_bytes()
+        self.sum.memory_bytes()
     }
 }
 
+/// Its words, and its state's columns, are the count's and then each part's.
 struct IntervalSum {
+    count: Count,
     /// Months, days and nanoseconds.
     parts: [Sum; 3],
-    count: Count,
     average: bool,
 }
 
 impl IntervalSum {
-    fn result(&self, group: usize) -> Option<IntervalMonthDayNano> {
-        let [months, days, nanoseconds] = self.parts.each_ref().map(|part| part.sums[group]);
+    fn result(&self, mut words: Words, group: usize) -> Option<IntervalMonthDayNano> {
+        let [months, days, nanoseconds] =
+            [0, 1, 2].map(|part| self.parts[part].total(words.from(1 + part), group).as_i128());
         let (months, days) = (months.try_into().ok()?, days.try_into().ok()?);
         if !self.average {
             return Some(IntervalMonthDayNano::new(months, days, nanoseconds.try_into().ok()?));
         }
-        let count = self.count.counts[group];
+        let count = *words.first(group);
         let calendar =
             scale_interval(IntervalMonthDayNano::new(months, days, 0), |part| part / count as f64).ok()?;
         let microseconds = scaled_quotient(i256::from_i128(nanoseconds), -3, count.into())?;
@@ -213,53 +244,62 @@ impl IntervalSum {
     }
 }
 
-impl Accumulator for IntervalSum {
-    fn grow(&mut self, groups: usize) {
-        self.count.grow(groups);
-        self.parts.iter_mut().for_each(|part| part.grow(groups));
+impl Function for IntervalSum {
+    fn empty_words(&self) -> Vec<i64> {
+        vec![0, EMPTY, EMPTY, EMPTY]
     }
 
-    fn update(&mut self, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
-        let (intervals, wanted) =
-            (inputs[0].as_primitive::<IntervalMonthDayNanoType>(), wanted_rows(&inputs[..1], filter));
+    fn update(
+        &mut self,
+        mut words: Words,
+        inputs: &[ArrayRef],
+        groups: &[u32],
+        filter: Option<&BooleanBuffer>,
+    ) -> Result<()> {
+        let intervals = inputs[0].as_primitive::<IntervalMonthDayNanoType>().values();
+        let wanted = wanted_rows(&inputs[..1], filter);
         for (index, part) in self.parts.iter_mut().enumerate() {
             let pick = |value: &IntervalMonthDayNano| {
                 [value.months.into(), value.days.into(), value.nanoseconds][index]
             };
-            part.add(&intervals.values().iter().map(pick).collect::<Vec<i64>>(), groups, wanted.as_ref());
+            part.add(
+                words.from(1 + index),
+                &intervals.iter().map(pick).collect::<Vec<i64>>(),
+                groups,
+                wanted.as_ref(),
+            );
         }
-        self.count.update(inputs, groups, filter)
+        self.count.update(words, inputs, groups, filter)
     }
 
-    fn merge(&mut self, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
-        for (part, state) in self.parts.iter_mut().zip(&states[1..]) {
-            part.merge(slice::from_ref(state), groups)?;
+    fn merge(&mut self, mut words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+        for (part, position) in self.parts.iter_mut().zip(1..) {
+            part.merge(words.from(position), &states[position..], groups)?;
         }
-        self.count.merge(states, groups)
+        self.count.merge(words, states, groups)
     }
 
-    fn states(&mut self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
-        let mut states = self.count.states(groups.clone())?;
-        for part in &mut self.parts {
-            states.extend(part.states(groups.clone())?);
+    fn states(&mut self, mut words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+        let mut states = self.count.states(words.from(0), groups.clone())?;
+        for (part, position) in self.parts.iter_mut().zip(1..) {
+            states.extend(part.states(words.from(position), groups.clone())?);
         }
         Ok(states)
     }
 
-    fn results(&mut self, groups: Range<usize>) -> Result<ArrayRef> {
-        let result = |group: usize| match self.count.counts[group] {
+    fn results(&mut self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
+        let result = |group: usize| match *words.first(group) {
             0 => Ok(None),
-            _ => self.result(group).map(Some).ok_or_else(|| out_of_range(&INTERVAL)),
+            _ => self.result(words.from(0), group).map(Some).ok_or_else(|| out_of_range(&INTERVAL)),
         };
         Ok(Arc::new(groups.map(result).collect::<Result<IntervalMonthDayNanoArray>>()?))
     }
 
     fn clear(&mut self) {
-        self.count.clear();
         self.parts.iter_mut().for_each(Sum::clear);
     }
 
     fn memory_bytes(&self) -> usize {
-        self.count.memory_bytes() + self.parts.iter().map(Sum::memory_bytes).sum::<usize>()
+        self.parts.iter().map(Sum::memory_bytes).sum()
     }
 }

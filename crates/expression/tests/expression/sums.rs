@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
-use crossdock_expression::aggregate::accumulator;
+use crossdock_expression::aggregate::Accumulators;
 use crossdock_plan::{AggregateCall, Expression};
 use crossdock_protocol::{ErrorKind, Result};
 use num_bigint::BigInt;
@@ -32,19 +32,19 @@ fn scattered(
     };
     let mut rows: Vec<u32> = (0..columns[0].len() as u32).collect();
     rows.shuffle(random);
-    let mut total = accumulator(&call, &[])?;
+    let mut total = Accumulators::new(std::slice::from_ref(&call), &[])?;
     total.grow(1);
     for rows in rows.chunks(random.random_range(1..=rows.len())) {
         let inputs: Vec<_> = columns
             .iter()
             .map(|column| take(column, &UInt32Array::from(rows.to_vec()), None).unwrap())
             .collect();
-        let mut part = accumulator(&call, &[])?;
+        let mut part = Accumulators::new(std::slice::from_ref(&call), &[])?;
         part.grow(1);
-        part.update(&inputs, &vec![0; rows.len()], None)?;
-        total.merge(&part.states(0..1)?, &[0])?;
+        part.update(0, &inputs, &vec![0; rows.len()], None)?;
+        total.merge(0, &part.states(0, 0..1)?, &[0])?;
     }
-    total.results(0..1)
+    total.results(0, 0..1)
 }
 
 fn float(function: &str, columns: &[&[f64]], random: &mut StdRng) -> Result<f64> {

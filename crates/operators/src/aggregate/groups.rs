@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
-use crossdock_expression::aggregate::{Accumulator, accumulator};
+use crossdock_expression::aggregate::Accumulators;
 use crossdock_plan::{Aggregate, AggregatePhase, batch_of, schema_of};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
@@ -27,7 +27,7 @@ pub(super) struct Groups {
     /// Without keys there is always exactly one group.
     table: Option<KeyTable>,
     memo: Memo,
-    accumulators: Vec<Box<dyn Accumulator>>,
+    accumulators: Accumulators,
     state_widths: Vec<usize>,
     state_schema: SchemaRef,
     /// How many groups the table and the accumulators have room for.
@@ -43,22 +43,19 @@ impl Groups {
         let input_types = plan.input.types();
         let mut types: Vec<DataType> = plan.keys.iter().map(|&key| input_types[key].clone()).collect();
         let table = (!types.is_empty()).then(|| KeyTable::new(&types)).transpose()?;
-        let (mut accumulators, mut state_widths) = (Vec::new(), Vec::new());
-        let mut empty_group_bytes = table.as_ref().map_or(0, KeyTable::group_bytes);
-        for call in &plan.calls {
-            let mut call = call.clone();
-            if plan.phase == AggregatePhase::Final {
-                // The states carry the order. Its columns are those of an input that is long gone.
-                call.order.clear();
-            }
-            let mut accumulator = accumulator(&call, &input_types)?;
-            let states = accumulator.states(0..0)?;
+        let mut calls = plan.calls.clone();
+        if plan.phase == AggregatePhase::Final {
+            // The states carry the order. Its columns are those of an input that is long gone.
+            calls.iter_mut().for_each(|call| call.order.clear());
+        }
+        let (mut accumulators, mut state_widths) = (Accumulators::new(&calls, &input_types)?, Vec::new());
+        for call in 0..calls.len() {
+            let states = accumulators.states(call, 0..0)?;
             state_widths.push(states.len());
             types.extend(states.iter().map(|state| state.data_type().clone()));
-            accumulator.grow(1);
-            empty_group_bytes += accumulator.memory_bytes();
-            accumulators.push(accumulator);
         }
+        accumulators.grow(1);
+        let empty_group_bytes = accumulators.memory_bytes() + table.as_ref().map_or(0, KeyTable::group_bytes);
         let (state_schema, memory) = (schema_of(types), resources.reservation("aggregation"));
         let row_groups = Vec::new();
         Ok(Self {
@@ -106,7 +103,7 @@ impl Groups {
             self.memory.resize(held + (capacity - self.capacity) * self.empty_group_bytes)?;
             self.capacity = capacity;
             self.table.iter_mut().for_each(|table| table.grow(capacity));
-            self.accumulators.iter_mut().for_each(|accumulator| accumulator.grow(capacity));
+            self.accumulators.grow(capacity);
         }
         let room = rows.min(self.capacity - len);
         // A nearly full table would take its input in ever smaller slices.
@@ -137,10 +134,16 @@ impl Groups {
     }
 
     fn accumulate(&mut self, chunk: &Chunk) -> Result<()> {
-        for (accumulator, call) in self.accumulators.iter_mut().zip(&chunk.calls) {
+        self.accumulators.prefetch(&self.row_groups);
+        for (position, call) in chunk.calls.iter().enumerate() {
             match chunk.holds_states {
-                true => accumulator.merge(&call.columns, &self.row_groups)?,
-                false => accumulator.update(&call.columns, &self.row_groups, call.filter.as_ref())?,
+                true => self.accumulators.merge(position, &call.columns, &self.row_groups)?,
+                false => self.accumulators.update(
+                    position,
+                    &call.columns,
+                    &self.row_groups,
+                    call.filter.as_ref(),
+                )?,
             }
         }
         Ok(())
@@ -150,7 +153,7 @@ impl Groups {
     pub fn states_of_rows(&mut self, chunk: &Chunk, schema: &SchemaRef) -> Result<RecordBatch> {
         self.row_groups.clear();
         self.row_groups.extend(0..chunk.rows as u32);
-        self.accumulators.iter_mut().for_each(|accumulator| accumulator.grow(chunk.rows));
+        self.accumulators.grow(chunk.rows);
         self.accumulate(chunk)?;
         let batch = self.batch(chunk.keys.clone(), 0..chunk.rows, Form::States, schema);
         self.clear();
@@ -194,10 +197,10 @@ impl Groups {
         form: Form,
         schema: &SchemaRef,
     ) -> Result<RecordBatch> {
-        for accumulator in &mut self.accumulators {
+        for call in 0..self.state_widths.len() {
             match form {
-                Form::States => columns.extend(accumulator.states(groups.clone())?),
-                Form::Results => columns.push(accumulator.results(groups.clone())?),
+                Form::States => columns.extend(self.accumulators.states(call, groups.clone())?),
+                Form::Results => columns.push(self.accumulators.results(call, groups.clone())?),
             }
         }
         batch_of(schema, columns, groups.len())
@@ -206,17 +209,15 @@ impl Groups {
     fn clear(&mut self) {
         self.table.iter_mut().for_each(KeyTable::clear);
         self.memo = Memo::default();
-        let len = self.len();
-        for accumulator in &mut self.accumulators {
-            accumulator.clear();
-            accumulator.grow(len);
-        }
+        self.accumulators.clear();
+        self.accumulators.grow(self.len());
         self.capacity = 0;
         self.memory.release();
     }
 
     fn memory_bytes(&self) -> usize {
-        let states: usize = self.accumulators.iter().map(|accumulator| accumulator.memory_bytes()).sum();
-        states + self.memo.memory_bytes() + self.table.as_ref().map_or(0, KeyTable::memory_bytes)
+        self.accumulators.memory_bytes()
+            + self.memo.memory_bytes()
+            + self.table.as_ref().map_or(0, KeyTable::memory_bytes)
     }
 }

@@ -3,13 +3,14 @@
 //! Keys are packed into words and stored by number. An open-addressed index holds only 32 bits for
 //! each: the number, and in the bits that it does not need, part of the key's hash.
 //!
-//! A batch is looked up in passes. The first two make one guess for each row and check it, with no
-//! branches, so the processor overlaps their cache misses. Only wrong guesses take the slow path.
+//! A batch is looked up in passes: hash, find a likely group, compare keys. Each pass asks for the
+//! memory that the next will need, so that cache misses overlap. New keys take a slower path.
 
 use std::ops::Range;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
+use crossdock_keys::prefetch;
 use crossdock_protocol::Result;
 
 use super::dictionary::Dictionary;
@@ -80,12 +81,25 @@ impl KeyTable {
         self.slots = vec![0; slots];
         let mask = slots as u32 - 1;
         // The earliest groups, which tend to be the busiest, get the slots where searches start.
-        for (key, number) in self.keys.chunks_exact(self.layout.words).zip(1..) {
-            let (mut slot, tag) = home(hash(key), mask);
-            while self.slots[slot] != 0 {
-                slot = (slot + 1) & mask as usize;
+        let (words, mut hashes, mut numbers) = (self.layout.words, [0; PASS_ROWS], 1..);
+        for keys in self.keys.chunks(PASS_ROWS * words) {
+            self.hash_and_prefetch(words, keys, &mut hashes);
+            for (&hash, number) in hashes[..keys.len() / words].iter().zip(&mut numbers) {
+                let (mut slot, tag) = home(hash, mask);
+                while self.slots[slot] != 0 {
+                    slot = (slot + 1) & mask as usize;
+                }
+                self.slots[slot] = tag | number;
             }
-            self.slots[slot] = tag | number;
+        }
+    }
+
+    #[inline(always)]
+    fn hash_and_prefetch(&self, words: usize, keys: &[u64], hashes: &mut [u64; PASS_ROWS]) {
+        let mask = self.slots.len() as u32 - 1;
+        for (key, hashed) in keys.chunks_exact(words).zip(hashes) {
+            *hashed = hash(key);
+            prefetch(&self.slots, home(*hashed, mask).0);
         }
     }
 
@@ -116,14 +130,16 @@ impl KeyTable {
         if self.keys.is_empty() {
             self.probe(&keys[..words], hash(&keys[..words]));
         }
-        for (key, hashed) in keys.chunks_exact(words).zip(&mut hashes) {
-            *hashed = hash(key);
-        }
+        self.hash_and_prefetch(words, keys, &mut hashes);
+        let slots = self.slots.as_slice();
         for (group, &hash) in groups.iter_mut().zip(&hashes) {
-            let (slot, tag) = home(hash, mask);
-            let guess = (self.slots[slot] ^ tag).wrapping_sub(1);
+            let (mut slot, tag) = home(hash, mask);
+            while (slots[slot] ^ tag > mask) & (slots[slot] != 0) {
+                slot = (slot + 1) & mask as usize;
+            }
             // Without a likely group, the first is as good a guess as any, and is in cache.
-            *group = std::hint::select_unpredictable(guess < mask, guess, 0);
+            *group = (slots[slot] & mask).saturating_sub(1);
+            prefetch(&self.keys, *group as usize * words);
         }
         let (mut wrong, mut wrong_count) = ([0u8; PASS_ROWS], 0);
         for (row, (key, &group)) in keys.chunks_exact(words).zip(&*groups).enumerate() {

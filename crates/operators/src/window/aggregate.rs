@@ -11,7 +11,7 @@ use std::ops::Range;
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{concat, take};
 use arrow::datatypes::DataType;
-use crossdock_expression::aggregate::{Accumulator, accumulator, inputs, state_types};
+use crossdock_expression::aggregate::{Accumulators, inputs, state_types};
 use crossdock_plan::{AggregateCall, BATCH_ROWS, Frame};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
@@ -65,7 +65,7 @@ impl Aggregate {
         let reader = Reader {
             columns: columns.collect::<Result<_>>()?,
             filter: call.filter.clone().map(|filter| derived.add(Column::Value(filter))).transpose()?,
-            accumulator: accumulator(call, &derived.input_types)?,
+            accumulator: Accumulators::new(std::slice::from_ref(call), &derived.input_types)?,
             memory: resources.reservation("window aggregate"),
             other_bytes: 0,
             block: None,
@@ -124,7 +124,7 @@ impl Aggregate {
             for (frame, group) in now.iter().zip(0..) {
                 self.reader.add(frame.clone(), group, tape)?;
             }
-            parts.push(self.reader.finish()?.results(0..now.len())?);
+            parts.push(self.reader.finish()?.results(0, 0..now.len())?);
             frames = later;
         }
         self.reader.release();
@@ -146,10 +146,10 @@ impl Aggregate {
         for (depth, nodes) in levels.iter().enumerate().rev() {
             self.accumulate_level(nodes, parents, &parent_states, tape)?;
             if depth > 0 {
-                (parents, parent_states) = (nodes, self.reader.finish()?.states(0..nodes.len())?);
+                (parents, parent_states) = (nodes, self.reader.finish()?.states(0, 0..nodes.len())?);
             }
         }
-        let results = self.reader.finish()?.results(0..frames.len());
+        let results = self.reader.finish()?.results(0, 0..frames.len());
         self.reader.release();
         results
     }
@@ -173,7 +173,7 @@ impl Aggregate {
         let heirs: Vec<u32> = (0..nodes.len() as u32).filter(|&group| parent_of(group).is_some()).collect();
         let theirs = UInt32Array::from_iter_values(heirs.iter().map(|group| group / 2));
         let inherited = parent_states.iter().map(|state| take(state, &theirs, None));
-        self.reader.finish()?.merge(&inherited.collect::<Result<Vec<_>, _>>()?, &heirs)?;
+        self.reader.finish()?.merge(0, &inherited.collect::<Result<Vec<_>, _>>()?, &heirs)?;
         for group in heirs {
             self.add(parents[group as usize / 2].end..nodes[group as usize].end, group, tape)?;
         }
@@ -194,7 +194,7 @@ impl Aggregate {
         }
         self.reader.add(rows.start..blocks[first].start, group, tape)?;
         let states: Vec<_> = states.iter().map(|state| state.slice(first, count)).collect();
-        self.reader.finish()?.merge(&states, &vec![group; count])?;
+        self.reader.finish()?.merge(0, &states, &vec![group; count])?;
         self.reader.add(blocks[first + count - 1].end..rows.end, group, tape)
     }
 
@@ -217,7 +217,7 @@ impl Aggregate {
         for (block, group) in blocks.iter().zip(0..) {
             self.reader.add(block.clone(), group, tape)?;
         }
-        let mut states = self.reader.finish()?.states(0..blocks.len())?;
+        let mut states = self.reader.finish()?.states(0, 0..blocks.len())?;
         // Those of an earlier partition are still needed for this batch's first rows.
         if let Some(earlier) =
             self.summaries.take().filter(|earlier| earlier.partition.end <= partition.start)
@@ -250,7 +250,7 @@ fn parents_of(nodes: &[Range<usize>]) -> Option<Vec<Range<usize>>> {
 struct Reader {
     columns: Vec<usize>,
     filter: Option<usize>,
-    accumulator: Box<dyn Accumulator>,
+    accumulator: Accumulators,
     memory: Reservation,
     other_bytes: usize,
     /// The block being read and its first row's number, then the rows of it that wait, and their groups.
@@ -283,7 +283,7 @@ impl Reader {
     }
 
     /// The accumulator, once it has seen every row added so far.
-    fn finish(&mut self) -> Result<&mut dyn Accumulator> {
+    fn finish(&mut self) -> Result<&mut Accumulators> {
         if let (Some((_, block)), Some(&first)) = (&self.block, self.rows.first()) {
             let unbroken = self.rows.iter().zip(first..).fold(true, |all, (&row, next)| all & (row == next));
             let scattered = (!unbroken).then(|| UInt32Array::from(self.rows.clone()));
@@ -296,12 +296,12 @@ impl Reader {
                 Some(nulls) => filter.as_boolean().values() & nulls.inner(),
                 None => filter.as_boolean().values().clone(),
             });
-            self.accumulator.update(&inputs, &self.groups, filter.as_ref())?;
+            self.accumulator.update(0, &inputs, &self.groups, filter.as_ref())?;
             self.rows.clear();
             self.groups.clear();
             self.memory.resize(self.other_bytes + self.accumulator.memory_bytes())?;
         }
-        Ok(self.accumulator.as_mut())
+        Ok(&mut self.accumulator)
     }
 
     fn release(&mut self) {

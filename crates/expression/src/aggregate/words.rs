@@ -1,0 +1,96 @@
+//! The fixed-width part of every call's state, laid out group by group.
+//!
+//! With many groups, updating a state means waiting for memory. When a group's states are side by
+//! side, one cache line serves eight calls, and it can be asked for before the first needs it.
+
+use crossdock_keys::prefetch;
+
+/// A table smaller than this is in the cache already.
+pub(super) const CACHED_BYTES: usize = 256 << 10;
+
+const WORDS_IN_A_CACHE_LINE: usize = 8;
+
+#[derive(Default)]
+pub(super) struct WordTable {
+    empty_group: Vec<i64>,
+    words: Vec<i64>,
+}
+
+impl WordTable {
+    /// Widens every group, of which there are none yet. Returns where the new words begin.
+    pub fn add_words(&mut self, empty: Vec<i64>) -> usize {
+        let first = self.empty_group.len();
+        self.empty_group.extend(empty);
+        first
+    }
+
+    pub fn grow(&mut self, groups: usize) {
+        let (start, end) = (self.words.len(), groups * self.empty_group.len());
+        if start < end {
+            self.words.reserve_exact(end - start);
+            self.words.extend(&self.empty_group);
+            while self.words.len() < end {
+                let count =
+                    (self.words.len() - start).min(end - self.words.len()).min(256 * self.empty_group.len());
+                self.words.extend_from_within(start..start + count);
+            }
+        }
+    }
+
+    pub fn prefetch(&self, groups: &[u32]) {
+        let stride = self.empty_group.len();
+        if self.memory_bytes() > CACHED_BYTES {
+            // A group may straddle lines unless its width divides theirs.
+            let last = (!WORDS_IN_A_CACHE_LINE.is_multiple_of(stride)).then_some(stride - 1);
+            for word in (0..stride).step_by(WORDS_IN_A_CACHE_LINE).chain(last) {
+                groups.iter().for_each(|&group| prefetch(&self.words, group as usize * stride + word));
+            }
+        }
+    }
+
+    pub fn from(&mut self, first_word: usize) -> Words<'_> {
+        Words { words: self.words.get_mut(first_word..).unwrap_or_default(), stride: self.empty_group.len() }
+    }
+
+    pub fn clear(&mut self) {
+        self.words = Vec::new();
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<i64>() * self.words.capacity()
+    }
+}
+
+/// One function's words in every group.
+pub(super) struct Words<'a> {
+    words: &'a mut [i64],
+    stride: usize,
+}
+
+impl Words<'_> {
+    #[inline(always)]
+    pub fn first(&mut self, group: usize) -> &mut i64 {
+        &mut self.words[group * self.stride]
+    }
+
+    #[inline(always)]
+    pub fn several(&mut self, group: usize, count: usize) -> &mut [i64] {
+        &mut self.words[group * self.stride..][..count]
+    }
+
+    /// For a function that is made of others: the words of the one that starts at `first_word`.
+    pub fn from(&mut self, first_word: usize) -> Words<'_> {
+        Words { words: self.words.get_mut(first_word..).unwrap_or_default(), stride: self.stride }
+    }
+
+    pub fn has_one_group(&self) -> bool {
+        self.words.len() <= self.stride
+    }
+}
+
+/// Like [`WordTable::prefetch`], for states that a function holds itself.
+pub(super) fn prefetch_states<T>(states: &[T], groups: &[u32]) {
+    if size_of_val(states) > CACHED_BYTES {
+        groups.iter().for_each(|&group| prefetch(states, group as usize));
+    }
+}
