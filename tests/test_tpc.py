@@ -20,11 +20,19 @@ def loaded(start_cluster, suite, **options):
     return start_cluster(**options).load_folders(tables), Reference(tables), queries
 
 
+def without_float_noise(name, sql):
+    """DuckDB divides decimals in floating point, which breaks exact ties in two TPC-DS queries: equal
+    sort keys in one, and 43 / 40 rounded down to 1.07 in the other. Only its copy of them is changed."""
+    if name == "q57":
+        return sql.replace("ORDER BY sum_sales - avg_monthly_sales", "ORDER BY round(sum_sales - avg_monthly_sales, 9)")
+    return sql.replace("round(", "round(1e-12 + ") if name == "q78" else sql
+
+
 def check_all(cluster, reference, queries):
     failures = []
     for name, sql in queries.items():
         try:
-            check_answer(reference, sql, cluster.query(sql))
+            check_answer(reference, without_float_noise(name, sql), cluster.query(sql))
         except Exception as error:
             failures.append(f"{name}: {str(error)[:600]}")
     assert not failures, "\n".join(failures)

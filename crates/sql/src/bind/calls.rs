@@ -102,7 +102,14 @@ impl Binder<'_> {
             );
         }
         call.check_is_plain()?;
-        let arguments = self.values(call.arguments)?;
+        let mut arguments = Vec::new();
+        let mut found = Vec::new();
+        for argument in call.arguments {
+            arguments.push(self.guarded(&found, None, |binder| binder.value(argument))?);
+            found.extend(
+                arguments.last().filter(|_| call.name == "coalesce").cloned().map(scalar::is_not_null),
+            );
+        }
         if call.name == "grouping" {
             return self.grouping(arguments);
         }

@@ -317,19 +317,40 @@ impl Binder<'_> {
         otherwise: Option<&Expr>,
     ) -> Result<Expression> {
         let operand = operand.map(|operand| self.repeatable_row(operand)).transpose()?;
-        let mut bound = Vec::new();
+        let (mut conditions, mut results) = (Vec::new(), Vec::new());
         for branch in branches {
-            let condition = match &operand {
+            let condition = self.guarded(&conditions, None, |binder| match &operand {
                 Some(operand) => subqueries::compare_rows(
                     operand.clone(),
                     BinaryOperator::Equal,
-                    self.row(&branch.condition)?,
-                )?,
-                None => self.condition(&branch.condition, "CASE/WHEN")?,
-            };
-            bound.push((condition, self.value(&branch.result)?));
+                    binder.row(&branch.condition)?,
+                ),
+                None => binder.condition(&branch.condition, "CASE/WHEN"),
+            })?;
+            results.push(self.guarded(&conditions, Some(&condition), |binder| binder.value(&branch.result))?);
+            conditions.push(condition);
         }
-        operators::case(bound, otherwise.map(|value| self.value(value)).transpose()?)
+        let otherwise = otherwise
+            .map(|value| self.guarded(&conditions, None, |binder| binder.value(value)))
+            .transpose()?;
+        operators::case(conditions.into_iter().zip(results).collect(), otherwise)
+    }
+
+    /// Binds a value that a row reaches only if none of `passed` is true, and `taken` is.
+    pub(super) fn guarded(
+        &mut self,
+        passed: &[Expression],
+        taken: Option<&Expression>,
+        bind: impl FnOnce(&mut Self) -> Result<Expression>,
+    ) -> Result<Expression> {
+        let first = self.level().pending.count();
+        let value = bind(self)?;
+        self.level().pending.guard(first, || {
+            let exits = passed.iter().flat_map(|condition| [condition.clone(), scalar::boolean(false)]);
+            let operands = exits.chain([taken.cloned().unwrap_or(scalar::boolean(true))]).collect();
+            Expression { kind: ExpressionKind::Case, operands, data_type: DataType::Boolean }
+        });
+        Ok(value)
     }
 
     fn pattern(

@@ -155,13 +155,19 @@ impl Estimator {
                 inputs[1],
                 input * inputs[1] * self.match_share(node, conditions, inputs),
             ),
-            Operator::Aggregate { keys, .. } => self.groups(keys, input),
+            Operator::Aggregate { keys, .. } => self.aggregate(keys, input),
             Operator::Limit { fetch: Some(fetch), .. } => input.min(*fetch as f64),
             Operator::Union(columns) => self.union(columns, inputs.iter().sum()),
             Operator::Recursion { .. } | Operator::Unnest(_) => inputs.iter().sum::<f64>() / PATTERN_SHARE,
             Operator::Window { .. } | Operator::Sort(_) | Operator::Limit { .. } => input,
         };
         rows.max(1.0)
+    }
+
+    /// Starts again from the leaves, which forgets what the operators above `node` had narrowed.
+    pub fn rows_from_scratch(&mut self, node: &Node) -> f64 {
+        let inputs: Vec<_> = node.inputs.iter().map(|input| self.rows_from_scratch(input)).collect();
+        self.rows(node, &inputs)
     }
 
     fn read(&mut self, source: &Source, columns: &[(Column, usize)]) -> f64 {
@@ -186,7 +192,7 @@ impl Estimator {
     }
 
     /// Keys from one table have no more combinations than it has rows.
-    fn groups(&mut self, keys: &[Column], rows: f64) -> f64 {
+    pub fn groups(&self, keys: &[Column], rows: f64) -> f64 {
         let mut combinations: Vec<(f64, f64)> = Vec::new();
         for key in keys {
             let spread = self.spreads.get(key).copied().unwrap_or(Spread::unknown(rows));
@@ -195,7 +201,11 @@ impl Estimator {
                 None => combinations.push((spread.source_rows, spread.domain)),
             }
         }
-        let groups = combinations.iter().map(|(_, count)| count).product::<f64>().min(rows);
+        combinations.iter().map(|(_, count)| count).product::<f64>().min(rows)
+    }
+
+    fn aggregate(&mut self, keys: &[Column], rows: f64) -> f64 {
+        let groups = self.groups(keys, rows);
         for key in keys {
             self.spreads.entry(*key).and_modify(|spread| spread.source_rows = groups.max(spread.domain));
         }

@@ -13,19 +13,19 @@ use crossdock_protocol::Result;
 
 use crate::limits;
 use crate::tree::{Columns, Node, Tree};
-pub use distinct::combiner;
+use prune::Definitions;
 
 pub fn optimize(tree: &mut Tree) -> Result<()> {
     limits::check_height(tree)?;
     // Simplifying first shows which subqueries are never looked at.
     each_node(tree, |node, _| simplify::simplify(node));
-    prune::prune(tree);
+    prune::prune(tree, Definitions::MayBeInlined);
     decorrelate::decorrelate(tree)?;
     sharing::inline(tree)?;
     limits::check_height(tree)?;
     filters::push_down(tree);
     each_node(tree, distinct::split_distinct_calls);
-    prune::prune(tree);
+    prune::prune(tree, Definitions::Final);
     join_order::order_joins(tree);
     sharing::compact(tree);
     Ok(())

@@ -6,14 +6,21 @@ use crossdock_plan::JoinKind;
 
 use crate::tree::{Column, ColumnSet, Node, Operator, Output, Source, Tree, depends_on_order};
 
-pub fn prune(tree: &mut Tree) {
+/// A shared definition has no order, but one that is copied into its reader keeps it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Definitions {
+    MayBeInlined,
+    Final,
+}
+
+pub fn prune(tree: &mut Tree, definitions: Definitions) {
     let mut pruning = Pruning { needed: ColumnSet::new(), shared: vec![BTreeSet::new(); tree.shared.len()] };
     pruning.output(&mut tree.root, true);
     for index in super::sharing::readers_first(tree) {
         let output = &mut tree.shared[index.0].output;
         let kept = pruning.shared[index.0].clone();
         output.columns = kept.iter().map(|&position| output.columns[position]).collect();
-        pruning.output(output, false);
+        pruning.output(output, definitions == Definitions::MayBeInlined);
     }
     for output in tree.shared.iter_mut().map(|shared| &mut shared.output).chain([&mut tree.root]) {
         output.node.for_each_operator(&mut |operator| {

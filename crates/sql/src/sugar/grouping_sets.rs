@@ -7,10 +7,8 @@ use arrow::datatypes::DataType;
 use crossdock_plan::{AggregateCall, Expression, ExpressionKind};
 use datafusion_common::ScalarValue;
 
-use crate::optimize::combiner;
-use crate::tree::{Column, Columns, Node, Operator, Output, scalar};
-
-type Calls = Vec<(Column, AggregateCall)>;
+use super::partial::{Calls, Levels, can_combine};
+use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, scalar};
 
 pub struct GroupingSets {
     /// Which of the keys each set groups by.
@@ -42,29 +40,14 @@ impl GroupingSets {
     }
 
     /// `sources` are the columns of `input` that hold the keys.
-    pub fn aggregate(
-        &self,
-        columns: &mut Columns,
-        mut input: Node,
-        sources: &[Column],
-        mut calls: Calls,
-    ) -> Node {
-        // Repeating the groups of all the keys together is cheaper than repeating the rows.
-        if !sources.is_empty() && calls.iter().all(|(_, call)| combiner(call).is_some()) {
-            let parts = calls.iter_mut().map(|(result, call)| {
-                let part = columns.add_like(*result);
-                let combined = scalar::aggregate(
-                    combiner(call).unwrap_or_default(),
-                    vec![columns.value(part)],
-                    call.data_type.clone(),
-                );
-                (part, std::mem::replace(call, combined))
-            });
-            let parts: Calls = parts.collect();
-            input = input.aggregate(sources, parts.clone());
-            return self.expand_and_aggregate(columns, input, sources, calls, &parts);
+    pub fn aggregate(&self, columns: &mut Columns, input: Node, sources: &[Column], calls: Calls) -> Node {
+        if sources.is_empty() || !calls.iter().all(|(_, call)| can_combine(call)) {
+            return self.expand_and_aggregate(columns, input, sources, calls);
         }
-        self.expand_and_aggregate(columns, input, sources, calls, &[])
+        // Repeating the groups of all the keys together is cheaper than repeating the rows.
+        let levels = Levels::of(calls, columns);
+        self.expand_and_aggregate(columns, input.aggregate(sources, levels.parts), sources, levels.totals)
+            .map(levels.results)
     }
 
     fn expand_and_aggregate(
@@ -73,7 +56,6 @@ impl GroupingSets {
         input: Node,
         sources: &[Column],
         calls: Calls,
-        parts: &[(Column, AggregateCall)],
     ) -> Node {
         let mut added: Vec<(Column, Vec<_>)> =
             vec![(self.number, (0..self.sets.len()).map(integer).collect())];
@@ -91,44 +73,34 @@ impl GroupingSets {
         let aggregate = Operator::Aggregate { keys, calls };
         let expanded = input.under(Operator::Expand(added));
         if self.sets.iter().any(BTreeSet::is_empty) {
-            self.with_totals(columns, expanded, aggregate, parts)
+            self.with_totals(columns, expanded, aggregate)
         } else {
             expanded.under(aggregate)
         }
     }
 
-    /// An empty set has its group even when there are no rows, so one is made up for it, which the
-    /// calls skip. Combined `parts` need not skip it, since it holds their result for no rows.
-    fn with_totals(
-        &self,
-        columns: &mut Columns,
-        expanded: Node,
-        mut aggregate: Operator,
-        parts: &[(Column, AggregateCall)],
-    ) -> Node {
-        let own = expanded.defined();
-        let carried: Vec<_> = aggregate.reads().intersection(&own).copied().collect();
-        let mut inputs = vec![
-            columns.project(expanded, columns.values(&carried).into_iter().chain([scalar::boolean(true)])),
-        ];
+    /// An empty set has its group even when there are no rows, so a row of nulls is made up for it.
+    fn with_totals(&self, columns: &mut Columns, expanded: Node, mut aggregate: Operator) -> Node {
+        let carried: Vec<_> = aggregate.reads().intersection(&expanded.defined()).copied().collect();
+        let real =
+            columns.project(expanded, columns.values(&carried).into_iter().chain([scalar::boolean(true)]));
+        // The union's columns will take over the identities that the aggregate already reads.
+        let mut inputs = vec![real.copy(columns)];
         for (index, _) in self.sets.iter().enumerate().filter(|(_, set)| set.is_empty()) {
-            let value = |&column: &Column| match parts.iter().find(|(part, _)| *part == column) {
-                _ if column == self.number => Some(integer(index)),
-                Some((_, call)) => scalar::result_of_no_rows(call),
-                None => None,
+            let value = |&column: &Column| {
+                if column == self.number { integer(index) } else { scalar::null(columns.type_of(column)) }
             };
-            let values: Vec<_> = carried
-                .iter()
-                .map(|column| value(column).unwrap_or_else(|| scalar::null(columns.type_of(*column))))
-                .collect();
-            inputs.push(columns.project(Node::default(), values.into_iter().chain([scalar::boolean(false)])));
+            let values: Vec<_> = carried.iter().map(value).chain([scalar::boolean(false)]).collect();
+            inputs.push(columns.project(Node::default(), values));
         }
-        // The union's columns take over the identities that the aggregate already reads.
-        inputs[0] = inputs[0].copy(columns);
         let Output { mut node, columns: united } = columns.union(inputs);
         node.operator.rename(&united.iter().copied().zip(carried.iter().copied()).collect());
-        if let (Operator::Aggregate { calls, .. }, []) = (&mut aggregate, parts) {
-            for (_, call) in calls {
+        if let Operator::Aggregate { calls, .. } = &mut aggregate {
+            let is_carried =
+                |value: &Expression| value.identity().is_some_and(|column| carried.contains(&column));
+            let sees_the_row =
+                |call: &AggregateCall| !can_combine(call) || !call.arguments.first().is_some_and(is_carried);
+            for (_, call) in calls.iter_mut().filter(|(_, call)| sees_the_row(call)) {
                 call.filter = Some(scalar::all(
                     [columns.value(united[carried.len()])].into_iter().chain(call.filter.take()),
                 ));

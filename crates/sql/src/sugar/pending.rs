@@ -5,7 +5,7 @@
 
 use crossdock_plan::{Expression, JoinKind, Side};
 
-use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar};
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, scalar};
 
 #[derive(Default)]
 pub struct Pending {
@@ -38,6 +38,26 @@ impl Pending {
         }
         let column = self.compute(columns, value);
         columns.value(column)
+    }
+
+    pub fn count(&self) -> usize {
+        self.steps.len()
+    }
+
+    /// The scalar subqueries from `first` on are in a branch that a row takes only if `is_reached`.
+    /// No other row may fail for having too many matches.
+    pub fn guard(&mut self, first: usize, is_reached: impl Fn() -> Expression) {
+        for step in &mut self.steps[first..] {
+            if let Operator::Join { kind: JoinKind::Single, conditions, .. } = &mut step.operator
+                && !is_reached().is_volatile()
+            {
+                *conditions = vec![scalar::when(
+                    is_reached(),
+                    scalar::all(conditions.drain(..)),
+                    scalar::boolean(false),
+                )];
+            }
+        }
     }
 
     pub fn defined(&self) -> ColumnSet {

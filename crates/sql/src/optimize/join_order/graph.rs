@@ -6,7 +6,7 @@ use itertools::Itertools;
 use super::search::{Plan, Shape};
 use super::smaller_side;
 use crate::optimize::estimate::{Estimator, KeySide};
-use crate::tree::{Column, ColumnSet, Node, Operator, Scalar, scalar};
+use crate::tree::{Column, ColumnSet, Node, Operator, Scalar, Source, scalar};
 
 /// A set of inputs, one bit for each.
 pub type Inputs = u64;
@@ -78,10 +78,22 @@ pub struct Graph {
     pub conditions: Vec<Condition>,
 }
 
+fn table_names(node: &Node) -> impl Iterator<Item = &str> {
+    node.nodes().filter_map(|node| match &node.operator {
+        Operator::Read { source: Source::Table(table), .. } => Some(table.name.name.as_str()),
+        _ => None,
+    })
+}
+
 impl Graph {
     pub fn new(mut inputs: Vec<Input>, conditions: Vec<Expression>, estimator: &Estimator) -> Self {
         // So that not even a tie in cost depends on the order in the text.
-        inputs.sort_by(|left, right| right.rows.total_cmp(&left.rows));
+        inputs.sort_by(|left, right| {
+            right
+                .rows
+                .total_cmp(&left.rows)
+                .then_with(|| table_names(&left.node).cmp(table_names(&right.node)))
+        });
         let mut graph = Self { inputs, classes: Vec::new(), conditions: Vec::new() };
         for index in 0..graph.inputs.len() {
             let conditions =

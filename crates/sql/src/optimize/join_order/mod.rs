@@ -4,6 +4,7 @@
 //! left, semi, anti or mark join can go anywhere after the inputs that its conditions read, since
 //! it treats each row of its left side alone.
 
+mod early_aggregation;
 mod graph;
 mod reduction;
 mod search;
@@ -62,8 +63,8 @@ impl Ordering<'_> {
         if let Operator::Join { build, .. } = &mut node.operator {
             *build = smaller_side(rows[0], rows[1]);
         }
-        let rows = self.estimator.rows(&node, &rows);
-        (node, rows)
+        let estimate = self.estimator.rows(&node, &rows);
+        (self.aggregate_early(node, rows.first().copied().unwrap_or_default()), estimate)
     }
 
     /// Stops when `inputs` has `limit` of them. What is left becomes a region of its own.
