@@ -94,7 +94,7 @@ impl Client {
     async fn show_progress(&self, label: &'static str, sql: &str) -> Result<()> {
         const STEPS: f64 = 1000.0;
         const STATUS: &str = "SELECT progress, state, committed_tasks, tasks FROM system.queries \
-            WHERE state IN ('planning', 'queued', 'running') AND starts_with($1, sql) AND user_name = current_user \
+            WHERE state IN ('planning', 'queued', 'running') AND strpos($1, sql) > 0 AND user_name = current_user \
             ORDER BY submitted_at DESC LIMIT 1";
         if !console::Term::stderr().is_term() {
             return Ok(());
@@ -103,13 +103,14 @@ impl Client {
         let watcher = self.reconnect().await?;
         let bar = progress::bar(label, STEPS as u64);
         loop {
-            if let Some(row) = watcher.postgres.query_typed_opt(STATUS, &[(&sql.trim(), Type::TEXT)]).await? {
+            if let Some(row) = watcher.postgres.query_typed_opt(STATUS, &[(&sql, Type::TEXT)]).await? {
                 let (state, done, tasks): (&str, i64, i64) =
                     (row.try_get(1)?, row.try_get(2)?, row.try_get(3)?);
                 bar.set_message(format!("{state}, {done} of {tasks} tasks"));
                 bar.set_position((row.try_get::<_, f64>(0)? * STEPS) as u64);
             }
-            tokio::time::sleep(PROGRESS_INTERVAL).await;
+            // Each look enters the query history, which a long query must not flush.
+            tokio::time::sleep(PROGRESS_INTERVAL.max(bar.elapsed() / 20)).await;
         }
     }
 }

@@ -81,9 +81,9 @@ fn show_first_rows(rows: &[SimpleQueryRow]) {
 async fn show_repeated_work(cluster: &LocalCluster) -> Result<()> {
     const COUNTS: &str = "SELECT count(*) FILTER (WHERE state = 'lost'), count(*) FILTER (WHERE cause = 'first') \
         FROM system.tasks WHERE query_id = \
-        (SELECT query_id FROM system.queries WHERE sql = $1 ORDER BY submitted_at DESC LIMIT 1)";
-    let counts = cluster.connect().await?.postgres.query_one(COUNTS, &[&RECONCILIATION.trim()]).await?;
+        (SELECT query_id FROM system.queries WHERE strpos($1, sql) > 0 ORDER BY submitted_at DESC LIMIT 1)";
+    let counts = cluster.connect().await?.postgres.query_one(COUNTS, &[&RECONCILIATION]).await?;
     let (lost, tasks): (i64, i64) = (counts.try_get(0)?, counts.try_get(1)?);
-    println!("   Of {tasks} tasks, only the {lost} that it was running had to run again.");
+    println!("   The job had {tasks} tasks. Only those that the worker was running were lost: {lost}.");
     Ok(())
 }
