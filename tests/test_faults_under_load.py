@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import psycopg
 
-from harness import Reading, Reference, harrowgate_query, wait_until
+from harness import Reading, Reference, Relay, harrowgate_query, wait_until
 
 SEED = int(os.environ.get("SEED", 1))
 ROUNDS = int(os.environ.get("ROUNDS", 2))
@@ -38,6 +38,7 @@ class Trial:
     def __init__(self, cluster, data):
         self.cluster, self.data, self.record, self.is_over = cluster, data, [], threading.Event()
         self.outages = []
+        cluster.load_folders(data).load("growing", data / "depots")
 
     def keep_asking(self, rng):
         while not self.is_over.is_set():
@@ -93,8 +94,20 @@ class Trial:
         self.cluster.restore()
         self.outages.append((began, time.monotonic()))
 
-    def run(self, rng):
-        faults = [self.kill_workers, self.kill_workers, self.pause_workers, self.restart_store, self.restart_coordinator]
+    def cut_off_workers(self, relay, victims):
+        wait_until(lambda: any(victim.attempt_threads() for victim in victims), "a victim to be at work")
+        relay.cut()
+        self.cluster.wait_for_workers(len(self.cluster.workers) - len(victims))
+        self.let_some_finish()
+        wait_until(lambda: not any(victim.attempt_threads() for victim in victims), "the victims to stop", timeout_s=5)
+        relay.heal()
+
+    def drain_workers(self, victims):
+        for victim in victims:
+            victim.terminate()
+        assert [victim.wait() for victim in victims] == [0, 0]
+
+    def run(self, rng, faults):
         causes = set()
         with ThreadPoolExecutor(7) as pool:
             clients = [pool.submit(self.keep_asking, random.Random(rng.random())) for _ in range(6)]
@@ -112,10 +125,25 @@ class Trial:
 
 
 def test_no_fault_breaks_a_promise(start_cluster, harrowgate):
-    cluster, reference = start_cluster(workers=4, cores=1, stores=2).load_folders(harrowgate), Reference(harrowgate)
-    cluster.load("growing", harrowgate / "depots")
-    trial, [(depots,)] = Trial(cluster, harrowgate), reference.rows("SELECT count(*) FROM depots")
-    trial.run(random.Random(SEED))
+    trial = Trial(start_cluster(workers=4, cores=1, stores=2), harrowgate)
+    trial.run(random.Random(SEED), [
+        trial.kill_workers, trial.kill_workers, trial.pause_workers, trial.restart_store, trial.restart_coordinator])
+    check_promises(trial)
+
+
+def test_no_cut_off_or_drain_breaks_a_promise(start_cluster, harrowgate):
+    cluster = start_cluster(workers=2, cores=1)
+    relay = Relay(cluster.host, cluster.worker_port)
+    remote = [cluster.add_worker(coordinator=relay.address) for _ in range(2)]
+    trial = Trial(cluster.restore(), harrowgate)
+    trial.run(random.Random(SEED), [
+        lambda _: trial.cut_off_workers(relay, remote), trial.drain_workers, trial.kill_workers, trial.kill_workers])
+    check_promises(trial)
+
+
+def check_promises(trial):
+    cluster, reference = trial.cluster, Reference(trial.data)
+    [(depots,)] = reference.rows("SELECT count(*) FROM depots")
 
     # Cancel means stop, and so does every other ending.
     wait_until(lambda: not any(worker.attempt_threads() for worker in cluster.workers), "every attempt to stop")
