@@ -94,6 +94,11 @@ impl Catalog {
         stores::check(&self.shared.files.storage, self.cluster()).await
     }
 
+    /// Looks now at every place where there may be waste, as happens by itself at intervals.
+    pub async fn sweep(&self) -> Result<()> {
+        sweep::Sweeper::new(self.shared.clone()).pass().await
+    }
+
     /// A small value that is kept with the catalog, from memory.
     pub fn value(&self, key: &str) -> Option<String> {
         self.shared.ledger.root().values.get(key).cloned()

@@ -105,7 +105,7 @@ impl Drop for Writer {
 }
 
 pub(crate) async fn run(shared: Arc<Shared>) {
-    let mut sweeper = Sweeper { shared, watched: HashMap::new() };
+    let mut sweeper = Sweeper::new(shared);
     loop {
         let pause = match sweeper.pass().await {
             Ok(()) => TICK,
@@ -118,7 +118,7 @@ pub(crate) async fn run(shared: Arc<Shared>) {
     }
 }
 
-struct Sweeper {
+pub(crate) struct Sweeper {
     shared: Arc<Shared>,
     watched: HashMap<String, Watch>,
 }
@@ -129,7 +129,11 @@ struct Watch {
 }
 
 impl Sweeper {
-    async fn pass(&mut self) -> Result<()> {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, watched: HashMap::new() }
+    }
+
+    pub async fn pass(&mut self) -> Result<()> {
         let discarded = std::mem::take(&mut *self.shared.writers.discarded.lock());
         for folder in discarded {
             self.shared.files.storage.delete_prefix(&folder).await?;

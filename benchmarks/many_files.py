@@ -1,0 +1,129 @@
+"""Times planning on a table of 700,000 files. Run it with the packages of tests/requirements.txt.
+
+PyIceberg writes the manifests, a day to each, so they are real and not ours. The table is not
+partitioned, which leaves only column bounds to prune by. Only one day's data files exist.
+"""
+import argparse
+import datetime
+import io
+import os
+import random
+import statistics
+import sys
+import tempfile
+import time
+import uuid
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.conversions import to_bytes
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestEntry, ManifestEntryStatus
+from pyiceberg.manifest import write_manifest, write_manifest_list
+from pyiceberg.table.snapshots import Operation, Snapshot, Summary
+from pyiceberg.table.update import AddSnapshotUpdate, SetSnapshotRefUpdate
+from pyiceberg.typedef import Record
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+from harness import Cluster  # noqa: E402
+
+DAYS, REAL_DAY, SNAPSHOT = 365, 180, 1
+DAY_MICROSECONDS = 86_400_000_000
+SCHEMA = pa.schema([("at", pa.timestamp("us")), *[(f"n{n}", pa.int64()) for n in range(8)], *[(f"s{n}", pa.string()) for n in range(4)]])
+
+
+def catalog_at(url, password):
+    return RestCatalog("crossdock", uri=f"{url}/iceberg", auth={"type": "basic", "basic": {"username": "admin", "password": password}})
+
+
+def write_day(url, password, files, day):
+    table = catalog_at(url, password).load_table("public.wide")
+    step, entries, uploads = DAY_MICROSECONDS // files, [], []
+    for start in range(day * DAY_MICROSECONDS, day * DAY_MICROSECONDS + files * step, step):
+        low = [start, *(random.getrandbits(20) for _ in range(8)), *(f"a{random.getrandbits(60):015x}" for _ in range(4))]
+        high = [start + step - 1, *(value + (1 << 40) for value in low[1:9]), *("z" + value[1:] for value in low[9:])]
+        path, size, rows = f"{table.location()}/data/{uuid.uuid4()}.parquet", 128 << 20, 6_000_000
+        if day == REAL_DAY:
+            pq.write_table(pa.table(list(map(list, zip(low, high))), schema=SCHEMA), content := io.BytesIO())
+            size, rows = content.tell(), 2
+            uploads.append((path, content.getvalue()))
+        fields = table.schema().fields
+        low, high = ({field.field_id: to_bytes(field.field_type, value) for field, value in zip(fields, side)} for side in (low, high))
+        entries.append(DataFile.from_args(
+            content=DataFileContent.DATA, file_path=path, file_format=FileFormat.PARQUET, partition=Record(),
+            record_count=rows, file_size_in_bytes=size, lower_bounds=low, upper_bounds=high,
+            column_sizes={id: random.randrange(size // 10) for id in low}, value_counts=dict.fromkeys(low, rows),
+            null_value_counts=dict.fromkeys(low, 0)))
+
+    def upload(file):
+        with table.io.new_output(file[0]).create(overwrite=True) as output:
+            output.write(file[1])
+
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(upload, uploads))
+    output = table.io.new_output(f"{table.location()}/metadata/{day}.avro")
+    with write_manifest(2, table.spec(), table.schema(), output, SNAPSHOT, "deflate") as manifest:
+        for entry in entries:
+            manifest.add(ManifestEntry.from_args(status=ManifestEntryStatus.ADDED, data_file=entry))
+    return manifest.to_manifest_file()
+
+
+def build(cluster, files):
+    table = catalog_at(cluster.http_url, cluster.password).create_table("public.wide", SCHEMA)
+    with ProcessPoolExecutor(8) as pool:
+        manifests = list(pool.map(partial(write_day, cluster.http_url, cluster.password, -(-files // DAYS)), range(DAYS)))
+    path = f"{table.location()}/metadata/list.avro"
+    with write_manifest_list(2, table.io.new_output(path), SNAPSHOT, None, 1, "deflate") as writer:
+        writer.add_manifests(manifests)
+    snapshot = Snapshot(snapshot_id=SNAPSHOT, sequence_number=1, schema_id=0, manifest_list=path, summary=Summary(Operation.APPEND))
+    table.catalog.commit_table(table, (), (AddSnapshotUpdate(snapshot=snapshot), SetSnapshotRefUpdate(ref_name="main", type="branch", snapshot_id=SNAPSHOT)))
+
+
+def one_day(day):
+    return f"SELECT count(*) FROM wide WHERE at::date = '{datetime.date(1970, 1, 1) + datetime.timedelta(day)}'"
+
+
+def cpu_seconds(node):
+    return sum(map(int, Path(f"/proc/{node.process.pid}/stat").read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
+
+
+def measure(cluster, label, sql, runs=3, cold=False):
+    times, cpu = [], []
+    for _ in range(runs):
+        if cold:
+            cluster.coordinator.restart(wipe_disk=True)
+            cluster.restore()
+        with cluster.connect() as connection:
+            used, start = cpu_seconds(cluster.coordinator), time.monotonic()
+            connection.execute(sql).fetchall()
+            times.append(time.monotonic() - start)
+            cpu.append(cpu_seconds(cluster.coordinator) - used)
+    print(f"{label:44} median {statistics.median(times):.3f} s, worst {max(times):.3f} s, {statistics.median(cpu):.2f} CPU s", flush=True)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--files", type=int, default=700_000)
+    files = parser.parse_args().files
+    os.environ["no_proxy"] = "*"
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(folder, workers=2)
+        try:
+            build(cluster.restore(), files)
+            measure(cluster, "plan one day, first ever", f"EXPLAIN {one_day(7)}", runs=1)
+            measure(cluster, "plan one day, cold", f"EXPLAIN {one_day(REAL_DAY)}", cold=True)
+            measure(cluster, "plan one day, warm", f"EXPLAIN {one_day(REAL_DAY)}", runs=20)
+            measure(cluster, "run one day", one_day(REAL_DAY))
+            assert cluster.value(one_day(REAL_DAY)) == 2 * -(-files // DAYS)
+            measure(cluster, "plan the whole table, cold", "EXPLAIN SELECT sum(n0) FROM wide", cold=True)
+            measure(cluster, "plan the whole table, warm", "EXPLAIN SELECT sum(n0) FROM wide")
+            print(f"the coordinator's peak memory: {cluster.coordinator.peak_memory() >> 20} MiB")
+        finally:
+            cluster.stop()
+
+
+if __name__ == "__main__":
+    main()

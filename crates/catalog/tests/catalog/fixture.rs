@@ -1,0 +1,54 @@
+//! Tables of one integer column.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use crossdock_catalog::{Append, Catalog, Destination, TABLES_FOLDER};
+use crossdock_plan::TableRef;
+use crossdock_storage::Storage;
+
+pub fn name(name: &str) -> TableRef {
+    TableRef { schema: "public".into(), name: name.into(), version: None }
+}
+
+pub async fn open(storage: &Storage) -> Catalog {
+    Catalog::open(storage.clone(), None).await.unwrap()
+}
+
+/// An append with one file for each range, not yet committed.
+pub async fn stage(
+    catalog: &Catalog,
+    storage: &Storage,
+    table: &str,
+    files: impl IntoIterator<Item = Range<i64>>,
+) -> Append {
+    let mut append = catalog.begin_append(&name(table), Destination::Either).await.unwrap();
+    for (number, values) in files.into_iter().enumerate() {
+        let rows =
+            RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from_iter_values(values)) as ArrayRef)])
+                .unwrap();
+        let mut writer = crossdock_datafile::parquet_writer(Vec::new(), rows.schema()).unwrap();
+        writer.write(&rows).unwrap();
+        let (path, bytes) =
+            (format!("{}/{number:05}.parquet", append.folder()), writer.into_inner().unwrap());
+        let length = bytes.len() as u64;
+        storage.put(&path, bytes.into()).await.unwrap();
+        append.add_loaded_file(&path, length).await.unwrap();
+    }
+    append
+}
+
+pub async fn load(catalog: &Catalog, storage: &Storage, table: &str, values: Range<i64>) {
+    stage(catalog, storage, table, [values]).await.commit().await.unwrap();
+}
+
+pub async fn rows(catalog: &Catalog, table: &str) -> Option<u64> {
+    catalog.pin(&name(table)).await.unwrap().map(|table| table.statistics().rows)
+}
+
+/// The tables' files whose paths end in `suffix`.
+pub async fn files(storage: &Storage, suffix: &str) -> Vec<String> {
+    let objects = storage.list(TABLES_FOLDER).await.unwrap();
+    objects.into_iter().map(|object| object.path).filter(|path| path.ends_with(suffix)).collect()
+}

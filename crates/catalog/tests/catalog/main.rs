@@ -1,0 +1,6 @@
+//! The catalog over real and in-memory stores, with rival coordinators and lost stores.
+
+mod fencing;
+mod fixture;
+mod planning;
+mod sweeping;

@@ -1,0 +1,93 @@
+//! Waste goes, however late it is written, and nothing that is pinned or still open goes with it.
+
+use crossdock_catalog::Kind;
+use crossdock_protocol::ErrorKind;
+use crossdock_storage::Storage;
+
+use crate::fixture::*;
+
+#[tokio::test]
+async fn an_open_append_is_left_alone_and_a_dropped_one_is_deleted() {
+    let storage = Storage::in_memory();
+    let catalog = open(&storage).await;
+    let append = stage(&catalog, &storage, "t", [0..5]).await;
+    catalog.sweep().await.unwrap();
+    assert_eq!(files(&storage, "").await.len(), 1);
+    drop(append);
+    catalog.sweep().await.unwrap();
+    assert!(files(&storage, "").await.is_empty());
+}
+
+#[tokio::test]
+async fn what_a_stalled_attempt_writes_late_is_deleted_even_by_a_successor() {
+    let storage = Storage::in_memory();
+    let catalog = open(&storage).await;
+    let (committed, abandoned) =
+        (stage(&catalog, &storage, "t", [0..5]).await, stage(&catalog, &storage, "t", [5..9]).await);
+    let folders = [committed.folder(), abandoned.folder()];
+    committed.commit().await.unwrap();
+    drop((abandoned, catalog));
+    let catalog = open(&storage).await;
+    catalog.sweep().await.unwrap();
+    let kept = files(&storage, "").await;
+    for folder in folders {
+        storage.put(&format!("{folder}/late.parquet"), "late".into()).await.unwrap();
+    }
+    catalog.sweep().await.unwrap();
+    assert_eq!((files(&storage, "").await, files(&storage, ".parquet").await.len()), (kept, 1));
+}
+
+#[tokio::test]
+async fn a_pinned_table_outlasts_its_drop_and_a_namesake_is_another_table() {
+    let storage = Storage::in_memory();
+    let catalog = open(&storage).await;
+    load(&catalog, &storage, "t", 0..5).await;
+    let pinned = catalog.pin(&name("t")).await.unwrap();
+    load(&catalog, &storage, "t", 5..9).await;
+    let overtaken = stage(&catalog, &storage, "t", [9..10]).await;
+    catalog.drop(Kind::Table, &[name("t")], false).await.unwrap();
+    load(&catalog, &storage, "t", 0..1).await;
+    assert_eq!(overtaken.commit().await.unwrap_err().kind, ErrorKind::UndefinedTable);
+    catalog.sweep().await.unwrap();
+    assert_eq!(files(&storage, ".parquet").await.len(), 3);
+    drop(pinned);
+    catalog.sweep().await.unwrap();
+    assert_eq!((files(&storage, ".parquet").await.len(), rows(&catalog, "t").await), (1, Some(1)));
+}
+
+#[tokio::test]
+async fn expiry_waits_for_the_queries_that_began_before_it() {
+    let storage = Storage::in_memory();
+    let catalog = open(&storage).await;
+    for version in 0..4 {
+        load(&catalog, &storage, "t", version..version + 1).await;
+    }
+    let first = crossdock_plan::TableRef { version: Some(1), ..name("t") };
+    let (pinned, before) = (catalog.pin(&first).await.unwrap(), files(&storage, ".avro").await);
+    assert_eq!(catalog.expire_versions(&name("t"), 2).await.unwrap(), 2);
+    assert_eq!(catalog.expire_versions(&name("t"), 1).await.unwrap(), 1);
+    assert_eq!(catalog.pin(&first).await.err().unwrap().kind, ErrorKind::UndefinedObject);
+    let _later_query = catalog.pin(&name("t")).await.unwrap();
+    catalog.sweep().await.unwrap();
+    assert_eq!(files(&storage, ".avro").await, before);
+    drop(pinned);
+    // One for each expiry, since they are dealt with in order.
+    catalog.sweep().await.unwrap();
+    catalog.sweep().await.unwrap();
+    assert_eq!(
+        (files(&storage, ".avro").await.len(), files(&storage, ".parquet").await.len()),
+        (before.len() - 3, 4)
+    );
+    assert_eq!(crate::planning::splits(&open(&storage).await, "t", None).await.len(), 4);
+}
+
+#[tokio::test]
+async fn the_root_stays_small_under_many_writes() {
+    let storage = Storage::in_memory();
+    let catalog = open(&storage).await;
+    for _ in 0..1000 {
+        drop(stage(&catalog, &storage, "t", []).await);
+    }
+    catalog.sweep().await.unwrap();
+    assert!(storage.get("catalog/root.json").await.unwrap().len() < 40_000);
+}
