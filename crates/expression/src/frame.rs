@@ -9,6 +9,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BooleanArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
+use arrow::datatypes::DataType;
 use crossdock_protocol::{ErrorKind, Result};
 
 use crate::cast::{cast, try_cast};
@@ -94,6 +95,13 @@ impl<'a> Frame<'a> {
             }
             (Operation::Cast { null_on_failure: true }, [operand]) => {
                 operand.map(|array| try_cast(array, data_type))
+            }
+            (Operation::Extreme(relation), [first, others @ ..]) => {
+                others.iter().try_fold(first.clone(), |best, other| {
+                    let beaten = kernels::binary(*relation, other, &best, &DataType::Boolean, self.room)?;
+                    let replaced = &beaten.rows_that_are(true, self.rows) | &!&best.valid(self.rows);
+                    overlay(Some(best.map(|array| cast(array, data_type))?), &replaced, other.clone(), node)
+                })
             }
             (Operation::InSet(set), [operand]) => operand.map(|array| set.contains(array)),
             (Operation::Like { ignore_case }, [text, pattern]) => {

@@ -36,6 +36,8 @@ pub(crate) enum Operation {
     },
     Case,
     Coalesce,
+    /// `greatest` or `least`: the operand that has this relation to the others, apart from nulls.
+    Extreme(BinaryOperator),
     Unary(UnaryOperator),
     Binary(BinaryOperator),
     Cast {
@@ -162,6 +164,8 @@ fn operation(expression: &Expression) -> Result<Operation> {
         ExpressionKind::Like { ignore_case } => Operation::Like { ignore_case: *ignore_case },
         ExpressionKind::Call { function, volatile } => match function.as_str() {
             "coalesce" | "nvl" | "ifnull" => Operation::Coalesce,
+            "greatest" => Operation::Extreme(BinaryOperator::Greater),
+            "least" => Operation::Extreme(BinaryOperator::Less),
             _ => Operation::Call(Call::new(function, &expression.operands, *volatile)?),
         },
         ExpressionKind::InList => return Err(ErrorKind::Internal.with("IN is not one operation")),

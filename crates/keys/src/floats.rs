@@ -1,17 +1,22 @@
-//! Gives floats that SQL calls equal the same bits.
+//! Gives floats and intervals that SQL calls equal the same bits.
 
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, make_array};
-use arrow::datatypes::{DataType, Float32Type, Float64Type};
+use arrow::datatypes::{
+    DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
+};
 
 /// Turns `-0.0` into `0.0` and every NaN into one positive NaN, inside lists and structs too.
-/// An array without floats is returned as it is.
+/// An interval becomes days and less than a day, with months of 30 days. Any other array is returned as it is.
 pub fn normalize(array: &ArrayRef) -> ArrayRef {
     match array.data_type() {
         DataType::Float32 => Arc::new(array.as_primitive::<Float32Type>().unary::<_, Float32Type>(single)),
         DataType::Float64 => Arc::new(array.as_primitive::<Float64Type>().unary::<_, Float64Type>(double)),
-        nested if holds_floats(nested) => {
+        DataType::Interval(IntervalUnit::MonthDayNano) => Arc::new(
+            array.as_primitive::<IntervalMonthDayNanoType>().unary::<_, IntervalMonthDayNanoType>(interval),
+        ),
+        nested if has_several_forms(nested) => {
             let data = array.to_data();
             let children = data.child_data().iter().map(|child| normalize(&make_array(child.clone())));
             let children = children.map(|child| child.to_data()).collect();
@@ -31,14 +36,23 @@ fn single(value: f32) -> f32 {
     if value.is_nan() { f32::from_bits(0x7fc0 << 16) } else { value + 0.0 }
 }
 
-fn holds_floats(data_type: &DataType) -> bool {
+fn interval(value: IntervalMonthDayNano) -> IntervalMonthDayNano {
+    const DAY: i128 = 86_400_000_000_000;
+    let length =
+        (i128::from(value.months) * 30 + i128::from(value.days)) * DAY + i128::from(value.nanoseconds);
+    // Months are needed only for millions of years.
+    let months = ((length / ((DAY * 30) << 24)) << 24).clamp(i32::MIN.into(), i32::MAX.into());
+    IntervalMonthDayNano::new(months as i32, (length / DAY - months * 30) as i32, (length % DAY) as i64)
+}
+
+fn has_several_forms(data_type: &DataType) -> bool {
     match data_type {
-        DataType::Float32 | DataType::Float64 => true,
+        DataType::Float32 | DataType::Float64 | DataType::Interval(IntervalUnit::MonthDayNano) => true,
         DataType::List(element)
         | DataType::LargeList(element)
         | DataType::FixedSizeList(element, _)
-        | DataType::Map(element, _) => holds_floats(element.data_type()),
-        DataType::Struct(fields) => fields.iter().any(|field| holds_floats(field.data_type())),
+        | DataType::Map(element, _) => has_several_forms(element.data_type()),
+        DataType::Struct(fields) => fields.iter().any(|field| has_several_forms(field.data_type())),
         _ => false,
     }
 }

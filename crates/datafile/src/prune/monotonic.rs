@@ -70,7 +70,7 @@ fn rise_of(function: &Expression, position: usize) -> Option<Rise> {
         ExpressionKind::Call { function, volatile: false } => match (function.as_str(), position) {
             ("date_trunc" | "date_bin", 1) => in_time,
             ("floor" | "ceil", 0) => true,
-            ("date_part", 1) if is_steady_time(from) => {
+            ("date_part" | "extract", 1) if is_steady_time(from) => {
                 return rise_of_part(literals().next()?.try_as_str()??);
             }
             _ => false,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BinaryViewBuilder};
 use arrow::buffer::BooleanBuffer;
+use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
 use crossdock_keys::{KeyEncoder, normalize};
@@ -70,7 +71,11 @@ fn distinct_entries(bytes: &[u8]) -> Vec<Entry<'_>> {
 
 impl Collected {
     pub fn new(call: &AggregateCall, types: &[DataType], finish: Finish) -> Result<Self> {
-        let fields = call.arguments.iter().map(|argument| SortField::new(argument.data_type.clone()));
+        let nulls_last = SortOptions { descending: false, nulls_first: false };
+        let fields = call
+            .arguments
+            .iter()
+            .map(|argument| SortField::new_with_options(argument.data_type.clone(), nulls_last));
         let (order, converter) = (order_encoder(call, types)?, RowConverter::new(fields.collect())?);
         Ok(Self { call: call.clone(), finish, order, converter, groups: Vec::new(), row_bytes: 0 })
     }
@@ -114,7 +119,7 @@ impl Function for Collected {
         filter: Option<&BooleanBuffer>,
     ) -> Result<()> {
         let mut arguments = inputs[..self.call.arguments.len()].to_vec();
-        if self.call.distinct || self.finish.ranks_values() {
+        if self.call.distinct || (self.finish.ranks_values() && self.order.is_none()) {
             arguments = arguments.iter().map(normalize).collect();
         }
         let ranks = self.order.as_ref().map(|order| order.encode(inputs)).transpose()?;

@@ -122,7 +122,8 @@ fn join(members: &Members) -> Result<ArrayRef> {
 
 fn mode(members: &Members) -> Result<ArrayRef> {
     let values = &members.arguments[0];
-    let order = make_comparator(values, values, Default::default())?;
+    let keys = crossdock_keys::normalize(values);
+    let order = make_comparator(&keys, &keys, Default::default())?;
     let commonest = |rows: Range<usize>| {
         let (mut best, mut best_length, mut start) = (None, 0, rows.start);
         for row in rows {

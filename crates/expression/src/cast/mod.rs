@@ -1,5 +1,6 @@
 //! Conversions between types. Arrow does those in which it agrees with PostgreSQL.
 
+mod moment;
 mod number;
 mod parse;
 mod text;
@@ -14,6 +15,7 @@ use arrow::datatypes::{
 };
 use crossdock_plan::type_name;
 use crossdock_protocol::{Error, ErrorKind, Result};
+pub(crate) use moment::{named_zone, offset_of_local_time};
 
 use crate::kernels::out_of_range;
 use crate::kernels::temporal::{DAY_MICROSECONDS, interval_of_microseconds};

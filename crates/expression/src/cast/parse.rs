@@ -4,15 +4,17 @@ use std::sync::Arc;
 
 use arrow::array::{
     ArrayRef, BinaryViewArray, BooleanArray, Decimal128Array, Float32Array, Float64Array,
-    IntervalMonthDayNanoArray, ListBuilder, StringViewArray, StringViewBuilder,
+    IntervalMonthDayNanoArray, ListBuilder, StringViewArray, StringViewBuilder, Time64MicrosecondArray,
+    TimestampMicrosecondArray,
 };
-use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
-use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use arrow::datatypes::DataType;
 use crossdock_plan::type_name;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
+use super::moment::{Failure, parse_interval, parse_time, parse_timestamp};
 use super::{OnFailure, by_arrow, convert};
 use crate::kernels::decimal::Shape;
+use crate::kernels::temporal::TIMESTAMP;
 
 pub(super) fn from_text(
     text: &StringViewArray,
@@ -34,8 +36,17 @@ pub(super) fn from_text(
             Arc::new(decimals.with_data_type(target.clone()))
         }
         DataType::Interval(_) => {
-            Arc::new(trimmed().map(|text| parse_interval(text?)).collect::<IntervalMonthDayNanoArray>())
+            Arc::new(trimmed().map(|text| parse_interval(text?).ok()).collect::<IntervalMonthDayNanoArray>())
         }
+        DataType::Time64(_) => {
+            Arc::new(trimmed().map(|text| parse_time(text?).ok()).collect::<Time64MicrosecondArray>())
+        }
+        DataType::Timestamp(_, zone) => {
+            let timestamps: TimestampMicrosecondArray =
+                trimmed().map(|text| parse_timestamp(text?, zone.is_some()).ok()).collect();
+            Arc::new(timestamps.with_data_type(target.clone()))
+        }
+        DataType::Date32 => convert(&from_text(text, &TIMESTAMP, OnFailure::Null)?, target, on_failure)?,
         DataType::BinaryView => {
             Arc::new(text.iter().map(|text| parse_bytes(text?)).collect::<BinaryViewArray>())
         }
@@ -44,33 +55,30 @@ pub(super) fn from_text(
             trimmed().for_each(|text| lists.append_option(text.and_then(parse_list)));
             convert(&(Arc::new(lists.finish()) as ArrayRef), target, on_failure)?
         }
-        // A zone in the text means nothing to a timestamp without one, or to a date.
-        DataType::Timestamp(_, None) | DataType::Date32 => {
-            let local: StringViewArray = trimmed().map(|text| text.map(without_zone)).collect();
-            by_arrow(&local, target, OnFailure::Null)?
-        }
         _ => by_arrow(&trimmed().collect::<StringViewArray>(), target, OnFailure::Null)?,
     };
-    on_failure.check(text, parsed, |row| invalid(text.value(row), target))
+    on_failure.check(text, parsed, |row| invalid(text.value(row).trim_ascii(), target))
 }
 
 fn invalid(text: &str, target: &DataType) -> Error {
-    let name = type_name(target);
-    let digits = text.trim_ascii().trim_start_matches(['+', '-']);
-    let is_number = match target {
+    let digits = text.trim_start_matches(['+', '-']);
+    let is_well_formed = match target {
         integer if integer.is_integer() => {
             !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit())
         }
-        number if number.is_numeric() => text.trim_ascii().parse::<f64>().is_ok(),
-        _ => false,
+        number if number.is_numeric() => text.parse::<f64>().is_ok(),
+        DataType::Interval(_) => parse_interval(text) == Err(Failure::OutOfRange),
+        DataType::Time64(_) => parse_time(text) == Err(Failure::OutOfRange),
+        _ => target.is_temporal() && parse_timestamp(text, false) == Err(Failure::OutOfRange),
     };
-    let text: String = text.chars().take(200).collect();
-    match is_number {
-        true => ErrorKind::OutOfRange.with(format!("value \"{text}\" is out of range for type {name}")),
-        false if target.is_temporal() => {
-            ErrorKind::InvalidDatetime.with(format!("invalid input syntax for type {name}: \"{text}\""))
-        }
-        false => ErrorKind::InvalidText.with(format!("invalid input syntax for type {name}: \"{text}\"")),
+    let (range, syntax) = match target.is_temporal() {
+        true => (ErrorKind::DatetimeOverflow, ErrorKind::InvalidDatetime),
+        false => (ErrorKind::OutOfRange, ErrorKind::InvalidText),
+    };
+    let (name, text) = (type_name(target), text.chars().take(200).collect::<String>());
+    match is_well_formed {
+        true => range.with(format!("value \"{text}\" is out of range for type {name}")),
+        false => syntax.with(format!("invalid input syntax for type {name}: \"{text}\"")),
     }
 }
 
@@ -111,38 +119,6 @@ pub(super) fn parse_decimal(text: &str, shape: Shape) -> Option<i128> {
     }
     let value = value.checked_add((kept >= 0 && digits.next() >= Some(b'5')).into())?;
     shape.holds(value).then_some(if number.starts_with('-') { -value } else { value })
-}
-
-fn without_zone(text: &str) -> &str {
-    let Some(time) = text.find(':') else { return text };
-    let zone = text[time..].find(|letter: char| !letter.is_ascii_digit() && letter != ':' && letter != '.');
-    zone.map_or(text, |zone| {
-        if text[time + zone..].trim_ascii().starts_with(['+', '-', 'Z', 'U']) {
-            &text[..time + zone]
-        } else {
-            text
-        }
-    })
-}
-
-/// Quantities with units, then perhaps a time such as `04:05:06`, then perhaps `ago`.
-fn parse_interval(text: &str) -> Option<IntervalMonthDayNano> {
-    let text = text.trim_start_matches('@').trim_ascii();
-    if let Some(text) = text.strip_suffix(" ago") {
-        return parse_interval(text)?.checked_neg();
-    }
-    let (quantities, time) = text.rsplit_once(' ').unwrap_or(("", text));
-    if !time.contains(':') {
-        return match text.parse::<f64>() {
-            Ok(_) => parse_interval_month_day_nano(&format!("{text} seconds")).ok(),
-            Err(_) => parse_interval_month_day_nano(text).ok(),
-        };
-    }
-    let sign = if time.starts_with('-') { "-" } else { "" };
-    let mut parts = time.trim_start_matches(['+', '-']).splitn(3, ':');
-    let (hours, minutes, seconds) = (parts.next()?, parts.next()?, parts.next().unwrap_or("0"));
-    let spelled = format!("{quantities} {sign}{hours} hours {sign}{minutes} minutes {sign}{seconds} seconds");
-    parse_interval_month_day_nano(spelled.trim_ascii()).ok()
 }
 
 fn parse_bytes(text: &str) -> Option<Vec<u8>> {

@@ -8,13 +8,14 @@ use arrow::datatypes::{
     DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
     Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
-use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, Offset, TimeDelta, TimeZone};
+use chrono::{DateTime, Datelike, NaiveDate, Offset, TimeZone};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use datafusion_expr::ScalarUDF;
 
 use super::builtin::Parameter::{Float, Integer, Interval, Text, Timestamp};
 use super::builtin::{Arguments, Compiled, Returns, builtin, overload};
+use crate::cast::{named_zone, offset_of_local_time};
 use crate::kernels::temporal::{
     DAY_MICROSECONDS, DAY_NANOSECONDS, INTERVAL, TIMESTAMP, interval_nanoseconds, interval_of_microseconds,
 };
@@ -201,26 +202,18 @@ fn timezone(arguments: &Arguments) -> Result<ArrayRef> {
         (arguments.text(0), arguments.read::<TimestampMicrosecondType>(1), Compiled::new());
     arguments.map::<TimestampMicrosecondType>(|row| {
         let (zone, sign) = zones.get(name(row), parse_zone)?;
-        let offset = |moment: NaiveDateTime| {
-            sign * i64::from(zone.offset_from_utc_datetime(&moment).fix().local_minus_utc())
-        };
         let moment = DateTime::from_timestamp_micros(value(row)).ok_or_else(overflow)?.naive_utc();
-        if arguments.result == TIMESTAMP {
-            return Ok(value(row) + offset(moment) * 1_000_000);
-        }
-        // A time that happens twice is the later. One that is skipped has the offset from before.
-        let seconds = match zone.from_local_datetime(&moment).latest() {
-            Some(zoned) => offset(zoned.naive_utc()),
-            None => offset(moment - TimeDelta::days(1)),
+        let seconds = match arguments.result == TIMESTAMP {
+            true => zone.offset_from_utc_datetime(&moment).fix().local_minus_utc().into(),
+            false => -offset_of_local_time(zone, moment),
         };
-        Ok(value(row) - seconds * 1_000_000)
+        Ok(value(row) + sign * seconds * 1_000_000)
     })
 }
 
 /// A zone, and a sign for its offsets: as in POSIX, `+02` is two hours west of Greenwich.
 fn parse_zone(name: &str) -> Result<(Tz, i64)> {
-    let zone = name.parse().or_else(|_| name.to_ascii_uppercase().parse());
-    let zone =
-        zone.map_err(|_| ErrorKind::InvalidArgument.with(format!("time zone \"{name}\" not recognized")))?;
+    let zone = named_zone(name)
+        .ok_or_else(|| ErrorKind::InvalidArgument.with(format!("time zone \"{name}\" not recognized")))?;
     Ok((zone, if name.starts_with(['+', '-']) { -1 } else { 1 }))
 }

@@ -76,6 +76,8 @@ pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> 
         ("string_to_array" | "regexp_split_to_array", [text, ..]) => {
             total(&|row| length(text, row) * (1 + ELEMENT_BYTES))
         }
+        // It takes time rather than memory, but cannot be stopped once it has begun.
+        ("levenshtein", [left, right]) => total(&|row| length(left, row) * length(right, row)),
         ("encode" | "translate" | "quote_literal" | "quote_ident", _) => all_arguments() * 2,
         ("concat" | "to_char" | "overlay" | "make_array" | "struct" | "named_struct", _) => all_arguments(),
         _ if function.starts_with("array_") || function.starts_with("arrays_") => all_arguments(),

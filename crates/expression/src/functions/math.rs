@@ -1,6 +1,10 @@
 //! Numeric functions. An argument outside a function's domain is an error, not a NaN.
 
-use arrow::array::ArrayRef;
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, PrimitiveArray, downcast_integer_array,
+};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Type};
 use crossdock_plan::BinaryOperator;
 use crossdock_protocol::{ErrorKind, Result};
@@ -40,6 +44,14 @@ pub(super) fn all() -> Vec<ScalarUDF> {
                 overload(&[SizedInteger, SizedInteger], Returns::Always(DataType::Int64), remainder),
                 overload(&[Numeric, Numeric], Returns::Computed(remainder_type), remainder),
                 overload(&[Float, Float], DOUBLE, remainder),
+            ],
+        ),
+        builtin(
+            "abs",
+            [
+                overload(&[SizedInteger], Returns::SameAs(0), magnitude),
+                overload(&[Numeric], Returns::SameAs(0), magnitude),
+                overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(value.abs()))),
             ],
         ),
         builtin("div", [overload(&[Numeric, Numeric], WHOLE, whole_quotient)]),
@@ -219,6 +231,24 @@ fn remainder(arguments: &Arguments) -> Result<ArrayRef> {
     let [left, right] = [0, 1].map(|index| &arguments.values[index]);
     kernels::binary(BinaryOperator::Remainder, left, right, &arguments.result, &Room::new(0))?
         .into_array(arguments.rows)
+}
+
+fn magnitude(arguments: &Arguments) -> Result<ArrayRef> {
+    let values = arguments.values[0].clone().into_array(arguments.rows)?;
+    let values = values.as_ref();
+    downcast_integer_array!(
+        values => Ok(Arc::new(integer_magnitudes(values)?)),
+        _ => {
+            let value = arguments.read::<Decimal128Type>(0);
+            arguments.map::<Decimal128Type>(|row| Ok(value(row).wrapping_abs()))
+        }
+    )
+}
+
+fn integer_magnitudes<T: ArrowPrimitiveType>(values: &PrimitiveArray<T>) -> Result<PrimitiveArray<T>> {
+    let magnitude =
+        |value: T::Native| if value.is_lt(T::Native::ZERO) { value.neg_checked() } else { Ok(value) };
+    values.try_unary(magnitude).map_err(|_| out_of_range(&T::DATA_TYPE))
 }
 
 fn whole_quotient(arguments: &Arguments) -> Result<ArrayRef> {

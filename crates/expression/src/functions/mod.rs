@@ -55,6 +55,10 @@ pub fn functions() -> &'static Functions {
         for function in library.chain(aggregates::all().map(Arc::new)) {
             register(&mut all.aggregate, function.name(), function.aliases(), &function);
         }
+        for (alias, name) in [("variance", "var"), ("every", "bool_and")] {
+            all.aggregate
+                .extend(all.aggregate.get(name).cloned().map(|function| (alias.to_owned(), function)));
+        }
         for function in datafusion_functions_window::all_default_window_functions() {
             register(&mut all.window, function.name(), function.aliases(), &function);
         }

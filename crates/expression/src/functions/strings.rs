@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, ListBuilder, StringViewArray, StringViewBuilder};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, ListBuilder, StringViewArray, StringViewBuilder};
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_expr::ScalarUDF;
 use regex::{Regex, RegexBuilder};
 
-use super::builtin::Parameter::{Integer, Rest, Text};
+use super::builtin::Parameter::{Integer, Rest, SizedInteger, Text};
 use super::builtin::{Arguments, Compiled, Returns, builtin, overload};
 use crate::cast::cast;
 
@@ -32,6 +32,11 @@ pub(super) fn all() -> Vec<ScalarUDF> {
         builtin("regexp_substr", [overload(&[Text, Text], TEXT, |arguments| first_match(arguments, false))]),
         builtin("regexp_replace", [overload(&[Text, Text, Text, Text], TEXT, regexp_replace).optional(1)]),
         builtin("regexp_split_to_array", [overload(&[Text, Text, Text], list, regexp_split).optional(1)]),
+        builtin(
+            "regexp_like",
+            [overload(&[Text, Text, Text], Returns::Always(DataType::Boolean), regexp_like).optional(1)],
+        ),
+        builtin("to_hex", [overload(&[SizedInteger], TEXT, to_hex)]),
         builtin("concat", [overload(&[Rest], TEXT, |arguments| join(arguments, 0))]),
         builtin("concat_ws", [overload(&[Text, Rest], TEXT, |arguments| join(arguments, 1))]),
         builtin("format", [overload(&[Text, Rest], TEXT, format)]),
@@ -95,6 +100,26 @@ fn first_match(arguments: &Arguments, prefers_group: bool) -> Result<ArrayRef> {
             false => regex.find(text(row)),
         };
         Ok(found.map(|found| result.push_str(found.as_str())).is_some())
+    })
+}
+
+fn regexp_like(arguments: &Arguments) -> Result<ArrayRef> {
+    let ([text, pattern, flags], mut compiled) =
+        ([0, 1, 2].map(|index| arguments.text(index)), Compiled::new());
+    let matches = (0..arguments.rows).map(|row| match arguments.is_null(row) {
+        true => Ok(None),
+        false => Ok(Some(compiled.get((pattern(row), flags(row)), compile)?.is_match(text(row)))),
+    });
+    Ok(Arc::new(matches.collect::<Result<BooleanArray>>()?))
+}
+
+fn to_hex(arguments: &Arguments) -> Result<ArrayRef> {
+    let integers = arguments.values[0].map(|array| cast(array, &DataType::Int64))?;
+    let (values, is_wide) =
+        (integers.values::<Int64Type>()?, arguments.values[0].data_type().primitive_width() == Some(8));
+    arguments.map_text(|row, result| {
+        *result = format!("{:x}", values[integers.index(row)] & if is_wide { -1 } else { 0xffff_ffff });
+        Ok(true)
     })
 }
 

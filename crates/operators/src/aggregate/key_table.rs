@@ -7,9 +7,10 @@
 //! memory that the next will need, so that cache misses overlap. New keys take a slower path.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use arrow::array::ArrayRef;
-use arrow::datatypes::DataType;
+use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray};
+use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType};
 use crossdock_keys::prefetch;
 use crossdock_protocol::Result;
 
@@ -26,6 +27,8 @@ pub(super) struct KeyTable {
     /// Zero if free. Otherwise the low bits are the group's number plus one. At most half are used.
     slots: Vec<u32>,
     packed: Vec<u64>,
+    /// For each interval column, each group's first value. Its key says 30 days for a month.
+    intervals: Vec<(usize, Vec<IntervalMonthDayNano>)>,
 }
 
 #[inline(always)]
@@ -52,7 +55,16 @@ impl KeyTable {
     pub const MOST_GROUPS: usize = 1 << 28;
 
     pub fn new(types: &[DataType]) -> Result<Self> {
-        Ok(Self { layout: KeyLayout::new(types)?, keys: Vec::new(), slots: Vec::new(), packed: Vec::new() })
+        let intervals =
+            types.iter().enumerate().filter(|(_, data_type)| matches!(data_type, DataType::Interval(_)));
+        let intervals = intervals.map(|(column, _)| (column, Vec::new())).collect();
+        Ok(Self {
+            intervals,
+            layout: KeyLayout::new(types)?,
+            keys: Vec::new(),
+            slots: Vec::new(),
+            packed: Vec::new(),
+        })
     }
 
     pub fn len(&self) -> usize {
@@ -67,6 +79,7 @@ impl KeyTable {
     pub fn memory_bytes(&self) -> usize {
         size_of::<u64>() * self.keys.capacity()
             + size_of_val(&self.slots[..])
+            + 2 * size_of::<IntervalMonthDayNano>() * self.intervals.len() * self.len()
             + self.layout.dictionary.memory_bytes()
     }
 
@@ -120,6 +133,13 @@ impl KeyTable {
             }
         }
         self.packed = packed;
+        for (column, firsts) in &mut self.intervals {
+            for (&group, &value) in
+                groups.iter().zip(columns[*column].as_primitive::<IntervalMonthDayNanoType>().values())
+            {
+                firsts.extend((group as usize == firsts.len()).then_some(value));
+            }
+        }
         Ok(())
     }
 
@@ -171,10 +191,18 @@ impl KeyTable {
     }
 
     pub fn keys(&self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
-        self.layout.unpack(&self.keys[groups.start * self.layout.words..groups.end * self.layout.words])
+        let mut columns = self
+            .layout
+            .unpack(&self.keys[groups.start * self.layout.words..groups.end * self.layout.words])?;
+        for (column, firsts) in &self.intervals {
+            let (values, nulls) = (firsts[groups.clone()].to_vec(), columns[*column].nulls().cloned());
+            columns[*column] = Arc::new(IntervalMonthDayNanoArray::new(values.into(), nulls));
+        }
+        Ok(columns)
     }
 
     pub fn clear(&mut self) {
+        self.intervals.iter_mut().for_each(|(_, firsts)| *firsts = Vec::new());
         (self.keys, self.slots, self.layout.dictionary) = (Vec::new(), Vec::new(), Dictionary::default());
     }
 }

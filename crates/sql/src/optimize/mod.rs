@@ -5,6 +5,7 @@ mod distinct;
 mod estimate;
 mod filters;
 mod join_order;
+mod ordered_sets;
 mod prune;
 mod sharing;
 mod simplify;
@@ -24,6 +25,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     sharing::inline(tree)?;
     limits::check_height(tree)?;
     filters::push_down(tree);
+    each_node(tree, ordered_sets::find_deciding_rows);
     each_node(tree, distinct::split_distinct_calls);
     prune::prune(tree, Definitions::Final);
     join_order::order_joins(tree);

@@ -110,7 +110,7 @@ fn coerce(name: &str, function: &impl UDFCoercionExt, arguments: Vec<Expression>
             arguments.iter().map(|value| if is_untyped(value) { scalar::null(guess) } else { value.clone() });
         fields_with_udf(&fields(&typed.collect::<Vec<_>>()), function).ok()
     };
-    let guesses = [TEXT, DataType::Float64, DataType::Int64];
+    let guesses = [TEXT, DataType::Float64, DataType::Int64, DataType::Null];
     let wanted =
         fields_with_udf(&fields(&arguments), function).ok().or_else(|| guesses.iter().find_map(as_if));
     let wanted = wanted.ok_or_else(|| undefined(name, &arguments))?;

@@ -193,8 +193,8 @@ fn temporal(left: Expression, operator: BinaryOperator, right: Expression) -> Re
             scalar::cast(operation(days(left), operator, days(right), Int32), &Date32)
         }
         (Date32, Subtract, Date32) => operation(days(left), operator, days(right), Int32),
-        (Date32, Add | Subtract, Interval(_)) => {
-            operation(scalar::cast(left, &TIMESTAMP), operator, right, TIMESTAMP)
+        (Date32, Add | Subtract, Interval(_) | Time64(_)) => {
+            operation(scalar::cast(left, &TIMESTAMP), operator, scalar::cast(right, &INTERVAL), TIMESTAMP)
         }
         (moment @ (Timestamp(..) | Time64(_) | Interval(_)), Add | Subtract, Interval(_)) => {
             operation(left, operator, right, moment)

@@ -1,0 +1,258 @@
+//! Reads dates, times and intervals from text, in the spellings that PostgreSQL is usually given.
+
+use arrow::array::timezone::Tz;
+use arrow::datatypes::IntervalMonthDayNano;
+use chrono::{NaiveDate, NaiveDateTime, Offset, TimeDelta, TimeZone};
+
+use crate::kernels::temporal::DAY_MICROSECONDS;
+
+const SECOND: i64 = 1_000_000;
+const MONTHS: [&str; 12] =
+    ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Failure {
+    Malformed,
+    /// It is well formed, like the 30th of February.
+    OutOfRange,
+}
+
+use Failure::{Malformed, OutOfRange};
+
+struct Scanner<'a>(&'a str);
+
+impl<'a> Scanner<'a> {
+    fn take(&mut self, wanted: impl Fn(u8) -> bool) -> &'a str {
+        let (taken, rest) = self.0.split_at(self.0.bytes().take_while(|&byte| wanted(byte)).count());
+        self.0 = rest;
+        taken
+    }
+
+    fn digits(&mut self) -> &'a str {
+        self.take(|byte| byte.is_ascii_digit())
+    }
+
+    fn number(&mut self) -> Result<i64, Failure> {
+        self.digits().parse::<u32>().map(i64::from).map_err(|_| Malformed)
+    }
+
+    fn skip_spaces(&mut self) {
+        self.0 = self.0.trim_ascii_start();
+    }
+
+    fn eat(&mut self, word: &str) -> bool {
+        let found = self.0.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word));
+        self.0 = &self.0[if found { word.len() } else { 0 }..];
+        found
+    }
+
+    fn sign(&mut self) -> Option<i64> {
+        if self.eat("-") { Some(-1) } else { self.eat("+").then_some(1) }
+    }
+
+    /// Perhaps a point and digits, in millionths.
+    fn fraction(&mut self) -> i64 {
+        let digits = if self.eat(".") { self.digits() } else { "" };
+        let tenths =
+            digits.bytes().chain([b'0'; 7]).take(7).fold(0, |sum, digit| sum * 10 + i64::from(digit - b'0'));
+        (tenths + 5) / 10
+    }
+
+    /// What follows the hours: `:05`, `:05:06` or `:05:06.7`.
+    fn within_the_hour(&mut self) -> Result<i64, Failure> {
+        let minutes = if self.eat(":") { self.number()? } else { return Err(Malformed) };
+        let seconds = if self.eat(":") { self.number()? } else { 0 };
+        if minutes > 59 || seconds > 60 {
+            Err(OutOfRange)
+        } else {
+            Ok((minutes * 60 + seconds) * SECOND + self.fraction())
+        }
+    }
+
+    fn time(&mut self) -> Result<i64, Failure> {
+        let (mut hours, rest) = (self.number()?, self.within_the_hour()?);
+        self.skip_spaces();
+        // "America" also begins with "am".
+        if let Some(half) = ["am", "pm"].into_iter().position(|word| {
+            !self.0.get(2..).unwrap_or("").starts_with(char::is_alphabetic) && self.eat(word)
+        }) {
+            hours = if hours > 12 { return Err(OutOfRange) } else { hours % 12 + 12 * half as i64 };
+        }
+        (hours.min(25) * 3600 * SECOND)
+            .checked_add(rest)
+            .filter(|&time| time <= DAY_MICROSECONDS)
+            .ok_or(OutOfRange)
+    }
+
+    /// The year comes first if it is written in full, and otherwise last.
+    fn date(&mut self) -> Result<NaiveDate, Failure> {
+        let (mut numbers, mut count, mut named_month) = ([""; 3], 0, None);
+        while count + usize::from(named_month.is_some()) < 3 {
+            self.take(|byte| count + usize::from(named_month.is_some()) > 0 && b"-/., ".contains(&byte));
+            match self.digits() {
+                "" if named_month.is_none() => {
+                    named_month =
+                        Some(MONTHS.iter().position(|month| self.eat(month)).ok_or(Malformed)? as u32 + 1);
+                    self.take(|byte| byte.is_ascii_alphabetic());
+                }
+                packed if count == 0 && packed.len() == 8 => {
+                    (numbers, count) = ([&packed[..4], &packed[4..6], &packed[6..]], 3)
+                }
+                digits => (numbers[count], count) = (digits, count + 1),
+            }
+        }
+        let [year, month, day] = match (named_month, numbers[0].len() > 2) {
+            (None, true) => numbers,
+            (None, false) => [numbers[2], numbers[0], numbers[1]],
+            (Some(_), true) => [numbers[0], "", numbers[1]],
+            (Some(_), false) => [numbers[1], "", numbers[0]],
+        };
+        let parse = |digits: &str| digits.parse::<u16>().map(u32::from).map_err(|_| Malformed);
+        let century = if year.len() > 2 {
+            0
+        } else if parse(year)? < 70 {
+            2000
+        } else {
+            1900
+        };
+        let (year, month) = (parse(year)? + century, named_month.map_or_else(|| parse(month), Ok)?);
+        NaiveDate::from_ymd_opt(year as i32, month, parse(day)?).filter(|_| year > 0).ok_or(OutOfRange)
+    }
+
+    /// The rest of the text, as seconds east of Greenwich.
+    fn zone(mut self, local: NaiveDateTime) -> Result<i64, Failure> {
+        self.skip_spaces();
+        if self.0.is_empty() || self.0.eq_ignore_ascii_case("z") {
+            return Ok(0);
+        }
+        let Some(sign) = self.sign() else {
+            return Ok(offset_of_local_time(&named_zone(self.0).ok_or(Malformed)?, local));
+        };
+        let seconds = match self.number()? {
+            packed @ 100.. => packed / 100 * 3600 + packed % 100 * 60,
+            hours if self.0.is_empty() => hours * 3600,
+            hours => hours * 3600 + self.within_the_hour()? / SECOND,
+        };
+        if self.0.is_empty() && seconds < 16 * 3600 { Ok(sign * seconds) } else { Err(Malformed) }
+    }
+}
+
+pub(crate) fn named_zone(name: &str) -> Option<Tz> {
+    name.parse().or_else(|_| name.to_ascii_uppercase().parse()).ok()
+}
+
+/// In seconds. A time that happens twice is the later. One that is skipped has the offset from before.
+pub(crate) fn offset_of_local_time(zone: &Tz, local: NaiveDateTime) -> i64 {
+    let before =
+        || zone.offset_from_utc_datetime(&local.checked_sub_signed(TimeDelta::days(1)).unwrap_or(local));
+    zone.offset_from_local_datetime(&local).latest().unwrap_or_else(before).fix().local_minus_utc().into()
+}
+
+/// Microseconds since 1970. A zone in the text is checked, but counts only if `zoned`.
+pub(super) fn parse_timestamp(text: &str, zoned: bool) -> Result<i64, Failure> {
+    if text.eq_ignore_ascii_case("epoch") {
+        return Ok(0);
+    }
+    let mut scanner = Scanner(text);
+    let midnight = NaiveDateTime::from(scanner.date()?);
+    scanner.take(|byte| b" Tt".contains(&byte));
+    let time = if scanner.0.starts_with(|first: char| first.is_ascii_digit()) { scanner.time()? } else { 0 };
+    let local = midnight + TimeDelta::microseconds(time);
+    Ok(local.and_utc().timestamp_micros() - scanner.zone(local)? * SECOND * i64::from(zoned))
+}
+
+pub(super) fn parse_time(text: &str) -> Result<i64, Failure> {
+    let mut scanner = Scanner(text);
+    match scanner.time() {
+        Err(Malformed) if text.contains(':') => {
+            parse_timestamp(text, false).map(|moment| moment.rem_euclid(DAY_MICROSECONDS))
+        }
+        time => time.and_then(|time| scanner.zone(NaiveDateTime::default()).map(|_| time)),
+    }
+}
+
+/// Months, days and microseconds, each in millionths.
+#[derive(Default)]
+struct Span([i128; 3]);
+
+impl Span {
+    /// A fraction of a year becomes whole months, of a month days, and of a day time.
+    fn add(&mut self, millionths: i128, unit: &str) -> Result<(), Failure> {
+        const ONE: i128 = SECOND as i128;
+        let unit = unit.to_ascii_lowercase();
+        let (part, size) = match unit.strip_suffix('s').filter(|singular| singular.len() > 1).unwrap_or(&unit)
+        {
+            "millennium" | "millennia" => (0, 12_000),
+            "century" | "centurie" => (0, 1200),
+            "decade" => (0, 120),
+            "year" | "yr" | "y" => (0, 12),
+            "quarter" => (0, 3),
+            "month" | "mon" => (0, 1),
+            "week" | "w" => (1, 7),
+            "day" | "d" => (1, 1),
+            "hour" | "hr" | "h" => (2, 3600 * ONE),
+            "minute" | "min" | "m" => (2, 60 * ONE),
+            "second" | "sec" | "s" | "" => (2, ONE),
+            "millisecond" | "msec" | "ms" => (2, 1000),
+            "microsecond" | "usec" | "us" => (2, 1),
+            _ => return Err(Malformed),
+        };
+        let mut amount = millionths * size;
+        if part == 0 && size > 1 {
+            amount = (amount + amount.signum() * ONE / 2) / ONE * ONE;
+        }
+        for (part, smaller_units) in [30, i128::from(DAY_MICROSECONDS)].into_iter().enumerate().skip(part) {
+            self.0[part] += amount - amount % ONE;
+            amount = amount % ONE * smaller_units;
+        }
+        self.0[2] += amount;
+        Ok(())
+    }
+
+    fn finish(self, sign: i128) -> Result<IntervalMonthDayNano, Failure> {
+        let [months, days, microseconds] =
+            self.0.map(|part| sign * (part + part.signum() * 500_000) / 1_000_000);
+        match (months.try_into(), days.try_into(), (microseconds * 1000).try_into()) {
+            (Ok(months), Ok(days), Ok(nanoseconds)) => {
+                Ok(IntervalMonthDayNano::new(months, days, nanoseconds))
+            }
+            _ => Err(OutOfRange),
+        }
+    }
+}
+
+/// `1 year 2.5 days 04:05:06 ago`, `1-2`, `3 04:05` or `P1Y2M3DT4H5M`.
+pub(super) fn parse_interval(text: &str) -> Result<IntervalMonthDayNano, Failure> {
+    let (text, direction) = text.strip_suffix("ago").map_or((text, 1), |text| (text, -1));
+    let (mut scanner, mut span) = (Scanner(text.trim_start_matches('@').trim_ascii()), Span::default());
+    let is_iso = scanner.eat("P");
+    let mut in_iso_date = is_iso;
+    loop {
+        in_iso_date &= !scanner.eat("T");
+        let sign = i128::from(scanner.sign().unwrap_or(1));
+        let whole = if scanner.0.starts_with('.') {
+            0
+        } else {
+            scanner.digits().parse::<i64>().map_err(|_| Malformed)?
+        };
+        let amount = sign * (i128::from(whole) * i128::from(SECOND) + i128::from(scanner.fraction()));
+        if scanner.0.starts_with(':') {
+            span.add(amount, "hours")?;
+            span.add(sign * i128::from(scanner.within_the_hour()?), "seconds")?;
+        } else if scanner.eat("-") {
+            span.add(amount * 12 + sign * i128::from(scanner.number()? * SECOND), "months")?;
+        } else if is_iso {
+            let unit =
+                ["Y", "M", "W", "D", "H", "S"].into_iter().find(|unit| scanner.eat(unit)).ok_or(Malformed)?;
+            span.add(amount, if unit == "M" && in_iso_date { "months" } else { unit })?;
+        } else {
+            scanner.skip_spaces();
+            let unit = scanner.take(|byte| byte.is_ascii_alphabetic());
+            span.add(amount, if unit.is_empty() && scanner.0.contains(':') { "days" } else { unit })?;
+        }
+        scanner.take(|byte| b" ,".contains(&byte));
+        if scanner.0.is_empty() {
+            return span.finish(direction);
+        }
+    }
+}

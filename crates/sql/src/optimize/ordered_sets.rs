@@ -1,0 +1,153 @@
+//! Lets percentiles and `mode` work on groups of any size.
+//!
+//! As aggregates they keep every row of a group in memory. A window, which can spill, finds the
+//! one or two rows that decide the result, and the aggregate then sees only those.
+
+use arrow::datatypes::DataType::{Float64, Int64};
+use crossdock_expression::fold;
+use crossdock_plan::BinaryOperator::{self, GreaterOrEqual, Less, Multiply, Subtract};
+use crossdock_plan::{
+    AggregateCall, Expression, ExpressionKind, Frame, FrameBound, FrameUnits, SortKey, WindowCall,
+    WindowFunction,
+};
+use datafusion_common::ScalarValue;
+
+use crate::tree::{Column, Columns, Node, Operator, scalar};
+
+pub fn find_deciding_rows(node: Node, columns: &mut Columns) -> Node {
+    node.rewrite(&mut |mut node| {
+        if let Operator::Aggregate { keys, calls } = &mut node.operator {
+            let mut rows = Rows { input: &mut node.inputs[0], keys, columns, ranked: Vec::new() };
+            for (_, call) in calls.iter_mut().filter(|(_, call)| !call.distinct) {
+                match fraction(call) {
+                    Some(fraction) => rows.narrow_percentile(call, fraction),
+                    None if call.function == "mode" => rows.replace_mode(call),
+                    None => {}
+                }
+            }
+        }
+        node
+    })
+}
+
+/// That of a percentile, if it is one valid constant.
+fn fraction(call: &AggregateCall) -> Option<f64> {
+    match (call.function.as_str(), call.arguments.get(1)) {
+        ("median", None) => Some(0.5),
+        ("percentile_cont" | "percentile_disc", Some(fraction)) if fraction.data_type.is_numeric() => {
+            let fraction = fold(&scalar::cast(fraction.clone(), &Float64));
+            f64::try_from(fraction.as_literal()?.clone())
+                .ok()
+                .filter(|fraction| (0.0..=1.0).contains(fraction))
+        }
+        _ => None,
+    }
+}
+
+struct Rows<'a> {
+    input: &'a mut Node,
+    keys: &'a [Column],
+    columns: &'a mut Columns,
+    /// The values and directions that rows have been numbered by.
+    ranked: Vec<((Expression, bool), Ranking)>,
+}
+
+#[derive(Clone, Copy)]
+struct Ranking {
+    order: SortKey,
+    number: Column,
+    count: Column,
+}
+
+/// These calls ignore nulls, so a null can stand for a row that the filter rejects.
+fn take_value(call: &mut AggregateCall) -> (Expression, bool) {
+    let (value, descending) =
+        (call.arguments[0].clone(), call.order.first().is_some_and(|key| key.descending));
+    let otherwise = scalar::null(&value.data_type);
+    (
+        call.filter
+            .take()
+            .into_iter()
+            .fold(value, |value, filter| scalar::when(filter, value, otherwise.clone())),
+        descending,
+    )
+}
+
+impl Rows<'_> {
+    fn order_by(&mut self, (value, descending): (Expression, bool)) -> SortKey {
+        SortKey { column: self.columns.compute(self.input, [value])[0].0, descending, nulls_first: false }
+    }
+
+    fn count_values(&mut self, partition: Vec<Column>, order: Vec<SortKey>, value: Column) -> Column {
+        let count = self.columns.add(Int64);
+        let function =
+            WindowFunction::Aggregate(scalar::aggregate("count", vec![self.columns.value(value)], Int64));
+        let frame =
+            Frame { units: FrameUnits::Rows, start: FrameBound::Unbounded, end: FrameBound::Unbounded };
+        *self.input = self.input.take().under(Operator::Window {
+            partition,
+            order,
+            calls: vec![(count, WindowCall { function, frame })],
+        });
+        count
+    }
+
+    fn rank(&mut self, by: (Expression, bool)) -> Ranking {
+        if let Some((_, ranking)) = self.ranked.iter().find(|(other, _)| *other == by && !by.0.is_volatile())
+        {
+            return *ranking;
+        }
+        let order = self.order_by(by.clone());
+        let number = self.columns.number_rows(self.input, self.keys.to_vec(), vec![order]);
+        let ranking = Ranking {
+            order,
+            number,
+            count: self.count_values(self.keys.to_vec(), vec![order], Column(order.column)),
+        };
+        self.ranked.push((by, ranking));
+        ranking
+    }
+
+    fn narrow_percentile(&mut self, call: &mut AggregateCall, fraction: f64) {
+        let Ranking { order, number, count } = self.rank(take_value(call));
+        let [number, count] =
+            [number, count].map(|column| scalar::cast(self.columns.value(column), &Float64));
+        let index = arithmetic(number, Subtract, float(1.0));
+        // The result is the row at this index, or lies between it and the next.
+        let (first, share) = if call.function == "percentile_disc" {
+            let rows = scalar::call("ceil", vec![arithmetic(count, Multiply, float(fraction))], Float64);
+            (arithmetic(rows, Subtract, float(1.0)), float(0.0))
+        } else {
+            call.function = "percentile_cont".to_owned();
+            let position = arithmetic(arithmetic(count, Subtract, float(1.0)), Multiply, float(fraction));
+            let first = scalar::call("floor", vec![position.clone()], Float64);
+            (first.clone(), arithmetic(position, Subtract, first))
+        };
+        let distance = arithmetic(index, Subtract, first);
+        let bounds = [(GreaterOrEqual, 0.0), (Less, 2.0)];
+        call.filter = Some(scalar::all(
+            bounds.map(|(test, bound)| Expression::predicate(distance.clone(), test, float(bound))),
+        ));
+        (call.arguments, call.order) = (vec![self.columns.value(Column(order.column)), share], vec![order]);
+    }
+
+    /// Nulls count for nothing, so one comes first only if there is nothing else.
+    fn replace_mode(&mut self, call: &mut AggregateCall) {
+        let order = self.order_by(take_value(call));
+        let value = Column(order.column);
+        let partition = self.keys.iter().copied().filter(|&key| key != value).chain([value]).collect();
+        let count = self.count_values(partition, Vec::new(), value);
+        *call = AggregateCall {
+            order: vec![SortKey { column: count.0, descending: true, nulls_first: false }, order],
+            ..scalar::aggregate("first_value", vec![self.columns.value(value)], call.data_type.clone())
+        };
+    }
+}
+
+fn float(value: f64) -> Expression {
+    Expression::literal(ScalarValue::Float64(Some(value)))
+}
+
+fn arithmetic(left: Expression, operator: BinaryOperator, right: Expression) -> Expression {
+    Expression { kind: ExpressionKind::Binary(operator), operands: vec![left, right], data_type: Float64 }
+}
