@@ -3,16 +3,15 @@
 //! Strings that came from a dictionary, as in Parquet, have identical views, and so have all equal
 //! short strings. So a row is looked up by its view, and by its bytes only if the view is new.
 
-use std::collections::HashMap;
-
 use crossdock_protocol::Result;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::list::List;
 use super::{NULL, Views};
 use crate::block::wire::capacity_bytes;
 
 const MOST_ENTRIES: usize = 255;
-/// If nearly all of the first rows are distinct, there is no point in going on.
+/// If most of the first rows are distinct, there is no point in going on.
 const TRIAL_ENTRIES: usize = 48;
 const SLOT_BITS: u32 = 10;
 const SLOTS: usize = 1 << SLOT_BITS;
@@ -21,7 +20,8 @@ const MOST_KNOWN_VIEWS: usize = SLOTS / 2;
 #[derive(Default)]
 pub struct Dictionary {
     entries: List,
-    codes_by_value: HashMap<Box<[u8]>, u8>,
+    /// An open-addressed table of `SLOTS`, by the hash of the value. Empty until the first is added.
+    codes_by_value: Vec<Option<u8>>,
     null_code: Option<u8>,
     /// One for each row.
     codes: Vec<u8>,
@@ -82,19 +82,24 @@ impl Dictionary {
 
     /// `None` if there is no room for another entry.
     fn code_of(&mut self, value: Option<&[u8]>, rows_before: usize) -> Result<Option<u8>> {
-        if let Some(code) = value.map_or(self.null_code, |value| self.codes_by_value.get(value).copied()) {
-            return Ok(Some(code));
-        }
+        self.codes_by_value.resize(SLOTS, None);
+        let code = match value {
+            None => &mut self.null_code,
+            Some(value) => {
+                let mut slot = xxh3_64(value) as usize % SLOTS;
+                while self.codes_by_value[slot].is_some_and(|code| self.entries.get(code.into()) != value) {
+                    slot = (slot + 1) % SLOTS;
+                }
+                &mut self.codes_by_value[slot]
+            }
+        };
         let entries = self.entries.len();
-        if entries == MOST_ENTRIES || (entries >= TRIAL_ENTRIES && 16 * entries > 15 * rows_before) {
-            return Ok(None);
+        let is_full = entries == MOST_ENTRIES || (entries >= TRIAL_ENTRIES && 4 * entries > 3 * rows_before);
+        if code.is_none() && !is_full {
+            self.entries.add_one(value)?;
+            *code = Some(entries as u8);
         }
-        self.entries.add_one(value)?;
-        match value {
-            Some(value) => drop(self.codes_by_value.insert(value.into(), entries as u8)),
-            None => self.null_code = Some(entries as u8),
-        }
-        Ok(Some(entries as u8))
+        Ok(*code)
     }
 }
 
