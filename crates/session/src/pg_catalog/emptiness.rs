@@ -18,7 +18,21 @@ use super::functions::expression;
 use super::is_always_empty;
 
 pub(super) fn prune(statement: &mut ast::Statement) {
-    let Continue(()) = statement.visit(&mut Pruner);
+    if ast::Visit::visit(statement, &mut Shadows).is_continue() {
+        let Continue(()) = statement.visit(&mut Pruner);
+    }
+}
+
+/// Stops at a common table expression that hides an empty table of the same name.
+struct Shadows;
+
+impl ast::Visitor for Shadows {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        let mut names = query.with.iter().flat_map(|with| &with.cte_tables).map(|table| table.alias.name.clone());
+        if names.any(|name| is_always_empty(&name.into())) { Break(()) } else { Continue(()) }
+    }
 }
 
 /// Works from the inside out, so that emptiness spreads from a subquery to those around it.

@@ -1,0 +1,100 @@
+"""Arrow Flight SQL, through the ADBC driver."""
+import datetime as dt
+from decimal import Decimal
+
+import adbc_driver_manager as adbc
+import pyarrow
+import pyarrow.flight
+import pytest
+from harness import harrowgate_query
+from harness.clients import flight, flooding_query, new_user, wait_for_state
+
+CUT_SHORT = (adbc.Error, pyarrow.ArrowException, OSError)
+
+
+@pytest.fixture
+def cursor(cluster):
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        yield cursor
+
+
+def test_results_are_exact_and_in_order(cursor, reference):
+    for sql in harrowgate_query("reconciliation"), "SELECT * FROM orders ORDER BY order_id":
+        cursor.execute(sql)
+        reference.check(sql, zip(*(column.to_pylist() for column in cursor.fetch_arrow_table().columns)))
+
+
+def test_into_pandas(cursor):
+    cursor.execute("SELECT 'a' AS name, ARRAY['b', NULL] AS names, count(*) AS orders FROM orders")
+    frame = cursor.fetch_df()
+    assert (frame.name[0], frame.names[0][0], frame.orders[0]) == ("a", "b", 60_000)
+
+
+def test_an_empty_result_has_its_schema(cursor):
+    cursor.execute("SELECT order_id, service_level FROM orders WHERE order_id < -5")
+    assert cursor.fetch_arrow_table().schema.types == [pyarrow.int64(), pyarrow.string()]
+
+
+def test_parameters(cursor):
+    values = (7, "é", Decimal("1.25"), dt.datetime(2024, 1, 1, 12), None)
+    cursor.execute("SELECT $1 AS a, $2 AS b, $3 AS c, $4 AS d, $5 AS e", values)
+    assert cursor.fetchall() == [values]
+
+
+def test_browsing(cluster):
+    with flight(cluster) as connection:
+        assert connection.adbc_get_info()["vendor_name"] == "Crossdock"
+        assert connection.adbc_get_table_schema("orders", db_schema_filter="public").names[0] == "order_id"
+        [catalog] = connection.adbc_get_objects(db_schema_filter="public").read_all().to_pylist()
+        assert "events" in [table["table_name"] for table in catalog["catalog_db_schemas"][0]["db_schema_tables"]]
+
+
+def test_a_write_happens_once_without_its_result_being_read(cluster, cursor):
+    cursor.execute("CREATE TABLE by_flight AS SELECT 1 AS n")
+    cursor.execute("INSERT INTO by_flight SELECT 2")
+    assert cluster.query("SELECT n FROM by_flight ORDER BY n") == [(1,), (2,)]
+    with flight(cluster, *new_user(cluster, "read")) as reader, reader.cursor() as readers_cursor:
+        with pytest.raises(adbc.Error, match="42501"):
+            readers_cursor.execute("DROP TABLE by_flight")
+    cursor.execute("DROP TABLE by_flight")
+
+
+def test_errors_carry_their_sqlstate(cursor):
+    for sql, sqlstate in ("SELEC 1", "42601"), ("SELECT * FROM nowhere", "42P01"), ("SET statement_timeout = 1", "0A000"):
+        with pytest.raises(adbc.Error, match=sqlstate):
+            cursor.execute(sql)
+
+
+def test_strangers_are_refused(cluster):
+    with pytest.raises(adbc.Error, match="password authentication failed"):
+        flight(cluster, password="wrong")
+    client = pyarrow.flight.connect(f"grpc://{cluster.host}:{cluster.flight_port}")
+    for headers in [], [(b"authorization", b"Bearer made.up")]:
+        with pytest.raises(pyarrow.flight.FlightUnauthenticatedError):
+            client.list_actions(pyarrow.flight.FlightCallOptions(headers=headers))
+
+
+def test_closing_a_cursor_cancels_its_query(cluster):
+    with flight(cluster) as connection:
+        with connection.cursor() as cursor:
+            cursor.execute(sql := flooding_query())
+            assert cursor.fetchone()
+        wait_for_state(cluster, sql, "cancelled")
+
+
+@pytest.mark.parametrize("cause", ["cancel", "crash"])
+def test_a_stream_that_is_cut_short_is_an_error(start_cluster, cause):
+    cluster = start_cluster(workers=1)
+    with flight(cluster) as connection:
+        cursor = connection.cursor()
+        cursor.execute(sql := flooding_query())
+        batches = cursor.fetch_record_batch()
+        assert batches.read_next_batch().num_rows > 0
+        if cause == "cancel":
+            cluster.query(f"CANCEL QUERY '{wait_for_state(cluster, sql, 'running')}'")
+        else:
+            cluster.coordinator.kill()
+        with pytest.raises(CUT_SHORT):
+            batches.read_all()
+        cluster.restore()
+        cursor.close()

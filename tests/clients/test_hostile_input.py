@@ -1,0 +1,154 @@
+"""Garbage, huge messages and deep SQL get an error. They crash nothing, and nothing panics.
+
+The inputs come from fixed seeds. FUZZ_ROUNDS multiplies their number.
+"""
+import os
+import random
+import socket
+import struct
+from contextlib import suppress
+
+import psycopg
+import pyarrow.flight
+import pytest
+from harness.clients import Wire, http, message
+
+ROUNDS = int(os.environ.get("FUZZ_ROUNDS", 1))
+TYPE_OIDS = [0, 16, 17, 20, 21, 23, 25, 26, 700, 701, 1082, 1083, 1114, 1184, 1186, 1700, 2950, 1007, 1009, 1231, 1187, 99]
+EDGES = [b"\0\0\0\0", b"\xff\xff\xff\xff", b"\x7f\xff\xff\xff", b"\x80\0\0\0", b"\0\0\0\1", b"\0\1", b"\0\0\6\xa4"]
+WORDS = [b"{", b"}", b'"', b",", b"-", b"e", b".", b"9" * 20, b"1", b"0", b":", b" ", b"NULL", b"\\x", b"2024-01-01", b"days", b"\xc3\xa9"]
+
+
+@pytest.fixture
+def target(start_cluster):
+    cluster = start_cluster(workers=1)
+    yield cluster
+    assert cluster.value("SELECT count(*) FROM generate_series(1, 1000000)") == 1_000_000
+    assert "panicked" not in cluster.coordinator.log()
+
+
+def mutated(generator, data):
+    data = bytearray(data)
+    for _ in range(generator.randint(1, 3)):
+        at = generator.randrange(len(data) + 1)
+        data[at:at + generator.choice([0, 1, 1, 4, 9])] = generator.choice([b"", generator.randbytes(1), *EDGES])
+    return bytes(data)
+
+
+def send_and_drain(link, data):
+    """The server must close its end once we have closed ours."""
+    with suppress(ConnectionError):
+        link.sendall(data)
+        with suppress(OSError):
+            link.shutdown(socket.SHUT_WR)
+        while link.recv(1 << 16):
+            pass
+
+
+def with_parameter(sql, oid, binary, value):
+    return [message(b"P", "", sql, struct.pack("!HI", 1, oid)), message(b"D", b"S", ""),
+            message(b"B", "", "", struct.pack("!HHHI", 1, binary, 1, len(value)), value, struct.pack("!HH", 1, binary)),
+            message(b"D", b"P", ""), message(b"E", "", bytes(4)), message(b"C", b"S", ""), message(b"S")]
+
+
+def test_garbage_before_login(target):
+    generator = random.Random(1)
+    startup = message(b"", struct.pack("!I", 3 << 16), "user", "admin", "options", "-c a=b", "")
+    first = b"n,,n=,r=nonce"
+    scram = startup + message(b"p", "SCRAM-SHA-256", struct.pack("!I", len(first)), first) + message(b"p", b"c=biws,r=nonce,p=AAAA")
+    openings = [
+        (target.postgres_port, scram),
+        (target.postgres_port, struct.pack("!IIIIII", 8, 80877103, 16, 80877102, 1, 2)),
+        (target.http_port, b"POST /api/sql HTTP/1.1\r\nAuthorization: Bearer MTph.YQ\r\nContent-Length: 8\r\n\r\nSELECT 1"),
+        (target.flight_port, b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes.fromhex("000000040000000000000003010500000001838684")),
+    ]
+    for _ in range(400 * ROUNDS):
+        for port, opening in openings:
+            with socket.create_connection((target.host, port), timeout=60) as link:
+                send_and_drain(link, generator.choice([mutated(generator, opening)] * 4 + [generator.randbytes(200)]))
+
+
+def test_a_query_before_login_is_not_run(target):
+    with socket.create_connection((target.host, target.postgres_port), timeout=60) as link:
+        link.sendall(message(b"", struct.pack("!I", 3 << 16), "user", "admin", "") + message(b"Q", "CREATE USER intruder"))
+        assert b"08P01" in link.makefile("rb").read()
+    assert target.query("SELECT user_name FROM system.users") == [("admin",)]
+
+
+def test_damaged_messages(target):
+    generator = random.Random(2)
+    valid = [*with_parameter("SELECT $1 + 1", 23, 1, bytes(4)), message(b"Q", "BEGIN; SHOW ALL; COMMIT"), message(b"H"), message(b"d", b"x")]
+    for _ in range(200 * ROUNDS):
+        reframed = lambda whole: message(whole[:1], mutated(generator, whole[5:]))
+        damage = generator.choice([reframed, reframed, lambda whole: mutated(generator, whole)])
+        with Wire(target) as wire:
+            send_and_drain(wire.socket, b"".join(damage(whole) if generator.random() < 0.2 else whole for whole in valid))
+
+
+def test_any_bytes_as_a_parameter_of_any_type(target):
+    generator, outcomes = random.Random(3), set()
+    with Wire(target) as wire:
+        for _ in range(3000 * ROUNDS):
+            binary = generator.randrange(2)
+            parts = [*EDGES, generator.randbytes(4)] if binary else WORDS
+            value = b"".join(generator.choices(parts, k=generator.randrange(7)))
+            wire.send(*with_parameter("SELECT $1", generator.choice(TYPE_OIDS), binary, value))
+            answer = wire.tags()
+            assert answer == "1tT2TDC3" or answer.startswith("1tT") and "[22" in answer, (answer, value)
+            outcomes.add((binary, answer.endswith("3")))
+    assert len(outcomes) == 4
+
+
+def test_a_huge_message_is_refused_before_it_is_read(target):
+    with Wire(target) as wire:
+        wire.send(b"Q" + struct.pack("!I", 1 << 29))
+        assert wire.tags() == "[08P01]"
+    with Wire(target) as wire:
+        wire.send(message(b"Q", "SELECT 1 -- " + "x" * (8 << 20)))
+        assert wire.tags() == "[54001]"
+    with suppress(OSError):  # the server may close the connection while we are still sending
+        assert http(f"{target.http_url}/api/sql", ("admin", target.password), "x" * (8 << 20))[0] == 413
+
+
+SHAPES = [
+    lambda depth: "SELECT " + "(" * depth + "1" + ")" * depth,
+    lambda depth: "SELECT " + "NOT " * depth + "true",
+    lambda depth: "SELECT random()" + " + 1" * depth,
+    lambda depth: "SELECT 1" + "::oid" * depth + " FROM pg_class",
+    lambda depth: "SELECT " + "ARRAY[" * depth + "1" + "]" * depth,
+    lambda depth: "SELECT CAST(NULL AS integer" + "[]" * depth + ")",
+    lambda depth: "SELECT " + "format_type(" * depth + "1" + ", 1)" * depth,
+    lambda depth: "SELECT * FROM (" * depth + "SELECT 1" + ") AS t" * depth,
+    lambda depth: "SELECT version()" + " UNION ALL SELECT 'a'" * depth,
+    lambda depth: "SELECT 1 FROM pg_index" + " JOIN pg_am ON true" * depth,
+    lambda depth: "EXPLAIN " * depth + "SELECT 1",
+    lambda depth: "SET application_name = 1" + " + 1" * depth,
+    lambda depth: "SELECT 1" + ", 1" * depth,
+    lambda depth: f"SELECT ${depth}, $0",
+]
+
+
+def test_deep_sql(target):
+    with target.connect() as connection:
+        for shape in SHAPES:
+            for depth in 30, 190, 1900, 100_000:
+                try:
+                    connection.execute(shape(depth))
+                except psycopg.Error as error:
+                    assert error.sqlstate not in (None, "XX000"), (shape(2), depth, error)
+
+
+def test_garbage_in_flight_calls(target):
+    generator = random.Random(4)
+    client = pyarrow.flight.connect(f"grpc://{target.host}:{target.flight_port}")
+    options = pyarrow.flight.FlightCallOptions(headers=[client.authenticate_basic_token("admin", target.password)])
+    name = b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementQuery"
+    command = b"\x0a" + bytes([len(name)]) + name + b"\x12\x0a\x0a\x08SELECT 1"
+    describe = lambda command: client.get_flight_info(pyarrow.flight.FlightDescriptor.for_command(command), options)
+    ticket = describe(command).endpoints[0].ticket.ticket
+    assert client.do_get(pyarrow.flight.Ticket(ticket), options).read_all().num_rows == 1
+    for _ in range(500 * ROUNDS):
+        with suppress(pyarrow.ArrowException):
+            describe(mutated(generator, command))
+        with suppress(pyarrow.ArrowException):
+            client.do_get(pyarrow.flight.Ticket(mutated(generator, ticket)), options).read_all()

@@ -1,0 +1,259 @@
+"""The PostgreSQL protocol, through psycopg and on the bare wire."""
+import datetime as dt
+import math
+import random
+import struct
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+
+import psycopg
+import pytest
+from harness import harrowgate_query
+from harness.clients import Wire, message
+from psycopg import errors
+from psycopg.pq import TransactionStatus
+
+BOTH_FORMATS = pytest.mark.parametrize("binary", [False, True], ids=["text", "binary"])
+
+# The texts are what PostgreSQL 15 prints for the same expressions.
+TEXTS = {
+    "true": "t",
+    "CAST(-32768 AS smallint)": "-32768",
+    "CAST('-9223372036854775808' AS bigint)": "-9223372036854775808",
+    "CAST(0 AS numeric(10,3))": "0.000",
+    "CAST(-0.05 AS numeric(10,2))": "-0.05",
+    "CAST('-99999999999999999999999999999999999999' AS numeric(38,0))": "-" + "9" * 38,
+    "CAST('0.00000000000000000000000000000000000001' AS numeric(38,38))": "0." + "0" * 37 + "1",
+    "CAST('0.1' AS real)": "0.1",
+    "CAST('1e15' AS double precision)": "1e+15",
+    "CAST('-Infinity' AS double precision)": "-Infinity",
+    "DATE '2000-02-29'": "2000-02-29",
+    "DATE '0001-01-01' - 1": "0001-12-31 BC",
+    "DATE '9999-12-31' + 1": "10000-01-01",
+    "TIMESTAMP '1969-12-31 23:59:59.99'": "1969-12-31 23:59:59.99",
+    "TIMESTAMPTZ '2024-03-01 01:00:00+02'": "2024-02-29 23:00:00+00",
+    "TIME '04:05:06.000007'": "04:05:06.000007",
+    "INTERVAL '14 months -3 days 4 hours'": "1 year 2 mons -3 days +04:00:00",
+    "ARRAY['a b', '', NULL, 'null']": '{"a b","",NULL,"null"}',
+    "CAST('\\x00ff' AS bytea)": "\\x00ff",
+}
+
+VALUES = [
+    None, True, 0, -(2**15), 2**31, -(2**63), 10**30, 0.1, -math.inf, 5e-324, "", "naïve 'quotes' \\ 🚚" * 3, b"\0\xff",
+    Decimal("0"), Decimal("-0.00010"), Decimal("10000"), Decimal("1E+20"), Decimal("12345678901234567890.123456789"),
+    dt.date(1, 1, 1), dt.date(9999, 12, 31), dt.time(23, 59, 59, 999999), dt.datetime(1969, 12, 31, 23, 59, 59, 1),
+    dt.datetime(2024, 6, 1, 12, tzinfo=dt.timezone(dt.timedelta(hours=-7))), dt.timedelta(days=-3, microseconds=5),
+    [1, None, 3], [True, False], ["a,b", '"', "NULL", None], [Decimal("1.5"), Decimal("0.125")], [dt.date(2024, 1, 1)],
+]
+
+
+@pytest.fixture
+def connection(cluster):
+    with cluster.connect() as connection:
+        yield connection
+
+
+def test_values_are_printed_as_postgresql_prints_them(connection):
+    printed = {sql: connection.execute(f"SELECT {sql}").pgresult.get_value(0, 0).decode() for sql in TEXTS}
+    assert printed == TEXTS
+
+
+@BOTH_FORMATS
+@pytest.mark.parametrize("placeholder", ["%t", "%b"])
+def test_a_parameter_comes_back_unchanged(connection, placeholder, binary):
+    for value in VALUES:
+        if placeholder == "%t" and isinstance(value, list) and isinstance(value[0], str):
+            sql = "SELECT CAST(%t AS text[])"  # psycopg leaves its type to the server
+        else:
+            sql = f"SELECT {placeholder}"
+        assert connection.execute(sql, [value], binary=binary).fetchone() == (value,)
+    key = uuid.uuid4()
+    assert connection.execute(f"SELECT {placeholder}", [key]).fetchone() == (str(key),)
+
+
+@BOTH_FORMATS
+def test_decimals_of_every_shape_survive(connection, binary):
+    generator = random.Random(1)
+    for scale in range(39):
+        digits = [generator.randrange(10**size) * 10 ** generator.randrange(39 - size) for size in range(39)]
+        values = [Decimal(f"{generator.choice('+-')}{number}e-{scale}") for number in digits]
+        assert connection.execute("SELECT %b", [values], binary=binary).fetchone() == (values,)
+
+
+@BOTH_FORMATS
+def test_every_day_of_four_centuries(connection, binary):
+    sql = "SELECT DATE '1799-12-25' + CAST(n AS integer) FROM generate_series(0, 150000) AS s(n) ORDER BY 1"
+    expected = [(dt.date(1799, 12, 25) + dt.timedelta(days),) for days in range(150001)]
+    assert connection.execute(sql, binary=binary).fetchall() == expected
+
+
+@BOTH_FORMATS
+def test_a_result_of_many_batches_is_exact_and_in_order(connection, reference, binary):
+    for sql in harrowgate_query("reconciliation"), "SELECT * FROM orders ORDER BY order_id":
+        cursor = connection.execute(sql, binary=binary)
+        reference.check(sql, cursor.fetchall())
+        assert cursor.statusmessage == f"SELECT {cursor.rowcount}"
+
+
+def test_a_parameter_without_a_type_takes_its_columns(connection, reference):
+    sql = "SELECT count(*) FROM orders WHERE ordered_at > {} AND quoted_amount > {} AND customer_id > {}"
+    [middle] = connection.execute("SELECT min(ordered_at) + INTERVAL '1 day' FROM orders").fetchone()
+    for prepare in False, True, True:
+        rows = connection.execute(sql.format("%s", "%s", "%s"), [str(middle), "50.005", "7"], prepare=prepare).fetchall()
+        reference.check(sql.format(f"'{middle}'", "50.005", "7"), rows)
+
+
+def test_a_decimal_parameter_is_refused_rather_than_rounded(connection):
+    for placeholder in "%t", "%b":
+        for value in Decimal("0." + "1" * 39), Decimal(10**38), Decimal("NaN"):
+            with pytest.raises(psycopg.DataError):
+                connection.execute(f"SELECT {placeholder}", [value])
+
+
+def test_an_error_has_its_code_position_and_hint(connection):
+    with pytest.raises(errors.SyntaxError) as caught:
+        connection.execute("SELECT 'é';\nSELECT * FORM orders")
+    assert caught.value.diag.statement_position == "22"
+    assert caught.value.diag.message_hint
+    with pytest.raises(errors.UndefinedTable):
+        connection.execute("SELECT * FROM nowhere")
+    assert connection.execute("SELECT 1").fetchone() == (1,)
+
+
+def test_a_result_that_fails_late_never_completes(cluster):
+    """The failing task starts only once the client has taken the rows before it."""
+    with Wire(cluster) as wire:
+        wire.send(message(b"Q", "SELECT 1 / (n - 3000000) FROM generate_series(1, 3000000) AS s(n); SELECT 1"))
+        answer = wire.tags()
+    assert answer.replace("D", "") == "T[22012]"
+
+
+def parse(sql, name=""):
+    return message(b"P", name, sql, b"\0\0")
+
+
+def bind(portal="", statement=""):
+    return message(b"B", portal, statement, bytes(6))
+
+
+def execute(rows=0, portal=""):
+    return message(b"E", portal, struct.pack("!I", rows))
+
+
+SYNC = message(b"S")
+
+
+def test_a_portal_is_fetched_in_parts(cluster):
+    with Wire(cluster) as wire:
+        wire.send(parse("SELECT n FROM generate_series(1, 20000) AS s(n) ORDER BY n"), bind(),
+                  execute(3), execute(9000), execute(), execute(), SYNC)
+        answer = list(wire.until_ready())
+    assert "".join(tag for tag, _ in answer) == "12DDDs" + "D" * 9000 + "s" + "D" * 10997 + "CC"
+    assert [int(body[6:]) for tag, body in answer if tag == "D"] == list(range(1, 20001))
+
+
+def test_after_an_error_everything_is_skipped_until_sync(cluster):
+    with Wire(cluster) as wire:
+        wire.send(parse("SELECT 1 / 0"), bind(), execute(), parse("SELECT 1"), bind(), execute(), SYNC,
+                  bind(statement="missing"), SYNC, execute(portal="missing"), SYNC, parse("SELECT 1; SELECT 2"), SYNC,
+                  parse(""), bind(), execute(), SYNC, message(b"Q", " ; "))
+        assert [wire.tags() for _ in range(6)] == ["12[22012]", "[26000]", "[34000]", "[42601]", "12I", "I"]
+
+
+def test_a_pipeline(connection):
+    with connection.pipeline():
+        cursors = [connection.execute("SELECT %s + 1", [number]) for number in range(300)]
+    assert [cursor.fetchone()[0] for cursor in cursors] == list(range(1, 301))
+
+
+def test_many_clients_at_once(cluster):
+    with ThreadPoolExecutor(50) as pool:
+        assert list(pool.map(lambda number: cluster.value(f"SELECT {number}"), range(300))) == list(range(300))
+
+
+def test_a_named_cursor(cluster, reference):
+    sql = "SELECT order_id FROM orders WHERE order_id > %s ORDER BY 1"
+    with cluster.connect(autocommit=False) as connection, connection.cursor("orders") as cursor:
+        cursor.execute(sql, [10])
+        assert cursor.description[0].name == "order_id"
+        reference.check(sql % 10, cursor.fetchmany(5) + cursor.fetchmany(10_000) + cursor.fetchall())
+        assert cursor.fetchone() is None
+        connection.commit()
+        with pytest.raises(errors.InvalidCursorName):
+            connection.execute("FETCH NEXT FROM orders")
+
+
+def test_copy_to_the_client_but_never_to_a_file(connection, tmp_path):
+    def copied(sql):
+        with connection.cursor().copy(sql) as copy:
+            return b"".join(copy).decode()
+
+    query = r"""(SELECT E'a\t"b",\\' AS "x,y", '' AS empty, NULL AS nothing, true AS yes)"""
+    assert copied(f"COPY {query} TO STDOUT") == 'a\\t"b",\\\\\t\t\\N\tt\n'
+    assert copied(f"COPY {query} TO STDOUT (FORMAT csv, HEADER)") == '"x,y",empty,nothing,yes\n"a\t""b"",\\","",,t\n'
+    assert copied("COPY orders (order_id) TO STDOUT").count("\n") == 60_000
+    for sql in f"COPY orders TO '{tmp_path}/out'", "COPY orders FROM '/etc/passwd'", "COPY orders TO PROGRAM 'true'":
+        with pytest.raises(errors.FeatureNotSupported):
+            connection.execute(sql)
+
+
+def test_a_failed_transaction_refuses_statements_until_it_ends(cluster):
+    with cluster.connect(autocommit=False) as connection:
+        connection.execute("SET statement_timeout = '90s'")
+        with pytest.raises(errors.DivisionByZero), connection.transaction():
+            connection.execute("SELECT 1 / 0")
+        assert connection.execute("SHOW statement_timeout").fetchone() == ("90s",)
+        with pytest.raises(errors.DivisionByZero):
+            connection.execute("SELECT 1 / 0")
+        assert connection.info.transaction_status == TransactionStatus.INERROR
+        with pytest.raises(errors.InFailedSqlTransaction):
+            connection.execute("SELECT 1")
+        assert connection.execute("COMMIT").statusmessage == "ROLLBACK"
+        assert connection.execute("SHOW statement_timeout").fetchone() == ("0",)
+
+
+def test_transactions_promise_no_more_than_they_give(connection):
+    with pytest.raises(errors.FeatureNotSupported):
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    with pytest.raises(errors.ReadOnlySqlTransaction):
+        connection.execute("BEGIN READ ONLY; CREATE USER in_a_block")
+    warnings = []
+    connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+    connection.execute("ROLLBACK; BEGIN; CREATE USER in_a_block")
+    assert warnings == ["this statement has committed by itself, and ROLLBACK will not undo it"]
+    with pytest.raises(errors.FeatureNotSupported, match="cannot roll back"):
+        connection.execute("ROLLBACK")
+    assert connection.info.transaction_status == TransactionStatus.IDLE
+    connection.execute("DROP USER in_a_block")
+
+
+def test_settings(cluster):
+    with cluster.connect(options="-c statement_timeout=120000 -c TimeZone=Asia/Tokyo") as connection:
+        show = lambda name: connection.execute(f"SHOW {name}").fetchone()[0]
+        assert (show("statement_timeout"), connection.info.parameter_status("TimeZone")) == ("2min", "UTC")
+        connection.execute("SET statement_timeout TO '1.5h'; BEGIN; SET LOCAL statement_timeout = 70000")
+        assert connection.execute("SELECT current_setting('statement_timeout')").fetchone() == ("70s",)
+        connection.execute("COMMIT")
+        assert show("statement_timeout") == "90min"
+        connection.execute("RESET ALL; SET application_name = 'nightly'")
+        assert (show("statement_timeout"), connection.info.parameter_status("application_name")) == ("2min", "nightly")
+        for sql, error in [("SET TIME ZONE 'Asia/Tokyo'", errors.FeatureNotSupported),
+                           ("SET work_mem = '1GB'", errors.UndefinedObject),
+                           ("SET statement_timeout = -1", errors.InvalidParameterValue)]:
+            with pytest.raises(error):
+                connection.execute(sql)
+
+
+def test_the_system_tables_tell_of_a_query(connection):
+    sql = "SELECT service_level, count(*) AS for_the_system_tables FROM orders GROUP BY 1"
+    rows = connection.execute(sql).fetchall()
+    [(query, state, result_rows, tasks)] = connection.execute(
+        "SELECT query_id, state, result_rows, tasks FROM system.queries WHERE sql = %s", [sql])
+    assert (state, result_rows) == ("finished", len(rows))
+    committed = "SELECT count(*) FROM system.tasks JOIN system.workers USING (worker_id) WHERE query_id = %s AND tasks.state = 'committed'"
+    assert connection.execute(committed, [query]).fetchone() == (tasks,)
+    assert connection.execute("SELECT sum(tasks) FROM system.stages WHERE query_id = %s", [query]).fetchone() == (tasks,)
+    for explain in "EXPLAIN", "EXPLAIN ANALYZE", "EXPLAIN (ANALYZE)":
+        plan = "\n".join(line for line, in connection.execute(f"{explain} {sql}"))
+        assert "Scan public.orders" in plan and ("attempt" in plan) == ("ANALYZE" in explain)
