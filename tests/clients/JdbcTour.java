@@ -66,14 +66,16 @@ public class JdbcTour {
         }
     }
 
-    /** The second result has a trillion rows, so reading any of it shows that it comes in parts. */
+    /** The second query is still running when its first rows have been read, so it comes in parts. */
     static void fetchInParts(Connection connection) throws SQLException {
         connection.setAutoCommit(false);
         var statement = connection.createStatement();
         statement.setFetchSize(1000);
         expect(rows(statement.executeQuery("SELECT order_id FROM orders"), "order_id").stream().distinct().count(), 60_000L);
-        var endless = statement.executeQuery("SELECT n FROM generate_series(1, 1000000000000) AS s(n)");
-        for (int row = 0; row < 2500; row++) expect(endless.next(), true);
+        var large = statement.executeQuery("SELECT n AS in_parts FROM generate_series(1, 5000000) AS s(n)");
+        for (int row = 0; row < 2500; row++) expect(large.next(), true);
+        var states = connection.createStatement().executeQuery("SELECT state FROM system.queries WHERE sql LIKE 'SELECT n AS in_parts%'");
+        expect(rows(states, "state"), List.of("running"));
         connection.commit();
     }
 

@@ -162,3 +162,16 @@ def test_with_a_certificate_every_port_requires_tls(start_cluster, harrowgate, t
         assert cursor.execute("SELECT count(*) > 0 FROM depots").fetchall() == [(True,)]
     with pytest.raises(adbc.Error):
         flight(cluster)
+
+
+def test_a_store_that_requires_tls(start_cluster, harrowgate, reference):
+    cluster = start_cluster(start=False, environment={"CROSSDOCK_REQUIRE_TLS": "true"})
+    cluster.coordinator.options[1] = cluster.store_urls[0].replace("http:", "https:")
+    cluster.restore().load_folders(harrowgate)
+    sql = "SELECT * FROM events ORDER BY ALL"
+    reference.check(sql, cluster.query(sql))
+    assert cluster.value("SELECT spooled_bytes FROM system.queries WHERE sql = %s", [sql]) > 0
+
+    with pytest.raises(OSError):
+        http(cluster.store_urls[0])
+    assert "refused a client without TLS" in cluster.stores[0].log()

@@ -1,5 +1,6 @@
 """Arrow Flight SQL, through the ADBC driver."""
 import datetime as dt
+from contextlib import suppress
 from decimal import Decimal
 
 import adbc_driver_manager as adbc
@@ -96,5 +97,5 @@ def test_a_stream_that_is_cut_short_is_an_error(start_cluster, cause):
             cluster.coordinator.kill()
         with pytest.raises(CUT_SHORT):
             batches.read_all()
-        cluster.restore()
-        cursor.close()
+        with suppress(adbc.Error):  # it tells the coordinator, which may be gone
+            cursor.close()

@@ -113,8 +113,8 @@ def test_a_decimal_parameter_is_refused_rather_than_rounded(connection):
 
 def test_an_error_has_its_code_position_and_hint(connection):
     with pytest.raises(errors.SyntaxError) as caught:
-        connection.execute("SELECT 'é';\nSELECT * FORM orders")
-    assert caught.value.diag.statement_position == "22"
+        connection.execute("SELECT 'é';\nSELECT 1 +) 2")
+    assert caught.value.diag.statement_position == "23"
     assert caught.value.diag.message_hint
     with pytest.raises(errors.UndefinedTable):
         connection.execute("SELECT * FROM nowhere")
@@ -122,7 +122,6 @@ def test_an_error_has_its_code_position_and_hint(connection):
 
 
 def test_a_result_that_fails_late_never_completes(cluster):
-    """The failing task starts only once the client has taken the rows before it."""
     with Wire(cluster) as wire:
         wire.send(message(b"Q", "SELECT 1 / (n - 3000000) FROM generate_series(1, 3000000) AS s(n); SELECT 1"))
         answer = wire.tags()

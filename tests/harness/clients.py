@@ -22,8 +22,8 @@ def silent_query():
 
 
 def flooding_query():
-    """Yields rows for hours."""
-    return f"SELECT n AS q{secrets.token_hex(8)}, n * 2 FROM generate_series(1, 1000000000000) AS s(n)"
+    """Yields far more than the buffers between it and a client can hold."""
+    return f"SELECT n AS q{secrets.token_hex(8)}, n * 2 FROM generate_series(1, 5000000) AS s(n)"
 
 
 def state_of(cluster, sql):

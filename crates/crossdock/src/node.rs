@@ -43,6 +43,9 @@ pub struct StoreOptions {
     /// The port of the S3 API
     #[arg(long, env = "CROSSDOCK_STORE_PORT", default_value_t = 9000)]
     port: u16,
+    /// Refuse unencrypted connections. The coordinator must then name this store as https://IP:PORT
+    #[arg(long, env = "CROSSDOCK_REQUIRE_TLS")]
+    require_tls: bool,
 }
 
 #[derive(Args)]
@@ -51,7 +54,7 @@ pub struct StoreOptions {
 pub struct CoordinatorOptions {
     #[command(flatten)]
     node: NodeOptions,
-    /// The stores, always in the same order: http://IP:9000 or s3://bucket/prefix
+    /// The stores, always in the same order: http://IP:9000, https://IP:9000 for TLS, or s3://bucket/prefix
     #[arg(long, env = "CROSSDOCK_STORE", value_name = "URL,...", value_delimiter = ',', required = true)]
     store: Vec<String>,
     /// For PostgreSQL clients
@@ -99,7 +102,12 @@ pub struct WorkerOptions {
 pub fn store(options: StoreOptions) -> Result<()> {
     let node = Node::prepare(&options.node, "store")?;
     let address = SocketAddr::new(options.node.host, options.port);
-    let config = StoreConfig { address, folder: options.node.dir, secret: node.secret.clone() };
+    let config = StoreConfig {
+        address,
+        folder: options.node.dir,
+        secret: node.secret.clone(),
+        require_tls: options.require_tls,
+    };
     Ok(Runtime::new()?.block_on(crossdock_store::serve(config, node.shutdown.clone()))?)
 }
 

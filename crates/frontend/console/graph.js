@@ -5,7 +5,7 @@ import { h, meter, percent } from "./dom.js";
 import { bytes, count, duration } from "./format.js";
 import { stageColour } from "./timeline.js";
 
-const CARD = { width: 232, height: 150 };
+const CARD = { width: 232, height: 138 };
 const GAP = { x: 104, y: 16 };
 const SPREAD_BARS = 24;
 
@@ -60,15 +60,16 @@ function skew(stage) {
 }
 
 function card({ stage, x, y }, query, chosen, choose) {
+  const done = stage.committed_tasks;
   const live = stage.ended === null && isInFlight(query);
   const style = { left: `${x}px`, top: `${y}px`, width: `${CARD.width}px`, height: `${CARD.height}px`, color: stageColour(stage.number) };
   const fact = (label, value, alarming) => h("div", h("dt", label), h("dd", { class: alarming && "alarming" }, value));
   return h("button.stage", { style, class: live && "live", "aria-pressed": String(chosen === stage.number), onclick: () => choose(stage.number) },
     h("header", h("b", `Stage ${stage.number}`), h("span", duration(Math.max((stage.ended ?? query.elapsed) - stage.started, 0)))),
     h("p", { title: headline(stage.plan) }, headline(stage.plan)),
-    meter(stage.ended === null ? stage.committed_tasks / stage.tasks : 1),
+    meter(stage.ended === null ? done / stage.tasks : 1),
     h("dl",
-      fact("Tasks", `${count(stage.committed_tasks)}/${count(stage.tasks)}`),
+      fact("Tasks", done === stage.tasks ? done : `${done}/${stage.tasks}`),
       fact("Rows in", count(stage.input_rows)),
       fact("CPU", duration(stage.cpu)),
       fact("Spill", stage.spilled_bytes ? bytes(stage.spilled_bytes) : "none", stage.spilled_bytes > 0),

@@ -20,7 +20,7 @@ export const causeOf = attempt => CAUSES[attempt.cause] ?? attempt.cause;
 const FULL_ROWS = 24;
 const FULL_ROWS_IN_A_CROWD = 8;
 const CROWD_HEIGHT = 200;
-const MARGIN = { left: 84, right: 16, top: 24 };
+const MARGIN = { left: 96, right: 16, top: 24 };
 
 const broke = attempt => attempt.state === "lost" || attempt.state === "failed";
 const isRetry = attempt => attempt.cause !== "first";

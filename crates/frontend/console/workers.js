@@ -34,7 +34,7 @@ const tile = worker => h("span.tile", {
 }, gauge(worker, "height"));
 
 const legend = () => h("div.legend",
-  [["resident", "Resident"], ["granted", "Granted to attempts"], ["tight", "Over 90% of its budget"]]
+  [["resident", "Resident"], ["granted", "Granted to attempts"], ["tight", "Over 90% of its budget"], ["unwell", "Silent or cut off"]]
     .map(([kind, label]) => h("span", h("i", { class: kind }), label)));
 
 function byConcern(a, b) {

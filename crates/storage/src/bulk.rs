@@ -6,6 +6,7 @@
 
 use std::io::{self, IoSlice};
 use std::ops::Range;
+use std::sync::Arc;
 
 use aws_lc_rs::hmac;
 use bytes::{BufMut, Bytes};
@@ -16,21 +17,27 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
+use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_rustls::{TlsConnector, client::TlsStream};
+use tokio_util::either::Either;
 
 use crate::transport::{
     CONNECT_TIMEOUT, IDLE_LIMIT, Identity, KEEP_ALIVE_INTERVAL, MOST_IDLE_CONNECTIONS, SILENCE_LIMIT,
 };
-use crate::wire::{self, BULK_GREETING, BulkRequest, Challenge, Verdict};
+use crate::wire::{self, BULK_GREETING, BULK_PROTOCOL, BulkRequest, Challenge, Verdict};
 
 /// Smaller ranges share a system call. Larger ones bypass this buffer.
 const READ_BUFFER_BYTES: usize = 16 << 10;
+
+type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 pub(crate) struct Bulk {
     address: String,
     proof_key: hmac::Key,
     identity: Identity,
+    tls: Option<TlsConnector>,
     /// The most recently used is last.
-    idle: Mutex<Vec<(TcpStream, Instant)>>,
+    idle: Mutex<Vec<(Socket, Instant)>>,
 }
 
 /// Why a call failed.
@@ -40,8 +47,13 @@ enum Failure {
 }
 
 impl Bulk {
-    pub fn new(address: String, secret: &Secret, identity: Identity) -> Self {
-        Self { address, proof_key: wire::proof_key(secret), identity, idle: Mutex::default() }
+    pub fn new(address: String, secret: &Secret, identity: Identity, encrypted: bool) -> Self {
+        let tls = encrypted.then(|| {
+            let mut config = crossdock_link::tls::client_config(secret);
+            Arc::make_mut(&mut config).alpn_protocols = vec![BULK_PROTOCOL.into()];
+            TlsConnector::from(config)
+        });
+        Self { address, proof_key: wire::proof_key(secret), identity, tls, idle: Mutex::default() }
     }
 
     pub async fn read(&self, ranges: &[(String, Range<u64>)]) -> Result<Vec<Bytes>> {
@@ -70,30 +82,39 @@ impl Bulk {
         exchange.await.map_err(|failure| self.explain(failure))
     }
 
-    async fn connection(&self) -> Result<TcpStream, Failure> {
+    async fn connection(&self) -> Result<Socket, Failure> {
         if let Some(socket) = self.take_idle() {
             return Ok(socket);
         }
-        let mut socket =
+        let socket =
             timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await.map_err(io::Error::from)??;
         tune(&socket)?;
+        let mut socket = match &self.tls {
+            None => Either::Left(socket),
+            Some(tls) => {
+                let handshake = tls.connect(ServerName::from(socket.peer_addr()?.ip()), socket);
+                Either::Right(Box::new(timeout(SILENCE_LIMIT, handshake).await.map_err(io::Error::from)??))
+            }
+        };
         socket.write_all(&BULK_GREETING).await?;
+        socket.flush().await?;
         let Challenge { identity, nonce } = receive(&mut socket).await?;
         if *self.identity.get_or_init(|| identity) != identity {
             return Err(Failure::Refused(wire::wrong_identity()));
         }
         socket.write_all(hmac::sign(&self.proof_key, &nonce).as_ref()).await?;
+        socket.flush().await?;
         receive::<Verdict>(&mut socket).await?.map_err(Failure::Refused)?;
         Ok(socket)
     }
 
-    fn take_idle(&self) -> Option<TcpStream> {
+    fn take_idle(&self) -> Option<Socket> {
         let mut idle = self.idle.lock();
         idle.retain(|(_, since)| since.elapsed() < IDLE_LIMIT);
         idle.pop().map(|(socket, _)| socket)
     }
 
-    fn conclude(&self, socket: TcpStream, verdict: Verdict) -> Result<(), Failure> {
+    fn conclude(&self, socket: Socket, verdict: Verdict) -> Result<(), Failure> {
         let mut idle = self.idle.lock();
         if idle.len() < MOST_IDLE_CONNECTIONS {
             idle.push((socket, Instant::now()));
@@ -129,7 +150,7 @@ fn tune(socket: &TcpStream) -> io::Result<()> {
     )
 }
 
-async fn send(socket: &mut TcpStream, request: &BulkRequest, chunks: &[Bytes]) -> io::Result<()> {
+async fn send(socket: &mut Socket, request: &BulkRequest, chunks: &[Bytes]) -> io::Result<()> {
     let head = wire::encode(request)?;
     let slices = std::iter::once(&head[..]).chain(chunks.iter().map(|chunk| &chunk[..]));
     let mut slices: Vec<_> = slices.filter(|slice| !slice.is_empty()).map(IoSlice::new).collect();
@@ -138,7 +159,7 @@ async fn send(socket: &mut TcpStream, request: &BulkRequest, chunks: &[Bytes]) -
         let sent = progress(socket.write_vectored(unsent)).await?;
         IoSlice::advance_slices(&mut unsent, sent);
     }
-    Ok(())
+    timeout(SILENCE_LIMIT, socket.flush()).await?
 }
 
 async fn receive<T: DeserializeOwned>(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {

@@ -33,18 +33,20 @@ impl Shard {
         let invalid = |reason: &dyn std::fmt::Display| {
             let error = ErrorKind::Configuration.with(format!("cannot use the store \"{url}\": {reason}"));
             error
-                .with_hint("A store is http://HOST:PORT, or s3://BUCKET/PREFIX with the AWS_* variables set.")
+                .with_hint("A store is http://HOST:PORT, https://HOST:PORT, or s3://BUCKET/PREFIX with the AWS_* variables set.")
         };
         let parsed = Url::parse(url).map_err(|error| invalid(&error))?;
         let prefix = parsed.path().trim_matches('/');
         let (bucket, builder, bulk) = match (parsed.scheme(), parsed.host_str()) {
-            ("http", Some(host)) if prefix.is_empty() => {
-                let (address, identity) =
-                    (format!("{host}:{}", parsed.port().unwrap_or(80)), Identity::default());
+            (scheme @ ("http" | "https"), Some(host)) if prefix.is_empty() => {
+                let (address, identity) = (
+                    format!("{host}:{}", parsed.port_or_known_default().unwrap_or_default()),
+                    Identity::default(),
+                );
                 (
                     BUCKET,
                     our_store(url, secret, identity.clone())?,
-                    Some(Bulk::new(address, secret, identity)),
+                    Some(Bulk::new(address, secret, identity, scheme == "https")),
                 )
             }
             ("s3", Some(bucket)) => (bucket, other_service()?, None),
@@ -79,7 +81,7 @@ fn our_store(url: &str, secret: &Secret, identity: Identity) -> Result<AmazonS3B
         .with_access_key_id(BUCKET)
         .with_secret_access_key(secret_key(secret).reveal())
         .with_unsigned_payload(true)
-        .with_http_connector(Transport::direct(identity)?))
+        .with_http_connector(Transport::direct(secret, identity)?))
 }
 
 fn other_service() -> Result<AmazonS3Builder> {

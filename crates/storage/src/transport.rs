@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result, Secret};
 use http::{HeaderValue, StatusCode};
 use object_store::ClientOptions;
 use object_store::client::{
@@ -38,8 +38,9 @@ pub(crate) struct Transport {
 
 impl Transport {
     /// For our own stores, which need neither a proxy nor the system's certificates.
-    pub fn direct(identity: Identity) -> Result<Self> {
-        Self::new(reqwest::Client::builder().no_proxy().tls_certs_only([]), identity)
+    pub fn direct(secret: &Secret, identity: Identity) -> Result<Self> {
+        let tls = Arc::unwrap_or_clone(crossdock_link::tls::client_config(secret));
+        Self::new(reqwest::Client::builder().no_proxy().tls_backend_preconfigured(tls), identity)
     }
 
     pub fn public() -> Result<Self> {

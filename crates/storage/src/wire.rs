@@ -100,3 +100,6 @@ pub(crate) fn wrong_identity() -> Error {
         .with("it has come back empty, or with another store's disk")
         .with_hint("Start that store again with its own --dir.")
 }
+
+/// Inside TLS, a bulk connection is told from HTTP by naming this as its protocol.
+pub const BULK_PROTOCOL: &[u8] = b"crossdock-bulk";

@@ -4,7 +4,7 @@
 //! thread once, however many ranges it has, and a slow disk holds up nobody else.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::net::{Shutdown, TcpStream};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -13,8 +13,11 @@ use std::sync::Arc;
 use aws_lc_rs::hmac;
 use crossdock_protocol::Secret;
 use crossdock_storage::wire::{self, BULK_GREETING, BulkRequest, Challenge, MOST_READ_BYTES, Verdict};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio_rustls::rustls::ServerConnection;
+use tokio_rustls::server::TlsStream;
 
+use crate::channel::Channel;
 use crate::disk::{Condition, Disk, Failure, Key, Outcome};
 use crate::server::CLIENT_PATIENCE;
 
@@ -34,9 +37,23 @@ impl BulkService {
         Self { disk, proof_key: wire::proof_key(secret) }
     }
 
-    /// Dropping the future closes the connection, which ends its thread.
     pub async fn serve(&self, mut socket: tokio::net::TcpStream) -> io::Result<()> {
         tokio::time::timeout(CLIENT_PATIENCE, self.admit(&mut socket)).await??;
+        self.hand_to_thread(socket, None).await
+    }
+
+    pub async fn serve_encrypted(&self, mut stream: TlsStream<tokio::net::TcpStream>) -> io::Result<()> {
+        tokio::time::timeout(CLIENT_PATIENCE, self.admit(&mut stream)).await??;
+        let (socket, tls) = stream.into_inner();
+        self.hand_to_thread(socket, Some(tls)).await
+    }
+
+    /// Dropping the future closes the connection, which ends its thread.
+    async fn hand_to_thread(
+        &self,
+        socket: tokio::net::TcpStream,
+        tls: Option<ServerConnection>,
+    ) -> io::Result<()> {
         let socket = HangUp(Arc::new(socket.into_std()?));
         socket.0.set_nonblocking(false)?;
         socket.0.set_read_timeout(Some(CLIENT_PATIENCE))?;
@@ -44,11 +61,11 @@ impl BulkService {
         let (ended, end) = tokio::sync::oneshot::channel();
         let (disk, own_socket) = (self.disk.clone(), socket.0.clone());
         let thread = std::thread::Builder::new().name("bulk".into()).stack_size(STACK_BYTES);
-        thread.spawn(move || ended.send(converse(&disk, &own_socket)))?;
+        thread.spawn(move || ended.send(converse(&disk, &mut Channel { socket: &own_socket, tls })))?;
         end.await.map_err(io::Error::other)?
     }
 
-    async fn admit(&self, socket: &mut tokio::net::TcpStream) -> io::Result<()> {
+    async fn admit(&self, socket: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<()> {
         let (mut greeting, mut proof) = ([0; BULK_GREETING.len()], [0; 32]);
         socket.read_exact(&mut greeting).await?;
         if greeting != BULK_GREETING {
@@ -56,10 +73,12 @@ impl BulkService {
         }
         let nonce = uuid::Uuid::new_v4().into_bytes();
         socket.write_all(&wire::encode(&Challenge { identity: self.disk.identity(), nonce })?).await?;
+        socket.flush().await?;
         socket.read_exact(&mut proof).await?;
         let verdict: Verdict = hmac::verify(&self.proof_key, &nonce, &proof)
             .map_err(|_| wire::wrong_credentials("the secret is wrong"));
         socket.write_all(&wire::encode(&verdict)?).await?;
+        socket.flush().await?;
         verdict.map_err(io::Error::other)
     }
 }
@@ -74,44 +93,44 @@ impl Drop for HangUp {
 }
 
 /// Errors of the socket end the connection. Those of the disk go to the client, as verdicts.
-fn converse(disk: &Disk, mut socket: &TcpStream) -> io::Result<()> {
+fn converse(disk: &Disk, channel: &mut Channel) -> io::Result<()> {
     loop {
         let mut header = [0; 4];
-        socket.read_exact(&mut header)?;
+        channel.receive(&mut header)?;
         let mut message = wire::buffer_for(header)?;
-        socket.read_exact(&mut message)?;
+        channel.receive(&mut message)?;
         match wire::decode(&message)? {
-            BulkRequest::Read(ranges) => read(disk, socket, ranges)?,
+            BulkRequest::Read(ranges) => read(disk, channel, ranges)?,
             BulkRequest::Write { path, bytes } => {
-                let verdict: Verdict = write(disk, socket, path, bytes)?.map_err(Failure::into_error);
-                socket.write_all(&wire::encode(&verdict)?)?;
+                let verdict: Verdict = write(disk, channel, path, bytes)?.map_err(Failure::into_error);
+                channel.send(&wire::encode(&verdict)?)?;
             }
         }
     }
 }
 
 /// Even if the disk refuses, all the bytes are taken, so that the client gets to hear why.
-fn write(disk: &Disk, mut socket: &TcpStream, path: String, mut remaining: u64) -> io::Result<Outcome<()>> {
+fn write(disk: &Disk, channel: &mut Channel, path: String, mut remaining: u64) -> io::Result<Outcome<()>> {
     let mut draft = Key::parse(path).and_then(|key| disk.draft(key, remaining));
     let mut buffer = vec![0; remaining.min(BUFFER_BYTES as u64) as usize];
     while remaining > 0 {
         // Whole buffers keep the writes aligned, so the page cache can take them in large pieces.
         let bytes = &mut buffer[..remaining.min(BUFFER_BYTES as u64) as usize];
-        socket.read_exact(bytes)?;
+        channel.receive(bytes)?;
         remaining -= bytes.len() as u64;
         draft = draft.and_then(|mut draft| Ok(draft.file.write_all(bytes).map(|()| draft)?));
     }
     Ok(draft.and_then(|draft| disk.publish(draft, &Condition::Always)).map(drop))
 }
 
-fn read(disk: &Disk, socket: &TcpStream, ranges: Vec<(String, Range<u64>)>) -> io::Result<()> {
+fn read(disk: &Disk, channel: &mut Channel, ranges: Vec<(String, Range<u64>)>) -> io::Result<()> {
     let total = ranges
         .iter()
         .try_fold(0u64, |total, (_, range)| total.checked_add(range.end.checked_sub(range.start)?));
     let owed = total
         .filter(|&total| total <= MOST_READ_BYTES)
         .ok_or_else(|| io::Error::other("the ranges are invalid"))?;
-    let mut answer = Answer::begin(socket, owed)?;
+    let mut answer = Answer::begin(channel, owed)?;
     for (path, range) in ranges {
         let sent = match Key::parse(path.clone()).and_then(|key| disk.read(&key)) {
             Ok((_, stamp)) if stamp.bytes < range.end => Err(Failure::TooShort),
@@ -126,28 +145,28 @@ fn read(disk: &Disk, socket: &TcpStream, ranges: Vec<(String, Range<u64>)>) -> i
 }
 
 /// The bytes of a read. The socket is corked meanwhile, so that they leave in full packets.
-struct Answer<'a> {
-    socket: &'a TcpStream,
+struct Answer<'a, 'socket> {
+    channel: &'a mut Channel<'socket>,
     unsent: Vec<u8>,
     /// How many more bytes the client expects, beyond those in `unsent`.
     owed: u64,
 }
 
-impl<'a> Answer<'a> {
-    fn begin(socket: &'a TcpStream, owed: u64) -> io::Result<Self> {
+impl<'a, 'socket> Answer<'a, 'socket> {
+    fn begin(channel: &'a mut Channel<'socket>, owed: u64) -> io::Result<Self> {
         #[cfg(target_os = "linux")]
-        rustix::net::sockopt::set_tcp_cork(socket, true)?;
-        Ok(Self { socket, unsent: Vec::new(), owed })
+        rustix::net::sockopt::set_tcp_cork(channel.socket, true)?;
+        Ok(Self { channel, unsent: Vec::new(), owed })
     }
 
     fn send(&mut self, file: &File, mut range: Range<u64>) -> io::Result<Outcome<()>> {
         #[cfg(target_os = "linux")]
-        if range.end - range.start >= FEWEST_SENDFILE_BYTES {
+        if range.end - range.start >= FEWEST_SENDFILE_BYTES && self.channel.tls.is_none() {
             self.flush()?;
             // If this fails, copying finds out whether the socket or the disk is at fault.
             while let length @ 1.. = (range.end - range.start) as usize
                 && let Ok(sent @ 1..) =
-                    rustix::fs::sendfile(self.socket, file, Some(&mut range.start), length)
+                    rustix::fs::sendfile(self.channel.socket, file, Some(&mut range.start), length)
             {
                 self.owed -= sent as u64;
             }
@@ -168,19 +187,20 @@ impl<'a> Answer<'a> {
     }
 
     fn end(mut self, verdict: &Verdict) -> io::Result<()> {
-        if self.owed > 0 {
+        while let length @ 1.. = self.owed.min(BUFFER_BYTES as u64) {
             self.flush()?;
-            io::copy(&mut io::repeat(0).take(self.owed), &mut self.socket)?;
+            self.unsent.resize(length as usize, 0);
+            self.owed -= length;
         }
         self.unsent.extend(wire::encode(verdict)?);
         self.flush()?;
         #[cfg(target_os = "linux")]
-        rustix::net::sockopt::set_tcp_cork(self.socket, false)?;
+        rustix::net::sockopt::set_tcp_cork(self.channel.socket, false)?;
         Ok(())
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.socket.write_all(&self.unsent)?;
+        self.channel.send(&self.unsent)?;
         self.unsent.clear();
         Ok(())
     }

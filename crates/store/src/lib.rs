@@ -6,6 +6,7 @@
 //! nothing of SQL, and nothing of other stores.
 
 mod bulk;
+mod channel;
 mod disk;
 mod s3;
 mod server;
@@ -24,12 +25,15 @@ pub struct StoreConfig {
     pub address: SocketAddr,
     pub folder: PathBuf,
     pub secret: Secret,
+    /// TLS is always on offer. With this, nothing else is accepted.
+    pub require_tls: bool,
 }
 
 /// Serves until `shutdown`. Requests under way are then cut off, as in a crash, and clients retry.
 pub async fn serve(config: StoreConfig, shutdown: CancellationToken) -> Result<()> {
     let listener = crossdock_link::listen(config.address).await?;
-    let server = Server::open(&config.folder, &config.secret, u64::MAX).await?;
+    let server =
+        Server::open(&config.folder, &config.secret, u64::MAX).await?.requiring_tls(config.require_tls);
     tracing::info!(address = %config.address, folder = %config.folder.display(), "the store is ready");
     server.run(listener, shutdown).await;
     Ok(())

@@ -1,11 +1,12 @@
-//! Accepts connections, and serves HTTP or the bulk protocol on each, as its first byte says.
+//! Accepts connections, and serves HTTP or the bulk protocol on each, with or without TLS, as its
+//! first byte says. The TLS is that of `crossdock_link`: both ends prove the cluster's secret.
 
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_protocol::{Result, Secret};
-use crossdock_storage::wire::{BUCKET, BULK_GREETING, IDENTITY_HEADER, secret_key};
+use crossdock_storage::wire::{BUCKET, BULK_GREETING, BULK_PROTOCOL, IDENTITY_HEADER, secret_key};
 use http::{HeaderValue, Request, Response, StatusCode};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -15,8 +16,10 @@ use s3s::auth::SimpleAuth;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpError};
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::bulk::BulkService;
@@ -28,6 +31,7 @@ const MOST_CONNECTIONS: usize = 16_384;
 const CONNECTION_BUFFER_BYTES: usize = 512 << 10;
 /// How long a client may keep a connection without using it, or stall in the middle of a request.
 pub(crate) const CLIENT_PATIENCE: Duration = Duration::from_secs(20);
+const TLS_HANDSHAKE_BYTE: u8 = 0x16;
 const UPLOAD_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
@@ -36,6 +40,8 @@ pub(crate) struct Server {
     identity: HeaderValue,
     service: S3Service,
     bulk: Arc<BulkService>,
+    tls: TlsAcceptor,
+    require_tls: bool,
 }
 
 impl Server {
@@ -46,7 +52,14 @@ impl Server {
         let mut service = S3ServiceBuilder::new(Bucket::new(disk.clone()));
         service.set_auth(SimpleAuth::from_single(BUCKET, secret_key(secret).reveal()));
         let bulk = Arc::new(BulkService::new(disk.clone(), secret));
-        Ok(Self { identity: disk.identity().into(), disk, service: service.build(), bulk })
+        let mut tls = crossdock_link::tls::server_config(secret);
+        Arc::make_mut(&mut tls).alpn_protocols = vec![BULK_PROTOCOL.into(), b"http/1.1".into()];
+        let (identity, service) = (disk.identity().into(), service.build());
+        Ok(Self { identity, disk, service, bulk, tls: tls.into(), require_tls: false })
+    }
+
+    pub fn requiring_tls(self, require_tls: bool) -> Self {
+        Self { require_tls, ..self }
     }
 
     pub async fn run(self, listener: TcpListener, shutdown: CancellationToken) {
@@ -82,9 +95,24 @@ impl Server {
         tune(&socket)?;
         let mut first = [0];
         tokio::time::timeout(CLIENT_PATIENCE, socket.peek(&mut first)).await??;
-        if first[0] == BULK_GREETING[0] {
-            return self.bulk.serve(socket).await;
+        match first[0] {
+            TLS_HANDSHAKE_BYTE => {
+                let stream = tokio::time::timeout(CLIENT_PATIENCE, self.tls.accept(socket)).await??;
+                match stream.get_ref().1.alpn_protocol() {
+                    Some(BULK_PROTOCOL) => self.bulk.serve_encrypted(stream).await,
+                    _ => self.serve_http(stream).await,
+                }
+            }
+            _ if self.require_tls => {
+                tracing::warn!(peer = %socket.peer_addr()?, "refused a client without TLS: name this store as https://");
+                Ok(())
+            }
+            byte if byte == BULK_GREETING[0] => self.bulk.serve(socket).await,
+            _ => self.serve_http(socket).await,
         }
+    }
+
+    async fn serve_http(&self, socket: impl AsyncRead + AsyncWrite + Unpin) -> std::io::Result<()> {
         let served = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(CLIENT_PATIENCE)

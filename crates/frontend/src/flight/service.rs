@@ -208,10 +208,15 @@ fn user<T>(request: &Request<T>) -> Result<&User, Status> {
     request.extensions().get().ok_or_else(|| Status::unauthenticated("a login is required"))
 }
 
+/// Some clients insist on a descriptor, though none reads it.
+fn no_tickets() -> FlightInfo {
+    FlightInfo::new().with_descriptor(FlightDescriptor::new_cmd(Bytes::new()))
+}
+
 /// The schema is left to the stream's first message, since only binding can tell it for certain.
 fn ticket_for(command: Any) -> FlightInfo {
     let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(command.encode_to_vec()));
-    FlightInfo::new().with_endpoint(endpoint).with_ordered(true)
+    no_tickets().with_endpoint(endpoint).with_ordered(true)
 }
 
 async fn parse(session: &Session, handle: &Handle) -> Result<Statement> {
@@ -232,7 +237,7 @@ async fn submit(session: Session, handle: Handle) -> Result<FlightInfo> {
         return Ok(ticket_for(TicketStatementQuery { statement_handle: handle.encode()? }.as_any()));
     }
     update(session, handle).await?;
-    Ok(FlightInfo::new().try_with_schema(&Schema::empty())?)
+    Ok(no_tickets().try_with_schema(&Schema::empty())?)
 }
 
 async fn redeem(mut session: Session, ticket: &[u8]) -> Result<Messages> {

@@ -64,9 +64,9 @@ impl Server {
         let greeting = greeting.map_err(|_| ErrorKind::Protocol.with("the client did not log in"))??;
         let (mut wire, session) = match greeting {
             Greeting::Session(wire, session) => (wire, session),
-            Greeting::Cancel(key, _open_until_delivered) => {
+            Greeting::Cancel(key, mut wire) => {
                 self.cancel_keys.cancel(key).await;
-                return Ok(());
+                return wire.output.close().await;
             }
         };
         let Ok(_place) = self.sessions.try_acquire() else {

@@ -12,6 +12,7 @@ use crossdock_expression::cast;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_session::{PostgresType, ScalarType};
 use datafusion_common::ScalarValue;
+use uuid::Uuid;
 
 use super::binary::{EPOCH_DAYS, EPOCH_MICROSECONDS, NUMERIC_NEGATIVE, NUMERIC_POSITIVE};
 use super::results::Format;
@@ -23,11 +24,13 @@ pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format) -> Result<ScalarVa
     let Some(bytes) = bytes else { return Ok(ScalarValue::try_new_null(&postgres_type.data_type())?) };
     let element = PostgresType { is_array: false, ..postgres_type };
     match (format, postgres_type.is_array) {
-        (Format::Text, _) => from_text(utf8(bytes)?, postgres_type),
-        (Format::Binary, false) if oid == UUID_OID => {
-            let uuid = uuid::Uuid::from_slice(bytes).map_err(|_| invalid("uuid"))?;
-            Ok(ScalarValue::Utf8View(Some(uuid.to_string())))
+        _ if oid == UUID_OID => {
+            let uuid =
+                if format == Format::Text { Uuid::try_parse_ascii(bytes) } else { Uuid::from_slice(bytes) };
+            Ok(ScalarValue::Utf8View(Some(uuid.map_err(|_| invalid("uuid"))?.to_string())))
         }
+        (Format::Text, _) => from_text(utf8(bytes)?, postgres_type),
+
         (Format::Binary, false) => from_binary(bytes, element.scalar),
         (Format::Binary, true) => {
             let (element_oid, items) = binary_array_elements(bytes).ok_or_else(|| invalid("array"))?;

@@ -123,8 +123,14 @@ impl Output {
     /// Tells the client why its connection ends, and returns that reason.
     pub async fn refuse<T>(&mut self, error: Error) -> Result<T> {
         self.send(ErrorResponse::new(error_fields("FATAL", &error)))?;
-        self.flush().await?;
+        self.close().await?;
         Err(error)
+    }
+
+    /// Over TLS, a client takes any less formal end for a failure.
+    pub async fn close(&mut self) -> Result<()> {
+        self.flush().await?;
+        Ok(self.writer.shutdown().await?)
     }
 
     /// Whether enough is queued to be worth a write of its own.

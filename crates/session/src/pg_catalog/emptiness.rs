@@ -30,7 +30,8 @@ impl ast::Visitor for Shadows {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
-        let mut names = query.with.iter().flat_map(|with| &with.cte_tables).map(|table| table.alias.name.clone());
+        let mut names =
+            query.with.iter().flat_map(|with| &with.cte_tables).map(|table| table.alias.name.clone());
         if names.any(|name| is_always_empty(&name.into())) { Break(()) } else { Continue(()) }
     }
 }

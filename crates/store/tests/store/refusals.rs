@@ -99,7 +99,12 @@ async fn a_port_or_a_folder_in_use_is_refused() {
     for (address, folder, reason) in
         [(store.address(), spare.path(), "cannot listen"), (free_port, store.folder(), "another process")]
     {
-        let config = StoreConfig { address, folder: folder.to_owned(), secret: TestStore::secret() };
+        let config = StoreConfig {
+            address,
+            folder: folder.to_owned(),
+            secret: TestStore::secret(),
+            require_tls: false,
+        };
         let error = crossdock_store::serve(config, CancellationToken::new()).await.unwrap_err();
         assert!(error.message.contains(reason), "{error}");
     }
