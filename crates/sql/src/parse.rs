@@ -18,6 +18,7 @@ const MAX_TEXT_BYTES: usize = 4 << 20;
 const MAX_NESTING: usize = 200;
 /// The height of a syntax tree. Chains such as `a OR b OR c` add to it without any nesting.
 const MAX_HEIGHT: usize = 2000;
+const MAX_DIMENSIONS: usize = 32;
 /// Enough to drop the tallest tree that a token can add to.
 const STACK_BYTES_PER_TOKEN: usize = 256;
 
@@ -91,7 +92,19 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
         Error { position: position(text, error.location), ..ErrorKind::Syntax.with(error.message) }
     })?;
     let stack_bytes = (256 << 10) + tokens.len() * STACK_BYTES_PER_TOKEN;
-    stacker::maybe_grow(stack_bytes, stack_bytes, || parse_tokens(text.into(), mark_versions(tokens)))
+    let tokens = mark_versions(tokens);
+    if has_too_many_dimensions(&tokens) {
+        return Err(too_deep());
+    }
+    stacker::maybe_grow(stack_bytes, stack_bytes, || parse_tokens(text.into(), tokens))
+}
+
+/// `integer[][]` is parsed in a loop and is no expression, so neither other bound sees its depth.
+fn has_too_many_dimensions(tokens: &[TokenWithSpan]) -> bool {
+    let opens = |token: &Token| *token == Token::LBracket || is_word(token, "array");
+    let continues = |token: &Token| opens(token) || matches!(token, Token::RBracket | Token::Number(..) | Token::Lt);
+    let mut runs = tokens.split(|token| !continues(&token.token));
+    runs.any(|run| run.iter().filter(|token| opens(&token.token)).count() > MAX_DIMENSIONS)
 }
 
 fn parse_tokens(source: Arc<str>, tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
