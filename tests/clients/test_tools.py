@@ -38,7 +38,7 @@ def test_psql_lists_and_describes(browsed):
     assert run(r"\d orders")[0] == "order_id|bigint|||"
     assert "state|text|||" in run(r"\d system.workers")
     assert "information_schema.tables" in psql(browsed, "-c", r"\d+ browsed.names")
-    assert run(r"\l")[0].startswith("crossdock|crossdock|UTF8|")
+    assert all(run(command)[0].startswith("crossdock|crossdock|UTF8|") for command in (r"\l", r"\l+"))
     assert "browsed|crossdock" in run(r"\dn")
     assert any(line.startswith("admin|Superuser") for line in run(r"\du"))
     assert any(line.startswith("public|orders|") and "B|" in line for line in run(r"\dt+"))

@@ -32,6 +32,7 @@ const FUNCTIONS: &[(&str, &str)] = &[
          CASE WHEN $1 = 1700 AND $2 >= 4
            THEN '(' || CAST(($2 - 4) / 65536 AS text) || ',' || CAST(($2 - 4) % 65536 AS text) || ')' ELSE '' END",
     ),
+    ("has_database_privilege", "true"),
     ("pg_database_size", "(SELECT CAST(sum(_bytes) AS bigint) FROM pg_catalog._relations)"),
     ("pg_encoding_to_char", "'UTF8'"),
     // Tables belong to the database, and to no one user.

@@ -41,9 +41,11 @@ WHERE s._name = 'pg_catalog';
 
 CREATE VIEW pg_catalog.pg_database AS
 SELECT 1 AS oid, 'crossdock' AS datname, 0 AS datdba, 6 AS encoding, 'c' AS datlocprovider,
-    false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 0 AS dattablespace, 'C' AS datcollate,
+    false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 1663 AS dattablespace, 'C' AS datcollate,
     'C' AS datctype, CAST(NULL AS text) AS daticulocale, CAST(NULL AS text) AS daticurules,
     CAST(NULL AS text[]) AS datacl;
+
+CREATE VIEW pg_catalog.pg_tablespace AS SELECT 1663 AS oid, 'pg_default' AS spcname;
 
 CREATE VIEW pg_catalog.pg_namespace AS
 SELECT _oid AS oid, _name AS nspname, 0 AS nspowner, CAST(NULL AS text[]) AS nspacl FROM pg_catalog._schemas;
@@ -144,7 +146,6 @@ CREATE TABLE pg_catalog.pg_rewrite (oid bigint, rulename text, ev_class bigint);
 CREATE TABLE pg_catalog.pg_sequence (seqrelid bigint);
 CREATE TABLE pg_catalog.pg_shdescription (objoid bigint, classoid bigint, description text);
 CREATE TABLE pg_catalog.pg_statistic_ext (oid bigint, stxrelid bigint, stxname text);
-CREATE TABLE pg_catalog.pg_tablespace (oid bigint, spcname text);
 CREATE TABLE pg_catalog.pg_trigger (oid bigint, tgrelid bigint, tgname text);
 CREATE TABLE information_schema.key_column_usage (
     constraint_schema text, constraint_name text, table_schema text, table_name text, column_name text,
