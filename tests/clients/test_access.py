@@ -168,7 +168,7 @@ def test_a_store_that_requires_tls(start_cluster, harrowgate, reference):
     cluster = start_cluster(start=False, environment={"CROSSDOCK_REQUIRE_TLS": "true"})
     cluster.coordinator.options[1] = cluster.store_urls[0].replace("http:", "https:")
     cluster.restore().load_folders(harrowgate)
-    sql = "SELECT * FROM events ORDER BY ALL"
+    sql = "SELECT * FROM events ORDER BY event_id"
     reference.check(sql, cluster.query(sql))
     assert cluster.value("SELECT spooled_bytes FROM system.queries WHERE sql = %s", [sql]) > 0
 

@@ -131,14 +131,32 @@ SHAPES = [
 ]
 
 
+OPENINGS = ["", "SELECT 1", "SELECT", "SELECT 1 FROM pg_class", "SELECT version() FROM", "SELECT CAST(1 AS", "SET a = 1", "WITH"]
+PHRASES = """( , . - ~ 1 a 'a' [1] ::text NOT ARRAY INTERVAL CASE WHEN AS SELECT FROM JOIN LATERAL UNION EXPLAIN BEGIN IF THEN
+    WITH IS NULL IN ROW STRUCT< Nullable( PIVOT(max(a)FOR/**/a/**/IN(1)) COLLATE AT/**/TIME/**/ZONE PREPARE VALUES(1)""".split()
+
+
+def answer_or_refuse(connection, shape):
+    for depth in 30, 190, 1900, 100_000:
+        try:
+            connection.execute(shape(depth))
+        except psycopg.Error as error:
+            assert error.sqlstate not in (None, "XX000"), (shape(2), depth, error)
+            assert "timeout" not in str(error), (shape(2), depth)
+
+
 def test_deep_sql(target):
-    with target.connect() as connection:
+    with target.connect(options="-c statement_timeout=120s") as connection:
         for shape in SHAPES:
-            for depth in 30, 190, 1900, 100_000:
-                try:
-                    connection.execute(shape(depth))
-                except psycopg.Error as error:
-                    assert error.sqlstate not in (None, "XX000"), (shape(2), depth, error)
+            answer_or_refuse(connection, shape)
+
+
+def test_any_phrase_repeated(target):
+    generator = random.Random(5)
+    with target.connect(options="-c statement_timeout=120s") as connection:
+        for _ in range(100 * ROUNDS):
+            opening, phrase = generator.choice(OPENINGS), " ".join(generator.choices(PHRASES, k=generator.randint(1, 3)))
+            answer_or_refuse(connection, lambda depth: f"{opening} {f'{phrase} ' * depth}")
 
 
 def test_garbage_in_flight_calls(target):

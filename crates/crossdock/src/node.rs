@@ -12,13 +12,16 @@ use crossdock_frontend::{FrontendConfig, Tls};
 use crossdock_protocol::Secret;
 use crossdock_store::StoreConfig;
 use crossdock_worker::{Ending, WorkerConfig};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
 use crate::process::{self, LogFormat};
 use crate::settings::{self, parse_bytes};
 
 const SECRET_HELP: &str = "Every node needs the same CROSSDOCK_SECRET in its environment.";
+
+/// Syntax trees and plans are copied, printed and dropped by recursion. Unused stack costs no memory.
+const COORDINATOR_STACK_BYTES: usize = 32 << 20;
 
 #[derive(Args)]
 struct NodeOptions {
@@ -140,7 +143,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         admin_password: settings::password(),
         tls,
     };
-    let runtime = Runtime::new()?;
+    let runtime = Builder::new_multi_thread().enable_all().thread_stack_size(COORDINATOR_STACK_BYTES).build()?;
     let outcome = runtime.block_on(coordinate(config, frontend, &node.shutdown));
     runtime.shutdown_background();
     outcome

@@ -21,6 +21,8 @@ const MAX_HEIGHT: usize = 2000;
 const MAX_DIMENSIONS: usize = 32;
 /// Enough to drop the tallest tree that a token can add to.
 const STACK_BYTES_PER_TOKEN: usize = 256;
+/// The parser grows its own stack for expressions, but not for a statement inside a statement.
+const STACK_BYTES_PER_NESTING: usize = 48 << 10;
 
 /// The parser's dialect has no time travel, so `t FOR VERSION AS OF 3` reaches it as a call with
 /// this name, which no one would write, as its first argument.
@@ -91,7 +93,7 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(|error| {
         Error { position: position(text, error.location), ..ErrorKind::Syntax.with(error.message) }
     })?;
-    let stack_bytes = (256 << 10) + tokens.len() * STACK_BYTES_PER_TOKEN;
+    let stack_bytes = (256 << 10) + tokens.len() * STACK_BYTES_PER_TOKEN + tokens.len().min(MAX_NESTING) * STACK_BYTES_PER_NESTING;
     let tokens = mark_versions(tokens);
     if has_too_many_dimensions(&tokens) {
         return Err(too_deep());
