@@ -124,6 +124,7 @@ SHAPES = [
     lambda depth: "SELECT * FROM (" * depth + "SELECT 1" + ") AS t" * depth,
     lambda depth: "SELECT version()" + " UNION ALL SELECT 'a'" * depth,
     lambda depth: "SELECT 1 FROM pg_index" + " JOIN pg_am ON true" * depth,
+    lambda depth: "SELECT version() FROM a" + " JOIN a" * depth,
     lambda depth: "EXPLAIN " * depth + "SELECT 1",
     lambda depth: "SET application_name = 1" + " + 1" * depth,
     lambda depth: "SELECT 1" + ", 1" * depth,
@@ -137,7 +138,7 @@ PHRASES = """( , . - ~ 1 a 'a' [1] ::text NOT ARRAY INTERVAL CASE WHEN AS SELECT
 
 
 def answer_or_refuse(connection, shape):
-    for depth in 30, 190, 1900, 100_000:
+    for depth in 30, 190, 900, 1900, 100_000:
         try:
             connection.execute(shape(depth))
         except psycopg.Error as error:

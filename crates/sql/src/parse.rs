@@ -19,9 +19,10 @@ const MAX_NESTING: usize = 200;
 /// The height of a syntax tree. Chains such as `a OR b OR c` add to it without any nesting.
 const MAX_HEIGHT: usize = 2000;
 const MAX_DIMENSIONS: usize = 32;
+const MAX_JOINS: usize = 1000;
 /// Enough to drop the tallest tree that a token can add to.
 const STACK_BYTES_PER_TOKEN: usize = 256;
-/// The parser grows its own stack for expressions, but not for a statement inside a statement.
+/// The parser grows its own stack for expressions, but not for nested statements or joins.
 const STACK_BYTES_PER_NESTING: usize = 48 << 10;
 
 /// The parser's dialect has no time travel, so `t FOR VERSION AS OF 3` reaches it as a call with
@@ -93,11 +94,14 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(|error| {
         Error { position: position(text, error.location), ..ErrorKind::Syntax.with(error.message) }
     })?;
-    let stack_bytes = (256 << 10) + tokens.len() * STACK_BYTES_PER_TOKEN + tokens.len().min(MAX_NESTING) * STACK_BYTES_PER_NESTING;
     let tokens = mark_versions(tokens);
-    if has_too_many_dimensions(&tokens) {
+    // `a JOIN b JOIN c ON .. ON ..` nests without brackets, and the parser does not count it.
+    let joins = tokens.iter().filter(|token| is_word(&token.token, "join")).count();
+    if joins > MAX_JOINS || has_too_many_dimensions(&tokens) {
         return Err(too_deep());
     }
+    let nesting = tokens.len().min(MAX_NESTING) + joins;
+    let stack_bytes = (256 << 10) + tokens.len() * STACK_BYTES_PER_TOKEN + nesting * STACK_BYTES_PER_NESTING;
     stacker::maybe_grow(stack_bytes, stack_bytes, || parse_tokens(text.into(), tokens))
 }
 
@@ -266,6 +270,14 @@ impl Visitor for Height {
 
     fn post_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
         self.descend(set_operations(query))
+    }
+
+    fn pre_visit_table_factor(&mut self, _: &ast::TableFactor) -> ControlFlow<()> {
+        self.climb(1)
+    }
+
+    fn post_visit_table_factor(&mut self, _: &ast::TableFactor) -> ControlFlow<()> {
+        self.descend(1)
     }
 
     fn pre_visit_expr(&mut self, _: &ast::Expr) -> ControlFlow<()> {
