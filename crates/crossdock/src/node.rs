@@ -143,7 +143,8 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         admin_password: settings::password(),
         tls,
     };
-    let runtime = Builder::new_multi_thread().enable_all().thread_stack_size(COORDINATOR_STACK_BYTES).build()?;
+    let runtime =
+        Builder::new_multi_thread().enable_all().thread_stack_size(COORDINATOR_STACK_BYTES).build()?;
     let outcome = runtime.block_on(coordinate(config, frontend, &node.shutdown));
     runtime.shutdown_background();
     outcome

@@ -108,7 +108,8 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
 /// `integer[][]` is parsed in a loop and is no expression, so neither other bound sees its depth.
 fn has_too_many_dimensions(tokens: &[TokenWithSpan]) -> bool {
     let opens = |token: &Token| *token == Token::LBracket || is_word(token, "array");
-    let continues = |token: &Token| opens(token) || matches!(token, Token::RBracket | Token::Number(..) | Token::Lt);
+    let continues =
+        |token: &Token| opens(token) || matches!(token, Token::RBracket | Token::Number(..) | Token::Lt);
     let mut runs = tokens.split(|token| !continues(&token.token));
     runs.any(|run| run.iter().filter(|token| opens(&token.token)).count() > MAX_DIMENSIONS)
 }
