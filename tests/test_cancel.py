@@ -67,6 +67,8 @@ def test_a_running_query_stops(start_cluster, point):
         assert_nothing_is_left(cluster)
         assert not client.read_all().complete
         assert client.sqlstate == "57014" or cancel is by_hanging_up
+        # The answer to a cancel request waits behind few rows, so even a slow client soon has it.
+        assert len(client.rows) < 20_000 or cancel is not by_request
 
 
 def test_a_statement_timeout_stops_it_too(start_cluster):

@@ -174,7 +174,7 @@ impl Control {
         Ok(())
     }
 
-    pub(crate) fn add_stage(&self, stage: Arc<Stage>) {
+    pub(crate) fn add_stage(&self, stage: Arc<Stage>, horizon: Option<u32>) {
         let spec = StageSpec {
             id: stage.id,
             tasks: stage.task_count(),
@@ -182,7 +182,7 @@ impl Control {
             task_cpu: Duration::from_nanos(stage.work_bytes / u64::from(stage.task_count().max(1))),
             inputs: stage.inputs.iter().map(|input| input.number).collect(),
             enough_rows: stage.enough_rows,
-            streamed: stage.is_result,
+            horizon,
             affinity: (0..stage.task_count()).map(|task| stage.affinity(task)).collect(),
         };
         let state = &mut *self.state.lock();
@@ -194,13 +194,13 @@ impl Control {
         self.apply(&mut self.state.lock(), Event::StageReleased(stage), None);
     }
 
-    /// The client has read the result up to task `tasks`, of which `read` are the latest.
-    pub(crate) fn consume(&self, stage: StageId, tasks: u32, read: &[Arc<Manifest>]) {
+    /// The client has read some of the result, so more may be made.
+    pub(crate) fn consume(&self, stage: StageId, read: &[Arc<Manifest>], horizon: u32) {
         let spooled = read.iter().flat_map(|manifest| &manifest.segments).filter(|s| s.inline.is_none());
         spooled.for_each(|segment| self.chores.add(Chore::Segment(segment.id)));
         let state = &mut *self.state.lock();
         state.change_run(stage.query, |run| run.forget_outputs(stage, read));
-        self.apply(state, Event::Consumed { stage, tasks }, None);
+        self.apply(state, Event::HorizonMoved { stage, horizon }, None);
     }
 
     /// Looks at a query that has not ended.

@@ -33,6 +33,9 @@ const LEAST_SPOOL_BYTES: u64 = 64 << 30;
 /// For reading one client's result. It sizes the reader's buffers, and only a huge row needs it all.
 const READER_MEMORY_BYTES: usize = 48 << 20;
 
+/// About how much of a result waits in the spool for its client. It is seconds' worth for the fastest.
+const AHEAD_BYTES: u64 = 2 << 30;
+
 /// Result tasks that are read together, so that the reads overlap.
 const TASKS_AT_ONCE: u32 = 8;
 
@@ -56,12 +59,13 @@ pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> R
         coordinator: handle.coordinator.clone(),
         record: handle.record.clone(),
         news: run.news.clone(),
+        cores: shape.cores,
     };
     handle.coordinator.0.control.admit(run)?;
     handle.record.set_queued(true);
     let result = watch.plan(StageGraph::new(handle.id(), query, files, shape)).await?;
     let (stage, types) = (result.id, result.fragment.types());
-    Ok(Delivering { watch, stage, types, next_task: 0, reading: None, _tables: tables })
+    Ok(Delivering { watch, stage, types, next_task: 0, read_bytes: 0, reading: None, _tables: tables })
 }
 
 async fn files(query: &Query, tables: &Pinned) -> Result<HashMap<SourceId, Vec<FileSplit>>> {
@@ -110,6 +114,7 @@ struct Watch {
     coordinator: Coordinator,
     record: Arc<Record>,
     news: Arc<Notify>,
+    cores: u32,
 }
 
 impl Watch {
@@ -124,6 +129,12 @@ impl Watch {
         }
     }
 
+    /// How many result tasks may run ahead of the client, if each yields `task_bytes`.
+    fn lookahead(&self, task_bytes: u64) -> u32 {
+        let to_fill_the_cores = (4 * u64::from(self.cores)).max(16);
+        (AHEAD_BYTES / task_bytes.max(1)).clamp(2, to_fill_the_cores) as u32
+    }
+
     /// Returns the result stage.
     async fn plan(&self, mut graph: StageGraph) -> Result<Arc<Stage>> {
         let (control, mut unreleased) = (&self.coordinator.0.control, BTreeSet::new());
@@ -131,7 +142,8 @@ impl Watch {
             let stages = graph.advance()?;
             for stage in &stages {
                 self.record.stage_added(stage);
-                control.add_stage(stage.clone());
+                let task_bytes = || stage.output_bytes() / u64::from(stage.task_count());
+                control.add_stage(stage.clone(), stage.is_result.then(|| self.lookahead(task_bytes())));
             }
             stages.iter().for_each(|stage| self.record.describe_stage(stage));
             unreleased.extend(stages.iter().filter(|stage| !stage.is_result).map(|stage| stage.id));
@@ -157,6 +169,7 @@ pub(crate) struct Delivering {
     stage: StageId,
     types: Vec<DataType>,
     next_task: u32,
+    read_bytes: u64,
     reading: Option<Reading>,
     /// Keeps the files of the pinned versions from being deleted.
     _tables: Pinned,
@@ -170,7 +183,9 @@ impl Delivering {
                 if let Some(batch) = reading.next(coordinator, &self.types).await? {
                     return Ok(Some(batch));
                 }
-                coordinator.0.control.consume(self.stage, self.next_task, &reading.outputs);
+                self.read_bytes += reading.outputs.iter().map(|output| output.decoded_bytes).sum::<u64>();
+                let lookahead = self.watch.lookahead(self.read_bytes / u64::from(self.next_task));
+                coordinator.0.control.consume(self.stage, &reading.outputs, self.next_task + lookahead);
                 self.reading = None;
             }
             let delivery =

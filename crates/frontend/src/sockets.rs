@@ -22,6 +22,10 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_interval(Duration::from_secs(5))
     .with_retries(3);
 
+/// The answer to a cancel cannot pass rows that are queued for the client, so few are. With the
+/// kernel's usual megabytes, a slow client would wait many seconds for it.
+pub(crate) const UNSENT_BYTES: usize = 128 << 10;
+
 pub(crate) const LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_CONNECTIONS: usize = 2048;
 
@@ -66,6 +70,8 @@ pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         let accepted = listener.accept().await.and_then(|(socket, peer)| {
             socket.set_nodelay(true)?;
+            #[cfg(target_os = "linux")]
+            SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES as u32)?;
             SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
             Ok((socket, peer))
         });

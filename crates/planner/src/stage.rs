@@ -38,6 +38,11 @@ impl Stage {
         self.portions.len() as u32
     }
 
+    /// A guess at what all the tasks together will write, once decoded.
+    pub fn output_bytes(&self) -> u64 {
+        self.size.bytes(&self.fragment.types())
+    }
+
     pub fn task(&self, number: u32) -> Task {
         let portion = &self.portions[number as usize];
         let mut fragment = self.fragment.clone();

@@ -36,10 +36,10 @@ pub enum Event {
     StageAdded(StageSpec),
     /// No stage that is added from now on reads this one.
     StageReleased(StageId),
-    /// The client has read the output of this many of a streamed stage's tasks.
-    Consumed {
+    /// A client has read on. A horizon never moves back.
+    HorizonMoved {
         stage: StageId,
-        tasks: u32,
+        horizon: u32,
     },
     /// It succeeded, failed or was cancelled.
     QueryEnded(QueryId),
@@ -102,8 +102,8 @@ pub struct StageSpec {
     pub inputs: Vec<u32>,
     /// The stage is complete as soon as its first few tasks hold this many rows.
     pub enough_rows: Option<u64>,
-    /// A client reads the tasks' output in order, so they should not run far ahead of it.
-    pub streamed: bool,
+    /// Set if a client reads the tasks' output. Tasks from this one on wait until it has read more.
+    pub horizon: Option<u32>,
     /// By task, and may be empty. Tasks with the same number prefer the same worker.
     pub affinity: Vec<Option<u64>>,
 }

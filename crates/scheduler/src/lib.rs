@@ -93,7 +93,9 @@ impl Scheduler {
             }
             Event::StageAdded(spec) => self.add_stage(spec),
             Event::StageReleased(stage) => self.change_stage(stage, |stage| stage.released = true),
-            Event::Consumed { stage, tasks } => self.change_stage(stage, |stage| stage.consume(tasks)),
+            Event::HorizonMoved { stage, horizon } => {
+                self.change_stage(stage, |stage| stage.spec.horizon = stage.spec.horizon.max(Some(horizon)))
+            }
             Event::QueryEnded(query) => self.end_query(query),
         }
         self.dispatch();
@@ -114,9 +116,9 @@ impl Scheduler {
     }
 
     fn add_stage(&mut self, spec: StageSpec) {
-        let (id, cores) = (spec.id, self.pool.capacity().cores);
+        let id = spec.id;
         let Some(query) = self.live_query(id.query) else { return };
-        let previous = query.stages.insert(id.number, Stage::new(spec, cores));
+        let previous = query.stages.insert(id.number, Stage::new(spec));
         assert!(previous.is_none(), "stage {id} was added twice");
         self.complete_if_due(id);
         self.requeue(id.query);

@@ -49,9 +49,6 @@ pub(crate) struct Stage {
     complete: bool,
     /// Tasks begin in order, and this many have.
     begun: u32,
-    /// Tasks from this one on must wait for the client.
-    horizon: u32,
-    lookahead: u32,
     winners: Winners,
 }
 
@@ -114,7 +111,7 @@ impl Query {
     pub(crate) fn awaits_client(&self) -> bool {
         self.stages
             .values()
-            .any(|stage| stage.spec.streamed && stage.unsettled.is_empty() && !stage.may_begin())
+            .any(|stage| stage.spec.horizon.is_some() && stage.unsettled.is_empty() && !stage.may_begin())
     }
 
     pub(crate) fn has_work(&self) -> bool {
@@ -150,22 +147,15 @@ impl Query {
 }
 
 impl Stage {
-    pub(crate) fn new(spec: StageSpec, cluster_cores: u32) -> Self {
-        let lookahead = if spec.streamed { (4 * cluster_cores).max(16) } else { u32::MAX };
+    pub(crate) fn new(spec: StageSpec) -> Self {
         Self {
             spec,
             released: false,
             unsettled: BTreeMap::new(),
             complete: false,
             begun: 0,
-            horizon: lookahead,
-            lookahead,
             winners: Winners::default(),
         }
-    }
-
-    pub(crate) fn consume(&mut self, tasks: u32) {
-        self.horizon = self.horizon.max(tasks.saturating_add(self.lookahead));
     }
 
     /// How many tasks may have begun by now.
@@ -177,7 +167,7 @@ impl Stage {
             // The first task often has enough, so start with few and widen quickly.
             Some(_) => self.winners.count.saturating_mul(8).saturating_add(2),
         };
-        self.spec.tasks.min(self.horizon).min(wanted)
+        self.spec.tasks.min(self.spec.horizon.unwrap_or(u32::MAX)).min(wanted)
     }
 
     pub(crate) fn may_begin(&self) -> bool {

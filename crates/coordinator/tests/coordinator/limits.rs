@@ -47,6 +47,16 @@ async fn a_slow_client_holds_up_only_itself() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_vast_result_is_not_begun_on_every_core() {
+    let rig = Rig::start().await;
+    let _workers = [rig.worker().await, rig.worker().await];
+    let (query, _client) = rig.run(series(1 << 42));
+    let attempts = || rig.coordinator.query(query.id()).unwrap().status.attempts;
+    until(async || attempts() > 0).await;
+    assert!(rig.coordinator.workers().iter().map(|worker| worker.running_attempts).sum::<u32>() <= 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_spool_limit_holds_before_any_attempt_ends() {
     let rig = Rig::start().await;
     let mut worker = rig.worker().await;

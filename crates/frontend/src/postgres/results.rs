@@ -16,6 +16,7 @@ use pgwire::messages::response::CommandComplete;
 
 use super::rows;
 use super::wire::Output;
+use crate::sockets::UNSENT_BYTES;
 
 const BATCHES_AHEAD: usize = 8;
 
@@ -178,18 +179,19 @@ fn encode_ahead(
 }
 
 impl Chunk {
-    /// Keeps the first `rows` rows, and returns any others.
-    fn split_off(&mut self, rows: usize) -> Option<Self> {
-        if self.rows <= rows {
+    /// Keeps at most `most_rows` rows, and about `UNSENT_BYTES`. Returns any others.
+    fn split_off(&mut self, most_rows: usize) -> Option<Self> {
+        if self.rows <= most_rows && self.bytes.len() <= UNSENT_BYTES {
             return None;
         }
-        let mut end = 0;
-        for _ in 0..rows {
+        let (mut rows, mut end) = (0, 0);
+        while rows < most_rows && end < UNSENT_BYTES {
+            rows += 1;
             let &[_tag, a, b, c, d] = self.bytes[end..].first_chunk()?;
             end += 1 + u32::from_be_bytes([a, b, c, d]) as usize;
         }
         let rest = Self { bytes: self.bytes.split_off(end), rows: self.rows - rows };
         self.rows = rows;
-        Some(rest)
+        (rest.rows > 0).then_some(rest)
     }
 }

@@ -112,11 +112,13 @@ impl Player {
                 task_cpu: Duration::from_millis(20),
                 inputs: number("reads").into_iter().map(|input| input as u32).collect(),
                 enough_rows: number("enough"),
-                streamed: words.contains(&"streamed"),
+                horizon: number("horizon").map(|task| task as u32),
                 affinity: Vec::new(),
             }),
             ["release", name] => Event::StageReleased(stage(name)),
-            ["consume", name, tasks] => Event::Consumed { stage: stage(name), tasks: tasks.parse().unwrap() },
+            ["horizon", name, task] => {
+                Event::HorizonMoved { stage: stage(name), horizon: task.parse().unwrap() }
+            }
             ["end", name] => Event::QueryEnded(query(name)),
             ["ok" | "fail", name, ..] => {
                 let outcome = match words[0] {

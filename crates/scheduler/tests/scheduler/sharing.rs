@@ -54,7 +54,7 @@ impl Cluster {
             task_cpu: Duration::from_millis(20),
             inputs: Vec::new(),
             enough_rows: None,
-            streamed: false,
+            horizon: None,
             affinity,
         };
         self.handle(Event::StageAdded(spec));

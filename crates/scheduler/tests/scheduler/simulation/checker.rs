@@ -137,7 +137,7 @@ impl Checker {
                 _ = self.stages.entry(*stage).and_modify(|stage| stage.released = true)
             }
             Event::QueryEnded(query) => _ = self.queries.entry(*query).and_modify(|ended| *ended = true),
-            Event::Tick | Event::Finished { .. } | Event::Consumed { .. } => {}
+            Event::Tick | Event::Finished { .. } | Event::HorizonMoved { .. } => {}
         }
     }
 

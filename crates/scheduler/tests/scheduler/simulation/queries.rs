@@ -8,6 +8,9 @@ use crossdock_scheduler::{Event, StageSpec};
 use rand::Rng;
 use rand::rngs::StdRng;
 
+/// How many result tasks may run ahead of a client.
+pub const LOOKAHEAD: u32 = 64;
+
 /// What is wrong with one task of a query, wherever it runs.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Flaw {
@@ -43,7 +46,7 @@ impl Query {
                 task_cpu: Duration::from_millis(20),
                 inputs: (0..number).filter(|_| is_last || random.random()).collect(),
                 enough_rows: (!is_last && random.random_ratio(1, 6)).then(|| random.random_range(0..50)),
-                streamed: is_last,
+                horizon: is_last.then_some(LOOKAHEAD),
                 affinity: (0..tasks)
                     .map(|_| random.random_bool(0.5).then(|| random.random_range(0..20)))
                     .collect(),
@@ -81,7 +84,7 @@ impl Query {
                 events.push(Event::StageAdded(stage.clone()));
             }
         }
-        for (number, stage) in self.stages.iter().enumerate().filter(|(_, stage)| !stage.streamed) {
+        for (number, stage) in self.stages.iter().enumerate().filter(|(_, stage)| stage.horizon.is_none()) {
             let mut others = self.stages.iter().zip(&self.added);
             let is_awaited = others.any(|(other, added)| !added && other.inputs.contains(&stage.id.number));
             if !is_awaited && !std::mem::replace(&mut self.released[number], true) {

@@ -16,7 +16,7 @@ use rand::{Rng, SeedableRng};
 
 use super::Scenario;
 use super::checker::Checker;
-use super::queries::{Flaw, Query};
+use super::queries::{Flaw, LOOKAHEAD, Query};
 
 const FAULTS_END: Duration = Duration::from_secs(10);
 const DEADLINE: Duration = Duration::from_secs(600);
@@ -281,7 +281,7 @@ impl World {
             assert!(is_excused || query.stages[0].enough_rows == Some(0), "{id} cannot have succeeded");
             return self.end_query(id);
         }
-        self.tell(Event::Consumed { stage, tasks: consumed });
+        self.tell(Event::HorizonMoved { stage, horizon: consumed + LOOKAHEAD });
         self.within(
             Duration::from_millis(if id.number.is_multiple_of(7) { 3000 } else { 200 }),
             Happening::Read(id),
