@@ -147,7 +147,11 @@ impl Writer {
         if !self.reservation.try_resize(self.memory_bytes()) {
             self.encode_chunk()?;
             self.chunk = Encoder::new(&self.schema);
-            self.start_upload()?;
+            // Small segments burden the coordinator and every consumer, so the segment goes last.
+            if self.segment.memory_bytes() > self.reservation.available() / 2 {
+                self.start_upload()?;
+                self.finish_upload()?;
+            }
         }
         self.reservation.resize(self.memory_bytes())
     }

@@ -24,7 +24,7 @@ fn partition(manifest: &Manifest, number: usize) -> impl Iterator<Item = Piece> 
 }
 
 #[test]
-fn whole_output_keeps_its_order_across_segments_within_its_share() {
+fn whole_output_keeps_its_order_across_segments() {
     let (storage, resources) = (Storage::in_memory(), Resources::standalone(48 << 20));
     let rows = batch(columns::every_type(&mut SmallRng::seed_from_u64(1), 120_000));
     let manifest = write(attempt(0), &rows, &Partitioning::Whole, &storage, &resources);
@@ -184,4 +184,23 @@ fn a_stop_ends_writing_and_reading_and_wrong_types_are_refused() {
     resources.stop(ErrorKind::Cancelled.with("stop"));
     assert_eq!(batches.next().unwrap().unwrap_err().kind, ErrorKind::Cancelled);
     assert_eq!(writer(DataType::Int64).write(&rows).unwrap_err().kind, ErrorKind::Cancelled);
+}
+
+#[test]
+fn a_writer_left_only_its_floor_still_makes_segments_of_a_useful_size() {
+    let (storage, resources) = (Storage::in_memory(), Resources::standalone(48 << 20));
+    let random = &mut SmallRng::seed_from_u64(4);
+    let mut columns = vec![numbers((0..600_000).map(|_| random.random()))];
+    columns.extend((0..11).map(|_| numbers((0..600_000).map(|_| random.random_range(0..4)))));
+    let (rows, partitioning) = (batch(columns), Partitioning::Hash { columns: vec![0], count: 64 });
+    let mut writer =
+        Writer::new(attempt(0), &types(&rows), &partitioning, 0, storage.clone(), resources.clone()).unwrap();
+    let mut others: Vec<_> = (0..11).map(|_| resources.reservation("a greedy operator")).collect();
+    others.iter_mut().for_each(|other| assert!(other.try_resize(other.available())));
+    assert_eq!(others.iter().map(|other| other.bytes()).sum::<usize>(), 46 << 20);
+
+    writer.write(&rows).unwrap();
+    let manifest = writer.finish().unwrap();
+    assert!((3..10).contains(&manifest.segments.len()), "{} segments", manifest.segments.len());
+    assert_eq!(read_like(&rows, manifest.pieces(), None, &storage).unwrap().num_rows(), 600_000);
 }
