@@ -42,6 +42,14 @@ def test_answers_equal_duckdbs(engines, topic):
     ("SELECT max(day) = DATE '2030-01-01' FROM (SELECT day FROM t UNION SELECT '2030-01-01') x", [(True,)]),
     ("SELECT 'abc' SIMILAR TO '%(b|d)_', 'abc' SIMILAR TO 'a.c', 'abc' ~ 'b', 'abcd'::VARCHAR(2)", [(True, False, True, "ab")]),
     ("SELECT string_agg(name, ' ') FROM (SELECT name FROM k ORDER BY a DESC) x", [("leaf right left root",)]),
+    ("SELECT a FROM ONLY t ORDER BY a OFFSET 1 FETCH FIRST 3 ROWS WITH TIES", [(1,), (1,), (2,), (2,)]),
+    ("SELECT CASE WHEN a = 3 THEN (SELECT c FROM u WHERE u.a = k.a) END FROM k ORDER BY 1 LIMIT 2", [(7,), (None,)]),
+    ("SELECT coalesce(a, (SELECT c FROM u)) FROM k ORDER BY 1 LIMIT 1", [(1,)]),
+    ("SELECT a FROM t WHERE (a, b) = (SELECT a, c FROM u WHERE c = 20)", [(2,)]),
+    ("SELECT name FROM k WHERE name LIKE ANY (ARRAY['%oo%', 'x'])", [("root",)]),
+    ("SELECT generate_series(1, a) FROM k WHERE a < 3 ORDER BY 1", [(1,), (1,), (2,)]),
+    ("SELECT '2024-01-01 10:00:00.5'::TIMESTAMP(0)::TEXT", [("2024-01-01 10:00:01",)]),
+    ("SELECT every(a > 0) FROM k", [(True,)]),
     ("SELECT 1 = ANY (ARRAY[2, NULL]), (ARRAY[1, 2])[-1], 3 > ALL (ARRAY[1, 2])", [(None, None, True)]),
 ])
 def test_where_duckdb_differs_the_answer_is_postgresqls(engines, sql, expected):

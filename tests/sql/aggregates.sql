@@ -34,3 +34,7 @@ SELECT a, count(*) OVER (ORDER BY a GROUPS BETWEEN 1 PRECEDING AND CURRENT ROW),
 SELECT a, sum(sum(b)) OVER (ORDER BY a), rank() OVER (ORDER BY count(*)) FROM t GROUP BY a;
 SELECT * FROM (SELECT a, b, count(*) OVER (PARTITION BY a) n FROM t) x WHERE a = 1 AND b = 10;
 SELECT name FROM k ORDER BY row_number() OVER (ORDER BY a DESC);
+SELECT a, b, bool_and(d > 0), avg(d), avg(a) FILTER (WHERE b = 10) FROM t GROUP BY GROUPING SETS (ROLLUP (a, b), b);
+SELECT a, avg(d), count(DISTINCT b) FROM t GROUP BY a;
+SELECT a, sum(b) OVER (PARTITION BY a), sum(b) OVER (PARTITION BY a ORDER BY b), rank() OVER (PARTITION BY a) FROM t;
+SELECT k.name, count(*), count(n), sum(n), avg(n), min(n) FROM k LEFT JOIN (SELECT n % 4 AS a, n FROM generate_series(1, 300000) g(n)) x ON x.a = k.a GROUP BY 1;

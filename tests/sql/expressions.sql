@@ -18,3 +18,4 @@ SELECT TIMESTAMP '2024-03-01 10:00' - TIMESTAMP '2024-02-28 12:30', TIME '10:00'
 SELECT day FROM t WHERE day < DATE '2024-03-01' - INTERVAL '12 hours' AND (day + INTERVAL '3 hours')::DATE >= '2024-01-31';
 SELECT now() = current_timestamp, current_date = now()::DATE, now() > TIMESTAMP '2020-01-01';
 SELECT a = ANY (ARRAY[1, 3]), a <> ALL (ARRAY[1, 3]), (ARRAY[a, b])[2] FROM t;
+SELECT -2 ^ 2, 1 | 2 & 4, 1 << 2 + 1, a ISNULL, NOT a IS DISTINCT FROM b OR b = 10, day + TIME '10:00', (ARRAY[1, 2, 3])[2:3] FROM t;

@@ -57,3 +57,7 @@ SELECT t.a, x.n FROM t LEFT JOIN LATERAL (SELECT count(*) n FROM u WHERE u.a = t
 SELECT t.a, x.v FROM t CROSS JOIN LATERAL (VALUES (t.a), (t.b)) x(v);
 SELECT k.a, g FROM k, generate_series(1, k.a) s(g);
 SELECT t.a, k.a, x.c FROM t, k JOIN LATERAL (SELECT c FROM u WHERE u.a = k.a AND u.c = t.b) x ON true;
+SELECT a, (WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < t.a) SELECT sum(i) FROM n) FROM t;
+SELECT x.a, p.* FROM k x, LATERAL (WITH RECURSIVE up AS (SELECT x.parent AS a UNION SELECT k.parent FROM k JOIN up USING (a)) TABLE up) p;
+SELECT a, ((SELECT 1) UNION (SELECT 1)) FROM t WHERE a IN ((SELECT a FROM k) EXCEPT (SELECT 2));
+SELECT a FROM t WHERE a IN (SELECT NULL) OR NULL NOT IN (SELECT a FROM e);

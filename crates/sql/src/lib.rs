@@ -11,6 +11,7 @@ mod optimize;
 mod parse;
 mod references;
 mod sugar;
+mod tokens;
 mod tree;
 mod typing;
 mod users;

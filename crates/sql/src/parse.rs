@@ -11,6 +11,7 @@ use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
 use crate::limits::too_deep;
+use crate::tokens::{self, is_word};
 use crate::users::{UserChange, parse_user_statement};
 
 const MAX_TEXT_BYTES: usize = 4 << 20;
@@ -24,10 +25,6 @@ const MAX_JOINS: usize = 1000;
 const STACK_BYTES_PER_TOKEN: usize = 256;
 /// The parser grows its own stack for expressions, but not for nested statements or joins.
 const STACK_BYTES_PER_NESTING: usize = 48 << 10;
-
-/// The parser's dialect has no time travel, so `t FOR VERSION AS OF 3` reaches it as a call with
-/// this name, which no one would write, as its first argument.
-pub(crate) const VERSION_MARKER: &str = "\0version";
 
 #[derive(Clone, Debug)]
 pub struct Statement {
@@ -94,7 +91,7 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(|error| {
         Error { position: position(text, error.location), ..ErrorKind::Syntax.with(error.message) }
     })?;
-    let tokens = mark_versions(tokens);
+    let tokens = tokens::rewrite(text, tokens)?;
     // `a JOIN b JOIN c ON .. ON ..` nests without brackets, and the parser does not count it.
     let joins = tokens.iter().filter(|token| is_word(&token.token, "join")).count();
     if joins > MAX_JOINS || has_too_many_dimensions(&tokens) {
@@ -151,35 +148,6 @@ fn parse_statement(parser: &mut Parser) -> Result<StatementKind, ParserError> {
         Token::SemiColon | Token::EOF => Ok(kind),
         _ => parser.expected("end of statement", parser.peek_token()),
     }
-}
-
-fn is_word(token: &Token, text: &str) -> bool {
-    matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(text))
-}
-
-/// Drops white space, and rewrites `[FOR] VERSION AS OF n`. See [`VERSION_MARKER`].
-fn mark_versions(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
-    let mut marked: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
-    for token in tokens.into_iter().filter(|token| !matches!(token.token, Token::Whitespace(_))) {
-        let clause_words = match (&token.token, marked.last_chunk()) {
-            (Token::Number(..), Some([before, version, r#as, of]))
-                if is_word(&version.token, "version")
-                    && is_word(&r#as.token, "as")
-                    && is_word(&of.token, "of") =>
-            {
-                3 + usize::from(is_word(&before.token, "for"))
-            }
-            _ => {
-                marked.push(token);
-                continue;
-            }
-        };
-        marked.truncate(marked.len() - clause_words);
-        let marker = Token::make_word(VERSION_MARKER, Some('"'));
-        let call = [Token::LParen, marker, Token::Comma, token.token, Token::RParen];
-        marked.extend(call.map(|part| TokenWithSpan::new(part, token.span)));
-    }
-    marked
 }
 
 /// The parser gives an error's place only as the end of its message.

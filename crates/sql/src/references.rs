@@ -7,7 +7,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::ast::{self, Visit, Visitor};
 
 use crate::Statement;
-use crate::parse::VERSION_MARKER;
+use crate::tokens::VERSION_MARKER;
 
 pub(crate) const DATABASE: &str = "crossdock";
 

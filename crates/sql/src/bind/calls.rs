@@ -30,7 +30,10 @@ pub struct Call<'a> {
 impl<'a> Call<'a> {
     fn new(syntax: &'a ast::Function) -> Result<Self> {
         let mut call = Self {
-            name: name_parts(&syntax.name).pop().unwrap_or_default(),
+            name: match name_parts(&syntax.name).pop().unwrap_or_default() {
+                name if name == "every" => "bool_and".to_owned(),
+                name => name,
+            },
             arguments: Vec::new(),
             distinct: false,
             order: &[],
@@ -97,6 +100,7 @@ impl Binder<'_> {
             return self.aggregate(&call);
         }
         if crossdock_expression::functions().window.contains_key(&call.name) {
+            refuse([(!call.within_group.is_empty(), &format!("{} WITHIN GROUP", call.name))])?;
             return Err(
                 ErrorKind::Syntax.with(format!("window function {} requires an OVER clause", call.name))
             );

@@ -7,11 +7,13 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast;
 
+use super::calls::plain_arguments;
 use super::scope::{self, Clause, Field, Level};
 use super::select::{Item, selected_item};
 use super::{Binder, unsupported};
 use crate::identifier;
 use crate::limits::MAX_GROUPING_SETS;
+use crate::references::name_parts;
 use crate::sugar::grouping_sets::GroupingSets;
 use crate::tree::{Column, ColumnSet, Node, Scalar, scalar};
 
@@ -57,7 +59,14 @@ impl Binder<'_> {
                 .collect()
         };
         match element {
-            ast::Expr::GroupingSets(lists) => sets_of(lists),
+            ast::Expr::GroupingSets(lists) => {
+                let mut sets = Vec::new();
+                for list in lists {
+                    let element = nested_element(list)?;
+                    sets = bounded(sets.into_iter().chain(self.grouping_element(&element, items, keys)?))?;
+                }
+                Ok(sets)
+            }
             ast::Expr::Rollup(lists) => {
                 let parts = sets_of(lists)?;
                 bounded(
@@ -159,6 +168,22 @@ impl Binder<'_> {
         });
         outcome.map(|()| node.map(groupings))
     }
+}
+
+/// Inside `GROUPING SETS`, the parser takes `ROLLUP` and `CUBE` for functions.
+fn nested_element(list: &[ast::Expr]) -> Result<ast::Expr> {
+    if let [ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(arguments), .. })] =
+        list
+        && let name = name_parts(name).concat()
+        && (name == "rollup" || name == "cube")
+    {
+        let keys_of = |part: &ast::Expr| {
+            if let ast::Expr::Tuple(keys) = part { keys.clone() } else { vec![part.clone()] }
+        };
+        let parts = plain_arguments(&arguments.args)?.into_iter().map(keys_of).collect();
+        return Ok(if name == "cube" { ast::Expr::Cube(parts) } else { ast::Expr::Rollup(parts) });
+    }
+    Ok(ast::Expr::Tuple(list.to_vec()))
 }
 
 fn bounded(sets: impl Iterator<Item = Set>) -> Result<Vec<Set>> {

@@ -40,7 +40,19 @@ impl Binder<'_> {
             query.with.iter().try_for_each(|with| binder.with(with))?;
             let mut result = binder.ordered(&query.body, order_of(query)?)?;
             let (skip, fetch) = binder.limit(query)?;
-            result.output.node = result.output.node.limit(skip, fetch);
+            let node = result.output.node.take();
+            result.output.node = match (&query.fetch, fetch) {
+                (Some(ast::Fetch { with_ties: true, .. }), _) if query.order_by.is_none() => {
+                    return Err(
+                        ErrorKind::Syntax.with("WITH TIES cannot be specified without ORDER BY clause")
+                    );
+                }
+                (Some(ast::Fetch { with_ties: true, .. }), Some(fetch @ 1..)) => {
+                    sets::with_ties(&mut binder.tree.columns, node, skip.saturating_add(fetch))
+                        .limit(skip, None)
+                }
+                _ => node.limit(skip, fetch),
+            };
             binder.common_tables.truncate(outer_tables);
             Ok(result)
         })
@@ -164,7 +176,7 @@ impl Binder<'_> {
         let fetch = match (&query.fetch, limit) {
             (Some(_), Some(_)) => return Err(ErrorKind::Syntax.with("multiple LIMIT clauses not allowed")),
             (Some(fetch), None) => {
-                refuse([(fetch.with_ties, "FETCH WITH TIES"), (fetch.percent, "FETCH PERCENT")])?;
+                refuse([(fetch.percent, "FETCH PERCENT")])?;
                 fetch.quantity.as_ref().map_or(Ok(Some(1)), |count| self.count(count, "LIMIT"))?
             }
             (None, limit) => limit.map_or(Ok(None), |count| self.count(count, "LIMIT"))?,

@@ -19,6 +19,17 @@ use crate::typing::{self, calls, operators};
 pub fn lists_of(name: &str, arguments: &[Expression]) -> Result<Option<Vec<Expression>>> {
     let lists = match (name, arguments) {
         ("unnest", [_, ..]) => arguments.to_vec(),
+        ("regexp_split_to_table", _) => {
+            vec![calls::scalar_call("regexp_split_to_array", arguments.to_vec())?]
+        }
+        ("string_to_table", _) => vec![calls::scalar_call("string_to_array", arguments.to_vec())?],
+        ("generate_series", _)
+            if arguments
+                .iter()
+                .any(|value| value.data_type.is_numeric() && !value.data_type.is_integer()) =>
+        {
+            return Err(super::unsupported("generate_series over numbers that are not integers"));
+        }
         ("generate_series", [start, stop, step @ ..]) => {
             let mut arguments = typing::unify(vec![start.clone(), stop.clone()], name)?;
             if arguments[0].data_type == DataType::Date32 {

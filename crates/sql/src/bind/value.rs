@@ -10,7 +10,7 @@ use sqlparser::ast::{self, Expr};
 use super::{Binder, patterns, unsupported};
 use crate::references::name_parts;
 use crate::sugar::{pending::Pending, subqueries};
-use crate::tree::{Scalar, Tree, scalar};
+use crate::tree::{Output, Scalar, Tree, scalar};
 use crate::typing::{self, INTERVAL, TEXT, calls::scalar_call, literals, names, operators};
 use crate::{identifier, limits};
 
@@ -134,6 +134,10 @@ impl Binder<'_> {
                     operators::like(self.value(expr)?, pattern, matches!(syntax, Expr::ILike { .. }))?,
                 ))
             }
+            Expr::Like { negated, expr, pattern, escape_char: None, .. }
+            | Expr::ILike { negated, expr, pattern, escape_char: None, .. } => {
+                self.like_any(expr, pattern, *negated, matches!(syntax, Expr::ILike { .. }))
+            }
             Expr::SimilarTo { negated, expr, pattern, escape_char } => {
                 let arguments =
                     vec![self.value(expr)?, self.pattern(pattern, escape_char, patterns::similar_to)?];
@@ -200,7 +204,29 @@ impl Binder<'_> {
                 ast::AccessExpr::Dot(Expr::Identifier(field)) => {
                     scalar_call("get_field", vec![value, scalar::text(identifier(field))])?
                 }
-                _ => return Err(unsupported("slicing an array")),
+                ast::AccessExpr::Subscript(ast::Subscript::Slice {
+                    lower_bound,
+                    upper_bound,
+                    stride: None,
+                }) => {
+                    let mut bound = |bound: &Option<Expr>, default, least| {
+                        let bound = bound.as_ref().map_or(Ok(scalar::bigint(default)), |bound| {
+                            typing::assign(self.value(bound)?, &DataType::Int64)
+                        })?;
+                        let is_too_low =
+                            Expression::predicate(bound.clone(), BinaryOperator::Less, scalar::bigint(least));
+                        Ok::<_, crossdock_protocol::Error>(scalar::when(
+                            is_too_low,
+                            scalar::bigint(least),
+                            bound,
+                        ))
+                    };
+                    scalar_call(
+                        "array_slice",
+                        vec![value, bound(lower_bound, 1, 1)?, bound(upper_bound, i32::MAX.into(), 0)?],
+                    )?
+                }
+                _ => return Err(unsupported(access)),
             };
         }
         Ok(value)
@@ -212,6 +238,11 @@ impl Binder<'_> {
             (Minus, Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. })) => {
                 literals::number(&format!("-{digits}"))
             }
+            // The parser binds `^` more tightly than a sign, and PostgreSQL less.
+            (Minus, Expr::BinaryOp { left, op: ast::BinaryOperator::PGExp, right }) => scalar_call(
+                "power",
+                vec![self.within(&**left, |binder| binder.unary(operator, left))?, self.value(right)?],
+            ),
             (Minus, _) => operators::negate(self.value(operand)?),
             (Plus, _) => self.value(operand),
             (Not, _) => self.condition(operand, "NOT").map(scalar::not),
@@ -296,7 +327,14 @@ impl Binder<'_> {
     }
 
     fn compare(&mut self, left: &Expr, operator: BinaryOperator, right: &Expr) -> Result<Expression> {
-        subqueries::compare_rows(self.row(left)?, operator, self.row(right)?)
+        let left = self.row(left)?;
+        let right = match right {
+            Expr::Subquery(query) if left.len() > 1 => {
+                self.subquery(query, |tree, pending, rows| Ok(subqueries::only_row(tree, pending, rows)))?
+            }
+            _ => self.row(right)?,
+        };
+        subqueries::compare_rows(left, operator, right)
     }
 
     fn in_list(&mut self, value: &Expr, list: &[Expr]) -> Result<Expression> {
@@ -353,6 +391,28 @@ impl Binder<'_> {
         Ok(value)
     }
 
+    /// `text LIKE ANY (ARRAY[..])`.
+    fn like_any(
+        &mut self,
+        text: &Expr,
+        mut patterns: &Expr,
+        negated: bool,
+        ignore_case: bool,
+    ) -> Result<Expression> {
+        while let Expr::Nested(inner) = patterns {
+            patterns = inner;
+        }
+        let Expr::Array(patterns) = patterns else {
+            return Err(unsupported("LIKE ANY without an ARRAY[..] of patterns"));
+        };
+        let text = self.repeatable_row(text)?.remove(0);
+        let matches = self
+            .values(&patterns.elem)?
+            .into_iter()
+            .map(|pattern| Ok(negated_if(negated, operators::like(text.clone(), pattern, ignore_case)?)));
+        matches.collect::<Result<Vec<_>>>().map(scalar::any)
+    }
+
     fn pattern(
         &mut self,
         pattern: &Expr,
@@ -380,11 +440,11 @@ impl Binder<'_> {
         (&mut self.tree, &mut self.levels.last_mut().expect("expressions are bound inside a level").pending)
     }
 
-    pub(super) fn subquery(
+    pub(super) fn subquery<T>(
         &mut self,
         query: &ast::Query,
-        join: impl FnOnce(&mut Tree, &mut Pending, crate::tree::Output) -> Result<Expression>,
-    ) -> Result<Expression> {
+        join: impl FnOnce(&mut Tree, &mut Pending, Output) -> Result<T>,
+    ) -> Result<T> {
         let rows = self.query(query)?.output;
         let (tree, pending) = self.tree_and_pending();
         join(tree, pending, rows)
@@ -444,7 +504,9 @@ fn arithmetic(operator: &ast::BinaryOperator) -> Result<BinaryOperator> {
 }
 
 fn cast(mut value: Expression, name: &ast::DataType) -> Result<Expression> {
-    use ast::DataType::{Char, Character, CharacterVarying, Dec, Decimal, Numeric, Varchar};
+    use ast::DataType::{
+        Char, Character, CharacterVarying, Dec, Decimal, Interval, Numeric, Time, Timestamp, Varchar,
+    };
     match name {
         Numeric(ast::ExactNumberInfo::None)
         | Decimal(ast::ExactNumberInfo::None)
@@ -459,6 +521,23 @@ fn cast(mut value: Expression, name: &ast::DataType) -> Result<Expression> {
         | Char(Some(length))
         | Character(Some(length)) => {
             scalar_call("left", vec![typing::convert(value, &TEXT)?, literals::number(&length.to_string())?])
+        }
+        Timestamp(Some(digits @ ..6), _) => {
+            let unit = match digits {
+                0 => "second",
+                3 => "millisecond",
+                _ => return Err(unsupported(format!("a cast to {name}"))),
+            };
+            let half = scalar::text(format!("{} microseconds", 5 * 10_u32.pow(5 - *digits as u32)));
+            let moment = operators::binary(
+                typing::convert(value, &names::data_type(name)?)?,
+                BinaryOperator::Add,
+                half,
+            )?;
+            scalar_call("date_trunc", vec![scalar::text(unit), moment])
+        }
+        Time(Some(..6), _) | Interval { fields: Some(_), .. } | Interval { precision: Some(..6), .. } => {
+            Err(unsupported(format!("a cast to {name}")))
         }
         _ => typing::convert(value, &names::data_type(name)?),
     }

@@ -8,13 +8,12 @@
 
 use std::collections::HashMap;
 
-use arrow::datatypes::DataType;
-use crossdock_plan::{AggregateCall, BinaryOperator, Expression, JoinKind};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_plan::{AggregateCall, Expression, JoinKind};
+use crossdock_protocol::Result;
 use itertools::Itertools;
 
 use crate::limits;
-use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Tree, scalar};
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, scalar};
 
 pub fn decorrelate(tree: &mut Tree) -> Result<()> {
     for id in super::sharing::readers_first(tree) {
@@ -98,13 +97,15 @@ struct Domain<'a> {
     left: Node,
     /// The columns of `left` that the right side reads.
     outer: Vec<Column>,
+    /// Inside the step of a recursion that is itself being carried.
+    is_in_step: bool,
     tree: &'a mut Tree,
 }
 
 /// In every `Output` here, the columns are those that carry the values of `outer`.
 impl<'a> Domain<'a> {
     fn new(left: Node, outer: ColumnSet, tree: &'a mut Tree) -> Self {
-        Self { left, outer: outer.into_iter().collect(), tree }
+        Self { left, outer: outer.into_iter().collect(), is_in_step: false, tree }
     }
 
     fn columns(&mut self) -> &mut Columns {
@@ -121,7 +122,8 @@ impl<'a> Domain<'a> {
     }
 
     fn is_read_by(&self, node: &Node) -> bool {
-        node.nodes().any(|node| node.operator.reads().iter().any(|column| self.outer.contains(column)))
+        (self.is_in_step && node.reads_a_round())
+            || node.nodes().any(|node| node.operator.reads().iter().any(|column| self.outer.contains(column)))
     }
 
     /// The distinct values of `outer`.
@@ -159,7 +161,7 @@ impl<'a> Domain<'a> {
     fn share_left(&mut self) {
         let visible = self.left.visible();
         let definition = Output { node: self.left.take(), columns: visible.clone() }.copy(self.columns());
-        let source = crate::tree::Source::Shared(self.tree.share(definition, true));
+        let source = Source::Shared(self.tree.share(definition, true));
         self.left = Node {
             operator: Operator::Read { source, columns: visible.into_iter().zip(0..).collect() },
             inputs: Vec::new(),
@@ -185,13 +187,10 @@ impl<'a> Domain<'a> {
         }
         match &node.operator {
             Operator::Join { .. } => self.carry_join(node),
-            Operator::Union(_) => self.carry_union(node),
+            Operator::Union(_) | Operator::Recursion { .. } => self.carry_union(node),
             Operator::Limit { .. } => self.carry_limit(node),
             Operator::Sort(_) => self.carry(node.inputs.remove(0)),
-            Operator::Recursion { .. } => {
-                Err(ErrorKind::Unsupported
-                    .with("a recursive query that reads an outer query is not supported"))
-            }
+            Operator::Read { .. } => Ok(self.carry_previous_round(node)),
             Operator::Aggregate { keys, .. } if keys.is_empty() => {
                 let (groups, defaults) = self.carry_totals(node)?;
                 let values = self.values();
@@ -290,14 +289,32 @@ impl<'a> Domain<'a> {
         Ok(self.columns().project(node, either.map(|(left, right)| scalar::coalesce(left, right))))
     }
 
-    fn carry_union(&mut self, node: Node) -> Result<Output> {
-        let Operator::Union(mut sources) = node.operator else { unreachable!("only unions come here") };
-        let inputs: Vec<_> = node.inputs.into_iter().map(|input| self.carry(input)).try_collect()?;
+    fn carry_union(&mut self, Node { mut operator, inputs }: Node) -> Result<Output> {
+        let was_in_step = self.is_in_step;
+        let carry_input = |(index, input)| {
+            self.is_in_step |= index == 1 && matches!(operator, Operator::Recursion { .. });
+            self.carry(input)
+        };
+        let inputs: Vec<_> = inputs.into_iter().enumerate().map(carry_input).try_collect()?;
+        self.is_in_step = was_in_step;
         let carried = self.columns().union_columns(&inputs);
         let columns = carried.iter().map(|(column, _)| *column).collect();
-        sources.extend(carried);
-        let inputs = inputs.into_iter().map(|input| input.node).collect();
-        Ok(Output { node: Node { operator: Operator::Union(sources), inputs }, columns })
+        if let Operator::Union(sources) | Operator::Recursion { columns: sources, .. } = &mut operator {
+            sources.extend(carried);
+        }
+        Ok(Output {
+            node: Node { operator, inputs: inputs.into_iter().map(|input| input.node).collect() },
+            columns,
+        })
+    }
+
+    /// The recursion has gained the carried columns, so each round hands them to the next.
+    fn carry_previous_round(&mut self, mut node: Node) -> Output {
+        let carried: Vec<_> = self.outer.iter().map(|&column| self.tree.columns.add_like(column)).collect();
+        if let Operator::Read { columns, .. } = &mut node.operator {
+            columns.extend(carried.iter().copied().zip(columns.len()..));
+        }
+        Output { node, columns: carried }
     }
 
     /// Each value of the domain gets a limit of its own, by numbering its rows.
@@ -307,19 +324,10 @@ impl<'a> Domain<'a> {
         };
         let order = input.order().to_vec();
         let Output { mut node, columns } = self.carry(input)?;
-        let number = Expression::column(
-            self.columns().number_rows(&mut node, columns.clone(), order).0,
-            DataType::Int64,
-        );
-        let bound = |operator, rows: u64| {
-            Expression::predicate(
-                number.clone(),
-                operator,
-                scalar::bigint(rows.try_into().unwrap_or(i64::MAX)),
-            )
-        };
-        let first = (skip > 0).then(|| bound(BinaryOperator::Greater, skip));
-        let last = fetch.map(|fetch| bound(BinaryOperator::LessOrEqual, skip.saturating_add(fetch)));
+        let number = self.columns().number_rows(&mut node, columns.clone(), order);
+        let is_among_first = |rows| scalar::at_most(self.tree.columns.value(number), rows);
+        let first = (skip > 0).then(|| scalar::not(is_among_first(skip)));
+        let last = fetch.map(|fetch| is_among_first(skip.saturating_add(fetch)));
         Ok(Output { node: node.filter(first.into_iter().chain(last).collect()), columns })
     }
 }

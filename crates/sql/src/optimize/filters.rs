@@ -156,11 +156,11 @@ fn push_into_join(node: Node, mut above: Vec<Expression>, columns: &Columns) -> 
     let (mut for_left, mut for_right) = (Vec::new(), Vec::new());
     let may_filter_left = matches!(kind, JoinKind::Inner | JoinKind::Semi);
     if may_filter_left {
-        for_left = take_conditions_on(&left_columns, &mut conditions);
+        for_left = take_conditions_on(&left, &left_columns, &mut conditions);
     }
     if kind != JoinKind::Full {
-        for_left.extend(take_conditions_on(&left_columns, &mut above));
-        for_right = take_conditions_on(&right_columns, &mut conditions);
+        for_left.extend(take_conditions_on(&left, &left_columns, &mut above));
+        for_right = take_conditions_on(&right, &right_columns, &mut conditions);
     }
     let pairs = conditions.iter().filter_map(|condition| {
         let (left, right, _) = condition.as_join_key(&left_columns)?;
@@ -218,12 +218,27 @@ fn prefer_equality(condition: &mut Expression, side: &Node) {
 }
 
 /// Removes the conditions that read only `side`, and adds what the others imply about it.
-fn take_conditions_on(side: &ColumnSet, conditions: &mut Vec<Expression>) -> Vec<Expression> {
+fn take_conditions_on(node: &Node, side: &ColumnSet, conditions: &mut Vec<Expression>) -> Vec<Expression> {
     let mut taken: Vec<_> = conditions
         .extract_if(.., |condition| condition.reads_only(side) && !condition.is_volatile())
         .collect();
-    taken.extend(conditions.iter().filter_map(|condition| share_of(condition, side)));
+    for choice in
+        conditions.iter().filter(|condition| condition.kind == ExpressionKind::Binary(BinaryOperator::Or))
+    {
+        taken.extend(joined_inputs(node).into_iter().filter_map(|input| share_of(choice, &input.defined())));
+    }
     taken
+}
+
+/// A share is taken for each input alone, so that it does not depend on how the joins are nested.
+fn joined_inputs(node: &Node) -> Vec<&Node> {
+    match node.operator {
+        Operator::Filter(_) | Operator::Join { kind: JoinKind::Inner, .. } => {
+            node.inputs.iter().flat_map(joined_inputs).collect()
+        }
+        Operator::Join { kind, .. } if kind != JoinKind::Full => joined_inputs(&node.inputs[0]),
+        _ => vec![node],
+    }
 }
 
 /// `(a.x = 1 AND b.y = 2) OR (a.x = 3 AND b.y = 4)` implies `a.x = 1 OR a.x = 3`.

@@ -1,4 +1,4 @@
-//! `UNION`, `INTERSECT` and `EXCEPT`, and `DISTINCT ON`.
+//! `UNION`, `INTERSECT` and `EXCEPT`, `DISTINCT ON` and `WITH TIES`.
 
 use crossdock_plan::{JoinKind, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
@@ -61,4 +61,11 @@ pub fn distinct_on(columns: &mut Columns, mut node: Node, keys: Vec<Column>, ord
     let order = order.iter().filter(|key| !keys.contains(&Column(key.column))).copied().collect();
     let number = columns.number_rows(&mut node, keys, order);
     node.filter(vec![scalar::equal(columns.value(number), scalar::bigint(1))])
+}
+
+/// The first `count` rows of a sorted node, and those that tie with the last of them.
+pub fn with_ties(columns: &mut Columns, mut node: Node, count: u64) -> Node {
+    let order = node.order().to_vec();
+    let rank = columns.rank_rows("rank", &mut node, Vec::new(), order.clone());
+    node.filter(vec![scalar::at_most(columns.value(rank), count)]).sort(order)
 }

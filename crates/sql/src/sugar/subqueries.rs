@@ -11,12 +11,17 @@ use crate::tree::{Node, Operator, Output, Tree, scalar};
 use crate::typing::{self, calls, operators};
 
 pub fn scalar_value(tree: &mut Tree, pending: &mut Pending, subquery: Output) -> Result<Expression> {
-    let [column] = subquery.columns[..] else {
+    if subquery.columns.len() != 1 {
         return Err(ErrorKind::Syntax.with("subquery must return only one column"));
-    };
+    }
+    Ok(only_row(tree, pending, subquery).remove(0))
+}
+
+/// Nulls if there is no row, and an error if there are two.
+pub fn only_row(tree: &mut Tree, pending: &mut Pending, subquery: Output) -> Vec<Expression> {
     let kind = if subquery.node.has_exactly_one_row() { JoinKind::Inner } else { JoinKind::Single };
     pending.join(kind, subquery.node, Vec::new(), None);
-    Ok(tree.columns.value(column))
+    tree.columns.values(&subquery.columns)
 }
 
 /// `ARRAY(subquery)`.

@@ -117,8 +117,18 @@ impl Columns {
 
     /// Numbers the rows of each partition from 1.
     pub fn number_rows(&mut self, node: &mut Node, partition: Vec<Column>, order: Vec<SortKey>) -> Column {
+        self.rank_rows("row_number", node, partition, order)
+    }
+
+    pub fn rank_rows(
+        &mut self,
+        function: &str,
+        node: &mut Node,
+        partition: Vec<Column>,
+        order: Vec<SortKey>,
+    ) -> Column {
         let function = WindowFunction::Positional {
-            function: "row_number".to_owned(),
+            function: function.to_owned(),
             arguments: Vec::new(),
             ignore_nulls: false,
             data_type: DataType::Int64,

@@ -370,13 +370,15 @@ impl Tree {
 impl Node {
     /// Whether this means the same wherever and whenever it runs.
     pub fn can_be_shared(&self) -> bool {
-        fn reads_a_round(node: &Node) -> bool {
-            match node.operator {
-                Operator::Read { source: Source::PreviousRound, .. } => true,
-                Operator::Recursion { .. } => reads_a_round(&node.inputs[0]),
-                _ => node.inputs.iter().any(reads_a_round),
-            }
+        !self.reads_a_round() && self.free().is_empty()
+    }
+
+    /// Whether this reads the previous round of a recursion that it is inside.
+    pub fn reads_a_round(&self) -> bool {
+        match self.operator {
+            Operator::Read { source: Source::PreviousRound, .. } => true,
+            Operator::Recursion { .. } => self.inputs[0].reads_a_round(),
+            _ => self.inputs.iter().any(Node::reads_a_round),
         }
-        !reads_a_round(self) && self.free().is_empty()
     }
 }

@@ -163,6 +163,11 @@ pub fn equal(left: Expression, right: Expression) -> Expression {
     Expression::predicate(left, BinaryOperator::Equal, right)
 }
 
+/// Compares a `bigint` with a number of rows.
+pub fn at_most(value: Expression, rows: u64) -> Expression {
+    Expression::predicate(value, BinaryOperator::LessOrEqual, bigint(rows.try_into().unwrap_or(i64::MAX)))
+}
+
 pub fn not_distinct(left: Expression, right: Expression) -> Expression {
     Expression::predicate(left, BinaryOperator::IsNotDistinctFrom, right)
 }

@@ -172,7 +172,11 @@ fn temporal(left: Expression, operator: BinaryOperator, right: Expression) -> Re
     use DataType::{Date32, Float64, Int32, Interval, Time64, Timestamp};
     let is_interval = |value: &Expression| value.data_type == INTERVAL;
     let swaps = match operator {
-        Add => !left.data_type.is_temporal() || (is_interval(&left) && right.data_type.is_temporal()),
+        Add => {
+            !left.data_type.is_temporal()
+                || right.data_type == Date32
+                || (is_interval(&left) && right.data_type.is_temporal())
+        }
         Multiply => !is_interval(&left),
         _ => false,
     };
@@ -191,6 +195,15 @@ fn temporal(left: Expression, operator: BinaryOperator, right: Expression) -> Re
     Ok(match (left.data_type.clone(), operator, right.data_type.clone()) {
         (Date32, Add | Subtract, count) if count.is_integer() => {
             scalar::cast(operation(days(left), operator, days(right), Int32), &Date32)
+        }
+        (Date32, Add, Time64(_)) => {
+            let midnight = convert(scalar::text("00:00"), &right.data_type)?;
+            operation(
+                scalar::cast(left, &TIMESTAMP),
+                operator,
+                operation(right, Subtract, midnight, INTERVAL),
+                TIMESTAMP,
+            )
         }
         (Date32, Subtract, Date32) => operation(days(left), operator, days(right), Int32),
         (Date32, Add | Subtract, Interval(_) | Time64(_)) => {

@@ -1,5 +1,7 @@
 //! Plans, errors and limits. Answers are compared with DuckDB's in `tests/` at the repository's root.
 
+mod describe;
+mod errors;
 mod plans;
 
 use std::sync::Arc;
@@ -35,13 +37,17 @@ fn context() -> Context {
             .collect();
         let table =
             Table::Stored { columns, statistics: Arc::new(TableStatistics { rows, columns: statistics }) };
-        context.tables.insert(TableRef { schema: "public".into(), name: name.into(), version: None }, table);
+        context.tables.insert(public(name), table);
     };
     add("sales", 10_000_000, &[("id", 10_000_000), ("item", 100_000), ("store", 1000)]);
     add("items", 100_000, &[("id", 100_000), ("region", 10)]);
     add("stores", 1000, &[("id", 1000), ("region", 10)]);
     add("regions", 10, &[("id", 10)]);
     context
+}
+
+fn public(name: &str) -> TableRef {
+    TableRef { schema: "public".into(), name: name.into(), version: None }
 }
 
 fn try_plan(sql: &str) -> Result<Bound> {

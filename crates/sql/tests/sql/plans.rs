@@ -1,14 +1,187 @@
+//! What the planner may rely on in a query.
+
+use crossdock_plan::{ExpressionKind, Join, JoinKind, Query, Relation, Scan};
+use itertools::Itertools;
+
 use crate::plan;
 
+fn joins(query: &Query) -> Vec<&Join> {
+    query
+        .nodes()
+        .filter_map(|node| if let Relation::Join(join) = node { Some(&**join) } else { None })
+        .collect()
+}
+
+fn scan<'a>(query: &'a Query, table: &str) -> &'a Scan {
+    query.scans().find(|scan| scan.table.name == table).expect("the table is read")
+}
+
+fn tables(relation: &Relation) -> Vec<&str> {
+    relation
+        .nodes()
+        .filter_map(
+            |node| if let Relation::Scan(scan) = node { Some(scan.table.name.as_str()) } else { None },
+        )
+        .collect()
+}
+
+fn aggregations(query: &Query) -> Vec<&crossdock_plan::Aggregate> {
+    query
+        .nodes()
+        .filter_map(|node| if let Relation::Aggregate(aggregate) = node { Some(&**aggregate) } else { None })
+        .collect()
+}
+
 #[test]
-fn common_shapes_are_planned() {
-    for sql in [
-        "SELECT i.region, min(s.at), count(*), sum(CASE WHEN s.name = 'a' THEN i.price ELSE 0 END) AS c, count(*) FILTER (WHERE s.at > i.at) FROM sales s JOIN items i ON s.item = i.id GROUP BY i.region ORDER BY c DESC NULLS LAST, i.region",
-        "SELECT (SELECT count(*) FROM sales) AS counted, count(*) AS scanned, count(b.id) AS matched FROM sales a LEFT JOIN sales b ON a.id = b.id",
-        "SELECT d, count(*), sum(p), min(n) FROM (SELECT count(DISTINCT store) d, sum(price) p, min(name) n FROM sales GROUP BY item) x GROUP BY d ORDER BY d",
-        "SELECT max(n), count(*) FILTER (WHERE price * 2 > t) FROM (SELECT price, row_number() OVER (PARTITION BY item ORDER BY id) n, sum(price) OVER (PARTITION BY item) t FROM sales) x",
-        "SELECT name FROM sales WHERE CAST(at AS DATE) = DATE '2026-01-02' AND at BETWEEN TIMESTAMP '2026-01-02' - INTERVAL '7 days' AND TIMESTAMP '2026-01-03' ORDER BY price LIMIT 20",
+fn a_scan_reads_what_it_must_and_emits_less() {
+    let query = plan("SELECT name FROM (SELECT *, price * 2 AS doubled FROM sales) x WHERE store = 7");
+    let Relation::Scan(scan) = &query.root else { panic!("{}", query.root) };
+    assert_eq!(scan.columns.iter().map(|column| column.name.as_str()).collect_vec(), ["store", "name"]);
+    assert_eq!(scan.output, [1]);
+}
+
+#[test]
+fn conditions_compare_bare_columns_with_constants() {
+    let query =
+        plan("SELECT 1 FROM sales WHERE at::DATE = DATE '2026-01-02' - 1 AND 5 > price AND NOT id <> 2.0");
+    let conditions = scan(&query, "sales").filter.as_ref().unwrap().conjuncts();
+    assert_eq!(conditions.len(), 4);
+    assert!(
+        conditions
+            .iter()
+            .all(|test| test.operands[0].as_column().is_some() && test.operands[1].as_literal().is_some())
+    );
+}
+
+#[test]
+fn now_is_a_literal_and_an_overflow_is_not_folded() {
+    let Relation::Project { columns, .. } = plan("SELECT now(), 2147483647 + 1 FROM sales").root else {
+        panic!()
+    };
+    assert!(columns[0].as_literal().is_some());
+    assert!(matches!(columns[1].kind, ExpressionKind::Binary(_)));
+}
+
+#[test]
+fn conditions_cross_join_keys_and_leave_an_or() {
+    let query = plan(
+        "SELECT 1 FROM sales s, items i WHERE (s.item = i.id AND i.name = 'a' AND s.price > 1) OR (s.item = i.id AND i.name = 'b' AND s.price > 2)",
+    );
+    assert_eq!(joins(&query)[0].keys.len(), 1);
+    assert!(query.scans().all(|scan| scan.filter.is_some()));
+    assert!(
+        scan(&plan("SELECT 1 FROM sales s JOIN items i ON s.item = i.id WHERE i.id = 3"), "sales")
+            .filter
+            .is_some()
+    );
+}
+
+#[test]
+fn every_from_order_gives_one_plan_that_starts_with_the_selective_join() {
+    let plan_of = |from: Vec<&str>| {
+        plan(&format!(
+            "SELECT i.name FROM {} WHERE s.item = i.id AND s.store = t.id AND t.region = r.id AND r.name = 'x'",
+            from.join(", ")
+        ))
+    };
+    let plans = ["sales s", "items i", "stores t", "regions r"]
+        .into_iter()
+        .permutations(4)
+        .map(plan_of)
+        .collect_vec();
+    assert!(plans.iter().all_equal());
+    let first = joins(&plans[0]).into_iter().find(|join| tables(&join.left) == ["sales"]).unwrap();
+    assert_eq!(tables(&first.right), ["stores", "regions"]);
+}
+
+#[test]
+fn a_semi_join_goes_to_the_table_that_it_filters() {
+    let query = plan(
+        "SELECT 1 FROM sales s JOIN items i ON s.item = i.id WHERE i.region IN (SELECT id FROM regions WHERE name = 'x')",
+    );
+    let semi = joins(&query).into_iter().find(|join| join.kind == JoinKind::Semi).unwrap();
+    assert_eq!(tables(&semi.left), ["items"]);
+    assert_eq!(joins(&query).len(), 2);
+}
+
+#[test]
+fn a_hundred_tables_are_joined_without_a_cross_product() {
+    let from = (0..100).map(|number| format!("stores t{number}")).join(", ");
+    let conditions = (1..100).map(|number| format!("t{}.region = t{number}.id", number - 1)).join(" AND ");
+    assert!(
+        joins(&plan(&format!("SELECT 1 FROM {from} WHERE {conditions}")))
+            .iter()
+            .all(|join| join.keys.len() == 1)
+    );
+}
+
+#[test]
+fn a_subquery_correlated_by_equality_needs_no_copy_of_the_outer_query() {
+    let query = plan("SELECT 1 FROM items i WHERE price > (SELECT avg(price) FROM sales WHERE item = i.id)");
+    assert_eq!(query.scans().count(), 2);
+    assert!(matches!(joins(&query)[..], [Join { kind: JoinKind::Inner, keys, .. }] if !keys[0].nulls_match));
+}
+
+#[test]
+fn not_in_is_an_anti_join_on_its_key() {
+    let query = plan("SELECT 1 FROM sales WHERE item NOT IN (SELECT id FROM items)");
+    assert!(
+        joins(&query)
+            .iter()
+            .any(|join| join.kind == JoinKind::Anti && join.keys.len() == 1 && join.residual.is_none())
+    );
+}
+
+#[test]
+fn distinct_calls_become_two_plain_levels() {
+    for calls in [
+        "count(DISTINCT store), avg(price), min(name)",
+        "count(DISTINCT store), sum(DISTINCT price), stddev(price)",
     ] {
-        println!("{}", plan(sql).root);
+        let query = plan(&format!("SELECT {calls} FROM sales GROUP BY item"));
+        assert_eq!(aggregations(&query).len(), 2);
+        assert!(
+            aggregations(&query).iter().flat_map(|aggregate| &aggregate.calls).all(|call| !call.distinct)
+        );
     }
+}
+
+#[test]
+fn a_large_side_is_aggregated_before_its_join_unless_that_could_fail() {
+    let levels = |call| {
+        aggregations(&plan(&format!(
+            "SELECT t.name, {call} FROM sales s JOIN stores t ON s.store = t.id GROUP BY 1"
+        )))
+        .len()
+    };
+    assert_eq!(levels("sum(s.price)"), 2);
+    assert_eq!(levels("sum(1 / s.price)"), 1);
+}
+
+#[test]
+fn what_is_read_twice_is_shared_if_it_is_costly_or_may_differ() {
+    let shared = |definition| {
+        plan(&format!("WITH w AS {definition} SELECT 1 FROM w a JOIN w b USING (id)")).shared.len()
+    };
+    assert_eq!(shared("(SELECT id FROM sales WHERE price > 1)"), 0);
+    assert_eq!(shared("MATERIALIZED (SELECT id FROM sales)"), 1);
+    assert_eq!(shared("(SELECT id FROM sales WHERE random() < 0.5)"), 1);
+    assert_eq!(shared("(SELECT id FROM sales LIMIT 5)"), 1);
+    assert_eq!(shared("(SELECT max(id) AS id FROM sales GROUP BY item)"), 1);
+}
+
+#[test]
+fn a_shared_definition_keeps_only_the_rows_that_some_reader_wants() {
+    let query = plan(
+        "WITH w AS (SELECT store, count(*) n FROM sales GROUP BY 1) SELECT a.n + b.n FROM w a, w b WHERE a.store = 1 AND b.store = 2",
+    );
+    assert!(scan(&query, "sales").filter.is_some());
+}
+
+#[test]
+fn windows_over_one_partition_share_a_sort() {
+    let query = plan(
+        "SELECT sum(price) OVER (PARTITION BY item), row_number() OVER (PARTITION BY item ORDER BY id) FROM sales",
+    );
+    assert_eq!(query.nodes().filter(|node| matches!(node, Relation::Sort { .. })).count(), 1);
 }

@@ -1,0 +1,88 @@
+//! Bad statements get PostgreSQL's SQLSTATE and a position, and no statement can exhaust a stack.
+
+use crossdock_protocol::ErrorKind;
+use crossdock_sql::{Table, bind, parse};
+use itertools::Itertools;
+
+use crate::{context, public, try_plan};
+
+#[test]
+fn errors_have_a_state_and_point_at_their_cause() {
+    // `^` marks the position, and is not part of the statement.
+    for (marked, state) in [
+        ("SELECT 1 +^", "42601"),
+        ("SELECT 'é',\n  1 ^2", "42601"),
+        ("SELECT ^'open", "42601"),
+        ("SELECT * FROM ^nowhere", "42P01"),
+        ("SELECT 'é', ^nothing FROM sales", "42703"),
+        ("SELECT ^s.id FROM sales", "42P01"),
+        ("SELECT ^id FROM sales, items", "42702"),
+        ("SELECT ^nothing(id) FROM sales", "42883"),
+        ("SELECT 1, ^name + 1 FROM sales", "42883"),
+        ("SELECT item, ^id FROM sales GROUP BY item", "42803"),
+        ("SELECT 1 FROM sales WHERE ^sum(id) > 1", "42803"),
+        ("SELECT max(^sum(id)) FROM sales", "42803"),
+        ("SELECT 1 FROM sales WHERE ^id", "42804"),
+        ("SELECT 1 FROM sales WHERE ^id = 'one'", "22P02"),
+        ("SELECT id FROM sales ORDER BY ^2", "42703"),
+        ("SELECT ^$1", "42704"),
+        ("SELECT * FROM ^read_parquet('/etc/passwd')", "42883"),
+        ("SELECT * FROM ^\"/etc/passwd\"", "42P01"),
+        ("SELECT sum(id) OVER (ROWS 1 PRECEDING EXCLUDE ^TIES) FROM sales", "0A000"),
+        ("SELECT * FROM ^sales TABLESAMPLE SYSTEM (1)", "0A000"),
+    ] {
+        let error = try_plan(&marked.replace('^', "")).expect_err(marked);
+        let position = marked.chars().position(|character| character == '^').unwrap() as u32 + 1;
+        assert_eq!((error.kind.sqlstate(), error.position), (state, Some(position)), "{marked}: {error}");
+    }
+}
+
+#[test]
+fn a_position_counts_from_the_start_of_all_the_statements() {
+    let statements = parse("SELECT 1 ;\nSELECT x").unwrap();
+    assert_eq!(statements.iter().map(|statement| statement.text()).collect_vec(), ["SELECT 1", "SELECT x"]);
+    assert_eq!(bind(&statements[1], &context()).unwrap_err().position, Some(19));
+}
+
+#[test]
+fn statements_that_are_too_deep_or_would_explode_are_refused() {
+    let nested = |open: &str, close: &str, depth| {
+        format!("SELECT {}id{} FROM sales", open.repeat(depth), close.repeat(depth))
+    };
+    let doubling =
+        (1..40).map(|level| format!("w{level} AS (SELECT 1 FROM w{0} a, w{0} b)", level - 1)).join(", ");
+    for sql in [
+        nested("(", ")", 100_000),
+        nested("(SELECT ", ")", 10_000),
+        nested("", " + 1", 100_000),
+        nested("", " + 1", 1000),
+        nested("nullif(", ", 1)", 60),
+        format!("SELECT 1{}", " EXCEPT SELECT 1".repeat(1000)),
+        format!("SELECT 1{}", " UNION SELECT 1".repeat(100_000)),
+        format!("SELECT {} FROM sales", ["(SELECT max(id) FROM items)"; 1000].join(", ")),
+        format!("SELECT (WITH w0 AS (SELECT s.id), {doubling} SELECT 1 FROM w39) FROM sales s"),
+        format!("SELECT 1 FROM sales GROUP BY CUBE ({})", ["id"; 40].join(", ")),
+    ] {
+        let kind = try_plan(&sql).err().map(|error| error.kind);
+        assert_eq!(kind, Some(ErrorKind::TooComplex), "{sql:.80}");
+    }
+}
+
+#[test]
+fn a_view_that_reads_itself_is_refused() {
+    let mut context = context();
+    context.tables.insert(public("mirror"), Table::View("SELECT * FROM mirror".into()));
+    assert_eq!(bind(&parse("TABLE mirror").unwrap()[0], &context).unwrap_err().kind, ErrorKind::TooComplex);
+}
+
+#[test]
+fn long_lists_that_programs_write_are_planned() {
+    for sql in [
+        format!("SELECT 1 FROM sales WHERE id IN ({})", (0..50_000).join(", ")),
+        format!("SELECT 1 FROM sales WHERE {}", (0..1500).map(|id| format!("id = {id}")).join(" OR ")),
+        format!("VALUES {}", (0..20_000).map(|id| format!("({id}, 'x')")).join(", ")),
+        (0..1500).map(|id| format!("SELECT {id}")).join(" UNION ALL "),
+    ] {
+        assert!(try_plan(&sql).is_ok(), "{sql:.80}");
+    }
+}
