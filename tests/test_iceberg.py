@@ -4,6 +4,7 @@ from decimal import Decimal
 
 import psycopg
 import pyarrow as pa
+import pyarrow.compute
 import pytest
 from harness import wait_until
 from pyiceberg.catalog.rest import RestCatalog

@@ -6,6 +6,7 @@
 //! under a fresh name, and cached by that name. This crate knows nothing of queries.
 
 mod append;
+mod avro;
 mod definitions;
 mod expiry;
 mod files;

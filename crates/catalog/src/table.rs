@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::files::Files;
 use crate::root::Pointer;
-use crate::version::{CONCURRENT_READS, Version};
+use crate::version::{CONCURRENT_READS, Version, check_count};
 
 /// Up to this many files, their footers are read and each row group is a split. With more, there
 /// are enough files to share out, and the workers skip row groups for themselves.
@@ -77,7 +77,8 @@ impl Table {
         });
         let wanted: Vec<_> = wanted.may_be_true.set_indices().collect();
         let reads = wanted.into_iter().map(|index| async move {
-            let manifest = self.files.manifest(&manifests[index]).await?;
+            let manifest = self.files.manifest(&manifests[index].0).await?;
+            check_count(&manifests[index], manifest.files.len() as u64)?;
             let bounds = |column: usize| manifest.bounds(&scan.columns[column]);
             let wanted = Outcomes::of_filter(scan.filter.as_ref(), manifest.files.len(), &bounds).may_be_true;
             let wanted =

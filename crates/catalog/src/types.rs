@@ -12,9 +12,7 @@ use arrow::datatypes::{
 use crossdock_expression::canonical_type;
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
-use iceberg::spec::{
-    Datum, ListType, MapType, NestedField, PrimitiveLiteral, PrimitiveType, StructType, Type,
-};
+use iceberg::spec::{Datum, ListType, MapType, NestedField, PrimitiveType, StructType, Type};
 
 /// The narrowest Iceberg type that holds every value of `data_type`. Nested fields get ids after `last_id`.
 pub(crate) fn to_iceberg(data_type: &DataType, last_id: &mut i32) -> Result<Type> {
@@ -113,18 +111,6 @@ pub(crate) fn encode_value(value: &ScalarValue) -> Option<Vec<u8>> {
         ScalarValue::Decimal128(value, ..) => (*value)?.to_be_bytes().into(),
         ScalarValue::Utf8View(value) => value.as_ref()?.as_bytes().into(),
         ScalarValue::BinaryView(value) => value.clone()?,
-        _ => return None,
-    })
-}
-
-pub(crate) fn encode_literal(value: &PrimitiveLiteral) -> Option<Vec<u8>> {
-    Some(match value {
-        PrimitiveLiteral::Boolean(value) => vec![u8::from(*value)],
-        PrimitiveLiteral::Int(value) => value.to_le_bytes().into(),
-        PrimitiveLiteral::Long(value) => value.to_le_bytes().into(),
-        PrimitiveLiteral::Int128(value) => value.to_be_bytes().into(),
-        PrimitiveLiteral::String(value) => value.as_bytes().into(),
-        PrimitiveLiteral::Binary(value) => value.clone(),
         _ => return None,
     })
 }

@@ -16,8 +16,8 @@ pub(crate) const CONCURRENT_READS: usize = 32;
 
 pub(crate) struct Version {
     pub columns: Vec<TableColumn>,
-    /// Their URLs.
-    pub manifests: Vec<String>,
+    /// The URL of each, and how many live files it has.
+    pub manifests: Vec<(String, u64)>,
     /// By field id, for each manifest.
     pub bounds: HashMap<i32, Bounds>,
     pub statistics: TableStatistics,
@@ -53,15 +53,35 @@ impl Version {
         let bounds =
             columns.iter().map(|column| (column.field_id, outline::bounds(&outlines, column))).collect();
         let statistics = statistics_of(&outlines, &columns, &bounds);
-        let manifests = manifests.into_iter().map(|manifest| manifest.manifest_path).collect();
+        let manifests = manifests.into_iter().zip(&outlines).map(|(manifest, outline)| {
+            let listed = manifest.added_files_count.zip(manifest.existing_files_count);
+            (
+                manifest.manifest_path,
+                listed.map_or(outline.files, |(added, existing)| u64::from(added) + u64::from(existing)),
+            )
+        });
+        let manifests: Vec<_> = manifests.collect();
+        manifests
+            .iter()
+            .zip(&outlines)
+            .try_for_each(|(manifest, outline)| check_count(manifest, outline.files))?;
         Ok(Self { columns, manifests, bounds, statistics })
     }
 
     /// A rough figure.
     pub fn memory_bytes(&self) -> usize {
         let bounds = self.bounds.values().map(Bounds::memory_bytes);
-        bounds.chain(self.manifests.iter().map(String::len)).sum::<usize>() + self.columns.len() * 512
+        bounds.chain(self.manifests.iter().map(|(url, _)| url.len())).sum::<usize>()
+            + self.columns.len() * 512
     }
+}
+
+/// Avro that is cut at the end of a block is still Avro, and would look like a smaller table.
+pub(crate) fn check_count((url, listed): &(String, u64), found: u64) -> Result<()> {
+    if found != *listed {
+        return Err(ErrorKind::Corrupt.with(format!("{url} should name {listed} files, and names {found}")));
+    }
+    Ok(())
 }
 
 fn statistics_of(

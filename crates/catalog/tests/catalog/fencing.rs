@@ -1,5 +1,7 @@
 //! Only the newest coordinator commits, and only the cluster's own stores are accepted.
 
+use std::iter::once;
+
 use crossdock_catalog::{Catalog, Kind};
 use crossdock_protocol::{Epoch, ErrorKind};
 use crossdock_storage::Storage;
@@ -20,7 +22,7 @@ async fn a_successor_has_every_table_and_value_and_its_predecessor_commits_nothi
     let old = open(&storage).await;
     load(&old, &storage, "t", 0..10).await;
     old.update_value("users", |_| Ok("ada".into())).await.unwrap();
-    let pending = stage(&old, &storage, "t", [10..20]).await;
+    let pending = stage(&old, &storage, "t", once(10..20)).await;
 
     let new = Catalog::open(storage.clone(), Some(old.cluster())).await.unwrap();
     assert_eq!((old.epoch(), new.epoch()), (Epoch(1), Epoch(2)));
@@ -97,7 +99,7 @@ async fn commits_that_are_dropped_at_any_point_land_whole_or_not_at_all() {
     let catalog = open(&storage).await;
     let (mut dropped, mut acknowledged) = (0, 0);
     for polls in 1.. {
-        let mut commit = Box::pin(stage(&catalog, &storage, "t", [0..1]).await.commit());
+        let mut commit = Box::pin(stage(&catalog, &storage, "t", once(0..1)).await.commit());
         let mut polls_left = polls;
         let cut_short = std::future::poll_fn(|context| match commit.as_mut().poll(context) {
             std::task::Poll::Pending if polls_left > 0 => {

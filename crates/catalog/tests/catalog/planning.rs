@@ -3,11 +3,16 @@
 use arrow::datatypes::DataType;
 use crossdock_catalog::Catalog;
 use crossdock_plan::{BinaryOperator, Expression, FileSplit, Scan, SourceId};
+use crossdock_protocol::{ErrorKind, Result};
 use crossdock_storage::Storage;
 
 use crate::fixture::*;
 
 pub async fn splits(catalog: &Catalog, table: &str, equal_to: Option<i64>) -> Vec<FileSplit> {
+    try_splits(catalog, table, equal_to).await.unwrap()
+}
+
+async fn try_splits(catalog: &Catalog, table: &str, equal_to: Option<i64>) -> Result<Vec<FileSplit>> {
     let pinned = catalog.pin(&name(table)).await.unwrap().unwrap();
     let column = || Expression::column(0, DataType::Int64);
     let filter = equal_to.map(|value| {
@@ -20,7 +25,7 @@ pub async fn splits(catalog: &Catalog, table: &str, equal_to: Option<i64>) -> Ve
         filter,
         output: vec![0],
     };
-    pinned.splits(&scan).await.unwrap()
+    pinned.splits(&scan).await
 }
 
 #[tokio::test]
@@ -58,4 +63,25 @@ async fn a_damaged_outline_is_made_again() {
     storage.put(outline, damaged.into()).await.unwrap();
     assert_eq!(splits(&open(&storage).await, "t", Some(9)).await.len(), 1);
     assert_eq!(storage.get(outline).await.unwrap(), sound);
+}
+
+#[tokio::test]
+async fn a_manifest_that_is_cut_anywhere_is_an_error_and_never_a_smaller_table() {
+    let storage = Storage::in_memory();
+    stage(&open(&storage).await, &storage, "t", (0..300).map(|file| file..file + 1))
+        .await
+        .commit()
+        .await
+        .unwrap();
+    let path = files(&storage, ".avro").await.into_iter().find(|path| path.contains("manifest")).unwrap();
+    let whole = storage.get(&path).await.unwrap();
+    // Each block ends with the same 16 bytes.
+    let block_ends: Vec<_> =
+        (16..whole.len()).filter(|&end| whole[end - 16..end] == whole[whole.len() - 16..]).collect();
+    assert!(block_ends.len() > 1);
+    for length in block_ends.into_iter().chain((0..whole.len()).step_by(997)) {
+        storage.put(&path, whole.slice(..length)).await.unwrap();
+        let error = try_splits(&open(&storage).await, "t", None).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Corrupt, "{error}");
+    }
 }

@@ -1,5 +1,7 @@
 //! Waste goes, however late it is written, and nothing that is pinned or still open goes with it.
 
+use std::iter::once;
+
 use crossdock_catalog::Kind;
 use crossdock_protocol::ErrorKind;
 use crossdock_storage::Storage;
@@ -10,7 +12,7 @@ use crate::fixture::*;
 async fn an_open_append_is_left_alone_and_a_dropped_one_is_deleted() {
     let storage = Storage::in_memory();
     let catalog = open(&storage).await;
-    let append = stage(&catalog, &storage, "t", [0..5]).await;
+    let append = stage(&catalog, &storage, "t", once(0..5)).await;
     catalog.sweep().await.unwrap();
     assert_eq!(files(&storage, "").await.len(), 1);
     drop(append);
@@ -23,7 +25,7 @@ async fn what_a_stalled_attempt_writes_late_is_deleted_even_by_a_successor() {
     let storage = Storage::in_memory();
     let catalog = open(&storage).await;
     let (committed, abandoned) =
-        (stage(&catalog, &storage, "t", [0..5]).await, stage(&catalog, &storage, "t", [5..9]).await);
+        (stage(&catalog, &storage, "t", once(0..5)).await, stage(&catalog, &storage, "t", once(5..9)).await);
     let folders = [committed.folder(), abandoned.folder()];
     committed.commit().await.unwrap();
     drop((abandoned, catalog));
@@ -44,7 +46,7 @@ async fn a_pinned_table_outlasts_its_drop_and_a_namesake_is_another_table() {
     load(&catalog, &storage, "t", 0..5).await;
     let pinned = catalog.pin(&name("t")).await.unwrap();
     load(&catalog, &storage, "t", 5..9).await;
-    let overtaken = stage(&catalog, &storage, "t", [9..10]).await;
+    let overtaken = stage(&catalog, &storage, "t", once(9..10)).await;
     catalog.drop(Kind::Table, &[name("t")], false).await.unwrap();
     load(&catalog, &storage, "t", 0..1).await;
     assert_eq!(overtaken.commit().await.unwrap_err().kind, ErrorKind::UndefinedTable);

@@ -6,7 +6,7 @@
 use bytes::{Buf, Bytes};
 use crossdock_protocol::{ErrorKind, Result};
 use parquet::basic::Compression;
-use zstd_safe::{DCtx, InBuffer, OutBuffer, ResetDirective};
+use zstd::zstd_safe::{self, DCtx, InBuffer, OutBuffer, ResetDirective};
 
 use super::damaged;
 use super::header::{Header, PageKind};
