@@ -110,13 +110,13 @@ impl Pair<'_> {
     #[inline]
     pub fn map_all<T: ArrowPrimitiveType>(
         self,
-        mut kernel: impl FnMut(T::Native, T::Native) -> T::Native,
+        kernel: impl Fn(T::Native, T::Native) -> T::Native,
     ) -> Result<PrimitiveArray<T>> {
         let (left, right) = (self.left.values::<T>()?, self.right.values::<T>()?);
-        let values: Vec<_> = match (self.left.constant, self.right.constant) {
-            (true, false) => right.iter().map(|&right| kernel(left[0], right)).collect(),
-            (false, true) => left.iter().map(|&left| kernel(left, right[0])).collect(),
-            _ => left.iter().zip(right).map(|(&left, &right)| kernel(left, right)).collect(),
+        let values: Vec<_> = match (self.left.constant, self.right.constant, left, right) {
+            (true, false, &[left], _) => right.iter().map(move |&right| kernel(left, right)).collect(),
+            (false, true, _, &[right]) => left.iter().map(move |&left| kernel(left, right)).collect(),
+            _ => left.iter().zip(right).map(move |(&left, &right)| kernel(left, right)).collect(),
         };
         Ok(PrimitiveArray::new(values.into(), self.nulls()))
     }

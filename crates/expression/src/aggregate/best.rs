@@ -14,8 +14,8 @@ use crossdock_plan::{AggregateCall, SortKey};
 use crossdock_protocol::Result;
 
 use super::collected::order_encoder;
-use super::words::{CACHED_BYTES, Words, prefetch_states};
-use super::{Function, capacity_bytes, for_each_row, grow_to, wanted_rows};
+use super::words::{CACHED_BYTES, Words};
+use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
 
 pub(super) fn extreme(argument: &DataType, greatest: bool) -> Result<Box<dyn Function>> {
     let better = if greatest { Ordering::Greater } else { Ordering::Less };
@@ -53,11 +53,16 @@ impl Slots {
         self.slots[group].map(|slot| &self.bytes[slot.start..][..slot.length as usize])
     }
 
-    fn prefetch(&self, groups: &[u32]) {
-        if self.bytes.len() > CACHED_BYTES {
-            prefetch_states(&self.slots, groups);
-            let start = |group: u32| self.slots[group as usize].map_or(0, |slot| slot.start);
-            groups.iter().for_each(|&group| prefetch(&self.bytes, start(group)));
+    /// Asks for the slot of a row some way after `row`, and for the bytes of one halfway there.
+    #[inline(always)]
+    fn prefetch(&self, groups: &[u32], row: usize) {
+        const AHEAD: usize = 24;
+        if let (true, Some(&far)) = (self.bytes.len() > CACHED_BYTES, groups.get(row + 2 * AHEAD)) {
+            prefetch(&self.slots, far as usize);
+            let near = self.slots[groups[row + AHEAD] as usize];
+            let (start, length) = near.map_or((0, 0), |slot| (slot.start, slot.length.min(64) as usize));
+            prefetch(&self.bytes, start);
+            prefetch(&self.bytes, start + length);
         }
     }
 
@@ -80,7 +85,9 @@ impl Slots {
     }
 
     fn array(&self, groups: Range<usize>) -> BinaryViewArray {
-        let mut builder = BinaryViewBuilder::with_capacity(groups.len());
+        let bytes: usize = self.slots[groups.clone()].iter().flatten().map(|slot| slot.length as usize).sum();
+        let block_bytes = bytes.clamp(1, u32::MAX as usize / 2) as u32;
+        let mut builder = BinaryViewBuilder::with_capacity(groups.len()).with_fixed_block_size(block_bytes);
         groups.for_each(|group| builder.append_option(self.get(group)));
         builder.finish()
     }
@@ -98,6 +105,10 @@ struct ExtremeBytes {
 }
 
 impl Function for ExtremeBytes {
+    fn reserve(&mut self, groups: usize) {
+        reserve_for(&mut self.best.slots, groups);
+    }
+
     fn grow(&mut self, groups: usize) {
         grow_to(&mut self.best.slots, groups, || None);
     }
@@ -113,8 +124,8 @@ impl Function for ExtremeBytes {
             Some(text) => text.clone().to_binary_view(),
             None => inputs[0].as_binary_view().clone(),
         };
-        self.best.prefetch(groups);
         for_each_row(groups, wanted_rows(&inputs[..1], filter).as_ref(), |row, group| {
+            self.best.prefetch(groups, row);
             let value = values.value(row);
             if self.best.get(group).is_none_or(|best| value.cmp(best) == self.better) {
                 self.best.set(group, value);
@@ -184,6 +195,11 @@ impl BestRow {
 }
 
 impl Function for BestRow {
+    fn reserve(&mut self, groups: usize) {
+        reserve_for(&mut self.ranks.slots, groups);
+        reserve_for(&mut self.values.slots, groups);
+    }
+
     fn grow(&mut self, groups: usize) {
         grow_to(&mut self.ranks.slots, groups, || None);
         grow_to(&mut self.values.slots, groups, || None);
@@ -199,8 +215,8 @@ impl Function for BestRow {
         let ranks = self.order.as_ref().map(|order| order.encode(inputs)).transpose()?;
         let values = self.converter.convert_columns(&inputs[..1])?;
         let wanted = wanted_rows(&inputs[..usize::from(self.skips_nulls)], filter);
-        self.ranks.prefetch(groups);
         for_each_row(groups, wanted.as_ref(), |row, group| {
+            self.ranks.prefetch(groups, row);
             self.offer(
                 group,
                 ranks.as_ref().map_or(&[], |ranks| ranks.row(row).data()),
@@ -212,8 +228,8 @@ impl Function for BestRow {
 
     fn merge(&mut self, _: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
         let (ranks, values) = (states[0].as_binary_view(), states[1].as_binary_view());
-        self.ranks.prefetch(groups);
         for_each_row(groups, wanted_rows(states, None).as_ref(), |row, group| {
+            self.ranks.prefetch(groups, row);
             self.offer(group, ranks.value(row), values.value(row));
         });
         Ok(())

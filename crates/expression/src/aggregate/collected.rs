@@ -16,7 +16,7 @@ use crossdock_protocol::Result;
 
 use super::finish::{Finish, Members};
 use super::words::Words;
-use super::{Function, capacity_bytes, for_each_row, grow_to, wanted_rows};
+use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
 
 /// Finishing a group takes its rows, an index to sort them, their decoded columns and the result.
 const COPIES_TO_FINISH: usize = 4;
@@ -107,6 +107,10 @@ impl Collected {
 }
 
 impl Function for Collected {
+    fn reserve(&mut self, groups: usize) {
+        reserve_for(&mut self.groups, groups);
+    }
+
     fn grow(&mut self, groups: usize) {
         grow_to(&mut self.groups, groups, Vec::new);
     }

@@ -17,7 +17,7 @@ use datafusion_physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctio
 use datafusion_physical_expr::expressions::{Column, Literal};
 
 use super::words::Words;
-use super::{Function, capacity_bytes, for_each_row, grow_to};
+use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for};
 use crate::cast::{canonical_type, cast};
 use crate::{fold, functions};
 
@@ -105,6 +105,10 @@ fn column_of(values: Vec<ScalarValue>, data_type: &DataType) -> Result<ArrayRef>
 }
 
 impl Function for Library {
+    fn reserve(&mut self, groups: usize) {
+        reserve_for(&mut self.groups, groups);
+    }
+
     fn grow(&mut self, groups: usize) {
         grow_to(&mut self.groups, groups, || None);
     }

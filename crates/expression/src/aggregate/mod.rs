@@ -55,8 +55,15 @@ impl Accumulators {
         Ok(Self { calls: calls.iter().map(&mut prepare).collect::<Result<_>>()?, words })
     }
 
+    /// Allocates for `groups` in all, without yet touching that memory.
+    pub fn reserve(&mut self, groups: usize) {
+        self.words.reserve(groups);
+        self.calls.iter_mut().for_each(|call| call.function.reserve(groups));
+    }
+
     /// Adds empty groups until there are `groups`. Call it before naming a new group.
     pub fn grow(&mut self, groups: usize) {
+        self.reserve(groups);
         self.words.grow(groups);
         self.calls.iter_mut().for_each(|call| call.function.grow(groups));
     }
@@ -114,6 +121,8 @@ trait Function: Send {
     fn empty_words(&self) -> Vec<i64> {
         Vec::new()
     }
+
+    fn reserve(&mut self, _groups: usize) {}
 
     fn grow(&mut self, _groups: usize) {}
 
@@ -204,11 +213,12 @@ fn for_each_row(groups: &[u32], wanted: Option<&BooleanBuffer>, mut visit: impl 
 }
 
 /// Takes no more memory than was asked for, since the caller has reserved just that.
+fn reserve_for<T>(states: &mut Vec<T>, groups: usize) {
+    states.reserve_exact(groups.saturating_sub(states.len()));
+}
+
 fn grow_to<T>(states: &mut Vec<T>, groups: usize, empty: impl FnMut() -> T) {
-    if groups > states.len() {
-        states.reserve_exact(groups - states.len());
-        states.resize_with(groups, empty);
-    }
+    states.resize_with(groups.max(states.len()), empty);
 }
 
 fn capacity_bytes<T>(states: &Vec<T>) -> usize {

@@ -15,7 +15,7 @@ use num_bigint::Sign;
 use super::count::Count;
 use super::exact_sum::{Exact, ExactSum};
 use super::words::{Words, prefetch_states};
-use super::{Function, capacity_bytes, for_each_row, grow_to, wanted_rows};
+use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
 use crate::cast::cast;
 use crate::functions;
 use crate::kernels::out_of_range;
@@ -146,6 +146,10 @@ fn paired(statistic: Paired, count: i64, sums: &[Exact]) -> Option<f64> {
 impl Function for Moments {
     fn empty_words(&self) -> Vec<i64> {
         self.count.empty_words()
+    }
+
+    fn reserve(&mut self, groups: usize) {
+        self.sums.iter_mut().for_each(|sums| reserve_for(sums, groups));
     }
 
     fn grow(&mut self, groups: usize) {

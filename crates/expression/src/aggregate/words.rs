@@ -5,6 +5,8 @@
 
 use crossdock_keys::prefetch;
 
+use super::reserve_for;
+
 /// A table smaller than this is in the cache already.
 pub(super) const CACHED_BYTES: usize = 256 << 10;
 
@@ -24,10 +26,13 @@ impl WordTable {
         first
     }
 
+    pub fn reserve(&mut self, groups: usize) {
+        reserve_for(&mut self.words, groups * self.empty_group.len());
+    }
+
     pub fn grow(&mut self, groups: usize) {
         let (start, end) = (self.words.len(), groups * self.empty_group.len());
         if start < end {
-            self.words.reserve_exact(end - start);
             self.words.extend(&self.empty_group);
             while self.words.len() < end {
                 let count =
@@ -39,7 +44,7 @@ impl WordTable {
 
     pub fn prefetch(&self, groups: &[u32]) {
         let stride = self.empty_group.len();
-        if self.memory_bytes() > CACHED_BYTES {
+        if size_of_val(&self.words[..]) > CACHED_BYTES {
             // A group may straddle lines unless its width divides theirs.
             let last = (!WORDS_IN_A_CACHE_LINE.is_multiple_of(stride)).then_some(stride - 1);
             for word in (0..stride).step_by(WORDS_IN_A_CACHE_LINE).chain(last) {

@@ -107,20 +107,26 @@ fn without_rounding(
     let factor = |operand: Shape| {
         power_of_ten(result.scale - operand.scale).and_then(|power| i64::try_from(power).ok())
     };
-    let sign = if operator == Subtract { -1 } else { 1 };
-    match (operator, factor(left), factor(right)) {
-        (Add | Subtract, Some(1), Some(1)) if left.precision.max(right.precision) < result.precision => {
-            Ok(Some(match operator {
-                Add => pair.map_all(i128::wrapping_add)?,
-                _ => pair.map_all(i128::wrapping_sub)?,
-            }))
+    let always_fits = match operator {
+        Multiply => left.precision + right.precision <= result.precision,
+        _ => left.whole_digits().max(right.whole_digits()) < result.whole_digits(),
+    };
+    match (operator, factor(left).map(i128::from), factor(right).map(i128::from)) {
+        (Add, Some(1), Some(1)) if always_fits => pair.map_all(i128::wrapping_add).map(Some),
+        (Subtract, Some(1), Some(1)) if always_fits => pair.map_all(i128::wrapping_sub).map(Some),
+        (Add | Subtract, Some(left_factor), Some(right_factor)) => {
+            let right_factor = if operator == Subtract { -right_factor } else { right_factor };
+            if always_fits {
+                let kernel = move |left: i128, right: i128| {
+                    left.wrapping_mul(left_factor).wrapping_add(right.wrapping_mul(right_factor))
+                };
+                return pair.map_all(kernel).map(Some);
+            }
+            on_64_bits(pair, result, move |left, right| left * left_factor + right * right_factor)
         }
-        (Add | Subtract, Some(left_factor), Some(right_factor)) => on_64_bits(pair, result, |left, right| {
-            left * i128::from(left_factor) + right * i128::from(sign * right_factor)
-        }),
-        (Multiply, ..) if left.scale + right.scale == result.scale => {
-            on_64_bits(pair, result, |left, right| left * right)
-        }
+        (Multiply, ..) if left.scale + right.scale != result.scale => Ok(None),
+        (Multiply, ..) if always_fits => pair.map_all(i128::wrapping_mul).map(Some),
+        (Multiply, ..) => on_64_bits(pair, result, |left, right| left * right),
         _ => Ok(None),
     }
 }
@@ -131,13 +137,18 @@ fn on_64_bits(
     result: Shape,
     kernel: impl Fn(i128, i128) -> i128,
 ) -> Result<Option<Decimal128Array>> {
-    let mut fits = true;
-    let results = pair.map_all::<Decimal128Type>(|left, right| {
-        let (narrow_left, narrow_right) = (i128::from(left as i64), i128::from(right as i64));
-        let value = kernel(narrow_left, narrow_right);
-        fits &= (narrow_left == left) & (narrow_right == right) & result.holds(value);
-        value
-    })?;
+    let is_narrow = |values: &[i128]| {
+        values.iter().fold(0, |high, &value| high | ((value >> 64) as i64 ^ (value as i64 >> 63))) == 0
+    };
+    if !is_narrow(pair.left.values::<Decimal128Type>()?) || !is_narrow(pair.right.values::<Decimal128Type>()?)
+    {
+        return Ok(None);
+    }
+    let results = pair
+        .map_all::<Decimal128Type>(move |left, right| kernel((left as i64).into(), (right as i64).into()))?;
+    // Any number of 64 bits has 19 digits at most.
+    let fits = (result.precision >= 19 && is_narrow(results.values()))
+        || results.values().iter().all(|&value| result.holds(value));
     Ok(fits.then_some(results))
 }
 

@@ -32,6 +32,8 @@ pub(super) struct Groups {
     state_schema: SchemaRef,
     /// How many groups the table and the accumulators have room for.
     capacity: usize,
+    /// How many it held before it was last emptied. Starting there saves growing step by step.
+    last_len: usize,
     empty_group_bytes: usize,
     memory: Reservation,
     /// The group of each row of the latest chunk.
@@ -65,6 +67,7 @@ impl Groups {
             state_widths,
             state_schema,
             capacity: 0,
+            last_len: 0,
             empty_group_bytes,
             memory,
             row_groups,
@@ -97,13 +100,16 @@ impl Groups {
         // A quarter is left for states that grow, and for arrays that are copied as they do.
         let affordable =
             self.capacity + (self.memory.available() / 4 * 3).saturating_sub(held) / self.empty_group_bytes;
-        let capacity =
-            (len + rows).max(2 * self.capacity).min(affordable).clamp(FEWEST_GROUPS, KeyTable::MOST_GROUPS);
+        let capacity = (len + rows)
+            .max(2 * self.capacity)
+            .max(self.last_len + rows)
+            .min(affordable)
+            .clamp(FEWEST_GROUPS, KeyTable::MOST_GROUPS);
         if capacity > self.capacity + self.capacity / 8 {
             self.memory.resize(held + (capacity - self.capacity) * self.empty_group_bytes)?;
             self.capacity = capacity;
             self.table.iter_mut().for_each(|table| table.grow(capacity));
-            self.accumulators.grow(capacity);
+            self.accumulators.reserve(capacity);
         }
         let room = rows.min(self.capacity - len);
         // A nearly full table would take its input in ever smaller slices.
@@ -130,6 +136,7 @@ impl Groups {
             (Some(table), None) => table.find_or_add(&chunk.keys, &mut self.row_groups)?,
             (None, _) => self.row_groups.resize(chunk.rows, 0),
         }
+        self.accumulators.grow(self.len());
         self.accumulate(chunk)
     }
 
@@ -179,6 +186,7 @@ impl Groups {
     ) -> Result<Option<RecordBatch>> {
         let len = self.len();
         if *position == len {
+            self.last_len = len;
             self.clear();
             return Ok(None);
         }

@@ -20,6 +20,8 @@ use super::dictionary::Dictionary;
 
 const LONGEST_INLINE_STRING: u32 = 12;
 
+const RECENT_VIEWS: usize = 256;
+
 /// No string has this length.
 const NULL_STRING: u64 = u32::MAX as u64;
 
@@ -140,15 +142,16 @@ impl KeyLayout {
 
     fn unpack_field(&self, field: &Field, keys: &[u64]) -> Result<ArrayRef> {
         let (rows, word) = (keys.chunks_exact(self.words), field.value.word);
-        let read = |place: Place| rows.clone().map(move |key| key[place.word] >> place.shift);
+        let values = rows.clone().map(|key| key[word] >> field.value.shift);
         let nulls = || {
-            Some(read(field.null).map(|bits| bits & 1 == 0).collect::<NullBuffer>())
+            let is_valid = |row: usize| keys[row * self.words + field.null.word] >> field.null.shift & 1 == 0;
+            Some(NullBuffer::new(BooleanBuffer::collect_bool(rows.len(), is_valid)))
                 .filter(|nulls| nulls.null_count() > 0)
         };
-        let values: Buffer = match &field.kind {
+        let buffer: Buffer = match &field.kind {
             Kind::AlwaysNull => return Ok(new_null_array(&field.data_type, rows.len())),
             Kind::Boolean => {
-                let bits: BooleanBuffer = read(field.value).map(|bits| bits & 1 == 1).collect();
+                let bits: BooleanBuffer = values.map(|bits| bits & 1 == 1).collect();
                 return Ok(Arc::new(BooleanArray::new(bits, nulls())));
             }
             Kind::String if field.data_type.is_string() => {
@@ -161,17 +164,19 @@ impl KeyLayout {
                     .convert_rows(strings.iter().flatten().map(|bytes| parser.parse(bytes)))?
                     .swap_remove(0));
             }
-            Kind::Fixed(1) => read(field.value).map(|bits| bits as u8).collect(),
-            Kind::Fixed(2) => read(field.value).map(|bits| bits as u16).collect(),
-            Kind::Fixed(4) => read(field.value).map(|bits| bits as u32).collect(),
-            Kind::Fixed(8) => read(field.value).collect(),
-            Kind::NarrowDecimal => read(field.value).map(|bits| i128::from(bits as i64)).collect(),
-            Kind::Fixed(_) => {
-                rows.clone().map(|key| u128::from(key[word]) | u128::from(key[word + 1]) << 64).collect()
-            }
+            Kind::Fixed(1) => values.map(|bits| bits as u8).collect::<Vec<_>>().into(),
+            Kind::Fixed(2) => values.map(|bits| bits as u16).collect::<Vec<_>>().into(),
+            Kind::Fixed(4) => values.map(|bits| bits as u32).collect::<Vec<_>>().into(),
+            Kind::Fixed(8) => values.collect::<Vec<_>>().into(),
+            Kind::NarrowDecimal => values.map(|bits| i128::from(bits as i64)).collect::<Vec<_>>().into(),
+            Kind::Fixed(_) => rows
+                .clone()
+                .map(|key| u128::from(key[word]) | u128::from(key[word + 1]) << 64)
+                .collect::<Vec<_>>()
+                .into(),
         };
         let data =
-            ArrayData::builder(field.data_type.clone()).len(rows.len()).add_buffer(values).nulls(nulls());
+            ArrayData::builder(field.data_type.clone()).len(rows.len()).add_buffer(buffer).nulls(nulls());
         Ok(make_array(data.build()?))
     }
 
@@ -216,12 +221,27 @@ fn put<T: ArrowNativeType>(keys: KeysMut, column: &ArrayRef, place: Place, bits:
 }
 
 fn put_strings(keys: KeysMut, strings: &BinaryViewArray, place: Place, dictionary: &mut Dictionary) {
-    for (row, (key, &view)) in keys.zip(strings.views()).enumerate() {
-        let words = match view as u32 {
+    let views = &strings.views()[..];
+    let slots = keys.map(|key| &mut key[place.word..place.word + 2]);
+    if views.iter().fold(0, |longest, &view| longest.max(view as u32)) <= LONGEST_INLINE_STRING {
+        return slots
+            .zip(views)
+            .for_each(|(key, &view)| key.copy_from_slice(&[view as u64, (view >> 64) as u64]));
+    }
+    // Rows from one dictionary of a file have the same views, so most strings need not be hashed.
+    let mut recent = [(0, 0); RECENT_VIEWS];
+    for (row, (key, &view)) in slots.zip(views).enumerate() {
+        key.copy_from_slice(&match view as u32 {
             ..=LONGEST_INLINE_STRING => [view as u64, (view >> 64) as u64],
             _ if strings.is_null(row) => [NULL_STRING, 0],
-            length => [length.into(), dictionary.number(strings.value(row)) as u64],
-        };
-        key[place.word..place.word + 2].copy_from_slice(&words);
+            length => {
+                let known = &mut recent
+                    [((view >> 96) as usize).wrapping_mul(0x9e37_79b9) / 0x100_0000 % RECENT_VIEWS];
+                if known.0 != view {
+                    *known = (view, dictionary.number(strings.value(row)) as u64);
+                }
+                [length.into(), known.1]
+            }
+        });
     }
 }

@@ -1,7 +1,8 @@
 //! Gives each distinct key a number, in order of first appearance.
 //!
-//! Keys are packed into words and stored by number. An open-addressed index holds only 32 bits for
-//! each: the number, and in the bits that it does not need, part of the key's hash.
+//! Keys are packed into words and stored by number. The index holds only 32 bits for each: the number,
+//! and in the bits that it does not need, part of the key's hash. Its buckets of eight are searched
+//! all at once, so that the length of a search is not a branch to be guessed.
 //!
 //! A batch is looked up in passes: hash, find a likely group, compare keys. Each pass asks for the
 //! memory that the next will need, so that cache misses overlap. New keys take a slower path.
@@ -20,12 +21,14 @@ use super::key_layout::KeyLayout;
 /// Few enough rows that what one pass touches is still in the nearest cache for the next.
 const PASS_ROWS: usize = 256;
 
+const BUCKET_SLOTS: usize = 8;
+
 pub(super) struct KeyTable {
     layout: KeyLayout,
     /// The words of each group's key in turn.
     keys: Vec<u64>,
-    /// Zero if free. Otherwise the low bits are the group's number plus one. At most half are used.
-    slots: Vec<u32>,
+    /// At most half of all slots are used.
+    buckets: Vec<Bucket>,
     packed: Vec<u64>,
     /// For each interval column, each group's first value. Its key says 30 days for a month.
     intervals: Vec<(usize, Vec<IntervalMonthDayNano>)>,
@@ -45,10 +48,34 @@ fn same(left: &[u64], right: &[u64]) -> bool {
     left.iter().zip(right).fold(0, |difference, (left, right)| difference | (left ^ right)) == 0
 }
 
-/// Where a hash's search starts, and the bits that its slot has above the group's number.
+/// A slot is zero if it is free. Otherwise its bits under the table's mask are a group's number plus
+/// one, and the others are a tag from the key's hash. Slots fill in order, then the next bucket does.
+#[derive(Clone, Copy, Default)]
+#[repr(align(32))]
+struct Bucket([u32; BUCKET_SLOTS]);
+
+impl Bucket {
+    /// The least group whose slot has this tag, or else a number no less than the mask.
+    #[inline(always)]
+    fn likely_group(&self, tag: u32) -> u32 {
+        self.0.iter().fold(u32::MAX, |least, slot| least.min((slot ^ tag).wrapping_sub(1)))
+    }
+
+    /// `false` if it is full.
+    #[inline(always)]
+    fn push(&mut self, slot: u32) -> bool {
+        let used: u32 = self.0.iter().map(|&slot| u32::from(slot != 0)).sum();
+        self.0.get_mut(used as usize).map(|free| *free = slot).is_some()
+    }
+}
+
+/// The bucket at which a hash's search starts, and its tag.
 #[inline(always)]
 fn home(hash: u64, mask: u32) -> (usize, u32) {
-    ((hash >> (32 + mask.leading_zeros())) as usize, (hash as u32 ^ (hash >> 32) as u32) & !mask)
+    (
+        (hash >> (32 + mask.leading_zeros())) as usize / BUCKET_SLOTS,
+        (hash as u32 ^ (hash >> 32) as u32) & !mask,
+    )
 }
 
 impl KeyTable {
@@ -62,7 +89,7 @@ impl KeyTable {
             intervals,
             layout: KeyLayout::new(types)?,
             keys: Vec::new(),
-            slots: Vec::new(),
+            buckets: Vec::new(),
             packed: Vec::new(),
         })
     }
@@ -78,7 +105,7 @@ impl KeyTable {
 
     pub fn memory_bytes(&self) -> usize {
         size_of::<u64>() * self.keys.capacity()
-            + size_of_val(&self.slots[..])
+            + size_of_val(&self.buckets[..])
             + 2 * size_of::<IntervalMonthDayNano>() * self.intervals.len() * self.len()
             + self.layout.dictionary.memory_bytes()
     }
@@ -86,33 +113,36 @@ impl KeyTable {
     /// Makes room for `groups` in all.
     pub fn grow(&mut self, groups: usize) {
         self.keys.reserve_exact(groups * self.layout.words - self.keys.len());
-        let slots = (2 * groups).next_power_of_two();
-        if slots <= self.slots.len() {
+        let buckets = (2 * groups).div_ceil(BUCKET_SLOTS).next_power_of_two();
+        if buckets <= self.buckets.len() {
             return;
         }
-        self.slots = Vec::new();
-        self.slots = vec![0; slots];
-        let mask = slots as u32 - 1;
-        // The earliest groups, which tend to be the busiest, get the slots where searches start.
+        self.buckets = Vec::new();
+        self.buckets = vec![Bucket::default(); buckets];
+        let mask = self.mask();
         let (words, mut hashes, mut numbers) = (self.layout.words, [0; PASS_ROWS], 1..);
         for keys in self.keys.chunks(PASS_ROWS * words) {
             self.hash_and_prefetch(words, keys, &mut hashes);
             for (&hash, number) in hashes[..keys.len() / words].iter().zip(&mut numbers) {
-                let (mut slot, tag) = home(hash, mask);
-                while self.slots[slot] != 0 {
-                    slot = (slot + 1) & mask as usize;
+                let (mut bucket, tag) = home(hash, mask);
+                while !self.buckets[bucket].push(tag | number) {
+                    bucket = (bucket + 1) % buckets;
                 }
-                self.slots[slot] = tag | number;
             }
         }
     }
 
     #[inline(always)]
+    fn mask(&self) -> u32 {
+        (self.buckets.len() * BUCKET_SLOTS - 1) as u32
+    }
+
+    #[inline(always)]
     fn hash_and_prefetch(&self, words: usize, keys: &[u64], hashes: &mut [u64; PASS_ROWS]) {
-        let mask = self.slots.len() as u32 - 1;
+        let mask = self.mask();
         for (key, hashed) in keys.chunks_exact(words).zip(hashes) {
             *hashed = hash(key);
-            prefetch(&self.slots, home(*hashed, mask).0);
+            prefetch(&self.buckets, home(*hashed, mask).0);
         }
     }
 
@@ -145,20 +175,17 @@ impl KeyTable {
 
     #[inline(always)]
     fn look_up(&mut self, words: usize, keys: &[u64], groups: &mut [u32]) {
-        let mask = self.slots.len() as u32 - 1;
+        let mask = self.mask();
         let mut hashes = [0; PASS_ROWS];
         if self.keys.is_empty() {
             self.probe(&keys[..words], hash(&keys[..words]));
         }
         self.hash_and_prefetch(words, keys, &mut hashes);
-        let slots = self.slots.as_slice();
         for (group, &hash) in groups.iter_mut().zip(&hashes) {
-            let (mut slot, tag) = home(hash, mask);
-            while (slots[slot] ^ tag > mask) & (slots[slot] != 0) {
-                slot = (slot + 1) & mask as usize;
-            }
+            let (bucket, tag) = home(hash, mask);
+            let guess = self.buckets[bucket].likely_group(tag);
             // Without a likely group, the first is as good a guess as any, and is in cache.
-            *group = (slots[slot] & mask).saturating_sub(1);
+            *group = std::hint::select_unpredictable(guess < mask, guess, 0);
             prefetch(&self.keys, *group as usize * words);
         }
         let (mut wrong, mut wrong_count) = ([0u8; PASS_ROWS], 0);
@@ -173,20 +200,24 @@ impl KeyTable {
 
     #[inline(always)]
     fn probe(&mut self, key: &[u64], hash: u64) -> u32 {
-        let (words, mask) = (key.len(), self.slots.len() as u32 - 1);
-        let (mut slot, tag) = home(hash, mask);
+        let (words, mask) = (key.len(), self.mask());
+        let (mut index, tag) = home(hash, mask);
         loop {
-            let group = (self.slots[slot] ^ tag).wrapping_sub(1);
-            if self.slots[slot] == 0 {
-                self.keys.extend_from_slice(key);
-                let number = (self.keys.len() / words) as u32;
-                self.slots[slot] = tag | number;
-                return number - 1;
+            let bucket = &mut self.buckets[index];
+            if bucket.likely_group(tag) < mask {
+                let mut groups = bucket.0.iter().map(|slot| (slot ^ tag).wrapping_sub(1));
+                let is_match =
+                    |&group: &u32| group < mask && same(key, &self.keys[group as usize * words..][..words]);
+                if let Some(group) = groups.find(is_match) {
+                    return group;
+                }
             }
-            if group < mask && same(key, &self.keys[group as usize * words..][..words]) {
+            let group = (self.keys.len() / words) as u32;
+            if bucket.push(tag | (group + 1)) {
+                self.keys.extend_from_slice(key);
                 return group;
             }
-            slot = (slot + 1) & mask as usize;
+            index = (index + 1) & (self.buckets.len() - 1);
         }
     }
 
@@ -203,6 +234,6 @@ impl KeyTable {
 
     pub fn clear(&mut self) {
         self.intervals.iter_mut().for_each(|(_, firsts)| *firsts = Vec::new());
-        (self.keys, self.slots, self.layout.dictionary) = (Vec::new(), Vec::new(), Dictionary::default());
+        (self.keys, self.buckets, self.layout.dictionary) = (Vec::new(), Vec::new(), Dictionary::default());
     }
 }
