@@ -47,6 +47,7 @@ pub(crate) async fn preview(handle: &QueryHandle, query: Query, tables: &Pinned)
 
 /// Returns once the last stage has been planned.
 pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> Result<Delivering> {
+    patiently(|| handle.coordinator.0.tenure.confirm_unless_recent()).await?;
     let (files, shape) = (files(&query, &tables).await?, shape(handle));
     let plan_bytes = files.values().map(|splits| size_of_val(splits.as_slice()) as u64).sum();
     let usual_limit = (u64::from(shape.cores) * SPOOL_BYTES_PER_CORE).max(LEAST_SPOOL_BYTES);
@@ -75,10 +76,15 @@ async fn files(query: &Query, tables: &Pinned) -> Result<HashMap<SourceId, Vec<F
 
 async fn splits(scan: &Scan, tables: &Pinned) -> Result<(SourceId, Vec<FileSplit>)> {
     let unpinned = || ErrorKind::Internal.with(format!("table {} was not pinned", scan.table.name));
-    let (table, mut outage) = (tables.get(&scan.table).ok_or_else(unpinned)?, Outage::default());
+    let table = tables.get(&scan.table).ok_or_else(unpinned)?;
+    Ok((scan.source, patiently(|| table.splits(scan)).await?))
+}
+
+async fn patiently<T, Read: Future<Output = Result<T>>>(read: impl Fn() -> Read) -> Result<T> {
+    let mut outage = Outage::default();
     loop {
-        match table.splits(scan).await {
-            Ok(splits) => return Ok((scan.source, splits)),
+        match read().await {
+            Ok(value) => return Ok(value),
             Err(error) => outage.endure(error)?,
         }
     }

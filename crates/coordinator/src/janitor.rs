@@ -8,14 +8,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crossdock_catalog::Catalog;
 use crossdock_exchange::spool;
-use crossdock_protocol::{ErrorKind, QueryId, Result, SegmentId, StageId};
+use crossdock_protocol::{Epoch, QueryId, Result, SegmentId, StageId};
 use crossdock_storage::Storage;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 
 use crate::control::Control;
+use crate::tenure::Tenure;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CHORES: usize = 4096;
@@ -44,47 +44,45 @@ pub(crate) fn chores() -> (Chores, mpsc::Receiver<Chore>) {
     (Chores(sender), receiver)
 }
 
-pub(crate) async fn work(
-    mut to_do: mpsc::Receiver<Chore>,
-    control: Arc<Control>,
-    catalog: Catalog,
-    storage: Storage,
-) {
-    let chores = stream::poll_fn(|context| to_do.poll_recv(context));
-    let chores = chores.for_each_concurrent(DELETIONS_AT_ONCE, |chore| delete(&storage, chore));
-    tokio::select! {
-        () = chores => {}
-        () = keep_sweeping(&control, &catalog, &storage) => {}
-    }
+#[derive(Clone)]
+pub(crate) struct Janitor {
+    pub(crate) control: Arc<Control>,
+    pub(crate) tenure: Arc<Tenure>,
+    pub(crate) storage: Storage,
+    pub(crate) epoch: Epoch,
 }
 
-/// Also where a coordinator finds out that it must stop serving.
-async fn keep_sweeping(control: &Control, catalog: &Catalog, storage: &Storage) {
-    loop {
-        match sweep(control, catalog, storage).await {
-            Err(error) if matches!(error.kind, ErrorKind::Superseded | ErrorKind::Configuration) => {
-                tracing::error!(%error, "this coordinator must stop");
-                return control.close(error);
-            }
-            Err(error) => tracing::warn!(%error, "cannot sweep the spool"),
-            Ok(()) => {}
+impl Janitor {
+    pub(crate) async fn work(self, mut to_do: mpsc::Receiver<Chore>) {
+        let chores = stream::poll_fn(|context| to_do.poll_recv(context));
+        tokio::select! {
+            () = chores.for_each_concurrent(DELETIONS_AT_ONCE, |chore| delete(&self.storage, chore)) => {}
+            () = self.keep_sweeping() => {}
         }
-        tokio::time::sleep(SWEEP_INTERVAL).await;
     }
-}
 
-pub(crate) async fn sweep(control: &Control, catalog: &Catalog, storage: &Storage) -> Result<()> {
-    // In this order: whatever is listed was written before we were confirmed, by a query that had
-    // already been admitted.
-    let folders = storage.list_folders(spool::ROOT).await?;
-    catalog.confirm_current().await?;
-    let is_dead =
-        |query: &QueryId| query.epoch <= catalog.epoch() && control.with_run(*query, |_| ()).is_none();
-    let dead: Vec<_> = folders.iter().filter_map(|folder| spool::parse(folder)).filter(is_dead).collect();
-    stream::iter(dead)
-        .for_each_concurrent(DELETIONS_AT_ONCE, |query| delete(storage, Chore::Query(query)))
-        .await;
-    Ok(())
+    async fn keep_sweeping(&self) {
+        loop {
+            if let Err(error) = self.sweep().await {
+                tracing::warn!(%error, "cannot sweep the spool");
+            }
+            tokio::time::sleep(SWEEP_INTERVAL).await;
+        }
+    }
+
+    pub(crate) async fn sweep(&self) -> Result<()> {
+        // In this order: whatever is listed was written before we were confirmed, by a query that
+        // had already been admitted.
+        let folders = self.storage.list_folders(spool::ROOT).await;
+        self.tenure.confirm().await?;
+        let is_dead =
+            |query: &QueryId| query.epoch <= self.epoch && self.control.with_run(*query, |_| ()).is_none();
+        let dead: Vec<_> =
+            folders?.iter().filter_map(|folder| spool::parse(folder)).filter(is_dead).collect();
+        let deletion = |query| delete(&self.storage, Chore::Query(query));
+        stream::iter(dead).for_each_concurrent(DELETIONS_AT_ONCE, deletion).await;
+        Ok(())
+    }
 }
 
 async fn delete(storage: &Storage, chore: Chore) {

@@ -8,6 +8,7 @@
 //!   stage by stage and reads the result, or `local` runs it here if it needs no worker.
 //!
 //! `record` and `registry` remember what happened, and `janitor` deletes what is no longer needed.
+//! `identity` and `tenure` make sure that these are our stores, and that we are their coordinator.
 //! Nothing that must last is kept on this node's disk. This crate never knows a client protocol.
 
 mod connections;
@@ -23,6 +24,7 @@ mod registry;
 mod rows;
 mod run;
 mod status;
+mod tenure;
 mod totals;
 
 use std::collections::HashMap;
@@ -41,7 +43,9 @@ pub use crossdock_scheduler::{AttemptCause, AttemptState, WorkerState};
 use crossdock_storage::Storage;
 pub use handle::{QueryControl, QueryHandle, Results};
 use identity::Identity;
+use janitor::Janitor;
 pub use status::{AttemptStatus, QueryDetail, QueryState, QueryStatus, StageStatus, WorkerStatus};
+use tenure::Tenure;
 use tokio::sync::Semaphore;
 pub use totals::Totals;
 
@@ -80,7 +84,9 @@ struct Parts {
     control: Arc<Control>,
     scratch: Arc<Scratch>,
     local_slots: Arc<Semaphore>,
-    _janitor: AbortOnDropHandle<()>,
+    tenure: Arc<Tenure>,
+    janitor: Janitor,
+    _cleaning: AbortOnDropHandle<()>,
     _threads: ControlThreads,
 }
 
@@ -106,7 +112,13 @@ impl Coordinator {
         let (chores, to_do) = janitor::chores();
         let control = Arc::new(Control::new(catalog.epoch(), chores));
         threads.serve(reception, control.clone(), catalog.clone(), stores, identity);
-        let janitor = janitor::work(to_do, control.clone(), catalog.clone(), storage.clone());
+        let tenure = Arc::new(Tenure::new(catalog.clone(), control.clone()));
+        let janitor = Janitor {
+            control: control.clone(),
+            tenure: tenure.clone(),
+            storage: storage.clone(),
+            epoch: catalog.epoch(),
+        };
         Ok(Self(Arc::new(Parts {
             catalog,
             storage,
@@ -115,7 +127,9 @@ impl Coordinator {
             control,
             scratch: Scratch::new(folder, local::SPILL_BYTES),
             local_slots: Arc::new(Semaphore::new(local::SLOTS)),
-            _janitor: crossdock_resources::spawn(janitor),
+            _cleaning: crossdock_resources::spawn(janitor.clone().work(to_do)),
+            tenure,
+            janitor,
             _threads: threads,
         })))
     }
@@ -176,9 +190,8 @@ impl Coordinator {
 
     /// Fails the queries in flight, and deletes what they spooled.
     pub async fn shut_down(&self) {
-        let Parts { control, catalog, storage, .. } = &*self.0;
-        control.close(ErrorKind::Superseded.with("the coordinator is shutting down"));
-        let swept = tokio::time::timeout(LAST_SWEEP, janitor::sweep(control, catalog, storage)).await;
+        self.0.control.close(ErrorKind::Superseded.with("the coordinator is shutting down"));
+        let swept = tokio::time::timeout(LAST_SWEEP, self.0.janitor.sweep()).await;
         if !matches!(swept, Ok(Ok(()))) {
             tracing::warn!("leaving spooled data for the next coordinator to delete");
         }
