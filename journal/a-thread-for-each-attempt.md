@@ -35,7 +35,7 @@ Starting and joining an empty thread took 43 µs of CPU with the default 2 MiB s
 plans get (20,000 of each, on a busy machine). A short query has a handful of attempts and takes milliseconds.
 
 A thread cannot be killed. Operators check for a stop between batches, but one call of a library function can run for
-hours: `levenshtein` of two strings of a megabyte does. For that case the worker restarts itself in place, after the
+minutes: a long regular expression over a few megabytes does. For that case the worker restarts itself in place, after the
 attempt has used 1.5 s of CPU past its stop. CPU time is the test, and not the clock, because a niced thread on a busy
 machine can wait seconds for a core while doing nothing wrong.
 

@@ -59,9 +59,9 @@ def test_an_attempt_that_ignores_its_stop_is_gone_within_five_seconds_of_cpu(sta
     cluster = start_cluster(workers=1)
     cluster.load("depots", harrowgate / "depots")
     [worker] = cluster.workers
-    # One call of a library function that would take hours.
-    query = Running(cluster, "SELECT levenshtein(repeat(name, 100000), repeat(region, 100000)) FROM depots"
-                             " WHERE depot_id = 1")
+    # One call of the regular expression library, which follows thousands of partial matches for minutes.
+    query = Running(cluster, "SELECT string_agg(md5(n::text), '') ~ '[0-7][0-9a-f]{5000}[g-z]'"
+                             " FROM generate_series(1, 200000) t(n)")
     query.wait_until(lambda: worker.cpu_seconds() > 1, "the call began")
     query.cancel()
     cancelled_at = worker.cpu_seconds()

@@ -112,8 +112,10 @@ impl Ceiling {
             total_bytes = total();
         }
         state.is_short = total_bytes > self.stop_line_bytes;
-        state.headroom_bytes = (self.stop_line_bytes.saturating_sub(total_bytes).max(LEAST_HEADROOM_BYTES))
-            .min(self.wait_line_bytes.saturating_sub(total_bytes));
+        // Only half, since stacks and code become resident without passing the gate.
+        let headroom_bytes = self.stop_line_bytes.saturating_sub(total_bytes) / 2;
+        state.headroom_bytes =
+            headroom_bytes.max(LEAST_HEADROOM_BYTES).min(self.wait_line_bytes.saturating_sub(total_bytes));
         total_bytes
     }
 }

@@ -28,8 +28,8 @@ const MIB: u64 = 1 << 20;
 
 pub const MINIMUM_MEMORY_BYTES: u64 = 192 * MIB;
 
-/// The program's code, its stacks and its idle connections.
-const FIXED_BYTES: u64 = 56 * MIB;
+/// About as much of the program's own code as queries make resident.
+const CODE_BYTES: u64 = 44 * MIB;
 
 /// How a worker's `--memory` is divided.
 pub(crate) struct Budget {
@@ -46,15 +46,16 @@ impl Budget {
             let message = format!("a worker needs at least {} MiB of memory", MINIMUM_MEMORY_BYTES / MIB);
             return Err(ErrorKind::Configuration.with(message));
         }
-        let margin = 8 * MIB + bytes / 64;
-        let stop_line_bytes = bytes - 2 * margin;
-        let usable = stop_line_bytes - FIXED_BYTES;
+        // Above the wait line is room for what never waits: the I/O threads, stacks and code.
+        let wait_line_bytes = bytes - 8 * MIB - bytes / 64;
+        let stop_line_bytes = wait_line_bytes - bytes / 32;
+        let usable = stop_line_bytes - CODE_BYTES;
         Ok(Self {
             // The rest is for what attempts hold without reserving it, and for free pages kept for reuse.
-            grantable_bytes: usable / 100 * 75,
-            cache_bytes: usable / 100 * 8,
+            grantable_bytes: usable * 3 / 4,
+            cache_bytes: usable / 12,
             stop_line_bytes,
-            wait_line_bytes: bytes - margin,
+            wait_line_bytes,
         })
     }
 }

@@ -1,0 +1,84 @@
+# The memory ceiling
+
+**Decision.** Every allocation in a worker passes a gate that knows how much could be resident. Freed pages are kept for
+reuse until memory is short. Each attempt has an allocator arena of its own, so the one to stop can be named. If it cannot
+be stopped, the worker restarts itself.
+
+All figures are from one 32-core virtual machine that was also compiling, at a load average of 70 to 140. CPU seconds and
+page faults mean something there; wall times do not.
+
+## The problem
+
+The promise is about resident memory as the kernel counts it. Operators reserve memory and spill, but that leaves out the
+program's own code (23 MB resident at the start, 47 MB after some queries), network buffers, whatever a library function
+allocates inside one call, and pages that the allocator keeps after a free.
+
+The last of these pulls two ways. Giving pages back keeps the process small, but getting them again is a page fault for
+every 4 kB.
+
+## What page faults cost
+
+The main job at 3 million orders on 8 workers, three runs in a row from fresh processes. The figures are the workers'.
+
+| Freed pages are returned | Thousands of faults | System CPU s | User CPU s | Peak MiB |
+|---|---|---|---|---|
+| At once | 3325, 3095, 3090 | 13.4, 12.6, 13.4 | 9.6, 9.5, 10.5 | 258 |
+| Over 10 s, large blocks at once (jemalloc's default) | 673, 275, 357 | 2.4, 1.5, 1.8 | 7.7, 8.1, 8.3 | 396 |
+| Over 10 s, large blocks too | 669, 240, 289 | 2.4, 1.2, 2.0 | 7.1, 7.5, 7.7 | 447 |
+| Over 60 s | 679, 242, 52 | 2.5, 1.1, 0.6 | 8.0, 6.7, 7.2 | 499 |
+
+A fault costs about 4 µs, and returning pages at once more than doubles the job's CPU. A worker's budget is its own to
+use, so we keep freed pages for two minutes, and return them all at once when the ceiling is near.
+
+**Huge pages** were expected to win clearly, and did not. At 30 million orders, three runs each:
+
+| | Thousands of faults | System CPU s | User CPU s | Peak MiB |
+|---|---|---|---|---|
+| 4 kB pages | 1662, 504, 537 | 11.7, 7.7, 12.1 | 91.9, 89.1, 93.7 | 804 |
+| `thp:always` | 128, 33, 20 | 27.3, 14.2, 10.8 | 86.4, 90.8, 85.4 | 962 |
+
+User time fell by about 4%, and system time rose by more. They would also break the argument below, since touching one
+byte can make 2 MB resident. They are off. On a machine that is not virtual the balance may differ.
+
+## Holding the line
+
+| Option | Verdict |
+|---|---|
+| Poll resident memory from a thread | Not built. One call can touch hundreds of megabytes before the next look, and it cannot be stopped once seen |
+| `RLIMIT_AS`, or an allocator that returns null | Not built. Rust aborts the process on a failed allocation |
+| Count bytes allocated minus bytes freed | Not built. It misses fragmentation and kept pages, which above are half of the peak |
+| Count only what is allocated, and measure when that could have used up the room | Chosen |
+
+Resident memory cannot have grown by more than was allocated since it was last measured. So the gate hands out half of the
+remaining room as credit, and measures again when that is spent: seldom when there is plenty, and every 2 MiB near the
+line. It measures what would be resident if every allocated page were touched, so a large buffer counts before it is filled.
+
+To name the culprit we first thought of counting each thread's allocations and frees. But a scan frees buffers that an I/O
+thread allocated, and an upload does the reverse, so the counts would drift by as much as the attempt reads or writes. An
+arena does not drift. With 256 MiB workers, the allocator and the gate together were 3.7% of the main job's profile.
+
+## When stopping is not enough
+
+An attempt inside one library call sees no stop. If its next allocation would pass the ceiling, the gate makes it wait.
+After half a second the watchdog reports it as out of memory, the worker drains, and the process replaces itself with
+`exec`, which took about 0.1 s from the last report to the new registration.
+
+The first version was wrong here, and a test with twenty queries showed it in the log: the abandoned thread still held its
+memory, so the watchdog went on to blame the next largest attempt, with "the task needs 3 MiB or more, and can have 48 MiB".
+An innocent task that was already running alone would have failed its query. Now, once a thread is abandoned, the others are
+stopped as if the lease had lapsed, and run again without it counting against them. The test checks who was blamed.
+
+## Dividing the budget
+
+| MiB | Of 256 | Of 2048 |
+|---|---|---|
+| Allocations wait | 244 | 2008 |
+| Free pages are returned, then an attempt is stopped | 236 | 1944 |
+| Granted to attempts | 144 | 1425 |
+| Parquet cache | 16 | 158 |
+
+RATIO
+
+## What it does not cover
+
+The coordinator and the stores have no such gate. They rely on their own bounds.
