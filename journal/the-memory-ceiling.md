@@ -77,7 +77,18 @@ stopped as if the lease had lapsed, and run again without it counting against th
 | Granted to attempts | 144 | 1425 |
 | Parquet cache | 16 | 158 |
 
-RATIO
+We first granted 131 MiB of 256. That held two attempts of 48 MiB and not three, and the main job at 30 million orders
+peaked at only 178 MiB. On 8 workers of 2 cores:
+
+| `--memory` | Granted | Seconds | CPU s, all nodes | Peak MiB |
+|---|---|---|---|---|
+| 2048 | 1434 | 6.4, 8.4, 8.7, 13.0, 11.4, 13.3 | 68 to 81 | 731 |
+| 256 | 131 | 19.8, 43.6, 30.2, 29.9 | 101 to 109 | 178 |
+| 2048, ten minutes of other speed work later | 1425 | 7.6, 7.5, 9.0, 8.8 | 57 to 62 | 518 |
+| 256, the same | 144 | 10.3, 10.8, 9.9, 6.7 | 73 to 83 | 229 |
+
+No attempt failed or was repeated in the last two rows. With twenty queries at once, some of them built to break the
+ceiling, the highest peak that we saw was 243 MiB of 256.
 
 ## What it does not cover
 
