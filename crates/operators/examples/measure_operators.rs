@@ -9,8 +9,8 @@ use arrow::datatypes::DataType;
 use crossdock_operators::{KeyFilters, Leaves, execute};
 use crossdock_plan::{
     AggregateCall, BATCH_ROWS, Batches, Expression, Frame, FrameBound, FrameUnits, Join, JoinKey, JoinKind,
-    Literal, Relation, Scan, Side, SortKey, SourceId, Window, WindowCall, WindowFunction, WriteTarget,
-    batch_of, schema_of,
+    Literal, Relation, Scan, Side, SortKey, SourceId, TableColumn, TableRef, Window, WindowCall,
+    WindowFunction, WriteTarget, batch_of, schema_of,
 };
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::Resources;
@@ -36,6 +36,7 @@ const NEAR: u32 = 1;
 const RANDOM: u32 = 2;
 const TINY_GROUPS: u32 = 3;
 const ONE_GROUP: u32 = 4;
+const SPARSE: u32 = 5;
 
 struct Inputs(Vec<Vec<RecordBatch>>);
 
@@ -44,8 +45,14 @@ impl Leaves for Inputs {
         Ok(Box::new(self.0[source.0 as usize].clone().into_iter().map(Ok)))
     }
 
-    fn scan(&self, _: &Scan, _: KeyFilters) -> Result<Batches> {
-        Err(ErrorKind::Unsupported.with("there are no tables"))
+    /// Tests each batch, as a scan would, and then drops it.
+    fn scan(&self, scan: &Scan, key_filters: KeyFilters) -> Result<Batches> {
+        for batch in &self.0[scan.source.0 as usize] {
+            key_filters
+                .iter()
+                .try_for_each(|(column, filter)| filter.may_match(batch.column(*column)).map(drop))?;
+        }
+        Ok(Box::new(std::iter::empty()))
     }
 
     fn write(&self, _: Batches, _: &WriteTarget) -> Result<Batches> {
@@ -63,7 +70,7 @@ fn types() -> Vec<DataType> {
     vec![Int64, Int64, Decimal128(38, 10), Utf8View, Utf8View, Int32, Decimal128(38, 10)]
 }
 
-fn input(rows: usize, key_of: impl Fn(usize) -> usize) -> Result<Vec<RecordBatch>> {
+fn input(rows: usize, step: usize, key_of: impl Fn(usize) -> usize) -> Result<Vec<RecordBatch>> {
     let batch = |start: usize| {
         let rows = start..rows.min(start + BATCH_ROWS);
         let amounts =
@@ -72,7 +79,7 @@ fn input(rows: usize, key_of: impl Fn(usize) -> usize) -> Result<Vec<RecordBatch
         let references = rows.clone().map(|row| format!("HG{:016}", scramble(key_of(row))));
         let columns: Vec<ArrayRef> = vec![
             Arc::new(Int64Array::from_iter_values(rows.clone().map(|row| scramble(key_of(row)) as i64))),
-            Arc::new(Int64Array::from_iter_values(rows.clone().map(|row| row as i64))),
+            Arc::new(Int64Array::from_iter_values(rows.clone().map(|row| (row * step) as i64))),
             Arc::new(amounts()),
             Arc::new(StringViewArray::from_iter_values(kinds)),
             Arc::new(StringViewArray::from_iter_values(references)),
@@ -95,6 +102,21 @@ fn join(probe: u32, build: u32, key: usize, kind: JoinKind, output: Vec<usize>) 
     let (left, right, keys) =
         (read(probe, 7), read(build, 7), vec![JoinKey { left: key, right: key, nulls_match: false }]);
     Relation::Join(Box::new(Join { left, right, kind, keys, residual: None, build: Side::Right, output }))
+}
+
+fn key_filter(probe: u32, build: u32, key: usize) -> Relation {
+    let columns =
+        types().into_iter().zip(1..).map(|(data_type, id)| TableColumn::new(id, "", data_type)).collect();
+    let table = TableRef { schema: String::new(), name: String::new(), version: None };
+    let mut plan = join(probe, build, key, JoinKind::Inner, vec![]);
+    *plan.inputs_mut()[0] = Relation::Scan(Scan {
+        source: SourceId(probe),
+        table,
+        columns,
+        filter: None,
+        output: (0..7).collect(),
+    });
+    plan
 }
 
 fn ascending(columns: &[usize]) -> Vec<SortKey> {
@@ -149,6 +171,9 @@ fn cases() -> Vec<(String, usize, Relation)> {
         ("join, random keys, 12 columns".into(), 24, join(RANDOM, BUILD, KEY, Inner, payload())),
         ("join, string keys, no columns".into(), 400, join(NEAR, BUILD, REFERENCE, Inner, vec![])),
         ("join, repeated build keys, 2 columns".into(), 400, join(BUILD, NEAR, KEY, Inner, vec![1, 8])),
+        ("join, every 20th of ascending keys".into(), 400, join(NEAR, SPARSE, NUMBER, Inner, vec![])),
+        ("key filter, bitmap".into(), 400, key_filter(NEAR, SPARSE, NUMBER)),
+        ("key filter, Bloom".into(), 400, key_filter(TINY_GROUPS, SPARSE, KEY)),
         ("sort, two integers".into(), 400, sort(read(RANDOM, 4), &[KEY, NUMBER], None)),
         ("sort, two integers".into(), 24, sort(read(RANDOM, 4), &[KEY, NUMBER], None)),
         ("sort, already sorted".into(), 400, sort(read(ONE_GROUP, 4), &[KEY, NUMBER], None)),
@@ -181,13 +206,14 @@ fn main() -> Result<()> {
     let mostly =
         |row: usize, key: usize| if scramble(row).is_multiple_of(64) { BUILD_ROWS + row } else { key };
     let inputs = Arc::new(Inputs(vec![
-        input(BUILD_ROWS, |row| row)?,
-        input(ROWS, |row| {
+        input(BUILD_ROWS, 1, |row| row)?,
+        input(ROWS, 1, |row| {
             mostly(row, (row * BUILD_ROWS / ROWS).abs_diff(scramble(row) % (BUILD_ROWS / 60)))
         })?,
-        input(ROWS, |row| mostly(row, scramble(row) % BUILD_ROWS))?,
-        input(ROWS, |row| row / 8 * 2 + usize::from(row % 8 > scramble(row / 8) % 8))?,
-        input(ROWS, |_| 0)?,
+        input(ROWS, 1, |row| mostly(row, scramble(row) % BUILD_ROWS))?,
+        input(ROWS, 1, |row| row / 8 * 2 + usize::from(row % 8 > scramble(row / 8) % 8))?,
+        input(ROWS, 1, |_| 0)?,
+        input(ROWS / 20, 20, |row| row * 20)?,
     ]));
     let wanted = std::env::args().nth(1).unwrap_or_default();
     for (name, share_mib, plan) in cases().into_iter().filter(|(name, ..)| name.contains(&wanted)) {

@@ -13,6 +13,7 @@ use crossdock_plan::BATCH_ROWS;
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 
+use super::ranks::Ranks;
 use super::slots::{NO_ROW, Slots};
 use super::words::{NO_WORD, Packing, hash_word};
 use crate::gather::{PREFETCH_DISTANCE, prefetched};
@@ -21,6 +22,8 @@ const SEED: u64 = 0x6a09_e667_f3bc_c908;
 
 /// A direct table this small is worth having however few its rows.
 const SMALL_TABLE_WORDS: u64 = 1 << 14;
+
+const TABLE_BYTES_PER_ROW: usize = Slots::BYTES_PER_ROW + size_of::<u64>();
 
 pub(super) struct Index {
     table: Table,
@@ -32,9 +35,9 @@ pub(super) struct Index {
 }
 
 enum Table {
-    /// Integer keys in a narrow range, or no keys at all: the word is the place. The last place
-    /// stays empty, for keys that have no word.
-    Direct { packing: Packing, rows: Vec<u32> },
+    /// Integer keys in a narrow range, or no keys at all: the word, or its rank, is the place. The
+    /// last place stays empty, for keys that have none.
+    Direct { packing: Packing, ranks: Option<Ranks>, rows: Vec<u32> },
     /// Integer keys in a wide range.
     Words { packing: Packing, words: Vec<u64>, slots: Slots },
     /// Any keys. They are held normalised.
@@ -55,26 +58,14 @@ pub(super) struct Hits {
 }
 
 impl Index {
-    /// Slots and words, the groups, and each row's first row while the groups are made.
-    pub const MOST_BYTES_PER_ROW: usize = Slots::BYTES_PER_ROW + 8 + 12 + 4;
+    /// The table, a span and a member of the groups, and the row's first row while those are made.
+    pub const MOST_BYTES_PER_ROW: usize =
+        TABLE_BYTES_PER_ROW + size_of::<Range<u32>>() + 2 * size_of::<u32>();
 
     pub fn new(keys: &[ArrayRef], nulls_match: &[bool], rows: usize, resources: &Resources) -> Result<Self> {
-        let mut table = match Packing::new(keys, nulls_match) {
-            Some(packing) if packing.words <= SMALL_TABLE_WORDS.max(5 * rows as u64) => {
-                Table::Direct { rows: vec![NO_ROW; packing.words as usize + 1], packing }
-            }
-            Some(packing) => {
-                Table::Words { packing, words: Vec::with_capacity(rows), slots: Slots::new(rows) }
-            }
-            None => Table::Columns { keys: keys.iter().map(normalize).collect(), slots: Slots::new(rows) },
-        };
+        let mut table = Table::new(keys, nulls_match, rows, resources)?;
         let mut firsts = Vec::with_capacity(rows);
-        for start in (0..rows).step_by(BATCH_ROWS) {
-            resources.check()?;
-            let count = BATCH_ROWS.min(rows - start);
-            let keys: Vec<_> = keys.iter().map(|key| key.slice(start, count)).collect();
-            table.insert(&keys, nulls_match, start as u32..(start + count) as u32, &mut firsts)?;
-        }
+        in_batches(keys, rows, resources, |keys, rows| table.insert(keys, nulls_match, rows, &mut firsts))?;
         let repeats = firsts.iter().zip(0..).any(|(&first, row)| first != row && first != NO_ROW);
         let groups = repeats.then(|| Groups::new(&firsts, resources)).transpose()?;
         Ok(Self { table, groups, words: Vec::new(), hashes: Vec::new() })
@@ -82,7 +73,9 @@ impl Index {
 
     pub fn memory_bytes(&self) -> usize {
         let table = match &self.table {
-            Table::Direct { rows, .. } => size_of_val(rows.as_slice()),
+            Table::Direct { ranks, rows, .. } => {
+                size_of_val(rows.as_slice()) + ranks.as_ref().map_or(0, Ranks::memory_bytes)
+            }
             Table::Words { words, slots, .. } => size_of_val(words.as_slice()) + slots.memory_bytes(),
             Table::Columns { keys, slots } => keys[0].len() * size_of::<f64>() + slots.memory_bytes(),
         };
@@ -95,9 +88,10 @@ impl Index {
     pub fn find(&mut self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
         let Self { words: wanted, hashes, .. } = self;
         Ok(match &self.table {
-            Table::Direct { packing, rows: places } => {
+            Table::Direct { packing, ranks, rows: places } => {
                 packing.pack(keys, rows, wanted);
-                prefetched(wanted, |word| (places, word.min(packing.words) as usize))
+                ranks.iter().for_each(|ranks| ranks.rank(wanted));
+                prefetched(wanted, |word| (places, (word as usize).min(places.len() - 1)))
             }
             Table::Words { packing, words, slots } => {
                 packing.pack(keys, rows, wanted);
@@ -114,7 +108,42 @@ impl Index {
     }
 }
 
+fn in_batches(
+    keys: &[ArrayRef],
+    rows: usize,
+    resources: &Resources,
+    mut visit: impl FnMut(&[ArrayRef], Range<u32>) -> Result<()>,
+) -> Result<()> {
+    (0..rows).step_by(BATCH_ROWS).try_for_each(|start| {
+        resources.check()?;
+        let count = BATCH_ROWS.min(rows - start);
+        let keys: Vec<_> = keys.iter().map(|key| key.slice(start, count)).collect();
+        visit(&keys, start as u32..(start + count) as u32)
+    })
+}
+
 impl Table {
+    /// An empty table of the quickest kind that takes no more memory than a hash table would.
+    fn new(keys: &[ArrayRef], nulls_match: &[bool], rows: usize, resources: &Resources) -> Result<Self> {
+        let Some(packing) = Packing::new(keys, nulls_match) else {
+            return Ok(Self::Columns { keys: keys.iter().map(normalize).collect(), slots: Slots::new(rows) });
+        };
+        let (place_bytes, row_bytes) = (size_of::<u32>() as u64, TABLE_BYTES_PER_ROW as u64);
+        if packing.words <= SMALL_TABLE_WORDS.max(rows as u64 * row_bytes / place_bytes) {
+            return Ok(Self::Direct { rows: vec![NO_ROW; packing.words as usize + 1], ranks: None, packing });
+        }
+        if packing.words / Ranks::WORDS_PER_BYTE > rows as u64 * (row_bytes - place_bytes) {
+            return Ok(Self::Words { packing, words: Vec::with_capacity(rows), slots: Slots::new(rows) });
+        }
+        let (mut ranks, mut words) = (Ranks::new(packing.words), Vec::new());
+        in_batches(keys, rows, resources, |keys, rows| {
+            packing.pack(keys, rows.len(), &mut words);
+            ranks.add(&words);
+            Ok(())
+        })?;
+        Ok(Self::Direct { rows: vec![NO_ROW; ranks.count() + 1], ranks: Some(ranks), packing })
+    }
+
     /// Adds each row's first row to `firsts`. A row that can match nothing is left out of the
     /// table, so a lookup need not treat nulls specially.
     fn insert(
@@ -126,8 +155,9 @@ impl Table {
     ) -> Result<()> {
         let (mut packed, mut hashes) = (Vec::new(), Vec::new());
         match self {
-            Self::Direct { packing, rows: places } => {
+            Self::Direct { packing, ranks, rows: places } => {
                 packing.pack(keys, rows.len(), &mut packed);
+                ranks.iter().for_each(|ranks| ranks.rank(&mut packed));
                 firsts.extend(packed.iter().zip(rows).map(|(&word, row)| {
                     places.get_mut(word as usize).map_or(NO_ROW, |first| {
                         *first = row.min(*first);

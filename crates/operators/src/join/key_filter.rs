@@ -16,6 +16,7 @@ use crossdock_resources::Resources;
 use datafusion_common::ScalarValue;
 
 use super::words::{hash_word, integers, range_of};
+use crate::gather::{PREFETCH_DISTANCE, prefetch};
 
 const SEED: u64 = 0xbb67_ae85_84ca_a73b;
 
@@ -24,6 +25,9 @@ const BLOOM_BITS_PER_KEY: usize = 16;
 
 /// A bitmap this small stays in the cache, so it is used however few of its bits are set.
 const SMALL_BITMAP_BITS: u64 = 1 << 23;
+
+/// A larger one is still worth having: it is exact, and keys that come in order read it in order.
+const MOST_BITMAP_BITS_PER_KEY: u64 = 256;
 
 /// After a batch of which less than a quarter was dropped, this many rows are not tested.
 const REST_ROWS: usize = 16 * BATCH_ROWS;
@@ -41,7 +45,8 @@ impl BuildKeys {
     /// `None` if it would take more than `room_bytes`.
     pub fn new(keys: &ArrayRef, room_bytes: usize, resources: &Resources) -> Result<Option<Self>> {
         let range = range_of(keys).filter(|range| !range.is_empty());
-        let most_bits = SMALL_BITMAP_BITS.max(64 * keys.len() as u64).min(8 * room_bytes as u64);
+        let most_bits =
+            SMALL_BITMAP_BITS.max(MOST_BITMAP_BITS_PER_KEY * keys.len() as u64).min(8 * room_bytes as u64);
         let narrow = range.clone().filter(|range| range.end().abs_diff(*range.start()) < most_bits);
         let bits = match &narrow {
             Some(range) => range.end().abs_diff(*range.start()) as usize,
@@ -70,28 +75,45 @@ impl BuildKeys {
     /// Whatever lies under a null may be inserted too, which is harmless.
     fn insert(&mut self, keys: &ArrayRef) -> Result<()> {
         let length = self.words.len();
-        let mut set =
-            |(word, bits): (usize, u64)| self.words.get_mut(word).into_iter().for_each(|word| *word |= bits);
         match self.bitmap_start.zip(integers(keys)) {
-            Some((start, values)) => values.iter().for_each(|&value| set(bitmap_place(value, start))),
-            None => hashes(keys)?.into_iter().for_each(|hash| set(bloom_place(hash, length))),
+            Some((start, values)) => set_all(&mut self.words, &values, |value| bitmap_place(value, start)),
+            None => set_all(&mut self.words, &hashes(keys)?, |hash| bloom_place(hash, length)),
         }
         Ok(())
     }
 
     fn test(&self, keys: &ArrayRef) -> Result<BooleanBuffer> {
-        let words = self.words.as_slice();
-        let has = |(word, bits): (usize, u64)| words.get(word).copied().unwrap_or(0) & bits == bits;
+        let length = self.words.len();
         Ok(match self.bitmap_start.and_then(|start| Some((start, integers(keys)?))) {
-            Some((start, values)) => {
-                BooleanBuffer::collect_bool(values.len(), |row| has(bitmap_place(values[row], start)))
-            }
-            None => {
-                let hashes = hashes(keys)?;
-                BooleanBuffer::collect_bool(hashes.len(), |row| has(bloom_place(hashes[row], words.len())))
-            }
+            Some((start, values)) => test_all(&self.words, &values, |value| bitmap_place(value, start)),
+            None => test_all(&self.words, &hashes(keys)?, |hash| bloom_place(hash, length)),
         })
     }
+}
+
+/// `place` gives a key's word, which may be out of range, and its bits in that word.
+fn set_all<T: Copy>(words: &mut [u64], keys: &[T], place: impl Fn(T) -> (usize, u64)) {
+    for (row, &key) in keys.iter().enumerate() {
+        prefetch(words, place(keys[(row + PREFETCH_DISTANCE).min(keys.len() - 1)]).0);
+        let (word, bits) = place(key);
+        if let Some(word) = words.get_mut(word) {
+            *word |= bits;
+        }
+    }
+}
+
+/// Decoding pushes even a small filter out of the cache between batches, so the words for each 64
+/// keys are fetched while the 64 before them are tested.
+fn test_all<T: Copy>(words: &[u64], keys: &[T], place: impl Fn(T) -> (usize, u64)) -> BooleanBuffer {
+    let mut upcoming = keys.chunks(64).skip(1);
+    let packed = keys.chunks(64).map(|keys| {
+        upcoming.next().into_iter().flatten().for_each(|&key| prefetch(words, place(key).0));
+        keys.iter().rev().fold(0, |packed, &key| {
+            let (word, bits) = place(key);
+            packed << 1 | u64::from(words.get(word).copied().unwrap_or(0) & bits == bits)
+        })
+    });
+    BooleanBuffer::new(packed.collect::<Vec<u64>>().into(), 0, keys.len())
 }
 
 impl KeyFilter for BuildKeys {

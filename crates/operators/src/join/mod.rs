@@ -11,6 +11,7 @@ mod candidates;
 mod index;
 mod key_filter;
 mod probe;
+mod ranks;
 mod shape;
 mod slots;
 mod swaps;

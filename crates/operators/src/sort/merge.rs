@@ -135,7 +135,10 @@ impl Merge {
                 parts.push((block, std::mem::replace(next_row, end)..end));
             }
         }
-        Sorted::new(&parts, &self.sorting).map(Some)
+        match &parts[..] {
+            [(block, rows)] => Ok(Some(Sorted::already(block.rows.slice(rows.start, rows.len())))),
+            _ => Sorted::new(&parts, &self.sorting).map(Some),
+        }
     }
 }
 

@@ -73,6 +73,12 @@ impl Sorted {
         Ok(Self { schema, batches, row_bytes, entries, next_entry: 0, ready })
     }
 
+    /// Rows that are in order as they stand.
+    pub fn already(rows: RecordBatch) -> Self {
+        let (schema, ready) = (rows.schema(), vec![rows].into_iter());
+        Self { schema, batches: Vec::new(), row_bytes: 0, entries: Vec::new(), next_entry: 0, ready }
+    }
+
     /// Beyond the rows themselves.
     pub fn memory_bytes(&self) -> usize {
         self.entries.capacity() * size_of::<Entry>()
