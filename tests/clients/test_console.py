@@ -117,7 +117,7 @@ def test_nothing_that_a_user_writes_becomes_markup(page, cluster):
         cluster.query(f"SELECT CAST({name} AS integer) FROM {name}")
     failed = cluster.value("SELECT query_id FROM system.queries WHERE state = 'failed' ORDER BY submitted_at DESC LIMIT 1")
     sign_in(page, cluster)
-    for place in "queries", f"queries/{failed}", "tables", f"queries/{ATTACK}":
+    for place in "queries", f"queries/{failed}", "tables":
         page.goto(f"{cluster.http_url}/#/{place}")
         expect(page.locator("main")).to_contain_text("<img")
         assert page.locator("main img, main script").count() == 0

@@ -21,7 +21,7 @@ def browsed(cluster):
         CREATE SCHEMA browsed;
         CREATE TABLE browsed.parcels AS SELECT CAST(7 AS bigint) AS id, CAST(1.5 AS numeric(12, 2)) AS weight,
             'fragile' AS "Note", DATE '2024-02-29' AS due, TIMESTAMP '2024-01-01 12:00:00' AS sent, true AS paid;
-        CREATE VIEW browsed.names AS SELECT table_name FROM information_schema.tables""")
+        CREATE VIEW browsed.names AS SELECT table_name FROM information_schema.tables WHERE table_catalog = current_database()""")
     yield cluster
     cluster.query("DROP VIEW browsed.names; DROP TABLE browsed.parcels; DROP SCHEMA browsed")
 

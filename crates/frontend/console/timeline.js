@@ -5,7 +5,7 @@ import { h, tip } from "./dom.js";
 import { bytes, count, duration, plural } from "./format.js";
 
 // No reds or ambers, which are kept for what went wrong.
-const STAGE_COLOURS = ["#4a86c5", "#3a9c92", "#8a77c9", "#6b9c4a", "#5aa7cc", "#b073a8", "#7586a0"];
+const STAGE_COLOURS = ["#7586a0", "#58a9cf", "#4a7fc1", "#3a9c92", "#8a77c9", "#6b9c4a", "#b073a8"];
 export const stageColour = number => STAGE_COLOURS[number % STAGE_COLOURS.length];
 
 const CAUSES = {
@@ -47,8 +47,8 @@ function layOut(attempts, elapsed) {
   const troubled = rows.filter(row => row.trouble).sort((a, b) => b.trouble - a.trouble);
   const full = rows.length <= FULL_ROWS ? rows : troubled.slice(0, FULL_ROWS_IN_A_CROWD);
   const crowd = rows.filter(row => !full.includes(row));
-  const rowHeight = rows.length <= 12 ? 30 : 20;
-  full.forEach((row, index) => Object.assign(row, { top: MARGIN.top + index * rowHeight, height: rowHeight - 5 }));
+  const rowHeight = rows.length <= 12 ? 36 : 22;
+  full.forEach((row, index) => Object.assign(row, { top: MARGIN.top + index * rowHeight, height: rowHeight - 8 }));
   const crowdTop = MARGIN.top + full.length * rowHeight + 4;
   crowd.forEach((row, index) => Object.assign(row, { top: crowdTop + index * CROWD_HEIGHT / crowd.length, height: CROWD_HEIGHT / crowd.length }));
   return { full, crowd, crowdTop, height: crowdTop + (crowd.length ? CROWD_HEIGHT : 0) };
@@ -67,6 +67,8 @@ function box(attempt, xOf, elapsed) {
 function drawAxes(context, colour, layout, xOf, elapsed) {
   const magnitude = 10 ** Math.floor(Math.log10(elapsed / 10));
   const step = magnitude * [1, 2, 5, 10].find(factor => elapsed / (magnitude * factor) <= 10);
+  context.fillStyle = colour("--page");
+  for (const row of layout.full) context.fillRect(xOf(0), row.top - 2, xOf(elapsed) - xOf(0), row.height + 3);
   context.textAlign = "center";
   for (let tick = 0; tick * step <= elapsed; tick++) {
     context.fillStyle = colour("--line");

@@ -177,7 +177,7 @@ impl Session {
         }
         let catalog = self.database.coordinator().catalog();
         if let Some(text) = catalog.view(name) {
-            return Ok(Some(Table::View(text)));
+            return Ok(Some(Table::View(pg_catalog::restate_view(text)?)));
         }
         let Some(table) = catalog.pin(name).await? else { return Ok(None) };
         let columns = table.statistics().columns.iter().map(|column| ColumnStatistics {

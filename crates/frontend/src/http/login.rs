@@ -36,7 +36,8 @@ pub(crate) async fn authenticate(headers: &HeaderMap, database: &Database) -> Re
     let (name, password) = basic_credentials(header).ok_or_else(|| {
         ErrorKind::Authentication.with("a login is required").with_hint("Use HTTP Basic authentication.")
     })?;
-    database.users().log_in(&name, password).await
+    let user = database.users().log_in(&name, password).await;
+user.inspect_err(|error| tracing::warn!(error = ?error.message, "refused a login"))
 }
 
 pub(super) async fn issue_token(State(database): State<Database>, LoggedIn(user): LoggedIn) -> Json<Value> {

@@ -51,8 +51,10 @@ pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>) 
         while connections.try_join_next().is_some() {}
         let server = server.clone();
         connections.spawn(async move {
-            if let Err(error) = server.attend(socket, login).await {
-                tracing::debug!(%peer, %error, "a PostgreSQL connection ended");
+            match server.attend(socket, login).await {
+                Err(error) if error.kind == ErrorKind::Authentication => tracing::warn!(%peer, error = ?error.message, "refused a login"),
+                Err(error) => tracing::debug!(%peer, %error, "a PostgreSQL connection ended"),
+                Ok(()) => {}
             }
         });
     }

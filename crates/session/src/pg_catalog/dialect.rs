@@ -16,9 +16,9 @@ use crate::statement::parameter_number;
 /// An argument may be copied several times, so nested calls could otherwise grow without limit.
 const MAX_COPIED_EXPRESSIONS: usize = 20_000;
 
-/// Leaves alone, and does not copy, a statement that has nothing to do with the catalog.
-pub(crate) fn restate(statement: &mut Statement) -> Result<()> {
-    let Some(query) = statement.query() else { return Ok(()) };
+/// Returns false, and touches nothing, if the statement has nothing to do with the catalog.
+pub(crate) fn restate(statement: &mut Statement) -> Result<bool> {
+    let Some(query) = statement.query() else { return Ok(false) };
     let reads_catalog =
         table_references(statement).iter().any(|table| SCHEMAS.contains(&table.schema.as_str()));
     let search = |expression: &Expr| if is_peculiar(expression) { Break(()) } else { Continue(()) };
@@ -27,9 +27,16 @@ pub(crate) fn restate(statement: &mut Statement) -> Result<()> {
     {
         let syntax = Arc::make_mut(syntax);
         emptiness::prune(syntax);
-        expand(syntax)?;
+        return expand(syntax).map(|()| true);
     }
-    Ok(())
+    Ok(false)
+}
+
+/// The same for a view, which is kept as its author wrote it.
+pub(crate) fn restate_view(text: String) -> Result<String> {
+    let Some(mut statement) = crossdock_sql::parse(&text)?.pop() else { return Ok(text) };
+    let restated = restate(&mut statement)?;
+    Ok(statement.query().filter(|_| restated).map_or(text, ToString::to_string))
 }
 
 pub(super) fn expand(syntax: &mut impl VisitMut) -> Result<()> {

@@ -37,6 +37,7 @@ impl Facts {
                 let settings = session.all_settings();
                 TableBuilder::new(&settings).text("_name", |row| row.0).text("_value", |row| row.1).finish()
             }
+            "_cursors" => TableBuilder::new(&session.cursors.names()).text("_name", |name| name).finish(),
             "_users" => TableBuilder::new(&session.database.users().visible_to(&session.user))
                 .integer("_oid", |user| user.id)
                 .text("_name", |user| &user.name)

@@ -80,6 +80,8 @@ FROM pg_catalog._users;
 
 CREATE VIEW pg_catalog.pg_settings AS SELECT _name AS name, _value AS setting FROM pg_catalog._settings;
 
+CREATE VIEW pg_catalog.pg_cursors AS SELECT _name AS name FROM pg_catalog._cursors;
+
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT _schema AS schemaname, _name AS tablename, 'crossdock' AS tableowner, CAST(NULL AS text) AS tablespace,
     false AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
