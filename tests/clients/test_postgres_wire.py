@@ -2,14 +2,17 @@
 import datetime as dt
 import math
 import random
+import socket
 import struct
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from decimal import Decimal
+from pathlib import Path
 
 import psycopg
 import pytest
-from harness import harrowgate_query
+from harness import harrowgate_query, require
 from harness.clients import Wire, message
 from psycopg import errors
 from psycopg.pq import TransactionStatus
@@ -256,3 +259,13 @@ def test_the_system_tables_tell_of_a_query(connection):
     for explain in "EXPLAIN", "EXPLAIN ANALYZE", "EXPLAIN (ANALYZE)":
         plan = "\n".join(line for line, in connection.execute(f"{explain} {sql}"))
         assert "Scan public.orders" in plan and ("attempt" in plan) == ("ANALYZE" in explain)
+
+
+def test_a_burst_of_connections_waits_in_the_kernel_rather_than_being_dropped(start_cluster):
+    """A paused coordinator accepts nothing, so a connection that does not fit the queue never opens."""
+    require(int(Path("/proc/sys/net/core/somaxconn").read_text()) > 400, "a kernel that can queue 400 connections")
+    cluster = start_cluster(workers=0)
+    cluster.coordinator.pause()
+    with ExitStack() as links:
+        for _ in range(400):
+            links.enter_context(socket.create_connection((cluster.host, cluster.postgres_port), timeout=10))

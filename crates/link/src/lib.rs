@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 
 use crossdock_protocol::{Error, ErrorKind, Result, Secret};
 pub use frames::{MAX_MESSAGE_BYTES, Receiver, Sender};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -99,7 +99,16 @@ impl<Out, In> Listener<Out, In> {
 
 /// Binds a port, with an error that an operator can act on.
 pub async fn listen(address: SocketAddr) -> Result<TcpListener> {
-    TcpListener::bind(address).await.map_err(|error| cannot_listen(address, &error))
+    // Clients and workers come in bursts of hundreds. One that finds the queue full waits a second
+    // before it tries again, and the usual length is 128. The kernel lowers this to its own limit.
+    const QUEUED_CONNECTIONS: u32 = 16_384;
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(QUEUED_CONNECTIONS)
+    };
+    bind().map_err(|error| cannot_listen(address, &error))
 }
 
 pub fn cannot_listen(address: SocketAddr, error: &std::io::Error) -> Error {

@@ -63,10 +63,6 @@ impl Server {
     }
 
     pub async fn run(self, listener: TcpListener, shutdown: CancellationToken) {
-        // Every worker of a cluster connects at the start of a stage, and a dropped SYN costs a second.
-        if let Err(error) = SockRef::from(&listener).listen(MOST_CONNECTIONS as i32) {
-            tracing::warn!(%error, "cannot lengthen the queue of new connections");
-        }
         let mut tasks = JoinSet::new();
         tasks.spawn(expire_uploads(self.disk.clone()));
         loop {
