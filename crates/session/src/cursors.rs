@@ -34,8 +34,8 @@ struct Remainder {
 
 impl Cursors {
     pub fn names(&self) -> Vec<&String> {
-self.0.keys().collect()
-}
+        self.0.keys().collect()
+    }
 
     pub fn end_block(&mut self) {
         self.0.retain(|_, cursor| cursor.outlasts_block);

@@ -37,7 +37,7 @@ pub(crate) async fn authenticate(headers: &HeaderMap, database: &Database) -> Re
         ErrorKind::Authentication.with("a login is required").with_hint("Use HTTP Basic authentication.")
     })?;
     let user = database.users().log_in(&name, password).await;
-user.inspect_err(|error| tracing::warn!(error = ?error.message, "refused a login"))
+    user.inspect_err(|error| tracing::warn!(error = ?error.message, "refused a login"))
 }
 
 pub(super) async fn issue_token(State(database): State<Database>, LoggedIn(user): LoggedIn) -> Json<Value> {

@@ -52,7 +52,9 @@ pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>) 
         let server = server.clone();
         connections.spawn(async move {
             match server.attend(socket, login).await {
-                Err(error) if error.kind == ErrorKind::Authentication => tracing::warn!(%peer, error = ?error.message, "refused a login"),
+                Err(error) if error.kind == ErrorKind::Authentication => {
+                    tracing::warn!(%peer, error = ?error.message, "refused a login")
+                }
                 Err(error) => tracing::debug!(%peer, %error, "a PostgreSQL connection ended"),
                 Ok(()) => {}
             }

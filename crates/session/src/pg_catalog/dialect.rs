@@ -8,7 +8,7 @@ use crossdock_sql::ast::{
     self, ArrayElemTypeDef, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments,
     Ident, ObjectName, SelectItem, TableFactor, Value, VisitMut, VisitorMut,
 };
-use crossdock_sql::{Statement, StatementKind, identifier, table_references};
+use crossdock_sql::{Statement, StatementKind, identifier, table_name};
 
 use super::{SCHEMAS, emptiness, functions};
 use crate::statement::parameter_number;
@@ -19,8 +19,11 @@ const MAX_COPIED_EXPRESSIONS: usize = 20_000;
 /// Returns false, and touches nothing, if the statement has nothing to do with the catalog.
 pub(crate) fn restate(statement: &mut Statement) -> Result<bool> {
     let Some(query) = statement.query() else { return Ok(false) };
+    let in_catalog =
+        |name: &ObjectName| table_name(name).is_ok_and(|table| SCHEMAS.contains(&table.schema.as_str()));
     let reads_catalog =
-        table_references(statement).iter().any(|table| SCHEMAS.contains(&table.schema.as_str()));
+        ast::visit_relations(query, |name| if in_catalog(name) { Break(()) } else { Continue(()) })
+            .is_break();
     let search = |expression: &Expr| if is_peculiar(expression) { Break(()) } else { Continue(()) };
     if (reads_catalog || ast::visit_expressions(query, search).is_break())
         && let StatementKind::Sql(syntax) = &mut statement.kind
