@@ -124,13 +124,18 @@ impl Function for ExtremeBytes {
             Some(text) => text.clone().to_binary_view(),
             None => inputs[0].as_binary_view().clone(),
         };
-        for_each_row(groups, wanted_rows(&inputs[..1], filter).as_ref(), |row, group| {
-            self.best.prefetch(groups, row);
-            let value = values.value(row);
-            if self.best.get(group).is_none_or(|best| value.cmp(best) == self.better) {
-                self.best.set(group, value);
-            }
-        });
+        for_each_row(
+            groups,
+            wanted_rows(&inputs[..1], filter).as_ref(),
+            #[inline(always)]
+            |row, group| {
+                self.best.prefetch(groups, row);
+                let value = values.value(row);
+                if self.best.get(group).is_none_or(|best| value.cmp(best) == self.better) {
+                    self.best.set(group, value);
+                }
+            },
+        );
         Ok(())
     }
 

@@ -97,11 +97,9 @@ impl Collected {
     fn entries_in_order(&self, group: usize) -> Vec<Entry<'_>> {
         let bytes = &self.groups[group];
         let mut entries = if self.call.distinct { distinct_entries(bytes) } else { entries(bytes).collect() };
-        match self.order {
-            Some(_) => entries.sort_by_key(|entry| entry.rank),
-            None if self.finish.ranks_values() => entries.sort_unstable_by_key(|entry| entry.arguments),
-            None => {}
-        }
+        // The ranks are all empty if the call has no order. A final phase is not told whether it has.
+        let by_value = self.finish.ranks_values();
+        entries.sort_by_key(|entry| (entry.rank, by_value.then_some(entry.arguments)));
         entries
     }
 }

@@ -56,7 +56,6 @@ impl Finish {
             "mode" => Some(Self::Mode),
             "median" | "percentile_cont" => Some(Self::Percentile { interpolate: true }),
             "percentile_disc" => Some(Self::Percentile { interpolate: false }),
-            "nth_value" => Some(Self::Replay),
             "min" | "max" | "bool_and" | "bool_or" | "first_value" | "last_value" | "any_value" => None,
             _ => call.distinct.then_some(Self::Replay),
         })

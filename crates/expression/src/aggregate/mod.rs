@@ -1,7 +1,7 @@
 //! Aggregate functions, each holding the states of many groups.
 //!
 //! No result depends on how rows were divided among attempts or spills, except for the functions
-//! whose meaning is that of an arbitrary order, and the approximate ones.
+//! whose meaning is that of an arbitrary order.
 
 mod best;
 mod collected;
@@ -9,7 +9,6 @@ mod count;
 mod exact_sum;
 mod finish;
 mod fold;
-mod library;
 mod moments;
 mod sum;
 mod words;
@@ -154,7 +153,7 @@ pub fn inputs(call: &AggregateCall, input_types: &[DataType]) -> Vec<Expression>
 /// The columns in which a call's partial state travels. `None` if the state would be as large as
 /// the rows themselves, so that the call should not be split in two phases.
 pub fn state_types(call: &AggregateCall) -> Option<Vec<DataType>> {
-    if Finish::of(call).ok()?.is_some() {
+    if Finish::of(call).ok()?.is_some() && !call.distinct {
         return None;
     }
     // No state's type depends on the types of the columns that order the rows.
@@ -178,10 +177,7 @@ fn streaming(call: &AggregateCall, types: &[DataType]) -> Result<Box<dyn Functio
             fold::bitwise(function, argument)
         }
         ("first_value" | "last_value" | "any_value", Some(_)) => Some(best::positional(call, types)?),
-        _ => match moments::statistic(function) {
-            Some(statistic) => Some(statistic),
-            None => Some(library::accumulator(call)?),
-        },
+        _ => moments::statistic(function),
     };
     accumulator.ok_or_else(|| {
         let argument = types.first().map(type_name).unwrap_or_default();

@@ -28,6 +28,7 @@ pub(super) enum Parameter {
     /// Any number, as a double.
     Float,
     Text,
+    Bytes,
     Date,
     Time,
     /// A timestamp, with or without a zone, or a date.
@@ -81,6 +82,7 @@ impl Parameter {
             (Self::Numeric, _) => (argument.is_integer(), Decimal128(20, 0)),
             (Self::Float, _) => (argument.is_numeric(), Float64),
             (Self::Text, _) => (argument.is_string(), Utf8View),
+            (Self::Bytes, _) => (*argument == BinaryView, BinaryView),
             (Self::Date, _) => (*argument == Date32, Date32),
             (Self::Time, _) => {
                 (matches!(argument, Time64(_)), Time64(arrow::datatypes::TimeUnit::Microsecond))

@@ -51,10 +51,11 @@ pub(super) fn all() -> Vec<ScalarUDF> {
         ),
         builtin(
             "make_timestamp",
-            [overload(&INTERVAL_PARTS[1..], Returns::Always(TIMESTAMP), |arguments| {
-                let (date, time) = (date_from_parts(arguments), time_from_parts(arguments, 3));
-                arguments.map::<TimestampMicrosecondType>(|row| Ok(midnight(date(row)?) + time(row)?))
-            })],
+            [overload(&INTERVAL_PARTS[1..], Returns::Always(TIMESTAMP), make_timestamp)],
+        ),
+        builtin(
+            "make_timestamptz",
+            [overload(&INTERVAL_PARTS[1..], Returns::Always(zoned_timestamp()), make_timestamp)],
         ),
         builtin("make_interval", [overload(INTERVAL_PARTS, AN_INTERVAL, make_interval).optional(6)]),
         builtin(
@@ -117,6 +118,11 @@ fn time_from_parts(arguments: &Arguments, first: usize) -> impl Fn(usize) -> Res
         }
         _ => Err(overflow()),
     }
+}
+
+fn make_timestamp(arguments: &Arguments) -> Result<ArrayRef> {
+    let (date, time) = (date_from_parts(arguments), time_from_parts(arguments, 3));
+    arguments.map::<TimestampMicrosecondType>(|row| Ok(midnight(date(row)?) + time(row)?))
 }
 
 fn interval(months: i128, days: i128, nanoseconds: i128) -> Result<IntervalMonthDayNano> {

@@ -31,6 +31,16 @@ const UNWANTED: [&str; 10] = [
     "with_metadata",
 ];
 
+/// An approximation would depend on how rows were divided, so the exact answer is given instead.
+/// The binder makes `approx_distinct` count distinct values.
+const AGGREGATE_ALIASES: [(&str, &str); 5] = [
+    ("variance", "var"),
+    ("every", "bool_and"),
+    ("approx_distinct", "count"),
+    ("approx_median", "median"),
+    ("approx_percentile_cont", "percentile_cont"),
+];
+
 /// Functions by their names and their aliases, in lower case.
 #[derive(Default)]
 pub struct Functions {
@@ -52,13 +62,13 @@ pub fn functions() -> &'static Functions {
             register(&mut all.scalar, function.name(), function.aliases(), &function);
         }
         let library = datafusion_functions_aggregate::all_default_aggregate_functions().into_iter();
+        let library = library
+            .filter(|function| !function.name().starts_with("approx_") && function.name() != "nth_value");
         for function in library.chain(aggregates::all().map(Arc::new)) {
             register(&mut all.aggregate, function.name(), function.aliases(), &function);
         }
-        for (alias, name) in [("variance", "var"), ("every", "bool_and")] {
-            all.aggregate
-                .extend(all.aggregate.get(name).cloned().map(|function| (alias.to_owned(), function)));
-        }
+        add_aliases(&mut all.scalar, &[("gen_random_uuid", "uuid"), ("array_upper", "array_length")]);
+        add_aliases(&mut all.aggregate, &AGGREGATE_ALIASES);
         for function in datafusion_functions_window::all_default_window_functions() {
             register(&mut all.window, function.name(), function.aliases(), &function);
         }
@@ -70,5 +80,11 @@ pub fn functions() -> &'static Functions {
 fn register<T>(registry: &mut HashMap<String, Arc<T>>, name: &str, aliases: &[String], function: &Arc<T>) {
     for name in aliases.iter().map(String::as_str).chain([name]) {
         registry.insert(name.to_owned(), function.clone());
+    }
+}
+
+fn add_aliases<T>(registry: &mut HashMap<String, Arc<T>>, aliases: &[(&str, &str)]) {
+    for (alias, name) in aliases {
+        registry.extend(registry.get(*name).cloned().map(|function| (alias.to_string(), function)));
     }
 }

@@ -8,9 +8,10 @@ use crossdock_protocol::{ErrorKind, Result};
 use datafusion_expr::ScalarUDF;
 use regex::{Regex, RegexBuilder};
 
-use super::builtin::Parameter::{Integer, Rest, SizedInteger, Text};
+use super::builtin::Parameter::{Bytes, Integer, Rest, SizedInteger, Text};
 use super::builtin::{Arguments, Compiled, Returns, builtin, overload};
 use crate::cast::cast;
+use crate::kernels::out_of_range;
 
 const TEXT: Returns = Returns::Always(DataType::Utf8View);
 const COUNT: Returns = Returns::Always(DataType::Int32);
@@ -36,6 +37,24 @@ pub(super) fn all() -> Vec<ScalarUDF> {
             "regexp_like",
             [overload(&[Text, Text, Text], Returns::Always(DataType::Boolean), regexp_like).optional(1)],
         ),
+        builtin(
+            "length char_length character_length",
+            [
+                overload(&[Text], COUNT, |arguments| {
+                    let text = arguments.text(0);
+                    arguments.map::<Int32Type>(|row| Ok(text(row).chars().count() as i32))
+                }),
+                overload(&[Bytes], COUNT, |arguments| count_bytes(arguments, 1)),
+            ],
+        ),
+        builtin(
+            "octet_length",
+            [&[Text], &[Bytes]].map(|value| overload(value, COUNT, |arguments| count_bytes(arguments, 1))),
+        ),
+        builtin(
+            "bit_length",
+            [&[Text], &[Bytes]].map(|value| overload(value, COUNT, |arguments| count_bytes(arguments, 8))),
+        ),
         builtin("to_hex", [overload(&[SizedInteger], TEXT, to_hex)]),
         builtin("concat", [overload(&[Rest], TEXT, |arguments| join(arguments, 0))]),
         builtin("concat_ws", [overload(&[Text, Rest], TEXT, |arguments| join(arguments, 1))]),
@@ -57,6 +76,17 @@ fn skip_characters(text: &str, count: usize) -> usize {
     } else {
         text.char_indices().nth(count).map_or(text.len(), |(at, _)| at)
     }
+}
+
+fn count_bytes(arguments: &Arguments, each: i32) -> Result<ArrayRef> {
+    let value = &arguments.values[0];
+    let views = value
+        .array
+        .as_string_view_opt()
+        .map_or_else(|| value.array.as_binary_view().views(), |text| text.views());
+    arguments.map::<Int32Type>(|row| {
+        (views[value.index(row)] as i32).checked_mul(each).ok_or_else(|| out_of_range(&DataType::Int32))
+    })
 }
 
 fn substring(arguments: &Arguments) -> Result<ArrayRef> {

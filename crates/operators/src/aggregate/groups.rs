@@ -174,7 +174,10 @@ impl Groups {
 
     /// For groups that cannot be divided any further.
     pub fn insist_on_memory(&mut self) -> Result<()> {
-        self.memory.resize(self.memory_bytes())
+        self.memory.resize(self.memory_bytes()).map_err(|mut error| {
+            error.message.push_str(", for one group that may still be growing");
+            error
+        })
     }
 
     /// The next batch of groups, from `position` on. After the last it forgets them all.

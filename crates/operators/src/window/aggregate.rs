@@ -75,7 +75,7 @@ impl Aggregate {
         Ok(Self {
             frames: Frames::new(frame, derived)?,
             reader,
-            keeps_rows: state_types(call).is_none(),
+            keeps_rows: call.distinct || state_types(call).is_none(),
             data_type: call.data_type.clone(),
             summaries: None,
             last: None,

@@ -163,7 +163,8 @@ fn a_tiny_share_changes_nothing() {
 fn two_phases_change_nothing() {
     for seed in 1000..1080 {
         let random = &mut StdRng::seed_from_u64(seed);
-        let case = Case::draw(false, random);
+        let mut case = Case::draw(seed % 2 == 0, random);
+        case.calls.retain(|call| state_types(call).is_some());
         let mut parts = vec![Vec::new(); 3];
         for batch in case.table.batches(700, random) {
             // The last part is always empty.

@@ -272,7 +272,7 @@ impl Binder<'_> {
             }
         };
         let mut call = calls::aggregate_call(&syntax.name, arguments)?;
-        call.distinct = syntax.distinct;
+        call.distinct = syntax.distinct || syntax.name == "approx_distinct";
         call.filter = syntax.filter.map(|filter| self.condition(filter, "FILTER")).transpose()?;
         for key in syntax.order.iter().chain(syntax.within_group) {
             let value = self.value(&key.expr)?;

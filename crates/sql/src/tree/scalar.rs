@@ -223,7 +223,7 @@ pub fn aggregate(function: &str, arguments: Vec<Expression>, data_type: DataType
 
 /// What a call gives for no rows, if that is not null.
 pub fn result_of_no_rows(call: &AggregateCall) -> Option<Expression> {
-    let counts = ["count", "approx_distinct", "regr_count"].contains(&call.function.as_str());
+    let counts = ["count", "regr_count"].contains(&call.function.as_str());
     counts.then(|| cast(bigint(0), &call.data_type))
 }
 

@@ -1,0 +1,41 @@
+"""Aggregates on a cluster: exact however the work is divided, and refused when one value cannot fit."""
+import math
+
+import psycopg
+import pytest
+
+
+def test_float_statistics_have_the_same_bits_however_rows_are_divided(cluster, reference):
+    query = """SELECT sum(shock_g), avg(shock_g), stddev(temperature_c), corr(temperature_c, humidity_pct)
+               FROM sensor_readings"""
+    answers = set()
+    with cluster.connect() as connection:
+        for task_bytes in (10_000, 300_000, 1_000_000_000):
+            connection.execute(f"SET crossdock.task_bytes = {task_bytes}")
+            answers.add(connection.execute(query).fetchone())
+        shuffled = query.replace("sensor_readings", "(SELECT * FROM sensor_readings ORDER BY random() LIMIT 9999999) t")
+        answers.add(connection.execute(shuffled).fetchone())
+    (answer,) = answers
+    assert answer[0] == math.fsum(shock for (shock,) in reference.rows("SELECT shock_g FROM sensor_readings"))
+    assert answer == pytest.approx(reference.rows(query)[0], rel=1e-9)  # DuckDB rounds at every step.
+
+
+def test_distinct_lists_are_merged_in_order(cluster, reference):
+    query = """SELECT depot_id, string_agg(DISTINCT event_type, ',' ORDER BY event_type DESC)
+               FROM events GROUP BY depot_id ORDER BY depot_id"""
+    reference.check(query, cluster.query(query))
+
+
+def test_approximate_functions_give_exact_answers(cluster):
+    assert cluster.query("SELECT approx_distinct(order_id), approx_median(depot_id) FROM events") == cluster.query(
+        "SELECT count(DISTINCT order_id), percentile_cont(0.5) WITHIN GROUP (ORDER BY depot_id) FROM events")
+
+
+def test_a_group_larger_than_a_worker_has_a_median_but_not_a_list(start_cluster):
+    cluster = start_cluster(workers=1, memory_mib=256)
+    rows = "FROM generate_series(1, 8000000) t(n)"
+    assert cluster.query(f"SELECT median(n), mode() WITHIN GROUP (ORDER BY n / 3) {rows}") == [(4000000.5, 1)]
+    with pytest.raises(psycopg.errors.OutOfMemory, match="aggregation needs"):
+        cluster.query(f"SELECT string_agg(repeat('x', 40), '') {rows}")
+    assert cluster.value(f"SELECT count(*) {rows}") == 8000000
+    cluster.check_no_node_crashed()
