@@ -6,17 +6,16 @@
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, DynComparator, make_comparator};
-use arrow::buffer::NullBuffer;
 use arrow::compute::SortOptions;
 use crossdock_keys::{hash_columns, normalize};
 use crossdock_plan::BATCH_ROWS;
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 
-use super::ranks::Ranks;
+use super::shape::matchable;
 use super::slots::{NO_ROW, Slots};
 use super::words::{NO_WORD, Packing, hash_word};
-use crate::gather::{PREFETCH_DISTANCE, prefetched};
+use crate::gather::{PREFETCH_DISTANCE, prefetch, prefetched};
 
 const SEED: u64 = 0x6a09_e667_f3bc_c908;
 
@@ -35,9 +34,9 @@ pub(super) struct Index {
 }
 
 enum Table {
-    /// Integer keys in a narrow range, or no keys at all: the word, or its rank, is the place. The
-    /// last place stays empty, for keys that have none.
-    Direct { packing: Packing, ranks: Option<Ranks>, rows: Vec<u32> },
+    /// Integer keys in a narrow range, or no keys at all: the word is the place. The last place
+    /// stays empty, for keys that have no word.
+    Direct { packing: Packing, rows: Vec<u32> },
     /// Integer keys in a wide range.
     Words { packing: Packing, words: Vec<u64>, slots: Slots },
     /// Any keys. They are held normalised.
@@ -63,9 +62,14 @@ impl Index {
         TABLE_BYTES_PER_ROW + size_of::<Range<u32>>() + 2 * size_of::<u32>();
 
     pub fn new(keys: &[ArrayRef], nulls_match: &[bool], rows: usize, resources: &Resources) -> Result<Self> {
-        let mut table = Table::new(keys, nulls_match, rows, resources)?;
+        let mut table = Table::new(keys, nulls_match, rows);
         let mut firsts = Vec::with_capacity(rows);
-        in_batches(keys, rows, resources, |keys, rows| table.insert(keys, nulls_match, rows, &mut firsts))?;
+        for start in (0..rows).step_by(BATCH_ROWS) {
+            resources.check()?;
+            let count = BATCH_ROWS.min(rows - start);
+            let keys: Vec<_> = keys.iter().map(|key| key.slice(start, count)).collect();
+            table.insert(&keys, nulls_match, start as u32..(start + count) as u32, &mut firsts)?;
+        }
         let repeats = firsts.iter().zip(0..).any(|(&first, row)| first != row && first != NO_ROW);
         let groups = repeats.then(|| Groups::new(&firsts, resources)).transpose()?;
         Ok(Self { table, groups, words: Vec::new(), hashes: Vec::new() })
@@ -73,9 +77,7 @@ impl Index {
 
     pub fn memory_bytes(&self) -> usize {
         let table = match &self.table {
-            Table::Direct { ranks, rows, .. } => {
-                size_of_val(rows.as_slice()) + ranks.as_ref().map_or(0, Ranks::memory_bytes)
-            }
+            Table::Direct { rows, .. } => size_of_val(rows.as_slice()),
             Table::Words { words, slots, .. } => size_of_val(words.as_slice()) + slots.memory_bytes(),
             Table::Columns { keys, slots } => keys[0].len() * size_of::<f64>() + slots.memory_bytes(),
         };
@@ -88,9 +90,8 @@ impl Index {
     pub fn find(&mut self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
         let Self { words: wanted, hashes, .. } = self;
         Ok(match &self.table {
-            Table::Direct { packing, ranks, rows: places } => {
+            Table::Direct { packing, rows: places } => {
                 packing.pack(keys, rows, wanted);
-                ranks.iter().for_each(|ranks| ranks.rank(wanted));
                 prefetched(wanted, |word| (places, (word as usize).min(places.len() - 1)))
             }
             Table::Words { packing, words, slots } => {
@@ -108,40 +109,19 @@ impl Index {
     }
 }
 
-fn in_batches(
-    keys: &[ArrayRef],
-    rows: usize,
-    resources: &Resources,
-    mut visit: impl FnMut(&[ArrayRef], Range<u32>) -> Result<()>,
-) -> Result<()> {
-    (0..rows).step_by(BATCH_ROWS).try_for_each(|start| {
-        resources.check()?;
-        let count = BATCH_ROWS.min(rows - start);
-        let keys: Vec<_> = keys.iter().map(|key| key.slice(start, count)).collect();
-        visit(&keys, start as u32..(start + count) as u32)
-    })
-}
-
 impl Table {
-    /// An empty table of the quickest kind that takes no more memory than a hash table would.
-    fn new(keys: &[ArrayRef], nulls_match: &[bool], rows: usize, resources: &Resources) -> Result<Self> {
-        let Some(packing) = Packing::new(keys, nulls_match) else {
-            return Ok(Self::Columns { keys: keys.iter().map(normalize).collect(), slots: Slots::new(rows) });
-        };
-        let (place_bytes, row_bytes) = (size_of::<u32>() as u64, TABLE_BYTES_PER_ROW as u64);
-        if packing.words <= SMALL_TABLE_WORDS.max(rows as u64 * row_bytes / place_bytes) {
-            return Ok(Self::Direct { rows: vec![NO_ROW; packing.words as usize + 1], ranks: None, packing });
+    /// An empty table: a direct one, if that takes no more memory than a hash table would.
+    fn new(keys: &[ArrayRef], nulls_match: &[bool], rows: usize) -> Self {
+        let most_places = SMALL_TABLE_WORDS.max((rows * TABLE_BYTES_PER_ROW / size_of::<u32>()) as u64);
+        match Packing::new(keys, nulls_match) {
+            Some(packing) if packing.words <= most_places => {
+                Self::Direct { rows: vec![NO_ROW; packing.words as usize + 1], packing }
+            }
+            Some(packing) => {
+                Self::Words { packing, words: Vec::with_capacity(rows), slots: Slots::new(rows) }
+            }
+            None => Self::Columns { keys: keys.iter().map(normalize).collect(), slots: Slots::new(rows) },
         }
-        if packing.words / Ranks::WORDS_PER_BYTE > rows as u64 * (row_bytes - place_bytes) {
-            return Ok(Self::Words { packing, words: Vec::with_capacity(rows), slots: Slots::new(rows) });
-        }
-        let (mut ranks, mut words) = (Ranks::new(packing.words), Vec::new());
-        in_batches(keys, rows, resources, |keys, rows| {
-            packing.pack(keys, rows.len(), &mut words);
-            ranks.add(&words);
-            Ok(())
-        })?;
-        Ok(Self::Direct { rows: vec![NO_ROW; ranks.count() + 1], ranks: Some(ranks), packing })
     }
 
     /// Adds each row's first row to `firsts`. A row that can match nothing is left out of the
@@ -155,10 +135,13 @@ impl Table {
     ) -> Result<()> {
         let (mut packed, mut hashes) = (Vec::new(), Vec::new());
         match self {
-            Self::Direct { packing, ranks, rows: places } => {
+            Self::Direct { packing, rows: places } => {
                 packing.pack(keys, rows.len(), &mut packed);
-                ranks.iter().for_each(|ranks| ranks.rank(&mut packed));
-                firsts.extend(packed.iter().zip(rows).map(|(&word, row)| {
+                firsts.extend(packed.iter().zip(rows).enumerate().map(|(position, (&word, row))| {
+                    prefetch(
+                        places,
+                        packed.get(position + PREFETCH_DISTANCE).map_or(0, |&ahead| ahead as usize),
+                    );
                     places.get_mut(word as usize).map_or(NO_ROW, |first| {
                         *first = row.min(*first);
                         *first
@@ -180,10 +163,7 @@ impl Table {
             Self::Columns { keys: held, slots } => {
                 hash_columns(keys, SEED, &mut hashes)?;
                 let equality = Equality::new(keys, held)?;
-                let strict = keys.iter().zip(nulls_match).filter(|(_, nulls_match)| !**nulls_match);
-                let nulls = strict.fold(None, |nulls, (key, _)| {
-                    NullBuffer::union(nulls.as_ref(), key.logical_nulls().as_ref())
-                });
+                let nulls = matchable(keys, nulls_match);
                 firsts.extend(hashes.iter().zip(rows).enumerate().map(|(position, (&hash, row))| {
                     slots.expect(hashes.get(position + PREFETCH_DISTANCE));
                     if nulls.as_ref().is_some_and(|nulls| nulls.is_null(position)) {

@@ -11,7 +11,6 @@ mod candidates;
 mod index;
 mod key_filter;
 mod probe;
-mod ranks;
 mod shape;
 mod slots;
 mod swaps;
@@ -19,14 +18,16 @@ mod words;
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{BooleanArray, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::filter_record_batch;
 use crossdock_plan::{Batches, Join, Side};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 
 use self::build::BuildRows;
 use self::probe::{Chunk, Probe};
-use self::shape::{Shape, Source};
+use self::shape::{Shape, Source, matchable};
 use crate::batch;
 use crate::pipeline::{Pipeline, PromisedFilter, move_filters, stream};
 use crate::spill::{Partitions, Spill};
@@ -177,7 +178,7 @@ impl HashJoin {
                 promise.filter.get_or_init(|| Arc::new(filter));
             }
         }
-        let with_output = bytes + batch::batch_bytes(&self.resources);
+        let with_output = bytes + self.shape.usual_output_bytes().min(batch::batch_bytes(&self.resources));
         self.memory.resize(with_output.min(self.memory.available()))?;
         self.probe = Some(Probe::new(self.shape.clone(), build, probe, Chunk::whole_side(), &self.resources));
         Ok(())
@@ -254,11 +255,31 @@ impl HashJoin {
     fn partition_side(&mut self, side: Side, rows: Batches, count: usize, level: u32) -> Result<Vec<Spill>> {
         let buffer_bytes = self.partition_buffer_bytes();
         let schema = self.shape.side(side).schema.clone();
+        // Null keys are often very many. Left in, they would all meet in one partition for nothing.
+        let mut hopeless = Spill::new(schema.clone(), &self.resources);
         let mut partitions = Partitions::new(schema, count, level, buffer_bytes, &self.resources);
         self.memory.resize(self.memory.available().min(self.memory.bytes() + 2 * buffer_bytes))?;
         for batch in rows {
-            let batch = batch?;
+            let mut batch = batch?;
+            if let Some(matchable) = matchable(&self.shape.keys(side, &batch), &self.shape.nulls_match) {
+                let rows_where =
+                    |test: BooleanBuffer| filter_record_batch(&batch, &BooleanArray::new(test, None));
+                if self.shape.kind.keeps_unmatched(side) {
+                    hopeless.push(&rows_where(!matchable.inner())?)?;
+                }
+                batch = rows_where(matchable.into_inner())?;
+            }
             partitions.push(&batch, &self.shape.keys(side, &batch))?;
+        }
+        if hopeless.rows() > 0 {
+            let build = Spill::new(self.shape.side(side.other()).schema.clone(), &self.resources);
+            self.pending.push(Pair {
+                build_side: side.other(),
+                build,
+                probe: hopeless,
+                level,
+                shrank: false,
+            });
         }
         // What the build rows took is now free for the operators that make the other side.
         self.memory.resize(2 * buffer_bytes)?;

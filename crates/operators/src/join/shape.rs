@@ -1,9 +1,10 @@
 //! What a join's plan says, worked out once, in a form that treats both sides alike.
 
-use arrow::array::{ArrayRef, RecordBatch};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::array::{Array, ArrayRef, RecordBatch};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{DataType, FieldRef, SchemaRef};
 use crossdock_expression::Evaluator;
-use crossdock_plan::{Join, JoinKind, Side, schema_of};
+use crossdock_plan::{BATCH_ROWS, Join, JoinKind, Side, schema_of};
 use crossdock_protocol::Result;
 
 use crate::batch;
@@ -95,6 +96,12 @@ impl Shape {
         batch::pick(rows, &self.side(side).keys)
     }
 
+    /// An output batch's size if every string in it were short.
+    pub fn usual_output_bytes(&self) -> usize {
+        let width = |field: &FieldRef| field.data_type().primitive_width().unwrap_or(size_of::<u128>());
+        BATCH_ROWS * self.schema.fields().iter().map(width).sum::<usize>()
+    }
+
     pub fn alone(&self, side: Side) -> Alone {
         match (self.kind, side) {
             (JoinKind::Semi, Side::Left) => Alone::Matched,
@@ -108,4 +115,12 @@ impl Shape {
 /// Otherwise only the existence of a match matters.
 pub(super) fn emits_pairs(kind: JoinKind) -> bool {
     !matches!(kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark)
+}
+
+/// Null for the rows that can match nothing because a key is null. `None` if there are none.
+pub(super) fn matchable(keys: &[ArrayRef], nulls_match: &[bool]) -> Option<NullBuffer> {
+    let strict = keys.iter().zip(nulls_match).filter(|(_, nulls_match)| !**nulls_match);
+    let nulls =
+        strict.fold(None, |nulls, (key, _)| NullBuffer::union(nulls.as_ref(), key.logical_nulls().as_ref()));
+    nulls.filter(|nulls| nulls.null_count() > 0)
 }

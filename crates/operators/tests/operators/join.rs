@@ -310,3 +310,15 @@ fn a_few_rows_without_a_partner_do_not_disturb_the_others() {
         );
     }
 }
+
+#[test]
+fn null_keys_go_to_disk_only_if_they_are_kept() {
+    let table = keyed(20_000, |row| if row < 10 { Cell::of(row) } else { Cell::Null });
+    let inputs = inputs_of(&[&table, &table]);
+    let run = |kind| {
+        inputs.run(&relation(join_of(&table, &table, kind, Side::Right, &[false], false)), TINY).unwrap()
+    };
+    let (inner, full) = (run(JoinKind::Inner), run(JoinKind::Full));
+    assert_eq!((inner.rows.len(), full.rows.len()), (10, 39_990));
+    assert!(inner.spilled_bytes > 0 && inner.spilled_bytes < full.spilled_bytes / 50);
+}

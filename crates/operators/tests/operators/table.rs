@@ -212,7 +212,6 @@ impl Domain {
             (DataType::List(field), _) => Cell::List(
                 (0..number % 3).map(|index| self.value(field.data_type(), number / 3 + index)).collect(),
             ),
-            (DataType::Int64, false) if self.distinct > 2000 => Cell::Integer(i128::from(number) * 7 - 20),
             _ => Cell::Integer(i128::from(number) - 20),
         }
     }
