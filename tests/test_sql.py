@@ -50,6 +50,10 @@ def test_answers_equal_duckdbs(engines, topic):
     ("SELECT generate_series(1, a) FROM k WHERE a < 3 ORDER BY 1", [(1,), (1,), (2,)]),
     ("SELECT '2024-01-01 10:00:00.5'::TIMESTAMP(0)::TEXT", [("2024-01-01 10:00:01",)]),
     ("SELECT every(a > 0) FROM k", [(True,)]),
+    ("SELECT a FROM k WHERE a BETWEEN SYMMETRIC 1 + 2 AND 2 AND a < 9 ORDER BY a", [(2,), (3,)]),
+    ("SELECT count(*) FROM (SELECT a FROM k GROUP BY DISTINCT ROLLUP (a), ROLLUP (a)) x", [(5,)]),
+    ("SELECT unnest(ARRAY[a, parent]), count(*) FROM k GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2", [(1, 3), (2, 2)]),
+    ("SELECT string_agg(n::TEXT, ' ' ORDER BY n) FROM generate_series(0, 1.3, 0.6) n", [("0.0 0.6 1.2",)]),
     ("SELECT 1 = ANY (ARRAY[2, NULL]), (ARRAY[1, 2])[-1], 3 > ALL (ARRAY[1, 2])", [(None, None, True)]),
 ])
 def test_where_duckdb_differs_the_answer_is_postgresqls(engines, sql, expected):

@@ -150,7 +150,7 @@ fn window(source: u32, function: &str, units: FrameUnits, start: FrameBound, end
             data_type: DataType::Int64,
         },
     };
-    let calls = vec![WindowCall { function, frame: Frame { units, start, end } }];
+    let calls = vec![WindowCall { function, frame: Frame { units, start, end, exclusion: None } }];
     Relation::Window(Box::new(Window {
         input: read(source, 4),
         partition: vec![KEY],

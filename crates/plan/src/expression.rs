@@ -209,6 +209,18 @@ pub struct Frame {
     pub units: FrameUnits,
     pub start: FrameBound,
     pub end: FrameBound,
+    /// Only for an aggregate.
+    pub exclusion: Option<Exclusion>,
+}
+
+/// Rows that are left out of a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Exclusion {
+    CurrentRow,
+    /// The current row and its peers.
+    Group,
+    /// The peers, but not the row itself.
+    Ties,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -19,8 +19,8 @@ mod values;
 pub use batches::{BATCH_ROWS, Batches, batch_of, schema_of};
 pub use display::type_name;
 pub use expression::{
-    AggregateCall, BinaryOperator, Expression, ExpressionKind, Frame, FrameBound, FrameUnits, SortKey,
-    UnaryOperator, WindowCall, WindowFunction,
+    AggregateCall, BinaryOperator, Exclusion, Expression, ExpressionKind, Frame, FrameBound, FrameUnits,
+    SortKey, UnaryOperator, WindowCall, WindowFunction,
 };
 pub use join::{Join, JoinKey, JoinKind, Side};
 pub use relation::{Aggregate, AggregatePhase, Query, Recursion, Relation, SharedId, SourceId, Window};

@@ -1,39 +1,53 @@
 //! PostgreSQL syntax that the parser lacks, rewritten into forms that it has, or refused by name.
 
 use crossdock_protocol::{Error, ErrorKind, Result};
-use sqlparser::tokenizer::{Span, Token, TokenWithSpan};
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use crate::parse::position;
 
-/// `t FOR VERSION AS OF 3` reaches the binder as `t(marker, 3)`, by a name that no one would write.
+// What has no other form reaches the binder under a name that no one would write.
+/// `t FOR VERSION AS OF 3` becomes `t(marker, 3)`.
 pub const VERSION_MARKER: &str = "\0version";
+/// `GROUP BY DISTINCT a` becomes `GROUP BY marker, a`.
+pub const DISTINCT_MARKER: &str = "\0distinct";
+/// `BETWEEN SYMMETRIC a AND b` becomes `BETWEEN marker(a) AND b`.
+pub const SYMMETRIC_MARKER: &str = "\0symmetric";
+/// A frame's `EXCLUDE` becomes the window's last sort key: this, followed by the clause's last word.
+pub const EXCLUSION_MARKER: &str = "\0exclude ";
 
-const SET_OPERATORS: &str = "union|intersect|except";
+/// For each token in turn, what it may be. No alternatives at all means anything.
+type Pattern = &'static [&'static [&'static str]];
 
-/// Each is a sequence of words, with `|` between alternatives.
-const REFUSED: [(&str, &str); 7] = [
-    ("row|preceding|following exclude current|group|ties", "EXCLUDE in a window frame"),
-    ("between symmetric", "BETWEEN SYMMETRIC"),
-    ("group by distinct", "GROUP BY DISTINCT"),
-    ("search depth|breadth first", "SEARCH in a recursive query"),
-    (") cycle * set", "CYCLE in a recursive query"),
-    ("rows from (", "ROWS FROM"),
-    ("for no|key key|share", "locking rows"),
+const BOUND_ENDS: &[&str] = &["row", "preceding", "following"];
+const REFUSED: [(Pattern, &str); 4] = [
+    (&[&["search"], &["depth", "breadth"], &["first"]], "SEARCH in a recursive query"),
+    (&[&[")"], &["cycle"], &[], &["set"]], "CYCLE in a recursive query"),
+    (&[&["from", "join"], &["rows"], &["from"]], "ROWS FROM"),
+    (&[&["for"], &["no", "key"], &["key", "share"]], "locking rows"),
 ];
 
 pub fn is_word(token: &Token, text: &str) -> bool {
     matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(text))
 }
 
-fn is_any_of(token: &Token, alternatives: &str) -> bool {
-    alternatives.split('|').any(|text| match text {
-        "*" => true,
-        "(" => *token == Token::LParen,
-        ")" => *token == Token::RParen,
-        ";" => *token == Token::SemiColon,
-        "0" => matches!(token, Token::Number(..)),
-        _ => is_word(token, text),
-    })
+fn is_any_of(token: &Token, alternatives: &[&str]) -> bool {
+    let spelling = match token {
+        Token::Word(word) if word.quote_style.is_none() => &word.value,
+        Token::LParen => "(",
+        Token::RParen => ")",
+        Token::SemiColon => ";",
+        Token::Number(..) => "0",
+        _ => "",
+    };
+    alternatives.is_empty() || alternatives.iter().any(|text| spelling.eq_ignore_ascii_case(text))
+}
+
+fn marker(name: &str) -> Token {
+    Token::make_word(name, Some('"'))
+}
+
+fn select_from() -> Vec<Token> {
+    vec![Token::make_keyword("SELECT"), Token::Mul, Token::make_keyword("FROM")]
 }
 
 pub fn rewrite(text: &str, tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
@@ -45,6 +59,7 @@ pub fn rewrite(text: &str, tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSp
             let error = ErrorKind::Unsupported.with(format!("{feature} is not supported"));
             return Err(Error { position: position(text, span.start), ..error });
         }
+        rewriting.rewrite_last();
     }
     Ok(rewriting.finish())
 }
@@ -52,75 +67,113 @@ pub fn rewrite(text: &str, tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSp
 #[derive(Default)]
 struct Rewriting {
     tokens: Vec<TokenWithSpan>,
-    /// Where each bracket that is still open is.
-    open: Vec<usize>,
+    /// The brackets that are still open, innermost last, and what is outside them all.
+    open: Vec<Bracket>,
+    outside: Bracket,
+    /// Where the bracket that closed last had opened.
     last_closed: usize,
-    /// The tokens that get `SELECT * FROM` before them.
-    selected_from: Vec<usize>,
+    /// Tokens to put before the one at an index.
+    insertions: Vec<(usize, Vec<Token>)>,
+}
+
+#[derive(Default)]
+struct Bracket {
+    start: usize,
+    has_order: bool,
+    frame_start: Option<usize>,
+    awaits_symmetric_and: bool,
 }
 
 impl Rewriting {
-    fn ends_with(&self, pattern: &str) -> bool {
+    fn ends_with(&self, pattern: Pattern) -> bool {
         let mut tokens = self.tokens.iter().rev();
         pattern
-            .rsplit(' ')
-            .all(|word| is_any_of(tokens.next().map_or(&Token::SemiColon, |last| &last.token), word))
+            .iter()
+            .rev()
+            .all(|words| is_any_of(tokens.next().map_or(&Token::SemiColon, |last| &last.token), words))
     }
 
-    fn replace_last(&mut self, count: usize, replacement: impl IntoIterator<Item = Token>, span: Span) {
+    fn bracket(&mut self) -> &mut Bracket {
+        self.open.last_mut().unwrap_or(&mut self.outside)
+    }
+
+    fn replace_last(&mut self, count: usize, replacement: impl IntoIterator<Item = Token>) {
+        let span = self.tokens[self.tokens.len() - 1].span;
         self.tokens.truncate(self.tokens.len() - count);
         self.tokens.extend(replacement.into_iter().map(|token| TokenWithSpan::new(token, span)));
     }
 
     fn push(&mut self, token: TokenWithSpan) {
-        let span = token.span;
-        match token.token {
-            Token::LParen => self.open.push(self.tokens.len()),
-            Token::RParen => self.last_closed = self.open.pop().unwrap_or_default(),
+        let index = self.tokens.len();
+        match &token.token {
+            Token::LParen => self.open.push(Bracket { start: index, ..Bracket::default() }),
+            Token::RParen => self.last_closed = self.open.pop().unwrap_or_default().start,
+            word if is_word(word, "order") => self.bracket().has_order = true,
+            word if is_any_of(word, &["rows", "range", "groups"]) => self.bracket().frame_start = Some(index),
+            word if is_word(word, "and") && std::mem::take(&mut self.bracket().awaits_symmetric_and) => {
+                self.insertions.push((index, vec![Token::RParen]));
+            }
             _ => {}
         }
-        // In an expression, the parser takes `((SELECT 1) UNION ..` for a scalar subquery in brackets.
-        if is_any_of(&token.token, SET_OPERATORS)
-            && self.ends_with(")")
-            && self.open.last().is_some_and(|open| open + 1 == self.last_closed)
-        {
-            self.selected_from.push(self.last_closed);
-        }
         self.tokens.push(token);
-        if self.ends_with("version as of 0") {
-            let call = [
-                Token::LParen,
-                Token::make_word(VERSION_MARKER, Some('"')),
-                Token::Comma,
-                self.tokens[self.tokens.len() - 1].token.clone(),
-                Token::RParen,
-            ];
-            self.replace_last(if self.ends_with("for * * * *") { 5 } else { 4 }, call, span);
-        } else if self.ends_with(";|(|)|union|intersect|except|all table") {
-            self.replace_last(1, select_from(), span);
-        } else if self.ends_with("between asymmetric") || self.ends_with("from|join only") {
-            self.replace_last(1, [], span);
-        } else if self.ends_with("exclude no others") {
-            self.replace_last(3, [], span);
-        } else if self.ends_with("isnull") && !self.ends_with("as isnull") {
-            self.replace_last(1, ["IS", "NULL"].map(Token::make_keyword), span);
+    }
+
+    fn rewrite_last(&mut self) {
+        let last = &self.tokens[self.tokens.len() - 1].token;
+        if self.ends_with(&[&["version"], &["as"], &["of"], &["0"]]) {
+            let call = [Token::LParen, marker(VERSION_MARKER), Token::Comma, last.clone(), Token::RParen];
+            self.replace_last(if self.ends_with(&[&["for"], &[], &[], &[], &[]]) { 5 } else { 4 }, call);
+        } else if self.ends_with(&[&[";", "(", ")", "union", "intersect", "except", "all"], &["table"]]) {
+            self.replace_last(1, select_from());
+        } else if self.ends_with(&[&[")"], &["union", "intersect", "except"]]) {
+            // In an expression, the parser takes `((SELECT 1) UNION ..` for a scalar subquery in brackets.
+            if self.open.last().is_some_and(|open| open.start + 1 == self.last_closed) {
+                self.insertions.push((self.last_closed, select_from()));
+            }
+        } else if self.ends_with(&[&["group"], &["by"], &["distinct"]]) {
+            self.replace_last(1, [marker(DISTINCT_MARKER), Token::Comma]);
+        } else if self.ends_with(&[&["between"], &["symmetric"]]) {
+            self.bracket().awaits_symmetric_and = true;
+            self.replace_last(1, [marker(SYMMETRIC_MARKER), Token::LParen]);
+        } else if self.ends_with(&[&["between"], &["asymmetric"]])
+            || self.ends_with(&[&["from", "join"], &["only"]])
+        {
+            self.replace_last(1, []);
+        } else if self.ends_with(&[&["isnull"]]) && !self.ends_with(&[&["as"], &[]]) {
+            self.replace_last(1, ["IS", "NULL"].map(Token::make_keyword));
+        } else if self.ends_with(&[BOUND_ENDS, &["exclude"], &["no"], &["others"]]) {
+            self.replace_last(3, []);
+        } else if self.ends_with(&[BOUND_ENDS, &["exclude"], &["current"], &["row"]]) {
+            self.move_exclusion(3);
+        } else if self.ends_with(&[BOUND_ENDS, &["exclude"], &["group", "ties"]]) {
+            self.move_exclusion(2);
+        }
+    }
+
+    fn move_exclusion(&mut self, words: usize) {
+        let key =
+            marker(&format!("{EXCLUSION_MARKER}{}", self.tokens[self.tokens.len() - 1].token).to_lowercase());
+        if let Some(frame_start) = self.bracket().frame_start.take() {
+            let lead = if self.bracket().has_order {
+                vec![Token::Comma]
+            } else {
+                ["ORDER", "BY"].map(Token::make_keyword).into()
+            };
+            self.insertions.push((frame_start, [lead, vec![key]].concat()));
+            self.replace_last(words, []);
         }
     }
 
     fn finish(mut self) -> Vec<TokenWithSpan> {
-        if self.selected_from.is_empty() {
-            return self.tokens;
+        self.insertions.sort_by_key(|(index, _)| *index);
+        let mut insertions = self.insertions.into_iter().peekable();
+        let mut tokens = Vec::with_capacity(self.tokens.len());
+        for (index, token) in self.tokens.into_iter().enumerate() {
+            while let Some((_, inserted)) = insertions.next_if(|(before, _)| *before == index) {
+                tokens.extend(inserted.into_iter().map(|inserted| TokenWithSpan::new(inserted, token.span)));
+            }
+            tokens.push(token);
         }
-        self.selected_from.sort_unstable();
-        let expand = |(index, token): (usize, TokenWithSpan)| {
-            let (span, before) =
-                (token.span, self.selected_from.binary_search(&index).ok().map(|_| select_from()));
-            before.into_iter().flatten().map(move |word| TokenWithSpan::new(word, span)).chain([token])
-        };
-        self.tokens.into_iter().enumerate().flat_map(expand).collect()
+        tokens
     }
-}
-
-fn select_from() -> [Token; 3] {
-    [Token::make_keyword("SELECT"), Token::Mul, Token::make_keyword("FROM")]
 }

@@ -12,13 +12,13 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{concat, take};
 use arrow::datatypes::DataType;
 use crossdock_expression::aggregate::{Accumulators, inputs, state_types};
-use crossdock_plan::{AggregateCall, BATCH_ROWS, Frame};
+use crossdock_plan::{AggregateCall, BATCH_ROWS, Exclusion, Frame};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 
 use super::Current;
 use super::derived::{Column, Derived};
-use super::frames::Frames;
+use super::frames::{Frames, remaining_parts};
 use super::tape::Tape;
 use crate::batch;
 
@@ -35,6 +35,8 @@ const BYTES_PER_SUMMARY: usize = 128;
 
 pub(super) struct Aggregate {
     frames: Frames,
+    /// What to leave out of each frame, and the frames of peers to find it by.
+    exclusion: Option<(Exclusion, Frames)>,
     reader: Reader,
     /// Whether a state is as large as its rows, so that sharing states would save nothing.
     keeps_rows: bool,
@@ -74,6 +76,10 @@ impl Aggregate {
         };
         Ok(Self {
             frames: Frames::new(frame, derived)?,
+            exclusion: frame
+                .exclusion
+                .map(|exclusion| Frames::of_peers(derived).map(|peers| (exclusion, peers)))
+                .transpose()?,
             reader,
             keeps_rows: call.distinct || state_types(call).is_none(),
             data_type: call.data_type.clone(),
@@ -90,6 +96,10 @@ impl Aggregate {
 
     pub fn evaluate(&mut self, current: &Current, tape: &mut Tape) -> Result<ArrayRef> {
         let mut frames = self.frames.of(current, tape)?;
+        if let Some((exclusion, peers)) = &mut self.exclusion {
+            let parts = remaining_parts(&frames, *exclusion, &peers.of(current, tape)?, current.first_row);
+            return self.results_of_parts(&parts, current, tape);
+        }
         let mut choices = vec![0; frames.len()];
         let mut distinct = 0;
         for position in 1..frames.len() {
@@ -137,6 +147,41 @@ impl Aggregate {
         current: &Current,
         tape: &mut Tape,
     ) -> Result<ArrayRef> {
+        self.accumulate_shared(frames, current, tape)?;
+        let results = self.reader.finish()?.results(0, 0..frames.len());
+        self.reader.release();
+        results
+    }
+
+    /// Each part of a frame is accumulated like a whole one, and the parts are then merged in order.
+    fn results_of_parts(
+        &mut self,
+        parts: &[Vec<Range<usize>>],
+        current: &Current,
+        tape: &mut Tape,
+    ) -> Result<ArrayRef> {
+        let rows = current.partitions.len();
+        let mut states = Vec::new();
+        for frames in parts {
+            self.accumulate_shared(frames, current, tape)?;
+            states.push(self.reader.finish()?.states(0, 0..rows)?);
+        }
+        self.reader.start(rows);
+        let groups: Vec<u32> = (0..rows as u32).collect();
+        for states in states {
+            self.reader.finish()?.merge(0, &states, &groups)?;
+        }
+        let results = self.reader.finish()?.results(0, 0..rows);
+        self.reader.release();
+        results
+    }
+
+    fn accumulate_shared(
+        &mut self,
+        frames: &[Range<usize>],
+        current: &Current,
+        tape: &mut Tape,
+    ) -> Result<()> {
         self.summarise(frames, current, tape)?;
         let mut levels = vec![frames.to_vec()];
         while let Some(parents) = levels.last().and_then(|nodes| parents_of(nodes)) {
@@ -149,9 +194,7 @@ impl Aggregate {
                 (parents, parent_states) = (nodes, self.reader.finish()?.states(0, 0..nodes.len())?);
             }
         }
-        let results = self.reader.finish()?.results(0, 0..frames.len());
-        self.reader.release();
-        results
+        Ok(())
     }
 
     /// Each node takes its rows in order: those before its parent's, its parent's, and those after.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use arrow::array::AsArray;
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::Decimal128Type;
-use crossdock_plan::{Frame, FrameBound, FrameUnits, SortKey};
+use crossdock_plan::{Exclusion, Frame, FrameBound, FrameUnits, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
@@ -32,8 +32,12 @@ impl Frames {
 
     /// The frame that holds a row's peers.
     pub fn of_peers(derived: &mut Derived) -> Result<Self> {
-        let frame =
-            Frame { units: FrameUnits::Groups, start: FrameBound::CurrentRow, end: FrameBound::CurrentRow };
+        let frame = Frame {
+            units: FrameUnits::Groups,
+            start: FrameBound::CurrentRow,
+            end: FrameBound::CurrentRow,
+            exclusion: None,
+        };
         Self::new(&frame, derived)
     }
 
@@ -41,6 +45,25 @@ impl Frames {
         let (starts, ends) = (self.start.rows(current, tape)?, self.end.rows(current, tape)?);
         Ok(starts.into_iter().zip(ends).map(|(start, end)| start..end.max(start)).collect())
     }
+}
+
+/// What is left of the frames: the stretches before the excluded rows, those of the current rows if
+/// only their ties are excluded, and those after.
+pub(super) fn remaining_parts(
+    frames: &[Range<usize>],
+    exclusion: Exclusion,
+    peers: &[Range<usize>],
+    first_row: usize,
+) -> Vec<Vec<Range<usize>>> {
+    let (mut before, mut own, mut after) = (Vec::new(), Vec::new(), Vec::new());
+    for ((frame, peers), row) in frames.iter().zip(peers).zip(first_row..) {
+        let within = |row: usize| row.clamp(frame.start, frame.end);
+        let excluded = if exclusion == Exclusion::CurrentRow { row..row + 1 } else { peers.clone() };
+        before.push(frame.start..within(excluded.start));
+        own.push(within(row)..within(row + 1));
+        after.push(within(excluded.end)..frame.end);
+    }
+    if exclusion == Exclusion::Ties { vec![before, own, after] } else { vec![before, after] }
 }
 
 /// An end is exclusive, so its distance is one more than the frame says.

@@ -123,7 +123,12 @@ fn count_of_the_rest(input: Relation, distinct: bool) -> Relation {
         order: vec![],
         data_type: Int64,
     };
-    let frame = Frame { units: FrameUnits::Rows, start: FrameBound::CurrentRow, end: FrameBound::Unbounded };
+    let frame = Frame {
+        units: FrameUnits::Rows,
+        start: FrameBound::CurrentRow,
+        end: FrameBound::Unbounded,
+        exclusion: None,
+    };
     let calls = vec![WindowCall { function: WindowFunction::Aggregate(count), frame }];
     Relation::Window(Box::new(Window { input, partition: vec![CONSTANT], order: vec![], calls }))
 }

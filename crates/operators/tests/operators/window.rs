@@ -118,7 +118,12 @@ impl Call {
         };
         WindowCall {
             function,
-            frame: Frame { units: self.units, start: bound(self.start), end: bound(self.end) },
+            frame: Frame {
+                units: self.units,
+                start: bound(self.start),
+                end: bound(self.end),
+                exclusion: None,
+            },
         }
     }
 }

@@ -151,8 +151,12 @@ impl Generator {
         let order = self.total_order();
         let input =
             sort(input, partition.iter().copied().map(ascending).chain(order.clone()).collect(), None);
-        let frame =
-            Frame { units: FrameUnits::Range, start: FrameBound::Unbounded, end: FrameBound::CurrentRow };
+        let frame = Frame {
+            units: FrameUnits::Range,
+            start: FrameBound::Unbounded,
+            end: FrameBound::CurrentRow,
+            exclusion: None,
+        };
         let calls = vec![WindowCall {
             function: WindowFunction::Aggregate(call("count", vec![self.value()])),
             frame,

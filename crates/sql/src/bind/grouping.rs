@@ -15,7 +15,8 @@ use crate::identifier;
 use crate::limits::MAX_GROUPING_SETS;
 use crate::references::name_parts;
 use crate::sugar::grouping_sets::GroupingSets;
-use crate::tree::{Column, ColumnSet, Node, Scalar, scalar};
+use crate::tokens::DISTINCT_MARKER;
+use crate::tree::{Column, ColumnSet, Node, Operator, Scalar, scalar};
 
 type Set = BTreeSet<usize>;
 
@@ -38,10 +39,14 @@ impl Binder<'_> {
             _ => return Err(unsupported(clause)),
         };
         let mut group_by = GroupBy::default();
-        for element in elements {
+        let is_marker = |element: &ast::Expr| matches!(element, ast::Expr::Identifier(name) if name.value == DISTINCT_MARKER);
+        for element in elements.iter().filter(|element| !is_marker(element)) {
             let sets = self.grouping_element(element, items, &mut group_by.keys)?;
             group_by.sets =
                 bounded(group_by.sets.iter().cartesian_product(&sets).map(|(earlier, set)| earlier | set))?;
+        }
+        if elements.iter().any(is_marker) {
+            group_by.sets = group_by.sets.into_iter().unique().collect();
         }
         Ok((!elements.is_empty()).then_some(group_by))
     }
@@ -93,9 +98,6 @@ impl Binder<'_> {
             if items[index].value.reads_some_of(&results.chain(level.groupings.iter().map(|call| call.0)).collect()) {
                 return Err(ErrorKind::Grouping.with("aggregate and window functions are not allowed in GROUP BY"));
             }
-            if items[index].value.reads_some_of(&level.lists.iter().map(|list| list.0).collect()) {
-                return Err(unsupported("a set-returning function in GROUP BY"));
-            }
             Ok(items[index].value.clone())
         })?;
         Ok(keys.iter().position(|key| *key == value).unwrap_or_else(|| {
@@ -114,7 +116,9 @@ impl Binder<'_> {
     ) -> Result<Node> {
         let calls = std::mem::take(&mut level.aggregates);
         let mut needed: ColumnSet = group_by.keys.iter().flat_map(Scalar::reads).collect();
-        needed.extend(crate::tree::Operator::Aggregate { keys: Vec::new(), calls: calls.clone() }.reads());
+        needed.extend(Operator::Aggregate { keys: Vec::new(), calls: calls.clone() }.reads());
+        let lists = level.lists.extract_if(.., |(element, _)| needed.contains(element)).collect();
+        let input = level.pending.unnest(input, lists);
         let mut input = level.pending.apply_for(input, needed);
         let columns = &mut self.tree.columns;
         let sources = columns.compute(&mut input, group_by.keys.clone());

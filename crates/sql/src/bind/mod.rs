@@ -8,6 +8,7 @@ mod column_names;
 mod from;
 mod grouping;
 mod patterns;
+mod predicates;
 mod query;
 mod scope;
 mod select;

@@ -12,7 +12,7 @@ use super::scope::{Clause, FromItem, Level, has_table, missing_table};
 use super::{Binder, Named, refuse, unsupported};
 use crate::references::name_parts;
 use crate::sugar::sets;
-use crate::tree::{Column, Node, Operator, Output, Scalar};
+use crate::tree::{Column, Node, Output};
 use crate::{identifier, limits, typing};
 
 /// An expression of the select list, or of a clause that is evaluated with it.
@@ -254,12 +254,7 @@ impl Binder<'_> {
             node = level.pending.filter(node, having.value);
         }
         node = self.stack_windows(node, &mut level);
-        if !level.lists.is_empty() {
-            node = level
-                .pending
-                .apply_for(node, level.lists.iter().flat_map(|(_, list)| list.reads()).collect());
-            node = node.under(Operator::Unnest(level.lists));
-        }
+        node = level.pending.unnest(node, level.lists);
         node = level.pending.apply_all(node);
 
         let (mut names, values): (Vec<_>, Vec<_>) =

@@ -28,7 +28,9 @@ pub fn lists_of(name: &str, arguments: &[Expression]) -> Result<Option<Vec<Expre
                 .iter()
                 .any(|value| value.data_type.is_numeric() && !value.data_type.is_integer()) =>
         {
-            return Err(super::unsupported("generate_series over numbers that are not integers"));
+            return Err(super::unsupported(
+                "generate_series over fractions, other than constant decimals in FROM,",
+            ));
         }
         ("generate_series", [start, stop, step @ ..]) => {
             let mut arguments = typing::unify(vec![start.clone(), stop.clone()], name)?;
@@ -94,6 +96,7 @@ impl Binder<'_> {
         let mut output = match (name, constant_integers(&arguments)?.as_deref()) {
             ("generate_series", Some(&[start, stop])) => self.series(start, stop, 1, &arguments)?,
             ("generate_series", Some(&[start, stop, step])) => self.series(start, stop, step, &arguments)?,
+            ("generate_series", None) if let Some(output) = self.decimal_series(&arguments)? => output,
             _ => self.elements(name, arguments, &mut level)?,
         };
         let numbers = output.columns.pop();
@@ -133,6 +136,32 @@ impl Binder<'_> {
             .tree
             .columns
             .project(node, [if is_wide { value } else { scalar::cast(value, &DataType::Int32) }, ordinal]))
+    }
+
+    /// A series of decimals is one of integers, in units of their last digit.
+    fn decimal_series(&mut self, arguments: &[Expression]) -> Result<Option<Output>> {
+        if !(2..=3).contains(&arguments.len())
+            || !arguments.iter().any(|argument| argument.data_type.is_decimal())
+        {
+            return Ok(None);
+        }
+        let arguments = typing::unify(
+            arguments.iter().cloned().chain([scalar::bigint(1)]).take(3).collect(),
+            "generate_series",
+        )?;
+        let DataType::Decimal128(_, scale) = arguments[0].data_type else { return Ok(None) };
+        let unit = typing::literals::number(&format!("1e-{scale}"))?;
+        let in_units = |argument| {
+            Ok(scalar::cast(
+                operators::binary(argument, BinaryOperator::Divide, unit.clone())?,
+                &DataType::Int64,
+            ))
+        };
+        let counts = arguments.into_iter().map(in_units).collect::<Result<Vec<_>>>()?;
+        let Some(&[start, stop, step]) = constant_integers(&counts)?.as_deref() else { return Ok(None) };
+        let Output { node, columns } = self.series(start, stop, step, &counts)?;
+        let value = operators::binary(self.tree.columns.value(columns[0]), BinaryOperator::Multiply, unit)?;
+        Ok(Some(self.tree.columns.project(node, [value, self.tree.columns.value(columns[1])])))
     }
 
     /// The elements of each list and their ordinals, or the one value of an ordinary function.

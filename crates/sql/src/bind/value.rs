@@ -2,21 +2,18 @@
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
 use sqlparser::ast::{self, Expr};
 
-use super::{Binder, patterns, unsupported};
+use super::predicates::{comparison, negated_if};
+use super::{Binder, unsupported};
 use crate::references::name_parts;
 use crate::sugar::{pending::Pending, subqueries};
 use crate::tree::{Output, Scalar, Tree, scalar};
 use crate::typing::{self, INTERVAL, TEXT, calls::scalar_call, literals, names, operators};
 use crate::{identifier, limits};
-
-fn negated_if(negated: bool, test: Expression) -> Expression {
-    if negated { scalar::not(test) } else { test }
-}
 
 impl Binder<'_> {
     pub(super) fn values<'a>(
@@ -73,78 +70,6 @@ impl Binder<'_> {
                 Some(call) => Ok(call),
                 None => self.test(syntax),
             },
-        }
-    }
-
-    /// The expressions that give a boolean.
-    fn test(&mut self, syntax: &Expr) -> Result<Expression> {
-        use BinaryOperator::{GreaterOrEqual, IsDistinctFrom, IsNotDistinctFrom, LessOrEqual};
-        let mut is = |operand, truth| {
-            Ok(scalar::not_distinct(
-                self.condition(operand, "IS")?,
-                Expression::literal(ScalarValue::Boolean(truth)),
-            ))
-        };
-        match syntax {
-            Expr::IsTrue(operand) => is(operand, Some(true)),
-            Expr::IsFalse(operand) => is(operand, Some(false)),
-            Expr::IsUnknown(operand) => is(operand, None),
-            Expr::IsNotTrue(operand) => is(operand, Some(true)).map(scalar::not),
-            Expr::IsNotFalse(operand) => is(operand, Some(false)).map(scalar::not),
-            Expr::IsNotUnknown(operand) => is(operand, None).map(scalar::not),
-            Expr::IsNull(operand) => Ok(scalar::all(self.row(operand)?.into_iter().map(scalar::is_null))),
-            Expr::IsNotNull(operand) => {
-                Ok(scalar::all(self.row(operand)?.into_iter().map(scalar::is_not_null)))
-            }
-            Expr::IsDistinctFrom(left, right) => self.compare(left, IsDistinctFrom, right),
-            Expr::IsNotDistinctFrom(left, right) => self.compare(left, IsNotDistinctFrom, right),
-            Expr::Between { expr, negated, low, high } => {
-                let row = self.repeatable_row(expr)?;
-                let above = subqueries::compare_rows(row.clone(), GreaterOrEqual, self.row(low)?)?;
-                Ok(negated_if(
-                    *negated,
-                    scalar::all([above, subqueries::compare_rows(row, LessOrEqual, self.row(high)?)?]),
-                ))
-            }
-            Expr::InList { expr, list, negated } => Ok(negated_if(*negated, self.in_list(expr, list)?)),
-            Expr::InSubquery { expr, subquery, negated } => {
-                Ok(negated_if(*negated, self.any_row(expr, BinaryOperator::Equal, subquery)?))
-            }
-            Expr::Exists { subquery, negated } => {
-                let exists = self.subquery(subquery, |tree, pending, rows| {
-                    Ok(subqueries::exists(tree, pending, rows.node, Vec::new()))
-                })?;
-                Ok(negated_if(*negated, exists))
-            }
-            Expr::AnyOp { left, compare_op, right, .. } => {
-                self.quantified(left, comparison(compare_op)?, right)
-            }
-            Expr::AllOp { left, compare_op, right } => {
-                let opposite = scalar::negated(comparison(compare_op)?).ok_or_else(|| unsupported(syntax))?;
-                self.quantified(left, opposite, right).map(scalar::not)
-            }
-            Expr::Like { negated, any: false, expr, pattern, escape_char }
-            | Expr::ILike { negated, any: false, expr, pattern, escape_char } => {
-                let pattern = match escape_char {
-                    None => self.value(pattern)?,
-                    Some(_) => self.pattern(pattern, escape_char, patterns::with_backslashes)?,
-                };
-                Ok(negated_if(
-                    *negated,
-                    operators::like(self.value(expr)?, pattern, matches!(syntax, Expr::ILike { .. }))?,
-                ))
-            }
-            Expr::Like { negated, expr, pattern, escape_char: None, .. }
-            | Expr::ILike { negated, expr, pattern, escape_char: None, .. } => {
-                self.like_any(expr, pattern, *negated, matches!(syntax, Expr::ILike { .. }))
-            }
-            Expr::SimilarTo { negated, expr, pattern, escape_char } => {
-                let arguments =
-                    vec![self.value(expr)?, self.pattern(pattern, escape_char, patterns::similar_to)?];
-                Ok(negated_if(*negated, scalar_call("regexp_like", arguments)?))
-            }
-            Expr::Tuple(_) => Err(unsupported("a row value outside a comparison")),
-            _ => Err(unsupported(syntax)),
         }
     }
 
@@ -307,47 +232,6 @@ impl Binder<'_> {
         Ok(scalar::chain(operator, terms.try_collect()?))
     }
 
-    /// The fields of a row value. Any other value is a row of one field.
-    fn row(&mut self, syntax: &Expr) -> Result<Vec<Expression>> {
-        match syntax {
-            Expr::Tuple(fields) => self.values(fields),
-            Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
-                if name_parts(name) == ["row"] =>
-            {
-                self.values(super::calls::plain_arguments(&list.args)?)
-            }
-            _ => Ok(vec![self.value(syntax)?]),
-        }
-    }
-
-    fn repeatable_row(&mut self, syntax: &Expr) -> Result<Vec<Expression>> {
-        let row = self.row(syntax)?;
-        let (tree, pending) = self.tree_and_pending();
-        Ok(row.into_iter().map(|value| pending.once(&mut tree.columns, value)).collect())
-    }
-
-    fn compare(&mut self, left: &Expr, operator: BinaryOperator, right: &Expr) -> Result<Expression> {
-        let left = self.row(left)?;
-        let right = match right {
-            Expr::Subquery(query) if left.len() > 1 => {
-                self.subquery(query, |tree, pending, rows| Ok(subqueries::only_row(tree, pending, rows)))?
-            }
-            _ => self.row(right)?,
-        };
-        subqueries::compare_rows(left, operator, right)
-    }
-
-    fn in_list(&mut self, value: &Expr, list: &[Expr]) -> Result<Expression> {
-        let row = self.repeatable_row(value)?;
-        if row.len() == 1 {
-            return operators::in_list([row, self.values(list)?].concat());
-        }
-        let matches = list
-            .iter()
-            .map(|other| subqueries::compare_rows(row.clone(), BinaryOperator::Equal, self.row(other)?));
-        Ok(scalar::any(matches.collect::<Result<Vec<_>>>()?))
-    }
-
     fn case(
         &mut self,
         operand: Option<&Expr>,
@@ -391,51 +275,6 @@ impl Binder<'_> {
         Ok(value)
     }
 
-    /// `text LIKE ANY (ARRAY[..])`.
-    fn like_any(
-        &mut self,
-        text: &Expr,
-        mut patterns: &Expr,
-        negated: bool,
-        ignore_case: bool,
-    ) -> Result<Expression> {
-        while let Expr::Nested(inner) = patterns {
-            patterns = inner;
-        }
-        let Expr::Array(patterns) = patterns else {
-            return Err(unsupported("LIKE ANY without an ARRAY[..] of patterns"));
-        };
-        let text = self.repeatable_row(text)?.remove(0);
-        let matches = self
-            .values(&patterns.elem)?
-            .into_iter()
-            .map(|pattern| Ok(negated_if(negated, operators::like(text.clone(), pattern, ignore_case)?)));
-        matches.collect::<Result<Vec<_>>>().map(scalar::any)
-    }
-
-    fn pattern(
-        &mut self,
-        pattern: &Expr,
-        escape: &Option<Box<Expr>>,
-        rewrite: fn(&str, Option<char>) -> Result<String>,
-    ) -> Result<Expression> {
-        let mut text = |syntax| {
-            let value = typing::convert(self.value(syntax)?, &TEXT)?;
-            Ok::<_, crossdock_protocol::Error>(
-                self.constant(value, "an escaped or SIMILAR TO pattern")?
-                    .try_as_str()
-                    .flatten()
-                    .map(str::to_owned),
-            )
-        };
-        match (text(pattern)?, escape.as_deref().map_or(Ok(Some("\\".to_owned())), text)?) {
-            (Some(pattern), Some(escape)) => {
-                rewrite(&pattern, patterns::escape_character(&escape)?).map(scalar::text)
-            }
-            _ => Ok(scalar::null(&TEXT)),
-        }
-    }
-
     pub(super) fn tree_and_pending(&mut self) -> (&mut Tree, &mut Pending) {
         (&mut self.tree, &mut self.levels.last_mut().expect("expressions are bound inside a level").pending)
     }
@@ -449,40 +288,6 @@ impl Binder<'_> {
         let (tree, pending) = self.tree_and_pending();
         join(tree, pending, rows)
     }
-
-    fn any_row(&mut self, left: &Expr, operator: BinaryOperator, query: &ast::Query) -> Result<Expression> {
-        let row = self.row(left)?;
-        self.subquery(query, |tree, pending, rows| subqueries::any(tree, pending, row, operator, rows))
-    }
-
-    /// `left operator ANY (right)`, over a subquery or an array.
-    fn quantified(&mut self, left: &Expr, operator: BinaryOperator, right: &Expr) -> Result<Expression> {
-        if let Expr::Subquery(query) = right {
-            return self.any_row(left, operator, query);
-        }
-        let (value, mut list) = (self.repeatable_row(left)?.remove(0), self.value(right)?);
-        if typing::is_untyped(&list) {
-            list = typing::convert(list, &typing::list_of(value.data_type.clone()))?;
-        }
-        if !matches!(list.data_type, DataType::List(_)) {
-            return Err(ErrorKind::TypeMismatch.with("op ANY/ALL (array) requires array on right side"));
-        }
-        let (tree, pending) = self.tree_and_pending();
-        subqueries::any_element(tree, pending, value, operator, list)
-    }
-}
-
-fn comparison(operator: &ast::BinaryOperator) -> Result<BinaryOperator> {
-    use ast::BinaryOperator::*;
-    Ok(match operator {
-        Eq => BinaryOperator::Equal,
-        NotEq => BinaryOperator::NotEqual,
-        Lt => BinaryOperator::Less,
-        LtEq => BinaryOperator::LessOrEqual,
-        Gt => BinaryOperator::Greater,
-        GtEq => BinaryOperator::GreaterOrEqual,
-        _ => return Err(unsupported(format!("operator {operator} with ANY or ALL"))),
-    })
 }
 
 fn arithmetic(operator: &ast::BinaryOperator) -> Result<BinaryOperator> {

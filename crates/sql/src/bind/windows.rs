@@ -1,7 +1,10 @@
 //! Window functions. Calls over the same window share an operator.
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{Expression, Frame, FrameBound, FrameUnits, Literal, WindowCall, WindowFunction};
+use crossdock_expression::aggregate::state_types;
+use crossdock_plan::{
+    Exclusion, Expression, Frame, FrameBound, FrameUnits, Literal, WindowCall, WindowFunction,
+};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -12,11 +15,16 @@ use super::scope::{Clause, Level};
 use super::select::Direction;
 use super::{Binder, refuse};
 use crate::identifier;
+use crate::tokens::EXCLUSION_MARKER;
 use crate::tree::{Column, Node, Operator, Scalar, scalar};
 use crate::typing::{self, calls};
 
-const DEFAULT_FRAME: Frame =
-    Frame { units: FrameUnits::Range, start: FrameBound::Unbounded, end: FrameBound::CurrentRow };
+const DEFAULT_FRAME: Frame = Frame {
+    units: FrameUnits::Range,
+    start: FrameBound::Unbounded,
+    end: FrameBound::CurrentRow,
+    exclusion: None,
+};
 
 pub struct PendingWindow {
     pub result: Column,
@@ -82,12 +90,15 @@ impl Binder<'_> {
             calls::positional_call(&call.name, &arguments, call.ignore_nulls)?
         };
         let partition = self.values(&specification.partition_by)?;
+        let exclusion = exclusion_of(specification);
+        let can_exclude = matches!(&function, WindowFunction::Aggregate(call) if state_types(call).is_some());
+        refuse([(exclusion.is_some() && !can_exclude, &format!("EXCLUDE with {}", call.name))])?;
         let order =
-            specification.order_by.iter().map(|key| Ok((self.value(&key.expr)?, Direction::of(key)?)));
+            sort_keys(specification).iter().map(|key| Ok((self.value(&key.expr)?, Direction::of(key)?)));
         let mut order = order.collect::<Result<Vec<_>>>()?;
         let frame = match &specification.window_frame {
             None => DEFAULT_FRAME,
-            Some(frame) => self.frame(frame, &mut order)?,
+            Some(frame) => Frame { exclusion, ..self.frame(frame, &mut order)? },
         };
         let call = WindowCall { function, frame };
         Ok(PendingWindow { result: self.tree.columns.add(call.data_type().clone()), partition, order, call })
@@ -130,7 +141,7 @@ impl Binder<'_> {
             Preceding(Some(_)) => offsets.next().map_or(FrameBound::Unbounded, FrameBound::Preceding),
             Following(Some(_)) => offsets.next().map_or(FrameBound::Unbounded, FrameBound::Following),
         };
-        Ok(Frame { units, start: bound(start), end: bound(end) })
+        Ok(Frame { units, start: bound(start), end: bound(end), exclusion: None })
     }
 
     /// Converts the offsets and the one sort key to types that can be added.
@@ -221,6 +232,20 @@ impl Binder<'_> {
     }
 }
 
+/// A frame's exclusion arrives as a last sort key. See [`EXCLUSION_MARKER`].
+fn exclusion_of(window: &ast::WindowSpec) -> Option<Exclusion> {
+    let ast::Expr::Identifier(key) = &window.order_by.last()?.expr else { return None };
+    match key.value.strip_prefix(EXCLUSION_MARKER)? {
+        "row" => Some(Exclusion::CurrentRow),
+        "group" => Some(Exclusion::Group),
+        _ => Some(Exclusion::Ties),
+    }
+}
+
+fn sort_keys(window: &ast::WindowSpec) -> &[ast::OrderByExpr] {
+    &window.order_by[..window.order_by.len() - usize::from(exclusion_of(window).is_some())]
+}
+
 fn named_window(definitions: &[ast::NamedWindowDefinition], name: &ast::Ident) -> Result<ast::WindowSpec> {
     let name = identifier(name);
     let index = definitions.iter().position(|definition| identifier(&definition.0) == name);
@@ -241,7 +266,7 @@ fn completed(
     let base = named_window(definitions, name)?;
     if !window.partition_by.is_empty()
         || base.window_frame.is_some()
-        || !(window.order_by.is_empty() || base.order_by.is_empty())
+        || !(sort_keys(window).is_empty() || base.order_by.is_empty())
     {
         return Err(ErrorKind::Syntax.with(format!("cannot override the clauses of window \"{name}\"")));
     }

@@ -62,6 +62,11 @@ fn for_every_reader(wanted: Vec<Expression>) -> Vec<Expression> {
 }
 
 fn push(mut node: Node, mut conditions: Vec<Expression>, columns: &Columns) -> Node {
+    if matches!(node.operator, Operator::Limit { fetch: Some(0), .. })
+        || conditions.iter().any(|condition| condition.as_boolean() == Some(false))
+    {
+        return columns.no_rows(node.visible());
+    }
     let passing: Vec<Expression> = match &mut node.operator {
         Operator::Filter(own) => {
             // A volatile condition must be tried once for each row that reaches it now.

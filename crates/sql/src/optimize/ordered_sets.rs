@@ -82,8 +82,12 @@ impl Rows<'_> {
         let count = self.columns.add(Int64);
         let function =
             WindowFunction::Aggregate(scalar::aggregate("count", vec![self.columns.value(value)], Int64));
-        let frame =
-            Frame { units: FrameUnits::Rows, start: FrameBound::Unbounded, end: FrameBound::Unbounded };
+        let frame = Frame {
+            units: FrameUnits::Rows,
+            start: FrameBound::Unbounded,
+            end: FrameBound::Unbounded,
+            exclusion: None,
+        };
         *self.input = self.input.take().under(Operator::Window {
             partition,
             order,

@@ -96,6 +96,14 @@ impl Pending {
         self.steps.drain(..).fold(input, stack)
     }
 
+    pub fn unnest(&mut self, input: Node, lists: Vec<(Column, Expression)>) -> Node {
+        if lists.is_empty() {
+            return input;
+        }
+        self.apply_for(input, lists.iter().flat_map(|(_, list)| list.reads()).collect())
+            .under(Operator::Unnest(lists))
+    }
+
     /// Each subquery sees only the rows that have passed the conditions before it.
     pub fn filter(&mut self, input: Node, condition: Expression) -> Node {
         let waiting = self.defined();

@@ -71,6 +71,14 @@ impl Node {
 }
 
 impl Columns {
+    pub fn no_rows(&self, columns: Vec<Column>) -> Node {
+        let source = Source::Rows(RecordBatch::new_empty(schema_of(self.types_of(&columns))));
+        Node {
+            operator: Operator::Read { source, columns: columns.into_iter().zip(0..).collect() },
+            inputs: Vec::new(),
+        }
+    }
+
     /// Gives each value a column, adding to `node` those that are not columns already.
     pub fn compute(&mut self, node: &mut Node, values: impl IntoIterator<Item = Expression>) -> Vec<Column> {
         let mut added: Vec<(Column, Expression)> = Vec::new();
@@ -133,8 +141,12 @@ impl Columns {
             ignore_nulls: false,
             data_type: DataType::Int64,
         };
-        let frame =
-            Frame { units: FrameUnits::Rows, start: FrameBound::Unbounded, end: FrameBound::CurrentRow };
+        let frame = Frame {
+            units: FrameUnits::Rows,
+            start: FrameBound::Unbounded,
+            end: FrameBound::CurrentRow,
+            exclusion: None,
+        };
         let number = self.add(DataType::Int64);
         let partition = partition.into_iter().unique().collect();
         *node = node.take().under(Operator::Window {

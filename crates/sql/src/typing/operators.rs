@@ -196,15 +196,6 @@ fn temporal(left: Expression, operator: BinaryOperator, right: Expression) -> Re
         (Date32, Add | Subtract, count) if count.is_integer() => {
             scalar::cast(operation(days(left), operator, days(right), Int32), &Date32)
         }
-        (Date32, Add, Time64(_)) => {
-            let midnight = convert(scalar::text("00:00"), &right.data_type)?;
-            operation(
-                scalar::cast(left, &TIMESTAMP),
-                operator,
-                operation(right, Subtract, midnight, INTERVAL),
-                TIMESTAMP,
-            )
-        }
         (Date32, Subtract, Date32) => operation(days(left), operator, days(right), Int32),
         (Date32, Add | Subtract, Interval(_) | Time64(_)) => {
             operation(scalar::cast(left, &TIMESTAMP), operator, scalar::cast(right, &INTERVAL), TIMESTAMP)

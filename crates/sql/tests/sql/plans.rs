@@ -185,3 +185,10 @@ fn windows_over_one_partition_share_a_sort() {
     );
     assert_eq!(query.nodes().filter(|node| matches!(node, Relation::Sort { .. })).count(), 1);
 }
+
+#[test]
+fn a_probe_for_column_names_reads_no_table() {
+    for sql in ["SELECT * FROM sales JOIN items USING (id) WHERE 1 <> 1", "SELECT * FROM sales LIMIT 0"] {
+        assert_eq!(plan(sql).scans().count(), 0);
+    }
+}

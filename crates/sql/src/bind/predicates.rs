@@ -1,0 +1,239 @@
+//! Comparisons and the other tests, over single values and over rows.
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{BinaryOperator, Expression};
+use crossdock_protocol::{ErrorKind, Result};
+use datafusion_common::ScalarValue;
+use sqlparser::ast::{self, Expr};
+
+use super::calls::plain_arguments;
+use super::{Binder, patterns, unsupported};
+use crate::references::name_parts;
+use crate::sugar::subqueries;
+use crate::tokens::SYMMETRIC_MARKER;
+use crate::tree::scalar;
+use crate::typing::{self, TEXT, calls::scalar_call, operators};
+
+impl Binder<'_> {
+    /// The expressions that give a boolean.
+    pub(super) fn test(&mut self, syntax: &Expr) -> Result<Expression> {
+        use BinaryOperator::{IsDistinctFrom, IsNotDistinctFrom};
+        let mut is = |operand, truth| {
+            Ok(scalar::not_distinct(
+                self.condition(operand, "IS")?,
+                Expression::literal(ScalarValue::Boolean(truth)),
+            ))
+        };
+        match syntax {
+            Expr::IsTrue(operand) => is(operand, Some(true)),
+            Expr::IsFalse(operand) => is(operand, Some(false)),
+            Expr::IsUnknown(operand) => is(operand, None),
+            Expr::IsNotTrue(operand) => is(operand, Some(true)).map(scalar::not),
+            Expr::IsNotFalse(operand) => is(operand, Some(false)).map(scalar::not),
+            Expr::IsNotUnknown(operand) => is(operand, None).map(scalar::not),
+            Expr::IsNull(operand) => Ok(scalar::all(self.row(operand)?.into_iter().map(scalar::is_null))),
+            Expr::IsNotNull(operand) => {
+                Ok(scalar::all(self.row(operand)?.into_iter().map(scalar::is_not_null)))
+            }
+            Expr::IsDistinctFrom(left, right) => self.compare(left, IsDistinctFrom, right),
+            Expr::IsNotDistinctFrom(left, right) => self.compare(left, IsNotDistinctFrom, right),
+            Expr::Between { expr, negated, low, high } => {
+                Ok(negated_if(*negated, self.between(expr, low, high)?))
+            }
+            Expr::InList { expr, list, negated } => Ok(negated_if(*negated, self.in_list(expr, list)?)),
+            Expr::InSubquery { expr, subquery, negated } => {
+                Ok(negated_if(*negated, self.any_row(expr, BinaryOperator::Equal, subquery)?))
+            }
+            Expr::Exists { subquery, negated } => {
+                let exists = self.subquery(subquery, |tree, pending, rows| {
+                    Ok(subqueries::exists(tree, pending, rows.node, Vec::new()))
+                })?;
+                Ok(negated_if(*negated, exists))
+            }
+            Expr::AnyOp { left, compare_op, right, .. } => {
+                self.quantified(left, comparison(compare_op)?, right)
+            }
+            Expr::AllOp { left, compare_op, right } => {
+                let opposite = scalar::negated(comparison(compare_op)?).ok_or_else(|| unsupported(syntax))?;
+                self.quantified(left, opposite, right).map(scalar::not)
+            }
+            Expr::Like { negated, any: false, expr, pattern, escape_char }
+            | Expr::ILike { negated, any: false, expr, pattern, escape_char } => {
+                let pattern = match escape_char {
+                    None => self.value(pattern)?,
+                    Some(_) => self.pattern(pattern, escape_char, patterns::with_backslashes)?,
+                };
+                Ok(negated_if(
+                    *negated,
+                    operators::like(self.value(expr)?, pattern, matches!(syntax, Expr::ILike { .. }))?,
+                ))
+            }
+            Expr::Like { negated, expr, pattern, escape_char: None, .. }
+            | Expr::ILike { negated, expr, pattern, escape_char: None, .. } => {
+                self.like_any(expr, pattern, *negated, matches!(syntax, Expr::ILike { .. }))
+            }
+            Expr::SimilarTo { negated, expr, pattern, escape_char } => {
+                let arguments =
+                    vec![self.value(expr)?, self.pattern(pattern, escape_char, patterns::similar_to)?];
+                Ok(negated_if(*negated, scalar_call("regexp_like", arguments)?))
+            }
+            Expr::Tuple(_) => Err(unsupported("a row value outside a comparison")),
+            _ => Err(unsupported(syntax)),
+        }
+    }
+
+    /// The fields of a row value. Any other value is a row of one field.
+    pub(super) fn row(&mut self, syntax: &Expr) -> Result<Vec<Expression>> {
+        match syntax {
+            Expr::Tuple(fields) => self.values(fields),
+            Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
+                if name_parts(name) == ["row"] =>
+            {
+                self.values(plain_arguments(&list.args)?)
+            }
+            _ => Ok(vec![self.value(syntax)?]),
+        }
+    }
+
+    pub(super) fn repeatable_row(&mut self, syntax: &Expr) -> Result<Vec<Expression>> {
+        let row = self.row(syntax)?;
+        let (tree, pending) = self.tree_and_pending();
+        Ok(row.into_iter().map(|value| pending.once(&mut tree.columns, value)).collect())
+    }
+
+    pub(super) fn compare(
+        &mut self,
+        left: &Expr,
+        operator: BinaryOperator,
+        right: &Expr,
+    ) -> Result<Expression> {
+        let left = self.row(left)?;
+        let right = match right {
+            Expr::Subquery(query) if left.len() > 1 => {
+                self.subquery(query, |tree, pending, rows| Ok(subqueries::only_row(tree, pending, rows)))?
+            }
+            _ => self.row(right)?,
+        };
+        subqueries::compare_rows(left, operator, right)
+    }
+
+    fn between(&mut self, value: &Expr, low: &Expr, high: &Expr) -> Result<Expression> {
+        let (low, is_symmetric) = match low {
+            Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
+                if name_parts(name) == [SYMMETRIC_MARKER]
+                    && let [low] = plain_arguments(&list.args)?[..] =>
+            {
+                (low, true)
+            }
+            _ => (low, false),
+        };
+        let (row, low, high) =
+            (self.repeatable_row(value)?, self.repeatable_row(low)?, self.repeatable_row(high)?);
+        let within = |low: &[Expression], high: &[Expression]| {
+            let above = subqueries::compare_rows(row.clone(), BinaryOperator::GreaterOrEqual, low.to_vec())?;
+            Ok(scalar::all([
+                above,
+                subqueries::compare_rows(row.clone(), BinaryOperator::LessOrEqual, high.to_vec())?,
+            ]))
+        };
+        if is_symmetric {
+            Ok(scalar::any([within(&low, &high)?, within(&high, &low)?]))
+        } else {
+            within(&low, &high)
+        }
+    }
+
+    fn in_list(&mut self, value: &Expr, list: &[Expr]) -> Result<Expression> {
+        let row = self.repeatable_row(value)?;
+        if row.len() == 1 {
+            return operators::in_list([row, self.values(list)?].concat());
+        }
+        let matches = list
+            .iter()
+            .map(|other| subqueries::compare_rows(row.clone(), BinaryOperator::Equal, self.row(other)?));
+        Ok(scalar::any(matches.collect::<Result<Vec<_>>>()?))
+    }
+
+    /// `text LIKE ANY (ARRAY[..])`.
+    fn like_any(
+        &mut self,
+        text: &Expr,
+        mut patterns: &Expr,
+        negated: bool,
+        ignore_case: bool,
+    ) -> Result<Expression> {
+        while let Expr::Nested(inner) = patterns {
+            patterns = inner;
+        }
+        let Expr::Array(patterns) = patterns else {
+            return Err(unsupported("LIKE ANY without an ARRAY[..] of patterns"));
+        };
+        let text = self.repeatable_row(text)?.remove(0);
+        let matches = self
+            .values(&patterns.elem)?
+            .into_iter()
+            .map(|pattern| Ok(negated_if(negated, operators::like(text.clone(), pattern, ignore_case)?)));
+        matches.collect::<Result<Vec<_>>>().map(scalar::any)
+    }
+
+    fn pattern(
+        &mut self,
+        pattern: &Expr,
+        escape: &Option<Box<Expr>>,
+        rewrite: fn(&str, Option<char>) -> Result<String>,
+    ) -> Result<Expression> {
+        let mut text = |syntax| {
+            let value = typing::convert(self.value(syntax)?, &TEXT)?;
+            Ok::<_, crossdock_protocol::Error>(
+                self.constant(value, "an escaped or SIMILAR TO pattern")?
+                    .try_as_str()
+                    .flatten()
+                    .map(str::to_owned),
+            )
+        };
+        match (text(pattern)?, escape.as_deref().map_or(Ok(Some("\\".to_owned())), text)?) {
+            (Some(pattern), Some(escape)) => {
+                rewrite(&pattern, patterns::escape_character(&escape)?).map(scalar::text)
+            }
+            _ => Ok(scalar::null(&TEXT)),
+        }
+    }
+
+    fn any_row(&mut self, left: &Expr, operator: BinaryOperator, query: &ast::Query) -> Result<Expression> {
+        let row = self.row(left)?;
+        self.subquery(query, |tree, pending, rows| subqueries::any(tree, pending, row, operator, rows))
+    }
+
+    /// `left operator ANY (right)`, over a subquery or an array.
+    fn quantified(&mut self, left: &Expr, operator: BinaryOperator, right: &Expr) -> Result<Expression> {
+        if let Expr::Subquery(query) = right {
+            return self.any_row(left, operator, query);
+        }
+        let (value, mut list) = (self.repeatable_row(left)?.remove(0), self.value(right)?);
+        if typing::is_untyped(&list) {
+            list = typing::convert(list, &typing::list_of(value.data_type.clone()))?;
+        }
+        if !matches!(list.data_type, DataType::List(_)) {
+            return Err(ErrorKind::TypeMismatch.with("op ANY/ALL (array) requires array on right side"));
+        }
+        let (tree, pending) = self.tree_and_pending();
+        subqueries::any_element(tree, pending, value, operator, list)
+    }
+}
+
+pub fn negated_if(negated: bool, test: Expression) -> Expression {
+    if negated { scalar::not(test) } else { test }
+}
+
+pub fn comparison(operator: &ast::BinaryOperator) -> Result<BinaryOperator> {
+    use ast::BinaryOperator::*;
+    Ok(match operator {
+        Eq => BinaryOperator::Equal,
+        NotEq => BinaryOperator::NotEqual,
+        Lt => BinaryOperator::Less,
+        LtEq => BinaryOperator::LessOrEqual,
+        Gt => BinaryOperator::Greater,
+        GtEq => BinaryOperator::GreaterOrEqual,
+        _ => return Err(unsupported(format!("operator {operator} with ANY or ALL"))),
+    })
+}
