@@ -5,6 +5,9 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{ArrowPrimitiveType, DataType};
 use crossdock_protocol::{ErrorKind, Result};
 
+/// An empty string with a real address. `""` has none, and `memcmp` takes 200 ns to read nothing there.
+pub(crate) const NOTHING: &str = " ".split_at(0).0;
+
 #[derive(Clone)]
 pub(crate) struct Value {
     /// One row long if `constant`.

@@ -16,6 +16,7 @@ use crossdock_protocol::Result;
 use super::collected::order_encoder;
 use super::words::{CACHED_BYTES, Words};
 use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
+use crate::value::NOTHING;
 
 pub(super) fn extreme(argument: &DataType, greatest: bool) -> Result<Box<dyn Function>> {
     let better = if greatest { Ordering::Greater } else { Ordering::Less };
@@ -224,7 +225,7 @@ impl Function for BestRow {
             self.ranks.prefetch(groups, row);
             self.offer(
                 group,
-                ranks.as_ref().map_or(&[], |ranks| ranks.row(row).data()),
+                ranks.as_ref().map_or(NOTHING.as_bytes(), |ranks| ranks.row(row).data()),
                 values.row(row).data(),
             );
         });

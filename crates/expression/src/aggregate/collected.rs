@@ -13,13 +13,19 @@ use arrow::row::{RowConverter, SortField};
 use crossdock_keys::{KeyEncoder, normalize};
 use crossdock_plan::{AggregateCall, SortKey};
 use crossdock_protocol::Result;
+use itertools::Itertools;
 
 use super::finish::{Finish, Members};
 use super::words::Words;
-use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
+use super::{Function, StopCheck, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
 
-/// Finishing a group takes its rows, an index to sort them, their decoded columns and the result.
+/// Finishing a group takes its rows, their decoded columns, the result and a copy of that...
 const COPIES_TO_FINISH: usize = 4;
+
+/// ...and about this much for each row, to sort them.
+const INDEX_BYTES: usize = 48;
+
+const ENTRIES_BETWEEN_CHECKS: usize = 1 << 17;
 
 /// Encodes the columns that follow a call's arguments among its inputs.
 pub(super) fn order_encoder(call: &AggregateCall, types: &[DataType]) -> Result<Option<KeyEncoder>> {
@@ -33,7 +39,9 @@ pub(super) struct Collected {
     order: Option<KeyEncoder>,
     converter: RowConverter,
     groups: Vec<Vec<u8>>,
+    rows: usize,
     row_bytes: usize,
+    check: StopCheck,
 }
 
 /// One row: its encoded order columns and its encoded arguments, each after its length.
@@ -62,22 +70,49 @@ fn entries(mut bytes: &[u8]) -> impl Iterator<Item = Entry<'_>> {
     std::iter::from_fn(move || Some(Entry { rank: part()?, arguments: part()? }))
 }
 
-fn distinct_entries(bytes: &[u8]) -> Vec<Entry<'_>> {
+/// A stable sort. It gives up if the work is stopped, so the caller must check that again.
+fn sort<'a, Key: Ord>(entries: &mut Vec<Entry<'a>>, key: impl Fn(&Entry<'a>) -> Key, check: &StopCheck) {
+    if entries.len() <= ENTRIES_BETWEEN_CHECKS {
+        return entries.sort_by_key(key);
+    }
+    let chunks = entries.chunks_mut(ENTRIES_BETWEEN_CHECKS).take_while(|_| check().is_ok());
+    chunks.for_each(|chunk| chunk.sort_by_key(&key));
+    let runs = entries
+        .chunks(ENTRIES_BETWEEN_CHECKS)
+        .enumerate()
+        .map(|(run, chunk)| chunk.iter().map(move |entry| (entry, run)));
+    let merged = runs.kmerge_by(|left, right| (key(left.0), left.1) < (key(right.0), right.1)).enumerate();
+    let merged = merged.take_while(|(position, _)| position % ENTRIES_BETWEEN_CHECKS != 0 || check().is_ok());
+    let mut sorted = Vec::with_capacity(entries.len());
+    sorted.extend(merged.map(|(_, (entry, _))| *entry));
+    *entries = sorted;
+}
+
+fn distinct_entries<'a>(bytes: &'a [u8], check: &StopCheck) -> Vec<Entry<'a>> {
     let mut entries: Vec<_> = entries(bytes).collect();
-    entries.sort_by_key(|entry| (entry.arguments, entry.rank));
+    sort(&mut entries, |entry| (entry.arguments, entry.rank), check);
     entries.dedup_by_key(|entry| entry.arguments);
     entries
 }
 
 impl Collected {
-    pub fn new(call: &AggregateCall, types: &[DataType], finish: Finish) -> Result<Self> {
+    pub fn new(call: &AggregateCall, types: &[DataType], finish: Finish, check: StopCheck) -> Result<Self> {
         let nulls_last = SortOptions { descending: false, nulls_first: false };
         let fields = call
             .arguments
             .iter()
             .map(|argument| SortField::new_with_options(argument.data_type.clone(), nulls_last));
         let (order, converter) = (order_encoder(call, types)?, RowConverter::new(fields.collect())?);
-        Ok(Self { call: call.clone(), finish, order, converter, groups: Vec::new(), row_bytes: 0 })
+        Ok(Self {
+            call: call.clone(),
+            finish,
+            order,
+            converter,
+            groups: Vec::new(),
+            rows: 0,
+            row_bytes: 0,
+            check,
+        })
     }
 
     /// Duplicates are dropped whenever a group would outgrow its allocation.
@@ -86,20 +121,26 @@ impl Collected {
         self.row_bytes -= bytes.len();
         if self.call.distinct && bytes.len() + length > bytes.capacity() {
             let mut kept = Vec::new();
-            distinct_entries(bytes).into_iter().for_each(|entry| entry.write(&mut kept));
+            distinct_entries(bytes, &self.check).into_iter().for_each(|entry| entry.write(&mut kept));
             kept.reserve(kept.len() + length);
+            self.rows -= entries(bytes).count() - entries(&kept).count();
             *bytes = kept;
         }
+        let start = bytes.len();
         write(bytes);
+        self.rows += entries(&bytes[start..]).count();
         self.row_bytes += bytes.len();
     }
 
     fn entries_in_order(&self, group: usize) -> Vec<Entry<'_>> {
         let bytes = &self.groups[group];
-        let mut entries = if self.call.distinct { distinct_entries(bytes) } else { entries(bytes).collect() };
+        let mut entries =
+            if self.call.distinct { distinct_entries(bytes, &self.check) } else { entries(bytes).collect() };
         // The ranks are all empty if the call has no order. A final phase is not told whether it has.
         let by_value = self.finish.ranks_values();
-        entries.sort_by_key(|entry| (entry.rank, by_value.then_some(entry.arguments)));
+        if by_value || entries.first().is_some_and(|entry| !entry.rank.is_empty()) {
+            sort(&mut entries, |entry| (entry.rank, by_value.then_some(entry.arguments)), &self.check);
+        }
         entries
     }
 }
@@ -132,7 +173,7 @@ impl Function for Collected {
             let entry = Entry { rank, arguments: arguments.row(row).data() };
             self.append(group, 8 + rank.len() + entry.arguments.len(), |bytes| entry.write(bytes));
         });
-        Ok(())
+        (self.check)()
     }
 
     fn merge(&mut self, _: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
@@ -140,7 +181,7 @@ impl Function for Collected {
             let state = state.unwrap_or_default();
             self.append(group as usize, state.len(), |bytes| bytes.extend(state));
         }
-        Ok(())
+        (self.check)()
     }
 
     fn states(&mut self, _: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
@@ -155,16 +196,17 @@ impl Function for Collected {
             rows.extend(self.entries_in_order(group).iter().map(|entry| entry.arguments));
             offsets.push(rows.len());
         }
+        (self.check)()?;
         let parser = self.converter.parser();
         let arguments = self.converter.convert_rows(rows.into_iter().map(|bytes| parser.parse(bytes)))?;
         self.finish.apply(&self.call, &Members { arguments, offsets })
     }
 
     fn clear(&mut self) {
-        (self.groups, self.row_bytes) = (Vec::new(), 0);
+        (self.groups, self.rows, self.row_bytes) = (Vec::new(), 0, 0);
     }
 
     fn memory_bytes(&self) -> usize {
-        capacity_bytes(&self.groups) + COPIES_TO_FINISH * self.row_bytes
+        capacity_bytes(&self.groups) + COPIES_TO_FINISH * self.row_bytes + INDEX_BYTES * self.rows
     }
 }

@@ -89,7 +89,15 @@ pub(crate) fn decimal_to_float(value: i128, scale: i32) -> f64 {
     match POWERS.get(scale as usize) {
         // Both are exact, so the division rounds once.
         Some(power) if value.unsigned_abs() < 1 << 53 => value as i64 as f64 / power,
-        _ => format!("{value}e{}", -scale).parse().unwrap_or(f64::NAN),
+        Some(_) => {
+            // The quotient has over 70 bits, of which the lowest records whether anything is left.
+            let (shift, fives) = (value.unsigned_abs().leading_zeros(), u128::from(5u64.pow(scale as u32)));
+            let (quotient, rest) =
+                ((value.unsigned_abs() << shift) / fives, (value.unsigned_abs() << shift) % fives);
+            let unit = f64::from_bits(u64::from(1023 - shift - scale as u32) << 52);
+            (quotient | u128::from(rest != 0)) as f64 * if value < 0 { -unit } else { unit }
+        }
+        None => format!("{value}e{}", -scale).parse().unwrap_or(f64::NAN),
     }
 }
 

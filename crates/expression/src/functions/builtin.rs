@@ -15,7 +15,7 @@ use datafusion_expr::{
 };
 
 use crate::kernels::temporal::{INTERVAL, TIMESTAMP};
-use crate::value::Value;
+use crate::value::{NOTHING, Value};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Parameter {
@@ -216,7 +216,7 @@ impl Arguments {
     /// Reads one argument by row. If it was left out, every row has an empty string.
     pub fn text<'a>(&'a self, index: usize) -> impl Fn(usize) -> &'a str {
         let found = self.values.get(index).map(|value| (value, value.array.as_string_view()));
-        move |row| found.map_or("", |(value, strings)| strings.value(value.index(row)))
+        move |row| found.map_or(NOTHING, |(value, strings)| strings.value(value.index(row)))
     }
 
     pub fn is_null(&self, row: usize) -> bool {

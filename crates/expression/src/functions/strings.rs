@@ -12,6 +12,7 @@ use super::builtin::Parameter::{Bytes, Integer, Rest, SizedInteger, Text};
 use super::builtin::{Arguments, Compiled, Returns, builtin, overload};
 use crate::cast::cast;
 use crate::kernels::out_of_range;
+use crate::value::{NOTHING, Value};
 
 const TEXT: Returns = Returns::Always(DataType::Utf8View);
 const COUNT: Returns = Returns::Always(DataType::Int32);
@@ -124,7 +125,7 @@ fn compile((pattern, flags): (&str, &str)) -> Result<Regex> {
 fn first_match(arguments: &Arguments, prefers_group: bool) -> Result<ArrayRef> {
     let (text, pattern, mut compiled) = (arguments.text(0), arguments.text(1), Compiled::new());
     arguments.map_text(|row, result| {
-        let regex = compiled.get((pattern(row), ""), compile)?;
+        let regex = compiled.get((pattern(row), NOTHING), compile)?;
         let found = match prefers_group && regex.captures_len() > 1 {
             true => regex.captures(text(row)).and_then(|groups| groups.get(1)),
             false => regex.find(text(row)),
@@ -200,7 +201,7 @@ fn regexp_split(arguments: &Arguments) -> Result<ArrayRef> {
 
 /// The arguments from `first` on, as a client would be shown them.
 fn as_text(arguments: &Arguments, first: usize) -> Result<Vec<StringViewArray>> {
-    let convert = |value: &crate::value::Value| {
+    let convert = |value: &Value| {
         let text = value.map(|array| match array.as_boolean_opt() {
             Some(booleans) => Ok(Arc::new(
                 booleans

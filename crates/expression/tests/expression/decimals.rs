@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Decimal128Array};
-use arrow::datatypes::{DataType, Decimal128Type};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use crossdock_expression::cast;
 use crossdock_plan::BinaryOperator::{self, *};
 use crossdock_plan::Expression;
@@ -77,6 +77,11 @@ fn results_are_rounded_once_or_are_errors() {
         let columns = [column(values[0], shapes[0]), column(values[1], shapes[1])];
         let converted = rounded(values[0].into(), ten(shapes[0].1), shapes[2]);
         assert_eq!(first(cast(&columns[0], &data_type)), converted, "cast of {values:?} as {shapes:?}");
+        let nearest: f64 = format!("{}e-{}", values[0], shapes[0].1).parse().unwrap();
+        assert_eq!(
+            cast(&columns[0], &DataType::Float64).unwrap().as_primitive::<Float64Type>().value(0),
+            nearest
+        );
         let expression = Expression {
             data_type,
             ..Expression::predicate(Expression::column(0, left), operator, Expression::column(1, right))

@@ -67,7 +67,11 @@ impl Aggregate {
         let reader = Reader {
             columns: columns.collect::<Result<_>>()?,
             filter: call.filter.clone().map(|filter| derived.add(Column::Value(filter))).transpose()?,
-            accumulator: Accumulators::new(std::slice::from_ref(call), &derived.input_types)?,
+            accumulator: Accumulators::new(
+                std::slice::from_ref(call),
+                &derived.input_types,
+                crate::aggregate::stop_check(resources),
+            )?,
             memory: resources.reservation("window aggregate"),
             other_bytes: 0,
             block: None,

@@ -245,3 +245,18 @@ fn an_argument_does_not_fail_on_rows_that_its_filter_leaves_out() {
     assert_eq!(run(AggregateCall { filter, ..quotients.clone() }).unwrap().rows, [[Cell::of(11)]]);
     assert_eq!(run(quotients).err().unwrap().kind, ErrorKind::DivisionByZero);
 }
+
+#[test]
+fn a_large_ordered_list_keeps_ties_in_their_order_of_arrival() {
+    let value = Expression::column(0, Int64);
+    let columns = vec![value.clone(), arithmetic(value.clone(), BinaryOperator::Remainder, number(3))];
+    let input = Relation::Project { input: Box::new(series(300_000)), columns };
+    let order = vec![SortKey { column: 1, descending: true, nulls_first: false }];
+    let list = AggregateCall { order, ..call("array_agg", Some(value), DataType::new_list(Int64, true)) };
+    let expected =
+        [2, 1, 0].into_iter().flat_map(|first| (first..300_000).step_by(3)).map(Cell::of).collect();
+    assert!(
+        Inputs::new(vec![]).run(&complete(input, &[], &[list]), PLENTY).unwrap().rows
+            == [[Cell::List(expected)]]
+    );
+}

@@ -201,6 +201,9 @@ fn an_aggregate_takes_about_what_it_reserves() {
     check_memory(&complete(generated(20), &[TEXT], &least), 4000, 20_000, true);
     check_memory(&complete(generated(600), &[SCATTERED], &joined), 20, 600_000, true);
     check_memory(&complete(generated(4), &[CONSTANT], &joined), 1000, 1, false);
+    let order = vec![SortKey { column: SCATTERED, descending: false, nulls_first: false }];
+    let list = call("array_agg", Some(Expression::column(CONSTANT, Int64)), DataType::new_list(Int64, true));
+    check_memory(&complete(generated(140), &[], &[AggregateCall { order, ..list }]), 20, 1, false);
     check_memory(&partial(generated(20), &[TEXT], &least), 4000, 20_000, false);
 }
 
