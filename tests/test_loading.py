@@ -3,10 +3,13 @@ import datetime
 import json
 import subprocess
 import urllib.request
+import uuid
 from base64 import b64encode
 from decimal import Decimal
 
 import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from harness import BINARY, wait_until
 
@@ -32,6 +35,26 @@ def test_files_of_every_type_read_back_as_they_were(cluster, tmp_path):
                [n, NULL] AS h, n % 2 = 0 AS i, nullif(n, 3) AS j, ('x' || n)::blob AS k FROM range(5) t(n)"""
     cluster.load("every_type", parquet(tmp_path / "a.parquet", query))
     assert cluster.query("SELECT * FROM every_type ORDER BY a") == duckdb.connect().execute(query).fetchall()
+
+
+@pytest.mark.parametrize("name, options", [
+    ("snappy", {}), ("gzip_v2", {"compression": "gzip", "data_page_version": "2.0"}),
+    ("as_spark", {"use_deprecated_int96_timestamps": True, "use_compliant_nested_type": False}),
+    ("indexed", {"compression": "zstd", "data_page_version": "2.0", "write_page_index": True, "store_decimal_as_integer": True})])
+def test_pyarrow_files_read_back_as_they_were_and_survive_a_copy(cluster, tmp_path, name, options):
+    last_day, key = datetime.datetime(9999, 12, 31), uuid.uuid4().bytes
+    columns = {"far": [last_day], "fars": [[last_day]], "nothing": [None], "key": pa.array([key], pa.binary(16)),
+               "clock": pa.array([datetime.time(1, 2, 3)], pa.time32("ms")), "price": [Decimal("-1.50")],
+               "kind": pa.array(["a"]).dictionary_encode(), "point": [{"x": 1, "label": "p"}],
+               "tags": pa.array([[("k", 7)]], pa.map_(pa.string(), pa.int32()))}
+    pq.write_table(pa.table(columns), tmp_path / "a.parquet", **options)
+    cluster.load(name, tmp_path)
+    cluster.query(f"CREATE TABLE {name}_copy AS SELECT * FROM {name}")
+    for table in [name, f"{name}_copy"]:
+        [(*values, point, tags)] = cluster.query(f"SELECT far, fars, nothing, key, clock, price, kind, point::text, tags::text"
+                                                 f" FROM {table} WHERE far > '3000-01-01' AND price < 0 AND kind = 'a'")
+        assert values == [last_day, [last_day], None, key, datetime.time(1, 2, 3), Decimal("-1.50"), "a"]
+        assert "p" in point and "7" in tags
 
 
 def test_columns_may_be_reordered_or_narrower(cluster, tmp_path):

@@ -138,7 +138,8 @@ impl Sweeper {
         for folder in discarded {
             self.shared.files.storage.delete_prefix(&folder).await?;
         }
-        self.abandon_orphans().await?;
+        // On a full store this fails, and the rest is then all the more needed.
+        let abandoned = self.abandon_orphans().await;
         let chores = self.shared.ledger.root().chores.clone();
         self.watched.retain(|path, _| chores.contains_key(path));
         for (path, chore) in &chores {
@@ -152,7 +153,7 @@ impl Sweeper {
                 watch.due = now + (now - watch.since).clamp(TICK, LONGEST_PAUSE);
             }
         }
-        self.retire().await
+        abandoned.and(self.retire().await)
     }
 
     /// Settles appends whose writer has gone. Once this commit has landed, theirs cannot.

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::{Array, ArrayRef, BooleanArray};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::nullif;
-use arrow::datatypes::{DataType, Fields};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, TimeUnit};
 use crossdock_expression::{canonical_type, cast};
 use crossdock_plan::{FileSplit, Scan, TableColumn};
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -66,7 +66,8 @@ impl Footer {
             .with_skip_arrow_metadata(true)
             .with_arrow_string_type(Some(ArrowStringType::Utf8View))
             .with_arrow_binary_type(Some(ArrowBinaryType::BinaryView));
-        let arrow = ArrowReaderMetadata::try_new(Arc::new(metadata), options).map_err(damaged)?;
+        let arrow = ArrowReaderMetadata::try_new(Arc::new(metadata), options).and_then(with_wide_legacy_timestamps);
+        let arrow = arrow.map_err(damaged)?;
         let schema = arrow.parquet_schema();
         let roots: Vec<_> = (0..schema.num_columns()).map(|leaf| schema.get_column_root_idx(leaf)).collect();
         let leaves: Vec<_> = (0..schema.root_schema().get_fields().len())
@@ -189,6 +190,28 @@ impl Footer {
     pub(crate) fn plain_leaf(&self, field: usize) -> Option<usize> {
         (!self.fields()[field].data_type().is_nested()).then(|| self.leaves[field].start)
     }
+}
+
+/// As nanoseconds, which is how they would be read, Spark's 96-bit timestamps wrap around after 2262.
+fn with_wide_legacy_timestamps(arrow: ArrowReaderMetadata) -> parquet::errors::Result<ArrowReaderMetadata> {
+    let mut types = arrow.parquet_schema().columns().iter().map(|column| column.physical_type());
+    if !types.clone().any(|physical| physical == PhysicalType::INT96) {
+        return Ok(arrow);
+    }
+    let fields: Fields = arrow.schema().fields().iter().map(|field| in_microseconds(field, &mut types)).collect();
+    ArrowReaderMetadata::try_new(arrow.metadata().clone(), ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields))))
+}
+
+/// `leaves` has the physical type of each leaf in turn.
+fn in_microseconds(field: &Field, leaves: &mut impl Iterator<Item = PhysicalType>) -> FieldRef {
+    let data_type = match field.data_type() {
+        DataType::Struct(members) => DataType::Struct(members.iter().map(|member| in_microseconds(member, leaves)).collect()),
+        DataType::List(element) => DataType::List(in_microseconds(element, leaves)),
+        DataType::Map(entries, sorted) => DataType::Map(in_microseconds(entries, leaves), *sorted),
+        _ if leaves.next() == Some(PhysicalType::INT96) => DataType::Timestamp(TimeUnit::Microsecond, None),
+        other => other.clone(),
+    };
+    Arc::new(field.clone().with_data_type(data_type))
 }
 
 fn null_count(chunk: &ColumnChunkMetaData) -> Option<u64> {

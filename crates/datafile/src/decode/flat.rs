@@ -180,6 +180,7 @@ impl Decoder {
             None => Ok(array),
         };
         let Some(indices) = &mut self.page.indices else {
+            self.held_for_page.grow_to(self.plain.expected_bytes(&self.pages, count))?;
             return Ok(only_wanted(self.plain.read(&mut self.pages, count, nulls)?)?);
         };
         let indices = indices.read(count - nulls.as_ref().map_or(0, NullBuffer::null_count))?;

@@ -3,6 +3,8 @@
 //! Some writers put a whole chunk in one page of ten megabytes or more. zstd can decompress that a
 //! piece at a time, straight into each batch's buffer, and never the part that nobody asks for.
 
+use std::cell::RefCell;
+
 use bytes::{Buf, Bytes};
 use crossdock_protocol::{ErrorKind, Result};
 use parquet::basic::Compression;
@@ -14,6 +16,12 @@ use crate::fetch::{ChunkBytes, past_the_end};
 use crate::memory::{Held, Memory};
 
 const SKIP_BYTES: usize = 16 << 10;
+/// A stream needs about this much for itself, so a page that is no larger is decompressed whole.
+const SMALL_PAGE_BYTES: usize = 1 << 20;
+
+thread_local! {
+    static SHARED_CONTEXT: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
+}
 
 #[derive(Clone, Copy)]
 pub(super) enum Codec {
@@ -75,15 +83,13 @@ impl Pages {
         match self.codec {
             _ if !is_compressed || self.remaining == 0 => {}
             Codec::None => {}
-            Codec::Snappy => {
-                self.held.grow_to(self.remaining + self.stored_left())?;
-                let stored = self.bytes.take(self.stored_left())?;
-                let mut page = vec![0; self.remaining];
-                if snap::raw::Decoder::new().decompress(&stored, &mut page) != Ok(page.len()) {
-                    return Err(damaged("a page cannot be decompressed"));
-                }
-                self.body = Body::Whole(page.into());
-            }
+            Codec::Snappy => self.decompress_whole(|stored, page| {
+                page.resize(page.capacity(), 0);
+                snap::raw::Decoder::new().decompress(stored, page).ok()
+            })?,
+            Codec::Zstd if self.remaining <= SMALL_PAGE_BYTES => self.decompress_whole(|stored, page| {
+                SHARED_CONTEXT.with_borrow_mut(|context| context.decompress(page, stored).ok())
+            })?,
             Codec::Zstd => {
                 let mut context = self
                     .zstd
@@ -94,6 +100,16 @@ impl Pages {
                 (self.zstd, self.body) = (Some(context), Body::Streaming);
             }
         }
+        Ok(())
+    }
+
+    fn decompress_whole(&mut self, decompress: impl FnOnce(&[u8], &mut Vec<u8>) -> Option<usize>) -> Result<()> {
+        self.held.grow_to(self.remaining + self.stored_left() + self.zstd.as_ref().map_or(0, DCtx::sizeof))?;
+        let (stored, mut page) = (self.bytes.take(self.stored_left())?, Vec::with_capacity(self.remaining));
+        if decompress(&stored, &mut page) != Some(self.remaining) {
+            return Err(damaged("a page cannot be decompressed"));
+        }
+        self.body = Body::Whole(page.into());
         Ok(())
     }
 

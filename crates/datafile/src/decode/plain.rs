@@ -71,6 +71,11 @@ impl Plain {
         self.carried.clear();
     }
 
+    /// About what the page's next `count` values take.
+    pub fn expected_bytes(&self, pages: &Pages, count: usize) -> usize {
+        (pages.remaining() + self.carried.len()).div_ceil(self.left.max(1)) * count.min(self.left)
+    }
+
     /// The next `count` rows, of which those in `nulls` take no room in the page. Decimals stay as
     /// narrow as they are stored: a dictionary of 16-byte values would not fit the processor's cache.
     pub fn read(&mut self, pages: &mut Pages, count: usize, nulls: Option<NullBuffer>) -> Result<ArrayRef> {

@@ -1,0 +1,53 @@
+# One root document fences every commit
+
+**Decision.** The epoch, the users, the views and every table's pointer live in one small object, changed only by
+compare-and-swap. Taking over is such a swap too.
+
+## The problem
+
+A coordinator can be paused for any length of time, at any instruction, and wake after its successor has started. It must
+then commit nothing and delete nothing. The store offers one tool: a conditional write of one object.
+
+## The options
+
+These were weighed on paper, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| An epoch object, and a pointer object for each table | Checking the epoch and moving the pointer are two requests. A pause between them commits after the takeover |
+| The same, and the successor rewrites every pointer | It closes that gap, but not for tables that do not exist yet, and a takeover costs a write for each table |
+| A log of numbered objects, each created only if absent | Correct, and commits stay small. But it needs checkpoints and their clean-up, and deleting an old entry lets a sleeper write it again |
+| One root document | Chosen |
+
+The price is that each commit rewrites the whole root, about 200 bytes for each table, and that commits take turns. That
+suits thousands of tables and tens of commits a second, and would not suit a hundred times either.
+
+## Answers that get lost
+
+A swap whose answer is lost may have landed, or may land later. Each root names the commit that wrote it, so reading it back
+tells. If the store stays away, the client is told that the change may have been saved. The same happens without any fault
+when a client hangs up, since that drops the commit's future; a test drops it at every point where it waits.
+
+## What may be deleted
+
+The first idea was to list a table's folder and delete what its metadata does not name. That lists 700,000 files to find
+one stray, and would delete what PyIceberg has written but not yet committed.
+
+Instead each write has a folder, noted in the root as open before anything is put there. The commit changes the note to
+committed in the same swap that moves the table's pointer. A failed write's note, or every open one at a takeover, becomes
+abandoned, again by a swap, and a commit needs an open note. So a write cannot both commit and be swept, and whatever any
+stored root calls waste stays waste. That is why even a replaced coordinator's sweeper is harmless.
+
+Two details came from thinking through faults:
+
+- A full store cannot save a new root, and it is exactly then that a failed write's space is needed. So a write that never
+  tried to commit deletes its folder without asking the root.
+- A stalled attempt can finish a file long after its query. A finished write's folder is therefore listed again for an hour,
+  at most 30 s apart, or until 256 newer ones crowd it out. A file that arrives later than that stays until its table is
+  dropped. It is never read.
+
+## Stores that come back empty
+
+Every store carries a mark with the cluster's id and its position in the list. The root is written first and the marks
+after it, so a root without marks is a start that was interrupted, and marks without a root are a loss. Positions are
+recorded, not addresses, so a store may move as long as its disk does.
