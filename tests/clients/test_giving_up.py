@@ -120,3 +120,16 @@ def test_a_query_that_waits_for_workers(start_cluster):
         wait_for_state(cluster, sql, "queued")
         wire.connection.cancel_safe()
         assert wire.tags() == "T[57014]"
+
+
+def test_a_query_that_is_being_planned(start_cluster):
+    """A new coordinator must read a table's metadata from the store, which is paused."""
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE cold AS SELECT 1 AS n")
+    cluster.coordinator.restart()
+    with Wire(cluster.restore()) as wire:
+        cluster.stores[0].pause()
+        wire.send(message(b"Q", sql := "SELECT * FROM cold"))
+        wait_for_state(cluster, sql, "planning")
+        wire.connection.cancel_safe()
+        assert wire.tags() == "[57014]"

@@ -1,5 +1,4 @@
 """psql, SQLAlchemy with pandas, and the JDBC driver, as their users would try them."""
-import os
 import shutil
 import signal
 import subprocess
@@ -8,10 +7,10 @@ from pathlib import Path
 import pandas
 import pytest
 import sqlalchemy
-from harness import require
+from harness import BINARY, require
 from harness.clients import psql, silent_query, start_psql, wait_for_state
 
-JDBC_DRIVER = Path(os.environ.get("JDBC_DRIVER", "/usr/share/java/postgresql.jar"))
+JDBC_VERSION = "42.7.8"
 
 
 @pytest.fixture(scope="module")
@@ -101,9 +100,19 @@ def test_sqlalchemy_reflects_and_pandas_reads(browsed, reference):
     engine.dispose()
 
 
-def test_jdbc(browsed):
-    require(shutil.which("javac") and JDBC_DRIVER.exists(), "a JDK, and PostgreSQL's driver at $JDBC_DRIVER")
+@pytest.fixture
+def jdbc_driver():
+    """PostgreSQL's own, fetched once."""
+    require(shutil.which("javac") and shutil.which("mvn"), "a JDK and Maven")
+    jar = BINARY.parent.parent / f"test-data/postgresql-{JDBC_VERSION}.jar"
+    if not jar.exists():
+        subprocess.run(["mvn", "--quiet", "--batch-mode", "dependency:copy", f"-DoutputDirectory={jar.parent}",
+                        f"-Dartifact=org.postgresql:postgresql:{JDBC_VERSION}"], check=True)
+    return jar
+
+
+def test_jdbc(browsed, jdbc_driver):
     url = f"jdbc:postgresql://{browsed.host}:{browsed.postgres_port}/crossdock"
-    done = subprocess.run(["java", "-Duser.timezone=Asia/Tokyo", "-cp", JDBC_DRIVER, Path(__file__).with_name("JdbcTour.java"), url],
+    done = subprocess.run(["java", "-Duser.timezone=Asia/Tokyo", "-cp", jdbc_driver, Path(__file__).with_name("JdbcTour.java"), url],
                           input=browsed.password, capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
