@@ -41,10 +41,6 @@ pub trait Leaves: Send + Sync {
     fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches>;
 
     fn write(&self, rows: Batches, target: &WriteTarget) -> Result<Batches>;
-
-    fn divert(&self, _: Batches, _: &[DataType], _: &crossdock_plan::Partitioning) -> Result<Batches> {
-        Err(crossdock_protocol::ErrorKind::Internal.with("there is no second output"))
-    }
 }
 
 /// The rows of `relation`, in batches that are never empty. No work is done before the first pull.

@@ -90,9 +90,6 @@ impl Pipeline {
                 union::open(inputs.collect::<Result<_>>()?)
             }
             Relation::Recursion(plan) => recursion::open(plan, schema, self),
-            Relation::Divert { input, output } => {
-                self.leaves.divert(self.open(input)?, &relation.types(), output)
-            }
             Relation::Write { input, target } => self.leaves.write(self.open(input)?, target),
         }?;
         Ok(self.guarded(operator))

@@ -52,7 +52,6 @@ fn describe(relation: &Relation, depth: usize, lines: &mut Vec<String>) -> Names
             let sets = projections.iter().map(|columns| format!("({})", names.list(columns))).join(", ");
             (format!("Expand: {sets}"), Names::default())
         }
-        Relation::Divert { .. } => ("Divert the rows of cold keys".into(), names),
         Relation::Unnest { lists, .. } => (format!("Unnest: {}", names.columns(lists)), names),
         Relation::Join(join) => describe_join(join, &names, &inputs[1]),
         Relation::Aggregate(aggregate) => {

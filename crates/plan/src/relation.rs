@@ -82,12 +82,6 @@ pub enum Relation {
     /// `UNION ALL` of one or more inputs of the same types.
     Union(Vec<Relation>),
     Recursion(Box<Recursion>),
-    /// Emits the rows whose last column is true, and sends the rest to the task's second output.
-    /// Both lose that column.
-    Divert {
-        input: Box<Relation>,
-        output: crate::Partitioning,
-    },
     /// Writes data files, and emits one `BinaryView` description of each, to be committed.
     Write {
         input: Box<Relation>,
@@ -140,7 +134,7 @@ macro_rules! inputs {
             | Self::Exchange { .. } | Self::PreviousRound { .. } => vec![],
             Self::Filter { input, .. } | Self::Project { input, .. } | Self::Expand { input, .. }
             | Self::Unnest { input, .. } | Self::Sort { input, .. } | Self::Limit { input, .. }
-            | Self::Divert { input, .. } | Self::Write { input, .. } => vec![& $($mutable)? **input],
+            | Self::Write { input, .. } => vec![& $($mutable)? **input],
             Self::Join(join) => vec![& $($mutable)? join.left, & $($mutable)? join.right],
             Self::Aggregate(aggregate) => vec![& $($mutable)? aggregate.input],
             Self::Window(window) => vec![& $($mutable)? window.input],
@@ -200,9 +194,6 @@ impl Relation {
             Self::Union(inputs) => inputs[0].types(),
             Self::Recursion(recursion) => recursion.seed.types(),
             Self::Write { .. } => vec![DataType::BinaryView],
-            Self::Divert { input, .. } => {
-                input.types().split_last().map_or(vec![], |(_, rest)| rest.to_vec())
-            }
         }
     }
 }

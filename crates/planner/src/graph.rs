@@ -32,7 +32,6 @@ pub struct StageGraph {
     /// Exchanges whose keys already filter the other side of their join.
     pub(crate) reducers: BTreeSet<SourceId>,
     pub(crate) shared_sizes: Vec<Estimate>,
-    pub(crate) hot_keys: crate::placement::HotKeys,
     newly_started: Vec<Arc<Stage>>,
     stage_count: u32,
     source_count: u32,
@@ -64,7 +63,6 @@ impl StageGraph {
             running: BTreeMap::new(),
             finished: BTreeMap::new(),
             newly_started: Vec::new(),
-            hot_keys: Default::default(),
             reducers: BTreeSet::new(),
             shared_sizes: Vec::new(),
             stage_count: 0,
@@ -97,9 +95,6 @@ impl StageGraph {
     /// Takes the winners' manifests, in task order. A stage that had `enough_rows` may bring fewer.
     pub fn finish(&mut self, stage: StageId, manifests: Vec<Arc<Manifest>>) {
         let Some(stage) = self.running.remove(&stage) else { return };
-        if let Some(&(_, hot, cold)) = self.hot_keys.diverting.iter().find(|(id, ..)| *id == stage.id) {
-            return self.finish_diverting(&stage, &manifests, hot, cold);
-        }
         let total =
             |measure: fn(&Manifest) -> u64| manifests.iter().map(|manifest| measure(manifest)).sum::<u64>();
         let decoded_bytes = total(|manifest| manifest.decoded_bytes);
@@ -114,66 +109,11 @@ impl StageGraph {
         }
     }
 
-    fn finish_diverting(
-        &mut self,
-        stage: &Stage,
-        manifests: &[Arc<Manifest>],
-        hot: SourceId,
-        cold: SourceId,
-    ) {
-        let Some(divert @ Relation::Divert { output: partitioning, .. }) =
-            stage.fragment.nodes().find(|node| matches!(node, Relation::Divert { .. }))
-        else {
-            return;
-        };
-        let part = |diverted: bool, types: &[arrow::datatypes::DataType]| {
-            let part = |manifest: &Arc<Manifest>| {
-                let mut manifest = Manifest::clone(manifest);
-                manifest
-                    .segments
-                    .retain(|segment| (segment.id.number >= Manifest::FIRST_DIVERTED) == diverted);
-                if !diverted {
-                    manifest.decoded_bytes = manifest.rows() * row_bytes(types);
-                }
-                Arc::new(manifest)
-            };
-            let manifests: Vec<_> = manifests.iter().map(part).collect();
-            let rows = manifests.iter().map(|manifest| manifest.rows()).sum();
-            let bytes = manifests.iter().map(|manifest| manifest.decoded_bytes).sum();
-            StageOutput {
-                size: Estimate::of(rows).corrected(rows, bytes, types),
-                manifests,
-                ..empty_output(stage, bytes)
-            }
-        };
-        let mut output = StageOutput { partitioning: partitioning.clone(), ..part(true, &divert.types()) };
-        output.measure_partitions();
-        self.publish(output);
-        debug_assert!(self.leaves.contains_key(&cold));
-        self.leaves.insert(hot, Leaf::Output(Arc::new(part(false, &stage.fragment.types()))));
-    }
-
-    /// Like `cut`, for a fragment with a `Divert` in it. Returns a reader of the diverted rows.
-    pub(crate) fn cut_diverting(
-        &mut self,
-        relation: &mut Relation,
-        flow: Flow,
-        types: Vec<arrow::datatypes::DataType>,
-    ) -> Option<Relation> {
-        self.cut(relation, flow, Partitioning::Whole);
-        let Relation::Exchange { source: hot, .. } = *relation else { return None };
-        let (stage, cold) = (self.producers[&hot], self.new_source());
-        self.producers.insert(cold, stage);
-        self.hot_keys.diverting.push((stage, hot, cold));
-        Some(Relation::Exchange { source: cold, types })
-    }
-
     /// Finished stages that no running or future stage reads. Each is returned once, and its
     /// output can then be deleted.
     pub fn release(&mut self) -> Vec<StageId> {
         let mut needed: BTreeSet<_> = self.running.values().flat_map(|stage| stage.inputs.clone()).collect();
-        let (mut pending, mut seen): (Vec<_>, _) =
-            (self.root.iter().chain(&self.hot_keys.kept).collect(), BTreeSet::new());
+        let (mut pending, mut seen): (Vec<_>, _) = (self.root.iter().collect(), BTreeSet::new());
         while let Some(relation) = pending.pop() {
             for node in relation.nodes() {
                 match node {
@@ -264,7 +204,7 @@ impl StageGraph {
         }
     }
 
-    pub(crate) fn new_source(&mut self) -> SourceId {
+    fn new_source(&mut self) -> SourceId {
         self.source_count += 1;
         SourceId(self.source_count - 1)
     }
@@ -278,12 +218,7 @@ impl StageGraph {
         let leaves: BTreeMap<_, _> = sources.map(|source| (source, self.leaves[&source].clone())).collect();
         let inputs: BTreeSet<_> =
             leaves.keys().filter_map(|source| self.producers.get(source).copied()).collect();
-        let mut portions = divide(&mut flow, &self.shape);
-        if let Some(source) = self.hot_keys.read_once.take() {
-            for portion in &mut portions[1..] {
-                portion.insert(source, crate::leaf::Slice::Units(0..0));
-            }
-        }
+        let portions = divide(&mut flow, &self.shape);
         self.stage_count += 1;
         Stage {
             id: self.id.stage(self.stage_count),

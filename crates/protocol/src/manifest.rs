@@ -48,9 +48,6 @@ pub struct Piece {
 }
 
 impl Manifest {
-    /// The segments of a task's second output are numbered from here.
-    pub const FIRST_DIVERTED: u32 = 1 << 20;
-
     pub fn rows(&self) -> u64 {
         self.segments.iter().map(|segment| u64::from(segment.size().rows)).sum()
     }

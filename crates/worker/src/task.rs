@@ -20,18 +20,11 @@ pub(crate) fn run(assignment: Assignment, clients: Arc<Clients>, resources: &Res
     let storage = clients.storage.clone();
     let mut writer =
         Writer::new(attempt, &fragment.types(), &output, inline_bytes, storage, resources.clone())?;
-    let diverted = Arc::new(std::sync::OnceLock::new());
-    let leaves =
-        TaskLeaves { attempt, sources, clients, resources: resources.clone(), diverted: diverted.clone() };
+    let leaves = TaskLeaves { attempt, sources, clients, resources: resources.clone() };
     for batch in crossdock_operators::execute(&fragment, Arc::new(leaves), resources)? {
         writer.write(&batch?)?;
     }
-    let mut manifest = writer.finish()?;
-    if let Some(diverted) = diverted.get() {
-        manifest.segments.extend_from_slice(&diverted.segments);
-        manifest.decoded_bytes = diverted.decoded_bytes;
-    }
-    Ok(manifest)
+    writer.finish()
 }
 
 struct TaskLeaves {
@@ -39,7 +32,6 @@ struct TaskLeaves {
     sources: BTreeMap<SourceId, Source>,
     clients: Arc<Clients>,
     resources: Resources,
-    diverted: Arc<std::sync::OnceLock<Manifest>>,
 }
 
 impl Leaves for TaskLeaves {
@@ -56,30 +48,6 @@ impl Leaves for TaskLeaves {
         };
         let storage = self.clients.storage.clone();
         Ok(crossdock_exchange::read(pieces.clone(), range.clone(), types, storage, self.resources.clone()))
-    }
-
-    fn divert(
-        &self,
-        mut rows: Batches,
-        types: &[DataType],
-        output: &crossdock_plan::Partitioning,
-    ) -> Result<Batches> {
-        use arrow::{array::AsArray, compute};
-        let storage = self.clients.storage.clone();
-        let mut writer =
-            Some(Writer::new(self.attempt, types, output, 0, storage, self.resources.clone())?.diverted());
-        let diverted = self.diverted.clone();
-        let mut next = move || {
-            let Some(mut batch) = rows.next().transpose()? else {
-                writer.take().map(Writer::finish).transpose()?.map(|manifest| diverted.set(manifest));
-                return Ok(None);
-            };
-            let is_hot = batch.remove_column(batch.num_columns() - 1);
-            let cold = compute::filter_record_batch(&batch, &compute::not(is_hot.as_boolean())?)?;
-            writer.as_mut().map(|writer| writer.write(&cold)).transpose()?;
-            Ok(Some(compute::filter_record_batch(&batch, is_hot.as_boolean())?))
-        };
-        Ok(Box::new(std::iter::from_fn(move || next().transpose())))
     }
 
     fn write(&self, rows: Batches, target: &WriteTarget) -> Result<Batches> {

@@ -45,7 +45,6 @@ pub struct Writer {
     segment: OpenSegment,
     upload: Option<Upload>,
     manifest: Manifest,
-    first_segment: u32,
 }
 
 struct Upload {
@@ -78,12 +77,7 @@ impl Writer {
             segment: OpenSegment::default(),
             upload: None,
             manifest: Manifest::default(),
-            first_segment: 0,
         })
-    }
-
-    pub fn diverted(self) -> Self {
-        Self { first_segment: Manifest::FIRST_DIVERTED, ..self }
     }
 
     pub fn write(&mut self, batch: &RecordBatch) -> Result<()> {
@@ -184,7 +178,7 @@ impl Writer {
             return Ok(());
         }
         self.finish_upload()?;
-        let id = self.attempt.segment(self.first_segment + self.manifest.segments.len() as u32);
+        let id = self.attempt.segment(self.manifest.segments.len() as u32);
         let bytes = self.segment.memory_bytes();
         let (segment, blocks) = self.segment.close(id, &self.router);
         self.resources.record_spooled(segment.size().bytes.into());

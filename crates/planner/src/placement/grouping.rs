@@ -9,7 +9,6 @@ use crate::flow::Flow;
 
 impl StageGraph {
     pub(super) fn place_aggregate(&mut self, aggregate: &mut Aggregate) -> Option<Flow> {
-        self.join_hot_keys_in_place(aggregate)?;
         let flow = self.place(&mut aggregate.input)?;
         let states = aggregate.calls.iter().map(state_types).collect::<Option<Vec<_>>>();
         let states = states.filter(|_| aggregate.phase == AggregatePhase::Complete);
@@ -17,9 +16,7 @@ impl StageGraph {
         // Rows that are already together can be aggregated in place, but then a hot partition
         // cannot be split. Two phases cost less than waiting for it.
         let skewed = flow.hashed().is_some_and(|hashed| hashed.is_skewed(&self.shape));
-        let in_place = flow.clustered_by(&aggregate.keys, &self.shape).is_some()
-            && !skewed
-            && self.hot_keys.kept.is_empty();
+        let in_place = flow.clustered_by(&aggregate.keys, &self.shape).is_some() && !skewed;
         if let Some(states) = states.filter(|_| !in_place) {
             self.start_partial_phase(aggregate, flow, states.concat());
             return None;
@@ -45,10 +42,6 @@ impl StageGraph {
             calls: aggregate.calls.clone(),
             phase: AggregatePhase::Partial { state_types },
         }));
-        if let Some(states @ Relation::Exchange { source, .. }) = self.hot_keys.kept.pop() {
-            self.hot_keys.read_once = Some(source);
-            aggregate.input = Relation::Union(vec![take(&mut aggregate.input), states]);
-        }
         self.cut_by_keys(&mut aggregate.input, Flow { ordered: false, ..flow }, &aggregate.keys);
     }
 

@@ -5,15 +5,12 @@
 //! the next walk must find nothing more to do at that spot than to read the stage's output.
 
 mod grouping;
-mod hot_keys;
 mod join;
 mod order;
 mod reduction;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{AggregatePhase, Expression, Partitioning, Relation, Rows, Scan, SharedId};
-
-pub(crate) use hot_keys::HotKeys;
 
 use crate::StageGraph;
 use crate::flow::{Flow, Spread};
@@ -41,7 +38,6 @@ impl StageGraph {
             }
             Relation::Expand { input, .. }
             | Relation::Unnest { input, .. }
-            | Relation::Divert { input, .. }
             | Relation::Write { input, .. } => Some(self.place(input)?.with_columns([])),
             Relation::Join(join) => self.place_join(join),
             Relation::Aggregate(aggregate) => self.place_aggregate(aggregate),
