@@ -66,7 +66,8 @@ impl Footer {
             .with_skip_arrow_metadata(true)
             .with_arrow_string_type(Some(ArrowStringType::Utf8View))
             .with_arrow_binary_type(Some(ArrowBinaryType::BinaryView));
-        let arrow = ArrowReaderMetadata::try_new(Arc::new(metadata), options).and_then(with_wide_legacy_timestamps);
+        let arrow =
+            ArrowReaderMetadata::try_new(Arc::new(metadata), options).and_then(with_wide_legacy_timestamps);
         let arrow = arrow.map_err(damaged)?;
         let schema = arrow.parquet_schema();
         let roots: Vec<_> = (0..schema.num_columns()).map(|leaf| schema.get_column_root_idx(leaf)).collect();
@@ -198,14 +199,20 @@ fn with_wide_legacy_timestamps(arrow: ArrowReaderMetadata) -> parquet::errors::R
     if !types.clone().any(|physical| physical == PhysicalType::INT96) {
         return Ok(arrow);
     }
-    let fields: Fields = arrow.schema().fields().iter().map(|field| in_microseconds(field, &mut types)).collect();
-    ArrowReaderMetadata::try_new(arrow.metadata().clone(), ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields))))
+    let fields: Fields =
+        arrow.schema().fields().iter().map(|field| in_microseconds(field, &mut types)).collect();
+    ArrowReaderMetadata::try_new(
+        arrow.metadata().clone(),
+        ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields))),
+    )
 }
 
 /// `leaves` has the physical type of each leaf in turn.
 fn in_microseconds(field: &Field, leaves: &mut impl Iterator<Item = PhysicalType>) -> FieldRef {
     let data_type = match field.data_type() {
-        DataType::Struct(members) => DataType::Struct(members.iter().map(|member| in_microseconds(member, leaves)).collect()),
+        DataType::Struct(members) => {
+            DataType::Struct(members.iter().map(|member| in_microseconds(member, leaves)).collect())
+        }
         DataType::List(element) => DataType::List(in_microseconds(element, leaves)),
         DataType::Map(entries, sorted) => DataType::Map(in_microseconds(entries, leaves), *sorted),
         _ if leaves.next() == Some(PhysicalType::INT96) => DataType::Timestamp(TimeUnit::Microsecond, None),

@@ -103,8 +103,12 @@ impl Pages {
         Ok(())
     }
 
-    fn decompress_whole(&mut self, decompress: impl FnOnce(&[u8], &mut Vec<u8>) -> Option<usize>) -> Result<()> {
-        self.held.grow_to(self.remaining + self.stored_left() + self.zstd.as_ref().map_or(0, DCtx::sizeof))?;
+    fn decompress_whole(
+        &mut self,
+        decompress: impl FnOnce(&[u8], &mut Vec<u8>) -> Option<usize>,
+    ) -> Result<()> {
+        self.held
+            .grow_to(self.remaining + self.stored_left() + self.zstd.as_ref().map_or(0, DCtx::sizeof))?;
         let (stored, mut page) = (self.bytes.take(self.stored_left())?, Vec::with_capacity(self.remaining));
         if decompress(&stored, &mut page) != Some(self.remaining) {
             return Err(damaged("a page cannot be decompressed"));
