@@ -19,7 +19,7 @@ struct Mark {
 
 /// Leaves alone a store that already has a mark, for [`check`] to judge.
 pub(crate) async fn mark(storage: &Storage, cluster: ClusterId) -> Result<()> {
-    let stores = storage.each_store().count();
+    let stores = storage.store_count();
     for (position, store) in storage.each_store().enumerate() {
         let mark = serde_json::json!(Mark { cluster, position, stores }).to_string();
         match store.put_if_absent(PATH, mark.into()).await {

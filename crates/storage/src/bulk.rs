@@ -7,6 +7,7 @@
 use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use aws_lc_rs::hmac;
 use bytes::{BufMut, Bytes};
@@ -24,10 +25,15 @@ use tokio_util::either::Either;
 use crate::transport::{
     CONNECT_TIMEOUT, IDLE_LIMIT, Identity, KEEP_ALIVE_INTERVAL, MOST_IDLE_CONNECTIONS, SILENCE_LIMIT,
 };
+use crate::watch::Contact;
 use crate::wire::{self, BULK_GREETING, BULK_PROTOCOL, BulkRequest, Challenge, Verdict};
 
 /// Smaller ranges share a system call. Larger ones bypass this buffer.
 const READ_BUFFER_BYTES: usize = 16 << 10;
+/// A path that has just broken a connection may be congested rather than dead, and would break the
+/// retry too. So for this long, packets may go unacknowledged for `TROUBLED_SLACK` times as long.
+const TROUBLED_FOR: Duration = Duration::from_secs(15);
+const TROUBLED_SLACK: u32 = 3;
 
 type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
@@ -35,7 +41,9 @@ pub(crate) struct Bulk {
     address: String,
     proof_key: hmac::Key,
     identity: Identity,
+    contact: Arc<Contact>,
     tls: Option<TlsConnector>,
+    last_break: Mutex<Option<Instant>>,
     /// The most recently used is last.
     idle: Mutex<Vec<(Socket, Instant)>>,
 }
@@ -47,13 +55,27 @@ enum Failure {
 }
 
 impl Bulk {
-    pub fn new(address: String, secret: &Secret, identity: Identity, encrypted: bool) -> Self {
+    pub fn new(
+        address: String,
+        secret: &Secret,
+        identity: Identity,
+        contact: Arc<Contact>,
+        encrypted: bool,
+    ) -> Self {
         let tls = encrypted.then(|| {
             let mut config = crossdock_link::tls::client_config(secret);
             Arc::make_mut(&mut config).alpn_protocols = vec![BULK_PROTOCOL.into()];
             TlsConnector::from(config)
         });
-        Self { address, proof_key: wire::proof_key(secret), identity, tls, idle: Mutex::default() }
+        Self {
+            address,
+            proof_key: wire::proof_key(secret),
+            identity,
+            contact,
+            tls,
+            last_break: Mutex::default(),
+            idle: Mutex::default(),
+        }
     }
 
     pub async fn read(&self, ranges: &[(String, Range<u64>)]) -> Result<Vec<Bytes>> {
@@ -64,6 +86,7 @@ impl Bulk {
                 (BufReader::with_capacity(READ_BUFFER_BYTES, &mut socket), Vec::new());
             for (_, range) in ranges {
                 found.push(receive_bytes(&mut reader, (range.end - range.start) as usize).await?);
+                self.contact.hear();
             }
             let verdict = receive(&mut reader).await?;
             self.conclude(socket, verdict).map(|()| found)
@@ -84,11 +107,15 @@ impl Bulk {
 
     async fn connection(&self) -> Result<Socket, Failure> {
         if let Some(socket) = self.take_idle() {
+            self.guard(tcp_of(&socket))?;
             return Ok(socket);
         }
         let socket =
             timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await.map_err(io::Error::from)??;
-        tune(&socket)?;
+        socket.set_nodelay(true)?;
+        let keepalive = TcpKeepalive::new().with_time(KEEP_ALIVE_INTERVAL).with_interval(KEEP_ALIVE_INTERVAL);
+        SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+        self.guard(&socket)?;
         let mut socket = match &self.tls {
             None => Either::Left(socket),
             Some(tls) => {
@@ -108,6 +135,18 @@ impl Bulk {
         Ok(socket)
     }
 
+    /// Has the kernel close the connection if its path dies during the coming exchange.
+    fn guard(&self, socket: &TcpStream) -> io::Result<()> {
+        let socket = SockRef::from(socket);
+        #[cfg(target_os = "linux")]
+        {
+            let is_troubled = self.last_break.lock().is_some_and(|when| when.elapsed() < TROUBLED_FOR);
+            let slack = if is_troubled { TROUBLED_SLACK } else { 1 };
+            socket.set_tcp_user_timeout(Some(crate::transport::UNACKNOWLEDGED_LIMIT * slack))?;
+        }
+        socket.set_keepalive(true)
+    }
+
     fn take_idle(&self) -> Option<Socket> {
         let mut idle = self.idle.lock();
         idle.retain(|(_, since)| since.elapsed() < IDLE_LIMIT);
@@ -115,6 +154,9 @@ impl Bulk {
     }
 
     fn conclude(&self, socket: Socket, verdict: Verdict) -> Result<(), Failure> {
+        self.contact.hear();
+        // A large cluster has a hundred thousand idle connections, which should stay silent.
+        SockRef::from(tcp_of(&socket)).set_keepalive(false)?;
         let mut idle = self.idle.lock();
         if idle.len() < MOST_IDLE_CONNECTIONS {
             idle.push((socket, Instant::now()));
@@ -128,6 +170,9 @@ impl Bulk {
             Failure::Broken(error) => {
                 // Whatever broke this connection has probably broken the others.
                 self.idle.lock().clear();
+                if error.kind() == io::ErrorKind::TimedOut {
+                    *self.last_break.lock() = Some(Instant::now());
+                }
                 ErrorKind::StoreUnavailable.with(error.to_string())
             }
         }
@@ -140,14 +185,11 @@ impl From<io::Error> for Failure {
     }
 }
 
-fn tune(socket: &TcpStream) -> io::Result<()> {
-    let socket = SockRef::from(socket);
-    socket.set_tcp_nodelay(true)?;
-    #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(crate::transport::UNACKNOWLEDGED_LIMIT))?;
-    socket.set_tcp_keepalive(
-        &TcpKeepalive::new().with_time(KEEP_ALIVE_INTERVAL).with_interval(KEEP_ALIVE_INTERVAL),
-    )
+fn tcp_of(socket: &Socket) -> &TcpStream {
+    match socket {
+        Either::Left(plain) => plain,
+        Either::Right(encrypted) => encrypted.get_ref().0,
+    }
 }
 
 async fn send(socket: &mut Socket, request: &BulkRequest, chunks: &[Bytes]) -> io::Result<()> {

@@ -1,4 +1,4 @@
-//! The engine's view of the object stores: one space of paths, spread over the stores by hash.
+//! The engine's view of the object stores: one space of paths, spread evenly over the stores.
 //!
 //! Paths are relative to the cluster's root, with `/` between their parts, and a prefix is a whole
 //! number of parts. Every call rides out a short outage by itself, so an error is final for the
@@ -13,10 +13,11 @@ mod retry;
 mod shard;
 mod transport;
 mod upload;
+mod watch;
 pub mod wire;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 pub use conditional::Version;
@@ -26,15 +27,16 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use shard::Shard;
+use tokio::sync::Semaphore;
 pub use upload::Upload;
-use xxhash_rust::xxh3::xxh3_64;
-
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A cheap handle; clones share connections, which belong to the runtime that first used them.
 #[derive(Clone, Debug)]
 pub struct Storage {
     shards: Arc<[Arc<Shard>]>,
+    /// Bounds the requests of reads that span several stores.
+    scattered_requests: Arc<Semaphore>,
 }
 
 /// An entry of a listing.
@@ -55,17 +57,25 @@ impl Storage {
             return Err(ErrorKind::Configuration.with("at least one store is needed"));
         }
         let shards = urls.iter().map(|url| Shard::connect(url, secret).map(Arc::new));
-        Ok(Self { shards: shards.collect::<Result<_>>()? })
+        Ok(Self::of(shards.collect::<Result<_>>()?))
     }
 
     /// For tests.
     pub fn in_memory() -> Self {
-        Self { shards: Arc::new([Arc::new(Shard::in_memory())]) }
+        Self::of(Arc::new([Arc::new(Shard::in_memory())]))
+    }
+
+    fn of(shards: Arc<[Arc<Shard>]>) -> Self {
+        Self { shards, scattered_requests: Arc::new(Semaphore::new(ranges::MOST_SCATTERED_REQUESTS)) }
+    }
+
+    pub fn store_count(&self) -> usize {
+        self.shards.len()
     }
 
     /// One handle for each store alone, in order, for what must be written to every one of them.
     pub fn each_store(&self) -> impl Iterator<Item = Storage> {
-        self.shards.iter().map(|shard| Self { shards: Arc::new([shard.clone()]) })
+        self.shards.iter().map(|shard| Self { shards: Arc::new([shard.clone()]), ..self.clone() })
     }
 
     /// The `s3://` address under which other tools find `path`.
@@ -110,7 +120,7 @@ impl Storage {
         let (shard, location) = self.locate(path)?;
         if let Some(bulk) = &shard.bulk {
             let explain = |error: Error| error.context(format_args!("store {} failed on {path}", shard.url));
-            return retry::retry(|| bulk.write(path, &chunks)).await.map_err(explain);
+            return shard.persist(|| bulk.write(path, &chunks)).await.map_err(explain);
         }
         let payload = PutPayload::from_iter(chunks);
         shard.retry(path, || shard.objects.put(&location, payload.clone())).await.map(drop)
@@ -167,24 +177,20 @@ impl Storage {
         futures::future::join_all(deletions).await.into_iter().collect()
     }
 
-    /// Whether every store answers, and accepts our credentials, within two seconds. No retries.
-    pub async fn probe(&self) -> Result<()> {
-        let probes = self.shards.iter().map(|shard| async move {
-            match tokio::time::timeout(PROBE_TIMEOUT, shard.objects.get(&Path::from("probe"))).await {
-                Ok(Ok(_) | Err(object_store::Error::NotFound { .. })) => Ok(()),
-                Ok(Err(error)) => Err(shard.explain("probe", &error)),
-                Err(_) => Err(ErrorKind::StoreUnavailable.with(format!("store {} is silent", shard.url))),
-            }
-        });
-        try_join_all(probes).await.map(drop)
-    }
-
     fn shard_of(&self, path: &str) -> &Arc<Shard> {
         &self.shards[self.shard_number(path)]
     }
 
+    /// Names that differ only in a leading number, such as a load's files or a stage's segments, are
+    /// dealt to the stores in turn. By hash alone, the fullest of 100 stores would get 18 of 1,000
+    /// files, and a scan would wait for it.
     fn shard_number(&self, path: &str) -> usize {
-        (xxh3_64(path.as_bytes()) % self.shards.len() as u64) as usize
+        let (folder, name) = path.rsplit_once('/').unwrap_or(("", path));
+        let rest = name.trim_start_matches(|character: char| character.is_ascii_digit());
+        let (turn, rest) =
+            name[..name.len() - rest.len()].parse::<u32>().map_or((0, name), |turn| (turn, rest));
+        let first = xxh3_64_with_seed(rest.as_bytes(), xxh3_64(folder.as_bytes())) >> 1;
+        ((first + u64::from(turn)) % self.shards.len() as u64) as usize
     }
 
     fn locate(&self, path: &str) -> Result<(&Arc<Shard>, Path)> {

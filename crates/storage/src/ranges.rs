@@ -4,17 +4,21 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use crossdock_protocol::{Error, ErrorKind, Result};
+use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
 use object_store::ObjectStoreExt;
 use rand::seq::SliceRandom;
+use tokio::sync::Semaphore;
 
-use crate::retry::retry;
 use crate::shard::Shard;
 use crate::wire::{MOST_READ_BYTES, MOST_READ_RANGES};
 use crate::{Storage, parse};
 
 /// How many requests one call may have under way.
 const CONCURRENT_REQUESTS: usize = 16;
+/// How many all calls together may have, of those that span several of our stores. Without it, each
+/// store of a large cluster would serve thousands at once, too slowly for TCP to keep any of them going.
+pub(crate) const MOST_SCATTERED_REQUESTS: usize = 32;
 
 /// Some of a call's ranges, by their positions, that go to one store together.
 struct Request<'a> {
@@ -31,7 +35,9 @@ impl Storage {
 
     /// Ranges of any number of objects, in the order asked for, each in an allocation of its own.
     pub async fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Result<Vec<Bytes>> {
-        let requests: Vec<_> = self.group(ranges).into_iter().map(|request| request.send(ranges)).collect();
+        let requests = self.group(ranges);
+        let turns = Some(&*self.scattered_requests).filter(|_| requests.len() > 1);
+        let requests: Vec<_> = requests.into_iter().map(|request| request.send(ranges, turns)).collect();
         let mut answers = stream::iter(requests).buffer_unordered(CONCURRENT_REQUESTS);
         let mut found = vec![Bytes::new(); ranges.len()];
         while let Some(answer) = answers.next().await {
@@ -67,12 +73,20 @@ impl Storage {
 }
 
 impl Request<'_> {
-    async fn send(self, ranges: &[(String, Range<u64>)]) -> Result<Vec<(usize, Bytes)>> {
+    async fn send(
+        self,
+        ranges: &[(String, Range<u64>)],
+        turns: Option<&Semaphore>,
+    ) -> Result<Vec<(usize, Bytes)>> {
         let Self { shard, positions, bytes } = self;
         if let Some(bulk) = shard.bulk.as_ref().filter(|_| bytes <= MOST_READ_BYTES) {
             let own: Vec<_> = positions.iter().map(|&position| ranges[position].clone()).collect();
             let explain = |error: Error| error.context(format_args!("store {} failed", shard.url));
-            let found = retry(|| bulk.read(&own)).await.map_err(explain)?;
+            let read = || async {
+                let _turn = OptionFuture::from(turns.map(Semaphore::acquire)).await;
+                bulk.read(&own).await
+            };
+            let found = shard.persist(read).await.map_err(explain)?;
             return Ok(positions.into_iter().zip(found).collect());
         }
         let (path, range) = &ranges[positions[0]];

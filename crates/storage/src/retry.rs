@@ -21,7 +21,26 @@ impl Shard {
         F: Future<Output = object_store::Result<T>>,
     {
         let explain = |error| self.explain(path, &error);
-        retry(|| request().map_err(explain)).await
+        self.persist(|| request().map_err(explain)).await
+    }
+
+    /// Like [`Self::retry`], for a request whose errors have their kinds already.
+    pub async fn persist<T, F: Future<Output = Result<T>>>(
+        &self,
+        mut request: impl FnMut() -> F,
+    ) -> Result<T> {
+        let (_waiting, mut first_failure, mut pause) = (self.contact.wait(), None, FIRST_PAUSE);
+        loop {
+            match request().await {
+                Err(error)
+                    if error.kind == ErrorKind::StoreUnavailable
+                        && first_failure.get_or_insert_with(Instant::now).elapsed() < PATIENCE => {}
+                outcome => return outcome,
+            }
+            // Hundreds of workers saw the same outage, and should not all come back at once.
+            sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
+            pause = (pause * 2).min(LONGEST_PAUSE);
+        }
     }
 
     pub fn explain(&self, path: &str, error: &object_store::Error) -> Error {
@@ -40,20 +59,5 @@ impl Shard {
             _ => ErrorKind::Configuration.with(root_cause()),
         };
         explained.context(format_args!("store {} failed on {path}", self.url))
-    }
-}
-
-pub(crate) async fn retry<T, F: Future<Output = Result<T>>>(mut request: impl FnMut() -> F) -> Result<T> {
-    let (mut first_failure, mut pause) = (None, FIRST_PAUSE);
-    loop {
-        match request().await {
-            Err(error)
-                if error.kind == ErrorKind::StoreUnavailable
-                    && first_failure.get_or_insert_with(Instant::now).elapsed() < PATIENCE => {}
-            outcome => return outcome,
-        }
-        // Hundreds of workers saw the same outage, and should not all come back at once.
-        sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
-        pause = (pause * 2).min(LONGEST_PAUSE);
     }
 }

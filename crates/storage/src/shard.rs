@@ -12,6 +12,7 @@ use url::Url;
 
 use crate::bulk::Bulk;
 use crate::transport::{Identity, Transport};
+use crate::watch::Contact;
 use crate::wire::{BUCKET, secret_key};
 
 pub(crate) trait Objects: ObjectStore + MultipartStore {}
@@ -26,6 +27,7 @@ pub(crate) struct Shard {
     pub objects: Arc<dyn Objects>,
     /// Only our own stores have it.
     pub bulk: Option<Bulk>,
+    pub contact: Arc<Contact>,
 }
 
 impl Shard {
@@ -37,6 +39,7 @@ impl Shard {
         };
         let parsed = Url::parse(url).map_err(|error| invalid(&error))?;
         let prefix = parsed.path().trim_matches('/');
+        let contact = Arc::new(Contact::new());
         let (bucket, builder, bulk) = match (parsed.scheme(), parsed.host_str()) {
             (scheme @ ("http" | "https"), Some(host)) if prefix.is_empty() => {
                 let (address, identity) = (
@@ -46,7 +49,7 @@ impl Shard {
                 (
                     BUCKET,
                     our_store(url, secret, identity.clone())?,
-                    Some(Bulk::new(address, secret, identity, scheme == "https")),
+                    Some(Bulk::new(address, secret, identity, contact.clone(), scheme == "https")),
                 )
             }
             ("s3", Some(bucket)) => (bucket, other_service()?, None),
@@ -61,6 +64,7 @@ impl Shard {
             root_url: format!("s3://{bucket}/{prefix}").trim_end_matches('/').to_owned(),
             objects: Arc::new(PrefixStore::new(service, crate::parse(prefix)?)),
             bulk,
+            contact,
         })
     }
 
@@ -70,6 +74,7 @@ impl Shard {
             root_url: format!("s3://{BUCKET}"),
             objects: Arc::new(InMemory::new()),
             bulk: None,
+            contact: Arc::new(Contact::new()),
         }
     }
 }

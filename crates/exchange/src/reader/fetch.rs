@@ -38,7 +38,7 @@ impl Fetcher {
         let range =
             |piece: &Piece| u64::from(piece.offset)..u64::from(piece.offset) + u64::from(piece.size.bytes);
         let wanted: VecDeque<_> = spooled.map(|piece| (piece.segment, range(piece))).collect();
-        let useful_bytes = (storage.each_store().count() * BYTES_FOR_EACH_STORE).min(MOST_FETCH_BYTES);
+        let useful_bytes = (storage.store_count() * BYTES_FOR_EACH_STORE).min(MOST_FETCH_BYTES);
         Self {
             storage,
             most_fetch_bytes: (resources.memory_bytes() / 48).clamp(FEWEST_FETCH_BYTES, useful_bytes) as u64,

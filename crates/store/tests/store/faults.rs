@@ -163,3 +163,21 @@ async fn a_path_that_silently_drops_packets_is_given_up() {
     let all = futures::future::join_all((0..4).map(through_black_hole));
     tokio::time::timeout(Duration::from_secs(40), all).await.expect("the dead path was noticed");
 }
+
+#[tokio::test]
+async fn one_lost_store_among_many_is_noticed_and_so_is_its_return() {
+    let mut stores = futures::future::join_all((0..12).map(|_| TestStore::start())).await;
+    let urls: Vec<_> = stores.iter().map(TestStore::url).collect();
+    let storage = crossdock_storage::Storage::connect(&urls, &TestStore::secret()).unwrap();
+    let trial = async {
+        assert!(storage.is_reachable());
+        stores[9].stop().await;
+        eventually("the store is missed", || !storage.is_reachable()).await;
+        stores[9].restart().await;
+        eventually("the store is found again", || storage.is_reachable()).await;
+    };
+    tokio::select! {
+        () = trial => {}
+        () = storage.clone().watch() => unreachable!("a watch does not end"),
+    }
+}

@@ -122,3 +122,18 @@ async fn reads_too_many_or_too_large_for_one_bulk_request_are_divided() {
         assert_eq!(storage.get_range("spool/q/large", absurd).await.unwrap_err().kind, ErrorKind::Corrupt);
     }
 }
+
+#[tokio::test]
+async fn numbered_objects_are_dealt_to_the_stores_in_turn() {
+    let stores = futures::future::join_all((0..7).map(|_| TestStore::start())).await;
+    let urls: Vec<_> = stores.iter().map(TestStore::url).collect();
+    let storage = Storage::connect(&urls, &TestStore::secret()).unwrap();
+    for number in 0..21 {
+        storage.put(&format!("spool/q/file/{number:08}.parquet"), noise(1)).await.unwrap();
+        storage.put(&format!("spool/q/stage/{number}.0.1"), noise(1)).await.unwrap();
+    }
+    for store in storage.each_store() {
+        assert_eq!(store.list("spool/q/file").await.unwrap().len(), 3);
+        assert_eq!(store.list("spool/q/stage").await.unwrap().len(), 3);
+    }
+}
