@@ -50,6 +50,16 @@ def large_harrowgate():
     return generated(1_000_000)
 
 
+@pytest.fixture
+def moto():
+    """The address of an S3 service that is not ours."""
+    from moto.server import ThreadedMotoServer  # slow to import, and few tests need it
+    server = ThreadedMotoServer("127.0.0.1", port=0, verbose=False)
+    server.start()
+    yield "http://%s:%d" % server.get_host_and_port()
+    server.stop()
+
+
 def generated(orders):
     """Made once for each build, whichever test process asks first."""
     cache = BINARY.parent.parent / "test-data"

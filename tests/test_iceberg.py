@@ -2,6 +2,7 @@
 import datetime
 from decimal import Decimal
 
+import boto3
 import psycopg
 import pyarrow as pa
 import pyarrow.compute
@@ -23,9 +24,9 @@ def no_proxy(monkeypatch):
     monkeypatch.setenv("no_proxy", "*")
 
 
-def catalog_of(cluster, user="admin", password=None):
+def catalog_of(cluster, user="admin", password=None, **properties):
     login = {"type": "basic", "basic": {"username": user, "password": password or cluster.password}}
-    return RestCatalog("crossdock", uri=f"{cluster.http_url}/iceberg", auth=login)
+    return RestCatalog("crossdock", uri=f"{cluster.http_url}/iceberg", auth=login, **properties)
 
 
 def rows_of(table, **options):
@@ -74,6 +75,18 @@ def test_we_read_in_place_what_pyiceberg_writes_and_evolves(cluster):
         (500, "n500", None), (5000, "ours", "new")]
     assert sorted(cluster.query("SELECT * FROM theirs.things")) == rows_of(table.refresh())
     assert cluster.value("SELECT count(name) FROM theirs.things FOR VERSION AS OF 1") == 1000
+
+
+def test_tables_in_another_s3_service_are_shared_directly(start_cluster, moto):
+    boto3.client("s3", "us-east-1", endpoint_url=moto, aws_access_key_id="key", aws_secret_access_key="secret").create_bucket(Bucket="shared")
+    cluster = start_cluster(workers=1, store_urls=["s3://shared/team"], environment={
+        "AWS_ENDPOINT_URL": moto, "AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret"})
+    cluster.query("CREATE TABLE t AS SELECT 1::bigint AS n")
+    keys = {"s3.endpoint": moto, "s3.access-key-id": "key", "s3.secret-access-key": "secret", "s3.region": "us-east-1"}
+    table = catalog_of(cluster, **keys).load_table("public.t")
+    table.append(pa.table({"n": [2]}))
+    assert table.location().startswith("s3://shared/team/")
+    assert cluster.query("SELECT n FROM t ORDER BY n") == rows_of(table) == [(1,), (2,)]
 
 
 def test_a_large_file_passes_through_in_parts(cluster):

@@ -51,8 +51,8 @@ def test_pyarrow_files_read_back_as_they_were_and_survive_a_copy(cluster, tmp_pa
     cluster.load(name, tmp_path)
     cluster.query(f"CREATE TABLE {name}_copy AS SELECT * FROM {name}")
     for table in [name, f"{name}_copy"]:
-        [(*values, point, tags)] = cluster.query(f"SELECT far, fars, nothing, key, clock, price, kind, point::text, tags::text"
-                                                 f" FROM {table} WHERE far > '3000-01-01' AND price < 0 AND kind = 'a'")
+        [(*values, point, tags)] = cluster.query(
+            f"SELECT * FROM {table} WHERE far > '3000-01-01' AND price < 0 AND kind = 'a'")
         assert values == [last_day, [last_day], None, key, datetime.time(1, 2, 3), Decimal("-1.50"), "a"]
         assert "p" in point and "7" in tags
 

@@ -10,7 +10,6 @@ import boto3
 import pytest
 from botocore.config import Config
 from botocore.exceptions import ClientError
-from moto.server import ThreadedMotoServer
 
 from harness import Reference, harrowgate_query, require, wait_until
 
@@ -28,14 +27,6 @@ def client_of(cluster):
 def keys(client, bucket, prefix=""):
     pages = client.get_paginator("list_objects_v2").paginate(Bucket=bucket, Prefix=prefix)
     return [entry["Key"] for page in pages for entry in page.get("Contents", [])]
-
-
-@pytest.fixture
-def moto():
-    server = ThreadedMotoServer("127.0.0.1", port=0, verbose=False)
-    server.start()
-    yield "http://%s:%d" % server.get_host_and_port()
-    server.stop()
 
 
 def test_the_engine_runs_on_another_s3_service(start_cluster, moto, large_harrowgate, tmp_path):

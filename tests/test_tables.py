@@ -1,8 +1,10 @@
 """Making and changing tables from SQL: each write lands exactly once, or leaves no file."""
+import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
+import duckdb
 import psycopg
 import pytest
 from harness import wait_until
@@ -70,6 +72,32 @@ def test_a_partitioned_copy_is_exact_and_is_pruned(cluster, reference):
         sql = f"SELECT count(*) FROM by_month WHERE {condition}"
         reference.check(sql.replace("by_month", "orders"), cluster.query(sql))
         assert cluster.value("SELECT input_rows FROM system.queries WHERE sql = %s", [sql]) < 60000 * share
+
+
+def test_the_first_rows_in_an_order_are_found_without_reading_the_rest(cluster, tmp_path):
+    db = duckdb.connect()
+    db.execute("CREATE TABLE ranked AS SELECT range AS id, range // 3000 AS tied, nullif(range, 30000) AS holed,"
+               " CASE WHEN range = 9000 THEN 'NaN'::double ELSE range END AS odd,"
+               " CASE WHEN range // 5000 <> 4 THEN -range END AS gapped,"  # null in whole row groups
+               " repeat('é', range // 15000 * 60) || lpad(range::text, 5, '0') AS long"  # its bounds are cut short
+               " FROM range(60000)")
+    for number in range(3):
+        db.execute(f"COPY (FROM ranked WHERE id // 20000 = {number}) TO '{tmp_path}/{number}.parquet' (ROW_GROUP_SIZE 2048)")
+        cluster.load("ranked", tmp_path / f"{number}.parquet")
+    cluster.query("CREATE TABLE ranked_by_us AS SELECT * FROM ranked WHERE id < 0")
+    for number in range(6):
+        cluster.query(f"INSERT INTO ranked_by_us SELECT * FROM ranked WHERE id / 10000 = {number}")
+    with cluster.connect() as connection:
+        for key, direction, nulls, where, limit in itertools.product(
+                ["id", "tied", "holed", "odd", "gapped", "long"], ["ASC", "DESC"], ["FIRST", "LAST"],
+                ["true", "id BETWEEN 7000 AND 45000", "id % 1000 = 0"], ["3", "2049 OFFSET 21000"]):
+            sql = f"SELECT id FROM ranked WHERE {where} ORDER BY {key} {direction} NULLS {nulls}, id % 7, id LIMIT {limit}"
+            expected = db.execute(sql).fetchall()
+            for table in ["ranked", "ranked_by_us"]:
+                assert connection.execute(sql.replace("ranked", table)).fetchall() == expected, (table, sql)
+    sql = "SELECT tied FROM ranked ORDER BY id DESC LIMIT 5"
+    assert cluster.query(sql) == [(19,)] * 5
+    assert cluster.value("SELECT input_rows FROM system.queries WHERE sql = %s", [sql]) < 2100
 
 
 def test_views_follow_their_tables(cluster):

@@ -21,6 +21,7 @@ mod snapshot;
 mod stores;
 mod sweep;
 mod table;
+mod top;
 mod types;
 mod version;
 
@@ -38,6 +39,7 @@ pub use foreign::{ForeignCommit, ForeignCreation, ForeignTable};
 pub use layout::{NewColumn, TableDefinition};
 use root::{Entry, Ledger};
 pub use table::{ColumnStatistics, Table, TableStatistics};
+pub use top::Top;
 use version::Version;
 
 pub const DEFAULT_SCHEMA: &str = "public";

@@ -4,8 +4,8 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use crossdock_datafile::prune::Bounds;
-use crossdock_plan::{TableColumn, Transform};
+use crossdock_datafile::prune::{Bounds, Outcomes};
+use crossdock_plan::{Scan, TableColumn, Transform};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_storage::Storage;
 use iceberg::spec::{ManifestMetadata, NestedField, PrimitiveType, Type};
@@ -96,6 +96,14 @@ impl Manifest {
             check_stored(&entries, fields.partition_point(|other| other.id < field.source_id), field)?;
         }
         Ok(Self { files, columns: columns.collect(), partitions })
+    }
+
+    /// The files that may hold rows for `scan`.
+    pub fn files_for(&self, scan: &Scan) -> Vec<&File> {
+        let bounds = |column: usize| self.bounds(&scan.columns[column]);
+        let wanted = Outcomes::of_filter(scan.filter.as_ref(), self.files.len(), &bounds).may_be_true;
+        let wanted = self.partitions.iter().fold(wanted, |wanted, field| &wanted & &field.may_match(scan));
+        wanted.set_indices().map(|index| &self.files[index]).filter(|file| file.rows > 0).collect()
     }
 
     /// For each file.

@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 
-use crossdock_datafile::prune::{Bounds, Outcomes};
+use crossdock_datafile::Footer;
+use crossdock_datafile::prune::Outcomes;
 use crossdock_plan::{FileSplit, Scan, TableColumn};
 use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::files::Files;
+use crate::manifest::{File, Manifest};
 use crate::root::Pointer;
-use crate::version::{CONCURRENT_READS, Version, check_count};
+use crate::top::Top;
+use crate::version::{CONCURRENT_READS, Version};
 
 /// Up to this many files, their footers are read and each row group is a split. With more, there
 /// are enough files to share out, and the workers skip row groups for themselves.
@@ -51,58 +54,67 @@ impl Table {
         &self.version.statistics
     }
 
-    /// The parts of files that may hold rows for `scan`.
-    pub async fn splits(&self, scan: &Scan) -> Result<Vec<FileSplit>> {
-        let files = self.whole_files(scan).await?;
+    /// The parts of files that may hold rows for `scan`, or with `top`, for the first of those rows.
+    pub async fn splits(&self, scan: &Scan, top: Option<Top>) -> Result<Vec<FileSplit>> {
+        // At each level, what `top` proves is added to a filter that serves only for pruning.
+        let mut narrowed = scan.clone();
+        if let Some(top) = top {
+            let rows: Vec<_> = self.version.manifests.iter().map(|manifest| manifest.rows).collect();
+            top.narrow(
+                &mut narrowed,
+                top.witnesses(scan, &rows, &|column| self.version.bounds(&scan.columns[column])),
+            );
+        }
+        let manifests = self.manifests(&narrowed).await?;
+        if let Some(top) = top {
+            let witnesses = manifests.iter().flat_map(|manifest| {
+                let rows: Vec<_> = manifest.files.iter().map(|file| file.rows).collect();
+                top.witnesses(scan, &rows, &|column| manifest.bounds(&scan.columns[column]))
+            });
+            top.narrow(&mut narrowed, witnesses.collect());
+        }
+        let files: Vec<_> = manifests.iter().flat_map(|manifest| manifest.files_for(&narrowed)).collect();
         if files.len() > MOST_FOOTERS {
             return Ok(files.into_iter().flat_map(cut_blindly).collect());
         }
-        let reads = files.into_iter().map(|file| async move {
-            let footer = self.files.reader.footer(&file.path, file.file_bytes).await;
-            footer
-                .map(|footer| footer.splits(scan))
-                .map_err(|error| error.context(format_args!("cannot read {}", file.path)))
-        });
-        stream::iter(reads).buffered(CONCURRENT_READS).try_concat().await
+        let footers = self.footers(&files).await?;
+        if let Some(top) = top {
+            let witnesses = footers.iter().flat_map(|footer| {
+                top.witnesses(scan, &footer.group_rows(), &|column| footer.bounds(&scan.columns[column]))
+            });
+            top.narrow(&mut narrowed, witnesses.collect());
+        }
+        Ok(footers.iter().flat_map(|footer| footer.splits(&narrowed)).collect())
     }
 
-    async fn whole_files(&self, scan: &Scan) -> Result<Vec<FileSplit>> {
-        let Version { manifests, bounds, .. } = &*self.version;
-        let wanted = Outcomes::of_filter(scan.filter.as_ref(), manifests.len(), &|column| {
-            let column = &scan.columns[column];
-            bounds
-                .get(&column.field_id)
-                .cloned()
-                .unwrap_or_else(|| Bounds::unknown(&column.data_type, manifests.len()))
+    async fn manifests(&self, scan: &Scan) -> Result<Vec<Arc<Manifest>>> {
+        let listed = &self.version.manifests;
+        let bounds = |column: usize| self.version.bounds(&scan.columns[column]);
+        let wanted = Outcomes::of_filter(scan.filter.as_ref(), listed.len(), &bounds).may_be_true;
+        let reads = wanted.set_indices().map(|index| async move {
+            let manifest = self.files.manifest(&listed[index].url).await?;
+            listed[index].check_count(manifest.files.len() as u64).map(|()| manifest)
         });
-        let wanted: Vec<_> = wanted.may_be_true.set_indices().collect();
-        let reads = wanted.into_iter().map(|index| async move {
-            let manifest = self.files.manifest(&manifests[index].0).await?;
-            check_count(&manifests[index], manifest.files.len() as u64)?;
-            let bounds = |column: usize| manifest.bounds(&scan.columns[column]);
-            let wanted = Outcomes::of_filter(scan.filter.as_ref(), manifest.files.len(), &bounds).may_be_true;
-            let wanted =
-                manifest.partitions.iter().fold(wanted, |wanted, field| &wanted & &field.may_match(scan));
-            let files = wanted.set_indices().map(|index| &manifest.files[index]).filter(|file| file.rows > 0);
-            let whole = |file: &crate::manifest::File| FileSplit {
-                path: file.path.clone(),
-                file_bytes: file.bytes,
-                range: 0..file.bytes,
-                rows: file.rows,
-            };
-            Ok(files.map(whole).collect::<Vec<_>>())
+        stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await
+    }
+
+    async fn footers(&self, files: &[&File]) -> Result<Vec<Arc<Footer>>> {
+        let reads = files.iter().map(|file| async move {
+            let footer = self.files.reader.footer(&file.path, file.bytes).await;
+            footer.map_err(|error| error.context(format_args!("cannot read {}", file.path)))
         });
-        stream::iter(reads).buffered(CONCURRENT_READS).try_concat().await
+        stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await
     }
 }
 
 /// A row group belongs to the split that it begins in, so a file may be cut anywhere.
-fn cut_blindly(file: FileSplit) -> impl Iterator<Item = FileSplit> {
-    let count = file.file_bytes.div_ceil(BLIND_SPLIT_BYTES).max(1);
-    let step = file.file_bytes.div_ceil(count);
+fn cut_blindly(file: &File) -> impl Iterator<Item = FileSplit> {
+    let count = file.bytes.div_ceil(BLIND_SPLIT_BYTES).max(1);
+    let step = file.bytes.div_ceil(count);
     (0..count).map(move |index| FileSplit {
-        range: index * step..file.file_bytes.min((index + 1) * step),
+        path: file.path.clone(),
+        file_bytes: file.bytes,
+        range: index * step..file.bytes.min((index + 1) * step),
         rows: file.rows.div_ceil(count),
-        ..file.clone()
     })
 }

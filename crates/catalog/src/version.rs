@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use crossdock_datafile::prune::Bounds;
 use crossdock_plan::TableColumn;
 use crossdock_protocol::{ErrorKind, Result};
-use iceberg::spec::{ManifestContentType, SnapshotRef, TableMetadata};
+use iceberg::spec::{ManifestContentType, ManifestFile, SnapshotRef, TableMetadata};
 
 use crate::files::{Files, refused};
 use crate::layout::columns_of;
@@ -16,11 +16,16 @@ pub(crate) const CONCURRENT_READS: usize = 32;
 
 pub(crate) struct Version {
     pub columns: Vec<TableColumn>,
-    /// The URL of each, and how many live files it has.
-    pub manifests: Vec<(String, u64)>,
+    pub manifests: Vec<ListedManifest>,
     /// By field id, for each manifest.
-    pub bounds: HashMap<i32, Bounds>,
+    bounds: HashMap<i32, Bounds>,
     pub statistics: TableStatistics,
+}
+
+pub(crate) struct ListedManifest {
+    pub url: String,
+    files: u64,
+    pub rows: u64,
 }
 
 impl Version {
@@ -53,35 +58,45 @@ impl Version {
         let bounds =
             columns.iter().map(|column| (column.field_id, outline::bounds(&outlines, column))).collect();
         let statistics = statistics_of(&outlines, &columns, &bounds);
-        let manifests = manifests.into_iter().zip(&outlines).map(|(manifest, outline)| {
-            let listed = manifest.added_files_count.zip(manifest.existing_files_count);
-            (
-                manifest.manifest_path,
-                listed.map_or(outline.files, |(added, existing)| u64::from(added) + u64::from(existing)),
-            )
-        });
-        let manifests: Vec<_> = manifests.collect();
-        manifests
-            .iter()
+        let manifests = manifests
+            .into_iter()
             .zip(&outlines)
-            .try_for_each(|(manifest, outline)| check_count(manifest, outline.files))?;
-        Ok(Self { columns, manifests, bounds, statistics })
+            .map(|(manifest, outline)| ListedManifest::new(manifest, outline));
+        Ok(Self { columns, manifests: manifests.collect::<Result<_>>()?, bounds, statistics })
+    }
+
+    /// For each manifest.
+    pub fn bounds(&self, column: &TableColumn) -> Bounds {
+        let known = self.bounds.get(&column.field_id).cloned();
+        known.unwrap_or_else(|| Bounds::unknown(&column.data_type, self.manifests.len()))
     }
 
     /// A rough figure.
     pub fn memory_bytes(&self) -> usize {
         let bounds = self.bounds.values().map(Bounds::memory_bytes);
-        bounds.chain(self.manifests.iter().map(|(url, _)| url.len())).sum::<usize>()
+        bounds.chain(self.manifests.iter().map(|manifest| manifest.url.len())).sum::<usize>()
             + self.columns.len() * 512
     }
 }
 
-/// Avro that is cut at the end of a block is still Avro, and would look like a smaller table.
-pub(crate) fn check_count((url, listed): &(String, u64), found: u64) -> Result<()> {
-    if found != *listed {
-        return Err(ErrorKind::Corrupt.with(format!("{url} should name {listed} files, and names {found}")));
+impl ListedManifest {
+    fn new(listed: ManifestFile, outline: &Outline) -> Result<Self> {
+        let counts = listed.added_files_count.zip(listed.existing_files_count);
+        let files = counts.map_or(outline.files, |(added, existing)| u64::from(added) + u64::from(existing));
+        let manifest = Self { url: listed.manifest_path, files, rows: outline.rows };
+        manifest.check_count(outline.files).map(|()| manifest)
     }
-    Ok(())
+
+    /// Avro that is cut at the end of a block is still Avro, and would look like a smaller table.
+    pub fn check_count(&self, found: u64) -> Result<()> {
+        let Self { url, files, .. } = self;
+        if found != *files {
+            return Err(
+                ErrorKind::Corrupt.with(format!("{url} should name {files} files, and names {found}"))
+            );
+        }
+        Ok(())
+    }
 }
 
 fn statistics_of(

@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
+use crossdock_catalog::Top;
 use crossdock_plan::{FileSplit, Query, Scan, SourceId};
 use crossdock_planner::{ClusterShape, Stage, StageGraph};
 use crossdock_protocol::{Error, ErrorKind, Manifest, Result, StageId};
@@ -70,14 +71,14 @@ pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> R
 }
 
 async fn files(query: &Query, tables: &Pinned) -> Result<HashMap<SourceId, Vec<FileSplit>>> {
-    let scans: Vec<_> = query.scans().map(|scan| splits(scan, tables)).collect();
+    let scans: Vec<_> = query.scans().map(|scan| splits(scan, Top::of(scan, query), tables)).collect();
     Ok(try_join_all(scans).await?.into_iter().collect())
 }
 
-async fn splits(scan: &Scan, tables: &Pinned) -> Result<(SourceId, Vec<FileSplit>)> {
+async fn splits(scan: &Scan, top: Option<Top>, tables: &Pinned) -> Result<(SourceId, Vec<FileSplit>)> {
     let unpinned = || ErrorKind::Internal.with(format!("table {} was not pinned", scan.table.name));
     let table = tables.get(&scan.table).ok_or_else(unpinned)?;
-    Ok((scan.source, patiently(|| table.splits(scan)).await?))
+    Ok((scan.source, patiently(|| table.splits(scan, top)).await?))
 }
 
 async fn patiently<T, Read: Future<Output = Result<T>>>(read: impl Fn() -> Read) -> Result<T> {

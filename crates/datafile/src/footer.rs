@@ -105,6 +105,10 @@ impl Footer {
         })
     }
 
+    pub fn group_rows(&self) -> Vec<u64> {
+        self.row_groups().iter().map(|group| group.num_rows() as u64).collect()
+    }
+
     pub fn rows(&self) -> u64 {
         self.row_groups().iter().map(|group| group.num_rows() as u64).sum()
     }

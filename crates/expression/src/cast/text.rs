@@ -9,6 +9,7 @@ use arrow::datatypes::{
     Time64MicrosecondType, TimestampMicrosecondType,
 };
 use arrow::temporal_conversions::timestamp_us_to_datetime;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
 use crossdock_protocol::Result;
 
 use super::{OnFailure, by_arrow, cast};
@@ -59,6 +60,11 @@ pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
                 }
                 text.write_char('}')
             })
+        }
+        // PostgreSQL has no maps, and its spelling of a record would lose the members' names.
+        DataType::Struct(_) | DataType::Map(..) => {
+            let values = ArrayFormatter::try_new(array, &FormatOptions::new().with_null("NULL"))?;
+            each(array, |row, text| write!(text, "{}", values.value(row)))
         }
         _ => by_arrow(array, &DataType::Utf8View, OnFailure::Error),
     }
