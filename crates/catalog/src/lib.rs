@@ -93,8 +93,13 @@ impl Catalog {
     /// Fails with `Superseded` if another coordinator has opened the catalog, and with
     /// `Configuration` if a store has lost its data.
     pub async fn confirm_current(&self) -> Result<()> {
-        self.shared.ledger.confirm_current().await?;
+        self.confirm_epoch().await?;
         stores::check(&self.shared.files.storage, self.cluster()).await
+    }
+
+    /// The part of [`Self::confirm_current`] that asks only the store which holds the root.
+    pub async fn confirm_epoch(&self) -> Result<()> {
+        self.shared.ledger.confirm_current().await
     }
 
     /// Looks now at every place where there may be waste, as happens by itself at intervals.

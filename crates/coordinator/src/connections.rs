@@ -31,6 +31,10 @@ const STACK_BYTES: usize = 64 << 20;
 
 const MESSAGES_AT_ONCE: usize = 16;
 
+/// A wide stage's tasks start all at once, and each may name thousands of pieces. Spelling them out
+/// on the control threads would keep heartbeats unread for so long that workers seemed silent.
+const WIDE_STAGE_TASKS: u32 = 128;
+
 type Connection = crossdock_link::Connection<ToWorker, ToCoordinator>;
 
 /// Something to send. A task is spelled out only now, outside the scheduler's lock.
@@ -47,6 +51,7 @@ impl ControlThreads {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads((cores / 8).clamp(2, 8))
+            .max_blocking_threads(cores.div_ceil(2))
             .thread_name("control")
             .thread_stack_size(STACK_BYTES)
             .enable_all()
@@ -214,7 +219,10 @@ impl Host {
     ) -> Error {
         let mut waiting = Vec::new();
         while outgoing.recv_many(&mut waiting, MESSAGES_AT_ONCE).await > 0 {
-            let messages: Vec<_> = waiting.drain(..).filter_map(|next| self.prepare(worker, next)).collect();
+            let mut messages = Vec::new();
+            for next in waiting.drain(..) {
+                messages.extend(self.prepare(worker, next).await);
+            }
             if let Err(error) = sender.send_all(&messages).await {
                 return error;
             }
@@ -223,12 +231,17 @@ impl Host {
     }
 
     /// A task that cannot be sent fails as if it had run.
-    fn prepare(&self, worker: WorkerId, outgoing: Outgoing) -> Option<ToWorker> {
+    async fn prepare(&self, worker: WorkerId, outgoing: Outgoing) -> Option<ToWorker> {
         match outgoing {
             Outgoing::Message(message) => Some(message),
             Outgoing::Start(assignment, stage) => {
                 let attempt = assignment.attempt;
-                let filled = fill_in(assignment, &stage);
+                let filled = if stage.task_count() < WIDE_STAGE_TASKS {
+                    fill_in(assignment, &stage)
+                } else {
+                    let aside = tokio::task::spawn_blocking(move || fill_in(assignment, &stage));
+                    aside.await.unwrap_or_else(|error| Err(ErrorKind::Internal.with(error.to_string())))
+                };
                 let fail = |error| self.control.finish(worker, attempt, Err(error), Usage::default());
                 filled.map(ToWorker::Start).map_err(fail).ok()
             }

@@ -74,7 +74,7 @@ impl Janitor {
         // In this order: whatever is listed was written before we were confirmed, by a query that
         // had already been admitted.
         let folders = self.storage.list_folders(spool::ROOT).await;
-        self.tenure.confirm().await?;
+        self.tenure.confirm_with_every_store().await?;
         let is_dead =
             |query: &QueryId| query.epoch <= self.epoch && self.control.with_run(*query, |_| ()).is_none();
         let dead: Vec<_> =

@@ -87,6 +87,7 @@ struct Parts {
     tenure: Arc<Tenure>,
     janitor: Janitor,
     _cleaning: AbortOnDropHandle<()>,
+    _renewing: AbortOnDropHandle<()>,
     _threads: ControlThreads,
 }
 
@@ -128,6 +129,7 @@ impl Coordinator {
             scratch: Scratch::new(folder, local::SPILL_BYTES),
             local_slots: Arc::new(Semaphore::new(local::SLOTS)),
             _cleaning: crossdock_resources::spawn(janitor.clone().work(to_do)),
+            _renewing: crossdock_resources::spawn(tenure.clone().keep_renewing()),
             tenure,
             janitor,
             _threads: threads,

@@ -12,8 +12,11 @@ use parking_lot::Mutex;
 
 use crate::control::Control;
 
-/// The sweeper confirms more often than this, so on a healthy cluster no query waits for a store.
+/// How long an answer from the stores is good for.
 const TRUSTED_FOR: Duration = Duration::from_millis(1500);
+
+/// Soon enough that on a healthy cluster no query waits for a store.
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct Tenure {
     catalog: Catalog,
@@ -27,21 +30,37 @@ impl Tenure {
         Self { catalog, control, confirmed: Mutex::new(Instant::now()) }
     }
 
-    /// Asks the stores. If we have been replaced, or they have lost their data, every query fails.
-    pub(crate) async fn confirm(&self) -> Result<()> {
-        let (asked, outcome) = (Instant::now(), self.catalog.confirm_current().await);
+    /// Apart from the sweeper, which waits for the slowest of all stores and for its own deletions.
+    pub(crate) async fn keep_renewing(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(RENEWAL_INTERVAL).await;
+            // The sweeper reports a store that is away.
+            self.confirm(self.catalog.confirm_epoch()).await.ok();
+        }
+    }
+
+    pub(crate) async fn confirm_unless_recent(&self) -> Result<()> {
+        let is_recent = self.confirmed.lock().elapsed() < TRUSTED_FOR;
+        if is_recent { Ok(()) } else { self.confirm(self.catalog.confirm_epoch()).await }
+    }
+
+    pub(crate) async fn confirm_with_every_store(&self) -> Result<()> {
+        self.confirm(self.catalog.confirm_current()).await
+    }
+
+    /// If we have been replaced, or the stores have lost their data, every query fails.
+    async fn confirm(&self, check: impl Future<Output = Result<()>>) -> Result<()> {
+        let (asked, outcome) = (Instant::now(), check.await);
         match &outcome {
-            Ok(()) => *self.confirmed.lock() = asked,
+            Ok(()) => {
+                let confirmed = &mut *self.confirmed.lock();
+                *confirmed = asked.max(*confirmed);
+            }
             Err(error) if matches!(error.kind, ErrorKind::Superseded | ErrorKind::Configuration) => {
                 self.control.close(error.clone());
             }
             Err(_) => {}
         }
         outcome
-    }
-
-    pub(crate) async fn confirm_unless_recent(&self) -> Result<()> {
-        let is_recent = self.confirmed.lock().elapsed() < TRUSTED_FOR;
-        if is_recent { Ok(()) } else { self.confirm().await }
     }
 }

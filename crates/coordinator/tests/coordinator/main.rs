@@ -2,6 +2,7 @@
 //! "Trap" numbers are those of `journal/fencing.md`.
 
 mod cleanup;
+mod crowd;
 mod limits;
 mod rig;
 mod takeover;
