@@ -115,7 +115,10 @@ impl Scheduler {
             }
             ErrorKind::OutOfMemory => {}
             ErrorKind::StoreUnavailable => {
-                if now - *task.store_failing_since.get_or_insert(now) < STORE_PATIENCE {
+                let (since, failures) = task.store_failures.get_or_insert((now, 0));
+                *failures += 1;
+                // A long task may meet two short outages, far apart.
+                if now - *since < STORE_PATIENCE || *failures < MAX_FAILURES {
                     return self.retry_after(STORE_BACKOFF, id, AttemptCause::StoreUnreachable);
                 }
             }

@@ -77,7 +77,8 @@ pub(crate) struct Task {
     pub(crate) suspicion: Option<Suspicion>,
     /// Those that count against it: where and when.
     pub(crate) failures: Vec<(WorkerId, Instant)>,
-    pub(crate) store_failing_since: Option<Instant>,
+    /// When it first failed for want of a store, and how often it has.
+    pub(crate) store_failures: Option<(Instant, usize)>,
 }
 
 impl Query {

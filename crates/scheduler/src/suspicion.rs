@@ -2,7 +2,7 @@
 //!
 //! A task that has seen two workers die is run alone. If that worker dies too, the question is how
 //! likely that was anyway, given how long the attempt ran and how fast other workers have been dying.
-//! On a calm cluster two such deaths convict it. While workers die all around, it takes more.
+//! On a calm cluster three such deaths convict it. While workers die all around, it takes more.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 const SUSPECT_LOSSES: u32 = 2;
 
 /// Convict once bad luck would explain the deaths less often than this.
-const BEYOND_DOUBT: f64 = 1e-5;
+const BEYOND_DOUBT: f64 = 1e-7;
 
-/// Bounds on what one death proves. So a verdict takes from two to nine deaths alone.
+/// Bounds on what one death proves. So a verdict takes from three to twelve deaths alone.
 const CHANCE: (f64, f64) = (1e-3, 0.25);
 
 const MEMORY: Duration = Duration::from_secs(60);

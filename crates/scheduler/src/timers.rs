@@ -1,12 +1,13 @@
 //! What follows from time passing: silence, stragglers, and waits that have gone on too long.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crossdock_protocol::messages::LEASE;
 use crossdock_protocol::{ErrorKind, TaskId, WorkerId};
 
 use crate::fairness::Lane;
-use crate::worker::{Attempt, Need, Worker};
+use crate::worker::{Attempt, Need};
 use crate::{AttemptCause, Command, Scheduler, WorkerState};
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -26,6 +27,11 @@ const STRAGGLER_SLACK: Duration = Duration::from_millis(500);
 
 /// How long any attempt may take before it is duplicated, when there are no winners to compare with.
 const STRAGGLER_WITHOUT_PEERS: Duration = Duration::from_secs(10);
+
+/// When more than a few tasks are all slow, the work or the stores are the likely cause, and twice the
+/// attempts would make them slower still. They get this long.
+const STRAGGLER_IN_A_CROWD: Duration = Duration::from_secs(60);
+const FEW_TASKS: usize = 4;
 
 /// How long queries wait with no worker at all.
 const WORKER_PATIENCE: Duration = Duration::from_secs(30);
@@ -92,17 +98,20 @@ impl Scheduler {
     }
 
     fn duplicate_stragglers(&mut self) {
-        let has_idle_core = |worker: &&Worker| worker.has_idle_core(Lane::Bulk);
-        if !self.pool.open(Lane::Bulk).any(|worker| has_idle_core(&worker)) {
+        let open = self.pool.open(Lane::Bulk);
+        let mut idle: VecDeque<_> =
+            open.filter(|worker| worker.has_idle_core(Lane::Bulk)).map(|worker| worker.spec.id).collect();
+        if idle.is_empty() {
             return;
         }
         let stragglers = self.pool.iter().flat_map(|worker| {
             let late = worker.attempts.iter().filter(|attempt| self.is_straggler(attempt));
             late.map(|attempt| (attempt.id.task, worker.spec.id))
         });
+        // Each worker takes one. If it has more idle cores, it takes another at the next tick.
         for (id, slow) in stragglers.collect::<Vec<_>>() {
-            let others = self.pool.open(Lane::Bulk).filter(|worker| worker.spec.id != slow);
-            let Some(worker) = others.into_iter().find(has_idle_core) else { continue };
+            let other = idle.iter().position(|&worker| worker != slow).and_then(|index| idle.remove(index));
+            let Some(worker) = other.and_then(|worker| self.pool.get(worker)) else { continue };
             let (worker, grant) = (worker.spec.id, worker.grant_for(Need::Usual(Lane::Bulk)));
             self.task(id).expect("a straggler is unsettled").wanted = Some(AttemptCause::Straggler);
             self.start(id, worker, grant);
@@ -123,7 +132,10 @@ impl Scheduler {
                 && task.failures.is_empty()
         });
         let limit = stage.usual_elapsed().map(|usual| usual * STRAGGLER_FACTOR + STRAGGLER_SLACK);
-        is_plain && elapsed > limit.unwrap_or(STRAGGLER_WITHOUT_PEERS)
+        let is_crowd = stage.unsettled.len() > FEW_TASKS;
+        is_plain
+            && elapsed
+                > limit.unwrap_or(if is_crowd { STRAGGLER_IN_A_CROWD } else { STRAGGLER_WITHOUT_PEERS })
     }
 
     fn fail_the_unserved(&mut self) {

@@ -31,13 +31,16 @@ scripts! {
     worker_cut_off_from_the_stores
     draining_worker
     straggler
+    a_slow_stage_is_not_doubled
     half_the_workers_lost
     task_that_kills_workers
     task_that_kills_a_small_cluster
+    half_die_under_one_task
     unlucky_task
     failure_tries_other_workers
     error_in_the_statement
     store_outage
+    two_outages_far_apart
     no_workers
     out_of_memory
     short_query_passes_a_claim
