@@ -25,7 +25,8 @@ DuckDB's time on the main job before any exchange, and we have to add an exchang
 2. **DataFusion's physical plans, with our operators plugged in.** Every operator that matters would be
    ours anyway, written as an async stream, plus a codec for each, plus rewrites of a plan of trait objects
    each time a stage finishes. Rejected on reading, not built.
-3. **DataFusion for SQL and functions; our own plan and operators.** Chosen.
+3. **DataFusion for SQL and functions; our own plan and operators.** Chosen. Its binder and optimiser were later
+   replaced too: see [what-we-take-from-datafusion.md](what-we-take-from-datafusion.md).
 
 ## What that gives
 

@@ -260,6 +260,7 @@ impl Control {
                     let may_inline = state.held_bytes < INLINE_UNTIL_BYTES;
                     let Some(run) = state.runs.get_mut(&attempt.query()) else { continue };
                     let (stage, inline_bytes) = run.attempt_started(attempt);
+                    let memory_bytes = run.usable_bytes(cause, memory_bytes);
                     run.record.attempt_started(attempt, worker, cause, memory_bytes);
                     let inline_bytes = if may_inline { inline_bytes } else { 0 };
                     let assignment = Assignment {

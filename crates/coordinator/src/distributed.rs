@@ -56,6 +56,7 @@ pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> R
         handle.record.clone(),
         plan_bytes,
         handle.coordinator.0.spool_limit_bytes.unwrap_or(usual_limit),
+        handle.tuning.first_attempt_bytes.unwrap_or(u64::MAX),
     );
     let watch = Watch {
         coordinator: handle.coordinator.clone(),

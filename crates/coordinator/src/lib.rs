@@ -70,6 +70,8 @@ pub type Pinned = HashMap<TableRef, Arc<Table>>;
 pub struct Tuning {
     pub task_bytes: Option<u64>,
     pub broadcast_bytes: Option<u64>,
+    /// The most memory that a task's first attempt may use. If that is too little, the next has the usual.
+    pub first_attempt_bytes: Option<u64>,
 }
 
 /// A cheap handle. The coordinator stops when the last one is dropped.

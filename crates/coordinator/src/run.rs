@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use crossdock_planner::Stage;
 use crossdock_protocol::{AttemptId, ErrorKind, Extent, Manifest, Result, Segment, StageId};
+use crossdock_scheduler::AttemptCause;
 use tokio::sync::Notify;
 
 use crate::record::Record;
@@ -28,6 +29,7 @@ pub(crate) struct Run {
     running_bytes: u64,
     plan_bytes: u64,
     spool_limit_bytes: u64,
+    first_attempt_bytes: u64,
     stopped: bool,
     /// Whether an attempt that ended before `stop` may have written to the spool.
     dirty: bool,
@@ -51,7 +53,12 @@ pub(crate) enum Delivery {
 }
 
 impl Run {
-    pub(crate) fn new(record: Arc<Record>, plan_bytes: u64, spool_limit_bytes: u64) -> Self {
+    pub(crate) fn new(
+        record: Arc<Record>,
+        plan_bytes: u64,
+        spool_limit_bytes: u64,
+        first_attempt_bytes: u64,
+    ) -> Self {
         Self {
             record,
             news: Arc::default(),
@@ -61,6 +68,7 @@ impl Run {
             running_bytes: 0,
             plan_bytes,
             spool_limit_bytes,
+            first_attempt_bytes,
             stopped: false,
             dirty: false,
         }
@@ -102,6 +110,11 @@ impl Run {
         let (winners, number) = (BTreeMap::new(), stage.id.number);
         let run = StageRun { stage, winners, tasks: None, held_bytes: 0, spooled_bytes: 0, dirty: false };
         self.stages.insert(number, run);
+    }
+
+    /// How much of its grant an attempt may use.
+    pub(crate) fn usable_bytes(&self, cause: AttemptCause, granted_bytes: u64) -> u64 {
+        if cause == AttemptCause::First { granted_bytes.min(self.first_attempt_bytes) } else { granted_bytes }
     }
 
     /// Returns the attempt's stage, and how much of its output may skip the spool.

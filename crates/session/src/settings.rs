@@ -49,6 +49,7 @@ const DEFINITIONS: &[Definition] = &[
     define("client_encoding", "UTF8", Accepts::Only(&["utf8", "utf-8", "unicode"])),
     define("client_min_messages", "notice", Accepts::Only(&["notice", "warning"])),
     define("crossdock.broadcast_bytes", "auto", Accepts::Amount(BYTES)),
+    define("crossdock.first_attempt_bytes", "auto", Accepts::Amount(BYTES)),
     define("crossdock.task_bytes", "auto", Accepts::Amount(BYTES)),
     define("DateStyle", "ISO, MDY", Accepts::Only(&["iso", "iso,mdy", "iso,ymd"])),
     define("default_transaction_isolation", "read committed", READ_COMMITTED),
@@ -111,6 +112,7 @@ impl Settings {
         Tuning {
             task_bytes: self.amount("crossdock.task_bytes", BYTES),
             broadcast_bytes: self.amount("crossdock.broadcast_bytes", BYTES),
+            first_attempt_bytes: self.amount("crossdock.first_attempt_bytes", BYTES),
         }
     }
 

@@ -54,7 +54,7 @@ impl Rig {
     /// Cuts the query into tasks of about 1000 rows.
     pub fn results(&self, user: &str, root: Relation) -> Results {
         let mut handle = self.coordinator.begin(user, "a test").unwrap();
-        handle.tune(Tuning { task_bytes: Some(8000), broadcast_bytes: None });
+        handle.tune(Tuning { task_bytes: Some(8000), ..Tuning::default() });
         handle.run(Query { shared: Vec::new(), root }, Pinned::new())
     }
 

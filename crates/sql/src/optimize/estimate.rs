@@ -14,10 +14,16 @@ use crate::tree::{Column, ColumnSet, Node, Operator, Scalar, Source};
 /// The share of rows that pass a condition about which nothing is known.
 const UNKNOWN_SHARE: f64 = 0.3;
 const PATTERN_SHARE: f64 = 0.1;
+/// Outer joins make nulls that no table's statistics count.
+const MIN_NULL_SHARE: f64 = 0.05;
+/// The elements of a list, the rounds of a recursion, or the values of a function.
+const UNKNOWN_COUNT: f64 = 10.0;
+/// A semi join is written to drop rows, so it is never expected to keep them all.
+const MAX_SEMI_SHARE: f64 = 0.7;
 /// Stored in fewer bits a row than this, a column can only be codes from a dictionary.
 const MAX_CODE_BITS: f64 = 14.0;
-/// Runs and cycles compress far below their codes' width, so few bits do not prove fewer values.
-const MIN_DICTIONARY_SIZE: f64 = 4.0;
+/// Under one bit a row, a column is stored as runs or cycles, and its size says nothing more.
+const VALUES_IN_RUNS: f64 = 10.0;
 
 /// What is known of a column's values.
 #[derive(Clone, Copy)]
@@ -43,7 +49,8 @@ impl Spread {
             (Some((min, max)), _) if data_type.is_integer() || *data_type == DataType::Date32 => {
                 max - min + 1.0
             }
-            (_, Some(bits)) if bits < MAX_CODE_BITS => bits.exp2().max(MIN_DICTIONARY_SIZE),
+            (_, Some(..1.0)) => VALUES_IN_RUNS,
+            (_, Some(bits @ ..MAX_CODE_BITS)) => bits.exp2(),
             _ => rows,
         };
         Self {
@@ -103,7 +110,7 @@ pub fn joined_rows(kind: JoinKind, left_rows: f64, right_rows: f64, matches: f64
         JoinKind::Inner => matches,
         JoinKind::Left => matches.max(left_rows),
         JoinKind::Right | JoinKind::Full => matches.max(left_rows).max(right_rows),
-        JoinKind::Semi => matches.min(left_rows),
+        JoinKind::Semi => matches.min(left_rows * MAX_SEMI_SHARE),
         JoinKind::Anti => (left_rows - matches).max(left_rows * UNKNOWN_SHARE),
         JoinKind::Mark | JoinKind::Single => left_rows,
     };
@@ -158,7 +165,7 @@ impl Estimator {
             Operator::Aggregate { keys, .. } => self.aggregate(keys, input),
             Operator::Limit { fetch: Some(fetch), .. } => input.min(*fetch as f64),
             Operator::Union(columns) => self.union(columns, inputs.iter().sum()),
-            Operator::Recursion { .. } | Operator::Unnest(_) => inputs.iter().sum::<f64>() / PATTERN_SHARE,
+            Operator::Recursion { .. } | Operator::Unnest(_) => inputs.iter().sum::<f64>() * UNKNOWN_COUNT,
             Operator::Window { .. } | Operator::Sort(_) | Operator::Limit { .. } => input,
         };
         rows.max(1.0)
@@ -176,7 +183,7 @@ impl Estimator {
             Source::Rows(rows) => rows.num_rows() as f64,
             Source::Series { count, .. } => *count as f64,
             Source::Shared(id) => self.shared[id].0,
-            Source::PreviousRound => 1.0 / PATTERN_SHARE,
+            Source::PreviousRound => UNKNOWN_COUNT,
         };
         for &(column, position) in columns {
             let spread = match source {
@@ -277,14 +284,14 @@ impl Estimator {
             1.0 / if condition.operands[0].identity().is_some() {
                 spread(0).domain
             } else {
-                spread(0).domain.min(1.0 / PATTERN_SHARE)
+                spread(0).domain.min(UNKNOWN_COUNT)
             }
         };
         let share = match condition.kind {
             ExpressionKind::Binary(BinaryOperator::And) => share(0) * share(1),
             ExpressionKind::Binary(BinaryOperator::Or) => 1.0 - (1.0 - share(0)) * (1.0 - share(1)),
             ExpressionKind::Unary(UnaryOperator::Not) => 1.0 - share(0),
-            ExpressionKind::Unary(UnaryOperator::IsNull) => spread(0).null_share.max(PATTERN_SHARE / 2.0),
+            ExpressionKind::Unary(UnaryOperator::IsNull) => spread(0).null_share.max(MIN_NULL_SHARE),
             ExpressionKind::Unary(UnaryOperator::IsNotNull) => 1.0 - spread(0).null_share,
             ExpressionKind::Binary(BinaryOperator::Equal | BinaryOperator::IsNotDistinctFrom) => {
                 equal().min(1.0 / spread(1).domain)

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use arrow::datatypes::DataType;
 use crossdock_plan::{AggregateCall, Expression, ExpressionKind};
 use datafusion_common::ScalarValue;
+use itertools::Itertools;
 
 use super::partial::{Calls, Levels, can_combine};
 use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, scalar};
@@ -53,9 +54,9 @@ impl GroupingSets {
     fn expand_and_aggregate(
         &self,
         columns: &mut Columns,
-        input: Node,
+        mut input: Node,
         sources: &[Column],
-        calls: Calls,
+        mut calls: Calls,
     ) -> Node {
         let mut added: Vec<(Column, Vec<_>)> =
             vec![(self.number, (0..self.sets.len()).map(integer).collect())];
@@ -69,43 +70,47 @@ impl GroupingSets {
             };
             added.push((key, self.sets.iter().map(value_in).collect()));
         }
-        let keys = added.iter().map(|(column, _)| *column).collect();
-        let aggregate = Operator::Aggregate { keys, calls };
-        let expanded = input.under(Operator::Expand(added));
-        if self.sets.iter().any(BTreeSet::is_empty) {
-            self.with_totals(columns, expanded, aggregate)
-        } else {
-            expanded.under(aggregate)
+        let keys: Vec<_> = added.iter().map(|(column, _)| *column).collect();
+        let empty_sets = self.sets.iter().positions(BTreeSet::is_empty);
+        let is_total: Vec<_> =
+            empty_sets.map(|index| scalar::equal(columns.value(self.number), integer(index))).collect();
+        let mut conditions = Vec::new();
+        // An empty set has its group even when there are no rows, so one is made up for it alone.
+        if !is_total.is_empty() {
+            let is_real = add_row_of_nulls(columns, &mut input, sources, &mut calls);
+            conditions.push(scalar::any([is_real].into_iter().chain(is_total)));
         }
+        input.under(Operator::Expand(added)).filter(conditions).aggregate(&keys, calls)
     }
+}
 
-    /// An empty set has its group even when there are no rows, so a row of nulls is made up for it.
-    fn with_totals(&self, columns: &mut Columns, expanded: Node, mut aggregate: Operator) -> Node {
-        let carried: Vec<_> = aggregate.reads().intersection(&expanded.defined()).copied().collect();
-        let real =
-            columns.project(expanded, columns.values(&carried).into_iter().chain([scalar::boolean(true)]));
-        // The union's columns will take over the identities that the aggregate already reads.
-        let mut inputs = vec![real.copy(columns)];
-        for (index, _) in self.sets.iter().enumerate().filter(|(_, set)| set.is_empty()) {
-            let value = |&column: &Column| {
-                if column == self.number { integer(index) } else { scalar::null(columns.type_of(column)) }
-            };
-            let values: Vec<_> = carried.iter().map(value).chain([scalar::boolean(false)]).collect();
-            inputs.push(columns.project(Node::default(), values));
-        }
-        let Output { mut node, columns: united } = columns.union(inputs);
-        node.operator.rename(&united.iter().copied().zip(carried.iter().copied()).collect());
-        if let Operator::Aggregate { calls, .. } = &mut aggregate {
-            let is_carried =
-                |value: &Expression| value.identity().is_some_and(|column| carried.contains(&column));
-            let sees_the_row =
-                |call: &AggregateCall| !can_combine(call) || !call.arguments.first().is_some_and(is_carried);
-            for (_, call) in calls.iter_mut().filter(|(_, call)| sees_the_row(call)) {
-                call.filter = Some(scalar::all(
-                    [columns.value(united[carried.len()])].into_iter().chain(call.filter.take()),
-                ));
-            }
-        }
-        node.under(aggregate)
+/// Adds to `input` a row that `calls` will skip, and returns the test for every other row.
+fn add_row_of_nulls(
+    columns: &mut Columns,
+    input: &mut Node,
+    sources: &[Column],
+    calls: &mut Calls,
+) -> Expression {
+    let read = Operator::Aggregate { keys: sources.to_vec(), calls: calls.clone() }.reads();
+    let carried: Vec<_> = read.intersection(&input.defined()).copied().collect();
+    let real =
+        columns.project(input.take(), columns.values(&carried).into_iter().chain([scalar::boolean(true)]));
+    let nulls = columns.types_of(&carried).iter().map(scalar::null).collect_vec();
+    // The real rows get new columns, so that the union can take over those that are already read.
+    let inputs = vec![
+        real.copy(columns),
+        columns.project(Node::default(), nulls.into_iter().chain([scalar::boolean(false)])),
+    ];
+    let Output { mut node, columns: united } = columns.union(inputs);
+    node.operator.rename(&united.iter().copied().zip(carried.iter().copied()).collect());
+    *input = node;
+
+    let is_real = columns.value(united[carried.len()]);
+    let is_carried = |value: &Expression| value.identity().is_some_and(|column| carried.contains(&column));
+    let skips_nulls =
+        |call: &AggregateCall| can_combine(call) && call.arguments.first().is_some_and(is_carried);
+    for (_, call) in calls.iter_mut().filter(|(_, call)| !skips_nulls(call)) {
+        call.filter = Some(scalar::all([is_real.clone()].into_iter().chain(call.filter.take())));
     }
+    is_real
 }

@@ -1,0 +1,289 @@
+"""Random queries. Wherever order could choose between rows, only identical rows tie, so each has one answer."""
+from dataclasses import dataclass, replace
+from itertools import count
+from random import Random
+
+from .expressions import AGGREGATES, ANY_AGGREGATE, KINDS, Expressions, Scope, null
+from .pieces import piece
+from .tables import COLUMNS, SIZES, TYPE_NAMES
+
+# Bounds the rows that any engine handles, even one that runs a subquery for each row.
+ROW_BUDGET = 40_000
+JOINS = ["JOIN"] * 4 + ["LEFT JOIN"] * 4 + ["RIGHT JOIN", "FULL JOIN", "FULL JOIN", "CROSS JOIN"]
+SET_OPERATIONS = ["UNION ALL", "UNION ALL", "UNION", "INTERSECT", "INTERSECT ALL", "EXCEPT", "EXCEPT ALL"]
+
+
+@dataclass
+class Query:
+    """Its columns are named c0, c1 and so on. `rows` is a generous guess."""
+    text: str
+    kinds: list
+    rows: float
+    is_ordered: bool = False
+    ends_inexactly: bool = False
+
+
+def generate(seed):
+    return Queries(seed).statement()
+
+
+def columns_of(alias, kinds):
+    return [(f"{alias}.c{number}", kind) for number, kind in enumerate(kinds)]
+
+
+def named(values):
+    return ", ".join(f"{value} AS c{number}" for number, value in enumerate(values))
+
+
+class Queries(Expressions):
+    def __init__(self, seed):
+        self.random, self.numbers, self.common_tables = Random(seed), count(), []
+        self.queries_left = self.pick([1, 2, 2, 3, 3, 4, 5, 7])
+
+    def may_nest(self):
+        return self.queries_left > 0
+
+    def kinds(self):
+        return ["int"] * self.chance(0.7) + [self.pick(KINDS) for _ in range(self.random.randint(1, 3))]
+
+    def statement(self):
+        if self.chance(0.12):
+            return self.select(self.kinds(), [], ROW_BUDGET, ends_inexactly=True)
+        query = self.query(self.kinds(), [], ROW_BUDGET)
+        if self.chance(0.3) and not query.is_ordered:
+            return replace(query, text=f"SELECT * FROM ({query.text}) sorted{self.order_by(query.kinds)}", is_ordered=True)
+        return query
+
+    def query(self, kinds, outer, budget):
+        self.queries_left -= 1
+        known = len(self.common_tables)
+        prefix = self.with_clause(outer, budget) if self.may_nest() and self.chance(0.15) else ""
+        is_set_operation = self.may_nest() and self.chance(0.15)
+        query = (self.set_operation if is_set_operation else self.select)(kinds, outer, budget)
+        del self.common_tables[known:]
+        if self.chance(0.15) and not query.is_ordered:
+            fetch = self.pick([0, 1, 1, 2, 3, 5, 20, 100])
+            limit = self.pick([f"LIMIT {fetch}"] * 3 + [f"LIMIT {fetch} OFFSET {self.pick([1, 2, 10])}", "OFFSET 3"])
+            query = Query(f"{query.text}{self.order_by(kinds)} {limit}", kinds,
+                          query.rows if limit.startswith("OFFSET") else min(query.rows, fetch), is_ordered=True)
+        simplest = f"SELECT {named(map(null, kinds))}"
+        return replace(query, text=piece(prefix + query.text, simplest))
+
+    def order_by(self, kinds, first=()):
+        rest = [number for number in range(len(kinds)) if number not in first]
+        keys = [*first, *self.random.sample(rest, len(rest))]
+        return " ORDER BY " + ", ".join(self.fill(f"c{number}{{direction}}", Scope([]), 0) for number in keys)
+
+    def set_operation(self, kinds, outer, budget):
+        # Mixed types come out as the wider one.
+        narrower = [{"dec": "int", "wide": "huge", "moment": "date"}.get(kind, kind) if self.chance(0.2) else kind
+                    for kind in kinds]
+        left, right = self.random.sample([self.query(kinds, outer, budget / 2), self.query(narrower, outer, budget / 2)], 2)
+        return Query(f"({left.text}) {self.pick(SET_OPERATIONS)} ({right.text})", kinds, left.rows + right.rows)
+
+    def with_clause(self, outer, budget):
+        definitions, is_recursive = [], self.chance(0.3)
+        for _ in range(self.pick([1, 1, 2])):
+            name = f"w{next(self.numbers)}"
+            arguments = (outer if self.chance(0.3) else [], min(budget, 400))
+            query = self.recursion(name, *arguments) if is_recursive else self.query(self.kinds(), *arguments)
+            definitions.append(f"{name} AS {self.pick(['', '', 'MATERIALIZED ', 'NOT MATERIALIZED '])}({query.text})")
+            self.common_tables.append((name, query))
+        return piece(f"WITH {'RECURSIVE ' * is_recursive}{', '.join(definitions)} ")
+
+    def recursion(self, name, outer, budget):
+        """The last column counts the rounds."""
+        kinds, alias = self.kinds(), f"t{next(self.numbers)}"
+        seed = self.query(kinds, outer, min(budget, 12))
+        previous = columns_of(alias, kinds)
+        text, scope = f"{name} {alias}", Scope(previous, outer, seed.rows * 20, budget)
+        if self.chance(0.6):
+            table, columns, _ = self.table(12)
+            text += f" {self.pick(['JOIN', 'LEFT JOIN'])} {table} ON {self.link(previous, columns)}"
+            scope.columns = previous + columns
+
+        def typed(values):
+            return [f"({value})::{TYPE_NAMES[kind]}" for value, kind in zip(values, [*kinds, "int"])]
+
+        rounds = f"{alias}.c{len(kinds)}"
+        first = named(typed([*(column for column, _ in columns_of("seed", kinds)), "0"]))
+        step = named(typed([*(self.value(kind, scope, 1) for kind in kinds), f"{rounds} + 1"]))
+        where = piece(f" AND {self.value('bool', scope, 1)}") if self.chance(0.3) else ""
+        return Query(f"SELECT {first} FROM ({seed.text}) seed {self.pick(['UNION', 'UNION ALL'])}"
+                     f" SELECT {step} FROM {text} WHERE {rounds} < 2{where}", [*kinds, "int"], scope.rows)
+
+    def select(self, kinds, outer, budget, ends_inexactly=False, is_total=False):
+        text, scope = self.from_where(outer, budget)
+        if is_total or self.chance(0.3):
+            clauses, scope = self.grouping(scope, is_total)
+            text += clauses
+        if self.chance(0.2):
+            scope = replace(scope, window=Windows(self, scope).call)
+        values = [self.value(kind, scope, self.pick([0, 1, 1, 2])) for kind in kinds]
+        if scope.group and not scope.columns:
+            values[0] = f"CASE WHEN count(*) >= 0 THEN {values[0]} END" if self.chance(0.3) else self.aggregate(kinds[0], scope.group)
+        if ends_inexactly:
+            values.append(piece(self.inexact(scope), "NULL::FLOAT8"))
+            return Query(f"SELECT {named(values)}{text}", kinds, scope.rows, ends_inexactly=True)
+        if self.chance(0.05) and not is_total:
+            keys = self.random.sample(range(len(kinds)), self.random.randint(1, len(kinds)))
+            distinct = f"DISTINCT ON ({', '.join(f'c{key}' for key in keys)})"
+            return Query(f"SELECT {distinct} {named(values)}{text}{self.order_by(kinds, keys)}", kinds, scope.rows, True)
+        return Query(f"SELECT {piece('DISTINCT ' * self.chance(0.1))}{named(values)}{text}", kinds, scope.rows)
+
+    def from_where(self, outer, budget):
+        text, columns, rows = self.joins(outer, budget, self.pick([1, 1, 1, 2, 2, 2, 3, 4]))
+        scope = Scope(columns, outer, max(rows, 1), budget)
+        conditions = [self.link(columns, outer) for _ in range(self.pick([0, 1, 1, 1, 2]) if outer else 0)]
+        conditions += [self.value("bool", scope, self.pick([1, 1, 2])) for _ in range(self.pick([0, 0, 1, 1, 1, 2]))]
+        connective = " OR " if self.chance(0.2) else " AND "
+        return f" FROM {text}" + piece(f" WHERE {connective.join(conditions)}" if conditions else ""), scope
+
+    def joins(self, outer, budget, items):
+        text, columns, rows = self.from_item(outer, budget)
+        for number in range(1, items):
+            join = self.pick(JOINS)
+            is_lateral = join not in ("RIGHT JOIN", "FULL JOIN") and self.may_nest() and self.chance(0.2)
+            left = budget / max(rows, 1)
+            if is_lateral:
+                right, added, more = self.derived(columns + outer, left, "LATERAL ")
+            elif self.chance(0.1):
+                right, added, more = self.joins(outer, left, 2)
+                right = f"({right})"
+            else:
+                right, added, more = self.from_item(outer, left * 2)
+            scope = Scope(columns + added, outer, max(rows * more, 1), budget, subqueries=join != "FULL JOIN")
+            condition = "" if join == "CROSS JOIN" else f" ON {self.join_condition(columns, added, scope)}"
+            if condition and number == 1 and (shared := self.shared_columns(columns, added)) and self.chance(0.15):
+                condition, added = f" USING ({shared[0]})", added + [shared] * (items == 2 and not outer and budget == ROW_BUDGET)
+            text += piece(f" {join} {right}{condition}")
+            columns, rows = columns + added, max(rows, more, rows * more / (2 if condition else 1))
+        return text, columns, rows
+
+    def shared_columns(self, left, right):
+        left, right = ([(text.partition(".")[2], kind) for text, kind in side] for side in (left, right))
+        names = [name for name, _ in left + right]
+        return self.pick([column for column in left if column in right and names.count(column[0]) == 2] or [None])
+
+    def join_condition(self, left, right, scope):
+        terms = [self.link(left, right) for _ in range(self.pick([1, 1, 1, 2]))]
+        terms += [self.value("bool", scope, 1)] * self.chance(0.35)
+        return (" OR " if self.chance(0.07) else " AND ").join(terms)
+
+    def from_item(self, outer, budget):
+        """Its text, its columns and its rows."""
+        alias = f"t{next(self.numbers)}"
+        fitting = [(name, query) for name, query in self.common_tables if query.rows <= budget * 4]
+        if fitting and self.chance(0.7):
+            name, query = self.pick(fitting)
+            return f"{name} {alias}", columns_of(alias, query.kinds), query.rows
+        if self.may_nest() and self.chance(0.3):
+            return self.derived(outer, budget)
+        if self.chance(0.03):
+            kinds, scope = self.kinds(), Scope(outer, subqueries=False)
+            rows = [", ".join(self.value(kind, scope, 0) for kind in kinds) for _ in range(3)]
+            names = ", ".join(f"c{number}" for number in range(len(kinds)))
+            return f"(VALUES ({'), ('.join(rows)})) {alias}({names})", columns_of(alias, kinds), 3
+        if self.chance(0.03):
+            scope = Scope(outer, subqueries=False)
+            call = self.fill(self.pick(["generate_series(0, {int} % 5)", "unnest(ARRAY[{int}, {int}])"]), scope, 0)
+            return f"{call} {alias}(c0)", columns_of(alias, ["int"]), 5
+        return self.table(budget)
+
+    def table(self, budget):
+        fitting = [name for name, rows in SIZES.items() if rows <= max(budget, 7)]
+        name, alias = self.pick(fitting + fitting[2:] * 4), f"t{next(self.numbers)}"
+        return f"{piece(name, 'few')} {alias}", [(f"{alias}.{column}", about[0]) for column, about in COLUMNS.items()], SIZES[name]
+
+    def derived(self, outer, budget, prefix=""):
+        query, alias = self.query(self.kinds(), outer, budget), f"t{next(self.numbers)}"
+        return f"{prefix}({query.text}) {alias}", columns_of(alias, query.kinds), query.rows
+
+    def grouping(self, rows, is_total):
+        """GROUP BY and HAVING, and the scope after them."""
+        keys = [self.group_key(rows) for _ in range(0 if is_total else self.pick([0, 1, 1, 1, 2, 2, 3]))]
+        keys = list(dict.fromkeys(keys))
+        texts, scope = [text for text, _ in keys], replace(rows, columns=keys, group=rows, rows=rows.rows if keys else 1)
+        clause = f" GROUP BY {', '.join(texts)}" if keys else ""
+        if keys and self.chance(0.25):
+            sets = [texts] + [self.random.sample(texts, self.random.randint(0, len(texts))) for _ in range(2)]
+            listed = ", ".join(f"({', '.join(keys)})" for keys in sets)
+            clause = " GROUP BY " + self.pick([f"ROLLUP ({', '.join(texts)})", f"CUBE ({', '.join(texts)})",
+                                               f"GROUPING SETS ({listed})", f"{texts[0]}, ROLLUP ({', '.join(texts)})"])
+            scope = replace(scope, columns=[*keys, (f"GROUPING({', '.join(texts)})", "int")], rows=scope.rows * 2)
+        return clause + piece(f" HAVING {self.value('bool', scope, 1)}" if self.chance(0.25) else ""), scope
+
+    def group_key(self, rows):
+        column, kind = self.pick(rows.columns)
+        if self.chance(0.7):
+            return column, kind
+        return self.pick([(f"({column} IS NULL)", "bool"), (f"coalesce({column}, {self.constant(kind)})", kind),
+                          (f"({column} > {self.constant(kind)})", "bool")])
+
+    def inner(self, scope):
+        """What a subquery in `scope` may read, and its budget."""
+        return scope.visible_inside() if self.chance(0.75) else [], scope.budget / scope.rows
+
+    def subquery_value(self, kind, scope):
+        outer, budget = self.inner(scope)
+        self.queries_left -= 1
+        if self.chance(0.55):
+            return f"({self.select([kind], outer, budget, is_total=True).text})"
+        if self.chance(0.3):
+            table, columns, _ = self.table(budget)
+            key = self.value("int", Scope(outer, subqueries=False), 1)
+            return f"(SELECT {self.value(kind, Scope(columns, outer), 1)} FROM {table} WHERE {columns[0][0]} = {key})"
+        query = self.query([kind], outer, budget)
+        text = f"SELECT * FROM ({query.text}) first" if query.is_ordered else query.text
+        return f"({text}{self.order_by([kind])} LIMIT 1{self.pick(['', '', ' OFFSET 1'])})"
+
+    def subquery_test(self, scope):
+        outer, budget = self.inner(scope)
+        if self.chance(0.35):
+            return self.fill("({not}EXISTS ", scope, 0) + f"({self.query(self.kinds(), outer, budget).text}))"
+        kinds = [self.kind_in(scope) for _ in range(self.pick([1, 1, 1, 1, 2]))]
+        test = self.pick(["{not}IN"] * 2 + ["{compare} ANY", "{compare} ALL"] * (len(kinds) == 1))
+        row = ", ".join(self.value(self.comparable(kind), scope, 0) for kind in kinds)
+        return f"(({row}) {self.fill(test, scope, 0)} ({self.query(kinds, outer, budget).text}))"
+
+
+class Windows:
+    """The window calls of one SELECT. Only one may count rows: two could number identical rows differently."""
+
+    def __init__(self, queries, scope):
+        self.queries, self.scope, self.may_count_rows = queries, replace(scope, subqueries=False), True
+
+    def call(self, kind):
+        make, scope = self.queries, self.scope
+        keys = [make.fill("{any}", scope, 0) for _ in range(make.pick([0, 1, 1, 2]))]
+        partition = piece(f"PARTITION BY {', '.join(keys)} " if keys else "")
+        order = [make.fill("{any}{direction}", scope, 0) for _ in range(make.pick([1, 1, 2]))]
+        aggregate = make.pick(AGGREGATES.get(kind, []) + ANY_AGGREGATE * (kind != "bool"))
+        template = aggregate.replace("{distinct}", "").replace("{filter}", "{filter} <over>")
+        if self.may_count_rows and make.chance(0.45):
+            self.may_count_rows = False
+            ids = [text for text, _ in scope.columns if text.endswith(".id")] if not scope.group else []
+            order += ids + [text for text, _ in scope.columns if text.partition(".")[0] + ".id" not in ids]
+            frame = self.frame("ROWS", "0123")
+            template = make.pick([template] * 4 + ["row_number() <over>", "ntile({positive}) <over>"] * 2 * (kind == "int") + [
+                f"{call} <over>" for call in ["lag({same})", "lead({same}, {count})", "lag({same}, {positive}, {same})",
+                                              "first_value({same})", "last_value({same})", "nth_value({same}, {positive})"]])
+        elif make.chance(0.3):
+            key, offsets = make.pick([("int", "0123"), ("dec", ["0.5", "1", "2.25"]), ("float", "012"),
+                                      (make.pick(["date", "moment"]), ["INTERVAL '1 day'", "INTERVAL '1 month'"])])
+            order, frame = [make.fill(f"{{{key}}}{{direction}}", scope, 0)], self.frame("RANGE", offsets)
+        elif kind == "int" and make.chance(0.4):
+            template, frame = make.pick(["rank() <over>", "dense_rank() <over>", "floor(cume_dist() <over> * 64)::BIGINT"]), ""
+        else:
+            order, frame = make.pick([([], ""), (order, ""), (order, self.frame("GROUPS", "012"))])
+        if frame and "{filter}" in template and make.chance(0.2):
+            frame += piece(f" EXCLUDE {make.pick(['CURRENT ROW', 'GROUP', 'TIES'])}")
+        over = f"OVER ({partition}{'ORDER BY ' * bool(order)}{', '.join(order)}{piece(frame)})"
+        return make.fill(template, scope, 0, kind).replace("<over>", over)
+
+    def frame(self, units, offsets):
+        pick = self.queries.pick
+        bounds = ["UNBOUNDED PRECEDING", "{} PRECEDING", "CURRENT ROW", "{} FOLLOWING", "UNBOUNDED FOLLOWING"]
+        start = pick(range(4))
+        end = pick(range(max(start, 1), 5))
+        return f" {units} BETWEEN {bounds[start].format(pick(offsets))} AND {bounds[end].format(pick(offsets))}"

@@ -1,0 +1,135 @@
+"""Runs seeds on a cluster of their own. A seed alone decides its tables, its query and its settings."""
+import tempfile
+import threading
+from collections import Counter
+from contextlib import closing, contextmanager
+from pathlib import Path
+from random import Random
+
+from harness import Cluster
+
+from . import tables
+from .engines import TIME_LIMIT_S, DuckDB, Failure, PostgreSQL, answer, describe, same_answer
+from .pieces import plain, shrink
+from .queries import generate
+
+# Seeds that share their tables. The coordinator must still remember all of their queries at the end.
+SEEDS_PER_ROUND = 500
+SETTINGS = {
+    "task_bytes": ["auto", "40kB", "8kB", "8kB", "2kB", "2kB", "400B"],
+    "broadcast_bytes": ["auto", "auto", "1kB", "0", "0"],
+    "first_attempt_bytes": ["auto", "auto", "512kB", "128kB", "48kB", "16kB"],
+}
+# What the cluster's own records must show, each in some query.
+EVIDENCE = {
+    "returned rows": ("queries", "result_rows > 0 AND sql LIKE '%AS c0%'"),
+    "broadcast a join's side": ("stages", "plan LIKE '%(broadcast one side%'"),
+    "joined by partitions": ("stages", "tasks > 1 AND plan LIKE '%Join%' AND plan LIKE '%(merged%' AND plan NOT LIKE '%(broadcast%'"),
+    "split a hot partition": ("stages", "plan LIKE '%(split hot partition%'"),
+    "aggregated in two phases": ("stages", "plan ILIKE '%partial%'"),
+    "sorted by ranges": ("stages", "plan LIKE '%in sorted runs%'"),
+    "spilled": ("tasks", "state = 'committed' AND spilled_bytes > 0"),
+    "retried with more memory": ("tasks", "cause = 'out of memory'"),
+    "retried after a worker was killed": ("tasks", "cause = 'worker lost'"),
+}
+UNJUDGED, WRONG = "no judge could answer", "WRONG"
+TIMED_OUT = "57014"
+
+
+def settings_of(seed):
+    random = Random(f"settings {seed}")
+    return "; ".join(f"SET crossdock.{name} = '{random.choice(values)}'" for name, values in SETTINGS.items())
+
+
+class Round:
+    def __init__(self, cluster, connection, judges):
+        self.cluster, self.connection, self.judges = cluster, connection, judges
+
+    def verdict(self, query, text):
+        """The first judge to agree settles it. Also returns our answer, and those of the judges."""
+        ours, answers = answer(self.connection, plain(text)), {}
+        for judge in self.judges:
+            answers[judge.name] = judge.answer(plain(text))
+            if same_answer(query, ours, answers[judge.name]):
+                others = [f"{name} {'failed' if isinstance(its, Failure) else 'differed'}" for name, its in answers.items()]
+                return ", ".join([f"equal to {judge.name}", *others[:-1]]), ours, answers
+        if isinstance(ours, Failure) and ours.startswith("XX"):
+            return WRONG, ours, answers
+        if isinstance(ours, Failure) and ours[:5] == str(answers["PostgreSQL"])[:5]:
+            return "failed as PostgreSQL does", ours, answers
+        return UNJUDGED if all(isinstance(its, Failure) for its in answers.values()) else WRONG, ours, answers
+
+    def check(self, seed):
+        self.connection.execute(settings_of(seed))
+        query = generate(seed)
+        return self.verdict(query, query.text)[0]
+
+    def report(self, seed):
+        """Shrinks a wrong query, for as long as the same engines fail on it."""
+        def outcome(text):
+            verdict, ours, answers = self.verdict(query, text)
+            return verdict, [isinstance(its, Failure) and its[:5] for its in (ours, *answers.values())]
+
+        self.connection.execute(settings_of(seed))
+        query = generate(seed)
+        first = outcome(query.text)
+        if first[0] != WRONG or TIMED_OUT in first[1]:
+            return f"seed {seed}: {WRONG}, and then {first}\n  {settings_of(seed)};\n  {plain(query.text)}"
+        text = shrink(query.text, lambda text: outcome(text) == first)
+        verdict, ours, answers = self.verdict(query, text)
+        return "\n".join([f"seed {seed}: {verdict}", f"  {settings_of(seed)};", f"  {plain(text)}",
+                          f"  Crossdock: {ours if isinstance(ours, Failure) else f'{len(ours)} rows'}",
+                          *(f"  {name}: {describe(ours, its)}" for name, its in answers.items())])
+
+    def evidence(self):
+        return {f"queries that {what}": self.cluster.value(f"SELECT count(DISTINCT query_id) FROM system.{table} WHERE {test}")
+                for what, (table, test) in EVIDENCE.items()}
+
+
+@contextmanager
+def started(number, postgres_address, postgres_first=False):
+    """The round of this number, with its tables in every engine."""
+    data = tables.tables(number)
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(folder, workers=3)
+        try:
+            for name, table in data.items():
+                tables.write_files(number, table, Path(folder, "data", name))
+            cluster.restore().load_folders(Path(folder, "data"))
+            postgres = PostgreSQL(data, postgres_address)
+            with cluster.connect(prepare_threshold=None) as connection, closing(postgres.connection):
+                connection.execute(f"SET statement_timeout = '{TIME_LIMIT_S}s'")
+                judges = [DuckDB(data), postgres]
+                yield Round(cluster, connection, judges[::-1] if postgres_first else judges)
+        finally:
+            cluster.stop()
+
+
+@contextmanager
+def killing_workers(cluster):
+    """Kills a worker that is running an attempt, wipes its disk and restarts it, again and again."""
+    is_over = threading.Event()
+
+    def kill():
+        while not is_over.wait(0.005):
+            if busy := next((worker for worker in cluster.workers if worker.attempt_threads()), None):
+                busy.restart(wipe_disk=True)
+                is_over.wait(0.4)
+
+    killer = threading.Thread(target=kill)
+    killer.start()
+    try:
+        yield
+    finally:
+        is_over.set()
+        killer.join()
+
+
+def run(seeds, postgres_address, postgres_first=False, reports_max=4):
+    """Runs seeds of one round. Returns counts of verdicts and of evidence, and a report for each wrong seed."""
+    with started(seeds[0] // SEEDS_PER_ROUND, postgres_address, postgres_first) as round:
+        with killing_workers(round.cluster):
+            verdicts = {seed: round.check(seed) for seed in seeds}
+        counts = Counter(verdicts.values()) + Counter(round.evidence())
+        wrong = [seed for seed, verdict in verdicts.items() if verdict == WRONG]
+        return counts, [round.report(seed) if index < reports_max else f"seed {seed}: {WRONG}" for index, seed in enumerate(wrong)]
