@@ -12,6 +12,10 @@ MAIN_JOB = harrowgate_query("reconciliation")
 # Many more tasks than cores, so that a worker has finished some while it runs others.
 SMALL_TASKS = {"crossdock.task_bytes": 4 << 20}
 ENDLESS = "SELECT max(a::bigint * b % 1009) FROM generate_series(1, 1000000000) x(a), generate_series(1, 100000) y(b)"
+ONE_ENDLESS_TASK = ("WITH RECURSIVE t(n) AS (SELECT n::bigint FROM generate_series(1, 100) s(n) UNION ALL SELECT n FROM t)"
+                    " SELECT count(*) FROM t")
+ONE_TASK = {"crossdock.task_bytes": 1 << 40}
+ONE_SPILLING_TASK = "SELECT count(*) FROM (SELECT DISTINCT md5(n::text) FROM generate_series(1, 3000000) t(n)) digests"
 
 
 @pytest.fixture
@@ -130,6 +134,45 @@ def test_sigterm_drains_a_worker_and_no_work_is_lost(loaded, large_harrowgate):
     Reference(large_harrowgate).check(MAIN_JOB, job.rows())
     states = {state for attempts in attempts_by_task(loaded) for worker, state, _ in attempts if worker == leaver}
     assert "committed" in states and states <= {"committed", "stopped"}
+
+
+def test_a_task_that_kills_its_workers_fails_its_query_and_spares_the_last(start_cluster):
+    cluster = start_cluster(workers=4, cores=1)
+    query = Running(cluster, ONE_ENDLESS_TASK)
+    for _ in range(3):
+        at_work = lambda: [worker for worker in cluster.workers if worker.is_running() and worker.attempt_threads()]
+        query.wait_until(at_work, "an attempt started")[0].kill()
+    with pytest.raises(psycopg.errors.SystemError, match="3 workers died"):
+        query.rows()
+    assert cluster.value("SELECT sum(n) FROM generate_series(1, 100) t(n)") == 5050
+
+
+def test_a_worker_that_is_out_of_disk_hands_its_task_on_and_no_query_spills_without_limit(start_cluster):
+    cluster = start_cluster(workers=1, cores=1, memory_mib=256, worker_options=["--spill-limit", "1MiB"])
+    with pytest.raises(psycopg.errors.DiskFull, match="cannot spill"):
+        Running(cluster, ONE_SPILLING_TASK, ONE_TASK).rows()
+
+    cluster.worker_options = []
+    cluster.add_worker()
+    cluster.restore()
+    # Of two idle workers, the one that joined first gets the task.
+    assert Running(cluster, ONE_SPILLING_TASK, ONE_TASK).rows() == [(3_000_000,)]
+    assert cluster.value("SELECT count(*) FROM system.tasks WHERE cause = 'failure' AND state = 'committed'")
+
+
+def test_a_worker_that_is_merely_slow_has_its_tasks_duplicated(loaded, large_harrowgate):
+    worker = loaded.workers[0]
+    slow = worker_id(loaded, worker)
+    job = pause_mid_job(loaded, worker)
+    while not job.is_done():
+        # Long enough to send a heartbeat, and to do little else.
+        worker.resume()
+        time.sleep(0.001)
+        worker.pause()
+        time.sleep(0.2)
+    worker.resume()
+    Reference(large_harrowgate).check(MAIN_JOB, job.rows())
+    assert any(attempts[0][0] == slow and len(attempts) > 1 for attempts in attempts_by_task(loaded))
 
 
 def test_nodes_start_in_any_order(start_cluster):

@@ -3,6 +3,9 @@
 //! A task that has seen two workers die is run alone. If that worker dies too, the question is how
 //! likely that was anyway, given how long the attempt ran and how fast other workers have been dying.
 //! On a calm cluster three such deaths convict it. While workers die all around, it takes more.
+//!
+//! Whoever keeps killing the busiest worker looks exactly like such a task. So while the dead are
+//! being replaced, and another try costs the cluster nothing, a death proves as little as it can.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -69,7 +72,8 @@ impl Suspicion {
     pub(crate) fn add_loss(&mut self, chance: Option<f64>, survivors: u32) -> Verdict {
         let chance = chance.filter(|_| self.is_suspect());
         self.losses += 1;
-        self.chance_of_bad_luck *= chance.unwrap_or(1.0);
+        let can_afford = self.workers_at_first <= survivors + SUSPECT_LOSSES;
+        self.chance_of_bad_luck *= chance.map_or(1.0, |chance| if can_afford { CHANCE.1 } else { chance });
         // With over half of the cluster gone, the rest is not risked on being sure.
         let cannot_spare = chance.is_some() && 2 * survivors < self.workers_at_first;
         if self.chance_of_bad_luck < BEYOND_DOUBT || cannot_spare {

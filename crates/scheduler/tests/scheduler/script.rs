@@ -36,6 +36,7 @@ scripts! {
     task_that_kills_workers
     task_that_kills_a_small_cluster
     half_die_under_one_task
+    task_that_kills_workers_that_come_back
     unlucky_task
     failure_tries_other_workers
     error_in_the_statement
