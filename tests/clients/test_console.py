@@ -1,17 +1,23 @@
 """The console, in Chromium. With SCREENSHOTS set to a folder, the tests save what they see there."""
 import os
 import random
+import re
 import shutil
 import time
 
 import psycopg
 import pytest
-from harness import require, wait_until
+from harness import harrowgate_query, require, wait_until
 from harness.clients import Wire, message, silent_query, wait_for_state
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=60_000)
 ATTACK = "<img src=x onerror=document.title='pwned'><script>document.title='pwned'</script>"
+
+
+def is_a_fault(line):
+    """A request that is refused or gets no answer is none of the console's."""
+    return line.type in ("error", "warning") and not re.search("Failed to (load|fetch)", line.text)
 
 
 @pytest.fixture
@@ -23,7 +29,7 @@ def page():
         browser = playwright.chromium.launch(executable_path=chromium, args=["--no-proxy-server"])
         page, faults = browser.new_page(viewport={"width": 1440, "height": 900}), []
         page.on("pageerror", faults.append)
-        page.on("console", lambda line: line.type in ("error", "warning") and "Failed to load" not in line.text and faults.append(line.text))
+        page.on("console", lambda line: is_a_fault(line) and faults.append(line.text))
         page.on("request", lambda request: request.url.startswith("http://127.") or faults.append(request.url))
         yield page
         browser.close()
@@ -110,6 +116,29 @@ def test_a_retry_and_its_cause_are_shown(page, start_cluster):
         expect(page.get_by_role("row").filter(has_text="Its worker was lost").first).to_be_visible()
 
 
+def test_an_empty_cluster_says_what_to_do_and_a_lost_one_says_so(page, start_cluster):
+    cluster = start_cluster(workers=0)
+    sign_in(page, cluster, "#/tables")
+    expect(page.locator("main")).to_contain_text("crossdock load")
+    page.get_by_role("link", name="Workers").click()
+    expect(page.locator("main")).to_contain_text("No worker has joined")
+    expect(page.get_by_role("status")).to_be_hidden()
+    cluster.coordinator.kill()
+    expect(page.get_by_role("status")).to_contain_text("out of date")
+    look(page, "no-coordinator")
+
+
+def test_every_page_fits_a_phone(page, cluster):
+    cluster.query(sql := harrowgate_query("reconciliation"))
+    query = cluster.value("SELECT max(query_id) FROM system.queries WHERE strpos(%s, sql) > 0", [sql])
+    page.set_viewport_size({"width": 390, "height": 800})
+    sign_in(page, cluster)
+    for place, last_drawn in [("queries", "Recent"), (f"queries/{query}", "SQL"), ("workers", "Workers"), ("tables", "Columns")]:
+        page.goto(f"{cluster.http_url}/#/{place}")
+        expect(page.get_by_role("heading", name=last_drawn)).to_be_visible()
+        look(page, f"narrow-{last_drawn}")
+
+
 def test_nothing_that_a_user_writes_becomes_markup(page, cluster):
     name = '"<img src=x onerror=document.title=1>"'
     cluster.query(f'CREATE TABLE {name} AS SELECT $${ATTACK}$$ AS {name}')
@@ -180,6 +209,7 @@ def test_six_hundred_workers_fit_on_a_screen(page, cluster):
     expect(page.locator(".tile")).to_have_count(600)
     expect(page.locator(".tile").last).to_be_in_viewport()
     assert sorted(page.locator("tbody .state").all_inner_texts()[:3]) == ["cut off", "draining", "silent"]
+    expect(page.locator(".tile[data-state=draining]")).not_to_have_css("background-color", "rgba(0, 0, 0, 0)")
     look(page, "600-workers")
     page.goto(f"{cluster.http_url}/#/queries/q1_1")
     expect(page.get_by_role("row").filter(has_text="w77")).to_have_count(2)

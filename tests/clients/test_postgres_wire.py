@@ -200,6 +200,16 @@ def test_copy_to_the_client_but_never_to_a_file(connection, tmp_path):
             connection.execute(sql)
 
 
+@pytest.mark.parametrize("orders", [0, 1, 20_000])
+def test_a_binary_copy_holds_the_same_rows_as_a_query(connection, orders):
+    sql = f"SELECT order_id, tracking_ref, quoted_amount, ordered_at, CAST(NULL AS date) FROM orders ORDER BY 1 LIMIT {orders}"
+    for option in "(FORMAT binary)", "WITH BINARY":
+        with connection.cursor().copy(f"COPY ({sql}) TO STDOUT {option}") as copy:
+            copy.set_types(["int8", "text", "numeric", "timestamp", "date"])
+            copied = list(copy.rows())
+        assert copied == connection.execute(sql).fetchall()
+
+
 def test_a_failed_transaction_refuses_statements_until_it_ends(cluster):
     with cluster.connect(autocommit=False) as connection:
         connection.execute("SET statement_timeout = '90s'")

@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pandas
+import psycopg
 import pytest
 import sqlalchemy
 from harness import BINARY, require
@@ -42,6 +43,21 @@ def test_psql_lists_and_describes(browsed):
     assert any(line.startswith("admin|Superuser") for line in run(r"\du"))
     assert any(line.startswith("public|orders|") and "B|" in line for line in run(r"\dt+"))
     assert run(r"\d+ orders") and run(r"\df") == []
+
+
+def test_every_way_to_describe_a_table_agrees(cluster, tmp_path):
+    cluster.query("CREATE SCHEMA kept; CREATE TABLE kept.t (id bigint NOT NULL, note text, weight numeric(9, 3), n bigint)")
+    run = lambda command: psql(cluster, "--tuples-only", "-c", command).splitlines()
+    assert run(r"\d kept.t") == ["id|bigint||not null|", "note|text|||", "weight|numeric(9,3)|||", "n|bigint|||"]
+    assert run("DESCRIBE kept.t") == ["id|bigint|t", "note|text|f", "weight|numeric(9,3)|f", "n|bigint|f"]
+    (tmp_path / "script").write_text(r"SELECT * FROM kept.t \gdesc")
+    assert run(rf"\i {tmp_path}/script") == ["id|bigint", "note|text", "weight|numeric(9,3)", "n|bigint"]
+    assert run("SELECT column_name FROM information_schema.columns WHERE table_schema = 'kept' AND is_nullable = 'NO'") == ["id"]
+    assert run("SHOW TABLES FROM kept") == ["kept|t|BASE TABLE"]
+    assert "public|orders|BASE TABLE" in run("SHOW TABLES") and "kept" in run("SHOW SCHEMAS")
+    cluster.query("DROP SCHEMA kept CASCADE")
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        cluster.query("DESCRIBE kept.t")
 
 
 def test_psql_fetches_in_parts_and_copies_to_a_file(cluster, tmp_path):

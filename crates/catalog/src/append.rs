@@ -171,7 +171,17 @@ impl Append {
     }
 
     /// Returns the number of rows added, once they are durable.
-    pub async fn commit(mut self) -> Result<u64> {
+    pub async fn commit(self) -> Result<u64> {
+        let shared = self.catalog.shared.clone();
+        let outcome = self.write_and_commit().await;
+        if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
+            // A successor deletes its predecessor's unfinished writes. Then nothing is damaged: we were replaced.
+            shared.ledger.confirm_current().await?;
+        }
+        outcome
+    }
+
+    async fn write_and_commit(mut self) -> Result<u64> {
         let (shared, folder) = (self.catalog.shared.clone(), self.folder());
         let (planned, spec) = self.prepared(self.layout.as_ref().ok_or_else(undefined)?.metadata.clone())?;
         let rows = self.files.iter().map(DataFile::record_count).sum();

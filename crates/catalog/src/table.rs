@@ -50,6 +50,10 @@ impl Table {
         &self.version.columns
     }
 
+    pub fn is_not_null(&self, column: &TableColumn) -> bool {
+        self.version.required.contains(&column.field_id)
+    }
+
     pub fn statistics(&self) -> &TableStatistics {
         &self.version.statistics
     }

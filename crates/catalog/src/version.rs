@@ -16,6 +16,8 @@ pub(crate) const CONCURRENT_READS: usize = 32;
 
 pub(crate) struct Version {
     pub columns: Vec<TableColumn>,
+    /// The field ids of the columns that are `NOT NULL`.
+    pub required: Vec<i32>,
     pub manifests: Vec<ListedManifest>,
     /// By field id, for each manifest.
     bounds: HashMap<i32, Bounds>,
@@ -62,7 +64,9 @@ impl Version {
             .into_iter()
             .zip(&outlines)
             .map(|(manifest, outline)| ListedManifest::new(manifest, outline));
-        Ok(Self { columns, manifests: manifests.collect::<Result<_>>()?, bounds, statistics })
+        let fields = schema.as_struct().fields().iter();
+        let required = fields.filter(|field| field.required).map(|field| field.id).collect();
+        Ok(Self { columns, required, manifests: manifests.collect::<Result<_>>()?, bounds, statistics })
     }
 
     /// For each manifest.

@@ -6,6 +6,7 @@ use anyhow::Result;
 use clap::{Args, value_parser};
 use console::style;
 use crossdock_harrowgate::{DataSet, MAX_ORDERS, RECONCILIATION};
+use indicatif::HumanCount;
 use tokio_postgres::SimpleQueryRow;
 
 use crate::bench::MainJob;
@@ -33,10 +34,10 @@ pub fn run(options: Options) -> Result<()> {
         step(1, &format!("Starting a store, a coordinator and {shape}"));
         let cluster = LocalCluster::start(&options.home, Purpose::Demo, shape).await?;
 
-        let [orders, events] = [orders, data.events()].map(|count| indicatif::HumanCount(count as u64));
+        let [orders, events] = [orders, data.events()].map(|count| HumanCount(count as u64));
         step(
             2,
-            &format!("Making and loading {orders} orders and {events} events; one order has 15% of them"),
+            &format!("Making and loading {orders} orders and {events} events; one order has 15% of the events"),
         );
         let started = Instant::now();
         let mut job = MainJob::prepare(cluster, data, None).await?;
@@ -45,25 +46,25 @@ pub fn run(options: Options) -> Result<()> {
         step(3, "Reconciling every event with its order: a join, a grouping and a sort");
         let calm = job.run().await?;
         show_first_rows(&calm.rows);
-        println!("   {} rows in {:.2} s.", calm.rows.len(), calm.elapsed.as_secs_f64());
+        let rows = HumanCount(calm.rows.len() as u64);
+        println!("   {rows} rows in {:.2} s.", calm.elapsed.as_secs_f64());
 
         step(4, "Again, while a worker is killed and its disk wiped");
         let (run, kill) = job.run_with_kill(calm.elapsed.mul_f64(0.4)).await?;
-        let (after, elapsed) = (kill.after.as_secs_f64(), run.elapsed.as_secs_f64());
-        println!(
-            "   Worker {} was killed after {after:.2} s. {} rows in {elapsed:.2} s.",
-            kill.worker,
-            run.rows.len()
-        );
-        show_repeated_work(&job.cluster).await?;
-        let verdict = "Both answers match, in every row, the one worked out without the engine.";
+        let (query, lost, tasks) = last_run(&job.cluster).await?;
+        let killed = format!("Worker {} was killed after {:.2} s.", kill.worker, kill.after.as_secs_f64());
+        println!("   {} Only what it was running was done again: {lost} of {tasks} tasks.", style(killed).red());
+        println!("   {} rows in {:.2} s.", HumanCount(run.rows.len() as u64), run.elapsed.as_secs_f64());
+        let verdict = "Both answers are exact: every row equals one worked out without the engine.";
         println!("   {}", style(verdict).green().bold());
 
         if options.exit {
             return Ok(());
         }
-        step(5, "The cluster is yours. Try: SELECT event_type, count(*) FROM events GROUP BY 1;");
-        local::serve(&mut job.cluster).await
+        step(5, "The cluster is yours until you stop it, which deletes its tables");
+        println!("   See the kill at {}/#/queries/{query}", job.cluster.access().http_url());
+        println!("   Or try SELECT event_type, count(*) FROM events GROUP BY 1;");
+        local::serve(&mut job.cluster, &options.home).await
     })
 }
 
@@ -78,12 +79,12 @@ fn show_first_rows(rows: &[SimpleQueryRow]) {
     rows.iter().take(3).for_each(|row| line(COLUMNS.map(|column| row.get(column).unwrap_or("NULL"))));
 }
 
-async fn show_repeated_work(cluster: &LocalCluster) -> Result<()> {
-    const COUNTS: &str = "SELECT count(*) FILTER (WHERE state = 'lost'), count(*) FILTER (WHERE cause = 'first') \
-        FROM system.tasks WHERE query_id = \
-        (SELECT query_id FROM system.queries WHERE strpos($1, sql) > 0 ORDER BY submitted_at DESC LIMIT 1)";
-    let counts = cluster.connect().await?.postgres.query_one(COUNTS, &[&RECONCILIATION]).await?;
-    let (lost, tasks): (i64, i64) = (counts.try_get(0)?, counts.try_get(1)?);
-    println!("   The job had {tasks} tasks. Only those that the worker was running were lost: {lost}.");
-    Ok(())
+/// Its query's id, how many attempts were lost, and how many tasks it had.
+async fn last_run(cluster: &LocalCluster) -> Result<(String, i64, i64)> {
+    const COUNTS: &str = "SELECT query_id, count(*) FILTER (WHERE state = 'lost'), \
+        count(*) FILTER (WHERE cause = 'first') FROM system.tasks WHERE query_id = \
+        (SELECT query_id FROM system.queries WHERE strpos($1, sql) > 0 ORDER BY submitted_at DESC LIMIT 1) \
+        GROUP BY 1";
+    let row = cluster.connect().await?.postgres.query_one(COUNTS, &[&RECONCILIATION]).await?;
+    Ok((row.try_get(0)?, row.try_get(1)?, row.try_get(2)?))
 }

@@ -14,8 +14,6 @@ mod progress;
 mod settings;
 mod shell;
 
-use std::process::ExitCode;
-
 use clap::{Parser, Subcommand};
 
 #[global_allocator]
@@ -53,7 +51,7 @@ enum Command {
     Bench(bench::Options),
 }
 
-fn main() -> ExitCode {
+fn main() {
     let outcome = match CommandLine::parse().command {
         Command::Demo(options) => demo::run(options),
         Command::Up(options) => local::up(options),
@@ -66,12 +64,14 @@ fn main() -> ExitCode {
         Command::Generate(options) => generate::run(options),
         Command::Bench(options) => bench::run(options),
     };
-    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    let Err(error) = outcome else { return };
+    // Held until the exit, so that no thread that is still running logs after the last word.
+    let _stderr = std::io::stderr().lock();
     eprintln!("error: {error:#}");
     if let Some(hint) =
         error.downcast_ref::<crossdock_protocol::Error>().and_then(|error| error.hint.as_ref())
     {
         eprintln!("hint: {hint}");
     }
-    ExitCode::FAILURE
+    std::process::exit(1);
 }

@@ -11,7 +11,7 @@ export function h(selector, ...children) {
   for (const [name, value] of Object.entries(attributes)) {
     if (name === "style") Object.assign(element.style, value);
     else if (name.startsWith("on")) element[name] = value;
-    else if (name === "class") classes.push(value);
+    else if (name === "class") classes.push(...(value || "").split(" "));
     else if (value !== false && value != null) element.setAttribute(name, value);
   }
   element.classList.add(...classes.filter(Boolean));
@@ -69,12 +69,12 @@ export const figures = (...items) => h("dl.figures", items.map(([label, value, a
 
 export const panel = (title, aside, ...body) => h("section.panel", h("header", h("h2", title), aside), ...body);
 
-export const empty = text => h("p.empty", text);
+export const empty = (...words) => h("p.empty", words);
 
 export const problem = ({ message, sqlstate, hint }) =>
   h("div.problem", { role: "alert" }, h("strong", message), sqlstate && h("code", sqlstate), hint && h("p", hint));
 
-/** Each column is `[heading, cell of a row, class]`. */
+/** Each column is `[heading, cell of a row, classes]`. A narrow window leaves out those that are `minor`. */
 export const table = (columns, rows) => h("div.scroll", h("table",
   h("thead", h("tr", columns.map(([heading, , kind]) => h("th", { class: kind }, heading)))),
   h("tbody", rows.map(row => h("tr", columns.map(([, cell, kind]) => h("td", { class: kind }, cell(row))))))));

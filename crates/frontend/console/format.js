@@ -27,3 +27,7 @@ export function moment(secondsSince1970) {
 export const plural = (number, noun) => `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
 
 export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
+
+export const exact = number => number.toLocaleString("en");
+
+export const withoutComments = sql => sql.replace(/--.*$/gm, "").trim() || sql;

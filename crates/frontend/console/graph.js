@@ -8,6 +8,8 @@ import { stageColour } from "./timeline.js";
 const CARD = { width: 232, height: 138 };
 const GAP = { x: 104, y: 16 };
 const SPREAD_BARS = 24;
+const FRAME = 36;
+const LEAST_ZOOM = 0.75;
 
 /** Puts each stage one column before its first reader, and level with the middle of its inputs. */
 function layOut(stages) {
@@ -91,12 +93,14 @@ function outflow(place, mostBytes) {
   ];
 }
 
-export function stageGraph(query, chosen, choose) {
+/** Shrinks to fit `room` pixels, but scrolls rather than become too small to read. */
+export function stageGraph(query, room, chosen, choose) {
   const places = layOut(query.stages);
   const width = Math.max(...places.map(place => place.x)) + CARD.width + 80;
   const height = Math.max(...places.map(place => place.y)) + CARD.height;
   const mostBytes = Math.max(1, ...query.stages.map(stage => stage.output_bytes));
-  return h("div.scroll", h("div.graph", { style: { width: `${width}px`, height: `${height}px` } },
+  const zoom = Math.min(1, Math.max(LEAST_ZOOM, (room - FRAME) / width));
+  return h("div.scroll", h("div.graph", { style: { width: `${width}px`, height: `${height}px`, zoom } },
     h("svg", { width, height }, places.map(place => outflow(place, mostBytes))),
     places.map(place => card(place, query, chosen, choose))));
 }

@@ -32,7 +32,7 @@ async function show() {
       byId("offline").hidden = true;
     } catch (error) {
       if (error.sqlstate) return render(root, problem(error));
-      console.warn(error);
+      console.warn("Cannot refresh the page:", error);
       byId("offline").hidden = false;
       wait = RETRY_MILLISECONDS;
     }

@@ -2,30 +2,30 @@
 
 import { call, cancel } from "./api.js";
 import { empty, figures, h, meter, panel, render, state, table } from "./dom.js";
-import { bytes, count, duration, moment, sum } from "./format.js";
-
-const withoutComments = sql => sql.replace(/--.*$/gm, "").trim() || sql;
+import { bytes, count, duration, moment, plural, exact, sum, withoutComments } from "./format.js";
 
 const COMMON_COLUMNS = [
   ["State", query => state(query.state), "status"],
   ["Query", query => h("a", { href: `#/queries/${query.id}` }, h("span.id", query.id), withoutComments(query.sql)), "sql"],
-  ["User", query => query.user],
-  ["Submitted", query => moment(query.submitted), "number"],
+  ["User", query => query.user, "minor"],
+  ["Submitted", query => moment(query.submitted), "number minor"],
   ["Elapsed", query => duration(query.elapsed), "number"],
-  ["CPU", query => duration(query.cpu), "number"],
+  ["CPU", query => duration(query.cpu), "number minor"],
 ];
 
 const IN_FLIGHT_COLUMNS = [
   ...COMMON_COLUMNS,
-  ["Progress", query => meter(query.progress), "progress"],
+  ["Progress", query => meter(query.progress), "progress minor"],
   ["", query => h("button.small", { onclick: () => cancel(query.id) }, "Cancel"), "number"],
 ];
 
 const ENDED_COLUMNS = [
   ...COMMON_COLUMNS,
-  ["Read", query => bytes(query.input_bytes), "number"],
-  ["Rows", query => query.error ? "–" : count(query.result_rows), "number"],
+  ["Read", query => bytes(query.input_bytes), "number minor"],
+  ["Rows", query => query.error ? "–" : count(query.result_rows), "number minor"],
 ];
+
+const idle = () => empty("Nothing is running. ", h("a", { href: "#/editor" }, "Write a query"));
 
 export function queriesPage(root) {
   let [queries, workers, search] = [null, null, ""];
@@ -45,10 +45,10 @@ export function queriesPage(root) {
         ["Running", running.length],
         ["Queued", queued.length],
         ["Active workers", active.length, active.length === 0],
-        ["Attempts running", `${sum(workers, worker => worker.attempts)} on ${sum(active, worker => worker.cores)} cores`],
+        ["Attempts running", `${exact(sum(workers, worker => worker.attempts))} on ${plural(sum(active, worker => worker.cores), "core")}`],
         ["Workers' memory", `${bytes(sum(workers, worker => worker.resident_bytes))} of ${bytes(sum(workers, worker => worker.budget_bytes))}`]),
       panel("In flight", null,
-        queries.in_flight.length ? table(IN_FLIGHT_COLUMNS, [...running, ...queued]) : empty("Nothing is running.")),
+        queries.in_flight.length ? table(IN_FLIGHT_COLUMNS, [...running, ...queued]) : idle()),
       panel("Recent", h("input", { type: "search", placeholder: "Filter", "aria-label": "Filter", oninput }),
         ended.length ? table(ENDED_COLUMNS, ended) : empty(search ? "No query matches." : "No query has ended yet.")));
   }

@@ -2,7 +2,7 @@
 
 import { cancel, isInFlight, queryDetail } from "./api.js";
 import { empty, figures, h, meter, panel, problem, render, state, table } from "./dom.js";
-import { bytes, count, duration, moment, plural } from "./format.js";
+import { bytes, count, duration, moment, plural, withoutComments } from "./format.js";
 import { stageGraph } from "./graph.js";
 import { causeOf, drawTimeline, legend } from "./timeline.js";
 
@@ -12,9 +12,9 @@ const RETRY_COLUMNS = [
   ["At", retry => duration(retry.started), "number"],
   ["Task", retry => `stage ${retry.stage}, task ${retry.task}`],
   ["Why", retry => [causeOf(retry), retry.previous?.error && h("span.muted", ` · ${retry.previous.error}`)], "wide"],
-  ["From", retry => retry.previous && `w${retry.previous.worker}`],
-  ["To", retry => `w${retry.worker}`],
-  ["Outcome", retry => state(retry.state), "status"],
+  ["From", retry => retry.previous && `w${retry.previous.worker}`, "minor"],
+  ["To", retry => `w${retry.worker}`, "minor"],
+  ["Outcome", retry => state(retry.state), "status minor"],
 ];
 
 /** Every attempt, each retry with a link to the `previous` one of its task. */
@@ -32,6 +32,7 @@ function linkedAttempts(query) {
 const heading = query => h("header.title",
   h("h1", query.id), state(query.state),
   h("span.muted", `${query.user} · ${moment(query.submitted)}`),
+  h("code", withoutComments(query.sql).slice(0, 300)),
   isInFlight(query) && [meter(query.progress), h("button.danger", { onclick: () => cancel(query.id) }, "Cancel query")]);
 
 const summary = (query, retries) => figures(
@@ -63,10 +64,10 @@ export function queryPage(root, id) {
       h("div", query.error && problem(query.error)),
       summary(query, retries),
       panel("Stages", query.stages.length > 0 && h("span.muted", "Choose a stage to see its plan"),
-        query.stages.length ? stageGraph(query, chosenStage, choose) : empty(noStages),
+        query.stages.length ? stageGraph(query, root.clientWidth, chosenStage, choose) : empty(noStages),
         plan && h("pre.plan", plan)),
       h("div", attempts.length > 0 &&
-        panel(`${plural(attempts.length, "attempt")} by worker`, legend(query), h("div.timeline", h("canvas")))),
+        panel(`${plural(attempts.length, "attempt")} by worker`, legend(query, attempts), h("div.timeline", h("canvas")))),
       h("div", retries.length > 0 &&
         panel("Retries", h("span.muted", listed), table(RETRY_COLUMNS, retries.slice(0, LISTED_RETRIES)))),
       panel("SQL", null, h("pre", query.sql)));

@@ -3,22 +3,28 @@
 import { call } from "./api.js";
 import { empty, figures, h, panel, render, table } from "./dom.js";
 import { openInEditor } from "./editor.js";
-import { bytes, count } from "./format.js";
+import { bytes, count, exact } from "./format.js";
 
 const quoted = name => /^[a-z_][a-z0-9_]*$/.test(name) ? name : `"${name.replaceAll('"', '""')}"`;
 const fullName = relation => `${quoted(relation.schema)}.${quoted(relation.name)}`;
 
-const COLUMNS = [["Column", column => h("code", column.name)], ["Type", column => column.type, "wide"]];
+const COLUMNS = [
+  ["Column", column => h("code", column.name)],
+  ["Type", column => [column.type, column.not_null && h("span.muted", " not null")], "wide"],
+];
 
 function details(relation) {
   const onclick = () => openInEditor(`SELECT *\nFROM ${fullName(relation)}\nLIMIT 100`);
   return h("div.page",
     h("header.title", h("h1", `${relation.schema}.${relation.name}`), h("button", { onclick }, "Query it")),
     relation.kind === "table" &&
-      figures(["Rows", relation.rows.toLocaleString("en")], ["Files", relation.files], ["Size", bytes(relation.bytes)]),
+      figures(["Rows", exact(relation.rows)], ["Files", exact(relation.files)], ["Size", bytes(relation.bytes)]),
     panel("Columns", null, relation.columns.length ? table(COLUMNS, relation.columns) : empty("It cannot be read at present.")),
     relation.kind === "view" && panel("Definition", null, h("pre", relation.definition)));
 }
+
+const noTables = () => h("section.panel",
+  empty("There are no tables yet. ", h("code", "crossdock load TABLE FILES"), " makes one from Parquet or CSV."));
 
 export const tablesPage = root => async () => {
   const relations = (await call("tables")).sort((a, b) => Number(a.kind === "system") - Number(b.kind === "system"));
@@ -27,7 +33,7 @@ export const tablesPage = root => async () => {
     const entry = relation => h("button", { "aria-pressed": String(relation === chosen), onclick: () => draw(relation) },
       h("span", relation.name), h("span.muted", { table: count(relation.rows ?? 0), view: "view" }[relation.kind]));
     const schemas = [...new Set(relations.map(relation => relation.schema))];
-    render(root, h("div.split",
+    render(root, relations[0].kind === "system" && noTables(), h("div.split",
       h("aside.panel", schemas.map(schema => [h("h2", schema), relations.filter(relation => relation.schema === schema).map(entry)])),
       details(chosen)));
   }

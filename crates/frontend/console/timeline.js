@@ -20,16 +20,19 @@ export const causeOf = attempt => CAUSES[attempt.cause] ?? attempt.cause;
 const FULL_ROWS = 24;
 const FULL_ROWS_IN_A_CROWD = 8;
 const CROWD_HEIGHT = 200;
-const MARGIN = { left: 96, right: 16, top: 24 };
+const MARGIN = { left: 56, leftOfCrowd: 96, right: 24, top: 24 };
+const PIXELS_PER_TICK = 64;
 
 const broke = attempt => attempt.state === "lost" || attempt.state === "failed";
 const isRetry = attempt => attempt.cause !== "first";
 
-export function legend(query) {
+export function legend(query, attempts) {
   const key = (colour, label) => h("span", h("i", { style: { background: colour } }), label);
   return h("div.legend",
     query.stages.length <= STAGE_COLOURS.length && query.stages.map(({ number }) => key(stageColour(number), `Stage ${number}`)),
-    key("var(--bad)", "Lost or failed"), key("var(--retry)", "Retry"), key("var(--idle)", "Stopped"));
+    attempts.some(broke) && key("var(--bad)", "Lost or failed"),
+    attempts.some(isRetry) && key("var(--retry)", "Retry"),
+    attempts.some(attempt => attempt.state === "stopped") && key("var(--idle)", "Stopped"));
 }
 
 /** Gives each attempt the first lane of its worker that is free, and each worker its height. */
@@ -51,11 +54,13 @@ function layOut(attempts, elapsed) {
   full.forEach((row, index) => Object.assign(row, { top: MARGIN.top + index * rowHeight, height: rowHeight - 8 }));
   const crowdTop = MARGIN.top + full.length * rowHeight + 4;
   crowd.forEach((row, index) => Object.assign(row, { top: crowdTop + index * CROWD_HEIGHT / crowd.length, height: CROWD_HEIGHT / crowd.length }));
+  const lanes = Math.max(0, ...full.map(row => row.laneEnds.length));
+  for (const row of rows) row.lanes = full.includes(row) ? lanes : row.laneEnds.length;
   return { full, crowd, crowdTop, height: crowdTop + (crowd.length ? CROWD_HEIGHT : 0) };
 }
 
 function box(attempt, xOf, elapsed) {
-  const laneHeight = attempt.row.height / attempt.row.laneEnds.length;
+  const laneHeight = attempt.row.height / attempt.row.lanes;
   const [left, right] = [xOf(attempt.started), xOf(attempt.ended ?? elapsed)];
   const least = broke(attempt) || isRetry(attempt) ? 3 : 0;
   return {
@@ -65,8 +70,10 @@ function box(attempt, xOf, elapsed) {
 }
 
 function drawAxes(context, colour, layout, xOf, elapsed) {
-  const magnitude = 10 ** Math.floor(Math.log10(elapsed / 10));
-  const step = magnitude * [1, 2, 5, 10].find(factor => elapsed / (magnitude * factor) <= 10);
+  const most = Math.min(10, Math.max(2, (xOf(elapsed) - xOf(0)) / PIXELS_PER_TICK));
+  const magnitude = 10 ** Math.floor(Math.log10(elapsed / most));
+  const step = magnitude * ([1, 2, 5].find(factor => elapsed / (magnitude * factor) <= most) ?? 10);
+  const [unit, perSecond] = elapsed < 1 ? ["ms", 1000] : ["s", 1];
   context.fillStyle = colour("--page");
   for (const row of layout.full) context.fillRect(xOf(0), row.top - 2, xOf(elapsed) - xOf(0), row.height + 3);
   context.textAlign = "center";
@@ -74,15 +81,15 @@ function drawAxes(context, colour, layout, xOf, elapsed) {
     context.fillStyle = colour("--line");
     context.fillRect(Math.round(xOf(tick * step)), MARGIN.top - 6, 1, layout.height);
     context.fillStyle = colour("--muted");
-    context.fillText(`${Number((tick * step).toPrecision(6))} s`, xOf(tick * step), 8);
+    context.fillText(`${Number((tick * step * perSecond).toPrecision(6))} ${unit}`, xOf(tick * step), 8);
   }
   context.textAlign = "right";
   for (const row of layout.full) {
     context.fillStyle = colour(row.trouble === 2 ? "--bad" : "--muted");
-    context.fillText(`w${row.worker}`, MARGIN.left - 12, row.top + row.height / 2);
+    context.fillText(`w${row.worker}`, xOf(0) - 12, row.top + row.height / 2);
   }
   context.fillStyle = colour("--muted");
-  if (layout.crowd.length) context.fillText(plural(layout.crowd.length, "worker"), MARGIN.left - 12, layout.crowdTop + CROWD_HEIGHT / 2);
+  if (layout.crowd.length) context.fillText(plural(layout.crowd.length, "worker"), xOf(0) - 12, layout.crowdTop + CROWD_HEIGHT / 2);
 }
 
 /** A line from where each task was given up to where it started again, and a word on the first few. */
@@ -100,10 +107,12 @@ function drawRetries(context, colour, boxes) {
   }
   const lastOfRow = new Map(boxes.map(box => [box.attempt.row, box]));
   context.textAlign = "left";
-  context.fillStyle = colour("--bad");
+  Object.assign(context, { fillStyle: colour("--bad"), strokeStyle: colour("--page"), lineWidth: 5, lineJoin: "round" });
   for (const [row, last] of lastOfRow) {
     if (last.attempt.state === "lost" && row.height >= 12) {
-      context.fillText("✕ worker lost", last.left + last.width + 14, row.top + row.height / 2);
+      const label = ["✕ worker lost", last.left + last.width + 14, row.top + row.height / 2];
+      context.strokeText(...label);
+      context.fillText(...label);
     }
   }
 }
@@ -132,7 +141,8 @@ export function drawTimeline(canvas, attempts, queryElapsed) {
   context.scale(devicePixelRatio, devicePixelRatio);
   Object.assign(context, { font: `11px ${style.fontFamily}`, textBaseline: "middle" });
 
-  const xOf = seconds => MARGIN.left + seconds / elapsed * (width - MARGIN.left - MARGIN.right);
+  const margin = layout.crowd.length ? MARGIN.leftOfCrowd : MARGIN.left;
+  const xOf = seconds => margin + seconds / elapsed * (width - margin - MARGIN.right);
   const boxes = attempts.map(attempt => box(attempt, xOf, elapsed));
   const notable = ({ attempt }) => Number(broke(attempt) || isRetry(attempt));
   const backToFront = boxes.toSorted((a, b) => notable(a) - notable(b));

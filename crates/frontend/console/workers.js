@@ -2,7 +2,7 @@
 
 import { call } from "./api.js";
 import { empty, figures, h, panel, percent, render, state, table, tip } from "./dom.js";
-import { bytes, moment, plural, sum } from "./format.js";
+import { bytes, moment, plural, exact, sum } from "./format.js";
 
 const LISTED = 24;
 
@@ -17,13 +17,13 @@ const gauge = (worker, side) => [
 const COLUMNS = [
   ["State", worker => state(worker.state), "status"],
   ["Worker", worker => h("span.id", worker.id)],
-  ["Host", worker => worker.host],
+  ["Host", worker => worker.host, "minor"],
   ["Memory", worker => h("span.gauge", gauge(worker, "width")), "wide"],
   ["Resident", worker => bytes(worker.resident_bytes), "number"],
-  ["Budget", worker => bytes(worker.budget_bytes), "number"],
-  ["Attempts", worker => worker.attempts, "number"],
-  ["Cores", worker => worker.cores, "number"],
-  ["Joined", worker => moment(worker.joined), "number"],
+  ["Budget", worker => bytes(worker.budget_bytes), "number minor"],
+  ["Attempts", worker => worker.attempts, "number minor"],
+  ["Cores", worker => worker.cores, "number minor"],
+  ["Joined", worker => moment(worker.joined), "number minor"],
 ];
 
 const tile = worker => h("span.tile", {
@@ -33,9 +33,9 @@ const tile = worker => h("span.tile", {
     `${bytes(worker.resident_bytes)} of ${bytes(worker.budget_bytes)}`, plural(worker.attempts, "attempt")),
 }, gauge(worker, "height"));
 
-const legend = () => h("div.legend",
-  [["resident", "Resident"], ["granted", "Granted to attempts"], ["tight", "Over 90% of its budget"], ["unwell", "Silent or cut off"]]
-    .map(([kind, label]) => h("span", h("i", { class: kind }), label)));
+const MEMORY_KEYS = [["resident", "Resident"], ["granted", "Granted to attempts"], ["tight", "Over 90% of its budget"]];
+const TILE_KEYS = [...MEMORY_KEYS, ["unwell", "Silent or cut off"], ["draining", "Draining"]];
+const legend = keys => h("div.legend", keys.map(([kind, label]) => h("span", h("i", { class: kind }), label)));
 
 function byConcern(a, b) {
   return Number(a.state === "active") - Number(b.state === "active") || used(b) - used(a);
@@ -50,12 +50,12 @@ export const workersPage = root => async () => {
     figures(
       ["Active", workers.length - ailing, workers.length === ailing],
       ["Not taking tasks", ailing, ailing > 0],
-      ["Cores", sum(workers, worker => worker.cores)],
-      ["Attempts running", sum(workers, worker => worker.attempts)],
+      ["Cores", exact(sum(workers, worker => worker.cores))],
+      ["Attempts running", exact(sum(workers, worker => worker.attempts))],
       ["Resident", bytes(sum(workers, worker => worker.resident_bytes))],
       ["Budget", bytes(sum(workers, worker => worker.budget_bytes))]),
-    many && panel(plural(workers.length, "worker"), legend(), h("div.tiles", workers.map(tile))),
-    panel(many ? "Not active, then fullest" : "Workers", !many && legend(),
-      workers.length ? table(COLUMNS, listed) : empty("No worker has joined.")));
+    many && panel(plural(workers.length, "worker"), legend(TILE_KEYS), h("div.tiles", workers.map(tile))),
+    panel(many ? "Not active, then fullest" : "Workers", !many && workers.length > 0 && legend(MEMORY_KEYS),
+      workers.length ? table(COLUMNS, listed) : empty("No worker has joined. ", h("code", "crossdock worker"), " starts one.")));
   return 1000;
 };

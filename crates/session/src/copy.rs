@@ -9,9 +9,15 @@ use crossdock_sql::identifier;
 
 use crate::Column;
 
+pub enum CopyFormat {
+    Lines(LineFormat),
+    /// What Polars' and ADBC's PostgreSQL readers ask for. The values are in the protocol's own binary format.
+    Binary,
+}
+
 /// PostgreSQL's text format, or CSV.
 #[derive(Clone, Default)]
-pub struct CopyFormat {
+pub struct LineFormat {
     csv: bool,
     header: bool,
     delimiter: Option<char>,
@@ -27,6 +33,16 @@ impl CopyFormat {
             let error = ErrorKind::Unsupported.with("COPY can only send rows to the client");
             return Err(error.with_hint("Use psql's \\copy to write a file, and crossdock load to read one."));
         };
+        match (&options[..], &legacy_options[..]) {
+            ([CopyOption::Format(name)], []) if identifier(name) == "binary" => Ok(Self::Binary),
+            ([], [CopyLegacyOption::Binary]) => Ok(Self::Binary),
+            _ => LineFormat::of(options, legacy_options).map(Self::Lines),
+        }
+    }
+}
+
+impl LineFormat {
+    fn of(options: &[CopyOption], legacy_options: &[CopyLegacyOption]) -> Result<Self> {
         let mut format = Self::default();
         for option in options {
             match option {

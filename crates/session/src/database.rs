@@ -43,7 +43,10 @@ impl Database {
     /// Another user's query gets the same error as one that never was.
     pub fn query(&self, user: &User, id: QueryId) -> Result<QueryDetail> {
         let query = self.coordinator.query(id).filter(|query| sees(user, &query.status));
-        query.ok_or_else(|| ErrorKind::UndefinedObject.with(format!("query {id} does not exist")))
+        query.ok_or_else(|| {
+            let error = ErrorKind::UndefinedObject.with(format!("query {id} does not exist"));
+            error.with_hint("The history holds the latest queries since the coordinator started.")
+        })
     }
 
     /// Returns whether the query was still in flight.

@@ -12,6 +12,7 @@ mod relations;
 mod rows;
 mod session;
 mod settings;
+mod shorthand;
 mod statement;
 mod system;
 mod table_builder;
@@ -21,7 +22,7 @@ mod types;
 mod users;
 mod verifier;
 
-pub use copy::CopyFormat;
+pub use copy::{CopyFormat, LineFormat};
 use crossdock_protocol::{ErrorKind, Result};
 pub use database::{DATABASE_NAME, Database};
 pub use query::{Canceller, Description};

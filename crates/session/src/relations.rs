@@ -15,6 +15,8 @@ pub struct Relation {
     pub kind: RelationKind,
     /// Empty if it cannot be read, such as a view of a dropped table. That hides no other relation.
     pub columns: Vec<Column>,
+    /// The names of the columns that are `NOT NULL`.
+    pub not_null: Vec<String>,
 }
 
 pub enum RelationKind {
@@ -40,8 +42,8 @@ impl Session {
         let mut relations: Vec<_> =
             futures::stream::iter(lookups).buffer_unordered(CONCURRENT_LOOKUPS).collect().await;
         for (name, empty) in system::layouts()? {
-            let (schema, columns) = (system::SCHEMA.into(), Column::all_of(&empty));
-            relations.push(Relation { schema, name: name.into(), kind: RelationKind::System, columns });
+            let (schema, name, columns) = (system::SCHEMA.into(), name.into(), Column::all_of(&empty));
+            relations.push(Relation { schema, name, kind: RelationKind::System, columns, not_null: Vec::new() });
         }
         relations.sort_by(|left, right| (&left.schema, &left.name).cmp(&(&right.schema, &right.name)));
         Ok(relations)
@@ -49,6 +51,7 @@ impl Session {
 
     async fn relation(&self, name: TableRef) -> Relation {
         let catalog = self.database.coordinator().catalog();
+        let mut not_null = Vec::new();
         let (kind, columns) = if let Some(definition) = catalog.view(&name) {
             let columns = self.view_columns(definition.clone()).await.unwrap_or_default();
             (RelationKind::View { definition }, columns)
@@ -57,12 +60,14 @@ impl Session {
                 .columns()
                 .iter()
                 .map(|column| Column { name: column.name.clone(), data_type: column.data_type.clone() });
+            let required = table.columns().iter().filter(|column| table.is_not_null(column));
+            not_null.extend(required.map(|column| column.name.clone()));
             let size = table.statistics();
             (RelationKind::Table { rows: size.rows, files: size.files, bytes: size.bytes }, columns.collect())
         } else {
             (RelationKind::Table { rows: 0, files: 0, bytes: 0 }, Vec::new())
         };
-        Relation { schema: name.schema, name: name.name, kind, columns }
+        Relation { schema: name.schema, name: name.name, kind, columns, not_null }
     }
 
     /// Boxed because a view may read the catalog, which lists the views.

@@ -25,6 +25,8 @@ enum Accepts {
     Nothing,
     /// Only other spellings of the default, in lower case and without spaces or quotes.
     Only(&'static [&'static str]),
+    /// A search path by which every name means what it does without one.
+    PathToPublic,
     Anything,
     Switch,
     Amount(Units),
@@ -41,7 +43,6 @@ const fn define(name: &'static str, default: &'static str, accepts: Accepts) -> 
 }
 
 const READ_COMMITTED: Accepts = Accepts::Only(&["readcommitted", "readuncommitted"]);
-const SEARCH_PATHS: &[&str] = &["public", "$user,public", "pg_catalog,public", "public,pg_catalog"];
 
 const DEFINITIONS: &[Definition] = &[
     define("application_name", "", Accepts::Anything),
@@ -63,7 +64,7 @@ const DEFINITIONS: &[Definition] = &[
     define("lock_timeout", "0", Accepts::Amount(MILLISECONDS)),
     define("max_identifier_length", "63", Accepts::Nothing),
     define("max_index_keys", "32", Accepts::Nothing),
-    define("search_path", "public", Accepts::Only(SEARCH_PATHS)),
+    define("search_path", "public", Accepts::PathToPublic),
     define("server_encoding", "UTF8", Accepts::Nothing),
     define("server_version", SERVER_VERSION, Accepts::Nothing),
     define("server_version_num", "160000", Accepts::Nothing),
@@ -247,7 +248,8 @@ impl Definition {
                 );
             }
             Accepts::Only(spellings) if spellings.contains(&plain.as_str()) => Some(self.default.to_owned()),
-            Accepts::Only(_) => {
+            Accepts::PathToPublic if leads_only_to_public(&plain) => Some(self.default.to_owned()),
+            Accepts::Only(_) | Accepts::PathToPublic => {
                 let message = format!("{} can only be \"{}\" in Crossdock", self.name, self.default);
                 return Err(ErrorKind::Unsupported.with(message));
             }
@@ -285,6 +287,11 @@ fn text_of(values: &[ast::Expr]) -> Option<String> {
         other => Some(other.to_string()),
     });
     Some(texts.collect::<Option<Vec<_>>>()?.join(", "))
+}
+
+fn leads_only_to_public(path: &str) -> bool {
+    let mut schemas = path.split(',').filter(|schema| !matches!(*schema, "$user" | "pg_catalog")).peekable();
+    schemas.peek().is_some() && schemas.all(|schema| schema == "public")
 }
 
 fn switch(on: bool) -> &'static str {

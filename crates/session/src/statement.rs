@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast};
 
-use crate::{copy, pg_catalog};
+use crate::{copy, pg_catalog, shorthand};
 
 /// The wire protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -29,6 +29,7 @@ impl Statement {
         {
             copy::select_from_table(source)?;
         }
+        shorthand::expand(&mut parsed)?;
         let mut parameter_count = 0;
         if let Some(query) = parsed.query() {
             let _: ControlFlow<()> = ast::visit_expressions(query, |expression| {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use arrow::array::{
-    Array, ArrayRef, Float64Array, Int64Array, RecordBatch, StringViewArray, TimestampMicrosecondArray,
+    Array, ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, StringViewArray, TimestampMicrosecondArray,
 };
 use crossdock_protocol::Result;
 
@@ -34,6 +34,11 @@ impl<'a, Row> TableBuilder<'a, Row> {
 
     pub fn integer<T: TryInto<i64>>(self, name: &'static str, value: impl Fn(&'a Row) -> T) -> Self {
         let array: Int64Array = self.rows.iter().map(|row| value(row).try_into().ok()).collect();
+        self.column(name, array)
+    }
+
+    pub fn boolean(self, name: &'static str, value: impl Fn(&'a Row) -> bool) -> Self {
+        let array: BooleanArray = self.rows.iter().map(|row| Some(value(row))).collect();
         self.column(name, array)
     }
 

@@ -43,6 +43,13 @@ impl Home {
         self.home.clone().or_else(default).context("there is no home folder: give --home")
     }
 
+    /// What to type for another command on the same clusters. After `cargo run`, that is not just `crossdock`.
+    pub(super) fn command_line(&self, command: &str) -> String {
+        let program = std::env::args_os().next().unwrap_or_else(|| "crossdock".into());
+        let home = self.home.as_ref().map(|home| format!(" --home {}", home.display()));
+        format!("{} {command}{}", program.display(), home.unwrap_or_default())
+    }
+
     /// The shell's.
     pub fn history_file(&self) -> Result<PathBuf> {
         fs::create_dir_all(self.root()?)?;
@@ -157,6 +164,10 @@ impl Access {
 
     pub fn http_url(&self) -> String {
         format!("http://{HOST}:{}", self.http_port)
+    }
+
+    pub fn flight_url(&self) -> String {
+        format!("grpc://{HOST}:{}", self.flight_port)
     }
 
     /// The generated password is that of `admin`. Anyone else's comes from the environment.

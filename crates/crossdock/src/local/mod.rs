@@ -72,18 +72,19 @@ pub fn up(options: UpOptions) -> Result<()> {
         let shape = options.shape.resolve();
         let mut cluster = LocalCluster::start(&options.home, Purpose::Local, shape).await?;
         println!("Crossdock is up: {shape}. Its tables are kept in {}.", cluster.folder().display());
-        serve(&mut cluster).await
+        serve(&mut cluster, &options.home).await
     })
 }
 
 /// Says how to connect, and keeps the cluster whole until this is dropped.
-pub async fn serve(cluster: &mut LocalCluster) -> Result<()> {
+pub async fn serve(cluster: &mut LocalCluster, home: &Home) -> Result<()> {
     let access = cluster.access();
-    println!("\n  psql     psql {}", access.postgres_url());
-    println!("  Shell    crossdock sql");
-    println!("  Load     crossdock load TABLE FILE_OR_FOLDER...");
-    println!("  Console  {}  (user admin, password {})", access.http_url(), access.password);
-    println!("\nCtrl-C or `crossdock down` stops it.");
+    println!("\n   psql     psql {}", access.postgres_url());
+    println!("   Shell    {}", home.command_line("sql"));
+    println!("   Load     {} TABLE FILE_OR_FOLDER...", home.command_line("load"));
+    println!("   Flight   {}", access.flight_url());
+    println!("   Console  {}  (user admin, password {})", access.http_url(), access.password);
+    println!("\nCtrl-C or `{}` stops it.", home.command_line("down"));
     loop {
         tokio::time::sleep(Duration::from_secs(1)).await;
         for name in cluster.start_missing_nodes()? {

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use crossdock_coordinator::{AttemptStatus, QueryState, QueryStatus, StageStatus};
 use crossdock_plan::type_name;
-use crossdock_session::{Database, RelationKind, blocking};
+use crossdock_session::{Column, Database, RelationKind, blocking};
 use serde_json::{Value, json};
 
 use super::{HttpError, LoggedIn};
@@ -77,10 +77,10 @@ pub(super) async fn tables(State(database): State<Database>, LoggedIn(user): Log
             RelationKind::View { definition } => json!({"kind": "view", "definition": definition}),
             RelationKind::System => json!({"kind": "system"}),
         };
-        let columns = relation.columns.iter();
-        table["columns"] = columns
-            .map(|column| json!({"name": column.name, "type": type_name(&column.data_type)}))
-            .collect();
+        let columns = relation.columns.iter().map(|Column { name, data_type }| {
+            json!({"name": name, "type": type_name(data_type), "not_null": relation.not_null.contains(name)})
+        });
+        table["columns"] = columns.collect();
         (table["schema"], table["name"]) = (relation.schema.into(), relation.name.into());
         table
     });

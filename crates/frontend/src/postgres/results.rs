@@ -23,6 +23,11 @@ const BATCHES_AHEAD: usize = 8;
 /// A batch with fewer values is encoded sooner than another thread would wake.
 const INLINE_VALUES: usize = 2048;
 
+const TAG_AND_LENGTH_BYTES: usize = 5;
+/// The signature, no flags and no extension.
+const BINARY_COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
+const BINARY_COPY_TRAILER: &[u8] = b"\xff\xff";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
     Text = 0,
@@ -83,10 +88,12 @@ pub fn describe_rows(columns: &[WireColumn]) -> RowDescription {
 pub struct Cursor {
     columns: Arc<[WireColumn]>,
     command: &'static str,
-    chunks: BoxStream<'static, Result<Chunk>>,
+    chunks: Chunks,
     /// What the last fetch left of its last chunk.
     unsent: Option<Chunk>,
 }
+
+type Chunks = BoxStream<'static, Result<Chunk>>;
 
 /// One message for each row, back to back.
 struct Chunk {
@@ -100,7 +107,7 @@ impl Cursor {
             return Err(ErrorKind::Unsupported.with("cached plan must not change result type"));
         }
         let (command, shared) = (rows.command(), columns.clone());
-        let chunks = encode_ahead(rows, move |batch| rows::encode(batch, &shared));
+        let chunks = encode_ahead(rows, move |batch| rows::encode(rows::DATA_ROW, batch, &shared));
         Ok(Self { columns, command, chunks, unsent: None })
     }
 
@@ -143,28 +150,55 @@ impl Cursor {
     }
 }
 
-/// Sends a whole result as `COPY` data, one message for each line.
+/// Sends a whole result as `COPY` data, one message for each row.
 pub async fn copy_out(rows: Rows, format: CopyFormat, output: &mut Output) -> Result<()> {
-    let formats = vec![Format::Text as i16; wire_columns(rows.columns(), &[])?.len()];
-    output.send(CopyOutResponse::new(Format::Text as i8, formats.len() as i16, formats))?;
-    if let Some(header) = format.header(rows.columns()) {
-        output.send(CopyData::new(header.into()))?;
+    let code = if matches!(format, CopyFormat::Binary) { Format::Binary } else { Format::Text } as i16;
+    let columns = wire_columns(rows.columns(), &[code])?;
+    output.send(CopyOutResponse::new(code as i8, columns.len() as i16, vec![code; columns.len()]))?;
+    let sent = match format {
+        CopyFormat::Lines(format) => {
+            if let Some(header) = format.header(rows.columns()) {
+                output.send(CopyData::new(header.into()))?;
+            }
+            send_all(encode_ahead(rows, move |batch| rows::encode_lines(batch, &format)), output).await?
+        }
+        CopyFormat::Binary => {
+            let chunks = encode_ahead(rows, move |batch| rows::encode(rows::COPY_DATA, batch, &columns));
+            copy_binary(chunks, output).await?
+        }
+    };
+    output.send(CopyDone::new())?;
+    output.send(CommandComplete::new(format!("COPY {sent}")))
+}
+
+/// PostgreSQL puts the header in one message with what follows it, and clients count on that.
+async fn copy_binary(mut chunks: Chunks, output: &mut Output) -> Result<usize> {
+    let opening = |rest: &[u8]| CopyData::new([BINARY_COPY_HEADER, rest].concat().into());
+    while let Some(mut first) = chunks.next().await.transpose()? {
+        if first.rows > 0 {
+            let others = futures::stream::iter(first.split_off(1).map(Ok)).chain(chunks).boxed();
+            output.send(opening(&first.bytes[TAG_AND_LENGTH_BYTES..]))?;
+            let sent = 1 + send_all(others, output).await?;
+            return output.send(CopyData::new(BINARY_COPY_TRAILER.into())).map(|()| sent);
+        }
     }
-    let mut chunks = encode_ahead(rows, move |batch| rows::encode_copy_data(batch, &format));
+    output.send(opening(BINARY_COPY_TRAILER)).map(|()| 0)
+}
+
+async fn send_all(mut chunks: Chunks, output: &mut Output) -> Result<usize> {
     let mut sent = 0;
     while let Some(chunk) = chunks.next().await.transpose()? {
         sent += chunk.rows;
         output.send_encoded(chunk.bytes);
         output.flush().await?;
     }
-    output.send(CopyDone::new())?;
-    output.send(CommandComplete::new(format!("COPY {sent}")))
+    Ok(sent)
 }
 
 fn encode_ahead(
     rows: Rows,
     encode: impl Fn(&RecordBatch) -> Result<Vec<u8>> + Clone + Send + 'static,
-) -> BoxStream<'static, Result<Chunk>> {
+) -> Chunks {
     let encodings = rows.map(move |batch| {
         let encode = encode.clone();
         async move {

@@ -9,7 +9,7 @@ use arrow::datatypes::{
 };
 use crossdock_expression::cast;
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_session::{CopyFormat, PostgresType, ScalarType};
+use crossdock_session::{LineFormat, PostgresType, ScalarType};
 
 use super::results::{Format, WireColumn};
 use super::{binary, text};
@@ -19,7 +19,11 @@ const NULL_LENGTH: [u8; 4] = (-1_i32).to_be_bytes();
 /// After this many rows, the buffer grows once to what the rest should need.
 const SAMPLE_ROWS: usize = 32;
 
-pub fn encode(batch: &RecordBatch, columns: &[WireColumn]) -> Result<Vec<u8>> {
+/// A row of a binary `COPY` differs from a `DataRow` only in its message's tag.
+pub const DATA_ROW: u8 = b'D';
+pub const COPY_DATA: u8 = b'd';
+
+pub fn encode(tag: u8, batch: &RecordBatch, columns: &[WireColumn]) -> Result<Vec<u8>> {
     let fields = batch.columns().iter().zip(columns);
     let fields = fields.map(|(array, column)| Field::new(array, column.postgres_type, column.format));
     let fields = fields.collect::<Result<Vec<_>>>()?;
@@ -31,18 +35,18 @@ pub fn encode(batch: &RecordBatch, columns: &[WireColumn]) -> Result<Vec<u8>> {
             out.reserve((out.len() / SAMPLE_ROWS).min(1024) * batch.num_rows() * 9 / 8);
         }
         let start = out.len() + 1;
-        out.extend_from_slice(&[b'D', 0, 0, 0, 0, count_high, count_low]);
+        out.extend_from_slice(&[tag, 0, 0, 0, 0, count_high, count_low]);
         fields.iter().for_each(|field| field.write(row, &mut out));
         fill_in_length(&mut out[start..])?;
     }
     Ok(out)
 }
 
-pub fn encode_copy_data(batch: &RecordBatch, format: &CopyFormat) -> Result<Vec<u8>> {
+pub fn encode_lines(batch: &RecordBatch, format: &LineFormat) -> Result<Vec<u8>> {
     let mut out = Vec::new();
     format.for_each_line(batch, |line| {
         let start = out.len() + 1;
-        out.extend_from_slice(&[b'd', 0, 0, 0, 0]);
+        out.extend_from_slice(&[COPY_DATA, 0, 0, 0, 0]);
         out.extend_from_slice(line.as_bytes());
         fill_in_length(&mut out[start..])
     })?;

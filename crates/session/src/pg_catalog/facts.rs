@@ -15,6 +15,28 @@ use crate::{Column, PostgresType, Relation, RelationKind, Session};
 const FIRST_OID: u64 = 16_384;
 const OID_LIMIT: u64 = 1 << 31;
 
+/// Each type's oid, its array's oid, its name, its name in SQL, its size and its category.
+pub(super) const TYPES: &[(u32, u32, &str, &str, i16, &str)] = &[
+    (16, 1000, "bool", "boolean", 1, "B"),
+    (17, 1001, "bytea", "bytea", -1, "U"),
+    (19, 1003, "name", "name", 64, "S"),
+    (20, 1016, "int8", "bigint", 8, "N"),
+    (21, 1005, "int2", "smallint", 2, "N"),
+    (23, 1007, "int4", "integer", 4, "N"),
+    (25, 1009, "text", "text", -1, "S"),
+    (26, 1028, "oid", "oid", 4, "N"),
+    (700, 1021, "float4", "real", 4, "N"),
+    (701, 1022, "float8", "double precision", 8, "N"),
+    (1042, 1014, "bpchar", "character", -1, "S"),
+    (1043, 1015, "varchar", "character varying", -1, "S"),
+    (1082, 1182, "date", "date", 4, "D"),
+    (1083, 1183, "time", "time without time zone", 8, "D"),
+    (1114, 1115, "timestamp", "timestamp without time zone", 8, "D"),
+    (1184, 1185, "timestamptz", "timestamp with time zone", 8, "D"),
+    (1186, 1187, "interval", "interval", 16, "T"),
+    (1700, 1231, "numeric", "numeric", -1, "N"),
+];
+
 /// Serves one statement, so that all its catalog tables agree.
 #[derive(Default)]
 pub(crate) struct Facts {
@@ -30,6 +52,7 @@ impl Facts {
 
     pub async fn table(&mut self, name: &str, session: &Session) -> Result<Option<RecordBatch>> {
         let table = match name {
+            "_scalar_types" => scalar_types(),
             "_schemas" => schemas(session),
             "_relations" => relations(self.relations(session).await?),
             "_columns" => columns(self.relations(session).await?),
@@ -76,6 +99,17 @@ impl Oids {
     }
 }
 
+fn scalar_types() -> Result<RecordBatch> {
+    TableBuilder::new(TYPES)
+        .integer("_oid", |row| row.0)
+        .integer("_array", |row| row.1)
+        .text("_name", |row| row.2)
+        .text("_sql_name", |row| row.3)
+        .integer("_size", |row| row.4)
+        .text("_category", |row| row.5)
+        .finish()
+}
+
 fn schemas(session: &Session) -> Result<RecordBatch> {
     let mut oids = Oids::default();
     let names = SCHEMAS.map(String::from).into_iter().chain(session.schemas());
@@ -104,18 +138,19 @@ fn relations(relations: &[(u64, Relation)]) -> Result<RecordBatch> {
 }
 
 fn columns(relations: &[(u64, Relation)]) -> Result<RecordBatch> {
-    let columns: Vec<(u64, u32, &Column)> = relations
+    let columns: Vec<(u64, u32, &Relation, &Column)> = relations
         .iter()
         .flat_map(|(oid, relation)| {
-            relation.columns.iter().zip(1..).map(|(column, number)| (*oid, number, column))
+            relation.columns.iter().zip(1..).map(move |(column, number)| (*oid, number, relation, column))
         })
         .collect();
     TableBuilder::new(&columns)
-        .integer("_relation", |(relation, ..)| *relation)
-        .integer("_number", |(_, number, _)| *number)
+        .integer("_relation", |(oid, ..)| *oid)
+        .integer("_number", |(_, number, ..)| *number)
         .text("_name", |(.., column)| &column.name)
         .integer("_type", |(.., column)| PostgresType::of(&column.data_type).oid())
         .integer("_size", |(.., column)| PostgresType::of(&column.data_type).size())
         .integer("_modifier", |(.., column)| PostgresType::modifier(&column.data_type))
+        .boolean("_not_null", |(.., relation, column)| relation.not_null.contains(&column.name))
         .finish()
 }

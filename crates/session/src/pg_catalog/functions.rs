@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 
 use crossdock_sql::ast;
 
+use super::facts::TYPES;
 use crate::settings::SERVER_VERSION;
 
 /// About things that no table here has: comments, defaults, constraints, indexes and the like.
@@ -27,12 +28,6 @@ const FUNCTIONS: &[(&str, &str)] = &[
     ("current_schema", "'public'"),
     ("current_schemas", "CASE WHEN $1 THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END"),
     ("current_setting", "(SELECT _value FROM pg_catalog._settings WHERE lower(_name) = lower($1))"),
-    (
-        "format_type",
-        "(SELECT _sql_name FROM pg_catalog._types WHERE _oid = $1) ||
-         CASE WHEN $1 = 1700 AND $2 >= 4
-           THEN '(' || CAST(($2 - 4) / 65536 AS text) || ',' || CAST(($2 - 4) % 65536 AS text) || ')' ELSE '' END",
-    ),
     ("has_database_privilege", "true"),
     ("pg_database_size", "(SELECT CAST(sum(_bytes) AS bigint) FROM pg_catalog._relations)"),
     ("pg_encoding_to_char", "'UTF8'"),
@@ -71,9 +66,23 @@ static BODIES: LazyLock<HashMap<&str, ast::Expr>> = LazyLock::new(|| {
     let nulls = ALWAYS_NULL.iter().map(|&name| (name, "CAST(NULL AS text)"));
     let sizes =
         SIZES.iter().map(|&name| (name, "(SELECT _bytes FROM pg_catalog._relations WHERE _oid = $1)"));
-    let all = FUNCTIONS.iter().copied().chain(nulls).chain(sizes).chain([("version", version.as_str())]);
+    let format_type = format_type();
+    let composed = [("version", version.as_str()), ("format_type", format_type.as_str())];
+    let all = FUNCTIONS.iter().copied().chain(nulls).chain(sizes).chain(composed);
     all.map(|(name, text)| (name, expression(text))).collect()
 });
+
+/// A subquery would be shorter, but may reorder rows, and psql's `\gdesc` counts on their order.
+fn format_type() -> String {
+    let cases = TYPES
+        .iter()
+        .map(|(oid, array, _, name, ..)| format!(" WHEN {oid} THEN '{name}' WHEN {array} THEN '{name}[]'"));
+    format!(
+        "CASE $1 {} END || CASE WHEN $1 = 1700 AND $2 >= 4
+           THEN '(' || CAST(($2 - 4) / 65536 AS text) || ',' || CAST(($2 - 4) % 65536 AS text) || ')' ELSE '' END",
+        cases.collect::<String>()
+    )
+}
 
 pub(super) fn body(name: &str) -> Option<&'static ast::Expr> {
     BODIES.get(name)

@@ -1,28 +1,6 @@
 -- PostgreSQL 16's catalog, as far as clients read it. The tables whose names start with an
 -- underscore are built in facts.rs. A CREATE TABLE here declares one that is always empty.
 
-CREATE VIEW pg_catalog._scalar_types AS
-SELECT * FROM (VALUES
-    (16, 1000, 'bool', 'boolean', 1, 'B'),
-    (17, 1001, 'bytea', 'bytea', -1, 'U'),
-    (19, 1003, 'name', 'name', 64, 'S'),
-    (20, 1016, 'int8', 'bigint', 8, 'N'),
-    (21, 1005, 'int2', 'smallint', 2, 'N'),
-    (23, 1007, 'int4', 'integer', 4, 'N'),
-    (25, 1009, 'text', 'text', -1, 'S'),
-    (26, 1028, 'oid', 'oid', 4, 'N'),
-    (700, 1021, 'float4', 'real', 4, 'N'),
-    (701, 1022, 'float8', 'double precision', 8, 'N'),
-    (1042, 1014, 'bpchar', 'character', -1, 'S'),
-    (1043, 1015, 'varchar', 'character varying', -1, 'S'),
-    (1082, 1182, 'date', 'date', 4, 'D'),
-    (1083, 1183, 'time', 'time without time zone', 8, 'D'),
-    (1114, 1115, 'timestamp', 'timestamp without time zone', 8, 'D'),
-    (1184, 1185, 'timestamptz', 'timestamp with time zone', 8, 'D'),
-    (1186, 1187, 'interval', 'interval', 16, 'T'),
-    (1700, 1231, 'numeric', 'numeric', -1, 'N')
-) AS types (_oid, _array, _name, _sql_name, _size, _category);
-
 CREATE VIEW pg_catalog._types AS
 SELECT _oid, _array, 0 AS _element, _name, _sql_name, _size, _category FROM pg_catalog._scalar_types
 UNION ALL
@@ -62,7 +40,7 @@ FROM pg_catalog._relations r JOIN pg_catalog._schemas s ON s._name = r._schema;
 
 CREATE VIEW pg_catalog.pg_attribute AS
 SELECT _relation AS attrelid, _name AS attname, _type AS atttypid, _size AS attlen, _number AS attnum,
-    _modifier AS atttypmod, 0 AS attndims, 'p' AS attstorage, '' AS attcompression, false AS attnotnull,
+    _modifier AS atttypmod, 0 AS attndims, 'p' AS attstorage, '' AS attcompression, _not_null AS attnotnull,
     false AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped, true AS attislocal,
     0 AS attinhcount, -1 AS attstattarget, 0 AS attcollation, CAST(NULL AS text[]) AS attacl,
     CAST(NULL AS text[]) AS attoptions
@@ -110,7 +88,8 @@ FROM pg_catalog._relations WHERE _kind = 'v';
 
 CREATE VIEW information_schema.columns AS
 SELECT 'crossdock' AS table_catalog, r._schema AS table_schema, r._name AS table_name, c._name AS column_name,
-    c._number AS ordinal_position, CAST(NULL AS text) AS column_default, 'YES' AS is_nullable,
+    c._number AS ordinal_position, CAST(NULL AS text) AS column_default,
+    CASE WHEN c._not_null THEN 'NO' ELSE 'YES' END AS is_nullable,
     CASE t._category WHEN 'A' THEN 'ARRAY' ELSE t._sql_name END AS data_type,
     CAST(NULL AS integer) AS character_maximum_length,
     CASE t._name WHEN 'numeric' THEN (c._modifier - 4) / 65536 WHEN 'int2' THEN 16 WHEN 'int4' THEN 32
