@@ -37,7 +37,9 @@ pub fn run(options: Options) -> Result<()> {
         let [orders, events] = [orders, data.events()].map(|count| HumanCount(count as u64));
         step(
             2,
-            &format!("Making and loading {orders} orders and {events} events; one order has 15% of the events"),
+            &format!(
+                "Making and loading {orders} orders and {events} events; one order has 15% of the events"
+            ),
         );
         let started = Instant::now();
         let mut job = MainJob::prepare(cluster, data, None).await?;
@@ -53,7 +55,10 @@ pub fn run(options: Options) -> Result<()> {
         let (run, kill) = job.run_with_kill(calm.elapsed.mul_f64(0.4)).await?;
         let (query, lost, tasks) = last_run(&job.cluster).await?;
         let killed = format!("Worker {} was killed after {:.2} s.", kill.worker, kill.after.as_secs_f64());
-        println!("   {} Only what it was running was done again: {lost} of {tasks} tasks.", style(killed).red());
+        println!(
+            "   {} Only what it was running was done again: {lost} of {tasks} tasks.",
+            style(killed).red()
+        );
         println!("   {} rows in {:.2} s.", HumanCount(run.rows.len() as u64), run.elapsed.as_secs_f64());
         let verdict = "Both answers are exact: every row equals one worked out without the engine.";
         println!("   {}", style(verdict).green().bold());

@@ -43,7 +43,13 @@ impl Session {
             futures::stream::iter(lookups).buffer_unordered(CONCURRENT_LOOKUPS).collect().await;
         for (name, empty) in system::layouts()? {
             let (schema, name, columns) = (system::SCHEMA.into(), name.into(), Column::all_of(&empty));
-            relations.push(Relation { schema, name, kind: RelationKind::System, columns, not_null: Vec::new() });
+            relations.push(Relation {
+                schema,
+                name,
+                kind: RelationKind::System,
+                columns,
+                not_null: Vec::new(),
+            });
         }
         relations.sort_by(|left, right| (&left.schema, &left.name).cmp(&(&right.schema, &right.name)));
         Ok(relations)
