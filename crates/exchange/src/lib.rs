@@ -10,6 +10,7 @@
 pub mod block;
 mod reader;
 pub mod spool;
+mod trial;
 mod writer;
 
 pub use reader::read;
