@@ -10,7 +10,6 @@
 pub mod block;
 mod reader;
 pub mod spool;
-mod trial;
 mod writer;
 
 pub use reader::read;

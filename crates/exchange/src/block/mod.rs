@@ -21,7 +21,6 @@ mod lane;
 mod numbers;
 mod runs;
 mod strings;
-mod trial;
 mod wire;
 
 use std::ops::Range;
@@ -84,24 +83,16 @@ pub(crate) fn decoded_bytes(batch: &RecordBatch) -> usize {
 pub struct Encoder {
     columns: Vec<ColumnEncoder>,
     parts: Parts,
-    trial: Option<trial::Batches>,
 }
 
 impl Encoder {
     pub fn new(schema: &SchemaRef) -> Self {
         let columns = schema.fields().iter().map(|field| ColumnEncoder::new(field.data_type()));
-        Self {
-            columns: columns.collect(),
-            parts: Parts::default(),
-            trial: trial::Batches::if_on_trial(schema),
-        }
+        Self { columns: columns.collect(), parts: Parts::default() }
     }
 
     /// `batch` must have the types that the encoder was made for.
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
-        if let Some(trial) = &mut self.trial {
-            return trial.push(batch);
-        }
         self.columns.iter_mut().zip(batch.columns()).try_for_each(|(column, array)| column.push(array))
     }
 
@@ -112,9 +103,6 @@ impl Encoder {
 
     /// Appends one block for each list of row numbers, says where each lies, and forgets the rows.
     pub fn encode(&mut self, blocks: &[&[u32]], output: &mut Vec<u8>) -> Result<Vec<Range<usize>>> {
-        if let Some(trial) = &mut self.trial {
-            return trial.encode(blocks, output);
-        }
         // Rows are picked at random, so one column at a time, while it is in cache.
         self.parts.clear();
         self.columns.iter_mut().try_for_each(|column| column.encode(blocks, &mut self.parts))?;
@@ -135,26 +123,15 @@ pub(crate) struct Decoder {
     columns: Vec<ColumnDecoder>,
     rows: usize,
     bytes: usize,
-    trial: Option<trial::Batches>,
 }
 
 impl Decoder {
     pub fn new(schema: &SchemaRef) -> Self {
         let columns = schema.fields().iter().map(|field| ColumnDecoder::new(field.data_type()));
-        Self {
-            schema: schema.clone(),
-            columns: columns.collect(),
-            rows: 0,
-            bytes: 0,
-            trial: trial::Batches::if_on_trial(schema),
-        }
+        Self { schema: schema.clone(), columns: columns.collect(), rows: 0, bytes: 0 }
     }
 
     pub fn push(&mut self, frame: &Frame) -> Result<()> {
-        if let Some(trial) = &mut self.trial {
-            self.rows += frame.rows;
-            return trial.decode(frame).map(|bytes| self.bytes += bytes);
-        }
         let mut input = Input(frame.body);
         for column in &mut self.columns {
             self.bytes += column.push(&mut input, frame.rows)?;
@@ -172,10 +149,6 @@ impl Decoder {
     }
 
     pub fn finish(&mut self) -> Result<RecordBatch> {
-        if let Some(trial) = &mut self.trial {
-            (self.rows, self.bytes) = (0, 0);
-            return trial.finish();
-        }
         let columns = self.columns.iter_mut().map(ColumnDecoder::finish).collect::<Result<_>>()?;
         self.bytes = 0;
         batch_of(&self.schema, columns, std::mem::take(&mut self.rows)).map_err(damaged)

@@ -64,7 +64,8 @@ impl Fetcher {
             }
             while self.under_way.len() <= FETCHES_AHEAD && !self.wanted.is_empty() {
                 let (storage, ranges) = (self.storage.clone(), self.next_ranges());
-                self.under_way.push_back(self.resources.spawn(crate::trial::get(storage, ranges)));
+                self.under_way
+                    .push_back(self.resources.spawn(async move { storage.get_ranges(&ranges).await }));
             }
             let fetch = self.under_way.pop_front().ok_or_else(|| ErrorKind::Corrupt.with("it ends early"))?;
             self.arrived = self.resources.join(fetch)?.into_iter();

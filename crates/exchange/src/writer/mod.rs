@@ -20,7 +20,7 @@ use routing::Router;
 use segment::OpenSegment;
 
 use crate::block::{self, Encoder};
-use crate::{spool, trial};
+use crate::spool;
 
 /// A segment aims for extents of this size. A larger one means fewer pieces for consumers, but
 /// more left to upload after the last row, when there is no computing to overlap it with.
@@ -99,9 +99,6 @@ impl Writer {
             return Ok(self.manifest);
         }
         self.start_upload()?;
-        if let Some(upload) = self.upload.take_if(|_| trial::is("early")) {
-            upload.task.detach();
-        }
         self.finish_upload()?;
         Ok(self.manifest)
     }
@@ -181,12 +178,11 @@ impl Writer {
             return Ok(());
         }
         self.finish_upload()?;
-        let id = self.attempt.segment(trial::segment_number(self.manifest.segments.len() as u32));
+        let id = self.attempt.segment(self.manifest.segments.len() as u32);
         let bytes = self.segment.memory_bytes();
         let (segment, blocks) = self.segment.close(id, &self.router);
         self.resources.record_spooled(segment.size().bytes.into());
         self.manifest.segments.push(segment);
-        trial::keep(id, &blocks, &self.resources);
         let storage = self.storage.clone();
         let task =
             self.resources.spawn(async move { storage.put_chunks(&spool::segment_path(id), blocks).await });

@@ -95,11 +95,7 @@ impl Router {
 
     pub fn has_full_chunk(&self) -> bool {
         match &self.rule {
-            Rule::Hash(hashed) => {
-                self.rows
-                    >= (hashed.count * EFFICIENT_ROWS * if crate::trial::is("large") { 16 } else { 1 })
-                        .max(2 * BATCH_ROWS)
-            }
+            Rule::Hash(hashed) => self.rows >= (hashed.count * EFFICIENT_ROWS).max(2 * BATCH_ROWS),
             Rule::Whole | Rule::Sorted(_) => self.rows >= BATCH_ROWS / 2,
         }
     }
