@@ -42,7 +42,7 @@ async fn every_extent_of_a_wide_exchange_is_given_to_one_task() {
     let (input, phase) = (series(workers * 7_000_000), AggregatePhase::Complete);
     let root = Relation::Aggregate(Box::new(Aggregate { input, keys: vec![0], calls: Vec::new(), phase }));
     let mut handle = coordinator.begin("analyst", "a test").unwrap();
-    handle.tune(Tuning { task_bytes: Some(8 << 20), broadcast_bytes: None });
+    handle.tune(Tuning { task_bytes: Some(8 << 20), ..Tuning::default() });
     let id = handle.id();
     numbers(handle.run(Query { shared: Vec::new(), root }, Pinned::new())).await.unwrap();
 
