@@ -8,7 +8,9 @@ from base64 import b64encode
 from decimal import Decimal
 
 import duckdb
+import psycopg
 import pyarrow as pa
+import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
 from harness import BINARY, wait_until
@@ -50,11 +52,34 @@ def test_pyarrow_files_read_back_as_they_were_and_survive_a_copy(cluster, tmp_pa
     pq.write_table(pa.table(columns), tmp_path / "a.parquet", **options)
     cluster.load(name, tmp_path)
     cluster.query(f"CREATE TABLE {name}_copy AS SELECT * FROM {name}")
-    for table in [name, f"{name}_copy"]:
-        [(*values, point, tags)] = cluster.query(
+    (tmp_path / "part=1").mkdir()
+    cluster.load(f"{name}_widened", (tmp_path / "a.parquet").rename(tmp_path / "part=1/a.parquet"))
+    for table in [name, f"{name}_copy", f"{name}_widened"]:
+        [row] = cluster.query(
             f"SELECT * FROM {table} WHERE far > '3000-01-01' AND price < 0 AND kind = 'a'")
+        *values, point, tags = row[:len(columns)]
         assert values == [last_day, [last_day], None, key, datetime.time(1, 2, 3), Decimal("-1.50"), "a"]
         assert "p" in point and "7" in tags
+
+
+@pytest.mark.parametrize("kind", ["parquet", "csv"])
+def test_columns_in_folders_names_are_kept(cluster, tmp_path, kind):
+    rows = [(n, [2023, 2024, None][n % 3], ["a/b c", "é=%"][n % 2]) for n in range(120_000)]
+    table = pa.table(dict(zip(["n", "year", "Place"], zip(*rows))))
+    data, name = tmp_path / "not=this/data", f"hive_{kind}"
+    ds.write_dataset(table, data, format=kind, partitioning=["year", "Place"], partitioning_flavor="hive",
+                     max_rows_per_group=9000)
+    cluster.load(name, data)
+    assert cluster.query(f"SELECT * FROM {name} ORDER BY n") == rows
+    cluster.load(name, *data.glob("year=2024/*/*"))
+    assert cluster.value(f"""SELECT count(*) FROM {name} WHERE year = 2024 AND "Place" = 'a/b c'""") == 40_000
+    with pytest.raises(psycopg.errors.UndefinedColumn, match='There is a column "Place"'):
+        cluster.query(f"SELECT place FROM {name}")
+
+    assert "soon" in refusal(cluster, name, (data / "year=2023").rename(data / "year=soon"))
+    cluster.query(f"CREATE TABLE {name}_bare (n bigint)")
+    cluster.load(f"{name}_bare", data)
+    assert cluster.value(f"SELECT count(DISTINCT n) FROM {name}_bare") == 120_000
 
 
 def test_columns_may_be_reordered_or_narrower(cluster, tmp_path):

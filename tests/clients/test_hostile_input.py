@@ -1,7 +1,9 @@
-"""Garbage, huge messages and deep SQL get an error. They crash nothing, and nothing panics.
+"""Garbage, huge messages, deep SQL and damaged files get an error. They crash nothing, and nothing panics.
 
 The inputs come from fixed seeds. FUZZ_ROUNDS multiplies their number.
 """
+import io
+import json
 import os
 import random
 import socket
@@ -10,8 +12,9 @@ from contextlib import suppress
 
 import psycopg
 import pyarrow.flight
+import pyarrow.parquet
 import pytest
-from harness.clients import Wire, http, message
+from harness.clients import Wire, http, message, open_http
 
 ROUNDS = int(os.environ.get("FUZZ_ROUNDS", 1))
 TYPE_OIDS = [0, 16, 17, 20, 21, 23, 25, 26, 700, 701, 1082, 1083, 1114, 1184, 1186, 1700, 2950, 1007, 1009, 1231, 1187, 99]
@@ -174,3 +177,51 @@ def test_garbage_in_flight_calls(target):
             describe(mutated(generator, command))
         with suppress(pyarrow.ArrowException):
             client.do_get(pyarrow.flight.Ticket(mutated(generator, ticket)), options).read_all()
+
+
+def damaged_files(generator, count):
+    """A small table as Parquet, with and without compression. Half of the damage is to the footer."""
+    table = pyarrow.table({"id": range(200), "name": [None, "a", "é" * 20, ""] * 50, "tags": [[1.5, None], []] * 100})
+    for _ in range(count):
+        file = io.BytesIO()
+        pyarrow.parquet.write_table(table, file, compression=generator.choice(["none", "zstd", "snappy"]), store_schema=False)
+        whole = file.getvalue()
+        footer = len(whole) - 8 - struct.unpack("<I", whole[-8:-4])[0]
+        pages, metadata = whole[:footer], whole[footer:-8]
+        if generator.randrange(2):
+            pages = mutated(generator, pages)[:footer].ljust(footer, b"\0")
+        else:
+            metadata = mutated(generator, metadata)
+        yield pages + metadata + struct.pack("<I", len(metadata)) + b"PAR1"
+
+
+def test_damaged_files_given_to_the_loader(target, tmp_path):
+    generator, outcomes = random.Random(6), set()
+    lines = b'id,name,seen\n1,"a, ""b""",2024-01-01 10:00:00\n2,,2024-02-29\n'
+    files = [("part=1/a.parquet", content) for content in damaged_files(generator, 40 * ROUNDS)]
+    files += [("a.csv", mutated(generator, lines)) for _ in range(20 * ROUNDS)]
+    (tmp_path / "part=1").mkdir()
+    for number, (name, content) in enumerate(files):
+        (tmp_path / name).write_bytes(content)
+        done = target.command("load", "--server", target.http_url, f"t{number}", tmp_path / name)
+        assert done.returncode == 0 or done.returncode == 1 and name in done.stderr, (number, done.stderr)
+        outcomes.add((name, done.returncode))
+    assert len(outcomes) == 4
+
+
+def test_damaged_files_from_a_loader_that_checks_nothing(target):
+    """The coordinator reads only their footers, so some get as far as a worker."""
+    login, outcomes = ("admin", target.password), set()
+    for number, content in enumerate(damaged_files(random.Random(7), 150 * ROUNDS)):
+        with open_http(f"{target.http_url}/api/loads?table=t{number}", login, b"") as lease:
+            load = f"{target.http_url}/api/loads/{json.loads(lease.readline())['id']}"
+            with open_http(f"{load}/files/0", login, content, method="PUT") as upload:
+                status = upload.status if upload.status >= 400 else http(f"{load}/commit?files=1", login, "")[0]
+        assert status < 500, number
+        try:
+            target.query(f"SELECT * FROM t{number}")
+            outcomes.add("read")
+        except psycopg.Error as error:
+            assert error.sqlstate not in (None, "XX000"), (number, error)
+            outcomes.add(error.sqlstate)
+    assert {"read", "42P01", "XX001"} <= outcomes

@@ -66,17 +66,21 @@ def flight(cluster, user="admin", password=None, scheme="grpc", **options):
                                                db_kwargs=credentials | options, autocommit=True)
 
 
-def http(url, login=None, body=None, headers=(), tls=None):
-    """Returns the status and the body, parsed if it is JSON. A `body` makes it a POST."""
-    request = urllib.request.Request(url, body if body is None else body.encode(), dict(headers))
+def open_http(url, login=None, body=None, headers=(), tls=None, method=None):
+    """Returns the response, unread, whatever its status."""
+    request = urllib.request.Request(url, body, dict(headers), method=method)
     if login:
         request.add_header("Authorization", "Basic " + base64.b64encode(":".join(login).encode()).decode())
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
     try:
-        response = opener.open(request, timeout=120)
+        return opener.open(request, timeout=120)
     except urllib.error.HTTPError as error:
-        response = error
-    with response:
+        return error
+
+
+def http(url, login=None, body=None, headers=(), tls=None):
+    """Returns the status and the body, parsed if it is JSON. A `body` makes it a POST."""
+    with open_http(url, login, body if body is None else body.encode(), headers, tls) as response:
         text = response.read().decode()
         return response.status, json.loads(text) if response.headers["Content-Type"] == "application/json" else text
 

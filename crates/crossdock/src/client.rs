@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
 use rustls_platform_verifier::BuilderVerifierExt;
+use tokio_postgres::config::Host;
 use tokio_postgres::types::Type;
 use tokio_postgres::{Config, SimpleQueryMessage, SimpleQueryRow};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -30,7 +31,8 @@ pub fn run_until_signal(command: impl Future<Output = Result<()>>) -> Result<()>
 
 /// Fills in what `url` leaves out.
 pub fn config_for(url: &str) -> Result<Config> {
-    let mut config: Config = url.parse().context("cannot understand --url")?;
+    let mut config: Config =
+        url.parse().context("--url must be like postgresql://admin@10.0.0.1:5432/crossdock")?;
     config.user(config.get_user().unwrap_or("admin").to_owned());
     config.dbname(config.get_dbname().unwrap_or("crossdock").to_owned());
     if config.get_password().is_none() {
@@ -48,7 +50,8 @@ pub struct Client {
 impl Client {
     pub async fn connect(mut config: Config) -> Result<Self> {
         config.application_name("crossdock").connect_timeout(CONNECT_TIMEOUT);
-        let (postgres, connection) = config.connect(tls()).await.context("cannot connect")?;
+        let (postgres, connection) =
+            config.connect(tls()).await.map_err(|error| cannot_connect(&config, error))?;
         Ok(Self { postgres, config, _connection: spawn(connection) })
     }
 
@@ -113,6 +116,13 @@ impl Client {
             tokio::time::sleep(PROGRESS_INTERVAL.max(bar.elapsed() / 20)).await;
         }
     }
+}
+
+fn cannot_connect(config: &Config, error: tokio_postgres::Error) -> anyhow::Error {
+    let cause = error.as_db_error().map(|refusal| anyhow::Error::msg(refusal.message().to_owned()));
+    let Some(Host::Tcp(host)) = config.get_hosts().first() else { return error.into() };
+    let port = config.get_ports().first().unwrap_or(&5432);
+    cause.unwrap_or_else(|| error.into()).context(format!("cannot connect to {host}:{port}"))
 }
 
 /// Used whenever the server offers it. The server is checked against the system's authorities, or

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, value_parser};
 use console::style;
 use crossdock_harrowgate::{DataSet, MAX_ORDERS, RECONCILIATION};
@@ -31,6 +31,7 @@ pub fn run(options: Options) -> Result<()> {
     client::run_until_signal(async {
         let orders = options.orders.unwrap_or(i64::from(process::cores().clamp(4, 32)) * 250_000);
         let (data, shape) = (DataSet { orders, seed: 1, without_hot_keys: false }, options.shape.resolve());
+        ensure!(shape.workers >= 2, "the demo kills a worker, so it needs at least two");
         step(1, &format!("Starting a store, a coordinator and {shape}"));
         let cluster = LocalCluster::start(&options.home, Purpose::Demo, shape).await?;
 

@@ -10,15 +10,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
 use arrow::array::{Array, ArrayRef, RecordBatch, StringViewBuilder};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use crossdock_expression::cast;
 use crossdock_plan::{BATCH_ROWS, TableColumn};
 use csv::StringRecord;
-use indicatif::ProgressBar;
+use indicatif::{ProgressBar, ProgressBarIter};
+
+use super::hive;
+use super::infer::{common_type, type_of};
 
 const DELIMITERS: [u8; 4] = [b'|', b'\t', b';', b','];
 const LONGEST_HEADER_BYTES: u64 = 1 << 20;
-const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
 pub fn is_csv(path: &Path) -> bool {
     path.extension().is_some_and(|extension| {
@@ -31,12 +33,12 @@ pub fn infer_columns(paths: &[PathBuf]) -> Result<Vec<TableColumn>> {
     let mut columns: Vec<TableColumn> = Vec::new();
     for path in paths {
         let mut infer = || {
-            let (mut reader, header) = open(path, &ProgressBar::hidden())?;
+            let (mut reader, header) = open(path, |_| true, &ProgressBar::hidden())?;
             if columns.is_empty() {
                 columns = header.iter().map(|name| TableColumn::new(0, name, DataType::Null)).collect();
             }
             let (places, mut record) = (places_of(&header, &columns)?, StringRecord::new());
-            while reader.read_record(&mut record).map_err(explain)? {
+            while reader.read(&mut record)? {
                 for (column, &place) in columns
                     .iter_mut()
                     .zip(&places)
@@ -62,7 +64,8 @@ pub fn convert(
     output: impl Write + Send,
     bar: &ProgressBar,
 ) -> Result<()> {
-    let (mut reader, header) = open(path, bar)?;
+    let is_column = |name: &str| columns.iter().any(|column| column.name.eq_ignore_ascii_case(name));
+    let (mut reader, header) = open(path, is_column, bar)?;
     let places = places_of(&header, columns)?;
     let fields = columns.iter().map(|column| Field::new(&column.name, column.data_type.clone(), true));
     let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
@@ -70,7 +73,7 @@ pub fn convert(
     let mut texts: Vec<_> = columns.iter().map(|_| StringViewBuilder::new()).collect();
     let (mut record, mut lines) = (StringRecord::new(), Vec::new());
     loop {
-        while lines.len() < BATCH_ROWS && reader.read_record(&mut record).map_err(explain)? {
+        while lines.len() < BATCH_ROWS && reader.read(&mut record)? {
             lines.push(record.position().map_or(0, csv::Position::line));
             for (text, &place) in texts.iter_mut().zip(&places) {
                 text.append_option(Some(&record[place]).filter(|field| !field.is_empty()));
@@ -100,7 +103,22 @@ fn parse(texts: &mut [StringViewBuilder], schema: &SchemaRef, lines: &[u64]) -> 
     Ok(RecordBatch::try_new(schema.clone(), values?)?)
 }
 
-fn open(path: &Path, bar: &ProgressBar) -> Result<(csv::Reader<impl Read + use<>>, StringRecord)> {
+struct Reader {
+    lines: csv::Reader<ProgressBarIter<Quotes>>,
+    /// Follow the fields of each line.
+    keys: Vec<hive::Key>,
+}
+
+impl Reader {
+    fn read(&mut self, record: &mut StringRecord) -> Result<bool> {
+        let found = self.lines.read_record(record).map_err(explain)?;
+        record.extend(self.keys.iter().map(|key| &key.value));
+        Ok(found)
+    }
+}
+
+/// Also returns the columns' names: those on the first line, then the folders' keys that are wanted.
+fn open(path: &Path, is_wanted: impl Fn(&str) -> bool, bar: &ProgressBar) -> Result<(Reader, StringRecord)> {
     let mut first_line = Vec::new();
     BufReader::new(File::open(path)?.take(LONGEST_HEADER_BYTES)).read_until(b'\n', &mut first_line)?;
     let unquoted = || first_line.split(|&byte| byte == b'"').step_by(2).flatten();
@@ -109,12 +127,17 @@ fn open(path: &Path, bar: &ProgressBar) -> Result<(csv::Reader<impl Read + use<>
     let delimiter = delimiter.unwrap_or(b',');
     let file = Quotes { file: File::open(path)?, delimiter, line: 1, opened: None, may_open: true };
     let mut builder = csv::ReaderBuilder::new();
-    let mut reader = builder.delimiter(delimiter).buffer_capacity(1 << 18).from_reader(bar.wrap_read(file));
-    let header = reader.headers().map_err(explain)?.clone();
+    let mut lines = builder.delimiter(delimiter).buffer_capacity(1 << 18).from_reader(bar.wrap_read(file));
+    let mut header = lines.headers().map_err(explain)?.clone();
     if header.is_empty() || header.iter().any(str::is_empty) {
         bail!("line 1 must name every column");
     }
-    Ok((reader, header))
+    let mut keys = hive::keys_of(path);
+    keys.retain(|key| {
+        is_wanted(&key.name) && !header.iter().any(|name| name.eq_ignore_ascii_case(&key.name))
+    });
+    header.extend(keys.iter().map(|key| &key.name));
+    Ok((Reader { lines, keys }, header))
 }
 
 /// For each column, where the file has it.
@@ -172,49 +195,5 @@ impl Read for Quotes {
             };
         }
         Ok(length)
-    }
-}
-
-/// By its shape alone. A number with leading zeros, or too long to hold exactly, is a code.
-fn type_of(text: &str) -> DataType {
-    let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
-    let fits = |pattern: &str| {
-        text.len() >= pattern.len()
-            && pattern
-                .bytes()
-                .zip(text.bytes())
-                .all(|(wanted, byte)| wanted == byte || (wanted == b'9' && byte.is_ascii_digit()))
-    };
-    match digits {
-        _ if text.is_empty() => DataType::Null,
-        _ if text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false") => DataType::Boolean,
-        _ if fits("9999-99-99") && text.len() == 10 => DataType::Date32,
-        _ if fits("9999-99-99 99:99") || fits("9999-99-99T99:99") => {
-            match text[16..].trim_start_matches(|c: char| c.is_ascii_digit() || c == ':' || c == '.') {
-                "" => TIMESTAMP,
-                zone if zone == "Z" || zone.starts_with(['+', '-']) => {
-                    DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))
-                }
-                _ => DataType::Utf8View,
-            }
-        }
-        [b'0', b'0'..=b'9', ..] => DataType::Utf8View,
-        [b'0'..=b'9', ..] if text.parse::<i64>().is_ok() => DataType::Int64,
-        [b'0'..=b'9' | b'.', ..]
-            if !digits.iter().all(u8::is_ascii_digit) && text.parse().is_ok_and(f64::is_finite) =>
-        {
-            DataType::Float64
-        }
-        _ => DataType::Utf8View,
-    }
-}
-
-fn common_type(known: &DataType, found: DataType) -> DataType {
-    match (known, &found) {
-        (_, DataType::Null) => known.clone(),
-        _ if known.is_null() || *known == found => found,
-        _ if known.is_numeric() && found.is_numeric() => DataType::Float64,
-        (DataType::Date32, &TIMESTAMP) | (&TIMESTAMP, DataType::Date32) => TIMESTAMP,
-        _ => DataType::Utf8View,
     }
 }

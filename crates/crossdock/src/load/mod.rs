@@ -5,10 +5,13 @@
 
 mod client;
 mod csv;
+mod hive;
+mod infer;
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
@@ -19,6 +22,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::errors::ParquetError;
+use parquet::file::metadata::ParquetMetaData;
 use tokio::sync::mpsc;
 use tokio_util::io::ReaderStream;
 
@@ -32,7 +36,7 @@ const DEEPEST_FOLDER: usize = 32;
 #[derive(Args)]
 pub struct Options {
     /// The coordinator's HTTP address, such as http://10.0.0.1:8080 [default: the running local cluster]
-    #[arg(long, env = "CROSSDOCK_SERVER")]
+    #[arg(long, env = "CROSSDOCK_SERVER", value_name = "URL", value_parser = parse_server)]
     server: Option<String>,
     /// Logs in with the password in CROSSDOCK_PASSWORD
     #[arg(long, env = "CROSSDOCK_USER", default_value = "admin")]
@@ -44,6 +48,13 @@ pub struct Options {
     paths: Vec<PathBuf>,
     #[command(flatten)]
     home: Home,
+}
+
+fn parse_server(text: &str) -> Result<String> {
+    if !text.starts_with("http://") && !text.starts_with("https://") {
+        bail!("it must begin with http:// or https://");
+    }
+    Ok(text.into())
 }
 
 /// A coordinator, and who we are to it.
@@ -81,15 +92,14 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf]) -> Result<Strin
     let columns = match &load.columns {
         Some(columns) => columns.clone(),
         None => {
-            let paths: Vec<_> =
-                files.iter().map(|(path, _)| path.clone()).filter(|path| csv::is_csv(path)).collect();
-            tokio::task::spawn_blocking(move || csv::infer_columns(&paths)).await??
+            let paths = files.iter().map(|(path, _)| path.clone()).collect();
+            tokio::task::spawn_blocking(|| infer_columns(paths)).await??
         }
     };
     let mut sends = files.iter().enumerate().map(|(number, (path, _))| {
         let sent = match csv::is_csv(path) {
             true => send_csv(&load, number, path, &columns, &bar).left_future(),
-            false => send_parquet(&load, number, path, &bar).right_future(),
+            false => send_parquet(&load, number, path, &columns, &bar).right_future(),
         };
         async move { sent.await.with_context(|| format!("cannot load {}", path.display())) }
     });
@@ -109,6 +119,15 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf]) -> Result<Strin
         files.len(),
         HumanBytes(bytes)
     ))
+}
+
+/// Those of a new table that no Parquet footer gives.
+fn infer_columns(mut paths: Vec<PathBuf>) -> Result<Vec<TableColumn>> {
+    if !paths.iter().any(|path| csv::is_csv(path)) {
+        return Ok(hive::infer_columns(&paths));
+    }
+    paths.retain(|path| csv::is_csv(path));
+    csv::infer_columns(&paths)
 }
 
 /// Takes a folder's files in order of name, except hidden ones and markers such as `_SUCCESS`.
@@ -135,10 +154,18 @@ async fn send_csv(
     columns: &[TableColumn],
     bar: &ProgressBar,
 ) -> Result<()> {
+    let (path, columns, bar) = (path.to_owned(), columns.to_vec(), bar.clone());
+    send_converted(load, number, move |output| csv::convert(&path, &columns, output, &bar)).await
+}
+
+async fn send_converted(
+    load: &Load<'_>,
+    number: usize,
+    convert: impl FnOnce(BufWriter<Pipe>) -> Result<()> + Send + 'static,
+) -> Result<()> {
     let (output, mut input) = mpsc::channel(2);
-    let (path, columns, bar, output) =
-        (path.to_owned(), columns.to_vec(), bar.clone(), BufWriter::with_capacity(CHUNK_BYTES, Pipe(output)));
-    let conversion = tokio::task::spawn_blocking(move || csv::convert(&path, &columns, output, &bar));
+    let conversion =
+        tokio::task::spawn_blocking(|| convert(BufWriter::with_capacity(CHUNK_BYTES, Pipe(output))));
     let chunks = stream::poll_fn(move |context| input.poll_recv(context)).map(anyhow::Ok);
     let sent = load.upload(number, reqwest::Body::wrap_stream(chunks)).await;
     // Each side's failure breaks the other, so report the cause and not its echo.
@@ -164,9 +191,21 @@ impl Write for Pipe {
     }
 }
 
-async fn send_parquet(load: &Load<'_>, number: usize, path: &Path, bar: &ProgressBar) -> Result<()> {
+async fn send_parquet(
+    load: &Load<'_>,
+    number: usize,
+    path: &Path,
+    columns: &[TableColumn],
+    bar: &ProgressBar,
+) -> Result<()> {
     let checked = path.to_owned();
-    tokio::task::spawn_blocking(move || check_parquet(&checked)).await.context("it is damaged")??;
+    let footer =
+        tokio::task::spawn_blocking(move || check_parquet(&checked)).await.context("it is damaged")??;
+    if let Some(values) = hive::missing_values(path, &footer, columns)? {
+        let (file, bar) = (File::open(path)?, bar.clone());
+        let widen = move |output| hive::widen(&file, &footer, &values, bar.wrap_write(output));
+        return send_converted(load, number, widen).await;
+    }
     let bar = bar.clone();
     let chunks = ReaderStream::with_capacity(tokio::fs::File::open(path).await?, CHUNK_BYTES);
     load.upload(
@@ -176,15 +215,16 @@ async fn send_parquet(load: &Load<'_>, number: usize, path: &Path, bar: &Progres
     .await
 }
 
-fn check_parquet(path: &Path) -> Result<()> {
+fn check_parquet(path: &Path) -> Result<Arc<ParquetMetaData>> {
     let builder = ParquetRecordBatchReaderBuilder::try_new(File::open(path)?);
     let builder = builder.context("it is not a Parquet file, or its footer is damaged")?;
-    let promised = builder.metadata().file_metadata().num_rows();
+    let footer = builder.metadata().clone();
+    let promised = footer.file_metadata().num_rows();
     let batches = builder.with_batch_size(4096).build().context("it is damaged")?;
     let rows: usize =
         batches.map(|batch| Ok(batch?.num_rows())).sum::<Result<_>>().context("it is damaged")?;
     if rows as i64 != promised {
         bail!("it is damaged: its footer promises {promised} rows, and it holds {rows}");
     }
-    Ok(())
+    Ok(footer)
 }

@@ -116,13 +116,23 @@ impl Binder<'_> {
                 return Ok(field.value.clone());
             }
             if let Some(table) = table.as_ref().filter(|table| has_table(&level.fields, table)) {
-                return Err(ErrorKind::UndefinedColumn.with(format!("column {table}.{name} does not exist")));
+                return Err(self.missing_column(format!("{table}.{name}"), &name));
             }
         }
-        Err(table.map_or_else(
-            || ErrorKind::UndefinedColumn.with(format!("column \"{name}\" does not exist")),
-            |table| missing_table(&table),
-        ))
+        Err(table
+            .map_or_else(|| self.missing_column(format!("\"{name}\""), &name), |table| missing_table(&table)))
+    }
+
+    /// Loaded files often have capitals in their columns' names, which SQL folds away unless they are quoted.
+    fn missing_column(&self, written: String, name: &str) -> crossdock_protocol::Error {
+        let error = ErrorKind::UndefinedColumn.with(format!("column {written} does not exist"));
+        let mut names = self.levels.iter().flat_map(|level| &level.fields).map(|field| &field.name);
+        match names.find(|known| *known != name && known.eq_ignore_ascii_case(name)) {
+            Some(known) => {
+                error.with_hint(format!("There is a column \"{known}\". Write it so, in double quotes."))
+            }
+            None => error,
+        }
     }
 
     pub(super) fn as_from_item(&self, Named { output, names }: Named, table: Option<String>) -> FromItem {
