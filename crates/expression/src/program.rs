@@ -155,9 +155,6 @@ fn operation(expression: &Expression) -> Result<Operation> {
         ExpressionKind::Unary(operator) => Operation::Unary(*operator),
         ExpressionKind::Binary(BinaryOperator::And) => Operation::Connective { decisive: false },
         ExpressionKind::Binary(BinaryOperator::Or) => Operation::Connective { decisive: true },
-        ExpressionKind::Binary(BinaryOperator::Concatenate) if expression.data_type.is_nested() => {
-            Operation::Call(Call::new("array_concat", &expression.operands, false)?)
-        }
         ExpressionKind::Binary(operator) => Operation::Binary(*operator),
         ExpressionKind::Cast { null_on_failure } => Operation::Cast { null_on_failure: *null_on_failure },
         ExpressionKind::Case => Operation::Case,

@@ -1,6 +1,7 @@
 //! PostgreSQL syntax that the parser lacks, rewritten into forms that it has, or refused by name.
 
 use crossdock_protocol::{Error, ErrorKind, Result};
+use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use crate::parse::position;
@@ -24,6 +25,25 @@ const REFUSED: [(Pattern, &str); 4] = [
     (&[&[")"], &["cycle"], &[], &["set"]], "CYCLE in a recursive query"),
     (&[&["from", "join"], &["rows"], &["from"]], "ROWS FROM"),
     (&[&["for"], &["no", "key"], &["key", "share"]], "locking rows"),
+];
+
+/// Other dialects' keywords, which within a query are ordinary names in PostgreSQL's.
+const ORDINARY: &[&str] = &[
+    "cluster",
+    "connect",
+    "distribute",
+    "global",
+    "minus",
+    "open",
+    "output",
+    "pivot",
+    "sample",
+    "settings",
+    "sort",
+    "start",
+    "top",
+    "unpivot",
+    "view",
 ];
 
 pub fn is_word(token: &Token, text: &str) -> bool {
@@ -55,11 +75,12 @@ pub fn rewrite(text: &str, tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSp
     for token in tokens.into_iter().filter(|token| !matches!(token.token, Token::Whitespace(_))) {
         let span = token.span;
         rewriting.push(token);
-        if let Some((_, feature)) = REFUSED.iter().find(|(pattern, _)| rewriting.ends_with(pattern)) {
+        if let Some(feature) = rewriting.refused() {
             let error = ErrorKind::Unsupported.with(format!("{feature} is not supported"));
             return Err(Error { position: position(text, span.start), ..error });
         }
         rewriting.rewrite_last();
+        rewriting.respell_last();
     }
     Ok(rewriting.finish())
 }
@@ -70,6 +91,8 @@ struct Rewriting {
     /// The brackets that are still open, innermost last, and what is outside them all.
     open: Vec<Bracket>,
     outside: Bracket,
+    /// A `SELECT` or `WITH` has been seen since the statement began.
+    is_in_query: bool,
     /// Where the bracket that closed last had opened.
     last_closed: usize,
     /// Tokens to put before the one at an index.
@@ -93,6 +116,22 @@ impl Rewriting {
             .all(|words| is_any_of(tokens.next().map_or(&Token::SemiColon, |last| &last.token), words))
     }
 
+    fn refused(&self) -> Option<&'static str> {
+        let before_brackets = self.tokens.get(self.last_closed.wrapping_sub(1));
+        if self.ends_with(&[&[")"], &["as"]])
+            && before_brackets.is_some_and(|word| is_word(&word.token, "using"))
+        {
+            return Some("an alias for USING");
+        }
+        REFUSED.iter().find(|(pattern, _)| self.ends_with(pattern)).map(|(_, feature)| *feature)
+    }
+
+    /// Whether the innermost bracket holds the arguments of this function.
+    fn is_in_call(&self, function: &str) -> bool {
+        let name = self.open.last().and_then(|open| self.tokens.get(open.start.checked_sub(1)?));
+        name.is_some_and(|name| is_word(&name.token, function))
+    }
+
     fn bracket(&mut self) -> &mut Bracket {
         self.open.last_mut().unwrap_or(&mut self.outside)
     }
@@ -108,6 +147,12 @@ impl Rewriting {
         match &token.token {
             Token::LParen => self.open.push(Bracket { start: index, ..Bracket::default() }),
             Token::RParen => self.last_closed = self.open.pop().unwrap_or_default().start,
+            Token::SemiColon => self.is_in_query = false,
+            word if is_word(word, "select")
+                || is_word(word, "with") && self.open.is_empty() && self.ends_with(&[&[";"]]) =>
+            {
+                self.is_in_query = true
+            }
             word if is_word(word, "order") => self.bracket().has_order = true,
             word if is_any_of(word, &["rows", "range", "groups"]) => self.bracket().frame_start = Some(index),
             word if is_word(word, "and") && std::mem::take(&mut self.bracket().awaits_symmetric_and) => {
@@ -147,6 +192,46 @@ impl Rewriting {
             self.move_exclusion(3);
         } else if self.ends_with(&[BOUND_ENDS, &["exclude"], &["group", "ties"]]) {
             self.move_exclusion(2);
+        }
+    }
+
+    /// The changes that need no marker.
+    fn respell_last(&mut self) {
+        let is_substring = self.is_in_call("substring");
+        if self.ends_with(&[&["trim"], &["("], &["from"]])
+            || self.ends_with(&[&["trim"], &["("], &["both", "leading", "trailing"], &["from"]])
+        {
+            return self.replace_last(1, []);
+        }
+        match &mut self.tokens[..] {
+            [
+                ..,
+                TokenWithSpan { token: Token::SingleQuotedString(start), span },
+                TokenWithSpan { token: Token::SingleQuotedString(rest), span: next },
+            ] if next.start.line > span.end.line => {
+                start.push_str(rest);
+                span.end = next.end;
+                self.tokens.pop();
+            }
+            // The parser does not expect it after `::`, and it is the only collation anyway.
+            [.., collate, TokenWithSpan { token: Token::Word(name), .. }]
+                if is_word(&collate.token, "collate") && name.value == "C" =>
+            {
+                self.replace_last(2, [])
+            }
+            [.., last] if last.token == Token::Assignment => last.token = Token::RArrow,
+            [.., last] if is_substring && is_word(&last.token, "similar") => {
+                last.token = Token::make_keyword("FROM")
+            }
+            [.., last] if is_substring && is_word(&last.token, "escape") => {
+                last.token = Token::make_keyword("FOR")
+            }
+            [.., last] if self.is_in_query && is_any_of(&last.token, ORDINARY) => {
+                if let Token::Word(word) = &mut last.token {
+                    word.keyword = Keyword::NoKeyword;
+                }
+            }
+            _ => {}
         }
     }
 

@@ -4,6 +4,7 @@ mod moment;
 mod number;
 mod parse;
 mod text;
+mod zone;
 
 use std::sync::Arc;
 
@@ -15,7 +16,9 @@ use arrow::datatypes::{
 };
 use crossdock_plan::type_name;
 use crossdock_protocol::{Error, ErrorKind, Result};
-pub(crate) use moment::{named_zone, offset_of_local_time};
+pub(crate) use parse::{parse_escaped_bytes, parse_hex};
+pub(crate) use text::shown;
+pub(crate) use zone::Zone;
 
 use crate::kernels::out_of_range;
 use crate::kernels::temporal::{DAY_MICROSECONDS, interval_of_microseconds};

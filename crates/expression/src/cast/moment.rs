@@ -1,14 +1,17 @@
 //! Reads dates, times and intervals from text, in the spellings that PostgreSQL is usually given.
 
-use arrow::array::timezone::Tz;
 use arrow::datatypes::IntervalMonthDayNano;
-use chrono::{NaiveDate, NaiveDateTime, Offset, TimeDelta, TimeZone};
+use chrono::{NaiveDate, NaiveDateTime, TimeDelta};
 
+use super::Zone;
 use crate::kernels::temporal::DAY_MICROSECONDS;
 
 const SECOND: i64 = 1_000_000;
+/// Fractions are read to 15 digits, so that one of a year is right to the microsecond.
+const ONE: i128 = 10_i128.pow(15);
 const MONTHS: [&str; 12] =
     ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
+const WEEKDAYS: [&str; 7] = ["sun", "mon", "tue", "wed", "thu", "fri", "sat"];
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Failure {
@@ -50,12 +53,15 @@ impl<'a> Scanner<'a> {
         if self.eat("-") { Some(-1) } else { self.eat("+").then_some(1) }
     }
 
-    /// Perhaps a point and digits, in millionths.
-    fn fraction(&mut self) -> i64 {
+    /// Perhaps a point and digits, in parts of [`ONE`].
+    fn fine_fraction(&mut self) -> i128 {
         let digits = if self.eat(".") { self.digits() } else { "" };
-        let tenths =
-            digits.bytes().chain([b'0'; 7]).take(7).fold(0, |sum, digit| sum * 10 + i64::from(digit - b'0'));
-        (tenths + 5) / 10
+        digits.bytes().chain([b'0'; 15]).take(15).fold(0, |sum, digit| sum * 10 + i128::from(digit - b'0'))
+    }
+
+    /// The same in millionths.
+    fn fraction(&mut self) -> i64 {
+        ((self.fine_fraction() * i128::from(SECOND) + ONE / 2) / ONE) as i64
     }
 
     /// What follows the hours: `:05`, `:05:06` or `:05:06.7`.
@@ -70,7 +76,13 @@ impl<'a> Scanner<'a> {
     }
 
     fn time(&mut self) -> Result<i64, Failure> {
-        let (mut hours, rest) = (self.number()?, self.within_the_hour()?);
+        let (mut hours, rest) = match (self.0.bytes().take_while(u8::is_ascii_digit).count(), self.number()?)
+        {
+            (6, packed) if packed / 100 % 100 < 60 && packed % 100 <= 60 => {
+                (packed / 10_000, (packed / 100 % 100 * 60 + packed % 100) * SECOND + self.fraction())
+            }
+            (_, hours) => (hours, self.within_the_hour()?),
+        };
         self.skip_spaces();
         // "America" also begins with "am".
         if let Some(half) = ["am", "pm"].into_iter().position(|word| {
@@ -84,11 +96,24 @@ impl<'a> Scanner<'a> {
             .ok_or(OutOfRange)
     }
 
-    /// The year comes first if it is written in full, and otherwise last.
-    fn date(&mut self) -> Result<NaiveDate, Failure> {
+    /// Whether hours and a colon come next.
+    fn is_at_time(&self) -> bool {
+        self.0.trim_start_matches(|letter: char| letter.is_ascii_digit()).starts_with(':')
+    }
+
+    /// The year comes first if it is written in full, and otherwise last. A time may come before it.
+    fn date(&mut self, time: &mut Option<i64>) -> Result<NaiveDate, Failure> {
+        if self.0.starts_with(char::is_alphabetic) && WEEKDAYS.iter().any(|weekday| self.eat(weekday)) {
+            self.take(|byte| byte.is_ascii_alphabetic());
+            self.take(|byte| b", ".contains(&byte));
+        }
         let (mut numbers, mut count, mut named_month) = ([""; 3], 0, None);
         while count + usize::from(named_month.is_some()) < 3 {
             self.take(|byte| count + usize::from(named_month.is_some()) > 0 && b"-/., ".contains(&byte));
+            if named_month.is_some() && time.is_none() && self.is_at_time() {
+                *time = Some(self.time()?);
+                continue;
+            }
             match self.digits() {
                 "" if named_month.is_none() => {
                     named_month =
@@ -97,6 +122,9 @@ impl<'a> Scanner<'a> {
                 }
                 packed if count == 0 && packed.len() == 8 => {
                     (numbers, count) = ([&packed[..4], &packed[4..6], &packed[6..]], 3)
+                }
+                packed if count == 0 && packed.len() == 6 => {
+                    (numbers, count) = ([&packed[2..4], &packed[4..], &packed[..2]], 3)
                 }
                 digits => (numbers[count], count) = (digits, count + 1),
             }
@@ -122,11 +150,11 @@ impl<'a> Scanner<'a> {
     /// The rest of the text, as seconds east of Greenwich.
     fn zone(mut self, local: NaiveDateTime) -> Result<i64, Failure> {
         self.skip_spaces();
-        if self.0.is_empty() || self.0.eq_ignore_ascii_case("z") {
+        if self.0.is_empty() {
             return Ok(0);
         }
         let Some(sign) = self.sign() else {
-            return Ok(offset_of_local_time(&named_zone(self.0).ok_or(Malformed)?, local));
+            return Ok(Zone::named(self.0).ok_or(Malformed)?.offset_of_local_time(local));
         };
         let seconds = match self.number()? {
             packed @ 100.. => packed / 100 * 3600 + packed % 100 * 60,
@@ -137,27 +165,22 @@ impl<'a> Scanner<'a> {
     }
 }
 
-pub(crate) fn named_zone(name: &str) -> Option<Tz> {
-    name.parse().or_else(|_| name.to_ascii_uppercase().parse()).ok()
-}
-
-/// In seconds. A time that happens twice is the later. One that is skipped has the offset from before.
-pub(crate) fn offset_of_local_time(zone: &Tz, local: NaiveDateTime) -> i64 {
-    let before =
-        || zone.offset_from_utc_datetime(&local.checked_sub_signed(TimeDelta::days(1)).unwrap_or(local));
-    zone.offset_from_local_datetime(&local).latest().unwrap_or_else(before).fix().local_minus_utc().into()
-}
-
 /// Microseconds since 1970. A zone in the text is checked, but counts only if `zoned`.
 pub(super) fn parse_timestamp(text: &str, zoned: bool) -> Result<i64, Failure> {
     if text.eq_ignore_ascii_case("epoch") {
         return Ok(0);
     }
     let mut scanner = Scanner(text);
-    let midnight = NaiveDateTime::from(scanner.date()?);
-    scanner.take(|byte| b" Tt".contains(&byte));
-    let time = if scanner.0.starts_with(|first: char| first.is_ascii_digit()) { scanner.time()? } else { 0 };
-    let local = midnight + TimeDelta::microseconds(time);
+    let mut time = None;
+    let midnight = NaiveDateTime::from(scanner.date(&mut time)?);
+    scanner.take(|byte| b" ,".contains(&byte));
+    if time.is_none()
+        && scanner.0.trim_start_matches(['T', 't']).starts_with(|first: char| first.is_ascii_digit())
+    {
+        scanner.eat("T");
+        time = Some(scanner.time()?);
+    }
+    let local = midnight + TimeDelta::microseconds(time.unwrap_or(0));
     Ok(local.and_utc().timestamp_micros() - scanner.zone(local)? * SECOND * i64::from(zoned))
 }
 
@@ -171,14 +194,13 @@ pub(super) fn parse_time(text: &str) -> Result<i64, Failure> {
     }
 }
 
-/// Months, days and microseconds, each in millionths.
+/// Months, days and microseconds, each in parts of [`ONE`].
 #[derive(Default)]
 struct Span([i128; 3]);
 
 impl Span {
     /// A fraction of a year becomes whole months, of a month days, and of a day time.
-    fn add(&mut self, millionths: i128, unit: &str) -> Result<(), Failure> {
-        const ONE: i128 = SECOND as i128;
+    fn add(&mut self, count: i128, unit: &str) -> Result<(), Failure> {
         let unit = unit.to_ascii_lowercase();
         let (part, size) = match unit.strip_suffix('s').filter(|singular| singular.len() > 1).unwrap_or(&unit)
         {
@@ -190,14 +212,15 @@ impl Span {
             "month" | "mon" => (0, 1),
             "week" | "w" => (1, 7),
             "day" | "d" => (1, 1),
-            "hour" | "hr" | "h" => (2, 3600 * ONE),
-            "minute" | "min" | "m" => (2, 60 * ONE),
-            "second" | "sec" | "s" | "" => (2, ONE),
+            "hour" | "hr" | "h" => (2, 3600 * SECOND),
+            "minute" | "min" | "m" => (2, 60 * SECOND),
+            "second" | "sec" | "s" | "" => (2, SECOND),
             "millisecond" | "msec" | "ms" => (2, 1000),
             "microsecond" | "usec" | "us" => (2, 1),
             _ => return Err(Malformed),
         };
-        let mut amount = millionths * size;
+        let mut amount =
+            count.checked_mul(size.into()).filter(|amount| amount.abs() < ONE << 64).ok_or(OutOfRange)?;
         if part == 0 && size > 1 {
             amount = (amount + amount.signum() * ONE / 2) / ONE * ONE;
         }
@@ -210,8 +233,7 @@ impl Span {
     }
 
     fn finish(self, sign: i128) -> Result<IntervalMonthDayNano, Failure> {
-        let [months, days, microseconds] =
-            self.0.map(|part| sign * (part + part.signum() * 500_000) / 1_000_000);
+        let [months, days, microseconds] = self.0.map(|part| sign * (part + part.signum() * ONE / 2) / ONE);
         match (months.try_into(), days.try_into(), (microseconds * 1000).try_into()) {
             (Ok(months), Ok(days), Ok(nanoseconds)) => {
                 Ok(IntervalMonthDayNano::new(months, days, nanoseconds))
@@ -230,17 +252,18 @@ pub(super) fn parse_interval(text: &str) -> Result<IntervalMonthDayNano, Failure
     loop {
         in_iso_date &= !scanner.eat("T");
         let sign = i128::from(scanner.sign().unwrap_or(1));
+        scanner.skip_spaces();
         let whole = if scanner.0.starts_with('.') {
             0
         } else {
             scanner.digits().parse::<i64>().map_err(|_| Malformed)?
         };
-        let amount = sign * (i128::from(whole) * i128::from(SECOND) + i128::from(scanner.fraction()));
+        let amount = sign * (i128::from(whole) * ONE + scanner.fine_fraction());
         if scanner.0.starts_with(':') {
             span.add(amount, "hours")?;
-            span.add(sign * i128::from(scanner.within_the_hour()?), "seconds")?;
+            span.add(sign * i128::from(scanner.within_the_hour()?) * ONE, "microseconds")?;
         } else if scanner.eat("-") {
-            span.add(amount * 12 + sign * i128::from(scanner.number()? * SECOND), "months")?;
+            span.add(amount * 12 + sign * i128::from(scanner.number()?) * ONE, "months")?;
         } else if is_iso {
             let unit =
                 ["Y", "M", "W", "D", "H", "S"].into_iter().find(|unit| scanner.eat(unit)).ok_or(Malformed)?;
@@ -248,7 +271,7 @@ pub(super) fn parse_interval(text: &str) -> Result<IntervalMonthDayNano, Failure
         } else {
             scanner.skip_spaces();
             let unit = scanner.take(|byte| byte.is_ascii_alphabetic());
-            span.add(amount, if unit.is_empty() && scanner.0.contains(':') { "days" } else { unit })?;
+            span.add(amount, if unit.is_empty() && !scanner.0.is_empty() { "days" } else { unit })?;
         }
         scanner.take(|byte| b" ,".contains(&byte));
         if scanner.0.is_empty() {

@@ -60,7 +60,27 @@ pub(super) fn from_text(
     on_failure.check(text, parsed, |row| invalid(text.value(row).trim_ascii(), target))
 }
 
+/// Whether PostgreSQL may well read a text as a value that the type cannot hold here.
+fn is_unsupported(text: &str, target: &DataType) -> bool {
+    let text = text.trim_start_matches(['+', '-']).to_ascii_lowercase();
+    match target {
+        DataType::Decimal128(..) => ["nan", "inf", "infinity"].contains(&text.as_str()),
+        DataType::List(_) => {
+            text.starts_with('[') && text.contains('=') || text.replace(' ', "").starts_with("{{")
+        }
+        DataType::Date32 | DataType::Timestamp(..) => {
+            ["infinity", "now", "today", "tomorrow", "yesterday"].iter().any(|word| text.contains(word))
+                || text.ends_with(" bc")
+        }
+        _ => false,
+    }
+}
+
 fn invalid(text: &str, target: &DataType) -> Error {
+    if is_unsupported(text, target) {
+        return ErrorKind::Unsupported
+            .with(format!("the value \"{text:.200}\" is not supported for type {}", type_name(target)));
+    }
     let digits = text.trim_start_matches(['+', '-']);
     let is_well_formed = match target {
         integer if integer.is_integer() => {
@@ -123,9 +143,29 @@ pub(super) fn parse_decimal(text: &str, shape: Shape) -> Option<i128> {
 
 fn parse_bytes(text: &str) -> Option<Vec<u8>> {
     match text.strip_prefix("\\x") {
-        Some(digits) => hex::decode(digits).ok(),
-        None => Some(text.as_bytes().to_vec()),
+        Some(digits) => parse_hex(digits),
+        None => parse_escaped_bytes(text),
     }
+}
+
+pub(crate) fn parse_hex(digits: &str) -> Option<Vec<u8>> {
+    hex::decode(digits.split_ascii_whitespace().collect::<String>()).ok()
+}
+
+/// A backslash comes before another, or before three octal digits.
+pub(crate) fn parse_escaped_bytes(mut text: &str) -> Option<Vec<u8>> {
+    let mut bytes = Vec::new();
+    while let Some((plain, rest)) = text.split_once('\\') {
+        let (byte, length) = if rest.starts_with('\\') {
+            (b'\\', 1)
+        } else {
+            (u8::from_str_radix(rest.get(..3)?, 8).ok()?, 3)
+        };
+        bytes.extend(plain.bytes().chain([byte]));
+        text = &rest[length..];
+    }
+    bytes.extend(text.bytes());
+    Some(bytes)
 }
 
 /// One dimension: `{a,"b c",NULL}`.

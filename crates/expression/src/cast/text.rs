@@ -3,7 +3,7 @@
 use std::fmt::{LowerExp, Write};
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, StringViewBuilder};
+use arrow::array::{Array, ArrayRef, AsArray, StringViewArray, StringViewBuilder};
 use arrow::datatypes::{
     DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
     Time64MicrosecondType, TimestampMicrosecondType,
@@ -11,9 +11,18 @@ use arrow::datatypes::{
 use arrow::temporal_conversions::timestamp_us_to_datetime;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use crossdock_protocol::Result;
+use itertools::Itertools;
 
 use super::{OnFailure, by_arrow, cast};
 use crate::kernels::temporal::DAY_MICROSECONDS;
+
+/// Values as a client is shown them, which for a boolean is shorter than its cast to text.
+pub(crate) fn shown(array: &ArrayRef) -> Result<StringViewArray> {
+    Ok(match array.as_boolean_opt() {
+        Some(booleans) => booleans.iter().map(|value| Some(if value? { "t" } else { "f" })).collect(),
+        None => cast(array, &DataType::Utf8View)?.as_string_view().clone(),
+    })
+}
 
 pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
     match array.data_type() {
@@ -43,9 +52,8 @@ pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
         }
         DataType::List(element) => {
             let lists = array.as_list::<i32>();
-            let elements = cast(lists.values(), &DataType::Utf8View)?;
             let (elements, nested) =
-                (elements.as_string_view(), matches!(element.data_type(), DataType::List(_)));
+                (shown(lists.values())?, matches!(element.data_type(), DataType::List(_)));
             each(array, |row, text| {
                 text.push('{');
                 for (position, index) in
@@ -59,6 +67,16 @@ pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
                     }
                 }
                 text.write_char('}')
+            })
+        }
+        // A row value, whose members have no names of their own.
+        DataType::Struct(members) if members.first().is_some_and(|first| first.name() == "c0") => {
+            let fields = array.as_struct().columns().iter().map(shown).collect::<Result<Vec<_>>>()?;
+            each(array, |row, text| {
+                let fields = fields.iter().map(|field| {
+                    if field.is_valid(row) { quoted_field(field.value(row)) } else { String::new() }
+                });
+                write!(text, "({})", fields.format(","))
             })
         }
         // PostgreSQL has no maps, and its spelling of a record would lose the members' names.
@@ -141,4 +159,13 @@ fn write_element(element: &str, text: &mut String) {
     text.push('"');
     text.push_str(&element.replace('\\', "\\\\").replace('"', "\\\""));
     text.push('"');
+}
+
+fn quoted_field(field: &str) -> String {
+    match field.is_empty()
+        || field.contains(|letter: char| letter.is_ascii_whitespace() || "(),\"\\".contains(letter))
+    {
+        true => format!("\"{}\"", field.replace('\\', "\\\\").replace('"', "\"\"")),
+        false => field.to_owned(),
+    }
 }

@@ -5,8 +5,8 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, PrimitiveArray, StringViewBuilder};
-use arrow::buffer::NullBuffer;
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, PrimitiveArray, StringViewBuilder};
+use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Field, FieldRef};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::{ScalarValue, plan_err};
@@ -14,6 +14,8 @@ use datafusion_expr::{
     ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 
+use super::calendar::zoned_timestamp;
+use crate::cast::cast;
 use crate::kernels::temporal::{INTERVAL, TIMESTAMP};
 use crate::value::{NOTHING, Value};
 
@@ -25,6 +27,7 @@ pub(super) enum Parameter {
     SizedInteger,
     /// A decimal or an integer, as a decimal.
     Numeric,
+    Real,
     /// Any number, as a double.
     Float,
     Text,
@@ -34,6 +37,9 @@ pub(super) enum Parameter {
     /// A timestamp, with or without a zone, or a date.
     Timestamp,
     Interval,
+    List,
+    /// Any value, as it is. A null here does not make the result null.
+    Any,
     /// Any number of values of any types. It comes last.
     Rest,
 }
@@ -74,12 +80,14 @@ impl Parameter {
     fn accept(self, argument: &DataType) -> Option<DataType> {
         use DataType::*;
         let (accepted, converted) = match (self, argument) {
-            (Self::Rest, _) | (Self::Numeric, Decimal128(..)) | (Self::Timestamp, Timestamp(..)) => {
-                (true, argument.clone())
-            }
+            (Self::Rest | Self::Any, _)
+            | (Self::List, List(_))
+            | (Self::Numeric, Decimal128(..))
+            | (Self::Timestamp, Timestamp(..)) => (true, argument.clone()),
             (Self::Integer, _) | (Self::SizedInteger, Null) => (argument.is_integer(), Int64),
             (Self::SizedInteger, _) => (argument.is_integer(), argument.clone()),
             (Self::Numeric, _) => (argument.is_integer(), Decimal128(20, 0)),
+            (Self::Real, _) => (*argument == Float32, Float32),
             (Self::Float, _) => (argument.is_numeric(), Float64),
             (Self::Text, _) => (argument.is_string(), Utf8View),
             (Self::Bytes, _) => (*argument == BinaryView, BinaryView),
@@ -87,6 +95,8 @@ impl Parameter {
             (Self::Time, _) => {
                 (matches!(argument, Time64(_)), Time64(arrow::datatypes::TimeUnit::Microsecond))
             }
+            (Self::List, _) => (false, DataType::new_list(Utf8View, true)),
+            (Self::Timestamp, Null) => (true, zoned_timestamp()),
             (Self::Timestamp, _) => (*argument == Date32, TIMESTAMP),
             (Self::Interval, _) => (matches!(argument, Interval(_)), INTERVAL),
         };
@@ -188,8 +198,10 @@ impl ScalarUDFImpl for Builtin {
             ColumnarValue::Scalar(scalar) => scalar.to_array().map(Value::constant),
         };
         let (values, rows) = (call.args.iter().map(value).collect::<Result<Vec<_>, _>>()?, call.number_rows);
-        let strict =
-            values.iter().zip(overload.parameters).filter(|(_, parameter)| **parameter != Parameter::Rest);
+        let strict = values
+            .iter()
+            .zip(overload.parameters)
+            .filter(|(_, parameter)| !matches!(parameter, Parameter::Rest | Parameter::Any));
         let nulls = strict
             .fold(None, |nulls, (value, _)| NullBuffer::union(nulls.as_ref(), value.nulls(rows).as_ref()));
         let arguments = Arguments { values, rows, nulls, result: call.return_type().clone() };
@@ -197,7 +209,7 @@ impl ScalarUDFImpl for Builtin {
     }
 }
 
-/// A kernel's arguments, of its parameters' types. A row is null if any but the `Rest` is.
+/// A kernel's arguments, of its parameters' types. A row is null if one is, other than `Any` and the `Rest`.
 pub(super) struct Arguments {
     pub values: Vec<Value>,
     pub rows: usize,
@@ -219,6 +231,12 @@ impl Arguments {
         move |row| found.map_or(NOTHING, |(value, strings)| strings.value(value.index(row)))
     }
 
+    /// Reads an `Any` argument as text. If it was left out, every row has a null.
+    pub fn nullable_text(&self, index: usize) -> Result<NullableText> {
+        let value = self.values.get(index).cloned().unwrap_or_else(|| Value::null(&DataType::Utf8View));
+        value.map(|array| cast(array, &DataType::Utf8View)).map(NullableText)
+    }
+
     pub fn is_null(&self, row: usize) -> bool {
         self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row))
     }
@@ -237,6 +255,39 @@ impl Arguments {
         ))
     }
 
+    /// For a kernel that may give a null.
+    pub fn collect<T, Values: FromIterator<Option<T>> + Array + 'static>(
+        &self,
+        mut kernel: impl FnMut(usize) -> Result<Option<T>>,
+    ) -> Result<ArrayRef> {
+        let values = (0..self.rows).map(|row| if self.is_null(row) { Ok(None) } else { kernel(row) });
+        Ok(Arc::new(values.collect::<Result<Values>>()?))
+    }
+
+    /// The kernel adds a row's elements to those of the rows before, or returns `false` for a null.
+    pub fn map_lists<T>(
+        &self,
+        mut kernel: impl FnMut(usize, &mut Vec<T>) -> Result<bool>,
+        finish: impl FnOnce(Vec<T>) -> Result<ArrayRef>,
+    ) -> Result<ArrayRef> {
+        let (mut elements, mut offsets, mut valid) = (Vec::new(), vec![0], Vec::new());
+        for row in 0..self.rows {
+            valid.push(!self.is_null(row) && kernel(row, &mut elements)?);
+            offsets.push(
+                i32::try_from(elements.len())
+                    .map_err(|_| ErrorKind::OutOfMemory.with("arrays are too long"))?,
+            );
+        }
+        let elements = finish(elements)?;
+        let field = Arc::new(Field::new_list_field(elements.data_type().clone(), true));
+        Ok(Arc::new(ListArray::try_new(
+            field,
+            OffsetBuffer::new(offsets.into()),
+            elements,
+            Some(valid.into()),
+        )?))
+    }
+
     /// The kernel writes to an empty string, and returns `false` for a null.
     pub fn map_text(&self, mut kernel: impl FnMut(usize, &mut String) -> Result<bool>) -> Result<ArrayRef> {
         let (mut builder, mut text) = (StringViewBuilder::with_capacity(self.rows), String::new());
@@ -251,6 +302,15 @@ impl Arguments {
     }
 }
 
+pub(super) struct NullableText(Value);
+
+impl NullableText {
+    pub fn get(&self, row: usize) -> Option<&str> {
+        let (texts, index) = (self.0.array.as_string_view(), self.0.index(row));
+        texts.is_valid(index).then(|| texts.value(index))
+    }
+}
+
 /// What an argument such as a pattern was last compiled to. It is nearly always a constant.
 pub(super) struct Compiled<Source, T>(Option<(Source, T)>);
 
@@ -260,12 +320,12 @@ impl<Source: PartialEq + Copy, T> Compiled<Source, T> {
     }
 
     #[inline]
-    pub fn get(&mut self, source: Source, compile: impl FnOnce(Source) -> Result<T>) -> Result<&T> {
+    pub fn get(&mut self, source: Source, compile: impl FnOnce(Source) -> Result<T>) -> Result<&mut T> {
         if self.0.as_ref().is_none_or(|(last, _)| *last != source) {
             self.0 = Some((source, compile(source)?));
         }
         self.0
-            .as_ref()
+            .as_mut()
             .map(|(_, compiled)| compiled)
             .ok_or_else(|| ErrorKind::Internal.with("nothing was compiled"))
     }

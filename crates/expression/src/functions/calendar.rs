@@ -3,19 +3,19 @@
 //! Every session is in UTC, so a timestamp with a zone differs from one without only in its type.
 
 use arrow::array::ArrayRef;
-use arrow::array::timezone::Tz;
+
 use arrow::datatypes::{
-    DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
-    Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
+    ArrowPrimitiveType, DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano,
+    IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
-use chrono::{DateTime, Datelike, NaiveDate, Offset, TimeZone};
+use chrono::{DateTime, Datelike, NaiveDate};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use datafusion_expr::ScalarUDF;
 
-use super::builtin::Parameter::{Float, Integer, Interval, Text, Timestamp};
+use super::builtin::Parameter::{Float, Integer, Interval, Text, Time, Timestamp};
 use super::builtin::{Arguments, Compiled, Returns, builtin, overload};
-use crate::cast::{named_zone, offset_of_local_time};
+use crate::cast::Zone;
 use crate::kernels::temporal::{
     DAY_MICROSECONDS, DAY_NANOSECONDS, INTERVAL, TIMESTAMP, interval_nanoseconds, interval_of_microseconds,
 };
@@ -35,7 +35,23 @@ pub(super) fn all() -> Vec<ScalarUDF> {
             "date_bin",
             [overload(&[Interval, Timestamp, Timestamp], Returns::SameAs(1), date_bin).optional(1)],
         ),
-        builtin("timezone", [overload(&[Text, Timestamp], Returns::Computed(other_kind), timezone)]),
+        builtin(
+            "timezone",
+            [&[Text, Timestamp], &[Interval, Timestamp]]
+                .map(|parameters| overload(parameters, Returns::Computed(other_kind), timezone)),
+        ),
+        builtin(
+            "round_seconds",
+            [
+                overload(
+                    &[Timestamp, Integer],
+                    Returns::SameAs(0),
+                    round_seconds::<TimestampMicrosecondType>,
+                ),
+                overload(&[Time, Integer], Returns::SameAs(0), round_seconds::<Time64MicrosecondType>),
+                overload(&[Interval, Integer], Returns::SameAs(0), round_interval),
+            ],
+        ),
         builtin(
             "make_date",
             [overload(&[Integer, Integer, Integer], Returns::Always(DataType::Date32), |arguments| {
@@ -57,7 +73,7 @@ pub(super) fn all() -> Vec<ScalarUDF> {
             "make_timestamptz",
             [overload(&INTERVAL_PARTS[1..], Returns::Always(zoned_timestamp()), make_timestamp)],
         ),
-        builtin("make_interval", [overload(INTERVAL_PARTS, AN_INTERVAL, make_interval).optional(6)]),
+        builtin("make_interval", [overload(INTERVAL_PARTS, AN_INTERVAL, make_interval).optional(7)]),
         builtin(
             "justify_hours",
             [overload(&[Interval], AN_INTERVAL, |arguments| justify(arguments, true, false))],
@@ -204,22 +220,41 @@ fn other_kind(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
 
 /// `AT TIME ZONE`: what clocks there show at a moment, or the moment at which they show a time.
 fn timezone(arguments: &Arguments) -> Result<ArrayRef> {
-    let (name, value, mut zones) =
-        (arguments.text(0), arguments.read::<TimestampMicrosecondType>(1), Compiled::new());
+    let (value, mut zones) = (arguments.read::<TimestampMicrosecondType>(1), Compiled::new());
+    let unknown = |name| ErrorKind::InvalidArgument.with(format!("time zone \"{name}\" not recognized"));
     arguments.map::<TimestampMicrosecondType>(|row| {
-        let (zone, sign) = zones.get(name(row), parse_zone)?;
-        let moment = DateTime::from_timestamp_micros(value(row)).ok_or_else(overflow)?.naive_utc();
-        let seconds = match arguments.result == TIMESTAMP {
-            true => zone.offset_from_utc_datetime(&moment).fix().local_minus_utc().into(),
-            false => -offset_of_local_time(zone, moment),
+        let zone = match arguments.values[0].data_type() {
+            DataType::Utf8View => {
+                *zones.get(arguments.text(0)(row), |name| Zone::named(name).ok_or_else(|| unknown(name)))?
+            }
+            _ => Zone::Fixed(arguments.read::<IntervalMonthDayNanoType>(0)(row).nanoseconds / 1_000_000_000),
         };
-        Ok(value(row) + sign * seconds * 1_000_000)
+        let moment = DateTime::from_timestamp_micros(value(row)).ok_or_else(overflow)?.naive_utc();
+        let seconds = if arguments.result == TIMESTAMP {
+            zone.offset_at(moment)
+        } else {
+            -zone.offset_of_local_time(moment)
+        };
+        Ok(value(row) + seconds * 1_000_000)
     })
 }
 
-/// A zone, and a sign for its offsets: as in POSIX, `+02` is two hours west of Greenwich.
-fn parse_zone(name: &str) -> Result<(Tz, i64)> {
-    let zone = named_zone(name)
-        .ok_or_else(|| ErrorKind::InvalidArgument.with(format!("time zone \"{name}\" not recognized")))?;
-    Ok((zone, if name.starts_with(['+', '-']) { -1 } else { 1 }))
+/// To the nearest value with this many digits after the point in its seconds.
+fn rounded(microseconds: i64, digits: i64) -> i64 {
+    let unit = 10_i64.pow(6 - digits.clamp(0, 6) as u32);
+    microseconds.saturating_add(microseconds.signum() * unit / 2) / unit * unit
+}
+
+fn round_seconds<T: ArrowPrimitiveType<Native = i64>>(arguments: &Arguments) -> Result<ArrayRef> {
+    let (value, digits) = (arguments.read::<T>(0), arguments.read::<Int64Type>(1));
+    arguments.map::<T>(|row| Ok(rounded(value(row), digits(row))))
+}
+
+fn round_interval(arguments: &Arguments) -> Result<ArrayRef> {
+    let (value, digits) = (arguments.read::<IntervalMonthDayNanoType>(0), arguments.read::<Int64Type>(1));
+    arguments.map::<IntervalMonthDayNanoType>(|row| {
+        let nanoseconds =
+            rounded(value(row).nanoseconds / 1000, digits(row)).checked_mul(1000).ok_or_else(overflow)?;
+        Ok(IntervalMonthDayNano { nanoseconds, ..value(row) })
+    })
 }

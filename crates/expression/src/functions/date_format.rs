@@ -35,40 +35,19 @@ const MONTHS: [&str; 12] = [
 ];
 const WEEKDAYS: [&str; 7] = ["Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday"];
 
-/// Each code, with the digits that it is padded to, or zero for a word. Longer codes come first.
-const CODES: [(&str, usize); 31] = [
-    ("MONTH", 0),
-    ("HH24", 2),
-    ("HH12", 2),
-    ("YYYY", 4),
-    ("IYYY", 4),
-    ("SSSS", 1),
-    ("A.M.", 0),
-    ("P.M.", 0),
-    ("MON", 0),
-    ("DAY", 0),
-    ("DDD", 3),
-    ("YYY", 3),
-    ("DY", 0),
-    ("HH", 2),
-    ("MI", 2),
-    ("SS", 2),
-    ("MS", 3),
-    ("US", 6),
-    ("AM", 0),
-    ("PM", 0),
-    ("YY", 2),
-    ("MM", 2),
-    ("DD", 2),
-    ("ID", 1),
-    ("IW", 2),
-    ("WW", 2),
-    ("TZ", 0),
-    ("OF", 0),
-    ("D", 1),
-    ("W", 1),
-    ("Q", 1),
+/// The codes, by the digits that they are padded to, or zero for a word.
+const CODES: [(usize, &str); 7] = [
+    (0, "MONTH MON DAY DY RM AM PM A.M. P.M. AD BC A.D. B.C. TZ TZH OF"),
+    (1, "SSSSS SSSS J ID D W Q Y I FF1"),
+    (2, "HH24 HH12 HH MI SS YY IY CC MM DD IW WW TZM FF2"),
+    (3, "YYY IYY DDD IDDD MS FF3"),
+    (4, "YYYY Y,YYY IYYY FF4"),
+    (5, "FF5"),
+    (6, "US FF6"),
 ];
+const ROMAN_MONTHS: [&str; 12] = ["I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII"];
+/// The Julian day of the last day before the year 1.
+const JULIAN_OFFSET: i32 = 1_721_425;
 
 pub(super) fn all() -> Vec<ScalarUDF> {
     vec![
@@ -81,6 +60,10 @@ pub(super) fn all() -> Vec<ScalarUDF> {
                 overload(&[Numeric, Text], TEXT, number_format::format),
                 overload(&[Float, Text], TEXT, number_format::format),
             ],
+        ),
+        builtin(
+            "to_number",
+            [overload(&[Text, Text], Returns::Computed(number_format::parsed_type), number_format::parse)],
         ),
         builtin(
             "to_date",
@@ -120,25 +103,42 @@ enum Token<'a> {
     },
 }
 
+/// A code is written in capitals or in small letters. A month's or day's name may also be capitalised.
+fn starts_with_code(text: &str, code: &str) -> bool {
+    text.get(..code.len()).is_some_and(|start| {
+        start == code
+            || start == code.to_ascii_lowercase()
+            || (start.eq_ignore_ascii_case(code) && ["Month", "Mon", "Day", "Dy"].contains(&start))
+    })
+}
+
 fn tokens(mut template: &str) -> Result<Vec<Token<'_>>> {
     let (mut tokens, mut quoted) = (Vec::new(), false);
-    let starts =
-        |text: &str, code: &str| text.get(..code.len()).is_some_and(|start| start.eq_ignore_ascii_case(code));
     while let Some(letter) = template.chars().next() {
-        let padded = !starts(template, "FM");
+        let padded = !["FM", "TM"].iter().any(|prefix| starts_with_code(template, prefix));
         let rest = if padded { template } else { &template[2..] };
-        if let Some(&(code, digits)) = CODES.iter().find(|(code, _)| !quoted && starts(rest, code)) {
+        let codes = CODES.iter().flat_map(|(digits, codes)| codes.split(' ').map(|code| (code, *digits)));
+        let longest = codes
+            .filter(|(code, _)| !quoted && starts_with_code(rest, code))
+            .max_by_key(|(code, _)| code.len());
+        if let Some((code, digits)) = longest {
             let (spelling, rest) = rest.split_at(code.len());
-            let ordinal = (digits > 0 && starts(rest, "TH")).then(|| &rest[..2]);
+            let ordinal = (digits > 0 && starts_with_code(rest, "TH")).then(|| &rest[..2]);
             tokens.push(Token::Code { code, digits, spelling, padded, ordinal });
             template = &rest[ordinal.map_or(0, str::len)..];
             continue;
         }
-        match letter {
-            '"' => quoted = !quoted,
+        template = &template[letter.len_utf8()..];
+        match (letter, template.chars().next()) {
+            ('"', _) => quoted = !quoted,
+            ('\\', Some(escaped)) if quoted || escaped == '"' => {
+                tokens.push(Token::Letter(escaped));
+                template = &template[escaped.len_utf8()..];
+            }
+            // It asks for a stricter reading, which changes the meaning of no text that passes.
+            ('F', Some('X')) | ('f', Some('x')) if !quoted => template = &template[1..],
             _ => tokens.push(Token::Letter(letter)),
         }
-        template = &template[letter.len_utf8()..];
     }
     Ok(tokens)
 }
@@ -156,9 +156,16 @@ impl Parts {
     fn number(&self, code: &str) -> Option<i64> {
         let seconds = self.microseconds / 1_000_000;
         Some(match code {
-            "YYYY" => self.year,
-            "YYY" => self.year % 1000,
-            "YY" => self.year % 100,
+            "YYYY" | "Y,YYY" => self.year,
+            "YYY" | "YY" | "Y" => self.year % 10_i64.pow(code.len() as u32),
+            "IYY" | "IY" | "I" => self.number("IYYY")? % 10_i64.pow(code.len() as u32),
+            "CC" => (self.year + 99) / 100,
+            "J" => (self.date?.num_days_from_ce() + JULIAN_OFFSET).into(),
+            "IDDD" => (self.number("IW")? - 1) * 7 + self.number("ID")?,
+            "TZM" => 0,
+            _ if let Some(digits) = code.strip_prefix("FF") => {
+                self.microseconds % 1_000_000 / 10_i64.pow(6 - digits.parse::<u32>().ok()?)
+            }
             "Q" => (self.month + 2) / 3,
             "MM" => self.month,
             "DD" => self.day,
@@ -167,7 +174,7 @@ impl Parts {
             "HH" | "HH12" => (seconds / 3600 + 11) % 12 + 1,
             "MI" => seconds / 60 % 60,
             "SS" => seconds % 60,
-            "SSSS" => seconds,
+            "SSSS" | "SSSSS" => seconds,
             "MS" => self.microseconds / 1000 % 1000,
             "US" => self.microseconds % 1_000_000,
             "IYYY" => self.date?.iso_week().year().into(),
@@ -190,7 +197,10 @@ impl Parts {
             "DY" => &weekday()?[..3],
             "AM" | "PM" => ["AM", "PM"][afternoon],
             "A.M." | "P.M." => ["A.M.", "P.M."][afternoon],
-            "OF" => "+00",
+            "AD" | "BC" => ["BC", "AD"][usize::from(self.date?.year_ce().0)],
+            "A.D." | "B.C." => ["B.C.", "A.D."][usize::from(self.date?.year_ce().0)],
+            "RM" => ROMAN_MONTHS[self.date?.month0() as usize],
+            "OF" | "TZH" => "+00",
             _ => ["", "UTC"][usize::from(zoned)],
         })
     }
@@ -200,13 +210,20 @@ impl Parts {
             match *token {
                 Token::Letter(letter) => text.push(letter),
                 Token::Code { code, digits: 0, spelling, padded, .. } => {
-                    let width = if padded && matches!(code, "MONTH" | "DAY") { 9 } else { 0 };
+                    let width = match code {
+                        "MONTH" | "DAY" if padded => 9,
+                        "RM" if padded => 4,
+                        _ => 0,
+                    };
                     write!(text, "{:width$}", in_case_of(spelling, self.word(code, zoned)?)).ok()?;
                 }
                 Token::Code { code, digits, padded, ordinal, .. } => {
                     let number = self.number(code)?;
-                    let width = if padded { digits + usize::from(number < 0) } else { 0 };
-                    write!(text, "{number:0width$}").ok()?;
+                    let width = if padded { digits + usize::from(number < 0 && code != "DD") } else { 0 };
+                    match code {
+                        "Y,YYY" => write!(text, "{},{:03}", number / 1000, number % 1000).ok()?,
+                        _ => write!(text, "{number:0width$}").ok()?,
+                    }
                     text.extend(ordinal.map(|spelling| in_case_of(spelling, ordinal_suffix(number))));
                 }
             }
@@ -215,7 +232,7 @@ impl Parts {
     }
 }
 
-fn in_case_of(spelling: &str, word: &str) -> String {
+pub(super) fn in_case_of(spelling: &str, word: &str) -> String {
     match spelling.starts_with(char::is_lowercase) {
         true => word.to_ascii_lowercase(),
         false if spelling.contains(char::is_lowercase) => word.to_owned(),
@@ -223,7 +240,7 @@ fn in_case_of(spelling: &str, word: &str) -> String {
     }
 }
 
-fn ordinal_suffix(number: i64) -> &'static str {
+pub(super) fn ordinal_suffix(number: i64) -> &'static str {
     match (number % 100, number % 10) {
         (11..=13, _) => "th",
         (_, 1) => "st",
@@ -277,10 +294,24 @@ fn parser(arguments: &Arguments) -> impl FnMut(usize) -> Result<i64> {
         let invalid = || {
             ErrorKind::InvalidDatetime.with(format!("\"{}\" does not match \"{}\"", text(row), template(row)))
         };
-        let mut reading = Reading { year: 0, month: 1, day: 1, ..Reading::default() };
-        reading.read(text(row), templates.get(template(row), tokens)?).ok_or_else(invalid)?;
+        let mut reading = Reading { month: 1, day: 1, ..Reading::default() };
+        reading.read(text(row), templates.get(template(row), readable_tokens)?).ok_or_else(invalid)?;
         reading.timestamp().ok_or_else(overflow)
     }
+}
+
+fn readable_tokens(template: &str) -> Result<Vec<Token<'_>>> {
+    const UNREADABLE: [&str; 12] =
+        ["RM", "AD", "BC", "A.D.", "B.C.", "TZ", "OF", "CC", "Y,YYY", "IDDD", "W", "J"];
+    let tokens = tokens(template)?;
+    for token in &tokens {
+        if let Token::Code { code, .. } = token
+            && UNREADABLE.contains(code)
+        {
+            return Err(ErrorKind::Unsupported.with(format!("reading the field \"{code}\" is not supported")));
+        }
+    }
+    Ok(tokens)
 }
 
 #[derive(Default)]
@@ -289,6 +320,11 @@ struct Reading {
     month: u32,
     day: u32,
     day_of_year: Option<u32>,
+    iso_week: Option<u32>,
+    /// Days since Monday.
+    weekday: u32,
+    /// The sign of the offset from UTC, and its minutes.
+    zone: (i64, i64),
     clock: [u32; 3],
     microseconds: u32,
     afternoon: Option<bool>,
@@ -299,6 +335,20 @@ impl Reading {
         for (position, token) in tokens.iter().enumerate() {
             let Some(next) = text.chars().next() else { break };
             match *token {
+                Token::Letter(_)
+                    if matches!(
+                        (next, tokens.get(position + 1)),
+                        ('+' | '-', Some(Token::Code { code: "TZH", .. }))
+                    ) => {}
+                Token::Code { code: "TZH", .. } => {
+                    let hours = text.trim_start_matches([' ', '+', '-']);
+                    let length = hours.bytes().take(2).take_while(u8::is_ascii_digit).count();
+                    self.zone = (
+                        if text.trim_start().starts_with('-') { -1 } else { 1 },
+                        hours[..length].parse::<i64>().ok()? * 60,
+                    );
+                    text = &hours[length..];
+                }
                 Token::Letter(letter) if letter.is_alphanumeric() || !next.is_alphanumeric() => {
                     text = &text[next.len_utf8()..]
                 }
@@ -336,6 +386,7 @@ impl Reading {
             .position(|word| text.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word)))?;
         match words.len() {
             12 => self.month = found as u32 + 1,
+            7 => self.weekday = (found as u32 + 6) % 7,
             2 => self.afternoon = Some(found == 1),
             _ => {}
         }
@@ -344,8 +395,31 @@ impl Reading {
 
     fn set(&mut self, code: &str, number: u32, digits: u32) -> Option<()> {
         match code {
-            "YY" if digits <= 2 => self.year = number + if number < 70 { 2000 } else { 1900 },
-            "YYYY" | "YY" => self.year = number,
+            // A short year is the nearest such to 2020.
+            "YY" | "IY" | "Y" | "I" if digits <= 2 => {
+                self.year = number + if number < 70 { 2000 } else { 1900 }
+            }
+            "YYY" | "IYY" if digits <= 3 => {
+                self.year = number
+                    + if (70..100).contains(&number) {
+                        1900
+                    } else if number < 520 {
+                        2000
+                    } else {
+                        1000
+                    }
+            }
+            _ if code.ends_with('Y') || code == "I" => self.year = number,
+            "IW" => self.iso_week = Some(number),
+            "ID" => self.weekday = number.checked_sub(1)?,
+            "WW" => self.day_of_year = Some(number.checked_sub(1)?.checked_mul(7)? + 1),
+            "SSSS" | "SSSSS" => self.clock = [number / 3600, number / 60 % 60, number % 60],
+            "TZM" => self.zone.1 += i64::from(number),
+            _ if let Some(kept) = code.strip_prefix("FF") => {
+                let unit = 10_u32.pow(6 - kept.parse::<u32>().ok()?);
+                self.microseconds =
+                    (number * 10_u32.pow(6_u32.checked_sub(digits)?) + unit / 2) / unit * unit;
+            }
             "MM" => self.month = number,
             "DD" => self.day = number,
             "DDD" => self.day_of_year = Some(number),
@@ -360,14 +434,21 @@ impl Reading {
     }
 
     fn timestamp(&self) -> Option<i64> {
-        let date = match self.day_of_year {
-            Some(day) => NaiveDate::from_yo_opt(self.year as i32, day)?,
-            None => NaiveDate::from_ymd_opt(self.year as i32, self.month, self.day)?,
+        let date = match (self.day_of_year, self.iso_week) {
+            (Some(day), _) => NaiveDate::from_yo_opt(self.year as i32, day)?,
+            (_, Some(week)) => NaiveDate::from_isoywd_opt(
+                self.year as i32,
+                week,
+                u8::try_from(self.weekday).ok()?.try_into().ok()?,
+            )?,
+            _ => NaiveDate::from_ymd_opt(self.year as i32, self.month, self.day)?,
         };
         let [hour, minute, second] = self.clock;
         let hour = self.afternoon.map_or(Some(hour), |afternoon| {
             (1..=12).contains(&hour).then_some(hour % 12 + 12 * u32::from(afternoon))
         })?;
-        Some(date.and_hms_micro_opt(hour, minute, second, self.microseconds)?.and_utc().timestamp_micros())
+        let local = date.and_hms_opt(hour, minute, second)?.and_utc().timestamp_micros()
+            + i64::from(self.microseconds);
+        Some(local - self.zone.0 * self.zone.1 * 60_000_000)
     }
 }

@@ -85,6 +85,7 @@ impl Field {
             "isodow" => Self::IsoDayOfWeek,
             "doy" => Self::DayOfYear,
             "timezone" | "timezone_hour" | "timezone_minute" => Self::Zone,
+            "julian" => return Err(ErrorKind::Unsupported.with("unit \"julian\" is not supported")),
             _ => return Err(ErrorKind::InvalidArgument.with(format!("unit \"{name}\" not recognized"))),
         })
     }

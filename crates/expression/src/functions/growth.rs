@@ -2,7 +2,7 @@
 //! refused before it is allocated.
 
 use arrow::array::{Array, AsArray};
-use arrow::datatypes::{DataType, Int64Type, IntervalMonthDayNanoType};
+use arrow::datatypes::{DataType, Decimal128Type, Int64Type, IntervalMonthDayNanoType};
 use crossdock_protocol::Result;
 
 use crate::cast::try_cast;
@@ -35,32 +35,28 @@ pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> 
             }
             _ => length(text, row),
         }),
-        ("regexp_replace", [text, _, to, flags @ ..]) => total(&|row| {
-            let everywhere = flags.iter().any(|flags| string(flags, row).contains('g'));
+        ("regexp_replace", [text, _, to, options @ ..]) => total(&|row| {
+            let everywhere =
+                options.len() > 1 || options.iter().any(|flags| string(flags, row).contains('g'));
             let (matches, references) = (length(text, row) + 1, string(to, row).matches(['\\', '$']).count());
             length(text, row) * (1 + references as i128)
                 + length(to, row) * if everywhere { matches } else { 1 }
         }),
-        ("array_repeat", [element, count]) => {
-            let count = numbers(count)?;
-            total(&|row| (ELEMENT_BYTES + length(element, row)) * count(row))
+        ("array_fill", [element, sizes]) => {
+            let counts = Value::column(sizes.array.as_list::<i32>().values().clone());
+            let largest = (0..counts.array.len()).map(numbers(&counts)?).max().unwrap_or(0);
+            total(&|row| (2 * ELEMENT_BYTES + length(element, row)) * largest)
         }
-        ("array_resize", [_, count, fill @ ..]) => {
-            let count = numbers(count)?;
-            total(&|row| {
-                (ELEMENT_BYTES + fill.iter().map(|fill| length(fill, row)).sum::<i128>()) * count(row)
-            })
+        ("generate_series", [start, stop, step]) => {
+            let (start, stop, step) = (numbers(start)?, numbers(stop)?, numbers(step)?);
+            let steps = |row| stop(row).saturating_sub(start(row)).checked_div(step(row)).unwrap_or(0);
+            total(&|row| ELEMENT_BYTES.saturating_mul(steps(row)))
         }
-        ("range" | "generate_series", [stop]) => {
-            let stop = numbers(stop)?;
-            total(&|row| ELEMENT_BYTES * stop(row))
-        }
-        ("range" | "generate_series", [start, stop, step @ ..]) => {
-            let (start, stop, step) =
-                (numbers(start)?, numbers(stop)?, step.first().map(numbers).transpose()?);
-            let step = |row| step.as_ref().map_or(1, |step| step(row));
-            total(&|row| ELEMENT_BYTES * (stop(row) - start(row)).checked_div(step(row)).unwrap_or(0))
-        }
+        ("regexp_match" | "regexp_matches", [text, pattern, flags @ ..]) => total(&|row| {
+            let everywhere = flags.iter().any(|flags| string(flags, row).contains('g'));
+            let groups = string(pattern, row).matches('(').count().max(1) as i128;
+            groups * (length(text, row) + ELEMENT_BYTES * if everywhere { length(text, row) + 1 } else { 1 })
+        }),
         ("array_to_string", [list, rest @ ..]) => {
             let between = |row| rest.iter().map(|text| length(text, row)).sum::<i128>();
             total(&|row| length(list, row) * 3 + length(list, row) * between(row))
@@ -78,9 +74,17 @@ pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> 
         }
         // It takes time rather than memory, but cannot be stopped once it has begun.
         ("levenshtein", [left, right]) => total(&|row| length(left, row) * length(right, row)),
-        ("encode" | "translate" | "quote_literal" | "quote_ident", _) => all_arguments() * 2,
-        ("concat" | "to_char" | "overlay" | "make_array" | "struct" | "named_struct", _) => all_arguments(),
-        _ if function.starts_with("array_") || function.starts_with("arrays_") => all_arguments(),
+        ("encode", _) => all_arguments() * 4,
+        ("translate" | "like_escape" | "similar_to_escape" | "quote_literal" | "quote_ident", _) => {
+            all_arguments() * 2
+        }
+        ("concat" | "to_char" | "overlay" | "make_array" | "struct", _) => all_arguments(),
+        (
+            "array_element" | "array_length" | "array_position" | "array_has_all" | "array_has_any"
+            | "array_bucket",
+            _,
+        ) => 0,
+        _ if function.starts_with("array_") => all_arguments(),
         _ => 0,
     };
     Ok(usize::try_from(bytes).unwrap_or(usize::MAX))
@@ -99,12 +103,15 @@ fn length(value: &Value, row: usize) -> i128 {
     }
 }
 
-/// Integers as they are, and moments and intervals in microseconds. A null is zero.
+/// Integers as they are, decimals without their point, and moments and intervals in microseconds. A null is zero.
 fn numbers(value: &Value) -> Result<impl Fn(usize) -> i128> {
     let numbers: Vec<i128> = match value.data_type() {
         DataType::Interval(_) => {
             let intervals = value.array.as_primitive::<IntervalMonthDayNanoType>().iter();
             intervals.map(|interval| interval.map_or(0, interval_nanoseconds) / 1000).collect()
+        }
+        DataType::Decimal128(..) => {
+            value.array.as_primitive::<Decimal128Type>().iter().map(Option::unwrap_or_default).collect()
         }
         other => {
             let array =

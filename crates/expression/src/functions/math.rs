@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, PrimitiveArray, downcast_integer_array};
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Type};
+use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type};
 use crossdock_plan::BinaryOperator;
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use datafusion_expr::ScalarUDF;
 
-use super::builtin::Parameter::{Float, Integer, Numeric, SizedInteger};
+use super::builtin::Parameter::{Float, Integer, Numeric, Real, SizedInteger};
 use super::builtin::{Arguments, Returns, builtin, overload};
 use crate::cast::cast;
 use crate::kernels::decimal::{Shape, power_of_ten, rounded_quotient};
@@ -21,6 +21,7 @@ const WHOLE: Returns = Returns::Always(DataType::Decimal128(38, 0));
 
 pub(super) fn all() -> Vec<ScalarUDF> {
     let mut all = roundings();
+    all.extend(in_degrees());
     all.extend([
         builtin(
             "sign signum",
@@ -49,9 +50,14 @@ pub(super) fn all() -> Vec<ScalarUDF> {
             [
                 overload(&[SizedInteger], Returns::SameAs(0), magnitude),
                 overload(&[Numeric], Returns::SameAs(0), magnitude),
+                overload(&[Real], Returns::SameAs(0), |arguments| {
+                    let value = arguments.read::<Float32Type>(0);
+                    arguments.map::<Float32Type>(|row| Ok(value(row).abs()))
+                }),
                 overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(value.abs()))),
             ],
         ),
+        builtin("factorial", [overload(&[Integer], WHOLE, factorial)]),
         builtin("div", [overload(&[Numeric, Numeric], WHOLE, whole_quotient)]),
         builtin(
             "sqrt",
@@ -102,6 +108,43 @@ pub(super) fn all() -> Vec<ScalarUDF> {
         ),
     ]);
     all
+}
+
+fn in_degrees() -> Vec<ScalarUDF> {
+    let of_one = |name, kernel| builtin(name, [overload(&[Float], DOUBLE, kernel)]);
+    vec![
+        of_one("sind", |arguments| doubles(arguments, |angle, _| Ok(sine(angle)))),
+        of_one("cosd", |arguments| doubles(arguments, |angle, _| Ok(sine(90.0 - angle % 360.0)))),
+        of_one("asind", |arguments| doubles(arguments, |value, _| Ok(arcsine(unit(value)?)))),
+        of_one("acosd", |arguments| doubles(arguments, |value, _| Ok(90.0 - arcsine(unit(value)?)))),
+        of_one("atand", |arguments| doubles(arguments, |value, _| Ok(value.atan().to_degrees()))),
+        builtin(
+            "atan2d",
+            [overload(&[Float, Float], DOUBLE, |arguments| {
+                doubles(arguments, |rise, run| Ok(rise.atan2(run).to_degrees()))
+            })],
+        ),
+    ]
+}
+
+/// Exact where the answer is 0, a half or 1.
+fn sine(degrees: f64) -> f64 {
+    let turn = degrees.abs() % 360.0;
+    let acute = (turn % 180.0).min(180.0 - turn % 180.0);
+    let magnitude = if acute == 30.0 { 0.5 } else { acute.to_radians().sin() };
+    if (turn > 180.0) == (degrees < 0.0) { magnitude } else { 0.0 - magnitude }
+}
+
+fn arcsine(value: f64) -> f64 {
+    if value.abs() == 0.5 { value * 60.0 } else { value.asin().to_degrees() }
+}
+
+fn factorial(arguments: &Arguments) -> Result<ArrayRef> {
+    let count = arguments.read::<Int64Type>(0);
+    arguments.map::<Decimal128Type>(|row| match count(row) {
+        count @ 0..=33 => Ok((1..=i128::from(count)).product()),
+        _ => Err(out_of_range(&arguments.result)),
+    })
 }
 
 fn roundings() -> Vec<ScalarUDF> {

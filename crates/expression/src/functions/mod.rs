@@ -1,14 +1,19 @@
 //! Every function that a plan may name. The binder and the workers share this one registry.
 
 mod aggregates;
+mod arrays;
 mod builtin;
+mod bytes;
 mod calendar;
 mod call;
 mod date_format;
 mod fields;
 mod growth;
+mod matching;
 mod math;
 mod number_format;
+mod pattern;
+mod series;
 mod strings;
 
 use std::collections::HashMap;
@@ -17,19 +22,12 @@ use std::sync::{Arc, LazyLock};
 pub(crate) use call::Call;
 use datafusion_expr::{AggregateUDF, ScalarUDF, WindowUDF};
 
-/// These work only inside DataFusion's own optimiser or scans.
-const UNWANTED: [&str; 10] = [
-    "arrow_cast",
-    "arrow_try_cast",
-    "cast_to_type",
-    "try_cast_to_type",
-    "nvl2",
-    "input_file_name",
-    "file_row_index",
-    "arrow_field",
-    "arrow_metadata",
-    "with_metadata",
-];
+/// The library's functions that give PostgreSQL's answers, and a few harmless ones that it lacks.
+/// Many others share a name with one of PostgreSQL's and mean something else.
+const BORROWED: &str = "acosh ascii asinh atan atan2 atanh btrim cbrt chr coalesce contains cos cosh cot degrees \
+    ends_with gcd get_field greatest initcap isnan lcm least left levenshtein lower lpad ltrim md5 overlay pi \
+    radians random repeat replace reverse right rpad rtrim sha224 sha256 sha384 sha512 sin sinh split_part \
+    starts_with strpos struct tan tanh translate upper uuid";
 
 /// An approximation would depend on how rows were divided, so the exact answer is given instead.
 /// The binder makes `approx_distinct` count distinct values.
@@ -53,11 +51,20 @@ pub fn functions() -> &'static Functions {
     static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| {
         let mut all = Functions::default();
         let library = datafusion_functions::all_default_functions().into_iter();
-        let library = library.chain(datafusion_functions_nested::all_default_nested_functions());
-        let ours = [calendar::all(), date_format::all(), fields::all(), math::all(), strings::all()];
+        let ours = [
+            arrays::all,
+            bytes::all,
+            calendar::all,
+            date_format::all,
+            fields::all,
+            matching::all,
+            math::all,
+            series::all,
+            strings::all,
+        ];
         for function in library
-            .filter(|function| !UNWANTED.contains(&function.name()))
-            .chain(ours.into_iter().flatten().map(Arc::new))
+            .filter(|function| BORROWED.split(' ').any(|name| name == function.name()))
+            .chain(ours.into_iter().flat_map(|all| all()).map(Arc::new))
         {
             register(&mut all.scalar, function.name(), function.aliases(), &function);
         }
@@ -67,7 +74,7 @@ pub fn functions() -> &'static Functions {
         for function in library.chain(aggregates::all().map(Arc::new)) {
             register(&mut all.aggregate, function.name(), function.aliases(), &function);
         }
-        add_aliases(&mut all.scalar, &[("gen_random_uuid", "uuid"), ("array_upper", "array_length")]);
+        add_aliases(&mut all.scalar, &[("gen_random_uuid", "uuid")]);
         add_aliases(&mut all.aggregate, &AGGREGATE_ALIASES);
         for function in datafusion_functions_window::all_default_window_functions() {
             register(&mut all.window, function.name(), function.aliases(), &function);

@@ -1,18 +1,16 @@
 //! String functions. Positions and lengths count characters.
 
-use std::sync::Arc;
-
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, ListBuilder, StringViewArray, StringViewBuilder};
+use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_expr::ScalarUDF;
-use regex::{Regex, RegexBuilder};
 
 use super::builtin::Parameter::{Bytes, Integer, Rest, SizedInteger, Text};
-use super::builtin::{Arguments, Compiled, Returns, builtin, overload};
-use crate::cast::cast;
+use super::builtin::{Arguments, Returns, builtin, overload};
+use super::matching;
+use crate::cast::{cast, shown};
 use crate::kernels::out_of_range;
-use crate::value::{NOTHING, Value};
+use crate::value::Value;
 
 const TEXT: Returns = Returns::Always(DataType::Utf8View);
 const COUNT: Returns = Returns::Always(DataType::Int32);
@@ -22,21 +20,13 @@ const RESERVED: &str = "all and any as asc case check column create default desc
     group having in into is join like limit not null offset on or order select table then to true union user using when where with";
 
 pub(super) fn all() -> Vec<ScalarUDF> {
-    let list = Returns::Always(DataType::new_list(DataType::Utf8View, true));
     vec![
         builtin(
             "substring substr",
             [
                 overload(&[Text, Integer, Integer], TEXT, substring).optional(1),
-                overload(&[Text, Text], TEXT, |arguments| first_match(arguments, true)),
+                overload(&[Text, Text, Text], TEXT, matching::substring).optional(1),
             ],
-        ),
-        builtin("regexp_substr", [overload(&[Text, Text], TEXT, |arguments| first_match(arguments, false))]),
-        builtin("regexp_replace", [overload(&[Text, Text, Text, Text], TEXT, regexp_replace).optional(1)]),
-        builtin("regexp_split_to_array", [overload(&[Text, Text, Text], list, regexp_split).optional(1)]),
-        builtin(
-            "regexp_like",
-            [overload(&[Text, Text, Text], Returns::Always(DataType::Boolean), regexp_like).optional(1)],
         ),
         builtin(
             "length char_length character_length",
@@ -70,7 +60,7 @@ pub(super) fn all() -> Vec<ScalarUDF> {
 
 /// Where the character after the first `count` begins, or the end.
 #[inline]
-fn skip_characters(text: &str, count: usize) -> usize {
+pub(super) fn skip_characters(text: &str, count: usize) -> usize {
     let prefix = &text.as_bytes()[..count.min(text.len())];
     if prefix.is_ascii() {
         prefix.len()
@@ -109,41 +99,6 @@ fn substring(arguments: &Arguments) -> Result<ArrayRef> {
     })
 }
 
-fn compile((pattern, flags): (&str, &str)) -> Result<Regex> {
-    if let Some(flag) = flags.chars().find(|flag| !"cgimnsx".contains(*flag)) {
-        return Err(ErrorKind::InvalidArgument.with(format!("invalid regular expression option: \"{flag}\"")));
-    }
-    let by_line = flags.contains(['m', 'n']);
-    let mut builder = RegexBuilder::new(
-        &pattern.replace("\\y", "\\b").replace("\\m", "\\b{start}").replace("\\M", "\\b{end}"),
-    );
-    builder.case_insensitive(flags.contains('i')).ignore_whitespace(flags.contains('x'));
-    let built = builder.multi_line(by_line).dot_matches_new_line(!by_line).build();
-    built.map_err(|error| ErrorKind::InvalidPattern.with(format!("invalid regular expression: {error}")))
-}
-
-fn first_match(arguments: &Arguments, prefers_group: bool) -> Result<ArrayRef> {
-    let (text, pattern, mut compiled) = (arguments.text(0), arguments.text(1), Compiled::new());
-    arguments.map_text(|row, result| {
-        let regex = compiled.get((pattern(row), NOTHING), compile)?;
-        let found = match prefers_group && regex.captures_len() > 1 {
-            true => regex.captures(text(row)).and_then(|groups| groups.get(1)),
-            false => regex.find(text(row)),
-        };
-        Ok(found.map(|found| result.push_str(found.as_str())).is_some())
-    })
-}
-
-fn regexp_like(arguments: &Arguments) -> Result<ArrayRef> {
-    let ([text, pattern, flags], mut compiled) =
-        ([0, 1, 2].map(|index| arguments.text(index)), Compiled::new());
-    let matches = (0..arguments.rows).map(|row| match arguments.is_null(row) {
-        true => Ok(None),
-        false => Ok(Some(compiled.get((pattern(row), flags(row)), compile)?.is_match(text(row)))),
-    });
-    Ok(Arc::new(matches.collect::<Result<BooleanArray>>()?))
-}
-
 fn to_hex(arguments: &Arguments) -> Result<ArrayRef> {
     let integers = arguments.values[0].map(|array| cast(array, &DataType::Int64))?;
     let (values, is_wide) =
@@ -154,65 +109,9 @@ fn to_hex(arguments: &Arguments) -> Result<ArrayRef> {
     })
 }
 
-fn regexp_replace(arguments: &Arguments) -> Result<ArrayRef> {
-    let [text, pattern, replacement, flags] = [0, 1, 2, 3].map(|index| arguments.text(index));
-    let (mut regexes, mut templates) = (Compiled::new(), Compiled::new());
-    arguments.map_text(|row, result| {
-        let regex = regexes.get((pattern(row), flags(row)), compile)?;
-        let template = templates.get(replacement(row), |replacement| Ok(template(replacement)))?;
-        result.push_str(&regex.replacen(text(row), usize::from(!flags(row).contains('g')), template));
-        Ok(true)
-    })
-}
-
-/// Turns `\1` and `\&` into the library's `${1}` and `${0}`.
-fn template(replacement: &str) -> String {
-    let (mut template, mut letters) = (String::new(), replacement.chars().peekable());
-    while let Some(letter) = letters.next() {
-        match (letter, letters.next_if(|next| letter == '\\' && matches!(next, '1'..='9' | '&' | '\\'))) {
-            ('$', _) => template.push_str("$$"),
-            (_, Some('&')) => template.push_str("${0}"),
-            (_, Some(digit @ '1'..='9')) => template.extend(['$', '{', digit, '}']),
-            _ => template.push(letter),
-        }
-    }
-    template
-}
-
-fn regexp_split(arguments: &Arguments) -> Result<ArrayRef> {
-    let [text, pattern, flags] = [0, 1, 2].map(|index| arguments.text(index));
-    let (mut lists, mut compiled) = (ListBuilder::new(StringViewBuilder::new()), Compiled::new());
-    for row in 0..arguments.rows {
-        if !arguments.is_null(row) {
-            let (text, mut start) = (text(row), 0);
-            for found in compiled.get((pattern(row), flags(row)), compile)?.find_iter(text) {
-                // An empty match divides nothing at either end, or right after another match.
-                if !found.is_empty() || (found.start() > start && found.start() < text.len()) {
-                    lists.values().append_value(&text[start..found.start()]);
-                    start = found.end();
-                }
-            }
-            lists.values().append_value(&text[start..]);
-        }
-        lists.append(!arguments.is_null(row));
-    }
-    Ok(Arc::new(lists.finish()))
-}
-
 /// The arguments from `first` on, as a client would be shown them.
 fn as_text(arguments: &Arguments, first: usize) -> Result<Vec<StringViewArray>> {
-    let convert = |value: &Value| {
-        let text = value.map(|array| match array.as_boolean_opt() {
-            Some(booleans) => Ok(Arc::new(
-                booleans
-                    .iter()
-                    .map(|value| Some(if value? { "t" } else { "f" }))
-                    .collect::<StringViewArray>(),
-            ) as _),
-            None => cast(array, &DataType::Utf8View),
-        })?;
-        Ok(text.into_array(arguments.rows)?.as_string_view().clone())
-    };
+    let convert = |value: &Value| shown(&value.clone().into_array(arguments.rows)?);
     arguments.values[first..].iter().map(convert).collect()
 }
 
@@ -283,8 +182,8 @@ fn format(arguments: &Arguments) -> Result<ArrayRef> {
         let (mut rest, mut next) = (template(row), 0);
         while let Some((plain, specifier)) = rest.split_once('%') {
             result.push_str(plain);
-            let after_options =
-                specifier.trim_start_matches(|letter: char| letter.is_ascii_digit() || "$-".contains(letter));
+            let after_options = specifier
+                .trim_start_matches(|letter: char| letter.is_ascii_digit() || "$-*".contains(letter));
             let style =
                 after_options.chars().next().ok_or_else(|| invalid("unterminated type specifier in"))?;
             let options = &specifier[..specifier.len() - after_options.len()];
@@ -297,7 +196,10 @@ fn format(arguments: &Arguments) -> Result<ArrayRef> {
             next = position.parse().unwrap_or(next + 1);
             let value =
                 values.get(usize::wrapping_sub(next, 1)).ok_or_else(|| invalid("too few arguments for"))?;
-            let width: i8 = if width.is_empty() {
+            if options.contains('*') {
+                return Err(ErrorKind::Unsupported.with("a width of * in format() is not supported"));
+            }
+            let width: i8 = if matches!(width, "" | "-") {
                 0
             } else {
                 width.parse().map_err(|_| invalid("width is out of range in"))?

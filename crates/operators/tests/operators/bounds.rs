@@ -232,6 +232,7 @@ fn rows_that_grow_much_wider_are_computed_a_few_at_a_time() {
 fn an_enormous_value_is_refused_before_it_is_allocated() {
     let (text, huge) =
         (Expression::column(TEXT, Utf8View), Expression::literal(ScalarValue::Int64(Some(1_500_000_000))));
+    let one = Expression::literal(ScalarValue::Int64(Some(1)));
     let space = Expression::literal(ScalarValue::Utf8View(Some(" ".into())));
     let list = |element| DataType::new_list(element, true);
     let doubled = (0..8).fold(repeated(20_000), |half, _| Expression {
@@ -243,8 +244,8 @@ fn an_enormous_value_is_refused_before_it_is_allocated() {
         doubled,
         function("lpad", vec![text.clone(), huge.clone()], Utf8View),
         function("replace", vec![repeated(10_000), space, repeated(10_000)], Utf8View),
-        function("range", vec![huge.clone()], list(Int64)),
-        function("array_repeat", vec![text, huge], list(Utf8View)),
+        function("generate_series", vec![one.clone(), huge.clone(), one], list(Int64)),
+        function("array_fill", vec![text, function("make_array", vec![huge], list(Int64))], list(Utf8View)),
     ] {
         let before = LIVE_BYTES.get();
         PEAK_BYTES.set(before);

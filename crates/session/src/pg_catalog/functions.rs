@@ -23,7 +23,6 @@ const ALWAYS_NULL: &[&str] = &[
 const SIZES: &[&str] = &["pg_relation_size", "pg_table_size", "pg_total_relation_size"];
 
 const FUNCTIONS: &[(&str, &str)] = &[
-    ("array_upper", "nullif(array_length($1, $2), 0)"),
     ("current_database", "'crossdock'"),
     ("current_schema", "'public'"),
     ("current_schemas", "CASE WHEN $1 THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END"),

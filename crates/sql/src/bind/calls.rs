@@ -1,5 +1,7 @@
 //! Calls of scalar, set-returning and aggregate functions.
 
+use std::sync::LazyLock;
+
 use arrow::datatypes::DataType;
 use crossdock_plan::{AggregateCall, BinaryOperator, Expression};
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -9,12 +11,13 @@ use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentC
 use super::column_names::trim_function;
 use super::scope::Clause;
 use super::select::Direction;
-use super::table_functions::{element_type, lists_of};
-use super::{Binder, refuse, unsupported};
+use super::table_functions::lists_of;
+use super::{Binder, hypothetical, refuse, unsupported};
+use crate::identifier;
 use crate::references::{DATABASE, name_parts};
 use crate::sugar::subqueries;
 use crate::tree::{Column, ColumnSet, Scalar, scalar};
-use crate::typing::{self, calls, calls::scalar_call, operators};
+use crate::typing::{self, arrays::element_type, calls, calls::scalar_call, operators};
 
 /// A call's syntax, taken apart.
 pub struct Call<'a> {
@@ -32,6 +35,7 @@ impl<'a> Call<'a> {
         let mut call = Self {
             name: match name_parts(&syntax.name).pop().unwrap_or_default() {
                 name if name == "every" => "bool_and".to_owned(),
+                name if name == "row" => "struct".to_owned(),
                 name => name,
             },
             arguments: Vec::new(),
@@ -46,6 +50,7 @@ impl<'a> Call<'a> {
         match (call.name.as_str(), list.args.as_slice()) {
             ("count", [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]) if !call.distinct => {}
             ("count", []) => return Err(calls::undefined("count", &[])),
+            ("make_interval", arguments) => call.arguments = interval_parts(arguments)?,
             (_, arguments) => call.arguments = plain_arguments(arguments)?,
         }
         for clause in &list.clauses {
@@ -79,6 +84,33 @@ pub fn plain_arguments(arguments: &[FunctionArg]) -> Result<Vec<&Expr>> {
     arguments.iter().map(plain).collect()
 }
 
+/// The arguments of `make_interval`, the one function that is usually given them by name.
+fn interval_parts(arguments: &[FunctionArg]) -> Result<Vec<&Expr>> {
+    const NAMES: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+    static ZERO: LazyLock<Expr> = LazyLock::new(|| Expr::value(ast::Value::Number("0".to_owned(), false)));
+    let mut parts = [None; NAMES.len()];
+    for (position, argument) in arguments.iter().enumerate() {
+        let (position, value) = match argument {
+            FunctionArg::Named { name, arg: FunctionArgExpr::Expr(value), .. }
+            | FunctionArg::ExprNamed {
+                name: Expr::Identifier(name),
+                arg: FunctionArgExpr::Expr(value),
+                ..
+            } => (NAMES.iter().position(|known| *known == identifier(name)), value),
+            _ => (Some(position), plain_arguments(std::slice::from_ref(argument))?[0]),
+        };
+        match position.and_then(|position| parts.get_mut(position)) {
+            Some(part @ None) => *part = Some(value),
+            _ => {
+                return Err(
+                    ErrorKind::UndefinedFunction.with(format!("make_interval does not take {argument}"))
+                );
+            }
+        }
+    }
+    Ok(parts.map(|part| part.unwrap_or(&ZERO)).into())
+}
+
 pub fn not_allowed(what: &str, clause: Clause) -> Error {
     let place =
         if let Clause::Grouped(place) | Clause::Plain(place) = clause { place } else { "a select list" };
@@ -87,6 +119,7 @@ pub fn not_allowed(what: &str, clause: Clause) -> Error {
 
 impl Binder<'_> {
     pub(super) fn call(&mut self, syntax: &ast::Function) -> Result<Expression> {
+        calls::check_is_supported(&name_parts(&syntax.name).pop().unwrap_or_default())?;
         let call = Call::new(syntax)?;
         if let FunctionArguments::Subquery(query) = &syntax.args {
             let join = if call.name == "array" { subqueries::array } else { subqueries::scalar_value };
@@ -97,10 +130,12 @@ impl Binder<'_> {
             return self.window_call(&call, window);
         }
         if calls::is_aggregate(&call.name) && call.name != "grouping" {
-            return self.aggregate(&call);
+            return self.aggregate(|binder| binder.aggregate_call(&call));
+        }
+        if hypothetical::FUNCTIONS.contains(&call.name.as_str()) && !call.within_group.is_empty() {
+            return self.hypothetical_rank(&call);
         }
         if crossdock_expression::functions().window.contains_key(&call.name) {
-            refuse([(!call.within_group.is_empty(), &format!("{} WITHIN GROUP", call.name))])?;
             return Err(
                 ErrorKind::Syntax.with(format!("window function {} requires an OVER clause", call.name))
             );
@@ -135,7 +170,13 @@ impl Binder<'_> {
                 let midnight = scalar::cast(scalar::cast(self.now(), &DataType::Date32), &typing::TIMESTAMP);
                 scalar_call(name, vec![midnight, since.clone()])
             }
-            ("date", [value]) => typing::convert(value.clone(), &DataType::Date32),
+            (_, [value]) if let Some(data_type) = typing::names::by_internal_name(name) => {
+                typing::convert(value.clone(), &data_type)
+            }
+            ("current_timestamp" | "current_time" | "localtimestamp" | "localtime", [digits]) => scalar_call(
+                "round_seconds",
+                self.session_value(name).into_iter().chain([digits.clone()]).collect(),
+            ),
             ("mod", [left, right]) => {
                 operators::binary(left.clone(), BinaryOperator::Remainder, right.clone())
             }
@@ -143,7 +184,7 @@ impl Binder<'_> {
         }
     }
 
-    fn now(&self) -> Expression {
+    pub(super) fn now(&self) -> Expression {
         let now = ScalarValue::TimestampMicrosecond(Some(self.context.now.timestamp_micros()), None);
         crossdock_expression::fold(&scalar::cast(Expression::literal(now), &typing::timestamp_with_zone()))
     }
@@ -168,7 +209,10 @@ impl Binder<'_> {
         let (name, arguments) = match syntax {
             Expr::Extract { field, expr, .. } => (
                 "extract",
-                vec![scalar::text(field.to_string().trim_matches('\'').to_lowercase()), self.value(expr)?],
+                vec![
+                    scalar::text(field.to_string().trim_matches(['\'', '"']).to_lowercase()),
+                    self.value(expr)?,
+                ],
             ),
             Expr::Ceil { expr, field: To(NoDateTime) } => ("ceil", vec![self.value(expr)?]),
             Expr::Floor { expr, field: To(NoDateTime) } => ("floor", vec![self.value(expr)?]),
@@ -237,13 +281,23 @@ impl Binder<'_> {
         Ok(self.tree.columns.value(result))
     }
 
-    fn aggregate(&mut self, syntax: &Call) -> Result<Expression> {
-        let call = self.in_clause(Clause::Plain("the arguments of an aggregate"), |binder| {
-            binder.aggregate_call(syntax)
-        })?;
-        let mut read: ColumnSet = call.order.iter().map(|key| Column(key.column)).collect();
+    pub(super) fn aggregate(
+        &mut self,
+        bind: impl FnOnce(&mut Self) -> Result<AggregateCall>,
+    ) -> Result<Expression> {
+        const ARGUMENTS: Clause = Clause::Plain("the arguments of an aggregate");
+        let first_step = self.level().pending.count();
+        let call = self.in_clause(ARGUMENTS, bind)?;
+        // The subqueries in its arguments go with it to whichever query it belongs to.
+        let steps = self.level().pending.split_off(first_step);
+        let mut read: ColumnSet =
+            call.order.iter().map(|key| Column(key.column)).chain(steps.read()).collect();
         call.arguments.iter().chain(&call.filter).for_each(|argument| argument.add_reads(&mut read));
         let level = self.owning_level(&read)?;
+        if self.levels[level].aggregates.iter().any(|(column, _)| read.contains(column)) {
+            return Err(not_allowed("aggregate functions", ARGUMENTS));
+        }
+        self.levels[level].pending.append(steps);
         let (data_type, is_volatile) =
             (call.data_type.clone(), call.arguments.iter().chain(&call.filter).any(Expression::is_volatile));
         let mut fresh = Vec::new();
@@ -263,14 +317,9 @@ impl Binder<'_> {
                 syntax.name
             )));
         }
-        let arguments = match syntax.arguments.as_slice() {
-            [Expr::Tuple(fields)] if syntax.name == "count" => {
-                vec![scalar_call("struct", self.values(fields)?)?]
-            }
-            arguments => {
-                self.values(syntax.within_group.iter().map(|key| &key.expr).chain(arguments.iter().copied()))?
-            }
-        };
+        let arguments = self.values(
+            syntax.within_group.iter().map(|key| &key.expr).chain(syntax.arguments.iter().copied()),
+        )?;
         let mut call = calls::aggregate_call(&syntax.name, arguments)?;
         call.distinct = syntax.distinct || syntax.name == "approx_distinct";
         call.filter = syntax.filter.map(|filter| self.condition(filter, "FILTER")).transpose()?;

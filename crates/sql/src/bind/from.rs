@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use crossdock_plan::{BinaryOperator, Expression, JoinKind, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
+use datafusion_common::ScalarValue;
 use itertools::Itertools;
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
@@ -62,16 +64,19 @@ impl Binder<'_> {
                     sample,
                     ..
                 } => {
-                    refuse([
-                        (sample.is_some(), "TABLESAMPLE"),
-                        (!with_hints.is_empty() || !partitions.is_empty(), "a table hint"),
-                    ])?;
+                    refuse([(!with_hints.is_empty() || !partitions.is_empty(), "a table hint")])?;
                     match (args, args.as_ref().and_then(requested_version)) {
+                        (Some(_), None) if sample.is_some() => {
+                            return Err(unsupported("TABLESAMPLE of a function"));
+                        }
                         (Some(call), None) => (
                             binder.table_function(name, &call.args, *with_ordinality, alias, beside())?,
                             alias,
                         ),
-                        (_, version) => (binder.table(name, version)?, alias),
+                        (_, version) => {
+                            let table = binder.table(name, version)?;
+                            (binder.sampled(table, sample)?, alias)
+                        }
                     }
                 }
                 TableFactor::Function { name, args, with_ordinality, alias, .. } => {
@@ -135,6 +140,33 @@ impl Binder<'_> {
             Table::View(text) => self.view(text)?,
         };
         Ok(self.as_from_item(result, label))
+    }
+
+    /// Both of PostgreSQL's methods keep each row by itself here.
+    fn sampled(&mut self, table: FromItem, sample: &Option<ast::TableSampleKind>) -> Result<FromItem> {
+        use ast::TableSampleKind::{AfterTableAlias, BeforeTableAlias};
+        let Some(AfterTableAlias(sample) | BeforeTableAlias(sample)) = sample else { return Ok(table) };
+        let ast::TableSample {
+            quantity: Some(ast::TableSampleQuantity { value, unit: None, .. }),
+            seed: None,
+            ..
+        } = &**sample
+        else {
+            return Err(unsupported(sample));
+        };
+        let (percent, _) = self
+            .in_level(Level::new(Vec::new(), Clause::Plain("TABLESAMPLE")), |binder| binder.value(value))?;
+        let share = match self.constant(typing::assign(percent, &DataType::Float64)?, "TABLESAMPLE")? {
+            ScalarValue::Float64(Some(percent @ 0.0..=100.0)) => ScalarValue::from(percent / 100.0),
+            unknown if self.untyped.is_some() => unknown,
+            _ => return Err(ErrorKind::InvalidArgument.with("sample percentage must be between 0 and 100")),
+        };
+        let is_kept = Expression::predicate(
+            typing::calls::scalar_call("random", Vec::new())?,
+            BinaryOperator::Less,
+            Expression::literal(share),
+        );
+        Ok(FromItem { node: table.node.filter(vec![is_kept]), ..table })
     }
 
     /// A view sees nothing of the query that reads it.

@@ -4,9 +4,11 @@
 //! level outwards, so a subquery simply reads the columns of the queries around it.
 
 mod calls;
+mod casts;
 mod column_names;
 mod from;
 mod grouping;
+mod hypothetical;
 mod patterns;
 mod predicates;
 mod query;

@@ -1,56 +1,111 @@
-//! Rewrites patterns into the two forms that workers know: `LIKE` with a backslash for its escape
-//! character, and regular expressions.
+//! `LIKE`, `SIMILAR TO` and `~`, against one pattern or against `ANY` or `ALL` of several.
 
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_plan::Expression;
+use crossdock_protocol::Result;
+use sqlparser::ast::{self, Expr};
 
-pub fn escape_character(escape: &str) -> Result<Option<char>> {
-    let mut characters = escape.chars();
-    match (characters.next(), characters.next()) {
-        (character, None) => Ok(character),
-        _ => Err(ErrorKind::InvalidArgument
-            .with("invalid escape string")
-            .with_hint("Escape string must be empty or one character.")),
-    }
+use super::calls::plain_arguments;
+use super::predicates::negated_if;
+use super::{Binder, unsupported};
+use crate::references::name_parts;
+use crate::tree::scalar;
+use crate::typing::{self, TEXT, calls::scalar_call, operators};
+
+#[derive(Clone, Copy)]
+pub struct Matching<'a> {
+    pub language: Language,
+    pub ignore_case: bool,
+    pub negated: bool,
+    pub escape: Option<&'a Expr>,
 }
 
-/// Each character, and whether it was escaped.
-fn characters(pattern: &str, escape: Option<char>) -> Result<Vec<(char, bool)>> {
-    let mut remaining = pattern.chars();
-    let next = || {
-        let character = remaining.next()?;
-        Some(if Some(character) == escape {
-            remaining.next().map(|escaped| (escaped, true))
-        } else {
-            Some((character, false))
+#[derive(Clone, Copy)]
+pub enum Language {
+    Like,
+    Similar,
+    Regular,
+}
+
+impl Matching<'_> {
+    pub fn of(operator: &ast::BinaryOperator) -> Option<Self> {
+        use ast::BinaryOperator::*;
+        let language = match operator {
+            PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch => Language::Regular,
+            PGLikeMatch | PGILikeMatch | PGNotLikeMatch | PGNotILikeMatch => Language::Like,
+            _ => return None,
+        };
+        let symbol = operator.to_string();
+        Some(Self {
+            language,
+            ignore_case: symbol.ends_with('*'),
+            negated: symbol.starts_with('!'),
+            escape: None,
         })
-    };
-    let characters: Option<_> = std::iter::from_fn(next).collect();
-    characters.ok_or_else(|| ErrorKind::InvalidArgument.with("pattern must not end with escape character"))
-}
-
-pub fn with_backslashes(pattern: &str, escape: Option<char>) -> Result<String> {
-    let spell = |(character, is_escaped)| {
-        (is_escaped || character == '\\').then_some('\\').into_iter().chain([character])
-    };
-    Ok(characters(pattern, escape)?.into_iter().flat_map(spell).collect())
-}
-
-/// The regular expression that a `SIMILAR TO` pattern stands for.
-pub fn similar_to(pattern: &str, escape: Option<char>) -> Result<String> {
-    let mut expression = String::new();
-    let mut in_class = false;
-    for (character, is_escaped) in characters(pattern, escape)? {
-        match character {
-            _ if is_escaped || character == '\\' => expression.extend(['\\', character]),
-            '[' | ']' => {
-                in_class = character == '[';
-                expression.push(character);
-            }
-            '%' if !in_class => expression.push_str(".*"),
-            '_' if !in_class => expression.push('.'),
-            '.' | '^' | '$' if !in_class => expression.extend(['\\', character]),
-            _ => expression.push(character),
-        }
     }
-    Ok(format!("(?s)^(?:{expression})$"))
+}
+
+impl Binder<'_> {
+    pub(super) fn matches(&mut self, text: &Expr, matching: Matching, pattern: &Expr) -> Result<Expression> {
+        // The parser takes `LIKE ALL (patterns)` for a call.
+        if let Expr::Function(ast::Function { name, args, .. }) = pattern
+            && name_parts(name) == ["all"]
+        {
+            return match args {
+                ast::FunctionArguments::List(list) if let [patterns] = plain_arguments(&list.args)?[..] => {
+                    self.matches_each(text, matching, patterns).map(scalar::all)
+                }
+                _ => Err(unsupported("matching ALL the patterns of a subquery")),
+            };
+        }
+        let (text, pattern) = (self.value(text)?, self.value(pattern)?);
+        self.matches_value(text, matching, pattern)
+    }
+
+    pub(super) fn matches_each(
+        &mut self,
+        text: &Expr,
+        matching: Matching,
+        mut list: &Expr,
+    ) -> Result<Vec<Expression>> {
+        while let Expr::Nested(inner) = list {
+            list = inner;
+        }
+        let patterns = match list {
+            Expr::Array(array) => self.values(&array.elem)?,
+            _ => {
+                let list = typing::convert(self.value(list)?, &typing::list_of(TEXT))?;
+                let patterns = typing::arrays::constant_elements(&list)?;
+                patterns.ok_or_else(|| unsupported("ANY or ALL of patterns that are not listed"))?
+            }
+        };
+        let text = self.repeatable_row(text)?.remove(0);
+        patterns.into_iter().map(|pattern| self.matches_value(text.clone(), matching, pattern)).collect()
+    }
+
+    fn matches_value(
+        &mut self,
+        text: Expression,
+        matching: Matching,
+        pattern: Expression,
+    ) -> Result<Expression> {
+        let escape = matching.escape.map(|escape| self.value(escape)).transpose()?;
+        let found = match (matching.language, escape) {
+            (Language::Like, None) => operators::like(text, pattern, matching.ignore_case),
+            (Language::Like, Some(escape)) => operators::like(
+                text,
+                scalar_call("like_escape", vec![pattern, escape])?,
+                matching.ignore_case,
+            ),
+            (Language::Similar, escape) => {
+                let pattern =
+                    scalar_call("similar_to_escape", vec![pattern, escape.unwrap_or(scalar::text("\\"))])?;
+                scalar_call("regexp_like", vec![text, pattern])
+            }
+            (Language::Regular, _) => {
+                let flags = matching.ignore_case.then(|| scalar::text("i"));
+                scalar_call("regexp_like", [text, pattern].into_iter().chain(flags).collect())
+            }
+        };
+        Ok(negated_if(matching.negated, found?))
+    }
 }

@@ -7,12 +7,13 @@ use datafusion_common::ScalarValue;
 use sqlparser::ast::{self, Expr};
 
 use super::calls::plain_arguments;
-use super::{Binder, patterns, unsupported};
+use super::patterns::{Language, Matching};
+use super::{Binder, unsupported};
 use crate::references::name_parts;
 use crate::sugar::subqueries;
 use crate::tokens::SYMMETRIC_MARKER;
 use crate::tree::scalar;
-use crate::typing::{self, TEXT, calls::scalar_call, operators};
+use crate::typing::{self, operators};
 
 impl Binder<'_> {
     /// The expressions that give a boolean.
@@ -31,9 +32,11 @@ impl Binder<'_> {
             Expr::IsNotTrue(operand) => is(operand, Some(true)).map(scalar::not),
             Expr::IsNotFalse(operand) => is(operand, Some(false)).map(scalar::not),
             Expr::IsNotUnknown(operand) => is(operand, None).map(scalar::not),
-            Expr::IsNull(operand) => Ok(scalar::all(self.row(operand)?.into_iter().map(scalar::is_null))),
+            Expr::IsNull(operand) => {
+                Ok(scalar::all(self.tested_fields(operand)?.into_iter().map(scalar::is_null)))
+            }
             Expr::IsNotNull(operand) => {
-                Ok(scalar::all(self.row(operand)?.into_iter().map(scalar::is_not_null)))
+                Ok(scalar::all(self.tested_fields(operand)?.into_iter().map(scalar::is_not_null)))
             }
             Expr::IsDistinctFrom(left, right) => self.compare(left, IsDistinctFrom, right),
             Expr::IsNotDistinctFrom(left, right) => self.compare(left, IsNotDistinctFrom, right),
@@ -50,6 +53,12 @@ impl Binder<'_> {
                 })?;
                 Ok(negated_if(*negated, exists))
             }
+            Expr::AnyOp { left, compare_op, right, .. } if let Some(matching) = Matching::of(compare_op) => {
+                self.matches_each(left, matching, right).map(scalar::any)
+            }
+            Expr::AllOp { left, compare_op, right } if let Some(matching) = Matching::of(compare_op) => {
+                self.matches_each(left, matching, right).map(scalar::all)
+            }
             Expr::AnyOp { left, compare_op, right, .. } => {
                 self.quantified(left, comparison(compare_op)?, right)
             }
@@ -57,27 +66,24 @@ impl Binder<'_> {
                 let opposite = scalar::negated(comparison(compare_op)?).ok_or_else(|| unsupported(syntax))?;
                 self.quantified(left, opposite, right).map(scalar::not)
             }
-            Expr::Like { negated, any: false, expr, pattern, escape_char }
-            | Expr::ILike { negated, any: false, expr, pattern, escape_char } => {
-                let pattern = match escape_char {
-                    None => self.value(pattern)?,
-                    Some(_) => self.pattern(pattern, escape_char, patterns::with_backslashes)?,
-                };
-                Ok(negated_if(
-                    *negated,
-                    operators::like(self.value(expr)?, pattern, matches!(syntax, Expr::ILike { .. }))?,
-                ))
-            }
-            Expr::Like { negated, expr, pattern, escape_char: None, .. }
-            | Expr::ILike { negated, expr, pattern, escape_char: None, .. } => {
-                self.like_any(expr, pattern, *negated, matches!(syntax, Expr::ILike { .. }))
+            Expr::Like { negated, any, expr, pattern, escape_char }
+            | Expr::ILike { negated, any, expr, pattern, escape_char } => {
+                let (ignore_case, escape) = (matches!(syntax, Expr::ILike { .. }), escape_char.as_deref());
+                let matching = Matching { language: Language::Like, ignore_case, negated: *negated, escape };
+                if *any {
+                    self.matches_each(expr, matching, pattern).map(scalar::any)
+                } else {
+                    self.matches(expr, matching, pattern)
+                }
             }
             Expr::SimilarTo { negated, expr, pattern, escape_char } => {
-                let arguments =
-                    vec![self.value(expr)?, self.pattern(pattern, escape_char, patterns::similar_to)?];
-                Ok(negated_if(*negated, scalar_call("regexp_like", arguments)?))
+                let (language, escape) = (Language::Similar, escape_char.as_deref());
+                self.matches(
+                    expr,
+                    Matching { language, ignore_case: false, negated: *negated, escape },
+                    pattern,
+                )
             }
-            Expr::Tuple(_) => Err(unsupported("a row value outside a comparison")),
             _ => Err(unsupported(syntax)),
         }
     }
@@ -92,6 +98,14 @@ impl Binder<'_> {
                 self.values(plain_arguments(&list.args)?)
             }
             _ => Ok(vec![self.value(syntax)?]),
+        }
+    }
+
+    /// What `IS NULL` looks at.
+    fn tested_fields(&mut self, syntax: &Expr) -> Result<Vec<Expression>> {
+        match syntax {
+            Expr::Identifier(name) if let Some(fields) = self.whole_row(name) => Ok(fields),
+            _ => self.row(syntax),
         }
     }
 
@@ -154,51 +168,6 @@ impl Binder<'_> {
         Ok(scalar::any(matches.collect::<Result<Vec<_>>>()?))
     }
 
-    /// `text LIKE ANY (ARRAY[..])`.
-    fn like_any(
-        &mut self,
-        text: &Expr,
-        mut patterns: &Expr,
-        negated: bool,
-        ignore_case: bool,
-    ) -> Result<Expression> {
-        while let Expr::Nested(inner) = patterns {
-            patterns = inner;
-        }
-        let Expr::Array(patterns) = patterns else {
-            return Err(unsupported("LIKE ANY without an ARRAY[..] of patterns"));
-        };
-        let text = self.repeatable_row(text)?.remove(0);
-        let matches = self
-            .values(&patterns.elem)?
-            .into_iter()
-            .map(|pattern| Ok(negated_if(negated, operators::like(text.clone(), pattern, ignore_case)?)));
-        matches.collect::<Result<Vec<_>>>().map(scalar::any)
-    }
-
-    fn pattern(
-        &mut self,
-        pattern: &Expr,
-        escape: &Option<Box<Expr>>,
-        rewrite: fn(&str, Option<char>) -> Result<String>,
-    ) -> Result<Expression> {
-        let mut text = |syntax| {
-            let value = typing::convert(self.value(syntax)?, &TEXT)?;
-            Ok::<_, crossdock_protocol::Error>(
-                self.constant(value, "an escaped or SIMILAR TO pattern")?
-                    .try_as_str()
-                    .flatten()
-                    .map(str::to_owned),
-            )
-        };
-        match (text(pattern)?, escape.as_deref().map_or(Ok(Some("\\".to_owned())), text)?) {
-            (Some(pattern), Some(escape)) => {
-                rewrite(&pattern, patterns::escape_character(&escape)?).map(scalar::text)
-            }
-            _ => Ok(scalar::null(&TEXT)),
-        }
-    }
-
     fn any_row(&mut self, left: &Expr, operator: BinaryOperator, query: &ast::Query) -> Result<Expression> {
         let row = self.row(left)?;
         self.subquery(query, |tree, pending, rows| subqueries::any(tree, pending, row, operator, rows))
@@ -209,7 +178,7 @@ impl Binder<'_> {
         if let Expr::Subquery(query) = right {
             return self.any_row(left, operator, query);
         }
-        let (value, mut list) = (self.repeatable_row(left)?.remove(0), self.value(right)?);
+        let (value, mut list) = (self.value(left)?, typing::arrays::flattened(self.value(right)?)?);
         if typing::is_untyped(&list) {
             list = typing::convert(list, &typing::list_of(value.data_type.clone()))?;
         }
@@ -217,6 +186,7 @@ impl Binder<'_> {
             return Err(ErrorKind::TypeMismatch.with("op ANY/ALL (array) requires array on right side"));
         }
         let (tree, pending) = self.tree_and_pending();
+        let value = pending.once(&mut tree.columns, value);
         subqueries::any_element(tree, pending, value, operator, list)
     }
 }

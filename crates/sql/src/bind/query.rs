@@ -39,8 +39,8 @@ impl Binder<'_> {
             let outer_tables = binder.common_tables.len();
             query.with.iter().try_for_each(|with| binder.with(with))?;
             let mut result = binder.ordered(&query.body, order_of(query)?)?;
-            let (skip, fetch) = binder.limit(query)?;
-            let node = result.output.node.take();
+            let mut node = result.output.node.take();
+            let (skip, fetch) = binder.limit(query, &mut node)?;
             result.output.node = match (&query.fetch, fetch) {
                 (Some(ast::Fetch { with_ties: true, .. }), _) if query.order_by.is_none() => {
                     return Err(
@@ -164,7 +164,8 @@ impl Binder<'_> {
         Ok(self.tree.columns.read(Source::Rows(rows), types))
     }
 
-    fn limit(&mut self, query: &ast::Query) -> Result<(u64, Option<u64>)> {
+    /// The rows to skip and to fetch. A limit that is not a constant filters `rows` instead.
+    fn limit(&mut self, query: &ast::Query, rows: &mut Node) -> Result<(u64, Option<u64>)> {
         let (limit, offset) = match &query.limit_clause {
             None => (None, None),
             Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
@@ -179,7 +180,24 @@ impl Binder<'_> {
                 refuse([(fetch.percent, "FETCH PERCENT")])?;
                 fetch.quantity.as_ref().map_or(Ok(Some(1)), |count| self.count(count, "LIMIT"))?
             }
-            (None, limit) => limit.map_or(Ok(None), |count| self.count(count, "LIMIT"))?,
+            (None, None) => None,
+            (None, Some(count)) => {
+                let (value, mut level) = self
+                    .in_level(Level::new(Vec::new(), Clause::Plain("LIMIT")), |binder| binder.value(count))?;
+                if typing::is_constant(&value) || value.is_volatile() || self.untyped.is_some() {
+                    self.count(count, "LIMIT")?
+                } else {
+                    let count = typing::assign(value, &DataType::Int64)?;
+                    *rows = sets::first_rows(
+                        &mut self.tree.columns,
+                        &mut level.pending,
+                        rows.take(),
+                        skip.unwrap_or(0),
+                        count,
+                    )?;
+                    None
+                }
+            }
         };
         Ok((skip.unwrap_or(0), fetch))
     }

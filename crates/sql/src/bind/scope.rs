@@ -135,6 +135,22 @@ impl Binder<'_> {
         }
     }
 
+    /// The fields of the table that has this name, if no column has it.
+    pub(super) fn whole_row(&self, name: &ast::Ident) -> Option<Vec<Expression>> {
+        let table = identifier(name);
+        if self.levels.iter().flat_map(|level| &level.fields).any(|field| field.name == table) {
+            return None;
+        }
+        let fields = &self.levels.iter().rfind(|level| has_table(&level.fields, &table))?.fields;
+        Some(
+            fields
+                .iter()
+                .filter(|field| field.table.as_ref() == Some(&table))
+                .map(|field| field.value.clone())
+                .collect(),
+        )
+    }
+
     pub(super) fn as_from_item(&self, Named { output, names }: Named, table: Option<String>) -> FromItem {
         let field = |(name, value)| Field { table: table.clone(), name, value, is_merged: false };
         let fields = names.into_iter().zip(self.tree.columns.values(&output.columns)).map(field).collect();

@@ -26,17 +26,20 @@ pub struct Item<'a> {
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Direction {
-    descending: bool,
-    nulls_first: bool,
+    pub descending: bool,
+    pub nulls_first: bool,
 }
 
 impl Direction {
     pub fn of(key: &ast::OrderByExpr) -> Result<Self> {
-        refuse([
-            (matches!(key.options.sort, Some(ast::OrderBySort::Using(_))), "ORDER BY USING"),
-            (key.with_fill.is_some(), "WITH FILL"),
-        ])?;
-        let descending = key.options.sort == Some(ast::OrderBySort::Desc);
+        refuse([(key.with_fill.is_some(), "WITH FILL")])?;
+        let descending = match &key.options.sort {
+            Some(ast::OrderBySort::Using(operator)) => match operator.to_string().as_str() {
+                symbol @ ("<" | ">") => symbol == ">",
+                _ => return Err(unsupported(format!("ORDER BY USING {operator}"))),
+            },
+            sort => *sort == Some(ast::OrderBySort::Desc),
+        };
         Ok(Self { descending, nulls_first: key.options.nulls_first.unwrap_or(descending) })
     }
 

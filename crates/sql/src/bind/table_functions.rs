@@ -13,43 +13,22 @@ use super::{Binder, Named};
 use crate::identifier;
 use crate::references::name_parts;
 use crate::tree::{Node, Operator, Output, Source, scalar};
+use crate::typing::arrays::{self, element_type};
 use crate::typing::{self, calls, operators};
 
 /// The lists whose elements a set-returning function gives, or `None` if `name` is not one.
 pub fn lists_of(name: &str, arguments: &[Expression]) -> Result<Option<Vec<Expression>>> {
     let lists = match (name, arguments) {
-        ("unnest", [_, ..]) => arguments.to_vec(),
+        ("unnest", [_, ..]) => arguments.iter().cloned().map(arrays::flattened).try_collect()?,
+        ("regexp_matches", _) => vec![calls::scalar_call(name, arguments.to_vec())?],
+        ("generate_subscripts", [_, _]) => {
+            vec![count_to(calls::scalar_call("array_length", arguments.to_vec())?, DataType::Int32)?]
+        }
         ("regexp_split_to_table", _) => {
             vec![calls::scalar_call("regexp_split_to_array", arguments.to_vec())?]
         }
         ("string_to_table", _) => vec![calls::scalar_call("string_to_array", arguments.to_vec())?],
-        ("generate_series", _)
-            if arguments
-                .iter()
-                .any(|value| value.data_type.is_numeric() && !value.data_type.is_integer()) =>
-        {
-            return Err(super::unsupported(
-                "generate_series over fractions, other than constant decimals in FROM,",
-            ));
-        }
-        ("generate_series", [start, stop, step @ ..]) => {
-            let mut arguments = typing::unify(vec![start.clone(), stop.clone()], name)?;
-            if arguments[0].data_type == DataType::Date32 {
-                arguments = arguments.into_iter().map(|day| scalar::cast(day, &typing::TIMESTAMP)).collect();
-            }
-            let (element, step_type) = match arguments[0].data_type.clone() {
-                moment @ DataType::Timestamp(..) => (moment, typing::INTERVAL),
-                DataType::Int32 => (DataType::Int32, DataType::Int64),
-                integer if integer.is_integer() || integer == DataType::Null => {
-                    (DataType::Int64, DataType::Int64)
-                }
-                _ => return Err(calls::undefined(name, &arguments)),
-            };
-            for step in step {
-                arguments.push(typing::assign(step.clone(), &step_type)?);
-            }
-            vec![scalar::cast(calls::scalar_call(name, arguments)?, &typing::list_of(element))]
-        }
+        ("generate_series", [_, _] | [_, _, _]) => vec![series_list(arguments)?],
         ("unnest" | "generate_series", _) => Vec::new(),
         _ => return Ok(None),
     };
@@ -59,11 +38,28 @@ pub fn lists_of(name: &str, arguments: &[Expression]) -> Result<Option<Vec<Expre
     Ok(Some(lists))
 }
 
-pub fn element_type(list: &Expression) -> DataType {
-    match &list.data_type {
-        DataType::List(element) => element.data_type().clone(),
-        _ => DataType::Null,
-    }
+fn series_list(arguments: &[Expression]) -> Result<Expression> {
+    let mut bounds = typing::unify(arguments[..2].to_vec(), "generate_series")?;
+    let step = arguments.get(2).cloned().unwrap_or(typing::literals::number("1")?);
+    let arguments = if bounds[0].data_type.is_temporal() || step.data_type == typing::INTERVAL {
+        if typing::is_untyped(&bounds[0]) {
+            bounds = bounds
+                .into_iter()
+                .map(|bound| typing::convert(bound, &typing::timestamp_with_zone()))
+                .try_collect()?;
+        }
+        [bounds, vec![step]].concat()
+    } else {
+        typing::unify([bounds, vec![step]].concat(), "generate_series")?
+    };
+    let is_narrow = matches!(arguments[0].data_type, DataType::Int16 | DataType::Int32);
+    let list = calls::scalar_call("generate_series", arguments)?;
+    Ok(if is_narrow { scalar::cast(list, &typing::list_of(DataType::Int32)) } else { list })
+}
+
+fn count_to(last: Expression, element: DataType) -> Result<Expression> {
+    let list = calls::scalar_call("generate_series", vec![scalar::bigint(1), last, scalar::bigint(1)])?;
+    Ok(scalar::cast(list, &typing::list_of(element)))
 }
 
 impl Binder<'_> {
@@ -175,12 +171,11 @@ impl Binder<'_> {
         };
         let mut lists =
             lists.into_iter().map(|list| level.pending.once(&mut self.tree.columns, list)).collect_vec();
-        let lengths =
-            lists.iter().map(|list| calls::scalar_call("array_length", vec![list.clone()])).try_collect()?;
-        lists.push(calls::scalar_call(
-            "generate_series",
-            vec![scalar::bigint(1), calls::scalar_call("greatest", lengths)?],
-        )?);
+        let lengths = lists
+            .iter()
+            .map(|list| calls::scalar_call("array_length", vec![list.clone(), scalar::bigint(1)]))
+            .try_collect()?;
+        lists.push(count_to(calls::scalar_call("greatest", lengths)?, DataType::Int64)?);
         let columns = lists.iter().map(|list| self.tree.columns.add(element_type(list))).collect_vec();
         let node = level
             .pending

@@ -2,17 +2,18 @@
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind};
-use crossdock_protocol::Result;
+use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
 use sqlparser::ast::{self, Expr};
 
-use super::predicates::{comparison, negated_if};
+use super::patterns::Matching;
+use super::predicates::comparison;
 use super::{Binder, unsupported};
 use crate::references::name_parts;
 use crate::sugar::{pending::Pending, subqueries};
 use crate::tree::{Output, Scalar, Tree, scalar};
-use crate::typing::{self, INTERVAL, TEXT, calls::scalar_call, literals, names, operators};
+use crate::typing::{self, calls::scalar_call, literals, names, operators};
 use crate::{identifier, limits};
 
 impl Binder<'_> {
@@ -32,6 +33,7 @@ impl Binder<'_> {
         match syntax {
             Expr::Identifier(name) => {
                 self.column(std::slice::from_ref(name)).or_else(|error| match name.quote_style {
+                    _ if self.whole_row(name).is_some() => Err(unsupported("a table's name as a value")),
                     None => self.session_value(&identifier(name)).ok_or(error),
                     Some(_) => Err(error),
                 })
@@ -40,15 +42,22 @@ impl Binder<'_> {
             Expr::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
             Expr::Nested(inner) => self.value(inner),
             Expr::Value(value) => self.literal(&value.value),
-            Expr::TypedString(typed) => cast(self.literal(&typed.value.value)?, &typed.data_type),
+            Expr::TypedString(typed) => {
+                let text = self.literal(&typed.value.value)?;
+                self.cast(text, &typed.data_type)
+            }
             Expr::Interval(interval) => self.interval(interval),
+            Expr::Tuple(fields) => scalar_call("struct", self.values(fields)?),
             Expr::Array(array) => scalar_call("make_array", self.values(&array.elem)?),
             Expr::Cast {
                 kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
                 expr,
                 data_type,
                 format: None,
-            } => cast(self.value(expr)?, data_type),
+            } => {
+                let value = self.value(expr)?;
+                self.cast(value, data_type)
+            }
             Expr::Cast { expr, data_type, format: None, .. } => {
                 let (operands, data_type) = (vec![self.value(expr)?], names::data_type(data_type)?);
                 Ok(Expression { kind: ExpressionKind::Cast { null_on_failure: true }, operands, data_type })
@@ -89,22 +98,6 @@ impl Binder<'_> {
         }
     }
 
-    fn interval(&mut self, interval: &ast::Interval) -> Result<Expression> {
-        let value = self.value(&interval.value)?;
-        match (&interval.leading_field, &interval.last_field, typing::untyped_text(&value)) {
-            (_, Some(_), _) => Err(unsupported(interval)),
-            (Some(unit), _, Some(amount)) if amount.trim().parse::<f64>().is_ok() => {
-                typing::convert(scalar::text(format!("{amount} {unit}")), &INTERVAL)
-            }
-            (Some(unit), _, None) => operators::binary(
-                typing::convert(scalar::text(format!("1 {unit}")), &INTERVAL)?,
-                BinaryOperator::Multiply,
-                value,
-            ),
-            _ => typing::convert(value, &INTERVAL),
-        }
-    }
-
     /// `table.column[index]`, which the parser gives as one chain.
     fn access(&mut self, root: &Expr, chain: &[ast::AccessExpr]) -> Result<Expression> {
         let names = chain.iter().map_while(|access| {
@@ -120,11 +113,7 @@ impl Binder<'_> {
         for access in rest {
             value = match access {
                 ast::AccessExpr::Subscript(ast::Subscript::Index { index }) => {
-                    // The function would count a negative index from the end.
-                    scalar_call(
-                        "array_element",
-                        vec![value, scalar_call("greatest", vec![self.value(index)?, scalar::bigint(0)])?],
-                    )?
+                    scalar_call("array_element", vec![value, self.subscript(index)?])?
                 }
                 ast::AccessExpr::Dot(Expr::Identifier(field)) => {
                     scalar_call("get_field", vec![value, scalar::text(identifier(field))])?
@@ -134,27 +123,25 @@ impl Binder<'_> {
                     upper_bound,
                     stride: None,
                 }) => {
-                    let mut bound = |bound: &Option<Expr>, default, least| {
-                        let bound = bound.as_ref().map_or(Ok(scalar::bigint(default)), |bound| {
-                            typing::assign(self.value(bound)?, &DataType::Int64)
-                        })?;
-                        let is_too_low =
-                            Expression::predicate(bound.clone(), BinaryOperator::Less, scalar::bigint(least));
-                        Ok::<_, crossdock_protocol::Error>(scalar::when(
-                            is_too_low,
-                            scalar::bigint(least),
-                            bound,
-                        ))
+                    if rest.len() > 1 && typing::arrays::dimensions(&value.data_type) > 1 {
+                        return Err(unsupported("a slice of several dimensions"));
+                    }
+                    let mut bound = |bound: &Option<Expr>, default| {
+                        bound.as_ref().map_or(Ok(scalar::bigint(default)), |bound| self.subscript(bound))
                     };
                     scalar_call(
                         "array_slice",
-                        vec![value, bound(lower_bound, 1, 1)?, bound(upper_bound, i32::MAX.into(), 0)?],
+                        vec![value, bound(lower_bound, 1)?, bound(upper_bound, i64::MAX)?],
                     )?
                 }
                 _ => return Err(unsupported(access)),
             };
         }
         Ok(value)
+    }
+
+    fn subscript(&mut self, index: &Expr) -> Result<Expression> {
+        typing::assign(self.value(index)?, &DataType::Int64)
     }
 
     fn unary(&mut self, operator: &ast::UnaryOperator, operand: &Expr) -> Result<Expression> {
@@ -186,29 +173,29 @@ impl Binder<'_> {
         match operator {
             Sql::And => return self.chain(left, operator, right, BinaryOperator::And),
             Sql::Or => return self.chain(left, operator, right, BinaryOperator::Or),
+            Sql::Overlaps => {
+                let (Ok(first), Ok(second)) =
+                    (self.repeatable_row(left)?.try_into(), self.repeatable_row(right)?.try_into())
+                else {
+                    return Err(ErrorKind::Syntax.with("OVERLAPS needs two values on each side"));
+                };
+                return operators::overlaps([first, second]);
+            }
             _ if let Ok(comparison) = comparison(operator) => return self.compare(left, comparison, right),
             _ => {}
         }
+        if let Some(matching) = Matching::of(operator) {
+            return self.matches(left, matching, right);
+        }
         let (left, right) = (self.value(left)?, self.value(right)?);
-        let is_negated = matches!(
-            operator,
-            Sql::PGRegexNotMatch | Sql::PGRegexNotIMatch | Sql::PGNotLikeMatch | Sql::PGNotILikeMatch
-        );
-        let result = match operator {
+        match operator {
             Sql::PGExp => scalar_call("power", vec![left, right]),
             Sql::PGStartsWith => scalar_call("starts_with", vec![left, right]),
             Sql::AtArrow => scalar_call("array_has_all", vec![left, right]),
             Sql::ArrowAt => scalar_call("array_has_all", vec![right, left]),
             Sql::PGOverlap => scalar_call("array_has_any", vec![left, right]),
-            Sql::PGRegexMatch | Sql::PGRegexNotMatch => scalar_call("regexp_like", vec![left, right]),
-            Sql::PGRegexIMatch | Sql::PGRegexNotIMatch => {
-                scalar_call("regexp_like", vec![left, right, scalar::text("i")])
-            }
-            Sql::PGLikeMatch | Sql::PGNotLikeMatch => operators::like(left, right, false),
-            Sql::PGILikeMatch | Sql::PGNotILikeMatch => operators::like(left, right, true),
             _ => operators::binary(left, arithmetic(operator)?, right),
-        };
-        Ok(negated_if(is_negated, result?))
+        }
     }
 
     /// Reads `a OR b OR c` without recursion, since programs write very long ones.
@@ -306,44 +293,4 @@ fn arithmetic(operator: &ast::BinaryOperator) -> Result<BinaryOperator> {
         PGBitwiseShiftRight => BinaryOperator::ShiftRight,
         _ => return Err(unsupported(format!("operator {operator}"))),
     })
-}
-
-fn cast(mut value: Expression, name: &ast::DataType) -> Result<Expression> {
-    use ast::DataType::{
-        Char, Character, CharacterVarying, Dec, Decimal, Interval, Numeric, Time, Timestamp, Varchar,
-    };
-    match name {
-        Numeric(ast::ExactNumberInfo::None)
-        | Decimal(ast::ExactNumberInfo::None)
-        | Dec(ast::ExactNumberInfo::None) => {
-            literals::read_as_number(&mut value)?;
-            let exact = typing::digits(&value.data_type)
-                .map(|(precision, scale)| DataType::Decimal128(precision, scale));
-            typing::convert(value, &exact.unwrap_or(names::NUMERIC))
-        }
-        Varchar(Some(length))
-        | CharacterVarying(Some(length))
-        | Char(Some(length))
-        | Character(Some(length)) => {
-            scalar_call("left", vec![typing::convert(value, &TEXT)?, literals::number(&length.to_string())?])
-        }
-        Timestamp(Some(digits @ ..6), _) => {
-            let unit = match digits {
-                0 => "second",
-                3 => "millisecond",
-                _ => return Err(unsupported(format!("a cast to {name}"))),
-            };
-            let half = scalar::text(format!("{} microseconds", 5 * 10_u32.pow(5 - *digits as u32)));
-            let moment = operators::binary(
-                typing::convert(value, &names::data_type(name)?)?,
-                BinaryOperator::Add,
-                half,
-            )?;
-            scalar_call("date_trunc", vec![scalar::text(unit), moment])
-        }
-        Time(Some(..6), _) | Interval { fields: Some(_), .. } | Interval { precision: Some(..6), .. } => {
-            Err(unsupported(format!("a cast to {name}")))
-        }
-        _ => typing::convert(value, &names::data_type(name)?),
-    }
 }

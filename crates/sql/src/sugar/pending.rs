@@ -60,6 +60,20 @@ impl Pending {
         }
     }
 
+    /// Takes away the steps from `first` on.
+    pub fn split_off(&mut self, first: usize) -> Self {
+        Self { steps: self.steps.split_off(first) }
+    }
+
+    pub fn append(&mut self, mut later: Self) {
+        self.steps.append(&mut later.steps);
+    }
+
+    /// The columns that the steps read, their own among them.
+    pub fn read(&self) -> ColumnSet {
+        self.steps.iter().flat_map(Node::free).collect()
+    }
+
     pub fn defined(&self) -> ColumnSet {
         self.steps.iter().flat_map(Node::defined).collect()
     }

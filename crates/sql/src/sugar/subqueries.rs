@@ -169,20 +169,13 @@ pub fn any_element(
     let DataType::List(element) = &list.data_type else {
         unreachable!("the caller has checked that this is a list")
     };
-    if typing::is_constant(&list)
-        && let ScalarValue::List(lists) = typing::evaluate(&list)?
-        && let Some(Some(array)) = lists.iter().next()
-    {
-        let elements = (0..array.len())
-            .map(|index| Ok(Expression::literal(ScalarValue::try_from_array(&array, index)?)));
-        return if operator == BinaryOperator::Equal && !array.is_empty() {
-            operators::in_list([Ok(value)].into_iter().chain(elements).collect::<Result<_>>()?)
-        } else {
-            elements
-                .map(|element| operators::binary(value.clone(), operator, element?))
-                .collect::<Result<Vec<_>>>()
-                .map(scalar::any)
-        };
+    if let Some(elements) = typing::arrays::constant_elements(&list)? {
+        if operator == BinaryOperator::Equal && !elements.is_empty() {
+            return operators::in_list([vec![value], elements].concat());
+        }
+        let comparisons =
+            elements.into_iter().map(|element| operators::binary(value.clone(), operator, element));
+        return comparisons.collect::<Result<Vec<_>>>().map(scalar::any);
     }
     let element = tree.columns.add(element.data_type().clone());
     let list = pending.once(&mut tree.columns, list);

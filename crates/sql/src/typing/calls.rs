@@ -10,11 +10,13 @@ use datafusion_expr::type_coercion::functions::{UDFCoercionExt, fields_with_udf}
 use datafusion_expr::{ReturnFieldArgs, Volatility};
 use itertools::Itertools;
 
-use super::{TEXT, convert, is_untyped, operators, unify};
+use super::missing::{is_missing, is_missing_form};
+use super::{TEXT, arrays, convert, digits, is_untyped, operators, timestamp_with_zone, unify};
 use crate::tree::scalar;
 use crossdock_plan::type_name;
 
 pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression> {
+    let (name, arguments) = arrays::resolve(name, arguments)?;
     let arguments = match (name, arguments.as_slice()) {
         ("coalesce", [_, ..]) | ("nvl" | "ifnull", [_, _]) => {
             let values = unify(arguments, "COALESCE")?;
@@ -23,11 +25,33 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
         }
         ("nullif", [value, other]) if !value.is_volatile() => {
             let is_same = operators::binary(value.clone(), BinaryOperator::Equal, other.clone())?;
-            let value = if is_untyped(value) { is_same.operands[0].clone() } else { value.clone() };
+            // It has the type that it was compared as, and integers of any two widths compare as they are.
+            let value = match digits(&value.data_type) {
+                Some((precision, scale)) if other.data_type.is_decimal() => {
+                    scalar::cast(value.clone(), &DataType::Decimal128(precision, scale))
+                }
+                Some(_) if other.data_type.is_floating() => is_same.operands[0].clone(),
+                _ if is_untyped(value) => is_same.operands[0].clone(),
+                _ => value.clone(),
+            };
             return Ok(scalar::when(is_same, scalar::null(&value.data_type), value));
         }
         ("greatest" | "least", _) => unify(arguments, &name.to_uppercase())?,
-        ("make_array", _) => unify(arguments, "ARRAY")?,
+        ("date_bin", [stride, moment, origin])
+            if is_untyped(origin) && matches!(moment.data_type, DataType::Timestamp(..)) =>
+        {
+            vec![stride.clone(), moment.clone(), convert(origin.clone(), &moment.data_type)?]
+        }
+        ("date_trunc", [field, moment, zone]) => {
+            let local = scalar_call(
+                "timezone",
+                vec![zone.clone(), convert(moment.clone(), &timestamp_with_zone())?],
+            )?;
+            return scalar_call(
+                "timezone",
+                vec![zone.clone(), scalar_call(name, vec![field.clone(), local])?],
+            );
+        }
         _ => arguments,
     };
     let function = functions().scalar.get(name).ok_or_else(|| undefined(name, &arguments))?;
@@ -49,6 +73,15 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
 /// PostgreSQL has no unsigned types.
 fn signed(value: Expression) -> Expression {
     if value.data_type.is_unsigned_integer() { scalar::cast(value, &DataType::Int64) } else { value }
+}
+
+/// Asked before a call's arguments are read, since they may be of types that we lack too.
+pub fn check_is_supported(name: &str) -> Result<()> {
+    if is_missing(name) {
+        Err(ErrorKind::Unsupported.with(format!("function {name} is not supported")))
+    } else {
+        Ok(())
+    }
 }
 
 pub fn is_aggregate(name: &str) -> bool {
@@ -104,6 +137,9 @@ fn fields(arguments: &[Expression]) -> Vec<FieldRef> {
 }
 
 fn coerce(name: &str, function: &impl UDFCoercionExt, arguments: Vec<Expression>) -> Result<Vec<Expression>> {
+    if is_missing_form(name, &arguments) {
+        return Err(undefined(name, &arguments));
+    }
     // A literal or parameter without a type is tried as it is, and then as each likely type.
     let as_if = |guess: &DataType| {
         let typed =
@@ -123,7 +159,10 @@ fn coerce(name: &str, function: &impl UDFCoercionExt, arguments: Vec<Expression>
 
 pub fn undefined(name: &str, arguments: &[Expression]) -> Error {
     let types = arguments.iter().map(|argument| type_name(&argument.data_type)).join(", ");
-    ErrorKind::UndefinedFunction.with(format!("function {name}({types}) does not exist"))
+    match is_missing(name) || is_missing_form(name, arguments) {
+        true => ErrorKind::Unsupported.with(format!("function {name}({types}) is not supported")),
+        false => ErrorKind::UndefinedFunction.with(format!("function {name}({types}) does not exist")),
+    }
 }
 
 fn refused(name: &str, arguments: &[Expression], reason: datafusion_common::DataFusionError) -> Error {

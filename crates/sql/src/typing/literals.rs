@@ -44,6 +44,10 @@ fn exact(text: &str) -> Option<ScalarValue> {
 /// A quoted number keeps all its digits, whatever the scale of the decimal beside it.
 pub fn read_as_number(value: &mut Expression) -> Result<()> {
     if let Some(text) = super::untyped_text(value) {
+        if text.trim().parse::<f64>().is_ok_and(|number| !number.is_finite()) {
+            return Err(ErrorKind::Unsupported
+                .with(format!("the value \"{text}\" is not supported for type numeric")));
+        }
         *value = number(text)?;
     }
     Ok(())

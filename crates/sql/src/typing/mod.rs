@@ -2,8 +2,10 @@
 //!
 //! Every function here takes typed operands and returns an expression with its casts spelled out.
 
+pub mod arrays;
 pub mod calls;
 pub mod literals;
+mod missing;
 pub mod names;
 pub mod operators;
 
@@ -114,11 +116,21 @@ pub fn convert(value: Expression, data_type: &DataType) -> Result<Expression> {
         Ok(scalar::null(data_type))
     } else if untyped_text(&value).is_some() && *data_type != TEXT {
         evaluate(&scalar::cast(value, data_type)).map(Expression::literal)
-    } else if arrow::compute::can_cast_types(&value.data_type, data_type) || *data_type == TEXT {
+    } else if can_cast(&value.data_type, data_type) {
         Ok(scalar::cast(value, data_type))
     } else {
         let (from, to) = (type_name(&value.data_type), type_name(data_type));
         Err(ErrorKind::TypeMismatch.with(format!("cannot cast type {from} to {to}")))
+    }
+}
+
+/// Arrow would take a number for a count of microseconds or days.
+fn can_cast(from: &DataType, to: &DataType) -> bool {
+    match (from, to) {
+        (_, &TEXT) | (&TIME, &INTERVAL) | (&INTERVAL, &TIME) => true,
+        (DataType::List(from), DataType::List(to)) => can_cast(from.data_type(), to.data_type()),
+        _ if from.is_numeric() && to.is_temporal() || from.is_temporal() && to.is_numeric() => false,
+        _ => arrow::compute::can_cast_types(from, to),
     }
 }
 

@@ -40,17 +40,26 @@ pub fn data_type(name: &ast::DataType) -> Result<DataType> {
             | ArrayElemTypeDef::Qualified(element, _)
             | ArrayElemTypeDef::AngleBracket(element),
         ) => list_of(data_type(element)?),
-        Sql::Custom(custom, _) => match name_parts(custom).last().map_or("", String::as_str) {
-            "text" | "name" | "char" | "bpchar" | "varchar" => TEXT,
-            "bool" => DataType::Boolean,
-            "int2" => DataType::Int16,
-            "int4" | "oid" => DataType::Int32,
-            "int8" => DataType::Int64,
-            "float4" => DataType::Float32,
-            "float8" => DataType::Float64,
-            _ => return Err(unsupported()),
-        },
+        Sql::Custom(custom, _) => {
+            name_parts(custom).last().and_then(|name| by_internal_name(name)).ok_or_else(unsupported)?
+        }
         _ => return Err(unsupported()),
+    })
+}
+
+/// The names in PostgreSQL's catalog, each of which is also a function that casts.
+pub fn by_internal_name(name: &str) -> Option<DataType> {
+    Some(match name {
+        "text" | "name" | "char" | "bpchar" | "varchar" => TEXT,
+        "bool" => DataType::Boolean,
+        "int2" => DataType::Int16,
+        "int4" | "oid" => DataType::Int32,
+        "int8" => DataType::Int64,
+        "float4" => DataType::Float32,
+        "float8" => DataType::Float64,
+        "date" => DataType::Date32,
+        "timestamptz" => timestamp_with_zone(),
+        _ => return None,
     })
 }
 

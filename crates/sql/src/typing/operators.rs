@@ -7,8 +7,8 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
 use super::{
-    INTERVAL, TEXT, TIMESTAMP, calls, common_type, condition, convert, decimal, digits, is_untyped, literals,
-    unify, whole_digits,
+    INTERVAL, TEXT, TIMESTAMP, arrays, common_type, condition, convert, decimal, digits, is_untyped,
+    literals, unify, whole_digits,
 };
 use crate::tree::scalar;
 use crossdock_plan::type_name;
@@ -88,6 +88,40 @@ pub fn like(text: Expression, pattern: Expression, ignore_case: bool) -> Result<
     }
     let operands = vec![convert(text, &TEXT)?, convert(pattern, &TEXT)?];
     Ok(Expression { kind: ExpressionKind::Like { ignore_case }, operands, data_type: DataType::Boolean })
+}
+
+/// `(start, end) OVERLAPS (start, end)`. An end may be a length, and may come before its start.
+pub fn overlaps(periods: [[Expression; 2]; 2]) -> Result<Expression> {
+    let mut moments = Vec::new();
+    for [start, end] in periods {
+        let end = if end.data_type == INTERVAL { binary(start.clone(), Add, end)? } else { end };
+        moments.extend([start, end]);
+    }
+    let moments = unify(moments, "OVERLAPS")?;
+    let [(first, first_end), (second, second_end)] = [0, 2].map(|index| {
+        let (start, end) = (moments[index].clone(), moments[index + 1].clone());
+        let is_reversed = scalar::any([
+            scalar::is_null(start.clone()),
+            Expression::predicate(start.clone(), Greater, end.clone()),
+        ]);
+        (scalar::when(is_reversed.clone(), end.clone(), start.clone()), scalar::when(is_reversed, start, end))
+    });
+    let holds = |left: &Expression, operator, right: &Expression| {
+        Expression::predicate(left.clone(), operator, right.clone())
+    };
+    let starts_within = |start, end, other, other_end| {
+        scalar::all([
+            holds(start, Greater, other),
+            scalar::any([holds(start, Less, other_end), holds(end, Less, other_end)]),
+        ])
+    };
+    let are_known =
+        scalar::any([holds(&first_end, Equal, &second_end), holds(&first_end, NotEqual, &second_end)]);
+    Ok(scalar::any([
+        starts_within(&first, &first_end, &second, &second_end),
+        starts_within(&second, &second_end, &first, &first_end),
+        scalar::all([holds(&first, Equal, &second), are_known]),
+    ]))
 }
 
 pub fn negate(value: Expression) -> Result<Expression> {
@@ -217,9 +251,7 @@ fn temporal(left: Expression, operator: BinaryOperator, right: Expression) -> Re
 fn concatenate(left: Expression, right: Expression) -> Result<Expression> {
     use DataType::{BinaryView, List};
     let data_type = match (&left.data_type, &right.data_type) {
-        (List(_), List(_)) => return calls::scalar_call("array_concat", unify(vec![left, right], "")?),
-        (List(_), _) => return calls::scalar_call("array_append", vec![left, right]),
-        (_, List(_)) => return calls::scalar_call("array_prepend", vec![left, right]),
+        (List(_), _) | (_, List(_)) => return arrays::concatenate(left, right),
         (BinaryView, BinaryView) => BinaryView,
         _ if [&left, &right].iter().any(|operand| operand.data_type == TEXT || is_untyped(operand)) => TEXT,
         _ => return Err(mismatch()),

@@ -1,0 +1,76 @@
+//! Time zones, by the names that PostgreSQL knows them by.
+
+use chrono::{NaiveDateTime, Offset, TimeDelta, TimeZone};
+use chrono_tz::{TZ_VARIANTS, Tz};
+
+/// The commonest, by their minutes east of Greenwich. None of them moves in summer.
+const ABBREVIATIONS: [(i64, &str); 23] = [
+    (-600, "hst"),
+    (-540, "akst"),
+    (-480, "pst akdt"),
+    (-420, "mst pdt"),
+    (-360, "cst mdt"),
+    (-300, "est cdt"),
+    (-240, "ast edt"),
+    (-210, "nst"),
+    (-180, "adt brt"),
+    (0, "z zulu ut utc gmt wet"),
+    (60, "cet met bst wat"),
+    (120, "cest mest eet sast ist"),
+    (180, "eest eat"),
+    (300, "pkt"),
+    (420, "ict"),
+    (480, "hkt awst pht"),
+    (540, "jst kst"),
+    (570, "acst"),
+    (600, "aest"),
+    (630, "acdt"),
+    (660, "aedt"),
+    (720, "nzst"),
+    (780, "nzdt"),
+];
+
+#[derive(Clone, Copy)]
+pub(crate) enum Zone {
+    /// Seconds east of Greenwich.
+    Fixed(i64),
+    Place(Tz),
+}
+
+impl Zone {
+    /// As in POSIX, `UTC+2` and `+02` are two hours west of Greenwich.
+    pub fn named(name: &str) -> Option<Self> {
+        let is_named = |names: &str| names.split(' ').any(|known| known.eq_ignore_ascii_case(name));
+        if let Some((minutes, _)) = ABBREVIATIONS.iter().find(|(_, names)| is_named(names)) {
+            return Some(Self::Fixed(minutes * 60));
+        }
+        let in_any_case =
+            || TZ_VARIANTS.iter().copied().find(|place| place.name().eq_ignore_ascii_case(name));
+        if let Some(place) = name.parse().ok().or_else(in_any_case) {
+            return Some(Self::Place(place));
+        }
+        let offset = name.trim_start_matches(|letter: char| letter.is_ascii_alphabetic());
+        let (hours, minutes) = offset.split_once(':').unwrap_or((offset, "0"));
+        let minutes =
+            i64::from(hours.parse::<i8>().ok()?).abs() * 60 + i64::from(minutes.parse::<u8>().ok()?);
+        Some(Self::Fixed(minutes * if hours.starts_with('-') { 60 } else { -60 }))
+    }
+
+    /// In seconds, at a moment in UTC.
+    pub fn offset_at(self, moment: NaiveDateTime) -> i64 {
+        match self {
+            Self::Fixed(seconds) => seconds,
+            Self::Place(place) => place.offset_from_utc_datetime(&moment).fix().local_minus_utc().into(),
+        }
+    }
+
+    /// A time that happens twice is the later. One that is skipped has the offset from before.
+    pub fn offset_of_local_time(self, local: NaiveDateTime) -> i64 {
+        match self {
+            Self::Place(place) if let Some(offset) = place.offset_from_local_datetime(&local).latest() => {
+                offset.fix().local_minus_utc().into()
+            }
+            _ => self.offset_at(local.checked_sub_signed(TimeDelta::days(1)).unwrap_or(local)),
+        }
+    }
+}

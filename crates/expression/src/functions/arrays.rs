@@ -1,0 +1,279 @@
+//! Array functions. Arrays count from 1, and one of two dimensions is a list of lists.
+//!
+//! The binder has given an array and the values that meet its elements one type.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Int32Array, ListArray, make_comparator, new_empty_array};
+use arrow::compute::{SortOptions, interleave};
+use arrow::datatypes::{DataType, Int32Type, Int64Type};
+use crossdock_protocol::{ErrorKind, Result};
+use datafusion_common::ScalarValue;
+use datafusion_expr::ScalarUDF;
+
+use super::builtin::Parameter::{Any, Integer, List, Rest, Text};
+use super::builtin::{Arguments, Returns, builtin, overload};
+use crate::cast::shown;
+use crate::kernels::out_of_range;
+use crate::value::Value;
+
+const COUNT: Returns = Returns::Always(DataType::Int32);
+const SAME: Returns = Returns::SameAs(0);
+const TEST: Returns = Returns::Always(DataType::Boolean);
+const TEXT: Returns = Returns::Always(DataType::Utf8View);
+const LIST_OF_FIRST: Returns =
+    Returns::Computed(|types, _| DataType::new_list(types.first().cloned().unwrap_or(DataType::Null), true));
+
+pub(super) fn all() -> Vec<ScalarUDF> {
+    let positions = Returns::Always(DataType::new_list(DataType::Int32, true));
+    vec![
+        builtin("make_array", [overload(&[Rest], LIST_OF_FIRST, make)]),
+        builtin("array_fill", [overload(&[Any, List], LIST_OF_FIRST, fill)]),
+        builtin("array_element", [overload(&[List, Integer], Returns::Computed(element_type), element)]),
+        builtin("array_slice", [overload(&[List, Integer, Integer], SAME, slice)]),
+        builtin("trim_array", [overload(&[List, Integer], SAME, trim)]),
+        builtin("array_flatten", [overload(&[List], Returns::Computed(element_type), flatten)]),
+        builtin("array_cat", [overload(&[Any, Any], SAME, concatenate)]),
+        builtin("array_remove", [overload(&[List, Any], SAME, substitute)]),
+        builtin("array_replace", [overload(&[List, Any, Any], SAME, substitute)]),
+        builtin("array_position", [overload(&[List, Any, Integer], COUNT, position).optional(1)]),
+        builtin("array_positions", [overload(&[List, Any], positions, all_positions)]),
+        builtin("array_has_all", [overload(&[List, List], TEST, |arguments| has(arguments, true))]),
+        builtin("array_has_any", [overload(&[List, List], TEST, |arguments| has(arguments, false))]),
+        builtin("array_bucket", [overload(&[List, Any], COUNT, bucket)]),
+        builtin("array_to_string", [overload(&[List, Text, Any], TEXT, to_string).optional(1)]),
+        builtin("cardinality", [overload(&[List], COUNT, cardinality)]),
+        builtin("array_ndims", [overload(&[List], COUNT, count_dimensions)]),
+        builtin("array_dims", [overload(&[List], TEXT, describe_dimensions)]),
+        builtin(
+            "array_length array_upper",
+            [overload(&[List, Integer], COUNT, |arguments| bound(arguments, i32::MAX))],
+        ),
+        builtin("array_lower", [overload(&[List, Integer], COUNT, |arguments| bound(arguments, 1))]),
+    ]
+}
+
+fn element_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
+    match &types[0] {
+        DataType::List(element) => element.data_type().clone(),
+        _ => DataType::Null,
+    }
+}
+
+fn elements(lists: &Value) -> &ArrayRef {
+    lists.array.as_list::<i32>().values()
+}
+
+fn span_at(lists: &ListArray, index: usize) -> Range<usize> {
+    let offsets = lists.value_offsets();
+    if lists.is_valid(index) { offsets[index] as usize..offsets[index + 1] as usize } else { 0..0 }
+}
+
+/// Where a row's list lies among the [`elements`]. A null has none.
+fn span(lists: &Value, row: usize) -> Range<usize> {
+    span_at(lists.array.as_list(), lists.index(row))
+}
+
+/// Orders values of two arrays by their indices. A null equals a null, and follows all else.
+fn order(left: &ArrayRef, right: &ArrayRef) -> Result<impl Fn(usize, usize) -> Ordering + use<>> {
+    let options = SortOptions { descending: false, nulls_first: false };
+    Ok(make_comparator(&crossdock_keys::normalize(left), &crossdock_keys::normalize(right), options)?)
+}
+
+/// `pick` adds a row's elements, each as a source and an index in it. It returns `false` for a null.
+fn assemble(
+    arguments: &Arguments,
+    sources: &[&ArrayRef],
+    mut pick: impl FnMut(usize, &mut Vec<(usize, usize)>) -> Result<bool>,
+) -> Result<ArrayRef> {
+    arguments.map_lists(&mut pick, |picked| match sources {
+        [] => Ok(new_empty_array(&DataType::Null)),
+        _ => Ok(interleave(&sources.iter().map(|source| source.as_ref()).collect::<Vec<_>>(), &picked)?),
+    })
+}
+
+/// Each result is one run of its list's elements.
+fn assemble_run(arguments: &Arguments, run: impl Fn(usize) -> Result<Range<usize>>) -> Result<ArrayRef> {
+    assemble(arguments, &[elements(&arguments.values[0])], |row, picked| {
+        picked.extend(run(row)?.map(|index| (0, index)));
+        Ok(true)
+    })
+}
+
+fn make(arguments: &Arguments) -> Result<ArrayRef> {
+    let sources: Vec<_> = arguments.values.iter().map(|value| &value.array).collect();
+    assemble(arguments, &sources, |row, picked| {
+        picked.extend(arguments.values.iter().map(|value| value.index(row)).enumerate());
+        Ok(true)
+    })
+}
+
+fn fill(arguments: &Arguments) -> Result<ArrayRef> {
+    let (value, sizes) = (&arguments.values[0], &arguments.values[1]);
+    let counts = elements(sizes).as_primitive_opt::<Int32Type>().filter(|counts| counts.null_count() == 0);
+    assemble(arguments, &[&value.array], |row, picked| {
+        let Some(&[count @ 0..=i32::MAX]) = counts.map(|counts| &counts.values()[span(sizes, row)]) else {
+            return Err(ErrorKind::Unsupported.with("array_fill is supported for one dimension only"));
+        };
+        picked.extend((0..count).map(|_| (0, value.index(row))));
+        Ok(true)
+    })
+}
+
+fn element(arguments: &Arguments) -> Result<ArrayRef> {
+    let (lists, position) = (&arguments.values[0], arguments.read::<Int64Type>(1));
+    let index = |row| {
+        let skipped =
+            usize::try_from(position(row)).ok().filter(|_| !arguments.is_null(row))?.checked_sub(1)?;
+        span(lists, row).nth(skipped).map(|index| index as i32)
+    };
+    Ok(arrow::compute::take(elements(lists), &(0..arguments.rows).map(index).collect::<Int32Array>(), None)?)
+}
+
+fn slice(arguments: &Arguments) -> Result<ArrayRef> {
+    let [first, last] = [1, 2].map(|index| arguments.read::<Int64Type>(index));
+    assemble_run(arguments, |row| {
+        let all = span(&arguments.values[0], row);
+        let after = |count: i64| all.start + count.clamp(0, all.len() as i64) as usize;
+        Ok(after(first(row).saturating_sub(1))..after(last(row)))
+    })
+}
+
+fn trim(arguments: &Arguments) -> Result<ArrayRef> {
+    let count = arguments.read::<Int64Type>(1);
+    assemble_run(arguments, |row| match (span(&arguments.values[0], row), usize::try_from(count(row))) {
+        (all, Ok(count)) if count <= all.len() => Ok(all.start..all.end - count),
+        _ => Err(ErrorKind::InvalidArgument.with("number of elements to trim is out of range")),
+    })
+}
+
+/// Takes away one dimension.
+fn flatten(arguments: &Arguments) -> Result<ArrayRef> {
+    let outer = &arguments.values[0];
+    let inner = elements(outer).as_list_opt().ok_or_else(|| ErrorKind::TypeMismatch.with("array is flat"))?;
+    assemble(arguments, &[inner.values()], |row, picked| {
+        picked.extend(span(outer, row).flat_map(|list| span_at(inner, list)).map(|index| (0, index)));
+        Ok(true)
+    })
+}
+
+fn concatenate(arguments: &Arguments) -> Result<ArrayRef> {
+    let sides = &arguments.values;
+    assemble(arguments, &[elements(&sides[0]), elements(&sides[1])], |row, picked| {
+        for (source, side) in sides.iter().enumerate() {
+            picked.extend(span(side, row).map(|index| (source, index)));
+        }
+        Ok(sides.iter().any(|side| side.array.is_valid(side.index(row))))
+    })
+}
+
+/// Puts the third argument, or nothing if there is none, in the place of each that equals the second.
+fn substitute(arguments: &Arguments) -> Result<ArrayRef> {
+    let (lists, old, new) = (&arguments.values[0], &arguments.values[1], arguments.values.get(2));
+    let order = order(elements(lists), &old.array)?;
+    assemble(arguments, &[elements(lists), &new.unwrap_or(old).array], |row, picked| {
+        picked.extend(span(lists, row).filter_map(|index| match order(index, old.index(row)) {
+            Ordering::Equal => new.map(|new| (1, new.index(row))),
+            _ => Some((0, index)),
+        }));
+        Ok(true)
+    })
+}
+
+/// The positions of the elements that equal the second argument.
+fn search(arguments: &Arguments) -> Result<impl Fn(usize) -> Vec<i32>> {
+    let (lists, wanted) = (&arguments.values[0], &arguments.values[1]);
+    let order = order(elements(lists), &wanted.array)?;
+    Ok(move |row| {
+        let found = span(lists, row).zip(1..).filter(|(index, _)| order(*index, wanted.index(row)).is_eq());
+        found.map(|(_, position)| position).collect()
+    })
+}
+
+fn position(arguments: &Arguments) -> Result<ArrayRef> {
+    let (search, start) = (search(arguments)?, arguments.read::<Int64Type>(2));
+    arguments
+        .collect::<_, Int32Array>(|row| Ok(search(row).into_iter().find(|&at| i64::from(at) >= start(row))))
+}
+
+fn all_positions(arguments: &Arguments) -> Result<ArrayRef> {
+    let search = search(arguments)?;
+    let add = |row, positions: &mut Vec<i32>| {
+        positions.extend(search(row));
+        Ok(true)
+    };
+    arguments.map_lists(add, |positions| Ok(Arc::new(Int32Array::from(positions))))
+}
+
+/// Whether the first list holds all, or else any, of the second's elements. It never holds a null.
+fn has(arguments: &Arguments, all: bool) -> Result<ArrayRef> {
+    let (held, wanted) = (&arguments.values[0], &arguments.values[1]);
+    let (order, nulls) = (order(elements(held), elements(wanted))?, elements(wanted).logical_nulls());
+    arguments.collect::<_, arrow::array::BooleanArray>(|row| {
+        let is_held = |index| {
+            nulls.as_ref().is_none_or(|nulls| nulls.is_valid(index))
+                && span(held, row).any(|other| order(other, index).is_eq())
+        };
+        Ok(Some(if all { span(wanted, row).all(is_held) } else { span(wanted, row).any(is_held) }))
+    })
+}
+
+/// `width_bucket` with its arguments the other way round: how many thresholds a value has reached.
+fn bucket(arguments: &Arguments) -> Result<ArrayRef> {
+    let (thresholds, value) = (&arguments.values[0], &arguments.values[1]);
+    let (order, is_known) = (order(elements(thresholds), &value.array)?, value.valid(arguments.rows));
+    arguments.collect::<_, Int32Array>(|row| {
+        let reached = span(thresholds, row).take_while(|&index| order(index, value.index(row)).is_le());
+        Ok(is_known.value(row).then(|| reached.count() as i32))
+    })
+}
+
+fn to_string(arguments: &Arguments) -> Result<ArrayRef> {
+    let (lists, separator) = (&arguments.values[0], arguments.text(1));
+    let (texts, null) = (shown(elements(lists))?, arguments.nullable_text(2)?);
+    arguments.map_text(|row, result| {
+        let spell = |index| if texts.is_valid(index) { Some(texts.value(index)) } else { null.get(row) };
+        for (position, text) in span(lists, row).filter_map(spell).enumerate() {
+            result.extend([if position > 0 { separator(row) } else { "" }, text]);
+        }
+        Ok(true)
+    })
+}
+
+fn cardinality(arguments: &Arguments) -> Result<ArrayRef> {
+    let count = |row| span(&arguments.values[0], row).len().try_into();
+    arguments.map::<Int32Type>(|row| count(row).map_err(|_| out_of_range(&DataType::Int32)))
+}
+
+/// The length of each dimension. An empty array has no dimensions.
+fn dimensions(lists: &Value, row: usize) -> impl Iterator<Item = i32> {
+    let first = (lists.array.as_list::<i32>(), span(lists, row));
+    let levels = std::iter::successors(Some(first), |(lists, span)| {
+        let inner = lists.values().as_list_opt()?;
+        Some((inner, span_at(inner, span.clone().next()?)))
+    });
+    levels.map(|(_, span)| span.len() as i32).take_while(|&length| length > 0)
+}
+
+fn count_dimensions(arguments: &Arguments) -> Result<ArrayRef> {
+    let count = |row| dimensions(&arguments.values[0], row).count() as i32;
+    arguments.collect::<_, Int32Array>(|row| Ok(Some(count(row)).filter(|&count| count > 0)))
+}
+
+fn describe_dimensions(arguments: &Arguments) -> Result<ArrayRef> {
+    arguments.map_text(|row, result| {
+        result.extend(dimensions(&arguments.values[0], row).map(|length| format!("[1:{length}]")));
+        Ok(!result.is_empty())
+    })
+}
+
+/// The position in a dimension that is nearest to `limit`.
+fn bound(arguments: &Arguments, limit: i32) -> Result<ArrayRef> {
+    let wanted = arguments.read::<Int64Type>(1);
+    arguments.collect::<_, Int32Array>(|row| {
+        let found = dimensions(&arguments.values[0], row).zip(1..).find(|(_, number)| *number == wanted(row));
+        Ok(found.map(|(length, _)| length.min(limit)))
+    })
+}

@@ -1,0 +1,250 @@
+//! Functions that search text for a pattern, or split it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, ListBuilder, StringViewArray, StringViewBuilder};
+use arrow::datatypes::{DataType, Int32Type, Int64Type};
+use crossdock_protocol::{ErrorKind, Result};
+use datafusion_expr::ScalarUDF;
+
+use super::builtin::Parameter::{Any, Integer, Text};
+use super::builtin::{Arguments, Compiled, Returns, builtin, overload};
+use super::pattern::{self, Pattern};
+use super::strings::skip_characters;
+
+const TEXT: Returns = Returns::Always(DataType::Utf8View);
+const COUNT: Returns = Returns::Always(DataType::Int32);
+
+pub(super) fn all() -> Vec<ScalarUDF> {
+    let texts = || DataType::new_list(DataType::Utf8View, true);
+    let (list, lists) = (|| Returns::Always(texts()), Returns::Always(DataType::new_list(texts(), true)));
+    let replacements = [
+        overload(&[Text, Text, Text, Text], TEXT, replace).optional(1),
+        overload(&[Text, Text, Text, Integer, Integer, Text], TEXT, replace).optional(2),
+    ];
+    vec![
+        builtin(
+            "regexp_like",
+            [overload(&[Text; 3], Returns::Always(DataType::Boolean), is_match).optional(1)],
+        ),
+        builtin("regexp_count", [overload(&[Text, Text, Integer, Text], COUNT, count).optional(2)]),
+        builtin(
+            "regexp_instr",
+            [overload(&[Text, Text, Integer, Integer, Integer, Text, Integer], COUNT, locate).optional(5)],
+        ),
+        builtin(
+            "regexp_substr",
+            [overload(&[Text, Text, Integer, Integer, Text, Integer], TEXT, nth_match).optional(4)],
+        ),
+        builtin("regexp_replace", replacements),
+        builtin("regexp_match", [overload(&[Text; 3], list(), first_groups).optional(1)]),
+        builtin("regexp_matches", [overload(&[Text; 3], lists, all_groups).optional(1)]),
+        builtin("regexp_split_to_array", [overload(&[Text; 3], list(), split).optional(1)]),
+        builtin("string_to_array", [overload(&[Text, Any, Any], list(), split_plainly).optional(1)]),
+        builtin("like_escape", [overload(&[Text; 2], TEXT, |both| rewrite(both, pattern::with_backslashes))]),
+        builtin("similar_to_escape", [overload(&[Text; 2], TEXT, |both| rewrite(both, pattern::similar_to))]),
+    ]
+}
+
+/// The first two arguments are always the text and the pattern.
+struct Search<'a> {
+    arguments: &'a Arguments,
+    flags: usize,
+    compiled: Compiled<(&'a str, &'a str), Pattern>,
+}
+
+impl<'a> Search<'a> {
+    /// `flags` is the index of that argument.
+    fn new(arguments: &'a Arguments, flags: usize) -> Self {
+        Self { arguments, flags, compiled: Compiled::new() }
+    }
+
+    fn row(&mut self, row: usize) -> Result<(&'a str, &mut Pattern)> {
+        let [text, source, flags] = [0, 1, self.flags].map(|index| self.arguments.text(index)(row));
+        Ok((text, self.compiled.get((source, flags), Pattern::new)?))
+    }
+}
+
+/// An argument that may not be below `least`, which it is if it was left out.
+fn at_least(arguments: &Arguments, index: usize, row: usize, least: usize) -> Result<usize> {
+    let number =
+        if index < arguments.values.len() { arguments.read::<Int64Type>(index)(row) } else { least as i64 };
+    let valid = usize::try_from(number).ok().filter(|&number| number >= least);
+    valid.ok_or_else(|| ErrorKind::InvalidArgument.with(format!("invalid value for a parameter: {number}")))
+}
+
+/// The byte at which the character that an argument counts begins. It may be past the end.
+fn start_byte(arguments: &Arguments, index: usize, row: usize, text: &str) -> Result<usize> {
+    let skipped = at_least(arguments, index, row, 1)? - 1;
+    Ok(skip_characters(text, skipped) + usize::from(skipped > 0 && skipped > text.chars().count()))
+}
+
+fn rewrite(arguments: &Arguments, rewrite: fn(&str, &str) -> Result<String>) -> Result<ArrayRef> {
+    let [pattern, escape] = [0, 1].map(|index| arguments.text(index));
+    arguments.collect::<_, StringViewArray>(|row| rewrite(pattern(row), escape(row)).map(Some))
+}
+
+fn is_match(arguments: &Arguments) -> Result<ArrayRef> {
+    let mut search = Search::new(arguments, 2);
+    arguments
+        .collect::<_, BooleanArray>(|row| search.row(row).map(|(text, pattern)| Some(pattern.is_match(text))))
+}
+
+fn count(arguments: &Arguments) -> Result<ArrayRef> {
+    let mut search = Search::new(arguments, 3);
+    arguments.map::<Int32Type>(|row| {
+        let (text, pattern) = search.row(row)?;
+        let mut start = start_byte(arguments, 2, row, text)?;
+        Ok(std::iter::from_fn(|| pattern.next(text, &mut start)).count() as i32)
+    })
+}
+
+/// The third argument says where to start, the fourth which match, and the one after the flags which group.
+fn chosen_group<'a>(search: &mut Search<'a>, row: usize) -> Result<(&'a str, Option<Range<usize>>)> {
+    let (arguments, group) = (search.arguments, at_least(search.arguments, search.flags + 1, row, 0)?);
+    let (text, pattern) = search.row(row)?;
+    let (mut start, number) = (start_byte(arguments, 2, row, text)?, at_least(arguments, 3, row, 1)?);
+    let found = std::iter::from_fn(|| pattern.next(text, &mut start)).nth(number - 1);
+    let group = if group == 1 { pattern.reported_groups().start } else { group };
+    Ok((text, found.and_then(|_| pattern.group(group))))
+}
+
+fn locate(arguments: &Arguments) -> Result<ArrayRef> {
+    let mut search = Search::new(arguments, 5);
+    arguments.map::<Int32Type>(|row| {
+        let ((text, found), wants_end) =
+            (chosen_group(&mut search, row)?, at_least(arguments, 4, row, 0)? > 0);
+        let byte = found.map(|found| if wants_end { found.end } else { found.start });
+        Ok(byte.map_or(0, |byte| text[..byte].chars().count() as i32 + 1))
+    })
+}
+
+fn nth_match(arguments: &Arguments) -> Result<ArrayRef> {
+    let mut search = Search::new(arguments, 4);
+    arguments.collect::<_, StringViewArray>(|row| {
+        chosen_group(&mut search, row).map(|(text, found)| found.map(|found| &text[found]))
+    })
+}
+
+/// `substring(text FROM pattern)`, or with a third argument `substring(text SIMILAR pattern ESCAPE escape)`.
+pub(super) fn substring(arguments: &Arguments) -> Result<ArrayRef> {
+    let ([text, source, escape], mut compiled) =
+        ([0, 1, 2].map(|index| arguments.text(index)), Compiled::new());
+    let compile = |(source, escape)| match arguments.values.len() {
+        2 => Pattern::new((source, "")),
+        _ => Pattern::new((&pattern::similar_to(source, escape)?, "")),
+    };
+    arguments.collect::<_, StringViewArray>(|row| {
+        let pattern = compiled.get((source(row), escape(row)), compile)?;
+        let found = pattern.find(text(row), 0).and_then(|_| pattern.group(pattern.reported_groups().start));
+        Ok(found.map(|found| &text(row)[found]))
+    })
+}
+
+fn replace(arguments: &Arguments) -> Result<ArrayRef> {
+    let has_start = arguments.values.get(3).is_some_and(|value| value.data_type().is_integer());
+    let flags = if has_start { 5 } else { 3 };
+    let (mut search, replacement) = (Search::new(arguments, flags), arguments.text(2));
+    arguments.map_text(|row, result| {
+        let (text, pattern) = search.row(row)?;
+        let mut start = if has_start { start_byte(arguments, 3, row, text)? } else { 0 };
+        // The number of the one match to replace, or zero for all.
+        let wanted = match arguments.values.len() {
+            5.. => at_least(arguments, 4, row, 0)?,
+            _ => usize::from(!arguments.text(flags)(row).contains('g')),
+        };
+        let (mut copied, mut number) = (0, 0);
+        while (wanted == 0 || number < wanted)
+            && let Some(found) = pattern.next(text, &mut start)
+        {
+            number += 1;
+            if number >= wanted {
+                result.push_str(&text[copied..found.start]);
+                expand(replacement(row), pattern, text, result);
+                copied = found.end;
+            }
+        }
+        result.push_str(&text[copied..]);
+        Ok(true)
+    })
+}
+
+/// In a replacement, `\1` stands for a group and `\&` for the whole match.
+fn expand(replacement: &str, pattern: &Pattern, text: &str, result: &mut String) {
+    let mut letters = replacement.chars().peekable();
+    while let Some(letter) = letters.next() {
+        match letters.next_if(|next| letter == '\\' && matches!(next, '1'..='9' | '&' | '\\')) {
+            None | Some('\\') => result.push(letter),
+            Some(name) => {
+                result.extend(pattern.group(name.to_digit(10).unwrap_or(0) as usize).map(|at| &text[at]))
+            }
+        }
+    }
+}
+
+fn groups<'a>(pattern: &Pattern, text: &'a str) -> impl Iterator<Item = Option<&'a str>> {
+    pattern.reported_groups().map(|number| pattern.group(number).map(|found| &text[found]))
+}
+
+fn lists_of_text<'a>(
+    arguments: &Arguments,
+    add: impl FnMut(usize, &mut Vec<Option<&'a str>>) -> Result<bool>,
+) -> Result<ArrayRef> {
+    arguments.map_lists(add, |texts| Ok(Arc::new(StringViewArray::from(texts))))
+}
+
+fn first_groups(arguments: &Arguments) -> Result<ArrayRef> {
+    let mut search = Search::new(arguments, 2);
+    lists_of_text(arguments, |row, texts| {
+        let (text, pattern) = search.row(row)?;
+        Ok(pattern.find(text, 0).map(|_| texts.extend(groups(pattern, text))).is_some())
+    })
+}
+
+fn all_groups(arguments: &Arguments) -> Result<ArrayRef> {
+    let (mut search, flags) = (Search::new(arguments, 2), arguments.text(2));
+    let mut rows = ListBuilder::new(ListBuilder::new(StringViewBuilder::new()));
+    for row in 0..arguments.rows {
+        if !arguments.is_null(row) {
+            let ((text, pattern), mut start) = (search.row(row)?, 0);
+            while (start == 0 || flags(row).contains('g')) && pattern.next(text, &mut start).is_some() {
+                rows.values().append_value(groups(pattern, text));
+            }
+        }
+        rows.append(true);
+    }
+    Ok(Arc::new(rows.finish()))
+}
+
+fn split(arguments: &Arguments) -> Result<ArrayRef> {
+    let mut search = Search::new(arguments, 2);
+    lists_of_text(arguments, |row, parts| {
+        let ((text, pattern), mut start, mut part_start) = (search.row(row)?, 0, 0);
+        while let Some(found) = pattern.next(text, &mut start) {
+            // An empty match divides nothing at either end, or right after another match.
+            if !found.is_empty() || (found.start > part_start && found.start < text.len()) {
+                parts.push(Some(&text[part_start..found.start]));
+                part_start = found.end;
+            }
+        }
+        parts.push(Some(&text[part_start..]));
+        Ok(true)
+    })
+}
+
+/// A null separator comes between all characters. A part that equals the third argument is null.
+fn split_plainly(arguments: &Arguments) -> Result<ArrayRef> {
+    let (text, separator, null) =
+        (arguments.text(0), arguments.nullable_text(1)?, arguments.nullable_text(2)?);
+    lists_of_text(arguments, |row, parts| {
+        let unless_null = |part| Some(part).filter(|&part| Some(part) != null.get(row));
+        match (text(row), separator.get(row)) {
+            ("", _) => {}
+            (text, None) => parts.extend(text.split_inclusive(|_| true).map(unless_null)),
+            (text, Some("")) => parts.push(unless_null(text)),
+            (text, Some(separator)) => parts.extend(text.split(separator).map(unless_null)),
+        }
+        Ok(true)
+    })
+}

@@ -1,0 +1,235 @@
+//! PostgreSQL's three languages of patterns, in terms of automata that take linear time.
+
+use std::iter::Peekable;
+use std::ops::Range;
+use std::str::Chars;
+
+use crossdock_protocol::{Error, ErrorKind, Result};
+use regex_automata::meta::Regex;
+use regex_automata::util::{captures::Captures, syntax};
+use regex_automata::{Anchored, Input, MatchKind};
+
+/// A regular expression, and the groups of its last match.
+pub(super) struct Pattern {
+    first: Regex,
+    /// Of the matches that start first, POSIX wants the longest, and not the first alternative's.
+    longest: Option<Regex>,
+    groups: Captures,
+}
+
+impl Pattern {
+    pub fn new((source, flags): (&str, &str)) -> Result<Self> {
+        if let Some(flag) = flags.chars().find(|flag| !"cgimnpqstwx".contains(*flag)) {
+            return Err(
+                ErrorKind::InvalidArgument.with(format!("invalid regular expression option: \"{flag}\""))
+            );
+        }
+        let text =
+            if flags.contains('q') { source.chars().map(literal).collect() } else { translate(source)? };
+        let syntax = syntax::Config::new()
+            .case_insensitive(flags.rfind('i') > flags.rfind('c'))
+            .ignore_whitespace(flags.contains('x'))
+            .multi_line(flags.contains(['m', 'n', 'w']))
+            .dot_matches_new_line(!flags.contains(['m', 'n', 'p']));
+        let build = |kind| {
+            let built =
+                Regex::builder().syntax(syntax).configure(Regex::config().match_kind(kind)).build(&text);
+            built.map_err(|error| match error.syntax_error() {
+                Some(reason) => invalid(reason.to_string().rsplit("error: ").next().unwrap_or_default()),
+                None => invalid("it is too complex"),
+            })
+        };
+        let is_greedy = !["*?", "+?", "??", "}?"].iter().any(|lazy| source.contains(lazy));
+        let first = build(MatchKind::LeftmostFirst)?;
+        let longest =
+            (is_greedy && source.contains(['|', '?'])).then(|| build(MatchKind::All)).transpose()?;
+        Ok(Self { groups: longest.as_ref().unwrap_or(&first).create_captures(), first, longest })
+    }
+
+    pub fn is_match(&self, text: &str) -> bool {
+        self.first.is_match(text)
+    }
+
+    /// The first match that begins at or after the byte `start`.
+    pub fn find(&mut self, text: &str, start: usize) -> Option<Range<usize>> {
+        let input = Input::new(text).range(Some(start).filter(|&start| start <= text.len())?..);
+        match &self.longest {
+            Some(longest) => {
+                let start = self.first.search(&input)?.start();
+                longest.search_captures(&input.range(start..).anchored(Anchored::Yes), &mut self.groups)
+            }
+            None => self.first.search_captures(&input, &mut self.groups),
+        }
+        self.group(0)
+    }
+
+    /// Like `find`, but moves `start` to where the next search must begin.
+    pub fn next(&mut self, text: &str, start: &mut usize) -> Option<Range<usize>> {
+        let found = self.find(text, *start)?;
+        let next_letter = || text[found.end..].chars().next().map_or(1, char::len_utf8);
+        *start = found.end + if found.is_empty() { next_letter() } else { 0 };
+        Some(found)
+    }
+
+    /// Group 0 is the whole match.
+    pub fn group(&self, number: usize) -> Option<Range<usize>> {
+        self.groups.get_group(number).map(|span| span.range())
+    }
+
+    /// The numbers of the groups in brackets, or of the whole match if there are none.
+    pub fn reported_groups(&self) -> Range<usize> {
+        let count = self.first.captures_len();
+        usize::from(count > 1)..count
+    }
+}
+
+fn invalid(reason: &str) -> Error {
+    ErrorKind::InvalidPattern.with(format!("invalid regular expression: {reason}"))
+}
+
+/// No automaton can match these, and backtracking could not be stopped in time.
+fn unsupported(what: &str) -> Error {
+    ErrorKind::Unsupported.with(format!("{what} in a regular expression is not supported"))
+}
+
+fn literal(letter: char) -> String {
+    format!("\\x{{{:x}}}", u32::from(letter))
+}
+
+fn eat(letters: &mut Peekable<Chars>, wanted: &str) -> bool {
+    let found = letters.clone().take(wanted.len()).eq(wanted.chars());
+    if found {
+        letters.nth(wanted.len() - 1);
+    }
+    found
+}
+
+/// From PostgreSQL's syntax to the library's.
+fn translate(source: &str) -> Result<String> {
+    let (mut text, mut letters) = (String::new(), source.chars().peekable());
+    while let Some(letter) = letters.next() {
+        match letter {
+            '\\' => text += &escape(&mut letters)?,
+            '[' if eat(&mut letters, "[:<:]]") => text += "\\b{start}",
+            '[' if eat(&mut letters, "[:>:]]") => text += "\\b{end}",
+            '[' => text += &class(&mut letters)?,
+            '{' if !letters.peek().is_some_and(char::is_ascii_digit) => text += "\\{",
+            '(' if ["?=", "?!", "?<=", "?<!"].iter().any(|kind| eat(&mut letters, kind)) => {
+                return Err(unsupported("lookahead or lookbehind"));
+            }
+            _ => text.push(letter),
+        }
+    }
+    Ok(text)
+}
+
+fn escape(letters: &mut Peekable<Chars>) -> Result<String> {
+    let spelling = match letters.next().ok_or_else(|| invalid("invalid escape \\ sequence"))? {
+        'y' => "\\b",
+        'Y' => "\\B",
+        'm' => "\\b{start}",
+        'M' => "\\b{end}",
+        'Z' => "\\z",
+        'd' => "[0-9]",
+        'D' => "[^0-9]",
+        'b' => "\\x08",
+        'B' => "\\\\",
+        'e' => "\\x1b",
+        '1'..='9' => return Err(unsupported("a back reference")),
+        letter if letter.is_ascii_alphanumeric() => return Ok(format!("\\{letter}")),
+        letter => return Ok(literal(letter)),
+    };
+    Ok(spelling.to_owned())
+}
+
+/// What follows an opening square bracket.
+fn class(letters: &mut Peekable<Chars>) -> Result<String> {
+    const BEYOND_ASCII: [(&str, &str); 4] = [
+        (":alpha:]", "\\p{Alphabetic}"),
+        (":alnum:]", "\\p{Alphabetic}0-9"),
+        (":upper:]", "\\p{Uppercase}"),
+        (":lower:]", "\\p{Lowercase}"),
+    ];
+    let mut text = String::from(if eat(letters, "^") { "[^" } else { "[" });
+    let empty = text.len();
+    loop {
+        match letters.next().ok_or_else(|| invalid("brackets [] not balanced"))? {
+            ']' if text.len() > empty => return Ok(text + "]"),
+            '\\' => text += &escape(letters)?,
+            '[' if let Some((_, set)) = BEYOND_ASCII.iter().find(|(name, _)| eat(letters, name)) => {
+                text += set
+            }
+            '[' if letters.peek() == Some(&':') => {
+                text.extend(['['].into_iter().chain(letters.take_while(|letter| *letter != ']')).chain([']']))
+            }
+            '[' if matches!(letters.peek(), Some('.' | '=')) => {
+                return Err(unsupported("a collating element"));
+            }
+            '-' if text.len() > empty && !text.ends_with('-') && letters.peek() != Some(&']') => {
+                text.push('-')
+            }
+            letter if letter.is_alphanumeric() => text.push(letter),
+            letter => text += &literal(letter),
+        }
+    }
+}
+
+/// Each character of a `LIKE` or `SIMILAR TO` pattern, and whether it was escaped.
+fn characters(pattern: &str, escape: &str) -> Result<Vec<(char, bool)>> {
+    if escape.chars().count() > 1 {
+        let hint = "Escape string must be empty or one character.";
+        return Err(ErrorKind::InvalidArgument.with("invalid escape string").with_hint(hint));
+    }
+    let mut remaining = pattern.chars();
+    let next = || match remaining.next()? {
+        character if escape.starts_with(character) => Some(remaining.next().map(|escaped| (escaped, true))),
+        character => Some(Some((character, false))),
+    };
+    let characters: Option<_> = std::iter::from_fn(next).collect();
+    characters.ok_or_else(|| ErrorKind::InvalidArgument.with("pattern must not end with escape character"))
+}
+
+/// The same `LIKE` pattern, with a backslash for its escape character.
+pub(super) fn with_backslashes(pattern: &str, escape: &str) -> Result<String> {
+    let spell = |(character, is_escaped)| {
+        (is_escaped || character == '\\').then_some('\\').into_iter().chain([character])
+    };
+    Ok(characters(pattern, escape)?.into_iter().flat_map(spell).collect())
+}
+
+/// The regular expression that a `SIMILAR TO` pattern stands for. Its only group is the part
+/// between escaped quotes, and what precedes that takes as little as it can.
+pub(super) fn similar_to(pattern: &str, escape: &str) -> Result<String> {
+    let characters = characters(pattern, escape)?;
+    let parts: Vec<_> = characters.split(|character| *character == ('"', true)).collect();
+    Ok(match parts[..] {
+        [whole] => format!("^(?:{})$", similar_part(whole, "")),
+        [before, wanted, ref after @ ..] if after.len() < 2 => {
+            let after = after.first().map_or(String::new(), |after| similar_part(after, ""));
+            format!("^(?:{})({})(?:{after})$", similar_part(before, "?"), similar_part(wanted, ""))
+        }
+        _ => return Err(invalid("it has more than two escaped quotes")),
+    })
+}
+
+fn similar_part(characters: &[(char, bool)], laziness: &str) -> String {
+    let (mut expression, mut open_brackets) = (String::new(), 0_usize);
+    for &(character, is_escaped) in characters {
+        match character {
+            _ if is_escaped || character == '\\' => expression.extend(['\\', character]),
+            '[' | ']' => {
+                open_brackets =
+                    if character == '[' { open_brackets + 1 } else { open_brackets.saturating_sub(1) };
+                expression.push(character);
+            }
+            _ if open_brackets > 0 => expression.push(character),
+            '%' => expression.extend([".*", laziness]),
+            '*' | '+' => expression.extend([character].into_iter().chain(laziness.chars())),
+            '_' => expression.push('.'),
+            '(' => expression.push_str("(?:"),
+            '.' | '^' | '$' => expression.extend(['\\', character]),
+            _ => expression.push(character),
+        }
+    }
+    expression
+}

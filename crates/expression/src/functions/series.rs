@@ -1,0 +1,70 @@
+//! `generate_series`, as a list for each row. The binder turns its elements into rows.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, PrimitiveArray};
+use arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Decimal128Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    TimestampMicrosecondType,
+};
+use chrono::Months;
+use crossdock_protocol::{ErrorKind, Result};
+use datafusion_expr::ScalarUDF;
+
+use super::builtin::Parameter::{Integer, Interval, Numeric, Timestamp};
+use super::builtin::{Arguments, Returns, builtin, overload};
+use super::calendar::{date_of, midnight};
+use crate::kernels::temporal::{DAY_MICROSECONDS, interval_nanoseconds};
+
+const LIST: Returns = Returns::Computed(|types, _| DataType::new_list(types[0].clone(), true));
+
+pub(super) fn all() -> Vec<ScalarUDF> {
+    let overloads = [
+        overload(&[Integer, Integer, Integer], LIST, |arguments| {
+            let step = arguments.read::<Int64Type>(2);
+            series::<Int64Type>(arguments, |row| step(row).into(), |value, row| value.checked_add(step(row)))
+        }),
+        overload(&[Numeric, Numeric, Numeric], LIST, |arguments| {
+            let step = arguments.read::<Decimal128Type>(2);
+            series::<Decimal128Type>(arguments, &step, |value, row| value.checked_add(step(row)))
+        }),
+        overload(&[Timestamp, Timestamp, Interval], LIST, |arguments| {
+            let step = arguments.read::<IntervalMonthDayNanoType>(2);
+            let length = |row| interval_nanoseconds(step(row));
+            series::<TimestampMicrosecondType>(arguments, length, |value, row| shifted(value, step(row)))
+        }),
+    ];
+    vec![builtin("generate_series", overloads)]
+}
+
+fn shifted(timestamp: i64, step: IntervalMonthDayNano) -> Option<i64> {
+    let (date, months) = (date_of(timestamp).ok()?, Months::new(step.months.unsigned_abs()));
+    let later =
+        if step.months < 0 { date.checked_sub_months(months) } else { date.checked_add_months(months) };
+    let rest = i64::from(step.days).checked_mul(DAY_MICROSECONDS)?.checked_add(step.nanoseconds / 1000)?;
+    (midnight(later?) + timestamp - midnight(date)).checked_add(rest)
+}
+
+fn series<T: ArrowPrimitiveType<Native: Ord>>(
+    arguments: &Arguments,
+    step_length: impl Fn(usize) -> i128,
+    next: impl Fn(T::Native, usize) -> Option<T::Native>,
+) -> Result<ArrayRef> {
+    let [start, stop] = [0, 1].map(|index| arguments.read::<T>(index));
+    let generate = |row, values: &mut Vec<T::Native>| {
+        let (forward, mut value) = (step_length(row).cmp(&0), Some(start(row)));
+        while let Some(current) = value.filter(|value| forward.is_eq() || value.cmp(&stop(row)) != forward) {
+            values.push(current);
+            value = next(current, row);
+            // A month less 29 days goes forward from most dates, but not from all.
+            if forward.is_eq() || value.is_some_and(|value| value.cmp(&current) != forward) {
+                return Err(ErrorKind::InvalidArgument.with("step size cannot equal zero"));
+            }
+        }
+        Ok(true)
+    };
+    let data_type = arguments.values[0].data_type().clone();
+    arguments.map_lists(generate, |values| {
+        Ok(Arc::new(PrimitiveArray::<T>::new(values.into(), None).with_data_type(data_type)))
+    })
+}

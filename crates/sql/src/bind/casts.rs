@@ -1,0 +1,106 @@
+//! Casts, and the literals that are written with a type.
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{BinaryOperator, Expression};
+use crossdock_protocol::Result;
+use sqlparser::ast::{self, DateTimeField, ExactNumberInfo};
+
+use super::{Binder, unsupported};
+use crate::tree::scalar;
+use crate::typing::calls::scalar_call;
+use crate::typing::{self, INTERVAL, TEXT, arrays, literals, names, operators};
+
+impl Binder<'_> {
+    pub(super) fn cast(&self, mut value: Expression, name: &ast::DataType) -> Result<Expression> {
+        use ast::DataType::{
+            Char, Character, CharacterVarying, Dec, Decimal, Interval, Numeric, Time, Timestamp, Varchar,
+        };
+        let mut data_type = names::data_type(name)?;
+        if data_type.is_temporal() {
+            value = self.relative_moment(&value)?.unwrap_or(value);
+        }
+        // An array's type does not say how many dimensions it has.
+        while (1..arrays::dimensions(&value.data_type)).contains(&arrays::dimensions(&data_type)) {
+            data_type = typing::list_of(data_type);
+        }
+        let shortened = |value, length: String| {
+            scalar_call("left", vec![typing::convert(value, &TEXT)?, literals::number(&length)?])
+        };
+        match name {
+            Numeric(ExactNumberInfo::None) | Decimal(ExactNumberInfo::None) | Dec(ExactNumberInfo::None) => {
+                literals::read_as_number(&mut value)?;
+                let exact = typing::digits(&value.data_type)
+                    .map(|(precision, scale)| DataType::Decimal128(precision, scale));
+                typing::convert(value, &exact.unwrap_or(data_type))
+            }
+            Varchar(Some(length)) | CharacterVarying(Some(length)) => shortened(value, length.to_string()),
+            // PostgreSQL pads it with spaces, which then count for nothing.
+            Char(length) | Character(length) => scalar_call(
+                "rtrim",
+                vec![shortened(value, length.map_or("1".into(), |length| length.to_string()))?],
+            ),
+            Interval { fields: Some(_), .. } => Err(unsupported(format!("a cast to {name}"))),
+            Timestamp(digits, _) | Time(digits, _) | Interval { precision: digits, .. } => {
+                with_precision(typing::convert(value, &data_type)?, *digits)
+            }
+            _ => typing::convert(value, &data_type),
+        }
+    }
+
+    /// `'today'` and its like.
+    fn relative_moment(&self, value: &Expression) -> Result<Option<Expression>> {
+        let days = match typing::untyped_text(value).map(|text| text.trim().to_ascii_lowercase()).as_deref() {
+            Some("now") => return Ok(Some(self.now())),
+            Some("yesterday") => -1,
+            Some("today") => 0,
+            Some("tomorrow") => 1,
+            _ => return Ok(None),
+        };
+        operators::binary(
+            scalar::cast(self.now(), &DataType::Date32),
+            BinaryOperator::Add,
+            scalar::bigint(days),
+        )
+        .map(Some)
+    }
+
+    /// The last field of `INTERVAL '1 2' DAY TO HOUR` is the unit of a bare number, and the least that is kept.
+    pub(super) fn interval(&mut self, interval: &ast::Interval) -> Result<Expression> {
+        use DateTimeField::{Day, Hour, Minute, Month, Second, Year};
+        let (value, digits) = (
+            self.value(&interval.value)?,
+            interval.fractional_seconds_precision.or(interval.leading_precision),
+        );
+        let Some(unit) = interval.last_field.as_ref().or(interval.leading_field.as_ref()) else {
+            return typing::convert(value, &INTERVAL);
+        };
+        let Some(text) = typing::untyped_text(&value).map(str::trim) else {
+            let one = typing::convert(scalar::text(format!("1 {unit}")), &INTERVAL)?;
+            return operators::binary(one, BinaryOperator::Multiply, value);
+        };
+        let (before, last) = text.rsplit_once(' ').unwrap_or(("", text));
+        let text = match (&interval.leading_field, last.matches(':').count()) {
+            _ if last.parse::<f64>().is_ok() => format!("{text} {unit}"),
+            (Some(Minute), 1) if *unit == Second => {
+                let digits = last.trim_start_matches(['+', '-']);
+                format!("{before} {}0:{digits}", &last[..last.len() - digits.len()])
+            }
+            _ => text.to_owned(),
+        };
+        let value = typing::convert(scalar::text(text), &INTERVAL)?;
+        match unit {
+            Year | Month | Day | Hour | Minute => Ok(crossdock_expression::fold(&scalar_call(
+                "date_trunc",
+                vec![scalar::text(unit.to_string()), value],
+            )?)),
+            _ => with_precision(value, digits),
+        }
+    }
+}
+
+fn with_precision(moment: Expression, digits: Option<u64>) -> Result<Expression> {
+    match digits {
+        Some(digits @ ..6) => scalar_call("round_seconds", vec![moment, scalar::bigint(digits as i64)]),
+        _ => Ok(moment),
+    }
+}

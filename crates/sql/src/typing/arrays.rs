@@ -1,0 +1,106 @@
+//! The types of array functions, whose arrays and elements must agree.
+
+use arrow::datatypes::DataType;
+use crossdock_plan::Expression;
+use crossdock_protocol::Result;
+use datafusion_common::ScalarValue;
+
+use super::calls::scalar_call;
+use super::{TEXT, convert, evaluate, is_constant, is_untyped, list_of, unify, untyped_text};
+use crate::tree::scalar;
+
+pub fn element_type(list: &Expression) -> DataType {
+    match &list.data_type {
+        DataType::List(element) => element.data_type().clone(),
+        _ => DataType::Null,
+    }
+}
+
+pub fn dimensions(data_type: &DataType) -> usize {
+    if let DataType::List(element) = data_type { 1 + dimensions(element.data_type()) } else { 0 }
+}
+
+/// All the elements of an array, in one dimension.
+pub fn flattened(list: Expression) -> Result<Expression> {
+    (1..dimensions(&list.data_type)).try_fold(list, |list, _| scalar_call("array_flatten", vec![list]))
+}
+
+/// `None` unless the array is a constant, and not null.
+pub fn constant_elements(list: &Expression) -> Result<Option<Vec<Expression>>> {
+    if is_constant(list)
+        && let ScalarValue::List(lists) = evaluate(list)?
+        && let Some(Some(array)) = lists.iter().next()
+    {
+        let element = |index| Ok(Expression::literal(ScalarValue::try_from_array(&array, index)?));
+        return (0..array.len()).map(element).collect::<Result<_>>().map(Some);
+    }
+    Ok(None)
+}
+
+/// `left || right`, of which one is an array. The other may be one of its elements.
+pub fn concatenate(left: Expression, right: Expression) -> Result<Expression> {
+    let most = dimensions(&left.data_type).max(dimensions(&right.data_type));
+    let as_array = |side: Expression| {
+        let is_spelled =
+            side.data_type == DataType::Null || untyped_text(&side).is_some_and(|text| text.starts_with('{'));
+        if is_spelled || dimensions(&side.data_type) == most {
+            Ok(side)
+        } else {
+            scalar_call("make_array", vec![side])
+        }
+    };
+    scalar_call("array_cat", vec![as_array(left)?, as_array(right)?])
+}
+
+/// The function and the arguments that a call comes to. Any other call is handed back as it is.
+pub fn resolve(name: &str, mut arguments: Vec<Expression>) -> Result<(&str, Vec<Expression>)> {
+    let is_array = |value: &Expression| dimensions(&value.data_type) > 0 || is_untyped(value);
+    let alone = |value| scalar_call("make_array", vec![value]);
+    match (name, arguments.as_slice()) {
+        ("make_array", _) => arguments = unify(arguments, "ARRAY")?,
+        ("array_cat", [left, right]) if is_array(left) && is_array(right) => arguments = arrays(arguments)?,
+        ("array_cat", _) => return Err(super::calls::undefined(name, &arguments)),
+        ("array_has_all" | "array_has_any", [_, _]) => {
+            arguments = arrays(arguments.into_iter().map(flattened).collect::<Result<_>>()?)?
+        }
+        ("array_append", [list, _]) if is_array(list) => {
+            let [list, value] = with_elements(arguments)?.try_into().expect("there are two");
+            return Ok(("array_cat", vec![list, alone(value)?]));
+        }
+        ("array_prepend", [value, list]) if is_array(list) => {
+            let [list, value] =
+                with_elements(vec![list.clone(), value.clone()])?.try_into().expect("there are two");
+            return Ok(("array_cat", vec![alone(value)?, list]));
+        }
+        ("width_bucket", [value, list]) if is_array(list) => {
+            return Ok(("array_bucket", with_elements(vec![list.clone(), value.clone()])?));
+        }
+        ("array_position", [list, _, ..]) if is_array(list) => {
+            let start = arguments.split_off(2);
+            arguments = [with_elements(arguments)?, start].concat();
+        }
+        ("array_positions" | "array_remove" | "array_replace", [list, ..]) if is_array(list) => {
+            arguments = with_elements(arguments)?
+        }
+        ("cardinality" | "array_to_string", [_, ..]) => arguments[0] = flattened(arguments[0].clone())?,
+        ("array_fill", [_, sizes]) => arguments[1] = convert(sizes.clone(), &list_of(DataType::Int32))?,
+        _ => {}
+    }
+    Ok((name, arguments))
+}
+
+fn arrays(mut lists: Vec<Expression>) -> Result<Vec<Expression>> {
+    if lists.iter().all(is_untyped) {
+        lists[0] = convert(lists[0].clone(), &list_of(TEXT))?;
+    }
+    unify(lists, "ARRAY")
+}
+
+/// Gives an array's elements, and the values that follow it, one type.
+fn with_elements(mut arguments: Vec<Expression>) -> Result<Vec<Expression>> {
+    let element = scalar::null(&element_type(&arguments[0]));
+    let list = std::mem::replace(&mut arguments[0], element);
+    let mut arguments = unify(arguments, "ARRAY")?;
+    arguments[0] = convert(list, &list_of(arguments[0].data_type.clone()))?;
+    Ok(arguments)
+}
