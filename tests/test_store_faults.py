@@ -70,6 +70,18 @@ def test_a_long_outage_in_the_middle_of_a_result_repeats_no_row(start_cluster):
     assert client.read_all().complete and [n for n, _ in client.rows] == list(range(1, ROWS + 1))
 
 
+def test_the_first_query_of_a_table_waits_out_a_long_outage_too(start_cluster, harrowgate):
+    cluster = start_cluster(workers=1, cores=1)
+    cluster.load("orders", harrowgate / "orders")
+    # The next coordinator has not read the table's metadata.
+    cluster.coordinator.restart()
+    cluster.restore().stores[0].kill()
+    job = Running(cluster, "SELECT count(DISTINCT order_id) FROM orders")
+    job.wait_until(lambda: "a query is waiting for a store" in cluster.coordinator.log(), "the first retries ran out")
+    cluster.stores[0].start()
+    assert job.rows() == [(60_000,)]
+
+
 def flip_a_bit(file):
     with open(file, "r+b") as opened:
         opened.seek(file.stat().st_size // 2)

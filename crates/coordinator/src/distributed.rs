@@ -82,7 +82,7 @@ async fn splits(scan: &Scan, top: Option<Top>, tables: &Pinned) -> Result<(Sourc
     Ok((scan.source, patiently(|| table.splits(scan, top)).await?))
 }
 
-async fn patiently<T, Read: Future<Output = Result<T>>>(read: impl Fn() -> Read) -> Result<T> {
+pub(crate) async fn patiently<T, Read: Future<Output = Result<T>>>(read: impl Fn() -> Read) -> Result<T> {
     let mut outage = Outage::default();
     loop {
         match read().await {

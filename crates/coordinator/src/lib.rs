@@ -164,6 +164,11 @@ impl Coordinator {
         Ok(QueryHandle::new(self.clone(), self.0.control.registry.begin(user, sql)?))
     }
 
+    /// The version of a table for a query to read. It waits for a store as long as the query would.
+    pub async fn pin(&self, name: &TableRef) -> Result<Option<Arc<Table>>> {
+        distributed::patiently(|| self.0.catalog.pin(name)).await
+    }
+
     /// Ends a query with `reason`. Returns whether it was still in flight.
     pub fn cancel(&self, query: QueryId, reason: Error) -> bool {
         let control = &self.0.control;

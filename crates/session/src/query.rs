@@ -179,7 +179,7 @@ impl Session {
         if let Some(text) = catalog.view(name) {
             return Ok(Some(Table::View(pg_catalog::restate_view(text)?)));
         }
-        let Some(table) = catalog.pin(name).await? else { return Ok(None) };
+        let Some(table) = self.database.coordinator().pin(name).await? else { return Ok(None) };
         let columns = table.statistics().columns.iter().map(|column| ColumnStatistics {
             min: column.min.clone(),
             max: column.max.clone(),
