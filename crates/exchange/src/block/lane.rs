@@ -10,7 +10,7 @@
 use crossdock_protocol::Result;
 
 use super::damaged;
-use super::wire::{Input, put_number};
+use super::wire::{Input, put_number, put_signed};
 
 /// Values are moved with 8-byte loads and stores, so a block ends with this much padding.
 pub const SLACK_BYTES: usize = 8;
@@ -23,14 +23,13 @@ pub struct Packing {
     base: i64,
     step: Divisor,
     width: u32,
-    header: Vec<u8>,
+    /// From the least value to the greatest.
+    span: u64,
 }
 
 impl Packing {
     pub fn of(values: &[i64]) -> Self {
-        let first = values.first().copied().unwrap_or(0);
-        let (least, greatest) =
-            values.iter().fold((first, first), |(low, high), &value| (low.min(value), high.max(value)));
+        let (least, greatest) = bounds(values);
         let offset = |value: &i64| value.wrapping_sub(least) as u64;
         let samples = values.iter().step_by(values.len() / STEP_SAMPLES + 1).map(offset);
         let mut step = Divisor::new(samples.fold(offset(&greatest), greatest_common_divisor).max(1));
@@ -44,16 +43,19 @@ impl Packing {
     }
 
     pub fn between(least: i64, greatest: i64) -> Self {
-        Self::new(least, greatest, Divisor::new(1))
+        Self::new(least, greatest, Divisor::ONE)
+    }
+
+    /// For distances between this packing's values, which share its step unless they overflow.
+    pub fn of_distances(&self, distances: &[i64]) -> Option<Self> {
+        let (least, greatest) = bounds(distances);
+        i64::try_from(self.span).is_ok().then(|| Self::new(least, greatest, self.step))
     }
 
     fn new(base: i64, greatest: i64, step: Divisor) -> Self {
-        let bits = u64::BITS - step.divide(greatest.wrapping_sub(base) as u64).leading_zeros();
-        let width = if bits > WIDEST_PACKED { u64::BITS } else { bits };
-        let mut header = vec![width as u8];
-        put_number(&mut header, ((base << 1) ^ (base >> 63)) as u64);
-        put_number(&mut header, step.value);
-        Self { base, step, width, header }
+        let span = greatest.wrapping_sub(base) as u64;
+        let bits = u64::BITS - step.divide(span).leading_zeros();
+        Self { base, step, width: if bits > WIDEST_PACKED { u64::BITS } else { bits }, span }
     }
 
     pub fn width(&self) -> usize {
@@ -62,7 +64,9 @@ impl Packing {
 
     /// Appends a lane of the values of `rows`.
     pub fn write(&self, rows: &[u32], value: impl Fn(usize) -> i64, output: &mut Vec<u8>) {
-        output.extend_from_slice(&self.header);
+        output.push(self.width as u8);
+        put_signed(output, self.base);
+        put_number(output, self.step.value);
         let (base, step) = (self.base, self.step);
         let offset = |row: u32| value(row as usize).wrapping_sub(base) as u64;
         match step.value {
@@ -70,6 +74,11 @@ impl Packing {
             _ => pack(rows, |row| step.divide(offset(row)), self.width, output),
         }
     }
+}
+
+fn bounds(values: &[i64]) -> (i64, i64) {
+    let first = values.first().copied().unwrap_or(0);
+    values.iter().fold((first, first), |(low, high), &value| (low.min(value), high.max(value)))
 }
 
 /// Appends the bits alone. Every code must fit `width`.
@@ -122,7 +131,7 @@ pub struct Lane<'a> {
 
 impl<'a> Lane<'a> {
     pub fn read(input: &mut Input<'a>, rows: usize) -> Result<Self> {
-        let (width, zigzag, step) = (u32::from(input.byte()?), input.number()?, input.number()?);
+        let (width, base, step) = (u32::from(input.byte()?), input.signed()?, input.number()?);
         if width > WIDEST_PACKED && width != u64::BITS {
             return Err(damaged("a lane has an unknown width"));
         }
@@ -130,7 +139,7 @@ impl<'a> Lane<'a> {
         let bits = Input(input.0).take(length + SLACK_BYTES)?;
         input.take(length)?;
         Ok(Self {
-            base: (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64),
+            base,
             step,
             width: width as usize,
             rows,
@@ -181,6 +190,8 @@ struct Divisor {
 }
 
 impl Divisor {
+    const ONE: Self = Self { value: 1, twos: 0, inverse_of_rest: 1, greatest_quotient: u64::MAX };
+
     fn new(value: u64) -> Self {
         let (twos, odd) = (value.trailing_zeros(), value >> value.trailing_zeros());
         // An odd number is its own inverse in 3 bits, and each of Newton's steps doubles the bits.

@@ -3,9 +3,10 @@
 //! A block is a checksummed frame around its columns, one after another. It does not hold their
 //! types: the reader knows them from the plan. Every bit of every value is kept. The encodings are
 //! those that cost a few instructions a value, since anything heavier takes longer than sending
-//! the bytes that it saves (`journal/block-format.md`):
+//! the bytes that it saves (`journal/the-block-format.md`):
 //!
-//! - whatever has a fixed width is bit-packed as offsets from the least value (`numbers`, `lane`);
+//! - whatever has a fixed width is bit-packed as offsets from the least value (`numbers`, `lane`),
+//!   or from the row before (`differences`);
 //! - strings are codes into a dictionary if few are distinct, and otherwise lose their common
 //!   prefix and, if they are hexadecimal, half of each byte (`strings`);
 //! - in both, a run of equal values is stored once (`runs`);
@@ -15,6 +16,7 @@
 //! packed form, and the decoder unpacks many blocks into one batch, so small blocks stay cheap.
 
 mod column;
+mod differences;
 pub(crate) mod frame;
 mod ipc;
 mod lane;
@@ -35,7 +37,7 @@ use frame::{Frame, Place};
 use wire::{Input, Parts};
 
 /// How many rows a block needs before its fixed costs stop mattering.
-pub(crate) const EFFICIENT_ROWS: usize = 256;
+pub(crate) const EFFICIENT_ROWS: usize = 512;
 
 /// Appends `batch` to `output`. Only its own rows are written, whatever buffers it shares.
 pub fn encode(batch: &RecordBatch, output: &mut Vec<u8>) -> Result<()> {

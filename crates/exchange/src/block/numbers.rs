@@ -7,9 +7,9 @@ use arrow::datatypes::{ArrowNativeType, DataType};
 use crossdock_protocol::Result;
 
 use super::column::{ValueDecoder, ValueEncoder, for_each_null};
-use super::lane::{Lane, Packing};
+use super::lane::Packing;
 use super::wire::{Growing, Input, Parts, capacity_bytes};
-use super::{damaged, runs};
+use super::{damaged, differences, runs};
 
 /// `None` for a type that is not ours. The same goes for [`decoder`].
 pub fn encoder(data_type: &DataType) -> Option<Box<dyn ValueEncoder>> {
@@ -90,7 +90,7 @@ impl Staged {
         let (packing, values) = (Packing::of(&self.values), self.values.as_slice());
         let blocks =
             runs::collapse(blocks, packing.width(), move |row, other| values[row] == values[other], parts);
-        parts.add_round(&blocks, |rows, output| packing.write(rows, move |row| values[row], output));
+        differences::write(&blocks, values, &packing, parts);
         self.values.clear();
         self.has_valid = false;
     }
@@ -203,7 +203,7 @@ fn unpack<T: Copy>(
     convert: impl Fn(i64) -> T,
 ) -> Result<()> {
     runs::expand(input, rows, values, |input, rows, values| {
-        Lane::read(input, rows).map(|lane| lane.unpack(values, convert))
+        differences::read(input, rows, values, convert)
     })
 }
 

@@ -50,6 +50,11 @@ pub fn put_number(output: &mut Vec<u8>, mut number: u64) {
     output.push(number as u8);
 }
 
+/// Zigzag, so that a small negative number is short too.
+pub fn put_signed(output: &mut Vec<u8>, number: i64) {
+    put_number(output, ((number << 1) ^ (number >> 63)) as u64);
+}
+
 /// What is left of a block. Nothing in it is trusted, though its checksum has passed.
 pub struct Input<'a>(pub &'a [u8]);
 
@@ -60,6 +65,10 @@ impl<'a> Input<'a> {
 
     pub fn byte(&mut self) -> Result<u8> {
         Ok(self.take(1)?[0])
+    }
+
+    pub fn signed(&mut self) -> Result<i64> {
+        self.number().map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
     }
 
     pub fn number(&mut self) -> Result<u64> {

@@ -125,9 +125,9 @@ fn common_shapes_take_few_bits() {
             Arc::new(TimestampMicrosecondArray::from_iter_values(
                 (0..8000).map(|row| row * 2 / 3 * 1_000_000),
             )),
-            13,
+            1,
         ),
-        (Arc::new(Int64Array::from_iter_values((0..8000).map(|row| (row / 49i64).pow(7)))), 2),
+        (Arc::new(Int64Array::from_iter_values((0..8000).map(|row| (row / 49i64).pow(7)))), 1),
         (Arc::new(TimestampMicrosecondArray::from_iter_values(seconds)), 12),
         (Arc::new(Decimal128Array::from_iter(prices)), 10 + 1),
         (Arc::new(StringViewArray::from_iter_values(statuses)), 2),
@@ -135,5 +135,16 @@ fn common_shapes_take_few_bits() {
     ];
     for (column, bits) in shapes {
         assert_eq!(encoded(&batch(vec![column])).len() / 1000, bits);
+    }
+}
+
+#[test]
+fn distances_that_overflow_lose_nothing() {
+    for step in [1, 3, 1 << 40, (1 << 56) + 1, i64::MAX / 100] {
+        for start in [i64::MIN, -1, i64::MAX - 50] {
+            let values = (0..200i64).map(|row| start.wrapping_add((row + row % 3).wrapping_mul(step)));
+            let written = batch(vec![Arc::new(Int64Array::from_iter_values(values))]);
+            assert_eq!(block::decode(encoded(&written).into(), written.schema_ref()).unwrap(), written);
+        }
     }
 }

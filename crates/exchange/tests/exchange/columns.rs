@@ -7,7 +7,7 @@ use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::*;
 use rand::{Rng, rngs::SmallRng};
 
-/// Integers with a random base, step and range, which may change half way down.
+/// Integers with a random base, step and range, which may change half way down. Some are in order.
 fn integers(random: &mut SmallRng, rows: usize) -> Vec<i128> {
     let mut values = Vec::new();
     while values.len() < rows {
@@ -22,6 +22,11 @@ fn integers(random: &mut SmallRng, rows: usize) -> Vec<i128> {
         }
     }
     values.truncate(rows);
+    match random.random_range(0..6) {
+        0 => values.sort_unstable(),
+        1 => values.sort_unstable_by_key(|&value| std::cmp::Reverse(value as u64)),
+        _ => {}
+    }
     with_runs(random, values)
 }
 

@@ -28,6 +28,14 @@ pub struct List {
     any_null: bool,
 }
 
+/// Buffers that [`List::write`] uses again for each block.
+#[derive(Default)]
+pub struct Scratch {
+    starts: Vec<u32>,
+    lengths: Vec<u32>,
+    gathered: Vec<u8>,
+}
+
 impl Default for List {
     fn default() -> Self {
         let (bytes, offsets) = (Vec::new(), vec![0]);
@@ -104,33 +112,37 @@ impl List {
     }
 
     /// Appends the given rows as a list, given [`Self::prefix`]. A null comes back as the prefix.
-    pub fn write(&self, rows: &[u32], prefix: &[u8], scratch: &mut Vec<u8>, output: &mut Vec<u8>) {
+    pub fn write(&self, rows: &[u32], prefix: &[u8], scratch: &mut Scratch, output: &mut Vec<u8>) {
         output.push(prefix.len() as u8);
         output.extend_from_slice(prefix);
         let prefix = prefix.len();
-        let (offsets, bytes) = (self.offsets.as_slice(), self.bytes.as_slice());
-        let length_of = move |row: usize| ((offsets[row + 1] - offsets[row]) as usize).saturating_sub(prefix);
-        let longest = self.longest - prefix;
-        let shortest = if self.any_null { 0 } else { self.shortest.min(self.longest) - prefix };
-        Packing::between(shortest as i64, longest as i64).write(
-            rows,
-            move |row| length_of(row) as i64,
-            output,
-        );
-
-        let gathered = match self.common_length() {
-            Some(length) => {
-                let spans = rows.iter().map(move |&row| (row as usize * length + prefix, longest));
-                gather(bytes, spans, longest * rows.len(), scratch)
-            }
-            None => {
-                let spans = rows
-                    .iter()
-                    .map(move |&row| (offsets[row as usize] as usize + prefix, length_of(row as usize)));
-                gather(bytes, spans.clone(), spans.map(|(_, length)| length).sum(), scratch)
-            }
+        let Scratch { starts, lengths, gathered } = scratch;
+        let gathered = if let Some(length) = self.common_length() {
+            let rest = length - prefix;
+            Packing::between(rest as i64, rest as i64).write(rows, |_| rest as i64, output);
+            let spans = rows.iter().map(move |&row| (row as usize * length + prefix, rest));
+            gather(&self.bytes, spans, rest * rows.len(), gathered)
+        } else {
+            self.find(rows, prefix as u32, starts, lengths);
+            // The block's own bounds: a few nulls elsewhere in the chunk should not widen its lane.
+            let (shortest, longest) = (lengths.iter().copied().min(), lengths.iter().copied().max());
+            let packing = Packing::between(shortest.unwrap_or(0).into(), longest.unwrap_or(0).into());
+            packing.write(lengths, |length| length as i64, output);
+            let spans = starts.iter().zip(&*lengths).map(|(&start, &length)| (start as usize, length as usize));
+            gather(&self.bytes, spans, lengths.iter().sum::<u32>() as usize, gathered)
         };
         hexadecimal::write(gathered, output);
+    }
+
+    /// Where the rows' strings lie, less the prefix.
+    fn find(&self, rows: &[u32], prefix: u32, starts: &mut Vec<u32>, lengths: &mut Vec<u32>) {
+        starts.resize(rows.len(), 0);
+        lengths.resize(rows.len(), 0);
+        let offsets = self.offsets.as_slice();
+        for ((&row, start), length) in rows.iter().zip(starts).zip(lengths) {
+            let span = &offsets[row as usize..row as usize + 2];
+            (*start, *length) = (span[0] + prefix, (span[1] - span[0]).saturating_sub(prefix));
+        }
     }
 
     /// With one, a string is found without a look at `offsets`, which would be a cache miss.

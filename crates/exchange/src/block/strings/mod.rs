@@ -12,7 +12,7 @@ use arrow::buffer::{Buffer, NullBuffer};
 use arrow::datatypes::DataType;
 use crossdock_protocol::Result;
 use dictionary::Dictionary;
-use list::{List, ListDecoder};
+use list::{List, ListDecoder, Scratch};
 
 use super::column::{ValueDecoder, ValueEncoder, for_each_null};
 use super::lane::{Lane, Packing};
@@ -94,7 +94,7 @@ impl ValueEncoder for StringEncoder {
             entries.write(
                 &(0..entries.len() as u32).collect::<Vec<_>>(),
                 entries.prefix(),
-                &mut Vec::new(),
+                &mut Scratch::default(),
                 &mut header,
             );
             let packing = Packing::between(0, entries.len() as i64 - 1);
@@ -106,7 +106,7 @@ impl ValueEncoder for StringEncoder {
             return Ok(());
         }
         self.dictionary.move_into(&mut self.list)?;
-        let (list, prefix, mut scratch) = (&self.list, self.list.prefix(), Vec::new());
+        let (list, prefix, mut scratch) = (&self.list, self.list.prefix(), Scratch::default());
         parts.add_round(blocks, |_, output| output.push(0));
         let blocks =
             runs::collapse(blocks, u128::BITS as usize, |row, other| list.are_equal(row, other), parts);
