@@ -62,7 +62,9 @@ impl ColumnEncoder {
                     let start = output.len();
                     lane::pack(rows, move |row| bytes[row as usize].into(), 1, output);
                     // Null keys all go to one partition, and so do the nulls that come with them.
-                    if output[start..].iter().map(|byte| byte.count_ones() as usize).sum::<usize>() == rows.len() {
+                    if output[start..].iter().map(|byte| byte.count_ones() as usize).sum::<usize>()
+                        == rows.len()
+                    {
                         output.truncate(start - 1);
                         output.push(0);
                     }

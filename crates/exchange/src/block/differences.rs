@@ -45,7 +45,12 @@ fn measure(rows: &[u32], values: &[i64], packing: &Packing, distances: &mut Vec<
     packing.of_distances(distances).filter(|narrower| narrower.width() + FEWEST_SAVED_BITS <= packing.width())
 }
 
-pub fn read<T: Copy>(input: &mut Input, rows: usize, values: &mut Vec<T>, convert: impl Fn(i64) -> T) -> Result<()> {
+pub fn read<T: Copy>(
+    input: &mut Input,
+    rows: usize,
+    values: &mut Vec<T>,
+    convert: impl Fn(i64) -> T,
+) -> Result<()> {
     if input.byte()? == 0 {
         return Lane::read(input, rows).map(|lane| lane.unpack(values, convert));
     }

@@ -138,13 +138,7 @@ impl<'a> Lane<'a> {
         let length = (rows * width as usize).div_ceil(8);
         let bits = Input(input.0).take(length + SLACK_BYTES)?;
         input.take(length)?;
-        Ok(Self {
-            base,
-            step,
-            width: width as usize,
-            rows,
-            bits,
-        })
+        Ok(Self { base, step, width: width as usize, rows, bits })
     }
 
     pub fn unpack<T: Copy>(&self, output: &mut Vec<T>, convert: impl Fn(i64) -> T) {

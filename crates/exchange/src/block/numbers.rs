@@ -202,9 +202,7 @@ fn unpack<T: Copy>(
     values: &mut Vec<T>,
     convert: impl Fn(i64) -> T,
 ) -> Result<()> {
-    runs::expand(input, rows, values, |input, rows, values| {
-        differences::read(input, rows, values, convert)
-    })
+    runs::expand(input, rows, values, |input, rows, values| differences::read(input, rows, values, convert))
 }
 
 struct NumberDecoder<T> {

@@ -128,7 +128,8 @@ impl List {
             let (shortest, longest) = (lengths.iter().copied().min(), lengths.iter().copied().max());
             let packing = Packing::between(shortest.unwrap_or(0).into(), longest.unwrap_or(0).into());
             packing.write(lengths, |length| length as i64, output);
-            let spans = starts.iter().zip(&*lengths).map(|(&start, &length)| (start as usize, length as usize));
+            let spans =
+                starts.iter().zip(&*lengths).map(|(&start, &length)| (start as usize, length as usize));
             gather(&self.bytes, spans, lengths.iter().sum::<u32>() as usize, gathered)
         };
         hexadecimal::write(gathered, output);
