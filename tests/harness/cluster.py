@@ -1,6 +1,7 @@
 """A cluster of real processes. Each node has a loopback address of its own, so clusters never clash."""
 import os
 import random
+import re
 import secrets
 import shutil
 import signal
@@ -46,9 +47,10 @@ class Node:
         self.name, self.role, self.host, self.options = name, role, host, options
         self.dir, self.log_path, self.environment = folder / name, folder / f"{name}.log", dict(environment)
         self.process, self.should_run, self.peak_bytes = None, False, 0
+        self.launcher = []  # A command that sets something up and then becomes the node, such as nsenter.
 
     def start(self):
-        command = [BINARY, self.role, "--host", self.host, "--dir", self.dir, *map(str, self.options)]
+        command = [*self.launcher, BINARY, self.role, "--host", self.host, "--dir", self.dir, *map(str, self.options)]
         with open(self.log_path, "a") as log:
             self.process = subprocess.Popen(command, env=self.environment, stdin=subprocess.DEVNULL,
                                             stdout=log, stderr=log)
@@ -106,7 +108,7 @@ class Node:
         for path in Path(f"/proc/{self.process.pid}/task").glob("*/comm"):
             with suppress(OSError):
                 names.append(path.read_text())
-        return names.count("attempt\n")
+        return sum(bool(re.fullmatch(r"q\d+_\d+\n", name)) for name in names)
 
 
 class Cluster:

@@ -37,6 +37,7 @@ pub use definitions::{ColumnChange, Kind, PastVersion};
 use files::Files;
 pub use foreign::{ForeignCommit, ForeignCreation, ForeignTable};
 pub use layout::{NewColumn, TableDefinition};
+pub use root::EPOCH_TRUSTED_FOR;
 use root::{Entry, Ledger};
 pub use table::{ColumnStatistics, Table, TableStatistics};
 pub use top::Top;

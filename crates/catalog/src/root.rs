@@ -3,15 +3,20 @@
 //! Every change is a compare-and-swap against the version that this coordinator last saw. A
 //! successor's first act is such a change, so nothing that an older coordinator sends can land after
 //! it, however long that one was paused or its request was delayed.
+//!
+//! Reads come from memory, so the older one may go on answering them for [`EPOCH_TRUSTED_FOR`]. The
+//! successor commits nothing until that has passed, and so none of those answers is out of date.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, Result};
 use crossdock_storage::{Storage, Version};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::sweep::Chore;
@@ -22,6 +27,11 @@ const PATH: &str = "catalog/root.json";
 const FORMAT: u32 = 1;
 /// A swap loses only to a rival that is starting too, or to a late write of our own.
 const TRIES: usize = 8;
+
+/// How long a coordinator may answer from memory after it asked whether its epoch is current.
+pub const EPOCH_TRUSTED_FOR: Duration = Duration::from_millis(1500);
+/// Machines' clocks run at slightly different speeds.
+const CLOCK_ALLOWANCE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Root {
@@ -131,6 +141,8 @@ pub(crate) struct Ledger {
     seen: Mutex<Seen>,
     /// The stored version of `seen.root`. Held for the whole of a commit.
     version: tokio::sync::Mutex<Version>,
+    /// When any predecessor has stopped answering. `None` in a cluster's first epoch.
+    alone_from: Option<Instant>,
 }
 
 struct Seen {
@@ -146,8 +158,10 @@ impl Ledger {
         for _ in 0..TRIES {
             match Self::try_to_take_over(storage, &store, remembered).await {
                 Ok((root, version)) => {
+                    let alone_from =
+                        (root.epoch > Epoch(1)).then(|| Instant::now() + EPOCH_TRUSTED_FOR + CLOCK_ALLOWANCE);
                     let seen = Seen { root: Arc::new(root), retired: Vec::new() };
-                    return Ok(Self { store, seen: Mutex::new(seen), version: version.into() });
+                    return Ok(Self { store, seen: Mutex::new(seen), version: version.into(), alone_from });
                 }
                 Err(error) if error.kind == ErrorKind::Conflict => {}
                 Err(error) => return Err(error),
@@ -203,12 +217,19 @@ impl Ledger {
     /// Applies `change` durably and at most once. If the store fails or this future is dropped, the
     /// change may still land, up to the next commit that succeeds.
     pub async fn commit<T>(&self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
+        if let Some(moment) = self.alone_from.filter(|&moment| moment > Instant::now()) {
+            tokio::time::sleep_until(moment).await;
+        }
         let mut version = self.version.lock().await;
         for _ in 0..TRIES {
             let mut next = Root::clone(&self.root());
             next.revision += 1;
             next.commit = Uuid::new_v4();
-            let result = change(&mut next)?;
+            let result = match change(&mut next) {
+                Ok(result) => result,
+                // "It does not exist" is an answer too, and a successor may know better.
+                Err(refusal) => return self.confirm_current().await.and(Err(refusal)),
+            };
             let failure = match self.store.put_if_unchanged(PATH, next.encode()?, &version).await {
                 Ok(written) => {
                     *version = written;

@@ -48,7 +48,7 @@ pub(crate) async fn preview(handle: &QueryHandle, query: Query, tables: &Pinned)
 
 /// Returns once the last stage has been planned.
 pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> Result<Delivering> {
-    patiently(|| handle.coordinator.0.tenure.confirm_unless_recent()).await?;
+    handle.coordinator.confirm_epoch().await?;
     let (files, shape) = (files(&query, &tables).await?, shape(handle));
     let plan_bytes = files.values().map(|splits| size_of_val(splits.as_slice()) as u64).sum();
     let usual_limit = (u64::from(shape.cores) * SPOOL_BYTES_PER_CORE).max(LEAST_SPOOL_BYTES);

@@ -32,6 +32,10 @@ impl QueryHandle {
         self.record.id
     }
 
+    pub fn coordinator(&self) -> &Coordinator {
+        &self.coordinator
+    }
+
     pub fn control(&self) -> QueryControl {
         QueryControl { control: self.coordinator.0.control.clone(), record: self.record.clone() }
     }
@@ -48,10 +52,12 @@ impl QueryHandle {
             error = self.record.failed() => Err(error),
             outcome = step => outcome,
         };
-        outcome.map_err(|error| {
+        let error = match outcome {
+            Ok(value) => return Ok(value),
             // If it had already failed, that is the cause, and this error may be only an effect.
-            self.end(Err(error.clone())).err().unwrap_or(error)
-        })
+            Err(error) => self.end(Err(error.clone())).err().unwrap_or(error),
+        };
+        Err(self.coordinator.diagnose(error).await)
     }
 
     /// Ends a statement that had no plan to run.

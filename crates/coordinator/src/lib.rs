@@ -37,7 +37,7 @@ use connections::{ControlThreads, Reception};
 use control::Control;
 use crossdock_catalog::{Catalog, Table};
 use crossdock_plan::TableRef;
-use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, QueryId, Result, Secret};
+use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, QueryId, Result, Secret, UserId};
 use crossdock_resources::{AbortOnDropHandle, Scratch};
 pub use crossdock_scheduler::{AttemptCause, AttemptState, WorkerState};
 use crossdock_storage::Storage;
@@ -142,6 +142,25 @@ impl Coordinator {
         &self.0.catalog
     }
 
+    /// Call it before answering from the catalog. Once it returns, the catalog holds every write that
+    /// any coordinator had acknowledged before the call. It waits only if the first store is away.
+    pub async fn confirm_epoch(&self) -> Result<()> {
+        distributed::patiently(|| self.0.tenure.confirm_unless_recent()).await
+    }
+
+    /// What to tell a client. Nothing is damaged if the files that are missing were swept by a successor.
+    pub async fn diagnose(&self, error: Error) -> Error {
+        match error.kind {
+            ErrorKind::Corrupt => self.0.tenure.confirm_with_every_store().await.err().unwrap_or(error),
+            _ => error,
+        }
+    }
+
+    /// Like the catalog's, but it waits for a store as long as a running query would.
+    pub async fn pin(&self, name: &TableRef) -> Result<Option<Arc<Table>>> {
+        distributed::patiently(|| self.0.catalog.pin(name)).await
+    }
+
     pub fn storage(&self) -> &Storage {
         &self.0.storage
     }
@@ -160,8 +179,8 @@ impl Coordinator {
     }
 
     /// Makes a statement visible and cancellable.
-    pub fn begin(&self, user: &str, sql: &str) -> Result<QueryHandle> {
-        Ok(QueryHandle::new(self.clone(), self.0.control.registry.begin(user, sql)?))
+    pub fn begin(&self, user: &str, user_id: UserId, sql: &str) -> Result<QueryHandle> {
+        Ok(QueryHandle::new(self.clone(), self.0.control.registry.begin(user, user_id, sql)?))
     }
 
     /// The version of a table for a query to read. It waits for a store as long as the query would.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use crossdock_planner::Stage;
 use crossdock_protocol::messages::Usage;
-use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, QueryId, Result, StageId, WorkerId};
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, QueryId, Result, StageId, UserId, WorkerId};
 use crossdock_scheduler::{AttemptCause, AttemptState};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -29,6 +29,7 @@ pub(crate) struct Report {
 pub(crate) struct Record {
     pub(crate) id: QueryId,
     pub(crate) user: Arc<str>,
+    user_id: UserId,
     sql: Arc<str>,
     submitted: (SystemTime, Instant),
     ending: OnceLock<(Result<()>, Duration)>,
@@ -52,10 +53,11 @@ struct Progress {
 }
 
 impl Record {
-    pub(crate) fn new(id: QueryId, user: &str, sql: &str) -> Self {
+    pub(crate) fn new(id: QueryId, user: &str, user_id: UserId, sql: &str) -> Self {
         Self {
             id,
             user: user.into(),
+            user_id,
             sql: shortened(sql).into(),
             submitted: (SystemTime::now(), Instant::now()),
             ending: OnceLock::new(),
@@ -201,6 +203,7 @@ impl Record {
         QueryStatus {
             id: self.id,
             user: self.user.clone(),
+            user_id: self.user_id,
             sql: self.sql.clone(),
             state,
             submitted: self.submitted.0,

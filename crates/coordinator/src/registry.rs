@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
-use crossdock_protocol::{Epoch, Error, QueryId, Result};
+use crossdock_protocol::{Epoch, Error, QueryId, Result, UserId};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -40,13 +40,14 @@ impl Registry {
         }
     }
 
-    pub(crate) fn begin(&self, user: &str, sql: &str) -> Result<Arc<Record>> {
+    pub(crate) fn begin(&self, user: &str, user_id: UserId, sql: &str) -> Result<Arc<Record>> {
         let mut entries = self.entries.lock();
         if let Some(reason) = self.close_reason.get() {
             return Err(reason.clone());
         }
         entries.begun += 1;
-        let record = Arc::new(Record::new(QueryId { epoch: self.epoch, number: entries.begun }, user, sql));
+        let record =
+            Arc::new(Record::new(QueryId { epoch: self.epoch, number: entries.begun }, user, user_id, sql));
         entries.records.insert(record.id, record.clone());
         Ok(record)
     }

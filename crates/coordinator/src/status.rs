@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use crossdock_protocol::messages::Usage;
-use crossdock_protocol::{AttemptId, Error, QueryId, WorkerId};
+use crossdock_protocol::{AttemptId, Error, QueryId, UserId, WorkerId};
 use crossdock_scheduler::{AttemptCause, AttemptState, WorkerState};
 use serde::Serialize;
 
@@ -50,6 +50,7 @@ pub struct WorkerStatus {
 pub struct QueryStatus {
     pub id: QueryId,
     pub user: Arc<str>,
+    pub user_id: UserId,
     pub sql: Arc<str>,
     pub state: QueryState,
     pub submitted: SystemTime,

@@ -6,14 +6,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crossdock_catalog::Catalog;
+use crossdock_catalog::{Catalog, EPOCH_TRUSTED_FOR};
 use crossdock_protocol::{ErrorKind, Result};
 use parking_lot::Mutex;
 
 use crate::control::Control;
-
-/// How long an answer from the stores is good for.
-const TRUSTED_FOR: Duration = Duration::from_millis(1500);
 
 /// Soon enough that on a healthy cluster no query waits for a store.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
@@ -22,12 +19,12 @@ pub(crate) struct Tenure {
     catalog: Catalog,
     control: Arc<Control>,
     /// When the latest successful check began.
-    confirmed: Mutex<Instant>,
+    confirmed: Mutex<Option<Instant>>,
 }
 
 impl Tenure {
     pub(crate) fn new(catalog: Catalog, control: Arc<Control>) -> Self {
-        Self { catalog, control, confirmed: Mutex::new(Instant::now()) }
+        Self { catalog, control, confirmed: Mutex::new(None) }
     }
 
     /// Apart from the sweeper, which waits for the slowest of all stores and for its own deletions.
@@ -40,7 +37,7 @@ impl Tenure {
     }
 
     pub(crate) async fn confirm_unless_recent(&self) -> Result<()> {
-        let is_recent = self.confirmed.lock().elapsed() < TRUSTED_FOR;
+        let is_recent = self.confirmed.lock().is_some_and(|asked| asked.elapsed() < EPOCH_TRUSTED_FOR);
         if is_recent { Ok(()) } else { self.confirm(self.catalog.confirm_epoch()).await }
     }
 
@@ -54,7 +51,7 @@ impl Tenure {
         match &outcome {
             Ok(()) => {
                 let confirmed = &mut *self.confirmed.lock();
-                *confirmed = asked.max(*confirmed);
+                *confirmed = Some(asked).max(*confirmed);
             }
             Err(error) if matches!(error.kind, ErrorKind::Superseded | ErrorKind::Configuration) => {
                 self.control.close(error.clone());

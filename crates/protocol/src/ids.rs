@@ -27,6 +27,9 @@ identifiers! {
     /// One registration of a worker. A worker that reconnects gets a new id.
     pub struct WorkerId(pub u64);
 
+    /// Tells a user from an earlier one of the same name.
+    pub struct UserId(pub u32);
+
     pub struct QueryId {
         pub epoch: Epoch,
         pub number: u64,

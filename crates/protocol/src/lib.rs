@@ -11,6 +11,6 @@ pub mod messages;
 mod secret;
 
 pub use error::{Error, ErrorKind, Result};
-pub use ids::{AttemptId, ClusterId, Epoch, QueryId, SegmentId, StageId, TaskId, WorkerId};
+pub use ids::{AttemptId, ClusterId, Epoch, QueryId, SegmentId, StageId, TaskId, UserId, WorkerId};
 pub use manifest::{Extent, Manifest, Piece, Segment};
 pub use secret::Secret;

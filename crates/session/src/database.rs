@@ -58,5 +58,5 @@ impl Database {
 }
 
 fn sees(user: &User, query: &QueryStatus) -> bool {
-    user.role == Role::Administer || query.user == user.name
+    user.role == Role::Administer || query.user_id == user.id
 }

@@ -96,7 +96,8 @@ impl Session {
 
     /// From here on the statement shows in `system.queries`, and every kind of cancel reaches it.
     pub(crate) fn begin_query(&self, statement: &Statement) -> Result<(QueryHandle, Deadline)> {
-        let mut handle = self.database.coordinator().begin(&self.user.name, statement.parsed.text())?;
+        let mut handle =
+            self.database.coordinator().begin(&self.user.name, self.user.id, statement.parsed.text())?;
         handle.tune(self.settings.tuning());
         *self.canceller.0.lock() = Activity::Executing(Some(handle.control()));
         let deadline = self.settings.statement_timeout().map(|timeout| {
@@ -162,6 +163,11 @@ impl Session {
         pinned: &mut Pinned,
         facts: &mut Facts,
     ) -> Result<Option<Table>> {
+        let coordinator = self.database.coordinator();
+        // The cluster's state is left out, so that it can be looked at while a store is away.
+        if name.schema != system::SCHEMA {
+            coordinator.confirm_epoch().await?;
+        }
         if pg_catalog::SCHEMAS.contains(&name.schema.as_str()) {
             return match pg_catalog::view(name) {
                 Some(text) => Ok(Some(Table::View(text))),
@@ -175,11 +181,10 @@ impl Session {
             let (database, user, name) = (self.database.clone(), self.user.clone(), name.name.clone());
             return blocking(move || Ok(system::table(&name, &database, &user)?.map(Table::Rows))).await;
         }
-        let catalog = self.database.coordinator().catalog();
-        if let Some(text) = catalog.view(name) {
+        if let Some(text) = coordinator.catalog().view(name) {
             return Ok(Some(Table::View(pg_catalog::restate_view(text)?)));
         }
-        let Some(table) = self.database.coordinator().pin(name).await? else { return Ok(None) };
+        let Some(table) = coordinator.pin(name).await? else { return Ok(None) };
         let columns = table.statistics().columns.iter().map(|column| ColumnStatistics {
             min: column.min.clone(),
             max: column.max.clone(),

@@ -31,6 +31,7 @@ pub(crate) async fn catalog_table(name: &str, database: &Database) -> Result<Opt
     if name != "table_versions" {
         return Ok(None);
     }
+    database.coordinator().confirm_epoch().await?;
     let (catalog, mut versions) = (database.coordinator().catalog(), Vec::new());
     for table in catalog.tables() {
         match catalog.history(&table).await {

@@ -9,7 +9,7 @@ use aws_lc_rs::hmac;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use chrono::Utc;
 use crossdock_catalog::Catalog;
-use crossdock_protocol::{Error, ErrorKind, Result, Secret};
+use crossdock_protocol::{Error, ErrorKind, Result, Secret, UserId};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
@@ -61,7 +61,7 @@ impl FromStr for Role {
 pub struct User {
     pub name: Arc<str>,
     pub role: Role,
-    pub(crate) id: u32,
+    pub(crate) id: UserId,
 }
 
 impl User {
@@ -88,8 +88,7 @@ struct Directory {
 
 #[derive(Serialize, Deserialize)]
 struct Account {
-    /// Tells a user from an earlier one of the same name.
-    id: u32,
+    id: UserId,
     role: Role,
     /// A user without one cannot log in.
     verifier: Option<String>,
@@ -183,7 +182,7 @@ impl Users {
             let message = format!("a user's name has 1 to {MAX_NAME_BYTES} bytes, and no colon");
             return Err(ErrorKind::InvalidArgument.with(message));
         }
-        let (id, verifier) = (rand::random_range(1 << 20..1 << 31), hash(password).await?);
+        let (id, verifier) = (UserId(rand::random_range(1 << 20..1 << 31)), hash(password).await?);
         self.change(|accounts| {
             if accounts.len() >= MAX_USERS {
                 return Err(ErrorKind::TooComplex.with(format!("there may be at most {MAX_USERS} users")));

@@ -57,7 +57,8 @@ impl Attempts {
             Arc::new(Attempt { id, resources, account: Account::open()?, thread: OnceLock::new(), outbox });
         self.running.lock().insert(id, attempt.clone());
         let attempts = self.clone();
-        let builder = std::thread::Builder::new().name("attempt".into()).stack_size(STACK_BYTES);
+        // With its query's name, `top -H` shows whose work is on each core.
+        let builder = std::thread::Builder::new().name(id.query().to_string()).stack_size(STACK_BYTES);
         let spawned = builder.spawn(move || {
             let (outcome, usage) = attempt.run(assignment, clients);
             drop(attempt);

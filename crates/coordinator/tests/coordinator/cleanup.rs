@@ -3,7 +3,7 @@
 use crossdock_coordinator::QueryState;
 use crossdock_plan::Relation;
 use crossdock_protocol::messages::ToWorker;
-use crossdock_protocol::{Error, ErrorKind};
+use crossdock_protocol::{Error, ErrorKind, UserId};
 use futures::StreamExt;
 
 use crate::rig::{Rig, numbers, series, sorted, until};
@@ -29,7 +29,7 @@ async fn a_cancel_that_overtakes_planning_starts_nothing() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cancel_reaches_a_step_that_never_ends() {
     let rig = Rig::start().await;
-    let handle = rig.coordinator.begin("analyst", "a test").unwrap();
+    let handle = rig.coordinator.begin("analyst", UserId(1), "a test").unwrap();
     let cancel = async { handle.control().cancel(cancelled()) };
     let (outcome, ()) = tokio::join!(handle.attend::<()>(std::future::pending()), cancel);
     assert_eq!(outcome, Err(cancelled()));

@@ -9,7 +9,7 @@ use crossdock_plan::{Aggregate, AggregatePhase, Partitioning, Query, Relation, S
 use crossdock_protocol::messages::{
     Assignment, HEARTBEAT_INTERVAL, Registration, ToCoordinator, ToWorker, Usage,
 };
-use crossdock_protocol::{Extent, Manifest, Segment};
+use crossdock_protocol::{Extent, Manifest, Segment, UserId};
 use crossdock_resources::spawn;
 use crossdock_store::TestStore;
 use parking_lot::Mutex;
@@ -41,7 +41,7 @@ async fn every_extent_of_a_wide_exchange_is_given_to_one_task() {
     seen.lock().longest_wait_for_a_lease = Duration::ZERO;
     let (input, phase) = (series(workers * 7_000_000), AggregatePhase::Complete);
     let root = Relation::Aggregate(Box::new(Aggregate { input, keys: vec![0], calls: Vec::new(), phase }));
-    let mut handle = coordinator.begin("analyst", "a test").unwrap();
+    let mut handle = coordinator.begin("analyst", UserId(1), "a test").unwrap();
     handle.tune(Tuning { task_bytes: Some(8 << 20), ..Tuning::default() });
     let id = handle.id();
     numbers(handle.run(Query { shared: Vec::new(), root }, Pinned::new())).await.unwrap();

@@ -2,7 +2,7 @@
 
 use crossdock_coordinator::QueryState;
 use crossdock_plan::{Relation, Rows, batch_of, schema_of};
-use crossdock_protocol::ErrorKind;
+use crossdock_protocol::{ErrorKind, UserId};
 use crossdock_resources::spawn;
 use futures::StreamExt;
 
@@ -70,8 +70,8 @@ async fn the_spool_limit_holds_before_any_attempt_ends() {
 #[tokio::test(flavor = "multi_thread")]
 async fn history_keeps_the_latest_and_whatever_is_in_flight() {
     let rig = Rig::start().await;
-    let in_flight = rig.coordinator.begin("analyst", "the first").unwrap();
-    (0..3000).for_each(|_| rig.coordinator.begin("analyst", "another").unwrap().succeed());
+    let in_flight = rig.coordinator.begin("analyst", UserId(1), "the first").unwrap();
+    (0..3000).for_each(|_| rig.coordinator.begin("analyst", UserId(1), "another").unwrap().succeed());
     let queries = rig.coordinator.queries();
     assert_eq!((queries.len(), queries[0].id, queries[1].id.number), (1001, in_flight.id(), 2002));
 }

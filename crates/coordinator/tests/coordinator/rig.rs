@@ -13,7 +13,7 @@ use crossdock_plan::{Batches, Query, Relation, Scan, SortKey, Source, SourceId, 
 use crossdock_protocol::messages::{
     Assignment, HEARTBEAT_INTERVAL, Heartbeat, Registration, ToCoordinator, ToWorker, Usage,
 };
-use crossdock_protocol::{AttemptId, ClusterId, Manifest, Result};
+use crossdock_protocol::{AttemptId, ClusterId, Manifest, Result, UserId};
 use crossdock_resources::{AbortOnDropHandle, Resources, spawn};
 use crossdock_storage::Storage;
 use crossdock_store::TestStore;
@@ -53,7 +53,7 @@ impl Rig {
 
     /// Cuts the query into tasks of about 1000 rows.
     pub fn results(&self, user: &str, root: Relation) -> Results {
-        let mut handle = self.coordinator.begin(user, "a test").unwrap();
+        let mut handle = self.coordinator.begin(user, UserId(1), "a test").unwrap();
         handle.tune(Tuning { task_bytes: Some(8000), ..Tuning::default() });
         handle.run(Query { shared: Vec::new(), root }, Pinned::new())
     }

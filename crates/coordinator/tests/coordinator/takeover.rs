@@ -2,7 +2,7 @@
 
 use crossdock_coordinator::Coordinator;
 use crossdock_exchange::spool;
-use crossdock_protocol::{Epoch, ErrorKind, QueryId};
+use crossdock_protocol::{Epoch, ErrorKind, QueryId, UserId};
 use crossdock_store::TestStore;
 
 use crate::rig::{Puppet, Rig, config, registration, series};
@@ -19,13 +19,13 @@ async fn a_successor_reuses_no_name_and_sweeps_what_was_left() {
     let empty_disk = tempfile::tempdir().unwrap();
     let successor = Coordinator::start(config(&rig.store, &empty_disk)).await.unwrap();
     let stale = std::mem::replace(&mut rig.coordinator, successor);
-    let later = rig.coordinator.begin("analyst", "a test").unwrap().id();
+    let later = rig.coordinator.begin("analyst", UserId(1), "a test").unwrap().id();
     assert!(later.number == earlier.id().number && later.epoch > earlier.id().epoch);
     rig.until_the_spool_is_empty().await;
 
     assert_eq!(stale.deposed().await.kind, ErrorKind::Superseded);
     assert_eq!(client.await.unwrap().unwrap_err().kind, ErrorKind::Superseded);
-    assert!(stale.begin("analyst", "a test").is_err());
+    assert!(stale.begin("analyst", UserId(1), "a test").is_err());
     while worker.order().await.is_some() {}
 }
 

@@ -62,7 +62,7 @@ impl Facts {
             }
             "_cursors" => TableBuilder::new(&session.cursors.names()).text("_name", |name| name).finish(),
             "_users" => TableBuilder::new(&session.database.users().visible_to(&session.user))
-                .integer("_oid", |user| user.id)
+                .integer("_oid", |user| user.id.0)
                 .text("_name", |user| &user.name)
                 .text("_role", |user| user.role.name())
                 .finish(),

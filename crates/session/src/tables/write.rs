@@ -100,14 +100,17 @@ impl Session {
 impl Plan {
     async fn run(self, handle: QueryHandle) -> Result<u64> {
         let Self { mut append, query, pinned } = self;
-        let control = handle.control();
+        let (control, coordinator) = (handle.control(), handle.coordinator().clone());
         let mut results = handle.run(query, pinned);
         while let Some(batch) = results.try_next().await? {
             let accept = async {
                 let descriptions = batch.column(0).as_binary_view().iter().flatten();
                 append.add_written_files(descriptions.map(WrittenFile::decode).collect::<Result<_>>()?).await
             };
-            accept.await.inspect_err(|error| control.cancel(error.clone()))?;
+            if let Err(error) = accept.await {
+                control.cancel(error.clone());
+                return Err(coordinator.diagnose(error).await);
+            }
         }
         append.commit().await
     }

@@ -94,6 +94,7 @@ async fn drop_namespace(
 }
 
 async fn list_tables(State(database): State<Database>, _: LoggedIn, Path(schema): Path<String>) -> Answer {
+    database.coordinator().confirm_epoch().await?;
     require_schema(&database, &schema)?;
     let tables = catalog(&database).tables().into_iter().filter(|table| table.schema == schema);
     let identifiers: Vec<_> =
@@ -121,6 +122,7 @@ async fn load_table(
     Path((schema, name)): Path<(String, String)>,
     headers: HeaderMap,
 ) -> Answer {
+    database.coordinator().confirm_epoch().await?;
     let table = catalog(&database).load_foreign(&TableRef { schema, name, version: None }).await?;
     Ok(with_credentials(table, &database, &user, scheme, &headers))
 }

@@ -1,0 +1,185 @@
+"""Strangers try every port, and users try what their role does not allow. Nothing is learnt, and nothing changes."""
+import http.client
+import socket
+import ssl
+import struct
+from contextlib import closing, suppress
+
+import botocore.config
+import botocore.exceptions
+import botocore.session
+import psycopg
+import pyarrow.flight
+import pytest
+from harness import clients
+from harness.clients import flight, new_user
+
+SECRET_ROW = "for employees only"
+OUTSIDE = ["catalog/root.json", "spool/q1_1/1/0.0.0", "tables/../catalog/root.json", "tables/x/../../catalog/root.json",
+           "tables/x/data/../../../catalog/root.json", "tables//../catalog/root.json", "../identity", "/etc/passwd", "tables"]
+TABLE = "/iceberg/v1/namespaces/public/tables/private"
+READING = [("GET", path) for path in ("/metrics", "/api/queries", "/api/queries/q1_1", "/api/tables", "/api/workers",
+           "/iceberg/v1/config", "/iceberg/v1/namespaces", "/iceberg/v1/namespaces/public/tables", TABLE)]
+LOAD = "/api/loads/00000000-0000-0000-0000-000000000000"
+WRITING = [
+    ("POST", "/api/sql", "DROP TABLE private"), ("POST", "/api/loads?table=private"), ("PUT", f"{LOAD}/files/0"),
+    ("POST", f"{LOAD}/commit?files=0"), ("DELETE", TABLE), ("POST", TABLE, '{"requirements": [], "updates": []}'),
+    ("POST", "/iceberg/v1/namespaces", '{"namespace": ["mine"]}'), ("DELETE", "/iceberg/v1/namespaces/public"),
+    ("POST", "/iceberg/v1/namespaces/public/tables", '{"name": "mine", "schema": {"type": "struct", "schema-id": 0, "fields": []}}'),
+    ("POST", "/iceberg/v1/tables/rename", '{"source": {"namespace": ["public"], "name": "private"},'
+                                          ' "destination": {"namespace": ["public"], "name": "mine"}}'),
+]
+
+
+@pytest.fixture
+def target(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query(f"CREATE TABLE private AS SELECT '{SECRET_ROW}' AS text")
+    files = cluster.table_files()
+    yield cluster
+    assert cluster.query("SELECT * FROM private") == [(SECRET_ROW,)] and cluster.table_files() == files
+    assert cluster.value("SELECT count(*) FROM system.workers") == 1
+    assert cluster.query("SELECT user_name FROM system.users WHERE role = 'administer'") == [("admin",)]
+    assert not any("panicked" in node.log() for node in cluster.nodes)
+
+
+def ask(host, port, method, path, body=None, **headers):
+    """Sends the path exactly as it is written."""
+    with closing(http.client.HTTPConnection(host, port, 60)) as link:
+        link.request(method, path, body, {"Content-Type": "application/json"} | headers)
+        response = link.getresponse()
+        return response.status, response.read()
+
+
+def token_of(cluster, login):
+    return clients.http(f"{cluster.http_url}/api/login", login, "")[1]["token"]
+
+
+def data_file(cluster):
+    [path] = [path for path in cluster.table_files() if path.suffix == ".parquet"]
+    return str(path.relative_to(cluster.stores[0].dir / "objects"))
+
+
+def s3(url, key, secret, signature="s3v4"):
+    config = botocore.config.Config(signature_version=signature, s3={"addressing_style": "path"}, proxies={},
+                                    retries={"max_attempts": 0})
+    return botocore.session.Session().create_client("s3", "us-east-1", endpoint_url=url, aws_access_key_id=key,
+                                                    aws_secret_access_key=secret, config=config)
+
+
+def refused(call, **arguments):
+    with pytest.raises(botocore.exceptions.ClientError) as refusal:
+        call(Bucket="crossdock", **arguments)
+    assert refusal.value.response["ResponseMetadata"]["HTTPStatusCode"] in (400, 403, 412, 501), arguments
+
+
+def test_http_without_a_true_login(target):
+    readers, admins = (token_of(target, login).split(".") for login in (new_user(target, "read"), ("admin", target.password)))
+    forgeries = ["", "Bearer ", "Basic YWRtaW46", f"Bearer {admins[0]}.", f"Bearer {admins[0]}.{readers[1]}"]
+    for request in READING + WRITING + [("POST", "/api/login"), ("POST", "/api/queries/q1_1/cancel")]:
+        for forgery in forgeries:
+            assert ask(target.host, target.http_port, *request, Authorization=forgery)[0] == 401, (request, forgery)
+    for path in "/console/../../../../etc/passwd", "/console/..%2f..%2fetc%2fpasswd", "//etc/passwd", "/console/", "/health/../metrics":
+        assert ask(target.host, target.http_port, "GET", path)[0] == 404
+
+
+def test_buckets_without_a_true_signature(target):
+    key = data_file(target)
+    form = f'--b\r\nContent-Disposition: form-data; name="key"\r\n\r\n{key}\r\n' \
+           '--b\r\nContent-Disposition: form-data; name="file"; filename="x"\r\nContent-Type: text/plain\r\n\r\nx\r\n--b--\r\n'
+    for host, port in (target.stores[0].host, target.store_port), (target.host, target.http_port):
+        for method in "GET", "HEAD", "PUT", "DELETE":
+            for path in f"/crossdock/{key}", "/crossdock/catalog/root.json", "/crossdock?list-type=2&prefix=tables/x":
+                assert ask(host, port, method, path)[0] in (400, 403), (port, method, path)
+        assert ask(host, port, "POST", "/crossdock", form, **{"Content-Type": "multipart/form-data; boundary=b"})[0] in (400, 403)
+        for signature in "s3v4", "s3":
+            for secret in "crossdock", target.password:
+                client = s3(f"http://{host}:{port}", "crossdock", secret, signature)
+                refused(client.get_object, Key=key)
+                refused(client.delete_object, Key=key)
+    token = token_of(target, ("admin", target.password))
+    refused(s3(target.store_urls[0], token, token).get_object, Key=key)
+
+
+def test_the_nodes_own_protocols_without_the_secret(target):
+    store = (target.stores[0].host, target.store_port)
+    with socket.create_connection(store, 60) as link, link.makefile("rb") as answers:
+        frame = lambda: answers.read(struct.unpack("<I", answers.read(4))[0])
+        link.sendall(b"\xc7bulk/1\n")
+        frame()
+        link.sendall(bytes(32))
+        assert b"the secret is wrong" in frame() and answers.read() == b""
+    trusting = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    trusting.check_hostname, trusting.verify_mode = False, ssl.CERT_NONE
+    for address in store, (target.host, target.worker_port):
+        with suppress(ssl.SSLError, ConnectionError), trusting.wrap_socket(socket.create_connection(address, 60)) as link:
+            link.sendall(b"GET /crossdock/catalog/root.json HTTP/1.1\r\n\r\n")
+            assert link.recv(100) == b""
+    impostor = target.add_worker()
+    impostor.environment["CROSSDOCK_SECRET"] = target.password
+    assert impostor.start().wait() != 0
+
+
+def test_a_flight_ticket_is_no_login(target):
+    client = pyarrow.flight.connect(f"grpc://{target.host}:{target.flight_port}")
+    options = pyarrow.flight.FlightCallOptions(headers=[client.authenticate_basic_token("admin", target.password)])
+    name, sql = b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementQuery", b"SELECT * FROM private"
+    command = pyarrow.flight.FlightDescriptor.for_command(bytes([10, len(name), *name, 18, len(sql) + 2, 10, len(sql), *sql]))
+    ticket = client.get_flight_info(command, options).endpoints[0].ticket
+    assert client.do_get(ticket, options).read_all().num_rows == 1
+    # The connection has logged in, and that is not enough either.
+    for call in (lambda: client.do_get(ticket).read_all(), lambda: client.get_flight_info(command),
+                 lambda: list(client.list_flights()), lambda: list(client.do_action("CreatePreparedStatement"))):
+        with pytest.raises(pyarrow.flight.FlightUnauthenticatedError):
+            call()
+
+
+def test_a_reader_changes_nothing_and_reads_no_file(target):
+    login = new_user(target, "read")
+    insert = "INSERT INTO private SELECT 'mine'"
+    changes = [insert, "DROP TABLE private", "ALTER TABLE private RENAME TO mine", "CALL expire_versions(private, 1)",
+               "CREATE VIEW mine AS SELECT 1", "CREATE SCHEMA mine", "CREATE USER mine", "DROP USER admin"]
+    disguised = [f"({insert})", f"EXPLAIN ANALYZE {insert}", f"COPY ({insert}) TO STDOUT", f"BEGIN; DECLARE c CURSOR FOR {insert}",
+                 f"WITH w AS ({insert} RETURNING *) SELECT * FROM w", f"WITH w AS (SELECT 1) {insert}", "SELECT 1 INTO mine",
+                 "TRUNCATE private", "SET ROLE admin", "SET session_authorization = 'admin'", "SELECT * FROM pg_authid",
+                 "SELECT * FROM '/etc/passwd'", "SELECT * FROM read_csv('/etc/passwd')", "SELECT pg_read_file('/etc/passwd')",
+                 "COPY private FROM '/etc/passwd'", "COPY private TO PROGRAM 'id'"]
+    for sql in changes + disguised:
+        with target.connect(*login) as connection, pytest.raises(psycopg.Error) as refusal:
+            connection.execute(sql)
+        assert refusal.value.sqlstate == "42501" or sql in disguised and refusal.value.sqlstate[:2] in ("42", "0A"), sql
+    with flight(target, *login) as connection, connection.cursor() as cursor:
+        for sql in changes:
+            with pytest.raises(connection.Error, match="42501"):
+                cursor.execute(sql)
+    bearer = f"Bearer {token_of(target, login)}"
+    for request in WRITING:
+        assert ask(target.host, target.http_port, *request, Authorization=bearer)[0] == 403, request
+
+
+def test_the_tables_bucket_leads_nowhere_else(target):
+    key = data_file(target)
+    for role in "read", "write":
+        token = token_of(target, new_user(target, role))
+        bucket = s3(target.http_url, token, token)
+        assert bucket.get_object(Bucket="crossdock", Key=key)["Body"].read(4) == b"PAR1"
+        for path in OUTSIDE:
+            refused(bucket.get_object, Key=path)
+            refused(bucket.list_objects_v2, Prefix=path)
+        inside = f"{key.rsplit('/', 2)[0]}/data/mine"
+        for path in [*OUTSIDE, key] + [inside] * (role == "read"):
+            refused(bucket.put_object, Key=path, Body=b"")
+            refused(bucket.delete_object, Key=path)
+        refused(bucket.copy_object, Key=inside, CopySource="crossdock/catalog/root.json")
+        refused(bucket.delete_objects, Delete={"Objects": [{"Key": key}]})
+
+
+def test_a_new_user_inherits_nothing_from_an_earlier_one_of_the_same_name(target):
+    name, password = new_user(target, "read")
+    token = token_of(target, (name, password))
+    with target.connect(name, password) as connection:
+        connection.execute(f"SELECT '{SECRET_ROW}'")
+    target.query(f"DROP USER {name}; CREATE USER {name} PASSWORD '{password}'")
+    with target.connect(name, password) as connection:
+        assert SECRET_ROW not in str(connection.execute("SELECT * FROM system.queries").fetchall())
+    assert ask(target.host, target.http_port, "GET", "/api/queries", Authorization=f"Bearer {token}")[0] == 401

@@ -1,0 +1,9 @@
+"""Records what clients send and get while nodes fail, and checks the record against docs/promises.md.
+
+The parts share nothing but a folder of records, so they can run on different machines:
+
+    clients, workload, protocols   what clients send, and what they get
+    watch                          what the kernel and the disks say of each node
+    faults, testbed                what is done to the nodes, when all are on this machine
+    judge                          the verdict, from the record alone
+"""

@@ -1,0 +1,130 @@
+"""Run from tests/ as `python -m promises`. docs/promises.md says how."""
+import argparse
+import os
+import shutil
+import sys
+import threading
+import time
+from pathlib import Path
+
+from . import faults
+from .clients import Client, Crowd
+from .judge import DELETE_S, History, breaches, leftovers, tally
+from .record import Recorder, read_record
+from .testbed import Testbed, enter_namespaces
+from .watch import look, watch
+
+
+def local(options):
+    """Start a cluster on this machine, harm it under load, and judge the record."""
+    enter_namespaces()
+    testbed = Testbed(options.record / "nodes", options.workers, options.stores, options.cores, options.memory_mib)
+    client = Client([node.host for node in testbed.coordinators], testbed.password, options.record, 0)
+    threading.Thread(target=watch, args=(testbed.folder, client.recorder, threading.Event()), daemon=True).start()
+    try:
+        testbed.start()
+        client.set_up(options.orders)
+        with Crowd(client, options.clients, options.seed).sending() as crowd:
+            faults.play(testbed, crowd, options.seed, options.rounds, options.longest_outage_s)
+        # First with nothing restarted, since a restart cleans up too. Then with only the stores' disks left.
+        if settle(testbed, client):
+            restart_everything(testbed, client)
+            settle(testbed, client)
+        return judge(options)
+    finally:
+        for node in testbed.nodes:
+            if node.is_running():
+                node.kill(wipe_disk=True)
+            shutil.rmtree(node.dir, ignore_errors=True)
+
+
+def settle(testbed, client):
+    """Returns whether everything was cleared away in the time allowed."""
+    client.audit()
+    deadline = time.monotonic() + DELETE_S
+    while time.monotonic() < deadline:
+        look(testbed.folder, client.recorder)
+        if not any(leftovers(History(read_record(client.folder)))):
+            return True
+        time.sleep(1)
+    return False
+
+
+def restart_everything(testbed, client):
+    running = [*testbed.stores, testbed.coordinator, *testbed.workers]
+    client.recorder.note("fault", kind="kill", nodes=[node.name for node in running])
+    for node in running:
+        node.kill(wipe_disk=node not in testbed.stores)
+    testbed.start()
+    client.recorder.note("mended", kind="kill", nodes=[node.name for node in running])
+    faults.wait_for_workers(client, len(testbed.workers))
+
+
+def remote_client(options, index):
+    return Client(options.coordinators.split(","), os.environ["CROSSDOCK_PASSWORD"], options.record, index)
+
+
+def drive(options):
+    """Fill a new cluster that runs elsewhere, and use it for a while."""
+    client = remote_client(options, 0)
+    client.set_up(options.orders)
+    with Crowd(client, options.clients, options.seed).sending():
+        print("The clients have started.", flush=True)
+        time.sleep(options.seconds)
+
+
+def audit(options):
+    """Read back everything that `drive` wrote. Do it once, at the end."""
+    remote_client(options, 1).audit()
+
+
+def observe(options):
+    """Keep noting the state of this machine's nodes."""
+    watch(options.nodes.resolve(), Recorder(options.record), threading.Event())
+
+
+def note(options):
+    """Note that a fault begins or has been mended."""
+    Recorder(options.record).note(options.event, kind=options.kind, nodes=options.nodes.split(","), peers=options.peers)
+
+
+def judge(options):
+    """Check a record, gathered from every machine, against each promise."""
+    history = History(read_record(options.record))
+    print("; ".join(f"{what} {count}" for what, count in sorted(tally(history).items())))
+    found = breaches(history)
+    for check, sentences in found.items():
+        print(f"BROKEN {check}, {len(sentences)} times:", *sentences[:5], sep="\n  ")
+    print(f"{len(history.statements)} statements and {len(history.faults)} faults:", "FAILED" if found else "every promise was kept")
+    return bool(found)
+
+
+def parse():
+    parser = argparse.ArgumentParser(prog="python -m promises")
+    commands = parser.add_subparsers(required=True)
+
+    def command(run, **numbers):
+        options = commands.add_parser(run.__name__, help=run.__doc__, description=run.__doc__)
+        options.add_argument("record", type=lambda path: Path(path).resolve(), help="the folder of the record")
+        for name, default in numbers.items():
+            options.add_argument(f"--{name.replace('_', '-')}", type=int, default=default, help=f"default: {default}")
+        options.set_defaults(run=run)
+        return options
+
+    load = {"seed": 1, "clients": 8, "orders": 60_000}
+    command(local, **load, rounds=1, longest_outage_s=8, workers=4, stores=2, cores=1, memory_mib=256)
+    for options in command(drive, **load, seconds=120), command(audit):
+        options.add_argument("coordinators", help="HOST,...: wherever a coordinator may be, on its usual ports")
+    command(observe).add_argument("nodes", type=Path, help="the folder that holds the nodes' folders")
+    options = command(note)
+    options.add_argument("event", choices=["fault", "mended"])
+    options.add_argument("kind", choices=["kill", "power", "drain", "pause", "cut", "replace", "empty"])
+    options.add_argument("nodes", help="NAME,...: the names of their folders, such as worker2 or coordinator0")
+    options.add_argument("--peers", choices=["coordinators", "stores", "workers", "nodes"], help="from whom a cut parts them")
+    command(judge)
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    options = parse()
+    sys.exit(options.run(options))

@@ -1,0 +1,117 @@
+"""Clients that send the workload and write down what came back. They judge nothing, and need only addresses."""
+import itertools
+import multiprocessing
+import random
+import re
+import tempfile
+import threading
+import time
+from contextlib import contextmanager
+from dataclasses import asdict
+from pathlib import Path
+
+from harness import Reference, crossdock
+
+from .protocols import PATIENCE_S, PROTOCOLS, Manner, is_serving, over_postgres, request, texts
+from .record import Recorder
+from .workload import LEDGER, LISTING, READS, SET_UP, SUMMARY, Statement, Workload, digest
+
+# Clients are processes, so that none waits for another's interpreter. Flight's driver does not survive a fork.
+PROCESSES = multiprocessing.get_context("spawn")
+NUMBERS_A_CLIENT = 1_000_000
+
+
+class Client:
+    """`hosts` are the places where a coordinator may be. Each client of a run has its own `index`."""
+
+    def __init__(self, hosts, password, folder, index):
+        self.hosts, self.password, self.folder, self.recorder = list(hosts), password, folder, Recorder(folder)
+        self.numbers = itertools.count(index * NUMBERS_A_CLIENT)
+
+    def find_coordinator(self):
+        """Stays with the last one for as long as it answers, replaced or not."""
+        deadline = time.monotonic() + PATIENCE_S
+        while not is_serving(self.hosts[0]) and time.monotonic() < deadline:
+            self.hosts.append(self.hosts.pop(0))
+            time.sleep(0.05)
+        return self.hosts[0]
+
+    def send(self, statement, number=None, host=None, **options):
+        number, host, text = next(self.numbers) if number is None else number, host or self.find_coordinator(), statement.text
+        if statement.protocol != "load":
+            text = re.sub(r"\b(SELECT|INSERT|CREATE)\b", rf"\1 /* #{number} */", text, count=1)
+        self.recorder.note("sent", number=number, host=host, kind=statement.kind, protocol=statement.protocol, text=text,
+                           **asdict(statement.manner), **statement.facts)
+        answer = PROTOCOLS[statement.protocol](host, self.password, text, statement.manner, **options)
+        rows = digest(answer.rows) if statement.kind == "read" else answer.rows
+        self.recorder.note("answered", number=number, **vars(answer) | {"rows": rows})
+        return answer
+
+    def set_up(self, orders):
+        with tempfile.TemporaryDirectory() as data:
+            assert crossdock("generate", data, "--orders", orders).returncode == 0
+            reference = Reference(Path(data))
+            answers = {name: digest(list(map(texts, reference.rows(sql)))) for name, (sql, _) in READS.items()}
+            self.recorder.note("expected", answers=answers)
+            loads = [Statement("set up", [table, f"{data}/{table}"], "load") for table in ("orders", "events", "sensor_readings")]
+            for statement in loads + [Statement("set up", sql) for sql in SET_UP]:
+                answer = self.send(statement)
+                assert answer.complete, answer.error
+
+    def audit(self):
+        """Reads everything that was written, and notes how many files the catalog has a use for."""
+        self.send(Statement("ledger", LEDGER, facts={"is_audit": True}))
+        for [table] in self.send(Statement("listing", LISTING)).rows:
+            self.send(Statement("table", SUMMARY.format(table), facts={"table": table}))
+        _, relations = request(self.find_coordinator(), self.password, "/api/tables")
+        files = [relation["files"] for relation in relations if relation["kind"] == "table"]
+        self.recorder.note("audited", tables=len(files), files=sum(files))
+
+
+class Crowd:
+    """Clients that keep sending. `busy_since` has the time at which each began its current statement."""
+
+    def __init__(self, client, count, seed):
+        self.client, self.is_over, self.busy_since = client, PROCESSES.Event(), PROCESSES.Array("d", count, lock=False)
+        shared = (client.hosts, client.password, client.folder, seed, self.is_over, self.busy_since)
+        self.processes = [PROCESSES.Process(target=keep_sending, args=(index, *shared), daemon=True) for index in range(count)]
+
+    @contextmanager
+    def sending(self):
+        has_stopped = threading.Event()
+        followers = [threading.Thread(target=self.follow_history, args=(host, has_stopped), daemon=True)
+                     for host in self.client.hosts]
+        for each in self.processes + followers:
+            each.start()
+        try:
+            yield self
+        finally:
+            self.is_over.set()
+            for process in self.processes:
+                process.join(2 * PATIENCE_S)
+            has_stopped.set()
+        assert all(process.exitcode == 0 for process in self.processes), "a client crashed or hung"
+
+    def follow_history(self, host, has_stopped):
+        """Learns each statement's query id, which is how the nodes' threads and files are named."""
+        known = set()
+        queries = r"SELECT query_id, substring(sql FROM '/\* #(\d+)'), spilled_bytes > 0, NULL FROM system.queries"
+        retries = "SELECT DISTINCT query_id, NULL, NULL::boolean, cause FROM system.tasks WHERE attempt > 0"
+        while not has_stopped.wait(0.5):
+            rows = over_postgres(host, self.client.password, f"{queries} UNION ALL {retries}", Manner()).rows
+            for query, number, spilled, cause in set(map(tuple, rows)) - known:
+                if number or cause:
+                    self.client.recorder.note("query", query=query, number=number and int(number), spilled=spilled == "t", cause=cause)
+            known.update(map(tuple, rows))
+
+
+def keep_sending(index, hosts, password, folder, seed, is_over, busy_since):
+    client = Client(hosts, password, folder, index + 2)
+    with tempfile.TemporaryDirectory() as scratch:
+        workload = Workload(random.Random(f"{seed} client {index}"), Path(scratch))
+        while not is_over.is_set():
+            busy_since[index], number = time.time(), next(client.numbers)
+            statement = workload.next(number)
+            answer = client.send(statement, number)
+            if statement.kind == "listing" and answer.complete:
+                workload.tables = sorted(table for [table] in answer.rows)

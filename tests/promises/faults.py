@@ -1,0 +1,247 @@
+"""What is done to a testbed while clients use it. Each fault is noted with its kind, its nodes and its span.
+
+Two seeded sequences run at once, so faults overlap: one harms up to half of the workers, the other the
+coordinator and the stores. Each goes through all of its faults in every round.
+"""
+import random
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from functools import partial
+
+from harness import wait_until
+
+from .protocols import PATIENCE_S, Manner, connect, is_serving, over_postgres
+from .workload import LEDGER, LISTING, SOURCES, Statement
+
+WAYS = ("out", "in", "both")
+
+
+class Faults:
+    def __init__(self, testbed, crowd, rng, outage_s):
+        self.outage_s = outage_s
+        self.testbed, self.crowd, self.client, self.rng = testbed, crowd, crowd.client, rng
+
+    @contextmanager
+    def noted(self, kind, nodes, **details):
+        names = [node.name for node in nodes]
+        self.client.recorder.note("fault", kind=kind, nodes=names, **details)
+        yield
+        self.client.recorder.note("mended", kind=kind, nodes=names)
+
+    @contextmanager
+    def cut(self, nodes, others, way):
+        with ExitStack() as cuts:
+            if way != "in":
+                cuts.enter_context(self.testbed.cut(nodes, others))
+            if way != "out":
+                cuts.enter_context(self.testbed.cut(others, nodes))
+            yield
+
+    def linger(self, longest_s):
+        """Some faults should end before anyone has noticed them, and some long after."""
+        time.sleep(longest_s * self.rng.random() ** 2)
+
+    def let_every_client_finish(self):
+        """Whatever is in flight now must end without any further help."""
+        now = time.time()
+        wait_until(lambda: min(self.crowd.busy_since) > now, "every statement in flight to end", PATIENCE_S)
+
+    def play(self, rounds):
+        for _ in range(rounds):
+            faults = self.all()
+            for fault in self.rng.sample(faults, len(faults)):
+                self.linger(2)
+                fault()
+
+
+class WorkerFaults(Faults):
+    def all(self):
+        cuts = [partial(self.cut_off, peers, self.rng.choice(WAYS)) for peers in ("coordinators", "stores", "nodes")]
+        return [self.kill, self.kill, self.pause, self.drain, self.flap, *cuts]
+
+    def busy_victims(self):
+        workers = self.testbed.workers
+        wait_for_workers(self.client, len(workers))
+        victims = self.rng.sample(workers, len(workers) // 2)
+        wait_until(lambda: any(victim.attempt_threads() for victim in victims), "a victim to be at work", PATIENCE_S)
+        return victims
+
+    def kill(self):
+        victims = self.busy_victims()
+        with self.noted("kill", victims):
+            for victim in victims:
+                victim.kill(wipe_disk=victim is victims[0])
+            self.let_every_client_finish()
+            for victim in victims:
+                victim.start()
+
+    def drain(self):
+        victims = self.busy_victims()
+        with self.noted("drain", victims):
+            for victim in victims:
+                victim.terminate()
+            assert all(victim.wait() == 0 for victim in victims), "a drained worker must exit with 0"
+            for victim in victims:
+                victim.start()
+
+    def pause(self):
+        victims = self.busy_victims()
+        with self.noted("pause", victims):
+            for victim in victims:
+                victim.pause()
+            self.let_every_client_finish()
+            wait_for_workers(self.client, len(self.testbed.workers) - len(victims))
+            self.linger(6)
+            for victim in victims:
+                victim.resume()
+
+    def flap(self):
+        """Pauses of about the lengths at which a worker is doubted, and at which its lease lapses."""
+        victims = self.busy_victims()
+        for _ in range(4):
+            victim = self.rng.choice(victims)
+            with self.noted("pause", [victim]):
+                victim.pause()
+                self.linger(4)
+                victim.resume()
+
+    def cut_off(self, peers, way):
+        victims, others = self.busy_victims(), getattr(self.testbed, peers)
+        others = [self.rng.choice(others)] if peers == "stores" else [node for node in others if node not in victims]
+        with self.noted("cut", victims, way=way, peers=peers), self.cut(victims, others, way):
+            began = time.monotonic()
+            self.let_every_client_finish()
+            # Long enough for the judge to see whether they stop by themselves.
+            time.sleep(max(0, began + 6 - time.monotonic()))
+
+
+class CoreFaults(Faults):
+    def all(self):
+        return [self.restart_store, self.pause_store, self.cut_store, self.lose_spool, self.empty_store,
+                self.restart_coordinator, self.stop_coordinator, self.pause_coordinator, self.cut_coordinator,
+                *(partial(self.replace_coordinator, state) for state in ("paused", "cut off", "well"))]
+
+    def wait_for_coordinator(self):
+        wait_until(lambda: is_serving(self.testbed.coordinator.host), "the coordinator to serve", PATIENCE_S)
+
+    def restart_store(self):
+        store = self.rng.choice(self.testbed.stores)
+        with self.noted("kill", [store]):
+            store.kill()
+            self.linger(self.outage_s)
+            store.start()
+
+    def pause_store(self):
+        self.pause(self.rng.choice(self.testbed.stores))
+
+    def pause_coordinator(self):
+        self.pause(self.testbed.coordinator)
+
+    def pause(self, node):
+        with self.noted("pause", [node]):
+            node.pause()
+            self.linger(self.outage_s)
+            node.resume()
+
+    def cut_store(self):
+        self.cut_off(self.rng.choice(self.testbed.stores), self.rng.choice(["coordinators", "workers", "nodes"]))
+
+    def cut_coordinator(self):
+        self.cut_off(self.testbed.coordinator, self.rng.choice(["stores", "workers", "nodes"]))
+
+    def cut_off(self, node, peers):
+        others, way = [other for other in getattr(self.testbed, peers) if other is not node], self.rng.choice(WAYS)
+        with self.noted("cut", [node], way=way, peers=peers), self.cut([node], others, way):
+            self.linger(self.outage_s)
+
+    def lose_spool(self):
+        """What a loss of power may leave of files that were never synced: nothing, a part, or zeros."""
+        store, rng = self.rng.choice(self.testbed.stores), random.Random(self.rng.random())
+        with self.noted("power", [store]):
+            store.kill()
+            for path in filter(lambda path: path.is_file(), (store.dir / "objects/spool").rglob("*")):
+                size = path.stat().st_size
+                with open(path, "r+b") as file:
+                    file.truncate(rng.randrange(size + 1))
+                    rng.choice([path.unlink, partial(file.truncate, size), file.flush])()
+            store.start()
+
+    def empty_store(self):
+        """The coordinator must refuse it, and so must one that remembers nothing."""
+        store, coordinator = self.rng.choice(self.testbed.stores), self.testbed.coordinator
+        with self.noted("empty", [store, coordinator]):
+            store.kill()
+            disk = store.dir.rename(store.dir.with_suffix(".aside"))
+            store.start()
+            assert coordinator.wait() != 0
+            shutil.rmtree(coordinator.dir)
+            assert coordinator.start().wait() != 0
+            store.kill(wipe_disk=True)
+            disk.rename(store.dir)
+            store.start()
+            coordinator.start()
+            self.wait_for_coordinator()
+
+    def restart_coordinator(self):
+        coordinator = self.testbed.coordinator
+        with self.noted("kill", [coordinator]):
+            coordinator.kill(wipe_disk=self.rng.random() < 0.5)
+            self.linger(self.outage_s)
+            coordinator.start()
+            self.wait_for_coordinator()
+
+    def stop_coordinator(self):
+        coordinator = self.testbed.coordinator
+        with self.noted("drain", [coordinator]):
+            coordinator.terminate()
+            assert coordinator.wait() == 0
+            coordinator.start()
+            self.wait_for_coordinator()
+
+    def replace_coordinator(self, state):
+        """A successor starts elsewhere and takes writes. Clients that stayed with the old one then read and write."""
+        testbed, stale = self.testbed, self.testbed.coordinator
+        [successor] = [node for node in testbed.coordinators if node is not stale]
+        loyal = [connect(stale.host, testbed.password) for _ in range(3)]
+        with self.noted("replace", [stale], state=state), ThreadPoolExecutor() as pool:
+            with ExitStack() as harm:
+                if state == "paused":
+                    stale.pause()
+                    harm.callback(stale.resume)
+                elif state == "cut off":
+                    harm.enter_context(self.cut([stale], testbed.stores, "both"))
+                testbed.appoint(successor.start())
+                self.wait_for_coordinator()
+                self.client.send(self.empty_table(), host=successor.host)
+                statements = [Statement("listing", LISTING), Statement("ledger", LEDGER), self.append()]
+                for connection, statement in zip(loyal, statements):
+                    pool.submit(self.client.send, statement, host=stale.host, connection=connection)
+                time.sleep(0.2)
+                self.linger(5)
+            assert stale.wait() != 0, "a coordinator that was replaced must exit"
+
+    def append(self):
+        facts = {"write": next(self.client.numbers), "size": 10}
+        return Statement("append", "INSERT INTO ledger " + SOURCES[0].format(**facts), facts=facts)
+
+    def empty_table(self):
+        """It needs no worker, so it is the soonest that a successor can acknowledge anything."""
+        number = next(self.client.numbers)
+        facts = {"table": f"made_{number}", "write": number, "size": 0}
+        return Statement("create", f"CREATE TABLE made_{number} (write bigint, n bigint, note text)", facts=facts)
+
+
+def wait_for_workers(client, count):
+    sql = "SELECT count(*) FROM system.workers WHERE state = 'active'"
+    are_active = lambda host: over_postgres(host, client.password, sql, Manner("drop", 2)).rows == [[str(count)]]
+    wait_until(lambda: any(is_serving(host) and are_active(host) for host in list(client.hosts)),
+               f"{count} active workers", PATIENCE_S)
+
+
+def play(testbed, crowd, seed, rounds, outage_s):
+    lanes = [lane(testbed, crowd, random.Random(f"{seed} {lane.__name__}"), outage_s) for lane in (WorkerFaults, CoreFaults)]
+    with ThreadPoolExecutor() as pool:
+        for playing in [pool.submit(lane.play, rounds) for lane in lanes]:
+            playing.result()

@@ -1,0 +1,253 @@
+"""The verdict, from the record alone. Each check yields a sentence for every breach of one promise."""
+import math
+from collections import Counter, defaultdict
+from types import SimpleNamespace
+
+from .protocols import PATIENCE_S
+
+STOP_S, DELETE_S = 5, 60
+# Between the clocks of different machines, and between a fault's note and its effect.
+SKEW_S = 0.25
+# The only errors after which a write may have happened all the same say so.
+IN_DOUBT = "may have been saved"
+# Faults that end a coordinator's life, and so its queries.
+FATAL = {"kill", "power", "drain", "replace", "empty"}
+
+
+class Event(SimpleNamespace):
+    def __getattr__(self, name):
+        return None
+
+    def __str__(self):
+        outcome = "complete" if self.complete else f"{self.sqlstate} {self.error!r:.300}"
+        return f"#{self.number} ({self.name or self.kind} over {self.protocol}, {self.sent:.2f} to {self.at:.2f}: {outcome})"
+
+
+class History:
+    """The events by their type, with each answer joined to its statement and each fault to its end."""
+
+    def __init__(self, record):
+        self.events = defaultdict(list)
+        for event in record:
+            self.events[event["event"]].append(Event(**event))
+        answers = {answer.number: vars(answer) for answer in self.events["answered"]}
+        self.statements = [Event(**vars(sent) | {"sent": sent.at, "at": math.inf} | answers.get(sent.number, {}))
+                           for sent in self.events["sent"]]
+        self.faults = self.events["fault"]
+        for fault in self.faults:
+            ends = (end.at for end in self.events["mended"] if (end.kind, end.nodes) == (fault.kind, fault.nodes))
+            fault.until = next((end for end in ends if end >= fault.at), math.inf)
+
+    def of_kind(self, *kinds):
+        return [statement for statement in self.statements if statement.kind in kinds]
+
+    def completed(self, *kinds):
+        return [statement for statement in self.of_kind(*kinds) if statement.complete]
+
+    def seen(self, role):
+        return [seen for seen in self.events["seen"] if seen.role == role]
+
+    def faults_on(self, node, kinds=None):
+        """`node` is a name, or a role for all of its nodes."""
+        hits = lambda fault: any(node in (name, name.rstrip("0123456789")) for name in fault.nodes)
+        return [fault for fault in self.faults if hits(fault) and (not kinds or fault.kind in kinds)]
+
+
+def overlaps(faults, start, end):
+    return any(fault.at - SKEW_S <= end and start <= fault.until + SKEW_S for fault in faults)
+
+
+def seconds_free_of(faults, start, end):
+    free = 0
+    for fault in sorted(faults, key=lambda fault: fault.at):
+        free += max(0, min(fault.at, end) - start)
+        start = max(start, fault.until)
+    return free + max(0, end - start)
+
+
+def is_refused(write):
+    """Whether the client was told for certain that it did not happen."""
+    was_told = write.error and not write.gave_up if write.protocol == "load" else write.sqlstate
+    return bool(write.must_fail or was_told and IN_DOUBT not in write.error)
+
+
+def summary_of(write):
+    return [str(value) for value in (write.write, write.size, write.size * (write.size - 1) // 2, write.size)]
+
+
+def versions(history):
+    return [(read, {int(row[0]) for row in read.rows}) for read in history.completed("ledger")]
+
+
+def one_version(history):
+    for read in history.completed("ledger"):
+        if torn := [row for row in read.rows if row[1] != row[4]]:
+            yield f"{read} saw two versions of one table: {torn[:3]}"
+    by_size = sorted(versions(history), key=lambda version: len(version[1]))
+    for (read, writes), (larger, more) in zip(by_size, by_size[1:]):
+        if not writes <= more:
+            yield f"{read} and {larger} saw versions of which neither came first: {sorted(writes ^ more)[:5]}"
+    for index, (read, writes) in enumerate(by_size):
+        if earlier := next((other for other, more in by_size[index:] if len(more) > len(writes) and other.at < read.sent), None):
+            yield f"{read} saw an older version than {earlier} had seen"
+
+
+def exact_or_an_error(history):
+    [expected] = history.events["expected"]
+    for read in history.completed("read"):
+        if read.rows != expected.answers[read.name]:
+            yield f"{read} got {read.rows}, and DuckDB {expected.answers[read.name]}"
+    for statement in history.statements:
+        if statement.complete and (statement.must_fail or statement.kind == "endless"):
+            yield f"{statement} cannot have succeeded"
+        if not statement.complete and not statement.error:
+            yield f"{statement} ended with neither a whole result nor an error"
+
+
+def failures_have_a_cause(history):
+    """Workers' faults are never one, and neither is a store's restart or pause, or another query."""
+    deaths, lost_spools = history.faults_on("coordinator", FATAL), history.faults_on("store", {"power"})
+    for statement in (statement for statement in history.statements if not statement.complete):
+        sqlstate, span = statement.sqlstate, (statement.sent, statement.at)
+        is_own_doing = statement.gave_up and statement.give_up and sqlstate in (None, "57014")
+        is_expected = sqlstate and sqlstate == statement.must_fail or sqlstate == "42P01" and statement.kind in ("table", "drop")
+        is_orphaned = overlaps(deaths, *span) and sqlstate in (None, "57P01", "F0000")
+        is_spool_lost = overlaps(lost_spools, *span) and sqlstate == "XX001"
+        if statement.at - statement.sent >= PATIENCE_S:
+            yield f"{statement} hung"
+        elif not (is_own_doing or is_expected or is_orphaned or is_spool_lost):
+            yield f"{statement} failed for no reason that is allowed"
+
+
+def query_ends(history):
+    """When the client knew that each query was over. One that died with its coordinator may have no known id."""
+    statements, epoch_of = {statement.number: statement for statement in history.statements}, lambda id: int(id[1:].split("_")[0])
+    ends = {query.query: statements[query.number].at for query in history.events["query"] if query.number is not None}
+    epochs = {epoch_of(query.query): query.at for query in reversed(history.events["query"])}
+    last = max(statement.at for statement in history.statements if statement.kind != "set up")
+    return lambda id: ends.get(id) or min((at for epoch, at in epochs.items() if epoch > epoch_of(id)), default=last)
+
+
+def cancel_means_stop(history):
+    """The clock stands still while the worker is paused, since it cannot act; and while the coordinator is,
+    since it cannot hear that a client has left."""
+    end_of, reported = query_ends(history), set()
+    for seen in history.seen("worker"):
+        pauses = history.faults_on(seen.node, {"pause"}) + history.faults_on("coordinator", {"pause"})
+        for query in set(seen.queries) - reported:
+            if (late := seconds_free_of(pauses, end_of(query), seen.at)) > STOP_S:
+                reported.add(query)
+                yield f"{seen.node} still had a thread of {query} at {seen.at:.2f}, {late:.1f} s after its end"
+        cuts = (cut for cut in history.faults_on(seen.node, {"cut"}) if cut.peers != "stores")
+        if seen.queries and any(cut.at + STOP_S < seen.at < cut.until - SKEW_S for cut in cuts):
+            yield f"{seen.node} ran {seen.queries} at {seen.at:.2f}, long after it lost its coordinator"
+
+
+def nothing_is_left(history):
+    end_of, since, outages = query_ends(history), {}, history.faults_on("store") + history.faults_on("coordinator")
+    for seen in history.seen("store"):
+        # A worker that wakes may write again what was deleted, and that gets its own minute.
+        since[seen.node] = {query: since.get(seen.node, {}).get(query, seen.at) for query in seen.queries}
+        for query, appeared in since[seen.node].items():
+            if seconds_free_of(outages, max(appeared, end_of(query)), seen.at) > DELETE_S:
+                since[seen.node][query] = math.inf
+                yield f"{seen.node} still had the spool of {query} at {seen.at:.2f}"
+    yield from leftovers(history)
+
+
+def leftovers(history):
+    """At the last look at each node."""
+    last = {seen.node: seen for seen in history.events["seen"]}.values()
+    for seen in last:
+        if seen.queries or seen.spill_files or seen.drafts:
+            yield f"{seen.node} was left with {seen.queries}, {seen.spill_files or 0} spill files and {seen.drafts or 0} drafts"
+    stores = [seen for seen in last if seen.role == "store"]
+    found = len({table for store in stores for table in store.tables}), sum(store.data_files for store in stores)
+    for audit in history.events["audited"][-1:]:
+        if found != (audit.tables, audit.files):
+            yield f"the stores hold {found[0]} tables and {found[1]} data files, and the catalog {audit.tables} and {audit.files}"
+
+
+def memory_is_a_ceiling(history):
+    over = {seen.node: seen for seen in history.seen("worker") if seen.peak_bytes > seen.budget_bytes}
+    for seen in over.values():
+        yield f"{seen.node} reached {seen.peak_bytes} bytes, with a budget of {seen.budget_bytes}"
+
+
+def saved_is_saved(history):
+    writes = {write.write: write for write in history.of_kind("append")}
+    for read, held in versions(history):
+        for row in read.rows:
+            write = writes.get(int(row[0]))
+            if not write or write.sent > read.at or is_refused(write):
+                yield f"{read} saw {write or row}, which had not been sent or was refused"
+            elif row[:4] != summary_of(write):
+                yield f"{read} saw {write} as {row}, which is not whole and once"
+        if lost := [write for write in writes.values() if write.complete and write.at < read.sent and write.write not in held]:
+            yield f"{read} lacks {lost[0]}, and {len(lost) - 1} more that had been acknowledged"
+
+
+def tables_come_and_go(history):
+    creations, drops = {create.table: create for create in history.of_kind("create")}, defaultdict(list)
+    for drop in history.of_kind("drop"):
+        drops[drop.table].append(drop)
+
+    def may_exist(table, read):
+        is_gone = any(drop.complete and drop.at < read.sent for drop in drops[table])
+        return creations[table].sent < read.at and not is_refused(creations[table]) and not is_gone
+
+    def must_exist(table, read):
+        may_be_gone = any(drop is not read and drop.sent < read.at and not is_refused(drop) for drop in drops[table])
+        return creations[table].complete and creations[table].at < read.sent and not may_be_gone
+
+    for listing in history.completed("listing"):
+        listed = {table for [table] in listing.rows}
+        for table in creations:
+            if not may_exist(table, listing) if table in listed else must_exist(table, listing):
+                yield f"{listing} is wrong about the table of {creations[table]}"
+    for use in history.of_kind("table", "drop"):
+        create = creations[use.table]
+        if not may_exist(use.table, use) if use.complete else use.sqlstate == "42P01" and must_exist(use.table, use):
+            yield f"{use} is wrong about the table of {create}"
+        if use.complete and use.kind == "table" and use.rows != [summary_of(create)] * (create.size > 0):
+            yield f"{use} saw {create} as {use.rows}"
+    for table in (table for table in drops if sum(bool(drop.complete) for drop in drops[table]) > 1):
+        yield f"{table} was dropped twice"
+
+
+def no_node_exits_by_itself(history):
+    end, last = history.events["seen"][-1].at, {(seen.node, seen.process): seen for seen in history.events["seen"]}
+    # A node is seen a few times a second, or less often on a busy machine.
+    for seen in (seen for seen in last.values() if seen.at < end - STOP_S):
+        if not overlaps(history.faults_on(seen.node, FATAL), seen.at, seen.at + STOP_S):
+            yield f"{seen.node} exited by itself after {seen.at:.2f}"
+
+
+def tally(history):
+    """What the run put to the test."""
+    counts = Counter(f"fault: {fault.kind} {fault.nodes[0].rstrip('0123456789')}" for fault in history.faults)
+    for statement in history.statements:
+        outcome = "complete" if statement.complete else statement.sqlstate or "no answer"
+        counts.update([f"{statement.kind}: {outcome}"] + [f"complete over {statement.protocol}"] * bool(statement.complete))
+    counts.update(f"retried: {query.cause}" for query in history.events["query"] if query.cause)
+    counts["spilled"] = sum(query.spilled for query in history.events["query"])
+    counts["threads seen"], counts["spools seen"] = (sum(bool(seen.queries) for seen in history.seen(role)) for role in ("worker", "store"))
+    counts["audits"] = sum(bool(read.is_audit) for read in history.completed("ledger"))
+    return counts
+
+
+def the_run_proves_something(history):
+    counts = tally(history)
+    needed = ["read: complete", "ledger: complete", "append: complete", "create: complete", "drop: complete", "endless: 57014",
+              *(f"complete over {protocol}" for protocol in ("postgres", "flight", "http", "load")),
+              "retried: worker lost", "retried: worker silent", "spilled", "threads seen", "spools seen", "audits"]
+    yield from (f"there was no \"{what}\"" for what in needed if not counts[what])
+
+
+CHECKS = [one_version, exact_or_an_error, failures_have_a_cause, cancel_means_stop, nothing_is_left, memory_is_a_ceiling,
+          saved_is_saved, tables_come_and_go, no_node_exits_by_itself, the_run_proves_something]
+
+
+def breaches(history):
+    """By the name of the check that found them."""
+    return {check.__name__: found for check in CHECKS if (found := list(check(history)))}

@@ -1,0 +1,155 @@
+"""One statement over each protocol, read as well or as badly as its `Manner` says. Values come back as text."""
+import base64
+import http.client
+import json
+import re
+import select
+import subprocess
+import time
+from contextlib import closing, suppress
+from dataclasses import dataclass
+
+import adbc_driver_flightsql
+import adbc_driver_manager
+import psycopg
+import pyarrow
+from harness import BINARY
+from psycopg.pq import DiagnosticField, ExecStatus
+
+POSTGRES_PORT, HTTP_PORT, FLIGHT_PORT = 5432, 8080, 8815
+# No fault lasts nearly this long, so a statement that does has hung.
+PATIENCE_S = 240
+
+
+@dataclass(frozen=True)
+class Manner:
+    give_up: str | None = None  # "cancel", "timeout" or "drop". Only PostgreSQL's protocol has the first two.
+    after_s: float = PATIENCE_S
+    stall_s: float = 0  # How long to stop reading after the first rows.
+    small_tasks: bool = False
+
+
+@dataclass
+class Answer:
+    """`complete` is true only if the protocol's own end-of-result record came. An error that the
+    server did not send, such as a lost connection, has no `sqlstate`."""
+    rows: list
+    complete: bool = False
+    sqlstate: str | None = None
+    error: str | None = None
+    gave_up: bool = False
+
+
+def is_serving(host):
+    with suppress(OSError, http.client.HTTPException), closing(http.client.HTTPConnection(host, HTTP_PORT, 1)) as link:
+        link.request("GET", "/health")
+        return link.getresponse().status == 200
+
+
+def connect(host, password):
+    return psycopg.connect(host=host, port=POSTGRES_PORT, user="admin", password=password, dbname="crossdock",
+                           autocommit=True, connect_timeout=PATIENCE_S)
+
+
+def over_postgres(host, password, sql, manner, connection=None):
+    answer = Answer([])
+    try:
+        with closing(connection or connect(host, password)) as connection:
+            if manner.small_tasks:
+                connection.execute("SET crossdock.task_bytes = 1048576; SET crossdock.broadcast_bytes = 65536")
+            if manner.give_up == "timeout":
+                connection.execute(f"SET statement_timeout = {1 + int(manner.after_s * 1000)}")
+                answer.gave_up = True
+            connection.pgconn.send_query(sql.encode())
+            connection.pgconn.set_chunked_rows_mode(1000)
+            while connection.pgconn.flush():
+                pass
+            read_postgres(connection, manner, answer)
+    except psycopg.Error as error:
+        answer.sqlstate, answer.error = answer.sqlstate or error.sqlstate, answer.error or str(error)
+    return answer
+
+
+def read_postgres(connection, manner, answer):
+    link, deadline = connection.pgconn, time.monotonic() + manner.after_s
+    while not answer.complete and not answer.error:
+        if time.monotonic() > deadline:
+            if answer.gave_up and deadline < time.monotonic() - PATIENCE_S or manner.give_up in (None, "drop"):
+                answer.gave_up, answer.error = True, "the client dropped its connection"
+                return
+            if not answer.gave_up:
+                answer.gave_up = True
+                connection.cancel_safe(timeout=PATIENCE_S)
+        if link.is_busy():
+            select.select([link.socket], [], [], 0.02)
+            link.consume_input()
+            continue
+        result = link.get_result()
+        if result.status == ExecStatus.TUPLES_CHUNK:
+            time.sleep(0 if answer.rows else manner.stall_s)
+            values = ((result.get_value(row, column) for column in range(result.nfields)) for row in range(result.ntuples))
+            answer.rows += [[None if value is None else value.decode() for value in row] for row in values]
+        elif result.status in (ExecStatus.TUPLES_OK, ExecStatus.COMMAND_OK):
+            answer.complete = True
+        else:
+            answer.sqlstate = (result.error_field(DiagnosticField.SQLSTATE) or b"").decode() or None
+            answer.error = result.error_message.decode()
+
+
+def over_flight(host, password, sql, manner):
+    answer, began = Answer([]), time.monotonic()
+    timeouts = {f"adbc.flight.sql.rpc.timeout_seconds.{call}": str(manner.after_s + 0.001) for call in ("query", "fetch")}
+    try:
+        with (adbc_driver_flightsql.connect(f"grpc://{host}:{FLIGHT_PORT}", {"username": "admin", "password": password}) as database,
+              adbc_driver_manager.AdbcConnection(database) as connection,
+              adbc_driver_manager.AdbcStatement(connection) as statement):
+            statement.set_options(**timeouts)
+            statement.set_sql_query(sql)
+            with pyarrow.RecordBatchReader.from_stream(statement.execute_query()[0]) as batches:
+                for batch in batches:
+                    time.sleep(0 if answer.rows else manner.stall_s)
+                    answer.rows += map(texts, zip(*(column.to_pylist() for column in batch.columns)))
+            answer.complete = True
+    except (adbc_driver_manager.Error, pyarrow.ArrowException, OSError) as error:
+        sqlstate = re.search(r"\(SQLSTATE (\w{5})\)", str(error))
+        answer.sqlstate, answer.error = sqlstate and sqlstate[1], str(error)
+        answer.gave_up = not sqlstate and time.monotonic() - began >= manner.after_s
+    return answer
+
+
+def over_http(host, password, sql, manner):
+    """For results that the console would show whole."""
+    try:
+        status, body = request(host, password, "/api/sql", sql, manner.after_s + 0.001)
+    except (OSError, http.client.HTTPException) as error:
+        return Answer([], error=repr(error), gave_up=isinstance(error, TimeoutError))
+    if status != 200:
+        error = body["error"]
+        return Answer([], sqlstate=error["sqlstate"], error=f"{error['message']} {error['hint'] or ''}")
+    return Answer(body.get("rows", []), complete=body.get("complete", True))
+
+
+def request(host, password, path, body=None, timeout_s=PATIENCE_S):
+    login = {"Authorization": "Basic " + base64.b64encode(f"admin:{password}".encode()).decode()}
+    with closing(http.client.HTTPConnection(host, HTTP_PORT, timeout_s)) as link:
+        link.request("POST" if body else "GET", path, body, login)
+        response = link.getresponse()
+        return response.status, json.loads(response.read())
+
+
+def over_load(host, password, arguments, manner):
+    """`crossdock load`. Giving up kills it."""
+    command = [BINARY, "load", "--server", f"http://{host}:{HTTP_PORT}", *arguments]
+    try:
+        done = subprocess.run(command, env={"CROSSDOCK_PASSWORD": password}, capture_output=True, text=True,
+                              timeout=manner.after_s)
+    except subprocess.TimeoutExpired:
+        return Answer([], error="the client was killed", gave_up=True)
+    return Answer([], complete=done.returncode == 0, error=done.stderr if done.returncode else None)
+
+
+def texts(row):
+    return [None if value is None else str(value) for value in row]
+
+
+PROTOCOLS = {"postgres": over_postgres, "flight": over_flight, "http": over_http, "load": over_load}

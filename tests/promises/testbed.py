@@ -1,0 +1,75 @@
+"""A cluster on this machine, with a network namespace for each node so that packets can really be lost.
+
+It lives in namespaces of its own, so nothing of it is seen outside, or outlasts the run.
+"""
+import os
+import secrets
+import subprocess
+import sys
+from contextlib import contextmanager
+from itertools import count
+from pathlib import Path
+
+from harness import Node
+from harness.cluster import base_environment
+
+# Workers know the coordinator by this name, and so follow it when it moves.
+COORDINATOR_NAME = "coordinator.test"
+
+
+def enter_namespaces():
+    """Starts this program again as the first process of a private world."""
+    if os.getpid() != 1:
+        as_root = [] if os.geteuid() == 0 else ["--map-root-user"]
+        os.execvp("unshare", ["unshare", *as_root, "--net", "--mount-proc", "--pid", "--kill-child", *sys.orig_argv])
+
+
+def shell(script, node=None):
+    subprocess.run([*(node.launcher if node else []), "sh", "-ec", script], check=True)
+
+
+class Testbed:
+    """There are two places for a coordinator. `coordinator` is the one that ought to be serving."""
+
+    def __init__(self, folder, workers, stores, cores, memory_mib):
+        self.folder, self.nodes, self.password, self._cuts = folder, [], secrets.token_hex(12), count()
+        self._environment = base_environment() | {"CROSSDOCK_SECRET": secrets.token_hex(24), "CROSSDOCK_PASSWORD": self.password}
+        folder.mkdir(parents=True)
+        shell("""mount -t tmpfs run /run; touch /run/hosts; mount --bind /run/hosts /etc/hosts; ip link set lo up
+                 ip link add switch type bridge; ip address add 10.0.0.254/24 dev switch; ip link set switch up""")
+        self.stores = [self._add("store", number, []) for number in range(stores)]
+        urls = ",".join(f"http://{store.host}:9000" for store in self.stores)
+        self.coordinators = [self._add("coordinator", number, ["--store", urls]) for number in range(2)]
+        options = ["--coordinator", f"{COORDINATOR_NAME}:7400", "--cores", cores, "--memory", f"{memory_mib}MiB"]
+        self.workers = [self._add("worker", number, options) for number in range(workers)]
+        self.appoint(self.coordinators[0])
+
+    def _add(self, role, number, options):
+        node = Node(f"{role}{number}", role, f"10.0.0.{len(self.nodes) + 1}", self.folder, options, self._environment)
+        node.launcher = ["nsenter", f"--net=/run/netns/{node.name}"]
+        shell(f"""ip netns add {node.name}; ip link add {node.name} type veth peer name wire netns {node.name}
+                  ip link set {node.name} master switch up""")
+        shell(f"ip link set lo up; ip address add {node.host}/24 dev wire; ip link set wire up", node)
+        self.nodes.append(node)
+        return node
+
+    def appoint(self, coordinator):
+        self.coordinator = coordinator
+        Path("/run/hosts").write_text(f"{coordinator.host} {COORDINATOR_NAME}\n")
+
+    def start(self):
+        for node in [*self.stores, self.coordinator, *self.workers]:
+            node.start()
+
+    @contextmanager
+    def cut(self, senders, receivers):
+        """Packets from the senders are lost on reaching the receivers. Nobody is told."""
+        table, sources = f"cut{next(self._cuts)}", ", ".join(sender.host for sender in senders)
+        for receiver in receivers:
+            shell(f"nft 'table ip {table} {{ chain input {{ type filter hook input priority 0; ip saddr {{ {sources} }} drop; }}; }}'",
+                  receiver)
+        try:
+            yield
+        finally:
+            for receiver in receivers:
+                shell(f"nft delete table ip {table}", receiver)

@@ -1,0 +1,60 @@
+"""What the kernel and the disks say of every node on this machine whose `--dir` is under one folder.
+
+It never asks Crossdock, so a node cannot vouch for itself.
+"""
+import os
+import re
+import time
+from contextlib import suppress
+from pathlib import Path
+
+INTERVAL_S = 0.25
+# A worker names each attempt's thread after its query.
+QUERY_ID = re.compile(r"q\d+_\d+")
+
+
+def watch(nodes_folder, recorder, has_stopped):
+    while not has_stopped.wait(INTERVAL_S):
+        look(nodes_folder, recorder)
+
+
+def look(nodes_folder, recorder):
+    for process in Path("/proc").glob("[0-9]*"):
+        # A process may end at any point of this.
+        with suppress(OSError, KeyError):
+            arguments = (process / "cmdline").read_text().split("\0")
+            options = dict(zip(arguments, arguments[1:]))
+            if Path(arguments[0]).name == "crossdock" and Path(options["--dir"]).is_relative_to(nodes_folder):
+                role, folder, began = arguments[1], Path(options["--dir"]), time.time()
+                status = dict(line.split(":\t", 1) for line in (process / "status").read_text().splitlines())
+                seen = {"peak_bytes": int(status["VmHWM"].split()[0]) << 10}
+                if role == "worker":
+                    seen |= at_worker(process, folder) | {"budget_bytes": int(options["--memory"].removesuffix("MiB")) << 20}
+                elif role == "store":
+                    seen |= at_store(folder)
+                recorder.note("seen", at=began, node=folder.name, role=role, process=int(process.name), **seen)
+
+
+def at_worker(process, folder):
+    names, open_files = [], []
+    for thread in (process / "task").iterdir():
+        with suppress(OSError):
+            names.append((thread / "comm").read_text().strip())
+    for descriptor in (process / "fd").iterdir():
+        with suppress(OSError):
+            open_files.append(os.readlink(descriptor))
+    named = [name for name in files_under(folder) if name != "cluster-id"]
+    return {"queries": sorted(set(filter(QUERY_ID.fullmatch, names))),
+            "spill_files": len(named) + sum(path.startswith(f"{folder}/") for path in open_files)}
+
+
+def at_store(folder):
+    spool, tables = folder / "objects/spool", folder / "objects/tables"
+    return {"queries": sorted(os.listdir(spool)) if spool.exists() else [],
+            "tables": sorted(name[:8] for name in os.listdir(tables)) if tables.exists() else [],
+            "data_files": sum(name.endswith(".parquet") for name in files_under(tables)),
+            "drafts": len(files_under(folder / "incoming") + files_under(folder / "uploads"))}
+
+
+def files_under(folder):
+    return [name for _, _, names in os.walk(folder) for name in names]

@@ -1,0 +1,130 @@
+"""One round of every fault under load, judged by tests/promises. Then the judge is tried on records that lie."""
+import copy
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from harness import require
+from promises.judge import CHECKS, History, breaches
+from promises.record import read_record
+
+
+def test_no_fault_breaks_a_promise(tmp_path):
+    for command in "ip", "nft", "unshare", "nsenter":
+        require(shutil.which(command), command)
+    require(subprocess.run(["unshare", "--map-root-user", "--net", "--mount-proc", "--pid", "--fork", "true"]).returncode == 0,
+            "root, or leave to make namespaces")
+    done = subprocess.run([sys.executable, "-m", "promises", "local", tmp_path / "record"], cwd=Path(__file__).parent)
+    assert done.returncode == 0
+
+    record, caught = read_record(tmp_path / "record"), set()
+    for check, lie in LIES:
+        history = History(copy.deepcopy(record))
+        lie(history)
+        assert check in breaches(history), f"{check} did not notice {lie.__name__}"
+        caught.add(check)
+    assert caught == {check.__name__ for check in CHECKS}
+
+
+LIES = []
+
+
+def caught_by(check):
+    return lambda lie: LIES.append((check, lie))
+
+
+def last_ledger(history):
+    return history.completed("ledger")[-1]
+
+
+def rows_of_a_write(history):
+    """An acknowledged write, and its row in the last read."""
+    write = history.completed("append")[0]
+    return write, next(row for row in last_ledger(history).rows if row[0] == str(write.write))
+
+
+def later(history, role, seconds, **changes):
+    """Two more looks at a node, that far apart."""
+    seen = history.seen(role)[-1]
+    for delay in 0, seconds:
+        history.events["seen"].append(type(seen)(**vars(seen) | {"at": seen.at + delay} | changes))
+
+
+@caught_by("one_version")
+def two_scans_that_differ(history):
+    last_ledger(history).rows[0][4] = None
+
+
+@caught_by("one_version")
+def a_step_back_in_time(history):
+    last_ledger(history).rows = history.completed("ledger")[0].rows
+
+
+@caught_by("exact_or_an_error")
+def a_result_that_lacks_a_row(history):
+    history.completed("read")[0].rows = "0 rows, e3b0c44298fc1c14"
+
+
+@caught_by("exact_or_an_error")
+def a_cancelled_query_that_looks_successful(history):
+    history.of_kind("endless")[0].complete = True
+
+
+@caught_by("failures_have_a_cause")
+def a_query_that_a_workers_death_failed(history):
+    vars(history.completed("read")[0]).update(complete=False, sqlstate="58000", error="a worker died")
+
+
+@caught_by("cancel_means_stop")
+def a_thread_that_runs_on(history):
+    later(history, "worker", 6, queries=["q1_1"])
+
+
+@caught_by("nothing_is_left")
+def a_spool_that_is_deleted_late(history):
+    later(history, "store", 62, queries=["q1_1"])
+    later(history, "store", 1, queries=[])
+
+
+@caught_by("nothing_is_left")
+def a_file_of_a_failed_write(history):
+    history.seen("store")[-1].data_files += 1
+
+
+@caught_by("memory_is_a_ceiling")
+def one_byte_too_many(history):
+    seen = history.seen("worker")[0]
+    seen.peak_bytes = seen.budget_bytes + 1
+
+
+@caught_by("saved_is_saved")
+def a_lost_write(history):
+    last_ledger(history).rows.remove(rows_of_a_write(history)[1])
+
+
+@caught_by("saved_is_saved")
+def a_write_that_landed_twice(history):
+    row = rows_of_a_write(history)[1]
+    row[1] = row[4] = str(2 * int(row[1]))
+
+
+@caught_by("saved_is_saved")
+def a_refused_write_that_landed(history):
+    vars(rows_of_a_write(history)[0]).update(complete=False, sqlstate="57014", error="cancelled")
+
+
+@caught_by("tables_come_and_go")
+def a_dropped_table_that_is_back(history):
+    history.completed("listing")[-1].rows.append([history.completed("drop")[0].table])
+
+
+@caught_by("no_node_exits_by_itself")
+def nodes_that_are_seen_no_more(history):
+    history.faults.clear()
+
+
+@caught_by("the_run_proves_something")
+def faults_that_hit_nothing(history):
+    for query in history.events["query"]:
+        query.cause = None
