@@ -2,6 +2,7 @@
 import os
 import shutil
 import subprocess
+import time
 
 import psycopg
 import pytest
@@ -63,8 +64,8 @@ def test_a_long_outage_in_the_middle_of_a_result_repeats_no_row(start_cluster):
     client = Reading(cluster, f"SELECT n, md5(n::text) FROM generate_series(1, {ROWS}) AS series(n)")
     client.read_some()
     cluster.stores[0].kill()
-    # This takes until the storage client's own retries have run out.
-    while "a query is waiting for a store" not in cluster.coordinator.log():
+    # This takes longer than a worker's request would be tried.
+    while "still waiting for a store" not in cluster.coordinator.log():
         assert client.read_some(timeout_s=0.1), client.error
     cluster.stores[0].start()
     assert client.read_all().complete and [n for n, _ in client.rows] == list(range(1, ROWS + 1))
@@ -77,7 +78,7 @@ def test_the_first_query_of_a_table_waits_out_a_long_outage_too(start_cluster, h
     cluster.coordinator.restart()
     cluster.restore().stores[0].kill()
     job = Running(cluster, "SELECT count(DISTINCT order_id) FROM orders")
-    job.wait_until(lambda: "a query is waiting for a store" in cluster.coordinator.log(), "the first retries ran out")
+    job.wait_until(lambda: "still waiting for a store" in cluster.coordinator.log(), "it had waited long")
     cluster.stores[0].start()
     assert job.rows() == [(60_000,)]
 
@@ -170,3 +171,16 @@ def test_a_changed_list_of_stores_is_refused(start_cluster, change):
     assert_refuses(coordinator, "list of stores")
     coordinator.options = options
     cluster.restore()
+
+
+def test_a_write_waits_for_a_store_as_long_as_a_query_does(start_cluster):
+    cluster = start_cluster()
+    cluster.query("CREATE TABLE notes (n bigint)")
+    cluster.stores[0].kill()
+    insert = Running(cluster, "INSERT INTO notes SELECT 1")
+    waited = "SELECT max(elapsed_seconds) FROM system.queries WHERE sql LIKE 'INSERT%'"
+    # Longer than any one request of a worker's is tried, and its reading back too.
+    insert.wait_until(lambda: (cluster.value(waited) or 0) > 32 or time.sleep(0.5), "it had waited half a minute")
+    cluster.stores[0].start()
+    wait_until(insert.is_done, "the write")
+    assert cluster.query("SELECT n FROM notes") == [(1,)]

@@ -4,6 +4,7 @@ import http.client
 import json
 import re
 import select
+import socket
 import subprocess
 import time
 from contextlib import closing, suppress
@@ -19,6 +20,8 @@ from psycopg.pq import DiagnosticField, ExecStatus
 POSTGRES_PORT, HTTP_PORT, FLIGHT_PORT = 5432, 8080, 8815
 # No fault lasts nearly this long, so a statement that does has hung.
 PATIENCE_S = 240
+# A machine that loses power closes no connection. Only a client that asks will hear of it; see docs/clients.md.
+KEEPALIVE_S = 10
 
 
 @dataclass(frozen=True)
@@ -48,7 +51,7 @@ def is_serving(host):
 
 def connect(host, password):
     return psycopg.connect(host=host, port=POSTGRES_PORT, user="admin", password=password, dbname="crossdock",
-                           autocommit=True, connect_timeout=PATIENCE_S)
+                           autocommit=True, connect_timeout=PATIENCE_S, keepalives_idle=KEEPALIVE_S)
 
 
 def over_postgres(host, password, sql, manner, connection=None):
@@ -132,6 +135,9 @@ def over_http(host, password, sql, manner):
 def request(host, password, path, body=None, timeout_s=PATIENCE_S):
     login = {"Authorization": "Basic " + base64.b64encode(f"admin:{password}".encode()).decode()}
     with closing(http.client.HTTPConnection(host, HTTP_PORT, timeout_s)) as link:
+        link.connect()
+        link.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        link.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_S)
         link.request("POST" if body else "GET", path, body, login)
         response = link.getresponse()
         return response.status, json.loads(response.read())

@@ -5,16 +5,15 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::time::Instant;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use crossdock_catalog::Top;
 use crossdock_plan::{FileSplit, Query, Scan, SourceId};
 use crossdock_planner::{ClusterShape, Stage, StageGraph};
-use crossdock_protocol::{Error, ErrorKind, Manifest, Result, StageId};
+use crossdock_protocol::{ErrorKind, Manifest, Result, StageId};
 use crossdock_resources::Resources;
-use crossdock_scheduler::{Capacity, STORE_PATIENCE};
+use crossdock_scheduler::Capacity;
 use futures::future::try_join_all;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -79,33 +78,7 @@ async fn files(query: &Query, tables: &Pinned) -> Result<HashMap<SourceId, Vec<F
 async fn splits(scan: &Scan, top: Option<Top>, tables: &Pinned) -> Result<(SourceId, Vec<FileSplit>)> {
     let unpinned = || ErrorKind::Internal.with(format!("table {} was not pinned", scan.table.name));
     let table = tables.get(&scan.table).ok_or_else(unpinned)?;
-    Ok((scan.source, patiently(|| table.splits(scan, top)).await?))
-}
-
-pub(crate) async fn patiently<T, Read: Future<Output = Result<T>>>(read: impl Fn() -> Read) -> Result<T> {
-    let mut outage = Outage::default();
-    loop {
-        match read().await {
-            Ok(value) => return Ok(value),
-            Err(error) => outage.endure(error)?,
-        }
-    }
-}
-
-/// The coordinator's own reads wait for a store as long as tasks do. Each try already takes seconds.
-#[derive(Default)]
-struct Outage(Option<Instant>);
-
-impl Outage {
-    /// Gives the error back unless another try is due.
-    fn endure(&mut self, error: Error) -> Result<()> {
-        let since = *self.0.get_or_insert_with(Instant::now);
-        if error.kind != ErrorKind::StoreUnavailable || since.elapsed() >= STORE_PATIENCE {
-            return Err(error);
-        }
-        tracing::warn!(%error, "a query is waiting for a store");
-        Ok(())
-    }
+    Ok((scan.source, table.splits(scan, top).await?))
 }
 
 fn shape(handle: &QueryHandle) -> ClusterShape {
@@ -188,7 +161,7 @@ impl Delivering {
         let coordinator = &self.watch.coordinator;
         loop {
             if let Some(reading) = &mut self.reading {
-                if let Some(batch) = reading.next(coordinator, &self.types).await? {
+                if let Some(batch) = reading.rows.next().await? {
                     return Ok(Some(batch));
                 }
                 self.read_bytes += reading.outputs.iter().map(|output| output.decoded_bytes).sum::<u64>();
@@ -201,41 +174,15 @@ impl Delivering {
             let Delivery::Outputs(outputs) = delivery.await? else { return Ok(None) };
             self.next_task += outputs.len() as u32;
             let rows = read(coordinator, &outputs, &self.types);
-            self.reading = Some(Reading { outputs, rows, position: 0, delivered: 0 });
+            self.reading = Some(Reading { outputs, rows });
         }
     }
 }
 
-/// Some result tasks' output. After an outage it is read again from its start.
+/// Some result tasks' output.
 struct Reading {
     outputs: Vec<Arc<Manifest>>,
     rows: Rows,
-    /// In rows. It is behind `delivered` only while catching up.
-    position: usize,
-    delivered: usize,
-}
-
-impl Reading {
-    async fn next(&mut self, coordinator: &Coordinator, types: &[DataType]) -> Result<Option<RecordBatch>> {
-        let mut outage = Outage::default();
-        loop {
-            match self.rows.next().await {
-                Ok(None) => return Ok(None),
-                Ok(Some(batch)) => {
-                    self.position += batch.num_rows();
-                    let fresh = self.position.saturating_sub(self.delivered);
-                    if fresh > 0 {
-                        self.delivered = self.position;
-                        return Ok(Some(batch.slice(batch.num_rows() - fresh, fresh)));
-                    }
-                }
-                Err(error) => {
-                    outage.endure(error)?;
-                    (self.rows, self.position) = (read(coordinator, &self.outputs, types), 0);
-                }
-            }
-        }
-    }
 }
 
 fn read(Coordinator(parts): &Coordinator, outputs: &[Arc<Manifest>], types: &[DataType]) -> Rows {

@@ -97,7 +97,8 @@ impl Coordinator {
     /// Waits for the stores, takes the next epoch, and starts listening for workers.
     pub async fn start(config: CoordinatorConfig) -> Result<Self> {
         let CoordinatorConfig { address, folder, stores, secret, spool_limit_bytes } = config;
-        let storage = Storage::connect(&stores, &secret)?;
+        // Nobody else can take over what is done here, so it waits for a store as long as a task may.
+        let storage = Storage::connect_with_patience(&stores, &secret, crossdock_scheduler::STORE_PATIENCE)?;
         let identity = Identity::in_folder(&folder)?;
         let threads = ControlThreads::new()?;
         let mut reception = threads.run(Reception::open(address, secret)).await??;
@@ -145,7 +146,7 @@ impl Coordinator {
     /// Call it before answering from the catalog. Once it returns, the catalog holds every write that
     /// any coordinator had acknowledged before the call. It waits only if the first store is away.
     pub async fn confirm_epoch(&self) -> Result<()> {
-        distributed::patiently(|| self.0.tenure.confirm_unless_recent()).await
+        self.0.tenure.confirm_unless_recent().await
     }
 
     /// What to tell a client. Nothing is damaged if the files that are missing were swept by a successor.
@@ -154,11 +155,6 @@ impl Coordinator {
             ErrorKind::Corrupt => self.0.tenure.confirm_with_every_store().await.err().unwrap_or(error),
             _ => error,
         }
-    }
-
-    /// Like the catalog's, but it waits for a store as long as a running query would.
-    pub async fn pin(&self, name: &TableRef) -> Result<Option<Arc<Table>>> {
-        distributed::patiently(|| self.0.catalog.pin(name)).await
     }
 
     pub fn storage(&self) -> &Storage {
@@ -181,11 +177,6 @@ impl Coordinator {
     /// Makes a statement visible and cancellable.
     pub fn begin(&self, user: &str, user_id: UserId, sql: &str) -> Result<QueryHandle> {
         Ok(QueryHandle::new(self.clone(), self.0.control.registry.begin(user, user_id, sql)?))
-    }
-
-    /// The version of a table for a query to read. It waits for a store as long as the query would.
-    pub async fn pin(&self, name: &TableRef) -> Result<Option<Arc<Table>>> {
-        distributed::patiently(|| self.0.catalog.pin(name)).await
     }
 
     /// Ends a query with `reason`. Returns whether it was still in flight.

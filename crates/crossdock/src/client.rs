@@ -16,6 +16,8 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
 use crate::{process, progress, settings};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A coordinator whose machine loses power closes nothing, and by default we would ask after two hours.
+const KEEPALIVE: Duration = Duration::from_secs(10);
 
 /// A query that ends sooner than this never costs a second connection.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
@@ -50,6 +52,7 @@ pub struct Client {
 impl Client {
     pub async fn connect(mut config: Config) -> Result<Self> {
         config.application_name("crossdock").connect_timeout(CONNECT_TIMEOUT);
+        config.keepalives_idle(KEEPALIVE).keepalives_interval(KEEPALIVE).keepalives_retries(3);
         let (postgres, connection) =
             config.connect(tls()).await.map_err(|error| cannot_connect(&config, error))?;
         Ok(Self { postgres, config, _connection: spawn(connection) })

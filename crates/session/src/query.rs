@@ -184,7 +184,7 @@ impl Session {
         if let Some(text) = coordinator.catalog().view(name) {
             return Ok(Some(Table::View(pg_catalog::restate_view(text)?)));
         }
-        let Some(table) = coordinator.pin(name).await? else { return Ok(None) };
+        let Some(table) = coordinator.catalog().pin(name).await? else { return Ok(None) };
         let columns = table.statistics().columns.iter().map(|column| ColumnStatistics {
             min: column.min.clone(),
             max: column.max.clone(),

@@ -17,7 +17,7 @@ mod watch;
 pub mod wire;
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 pub use conditional::Version;
@@ -53,10 +53,15 @@ impl Storage {
     /// S3 service that the `AWS_*` environment describes. Their order decides where objects live.
     /// No request is made yet.
     pub fn connect(urls: &[String], secret: &Secret) -> Result<Self> {
+        Self::connect_with_patience(urls, secret, retry::USUAL_PATIENCE)
+    }
+
+    /// A request to a store that is away is tried again for as long as `patience`.
+    pub fn connect_with_patience(urls: &[String], secret: &Secret, patience: Duration) -> Result<Self> {
         if urls.is_empty() {
             return Err(ErrorKind::Configuration.with("at least one store is needed"));
         }
-        let shards = urls.iter().map(|url| Shard::connect(url, secret).map(Arc::new));
+        let shards = urls.iter().map(|url| Shard::connect(url, secret, patience).map(Arc::new));
         Ok(Self::of(shards.collect::<Result<_>>()?))
     }
 

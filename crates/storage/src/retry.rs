@@ -9,8 +9,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::shard::Shard;
 
-/// Counted from the first failure.
-const PATIENCE: Duration = Duration::from_secs(15);
+/// Enough for a restart. After that a worker had better give its task back.
+pub(crate) const USUAL_PATIENCE: Duration = Duration::from_secs(15);
+const WARNING_INTERVAL: Duration = Duration::from_secs(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 
@@ -30,12 +31,18 @@ impl Shard {
         mut request: impl FnMut() -> F,
     ) -> Result<T> {
         let (_waiting, mut first_failure, mut pause) = (self.contact.wait(), None, FIRST_PAUSE);
+        let mut next_warning = WARNING_INTERVAL;
         loop {
-            match request().await {
-                Err(error)
-                    if error.kind == ErrorKind::StoreUnavailable
-                        && first_failure.get_or_insert_with(Instant::now).elapsed() < PATIENCE => {}
+            let error = match request().await {
+                Err(error) if error.kind == ErrorKind::StoreUnavailable => error,
                 outcome => return outcome,
+            };
+            let waited = first_failure.get_or_insert_with(Instant::now).elapsed();
+            if waited >= self.patience {
+                return Err(error);
+            } else if waited >= next_warning {
+                tracing::warn!(%error, "still waiting for a store");
+                next_warning += WARNING_INTERVAL;
             }
             // Hundreds of workers saw the same outage, and should not all come back at once.
             sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;

@@ -1,6 +1,7 @@
 //! One store: where it is and how we prove who we are.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crossdock_protocol::{ErrorKind, Result, Secret};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
@@ -28,10 +29,12 @@ pub(crate) struct Shard {
     /// Only our own stores have it.
     pub bulk: Option<Bulk>,
     pub contact: Arc<Contact>,
+    /// How long a request is tried again, counted from its first failure.
+    pub patience: Duration,
 }
 
 impl Shard {
-    pub fn connect(url: &str, secret: &Secret) -> Result<Self> {
+    pub fn connect(url: &str, secret: &Secret, patience: Duration) -> Result<Self> {
         let invalid = |reason: &dyn std::fmt::Display| {
             let error = ErrorKind::Configuration.with(format!("cannot use the store \"{url}\": {reason}"));
             error
@@ -65,6 +68,7 @@ impl Shard {
             objects: Arc::new(PrefixStore::new(service, crate::parse(prefix)?)),
             bulk,
             contact,
+            patience,
         })
     }
 
@@ -75,6 +79,7 @@ impl Shard {
             objects: Arc::new(InMemory::new()),
             bulk: None,
             contact: Arc::new(Contact::new()),
+            patience: Duration::ZERO,
         }
     }
 }
