@@ -4,11 +4,16 @@ Only PostgreSQL runs a file's other statements, so keys, indexes, UPDATE and DEL
 cluster. A table or view that a query names is copied first, as three files, if it has changed.
 """
 import re
+from contextlib import suppress
+from pathlib import Path
 
 import psycopg
 from psycopg import sql
 
 INSERTED_ROWS = 2000
+FILLED_TABLE = re.compile(r"(?is)create (?:or replace )?table (?:if not exists )?(\S+?)\s*(\(.*?\))?\s*\bas\s+(.*)")
+CSV_TABLE = re.compile(r"(?is)create (?:unbounded )?external table (?:if not exists )?(\w+)\s*(\(.*?\))\s*"
+                       r"stored as csv.*?location '(.*?)'")
 COLUMNS = """SELECT attname, format_type(coalesce(nullif(typbasetype, 0), atttypid), atttypmod)
     FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
     WHERE attrelid = quote_ident(%s)::regclass AND attnum > 0 ORDER BY attnum"""
@@ -28,22 +33,31 @@ def text_rows(connection, query):
 
 
 class Mirror:
-    def __init__(self, postgres, ours):
-        self.postgres, self.ours, self.copied = postgres, ours, {}
+    def __init__(self, postgres, ours, path):
+        self.postgres, self.ours, self.path, self.copied = postgres, ours, path, {}
         self.names, self.usable = None, {}
 
     def change(self, statement):
-        """PostgreSQL lacks DataFusion's way to declare a table and fill it at once."""
-        both = re.fullmatch(r"create (?:or replace )?table (?:if not exists )?(\S+?)\s*(\([^;]*?\))\s*as\s+(.*)",
-                            statement, re.IGNORECASE | re.DOTALL)
-        attempts = [re.sub("^create or replace table (\\w+)", r"drop table if exists \1; create table \1", statement, flags=re.I)]
-        attempts += ["drop table if exists {0}; create table {0} {1}; insert into {0} {2}".format(*both.groups())] if both else []
+        """If PostgreSQL refuses a statement, it may be one of DataFusion's ways to fill a new table."""
         self.names, self.usable = None, {}
-        for attempt in attempts:
-            try:
-                return self.postgres.execute(attempt, prepare=False)
-            except psycopg.Error:
-                pass
+        statement = re.sub(r"(?i)\b(tiny|small|big)?int(eger)? unsigned", "numeric(20)", statement)
+        with suppress(psycopg.Error):
+            return self.postgres.execute(statement, prepare=False)
+        with suppress(psycopg.Error, OSError):
+            if found := FILLED_TABLE.fullmatch(statement):
+                table, columns, query = found.groups()
+                create = f"CREATE TABLE {table} {columns}; INSERT INTO {table}" if columns else f"CREATE TABLE {table} AS"
+                self.postgres.execute(f"DROP TABLE IF EXISTS {table}; {create} {query}")
+            elif found := CSV_TABLE.match(statement):
+                self.load_csv(*found.groups(), has_header=not re.search("has_header'? '?false", statement))
+
+    def load_csv(self, table, columns, location, has_header):
+        source = Path(str(self.path).partition("test_files")[0], location)
+        with self.postgres.transaction():
+            self.postgres.execute(f"DROP TABLE IF EXISTS {table}; CREATE TABLE {table} {columns}")
+            for file in sorted(source.iterdir()) if source.is_dir() else [source]:
+                with self.postgres.cursor().copy(f"COPY {table} FROM STDIN (FORMAT csv, HEADER {has_header})") as copy:
+                    copy.write(file.read_bytes())
 
     def prepare(self, query):
         """Whether the cluster now holds all that `query` names."""

@@ -41,13 +41,14 @@ class Record:
 
 
 def spelled(value, letter):
+    """As the file's own runner would write it. SQLite's reads any text in a column of integers as 0."""
     if value is None:
         return "NULL"
     if letter == "I":
         try:
-            return str(int(Decimal(value)))
+            return str(int(Decimal({"t": "1", "f": "0"}.get(value, value))))
         except (InvalidOperation, ValueError, OverflowError):
-            pass
+            return "0"
     if letter == "B":
         return {"t": "true", "f": "false"}.get(value, value)
     if letter == "P":

@@ -24,9 +24,10 @@ from values import in_order, same_rows  # noqa: E402
 
 VERDICTS = {
     "passed": "the file's answer or error, or PostgreSQL's if the file has none",
-    "dialect": "PostgreSQL's answer or error, which is not the file's",
+    "dialect": "PostgreSQL's answer, which is not the file's",
+    "foreign": "an error here and in PostgreSQL, where the file has an answer",
     "unlike": "the file's answer, which is not PostgreSQL's",
-    "refused": "SQLSTATE 0A000",
+    "refused": "SQLSTATE 0A000, where PostgreSQL answers",
     "skipped": "needs a table, function or type that could not be copied",
     "lenient": "an answer where PostgreSQL gives an error, and not the file's answer",
     "reordered": "PostgreSQL's rows in another order: ties, or a fault",
@@ -54,9 +55,9 @@ def judge(record, ours, theirs):
             return "passed"
         if isinstance(theirs, str) and theirs.startswith("42P01"):
             return "skipped"
-        if ours.startswith("0A000"):
-            return "refused"
-        return "failed" if not isinstance(theirs, str) else "dialect"
+        if isinstance(theirs, str):
+            return "foreign"
+        return "refused" if ours.startswith("0A000") else "failed"
     if isinstance(theirs, str):
         return "passed" if record.accepts(ours) else "lenient"
     if not same_rows(ours, theirs):
@@ -75,7 +76,7 @@ def outside_brackets(text):
 
 
 def findings(path, postgres, ours):
-    mirror = Mirror(postgres, ours)
+    mirror = Mirror(postgres, ours, path)
     for record in records.read(path):
         if IGNORED.match(record.sql):
             continue

@@ -20,31 +20,19 @@ pub const EXCLUSION_MARKER: &str = "\0exclude ";
 type Pattern = &'static [&'static [&'static str]];
 
 const BOUND_ENDS: &[&str] = &["row", "preceding", "following"];
-const REFUSED: [(Pattern, &str); 4] = [
+const REFUSED: [(Pattern, &str); 7] = [
     (&[&["search"], &["depth", "breadth"], &["first"]], "SEARCH in a recursive query"),
-    (&[&[")"], &["cycle"], &[], &["set"]], "CYCLE in a recursive query"),
+    (&[&[")"], &["cycle"], &[], &["set", ","]], "CYCLE in a recursive query"),
     (&[&["from", "join"], &["rows"], &["from"]], "ROWS FROM"),
+    (&[&["(", ","], &["variadic"]], "VARIADIC"),
+    (&[&["'"], &["uescape"]], "UESCAPE"),
+    (&[&["fetch"], &["first", "next"], &["("]], "an expression in FETCH"),
     (&[&["for"], &["no", "key"], &["key", "share"]], "locking rows"),
 ];
 
 /// Other dialects' keywords, which within a query are ordinary names in PostgreSQL's.
-const ORDINARY: &[&str] = &[
-    "cluster",
-    "connect",
-    "distribute",
-    "global",
-    "minus",
-    "open",
-    "output",
-    "pivot",
-    "sample",
-    "settings",
-    "sort",
-    "start",
-    "top",
-    "unpivot",
-    "view",
-];
+const ORDINARY: &str =
+    "cluster connect distribute global minus open output pivot sample settings sort start top unpivot view";
 
 pub fn is_word(token: &Token, text: &str) -> bool {
     matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(text))
@@ -56,6 +44,9 @@ fn is_any_of(token: &Token, alternatives: &[&str]) -> bool {
         Token::LParen => "(",
         Token::RParen => ")",
         Token::SemiColon => ";",
+        Token::Comma => ",",
+        Token::DoubleColon => "::",
+        Token::SingleQuotedString(_) | Token::UnicodeStringLiteral(_) => "'",
         Token::Number(..) => "0",
         _ => "",
     };
@@ -105,6 +96,17 @@ struct Bracket {
     has_order: bool,
     frame_start: Option<usize>,
     awaits_symmetric_and: bool,
+    holds_grouping_sets: bool,
+    closing: Closing,
+}
+
+/// What becomes of a bracket's end.
+#[derive(Default)]
+enum Closing {
+    #[default]
+    Kept,
+    Dropped,
+    Doubled,
 }
 
 impl Rewriting {
@@ -146,7 +148,15 @@ impl Rewriting {
         let index = self.tokens.len();
         match &token.token {
             Token::LParen => self.open.push(Bracket { start: index, ..Bracket::default() }),
-            Token::RParen => self.last_closed = self.open.pop().unwrap_or_default().start,
+            Token::RParen => {
+                let bracket = self.open.pop().unwrap_or_default();
+                self.last_closed = bracket.start;
+                match bracket.closing {
+                    Closing::Kept => {}
+                    Closing::Dropped => return,
+                    Closing::Doubled => self.insertions.push((index, vec![Token::RParen])),
+                }
+            }
             Token::SemiColon => self.is_in_query = false,
             word if is_word(word, "select")
                 || is_word(word, "with") && self.open.is_empty() && self.ends_with(&[&[";"]]) =>
@@ -175,6 +185,15 @@ impl Rewriting {
             if self.open.last().is_some_and(|open| open.start + 1 == self.last_closed) {
                 self.insertions.push((self.last_closed, select_from()));
             }
+        } else if self.ends_with(&[&["any", "some", "select"], &["("], &["values"]]) {
+            self.bracket().closing = Closing::Doubled;
+            self.insertions.push((self.tokens.len() - 1, [select_from(), vec![Token::LParen]].concat()));
+        } else if self.ends_with(&[&["grouping"], &["sets"], &["("]]) {
+            self.open_grouping_sets();
+        } else if self.ends_with(&[&["'"], &["::"], &[], &["preceding", "following"]]) {
+            // The parser takes a frame's offset that begins with a quote to be nothing else.
+            let last = self.tokens.len() - 1;
+            self.insertions.extend([(last - 3, vec![Token::LParen]), (last, vec![Token::RParen])]);
         } else if self.ends_with(&[&["group"], &["by"], &["distinct"]]) {
             self.replace_last(1, [marker(DISTINCT_MARKER), Token::Comma]);
         } else if self.ends_with(&[&["between"], &["symmetric"]]) {
@@ -226,12 +245,23 @@ impl Rewriting {
             [.., last] if is_substring && is_word(&last.token, "escape") => {
                 last.token = Token::make_keyword("FOR")
             }
-            [.., last] if self.is_in_query && is_any_of(&last.token, ORDINARY) => {
+            [.., last] if self.is_in_query && ORDINARY.split(' ').any(|name| is_word(&last.token, name)) => {
                 if let Token::Word(word) = &mut last.token {
                     word.keyword = Keyword::NoKeyword;
                 }
             }
             _ => {}
+        }
+    }
+
+    /// `GROUPING SETS` inside another only adds its sets to that one's.
+    fn open_grouping_sets(&mut self) {
+        self.bracket().holds_grouping_sets = true;
+        if let [.., outer, inner] = &mut self.open[..]
+            && outer.holds_grouping_sets
+        {
+            inner.closing = Closing::Dropped;
+            self.replace_last(3, []);
         }
     }
 

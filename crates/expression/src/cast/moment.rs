@@ -67,7 +67,12 @@ impl<'a> Scanner<'a> {
     /// What follows the hours: `:05`, `:05:06` or `:05:06.7`.
     fn within_the_hour(&mut self) -> Result<i64, Failure> {
         let minutes = if self.eat(":") { self.number()? } else { return Err(Malformed) };
-        let seconds = if self.eat(":") { self.number()? } else { 0 };
+        // PostgreSQL reads `1:02.5` as minutes and seconds, which is seldom what was meant.
+        let seconds = match self.eat(":") {
+            true => self.number()?,
+            false if self.0.starts_with('.') => return Err(Malformed),
+            false => 0,
+        };
         if minutes > 59 || seconds > 60 {
             Err(OutOfRange)
         } else {

@@ -25,7 +25,7 @@ pub(super) fn convert(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
         (Float32, Decimal128(..)) => {
             let (floats, shape) = (array.as_primitive::<Float32Type>(), Shape::of(target)?);
             let decimals =
-                floats.unary_opt::<_, Decimal128Type>(|value| parse_decimal(&format!("{value:e}"), shape));
+                floats.unary_opt::<_, Decimal128Type>(|value| parse_decimal(&format!("{value:.5e}"), shape));
             Arc::new(decimals.with_data_type(target.clone()))
         }
         (Float64, Decimal128(..)) => {

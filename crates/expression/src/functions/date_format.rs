@@ -294,7 +294,7 @@ fn parser(arguments: &Arguments) -> impl FnMut(usize) -> Result<i64> {
         let invalid = || {
             ErrorKind::InvalidDatetime.with(format!("\"{}\" does not match \"{}\"", text(row), template(row)))
         };
-        let mut reading = Reading { month: 1, day: 1, ..Reading::default() };
+        let mut reading = Reading { month: 1, day: 1, zone: (1, 0), ..Reading::default() };
         reading.read(text(row), templates.get(template(row), readable_tokens)?).ok_or_else(invalid)?;
         reading.timestamp().ok_or_else(overflow)
     }

@@ -51,17 +51,20 @@ pub(super) fn all() -> Vec<ScalarUDF> {
 struct Search<'a> {
     arguments: &'a Arguments,
     flags: usize,
+    /// The text, the pattern and the flags.
+    texts: [Box<dyn Fn(usize) -> &'a str + 'a>; 3],
     compiled: Compiled<(&'a str, &'a str), Pattern>,
 }
 
 impl<'a> Search<'a> {
     /// `flags` is the index of that argument.
     fn new(arguments: &'a Arguments, flags: usize) -> Self {
-        Self { arguments, flags, compiled: Compiled::new() }
+        let texts = [0, 1, flags].map(|index| Box::new(arguments.text(index)) as _);
+        Self { arguments, flags, texts, compiled: Compiled::new() }
     }
 
     fn row(&mut self, row: usize) -> Result<(&'a str, &mut Pattern)> {
-        let [text, source, flags] = [0, 1, self.flags].map(|index| self.arguments.text(index)(row));
+        let [text, source, flags] = self.texts.each_ref().map(|text| text(row));
         Ok((text, self.compiled.get((source, flags), Pattern::new)?))
     }
 }
@@ -145,14 +148,15 @@ pub(super) fn substring(arguments: &Arguments) -> Result<ArrayRef> {
 fn replace(arguments: &Arguments) -> Result<ArrayRef> {
     let has_start = arguments.values.get(3).is_some_and(|value| value.data_type().is_integer());
     let flags = if has_start { 5 } else { 3 };
-    let (mut search, replacement) = (Search::new(arguments, flags), arguments.text(2));
+    let (mut search, [replacement, flags]) =
+        (Search::new(arguments, flags), [2, flags].map(|index| arguments.text(index)));
     arguments.map_text(|row, result| {
         let (text, pattern) = search.row(row)?;
         let mut start = if has_start { start_byte(arguments, 3, row, text)? } else { 0 };
         // The number of the one match to replace, or zero for all.
         let wanted = match arguments.values.len() {
             5.. => at_least(arguments, 4, row, 0)?,
-            _ => usize::from(!arguments.text(flags)(row).contains('g')),
+            _ => usize::from(!flags(row).contains('g')),
         };
         let (mut copied, mut number) = (0, 0);
         while (wanted == 0 || number < wanted)

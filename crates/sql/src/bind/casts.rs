@@ -72,7 +72,7 @@ impl Binder<'_> {
             interval.fractional_seconds_precision.or(interval.leading_precision),
         );
         let Some(unit) = interval.last_field.as_ref().or(interval.leading_field.as_ref()) else {
-            return typing::convert(value, &INTERVAL);
+            return with_precision(typing::convert(value, &INTERVAL)?, digits);
         };
         let Some(text) = typing::untyped_text(&value).map(str::trim) else {
             let one = typing::convert(scalar::text(format!("1 {unit}")), &INTERVAL)?;
@@ -81,7 +81,7 @@ impl Binder<'_> {
         let (before, last) = text.rsplit_once(' ').unwrap_or(("", text));
         let text = match (&interval.leading_field, last.matches(':').count()) {
             _ if last.parse::<f64>().is_ok() => format!("{text} {unit}"),
-            (Some(Minute), 1) if *unit == Second => {
+            (first, 1) if *unit == Second && (*first == Some(Minute) || last.contains('.')) => {
                 let digits = last.trim_start_matches(['+', '-']);
                 format!("{before} {}0:{digits}", &last[..last.len() - digits.len()])
             }

@@ -4,10 +4,10 @@ use arrow::datatypes::DataType;
 use crossdock_plan::{AggregateCall, BinaryOperator, Expression};
 use crossdock_protocol::{ErrorKind, Result};
 
-use super::Binder;
 use super::calls::Call;
 use super::select::Direction;
-use crate::tree::scalar;
+use super::{Binder, refuse};
+use crate::tree::{ColumnSet, Scalar, scalar};
 use crate::typing::{calls, operators};
 
 pub const FUNCTIONS: [&str; 4] = ["rank", "dense_rank", "percent_rank", "cume_dist"];
@@ -35,6 +35,9 @@ impl Binder<'_> {
     fn count_rows(&mut self, call: &Call, only_earlier: bool) -> Result<AggregateCall> {
         let keys = self.values(call.within_group.iter().map(|key| &key.expr))?;
         let values = self.values(call.arguments.iter().copied())?;
+        // Such a value would have to be read after the grouping, which may have made it null.
+        let own: ColumnSet = self.level().fields.iter().flat_map(|field| field.value.reads()).collect();
+        refuse([(values.iter().any(|value| value.reads_some_of(&own)), "a column as a hypothetical value")])?;
         let mut is_earlier = scalar::boolean(call.name == "cume_dist");
         for ((key, value), syntax) in keys.iter().zip(values).zip(call.within_group).rev() {
             let direction = Direction::of(syntax)?;

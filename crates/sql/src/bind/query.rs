@@ -15,7 +15,12 @@ use crate::typing;
 
 /// Whether a query is only its body.
 pub fn is_bare(query: &ast::Query) -> bool {
-    query.with.is_none() && query.order_by.is_none() && query.limit_clause.is_none() && query.fetch.is_none()
+    query.with.is_none() && is_unordered(query)
+}
+
+/// Whether a query gives all the rows of its body, as they come.
+pub fn is_unordered(query: &ast::Query) -> bool {
+    query.order_by.is_none() && query.limit_clause.is_none() && query.fetch.is_none()
 }
 
 /// Whether a set operation keeps repeated rows.

@@ -6,7 +6,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator};
 
-use super::query::{is_bare, keeps_all};
+use super::query::{is_unordered, keeps_all};
 use super::scope::rename_columns;
 use super::{Binder, Named, unsupported};
 use crate::identifier;
@@ -42,9 +42,13 @@ impl Binder<'_> {
         for table in &with.cte_tables {
             let Named { output, mut names } = match &*table.query.body {
                 SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right }
-                    if with.recursive && is_bare(&table.query) =>
+                    if with.recursive && is_unordered(&table.query) =>
                 {
-                    self.recursion(&table.alias, left, right, keeps_all(*set_quantifier)?)?
+                    let outer_tables = self.common_tables.len();
+                    table.query.with.iter().try_for_each(|inner| self.with(inner))?;
+                    let result = self.recursion(&table.alias, left, right, keeps_all(*set_quantifier)?)?;
+                    self.common_tables.truncate(outer_tables);
+                    result
                 }
                 _ => self.query(&table.query)?,
             };

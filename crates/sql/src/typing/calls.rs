@@ -42,6 +42,9 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
         {
             vec![stride.clone(), moment.clone(), convert(origin.clone(), &moment.data_type)?]
         }
+        ("timezone", [zone, day]) if day.data_type == DataType::Date32 => {
+            vec![zone.clone(), convert(day.clone(), &timestamp_with_zone())?]
+        }
         ("date_trunc", [field, moment, zone]) => {
             let local = scalar_call(
                 "timezone",

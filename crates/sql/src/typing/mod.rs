@@ -58,7 +58,7 @@ pub fn whole_digits((precision, scale): (u8, i8)) -> i32 {
     i32::from(precision) - i32::from(scale)
 }
 
-/// The type that values of both types are compared and stored as.
+/// The type that values of both types are stored as, in one column.
 pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
     use DataType::*;
     Some(match (left, right) {
@@ -68,7 +68,8 @@ pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
         (Date32, moment @ Timestamp(..)) | (moment @ Timestamp(..), Date32) => moment.clone(),
         (Timestamp(..), Timestamp(..)) => timestamp_with_zone(),
         _ if !left.is_numeric() || !right.is_numeric() => return None,
-        _ if left.is_floating() || right.is_floating() => Float64,
+        (Float64, _) | (_, Float64) => Float64,
+        _ if left.is_floating() || right.is_floating() => Float32,
         _ if left.is_signed_integer() && right.is_signed_integer() => {
             if left.primitive_width() < right.primitive_width() { right.clone() } else { left.clone() }
         }

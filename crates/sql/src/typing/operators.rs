@@ -38,7 +38,7 @@ pub fn binary(left: Expression, operator: BinaryOperator, right: Expression) -> 
                 }
                 _ => Err(mismatch()),
             }),
-        _ => comparable(vec![left, right]).map(|operands| Expression {
+        _ => comparable(widened([left, right])).map(|operands| Expression {
             kind: ExpressionKind::Binary(operator),
             operands,
             data_type: DataType::Boolean,
@@ -62,6 +62,16 @@ fn undefined(operation: String) -> Error {
         .with_hint("You might need to add explicit type casts.")
 }
 
+/// An operator takes a `real` and an exact number as doubles, though a column of both is `real`.
+fn widened(operands: [Expression; 2]) -> Vec<Expression> {
+    let has_exact = operands.iter().any(|operand| digits(&operand.data_type).is_some());
+    let widen = |operand: Expression| match operand.data_type {
+        DataType::Float32 if has_exact => scalar::cast(operand, &DataType::Float64),
+        _ => operand,
+    };
+    operands.map(widen).into()
+}
+
 fn comparable(operands: Vec<Expression>) -> Result<Vec<Expression>> {
     let operands = unify(operands, "IN")?;
     if operands[0].data_type != DataType::Null {
@@ -73,7 +83,7 @@ fn comparable(operands: Vec<Expression>) -> Result<Vec<Expression>> {
 pub fn in_list(operands: Vec<Expression>) -> Result<Expression> {
     Ok(Expression {
         kind: ExpressionKind::InList,
-        operands: comparable(operands)?,
+        operands: comparable(operands.try_into().map_or_else(|several| several, widened))?,
         data_type: DataType::Boolean,
     })
 }
@@ -181,7 +191,7 @@ fn arithmetic(mut left: Expression, operator: BinaryOperator, mut right: Express
     if left.data_type == DataType::Null && right.data_type == DataType::Null {
         left = convert(left, &DataType::Int32)?;
     }
-    let operands = unify(vec![left, right], "")?;
+    let operands = unify(widened([left, right]), "")?;
     let data_type = operands[0].data_type.clone();
     if data_type.is_numeric() {
         Ok(Expression { kind: ExpressionKind::Binary(operator), operands, data_type })
