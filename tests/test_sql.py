@@ -1,6 +1,7 @@
 """The breadth of SQL: every statement in sql/ must give DuckDB's answer on a real cluster."""
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from harness import Cluster, Reference, check_answer
@@ -58,3 +59,29 @@ def test_answers_equal_duckdbs(engines, topic):
 ])
 def test_where_duckdb_differs_the_answer_is_postgresqls(engines, sql, expected):
     assert engines[0].query(sql) == expected
+
+
+@pytest.mark.parametrize("sql, named", [
+    ("SELECT json_agg(a ORDER BY a) FROM k", "json_agg"),
+    ("SELECT daterange(day, day) FROM t", "daterange"),
+    ("SELECT string_agg(name::BYTEA, '') FROM k", "string_agg(bytea"),
+    ("SELECT name ~ 'o(?=t)' FROM k", "lookahead"),
+    ("SELECT day < 'infinity' FROM t", "infinity"),
+    ("SELECT 'NaN'::NUMERIC", "NaN"),
+    ("SELECT to_char(a, 'RN') FROM k", "RN"),
+    ("SELECT to_date(name, 'YYYY BC') FROM k", "BC"),
+    ("SELECT INTERVAL(0) '1.5 seconds'", "precision"),
+    ("SELECT k FROM k", "table's name"),
+    ("SELECT pair IS NULL FROM (SELECT (a, parent) AS pair FROM k) x", "row"),
+    ("SELECT rank(a) WITHIN GROUP (ORDER BY parent) FROM k GROUP BY ROLLUP (a)", "hypothetical"),
+    ("SELECT DISTINCT ON (parent) generate_series(1, a) FROM k", "DISTINCT ON"),
+])
+def test_what_is_missing_is_refused_by_name(engines, sql, named):
+    with pytest.raises(psycopg.errors.FeatureNotSupported) as refusal:
+        engines[0].query(sql)
+    assert named in refusal.value.diag.message_primary
+
+
+def test_a_sample_of_none_or_all_is_exact(engines):
+    kept = "SELECT count(*) FROM generate_series(1, 1000), k TABLESAMPLE BERNOULLI ({})"
+    assert [engines[0].value(kept.format(percent)) for percent in (0, 100)] == [0, 4000]

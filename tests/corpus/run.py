@@ -30,11 +30,12 @@ VERDICTS = {
     "refused": "SQLSTATE 0A000, where PostgreSQL answers",
     "skipped": "needs a table, function or type that could not be copied",
     "lenient": "an answer where PostgreSQL gives an error, and not the file's answer",
-    "reordered": "PostgreSQL's rows in another order: ties, or a fault",
+    "reordered": "PostgreSQL's rows in another order, perhaps under a LIMIT: ties, or a fault",
     "failed": "another error, where PostgreSQL answers",
     "wrong": "not PostgreSQL's rows: an arbitrary choice, or a fault",
     "crashed": "an internal error, a timeout or a lost connection",
 }
+LAST_LIMIT = re.compile(r"(\s+(limit|offset) \d+)+$", re.IGNORECASE)
 IGNORED = re.compile(r"(set|reset|explain|copy|show|describe|vacuum|analyze)\b", re.IGNORECASE)
 
 
@@ -69,6 +70,12 @@ def judge(record, ours, theirs):
     return "passed" if is_files else "dialect"
 
 
+def is_another_cut(ours, theirs, all_ours, all_theirs):
+    """Whether two results are as many of the same rows, between which a LIMIT had to choose."""
+    return (not isinstance(all_ours, str) and not isinstance(all_theirs, str) and len(ours) == len(theirs)
+            and same_rows(in_order(all_ours), in_order(all_theirs)) and all(row in all_ours for row in ours))
+
+
 def outside_brackets(text):
     while (shorter := re.sub(r"\([^()]*\)", "", text)) != text:
         text = shorter
@@ -87,6 +94,10 @@ def findings(path, postgres, ours):
         if mirror.prepare(record.sql):
             outcomes = {"ours": outcome(ours, record.sql), "postgres": outcome(postgres, record.sql)}
             finding |= {"verdict": judge(record, *outcomes.values()), "expected": (record.expected or [])[:100]}
+            if finding["verdict"] == "wrong" and (limit := LAST_LIMIT.search(record.sql)):
+                whole = [outcome(connection, record.sql[:limit.start()]) for connection in (ours, postgres)]
+                if is_another_cut(*outcomes.values(), *whole):
+                    finding["verdict"] = "reordered"
             finding |= {name: result[:300] for name, result in outcomes.items()}
         yield finding
         if ours.broken:

@@ -20,13 +20,14 @@ pub const EXCLUSION_MARKER: &str = "\0exclude ";
 type Pattern = &'static [&'static [&'static str]];
 
 const BOUND_ENDS: &[&str] = &["row", "preceding", "following"];
-const REFUSED: [(Pattern, &str); 7] = [
+const REFUSED: [(Pattern, &str); 8] = [
     (&[&["search"], &["depth", "breadth"], &["first"]], "SEARCH in a recursive query"),
     (&[&[")"], &["cycle"], &[], &["set", ","]], "CYCLE in a recursive query"),
     (&[&["from", "join"], &["rows"], &["from"]], "ROWS FROM"),
     (&[&["(", ","], &["variadic"]], "VARIADIC"),
     (&[&["'"], &["uescape"]], "UESCAPE"),
     (&[&["fetch"], &["first", "next"], &["("]], "an expression in FETCH"),
+    (&[&["interval"], &["("], &["0"], &[")"], &["'"]], "a precision before an interval's text"),
     (&[&["for"], &["no", "key"], &["key", "share"]], "locking rows"),
 ];
 

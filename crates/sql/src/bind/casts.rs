@@ -72,7 +72,7 @@ impl Binder<'_> {
             interval.fractional_seconds_precision.or(interval.leading_precision),
         );
         let Some(unit) = interval.last_field.as_ref().or(interval.leading_field.as_ref()) else {
-            return with_precision(typing::convert(value, &INTERVAL)?, digits);
+            return typing::convert(value, &INTERVAL);
         };
         let Some(text) = typing::untyped_text(&value).map(str::trim) else {
             let one = typing::convert(scalar::text(format!("1 {unit}")), &INTERVAL)?;

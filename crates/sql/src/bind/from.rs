@@ -272,9 +272,9 @@ fn merge(
         values.push(scope::find(fields, None, &name)?.ok_or_else(missing)?.value.clone());
         fields.iter_mut().for_each(|field| field.is_merged |= field.name == name);
     }
-    let mut values = typing::unify(values, "JOIN/USING")?;
-    let (left, right) = (values.remove(0), values.remove(0));
-    let condition = operators::binary(left.clone(), BinaryOperator::Equal, right.clone())?;
+    let mut merged = typing::unify(values.clone(), "JOIN/USING")?;
+    let (left, right) = (merged.remove(0), merged.remove(0));
+    let condition = operators::binary(values.remove(0), BinaryOperator::Equal, values.remove(0))?;
     let value = match kind {
         JoinKind::Right => right,
         JoinKind::Full => scalar::coalesce(left, right),

@@ -91,6 +91,7 @@ impl Binder<'_> {
     /// The fields of a row value. Any other value is a row of one field.
     pub(super) fn row(&mut self, syntax: &Expr) -> Result<Vec<Expression>> {
         match syntax {
+            Expr::Nested(inner) if matches!(**inner, Expr::Tuple(_)) => self.row(inner),
             Expr::Tuple(fields) => self.values(fields),
             Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
                 if name_parts(name) == ["row"] =>
@@ -105,7 +106,12 @@ impl Binder<'_> {
     fn tested_fields(&mut self, syntax: &Expr) -> Result<Vec<Expression>> {
         match syntax {
             Expr::Identifier(name) if let Some(fields) = self.whole_row(name) => Ok(fields),
-            _ => self.row(syntax),
+            _ => match self.row(syntax)? {
+                fields if matches!(&fields[..], [value] if typing::is_row(&value.data_type)) => {
+                    Err(unsupported("IS NULL of a row that is not written out"))
+                }
+                fields => Ok(fields),
+            },
         }
     }
 

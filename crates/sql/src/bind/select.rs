@@ -12,7 +12,7 @@ use super::scope::{Clause, FromItem, Level, has_table, missing_table};
 use super::{Binder, Named, refuse, unsupported};
 use crate::references::name_parts;
 use crate::sugar::sets;
-use crate::tree::{Column, Node, Output};
+use crate::tree::{Column, Node, Output, Scalar};
 use crate::{identifier, limits, typing};
 
 /// An expression of the select list, or of a clause that is evaluated with it.
@@ -255,6 +255,13 @@ impl Binder<'_> {
         }
         if let Some(having) = clauses.having {
             node = level.pending.filter(node, having.value);
+        }
+        if let Distinct::On(keys) = &clauses.distinct {
+            // PostgreSQL would expand it after choosing rows.
+            let is_late = |(element, _): &(Column, _)| {
+                !keys.iter().any(|&key| clauses.items[key].value.reads().contains(element))
+            };
+            refuse([(level.lists.iter().any(is_late), "a set-returning function beside DISTINCT ON")])?;
         }
         node = self.stack_windows(node, &mut level);
         node = level.pending.unnest(node, level.lists);

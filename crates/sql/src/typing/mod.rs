@@ -11,7 +11,7 @@ pub mod operators;
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalUnit, TimeUnit};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, IntervalUnit, TimeUnit};
 use crossdock_expression::{Evaluator, canonical_type};
 use crossdock_plan::{Expression, batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, Result};
@@ -31,6 +31,11 @@ pub fn timestamp_with_zone() -> DataType {
 
 pub fn list_of(element: DataType) -> DataType {
     canonical_type(&DataType::new_list(element, true))
+}
+
+/// A row value is a struct whose members have only the names that they were given for their places.
+pub fn is_row(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Struct(members) if members.first().is_some_and(|first| first.name() == "c0"))
 }
 
 /// The precision and scale that hold every value of an exact numeric type.
@@ -65,6 +70,14 @@ pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
         _ if left == right => left.clone(),
         (Null, other) | (other, Null) => other.clone(),
         (List(left), List(right)) => list_of(common_type(left.data_type(), right.data_type())?),
+        (Struct(left), Struct(right)) if left.len() == right.len() => {
+            let member = |(left, right): (&FieldRef, &FieldRef)| {
+                let common = common_type(left.data_type(), right.data_type())
+                    .filter(|_| left.name() == right.name())?;
+                Some(Field::new(left.name(), common, true))
+            };
+            Struct(left.iter().zip(right).map(member).collect::<Option<_>>()?)
+        }
         (Date32, moment @ Timestamp(..)) | (moment @ Timestamp(..), Date32) => moment.clone(),
         (Timestamp(..), Timestamp(..)) => timestamp_with_zone(),
         _ if !left.is_numeric() || !right.is_numeric() => return None,
