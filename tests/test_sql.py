@@ -51,6 +51,12 @@ def test_answers_equal_duckdbs(engines, topic):
     ("SELECT generate_series(1, a) FROM k WHERE a < 3 ORDER BY 1", [(1,), (1,), (2,)]),
     ("SELECT '2024-01-01 10:00:00.5'::TIMESTAMP(0)::TEXT", [("2024-01-01 10:00:01",)]),
     ("SELECT every(a > 0) FROM k", [(True,)]),
+    ("SELECT CASE WHEN a <> 1 THEN (SELECT max(c / (k.a - 1)) FROM u) END, CASE WHEN a <> 2 THEN 10 / (a - 2) IN (SELECT c FROM u) END"
+     " FROM k WHERE a < 4 ORDER BY a", [(None, None), (50, None), (25, True)]),
+    ("SELECT count(*) FROM k, LATERAL (SELECT b FROM t ORDER BY b LIMIT k.a) x", [(12,)]),
+    ("SELECT count(*), (SELECT count(*) FROM t TABLESAMPLE SYSTEM (0)) FROM t TABLESAMPLE BERNOULLI (100)", [(9, 0)]),
+    ("SELECT array_agg(DISTINCT (SELECT parent) ORDER BY (SELECT parent)) FROM k", [([1, 2, None],)]),
+    ("SELECT (a, b) IN (SELECT a, c FROM u WHERE c < 10) FROM t WHERE s IS NULL OR a = 3 ORDER BY a", [(False,), (False,), (None,)]),
     ("SELECT a FROM k WHERE a BETWEEN SYMMETRIC 1 + 2 AND 2 AND a < 9 ORDER BY a", [(2,), (3,)]),
     ("SELECT count(*) FROM (SELECT a FROM k GROUP BY DISTINCT ROLLUP (a), ROLLUP (a)) x", [(5,)]),
     ("SELECT unnest(ARRAY[a, parent]), count(*) FROM k GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2", [(1, 3), (2, 2)]),

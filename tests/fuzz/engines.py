@@ -1,6 +1,8 @@
 """The engines that answer a query, and what counts as the same answer."""
+import io
 import math
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -12,6 +14,7 @@ from pathlib import Path
 
 import duckdb
 import psycopg
+import pyarrow.csv
 
 from harness import Reference, wait_until
 
@@ -100,13 +103,14 @@ class PostgreSQL:
         columns = ", ".join(f"{name} {about[1]}" for name, about in COLUMNS.items())
         for name, table in tables.items():
             self.connection.execute(f"CREATE TEMPORARY TABLE {name} ({columns})")
-            with self.connection.cursor().copy(f"COPY {name} FROM STDIN") as copy:
-                for row in table.to_pylist():
-                    copy.write_row(row.values())
+            text = io.BytesIO()
+            pyarrow.csv.write_csv(table, text)
+            with self.connection.cursor().copy(f"COPY {name} FROM STDIN (FORMAT csv, HEADER)") as copy:
+                copy.write(text.getvalue())
             self.connection.execute(f"ANALYZE {name}")
 
     def answer(self, sql):
-        return answer(self.connection, sql)
+        return answer(self.connection, re.sub(r"/\*PostgreSQL (.*?)\*/", r"\1", sql))
 
 
 def canonical(rows):

@@ -3,14 +3,14 @@ import re
 from dataclasses import dataclass, field, replace
 
 from .pieces import piece
-from .tables import TYPE_NAMES, VALUES
+from .tables import TYPE_NAMES, VALUES, VAST_ROWS
 
 KINDS = ["int"] * 6 + ["text"] * 3 + ["dec", "float"] * 2 + ["huge", "wide", "date", "moment", "bool"]
 COMPARABLE = [["int", "huge", "dec", "wide", "float"], ["date", "moment"], ["text"], ["bool"]]
 
 # In a template, {kind} is any value of that kind, {same} one of the kind being made, and {word} one of WORDS.
 WORDS = {
-    "compare": ["=", "=", "<>", "<", "<=", ">", ">="], "not": ["", "NOT "], "count": "01235", "positive": "1237",
+    "compare": ["=", "<>", "<", "<=", ">", ">="], "not": ["", "NOT "], "count": "01235", "positive": "1237",
     "direction": ["", "", " DESC", " NULLS FIRST", " DESC NULLS LAST"], "distinct": ["", "", "DISTINCT "],
     "fraction": ["0", "0.25", "0.5", "0.75", "1"], "day_part": "year quarter month week day dow isodow doy isoyear".split(),
     "unit": "year quarter month week day hour minute second".split(),
@@ -27,7 +27,8 @@ TEMPLATES = {
             "({huge} % 7)", "({int} % 100)::SMALLINT::INTEGER", "{dec}::BIGINT", "floor({dec})::BIGINT", "{bool}::INTEGER",
             "length({text})", "strpos({text}, {needle})", "ascii({text})", "({date} - {date})", "sign({int})::INTEGER",
             "extract({day_part} FROM {date})::INTEGER", "extract({day_part} FROM {moment})::INTEGER",
-            "date_part('hour', {moment})::INTEGER", "{int}::TEXT::BIGINT", "(ARRAY[{int}, {int}])[{count}]"],
+            "date_part('hour', {moment})::INTEGER", "{int}::TEXT::BIGINT", "(ARRAY[{int}, {int}])[{count}]",
+            "CASE WHEN {int} <> 0 THEN 100 / {again} END"],
     "huge": ["({huge} / {positive})", "{int}::BIGINT", "({huge} / 2 + {int})", "({huge} | {int})", "{huge}::TEXT::BIGINT"],
     "dec": ["({dec} + {dec})", "({dec} - {int})", "({dec} * ({int} % 10))", "({dec} % 10 * {dec})::DECIMAL(18, 2)",
             "round({dec}, 1)", "round({dec})", "trunc({dec})", "ceil({dec})", "abs({dec})", "(- {dec})",
@@ -127,7 +128,7 @@ class Expressions:
             if name in WORDS:
                 return self.pick(WORDS[name])
             if name == "filter":
-                own = replace(scope, outer=[])
+                own = replace(scope, outer=[], group=None)
                 return piece(f" FILTER (WHERE {self.value('bool', own, 1)})") if self.chance(0.2) else ""
             if name != "again":
                 made.append(self.value({"same": same, "any": self.kind_in(scope)}.get(name, name), scope, depth))
@@ -173,14 +174,16 @@ class Expressions:
         ours, kind = self.pick([column for column in left if column[1] == "int" and self.chance(0.7)] or left)
         other = self.comparable(kind)
         theirs = self.pick([text for text, its in right if its == other] or [self.constant(other)])
-        if kind == "int" and self.chance(0.15):
-            ours = self.pick([f"{ours} + 1", f"{ours} % 3", f"coalesce({ours}, 0)"])
-        return piece(f"({ours} {self.pick(['='] * 12 + ['IS NOT DISTINCT FROM', '<', '>=', '<>'])} {theirs})", "TRUE")
+        if kind == other == "int":
+            ours, theirs = (self.pick([key] * 20 + [f"{key} + 1", f"{key} % 3", f"coalesce({key}, 0)"]) for key in (ours, theirs))
+        return piece(f"({ours} {self.pick(['='] * 12 + ['IS NOT DISTINCT FROM', '<', '>=', '>', '<>'])} {theirs})", "TRUE")
 
-    def aggregate(self, kind, group, ordered=True):
+    def aggregate(self, kind, group):
         templates = AGGREGATES.get(kind, []) + (ANY_AGGREGATE if kind != "bool" else [])
-        if ordered and self.chance(0.12):
-            templates = ORDERED_AGGREGATES.get(kind, []) + ANY_ORDERED_AGGREGATE
+        if self.chance(0.12):
+            # A list of all the rows of a vast group need not fit in memory.
+            templates = [template for template in ORDERED_AGGREGATES.get(kind, []) + ANY_ORDERED_AGGREGATE
+                         if "_agg(" not in template or group.rows < VAST_ROWS]
         call = self.fill(self.pick(templates), replace(group, outer=[], window=None), self.pick([0, 0, 1]), kind)
         if group.outer and call.startswith("count(*)") and "FILTER" not in call and self.chance(0.4):
             return f"{call} FILTER (WHERE {group.columns[0][0]} IS NULL OR {self.link(group.columns, group.outer)})"

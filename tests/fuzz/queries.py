@@ -5,10 +5,11 @@ from random import Random
 
 from .expressions import AGGREGATES, ANY_AGGREGATE, KINDS, Expressions, Scope, null
 from .pieces import piece
-from .tables import COLUMNS, SIZES, TYPE_NAMES
+from .tables import COLUMNS, FIRST_VAST_SEED, SIZES, TYPE_NAMES, VAST_ROWS
 
 # Bounds the rows that any engine handles, even one that runs a subquery for each row.
 ROW_BUDGET = 40_000
+POSTGRES_ONLY = " /*PostgreSQL {} */"
 JOINS = ["JOIN"] * 4 + ["LEFT JOIN"] * 4 + ["RIGHT JOIN", "FULL JOIN", "FULL JOIN", "CROSS JOIN"]
 SET_OPERATIONS = ["UNION ALL", "UNION ALL", "UNION", "INTERSECT", "INTERSECT ALL", "EXCEPT", "EXCEPT ALL"]
 
@@ -24,7 +25,7 @@ class Query:
 
 
 def generate(seed):
-    return Queries(seed).statement()
+    return Queries(seed).statement() if seed < FIRST_VAST_SEED else Queries(seed).vast_statement()
 
 
 def columns_of(alias, kinds):
@@ -38,6 +39,7 @@ def named(values):
 class Queries(Expressions):
     def __init__(self, seed):
         self.random, self.numbers, self.common_tables = Random(seed), count(), []
+        self.wants_vast = False
         self.queries_left = self.pick([1, 2, 2, 3, 3, 4, 5, 7])
 
     def may_nest(self):
@@ -54,6 +56,12 @@ class Queries(Expressions):
             return replace(query, text=f"SELECT * FROM ({query.text}) sorted{self.order_by(query.kinds)}", is_ordered=True)
         return query
 
+    def vast_statement(self):
+        """The first table that has room is `vast`."""
+        self.wants_vast, kinds = True, self.kinds()
+        query = self.select(kinds, [], VAST_ROWS * 4, grouped_share=0.8)
+        return Query(f"SELECT * FROM ({query.text}) sorted{self.order_by(kinds)} LIMIT 500", kinds, 500, is_ordered=True)
+
     def query(self, kinds, outer, budget):
         self.queries_left -= 1
         known = len(self.common_tables)
@@ -62,8 +70,9 @@ class Queries(Expressions):
         query = (self.set_operation if is_set_operation else self.select)(kinds, outer, budget)
         del self.common_tables[known:]
         if self.chance(0.15) and not query.is_ordered:
-            fetch = self.pick([0, 1, 1, 2, 3, 5, 20, 100])
-            limit = self.pick([f"LIMIT {fetch}"] * 3 + [f"LIMIT {fetch} OFFSET {self.pick([1, 2, 10])}", "OFFSET 3"])
+            fetch = self.pick([0] + [1, 1, 2, 3, 5, 20, 100] * 3)
+            limit = self.pick([f"LIMIT {fetch}"] * 3 + [f"LIMIT {fetch} OFFSET {self.pick([1, 2, 10])}", "OFFSET 3",
+                               f"LIMIT (SELECT least(count(*), {fetch}) FROM several)"])
             query = Query(f"{query.text}{self.order_by(kinds)} {limit}", kinds,
                           query.rows if limit.startswith("OFFSET") else min(query.rows, fetch), is_ordered=True)
         simplest = f"SELECT {named(map(null, kinds))}"
@@ -112,9 +121,9 @@ class Queries(Expressions):
         return Query(f"SELECT {first} FROM ({seed.text}) seed {self.pick(['UNION', 'UNION ALL'])}"
                      f" SELECT {step} FROM {text} WHERE {rounds} < 2{where}", [*kinds, "int"], scope.rows)
 
-    def select(self, kinds, outer, budget, ends_inexactly=False, is_total=False):
+    def select(self, kinds, outer, budget, ends_inexactly=False, is_total=False, grouped_share=0.3):
         text, scope = self.from_where(outer, budget)
-        if is_total or self.chance(0.3):
+        if is_total or self.chance(grouped_share):
             clauses, scope = self.grouping(scope, is_total)
             text += clauses
         if self.chance(0.2):
@@ -135,7 +144,7 @@ class Queries(Expressions):
         text, columns, rows = self.joins(outer, budget, self.pick([1, 1, 1, 2, 2, 2, 3, 4]))
         scope = Scope(columns, outer, max(rows, 1), budget)
         conditions = [self.link(columns, outer) for _ in range(self.pick([0, 1, 1, 1, 2]) if outer else 0)]
-        conditions += [self.value("bool", scope, self.pick([1, 1, 2])) for _ in range(self.pick([0, 0, 1, 1, 1, 2]))]
+        conditions += [self.value("bool", scope, self.pick([1, 1, 2])) for _ in range(self.pick([0, 0, 0, 0, 1, 1, 1, 1, 2]))]
         connective = " OR " if self.chance(0.2) else " AND "
         return f" FROM {text}" + piece(f" WHERE {connective.join(conditions)}" if conditions else ""), scope
 
@@ -154,6 +163,10 @@ class Queries(Expressions):
                 right, added, more = self.from_item(outer, left * 2)
             scope = Scope(columns + added, outer, max(rows * more, 1), budget, subqueries=join != "FULL JOIN")
             condition = "" if join == "CROSS JOIN" else f" ON {self.join_condition(columns, added, scope)}"
+            if join == "FULL JOIN":
+                # PostgreSQL insists on an equality, so its copy gets one that always holds.
+                zeros = [f"({side[0][0]} IS NULL)::INTEGER * 0" for side in (columns, added)]
+                condition = f" ON ({condition.removeprefix(' ON ')}){POSTGRES_ONLY.format(f'AND {zeros[0]} = {zeros[1]}')}"
             if condition and number == 1 and (shared := self.shared_columns(columns, added)) and self.chance(0.15):
                 condition, added = f" USING ({shared[0]})", added + [shared] * (items == 2 and not outer and budget == ROW_BUDGET)
             text += piece(f" {join} {right}{condition}")
@@ -192,8 +205,11 @@ class Queries(Expressions):
 
     def table(self, budget):
         fitting = [name for name, rows in SIZES.items() if rows <= max(budget, 7)]
-        name, alias = self.pick(fitting + fitting[2:] * 4), f"t{next(self.numbers)}"
-        return f"{piece(name, 'few')} {alias}", [(f"{alias}.{column}", about[0]) for column, about in COLUMNS.items()], SIZES[name]
+        name, alias = self.pick(fitting + fitting[2:] * 7), f"t{next(self.numbers)}"
+        if self.wants_vast and budget >= VAST_ROWS:
+            name, self.wants_vast = "vast", False
+        columns = [(f"{alias}.{column}", about[0]) for column, about in COLUMNS.items()]
+        return f"{piece(name, 'few')} {alias}", columns, SIZES.get(name, VAST_ROWS)
 
     def derived(self, outer, budget, prefix=""):
         query, alias = self.query(self.kinds(), outer, budget), f"t{next(self.numbers)}"
@@ -218,7 +234,8 @@ class Queries(Expressions):
         if self.chance(0.7):
             return column, kind
         return self.pick([(f"({column} IS NULL)", "bool"), (f"coalesce({column}, {self.constant(kind)})", kind),
-                          (f"({column} > {self.constant(kind)})", "bool")])
+                          (f"({column} > {self.constant(kind)})", "bool"), (f"({column} IS NULL)::INTEGER", "int"),
+                          *[(f"({column} / 2 + 1)", kind), (f"({column} % 3)", kind)] * (kind == "int")])
 
     def inner(self, scope):
         """What a subquery in `scope` may read, and its budget."""
@@ -239,6 +256,8 @@ class Queries(Expressions):
 
     def subquery_test(self, scope):
         outer, budget = self.inner(scope)
+        if self.chance(0.03):
+            return self.fill("({int} {compare} ALL (array_append(ARRAY[{int}::BIGINT], {int}::BIGINT)))", scope, 0)
         if self.chance(0.35):
             return self.fill("({not}EXISTS ", scope, 0) + f"({self.query(self.kinds(), outer, budget).text}))"
         kinds = [self.kind_in(scope) for _ in range(self.pick([1, 1, 1, 1, 2]))]

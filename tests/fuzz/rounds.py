@@ -15,16 +15,19 @@ from .queries import generate
 
 # Seeds that share their tables. The coordinator must still remember all of their queries at the end.
 SEEDS_PER_ROUND = 500
+SHRUNK_PER_ROUND = 3
+# In bytes. `None` leaves the choice to the cluster.
 SETTINGS = {
-    "task_bytes": ["auto", "40kB", "8kB", "8kB", "2kB", "2kB", "400B"],
-    "broadcast_bytes": ["auto", "auto", "1kB", "0", "0"],
-    "first_attempt_bytes": ["auto", "auto", "512kB", "128kB", "48kB", "16kB"],
+    "task_bytes": [None, 40_000, 40_000, 8000, 8000, 8000, 2000, 2000, 500],
+    "broadcast_bytes": [None, None, 1000, 0, 0],
+    "first_attempt_bytes": [None, 256_000, 96_000, 48_000, 32_000, 16_000],
 }
+SECONDS_BETWEEN_KILLS = 1
 # What the cluster's own records must show, each in some query.
 EVIDENCE = {
-    "returned rows": ("queries", "result_rows > 0 AND sql LIKE '%AS c0%'"),
+    "returned rows": ("queries", "result_rows > 0 AND sql NOT LIKE '%system.%'"),
     "broadcast a join's side": ("stages", "plan LIKE '%(broadcast one side%'"),
-    "joined by partitions": ("stages", "tasks > 1 AND plan LIKE '%Join%' AND plan LIKE '%(merged%' AND plan NOT LIKE '%(broadcast%'"),
+    "joined by partitions": ("stages", "tasks > 1 AND plan LIKE '% join (%' AND plan NOT LIKE '%Scan %' AND plan NOT LIKE '%(broadcast%'"),
     "split a hot partition": ("stages", "plan LIKE '%(split hot partition%'"),
     "aggregated in two phases": ("stages", "plan ILIKE '%partial%'"),
     "sorted by ranges": ("stages", "plan LIKE '%in sorted runs%'"),
@@ -38,7 +41,14 @@ TIMED_OUT = "57014"
 
 def settings_of(seed):
     random = Random(f"settings {seed}")
-    return "; ".join(f"SET crossdock.{name} = '{random.choice(values)}'" for name, values in SETTINGS.items())
+    scale = 1 if seed < tables.FIRST_VAST_SEED else 200
+    chosen = {name: random.choice(values) for name, values in SETTINGS.items()}
+    return "; ".join(f"SET crossdock.{name} = '{'auto' if size is None else size * scale}'" for name, size in chosen.items())
+
+
+def account(text, ours, answers):
+    return "\n".join([f"  {plain(text)}", f"  Crossdock: {ours if isinstance(ours, Failure) else f'{len(ours)} rows'}",
+                      *(f"  {name}: {describe(ours, its)}" for name, its in answers.items())])
 
 
 class Round:
@@ -60,12 +70,14 @@ class Round:
         return UNJUDGED if all(isinstance(its, Failure) for its in answers.values()) else WRONG, ours, answers
 
     def check(self, seed):
+        """The verdict, and an account of the answers if ours is wrong."""
         self.connection.execute(settings_of(seed))
         query = generate(seed)
-        return self.verdict(query, query.text)[0]
+        verdict, ours, answers = self.verdict(query, query.text)
+        return verdict, verdict == WRONG and account(query.text, ours, answers)
 
-    def report(self, seed):
-        """Shrinks a wrong query, for as long as the same engines fail on it."""
+    def shrunk(self, seed):
+        """An account of the shortest query on which the same engines fail. `None` if it cannot be repeated quickly."""
         def outcome(text):
             verdict, ours, answers = self.verdict(query, text)
             return verdict, [isinstance(its, Failure) and its[:5] for its in (ours, *answers.values())]
@@ -74,12 +86,9 @@ class Round:
         query = generate(seed)
         first = outcome(query.text)
         if first[0] != WRONG or TIMED_OUT in first[1]:
-            return f"seed {seed}: {WRONG}, and then {first}\n  {settings_of(seed)};\n  {plain(query.text)}"
+            return None
         text = shrink(query.text, lambda text: outcome(text) == first)
-        verdict, ours, answers = self.verdict(query, text)
-        return "\n".join([f"seed {seed}: {verdict}", f"  {settings_of(seed)};", f"  {plain(text)}",
-                          f"  Crossdock: {ours if isinstance(ours, Failure) else f'{len(ours)} rows'}",
-                          *(f"  {name}: {describe(ours, its)}" for name, its in answers.items())])
+        return account(text, *self.verdict(query, text)[1:])
 
     def evidence(self):
         return {f"queries that {what}": self.cluster.value(f"SELECT count(DISTINCT query_id) FROM system.{table} WHERE {test}")
@@ -87,14 +96,15 @@ class Round:
 
 
 @contextmanager
-def started(number, postgres_address, postgres_first=False):
-    """The round of this number, with its tables in every engine."""
-    data = tables.tables(number)
+def started(seed, postgres_address, postgres_first=False):
+    """The round that holds this seed, with its tables in every engine."""
+    first_seed = seed - seed % SEEDS_PER_ROUND
+    data = tables.tables(first_seed)
     with tempfile.TemporaryDirectory() as folder:
         cluster = Cluster(folder, workers=3)
         try:
             for name, table in data.items():
-                tables.write_files(number, table, Path(folder, "data", name))
+                tables.write_files(first_seed, table, Path(folder, "data", name))
             cluster.restore().load_folders(Path(folder, "data"))
             postgres = PostgreSQL(data, postgres_address)
             with cluster.connect(prepare_threshold=None) as connection, closing(postgres.connection):
@@ -111,10 +121,10 @@ def killing_workers(cluster):
     is_over = threading.Event()
 
     def kill():
-        while not is_over.wait(0.005):
+        while not is_over.wait(0.01):
             if busy := next((worker for worker in cluster.workers if worker.attempt_threads()), None):
                 busy.restart(wipe_disk=True)
-                is_over.wait(0.4)
+                is_over.wait(SECONDS_BETWEEN_KILLS)
 
     killer = threading.Thread(target=kill)
     killer.start()
@@ -125,11 +135,13 @@ def killing_workers(cluster):
         killer.join()
 
 
-def run(seeds, postgres_address, postgres_first=False, reports_max=4):
+def run(seeds, postgres_address, postgres_first=False):
     """Runs seeds of one round. Returns counts of verdicts and of evidence, and a report for each wrong seed."""
-    with started(seeds[0] // SEEDS_PER_ROUND, postgres_address, postgres_first) as round:
+    with started(seeds[0], postgres_address, postgres_first) as round:
         with killing_workers(round.cluster):
             verdicts = {seed: round.check(seed) for seed in seeds}
-        counts = Counter(verdicts.values()) + Counter(round.evidence())
-        wrong = [seed for seed, verdict in verdicts.items() if verdict == WRONG]
-        return counts, [round.report(seed) if index < reports_max else f"seed {seed}: {WRONG}" for index, seed in enumerate(wrong)]
+        counts = Counter(verdict for verdict, _ in verdicts.values()) + Counter(round.evidence())
+        wrong = [(seed, first) for seed, (_, first) in verdicts.items() if first]
+        shrunk = {seed: round.shrunk(seed) for seed, _ in wrong[:SHRUNK_PER_ROUND]}
+        return counts, [f"seed {seed}{'' if shrunk.get(seed) else ', not shrunk'}: {settings_of(seed)}\n{shrunk.get(seed) or first}"
+                        for seed, first in wrong]

@@ -7,6 +7,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 SIZES = {"void": 0, "lone": 1, "few": 7, "dozen": 12, "several": 30, "many": 150, "most": 1200}
+# Some rewrites pay only for a table as large as `vast`. It is there for the seeds from this one on.
+FIRST_VAST_SEED, VAST_ROWS = 1_000_000_000, 300_000
 
 # A kind is a type together with what may be done to it. Arithmetic never overflows an `int` or a `dec`,
 # and every `float` is a short binary fraction, so that no engine has to round a sum of them.
@@ -41,8 +43,12 @@ COLUMNS = {
 
 def tables(seed):
     random = Random(f"tables {seed}")
-    return {name: pa.table({column: pa.array(values(random, column, rows), COLUMNS[column][2]) for column in COLUMNS})
+    made = {name: pa.table({column: pa.array(values(random, column, rows), COLUMNS[column][2]) for column in COLUMNS})
             for name, rows in SIZES.items()}
+    if seed >= FIRST_VAST_SEED:
+        repeated = made["most"].take(random.choices(range(SIZES["most"]), k=VAST_ROWS))
+        made["vast"] = repeated.set_column(0, "id", pa.array(range(VAST_ROWS), pa.int32()))
+    return made
 
 
 def values(random, column, rows):
@@ -54,7 +60,7 @@ def values(random, column, rows):
     elif column == "j":
         pool = pool + list(range(rows // 2))
     elif column == "l":
-        pool = ["é" * random.choice([0, 31, 32, 200]) + f"{text}{number}" for text in pool for number in range(rows // 30 + 1)]
+        pool = ["é" * random.choice([0, 0, 31, 32, 32, 200]) + f"{text}{number}" for text in pool for number in range(rows // 30 + 1)]
     elif random.random() < 0.4:
         pool = random.sample(pool, random.randint(1, len(pool)))
     null_share = random.choice([0, 0, 0.1, 0.1, 0.1, 0.2, 0.2, 0.5, 0.5, 1 if column not in "kj" else 0])
@@ -71,5 +77,5 @@ def write_files(seed, table, folder):
         pq.write_table(table.slice(start, rows_per_file), folder / f"{start}.parquet",
                        row_group_size=rows_per_file // random.randint(1, 3) + 1, use_dictionary=random.random() < 0.6,
                        compression=random.choice(["none", "snappy", "zstd"]), write_page_index=random.random() < 0.5,
-                       data_page_size=64, write_batch_size=16, data_page_version=random.choice(["1.0", "2.0"]),
+                       data_page_size=64, write_batch_size=16 + len(table) // 500, data_page_version=random.choice(["1.0", "2.0"]),
                        store_decimal_as_integer=random.random() < 0.5)

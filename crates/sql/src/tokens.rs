@@ -195,6 +195,9 @@ impl Rewriting {
             // The parser takes a frame's offset that begins with a quote to be nothing else.
             let last = self.tokens.len() - 1;
             self.insertions.extend([(last - 3, vec![Token::LParen]), (last, vec![Token::RParen])]);
+        } else if self.follows_misleading_bracket() {
+            // A plus sign changes no value, and shows the parser that one begins here.
+            self.insertions.push((self.last_closed, vec![Token::Plus]));
         } else if self.ends_with(&[&["group"], &["by"], &["distinct"]]) {
             self.replace_last(1, [marker(DISTINCT_MARKER), Token::Comma]);
         } else if self.ends_with(&[&["between"], &["symmetric"]]) {
@@ -264,6 +267,28 @@ impl Rewriting {
             inner.closing = Closing::Dropped;
             self.replace_last(3, []);
         }
+    }
+
+    /// Whether the last token shows that the bracket before it only began a value. The parser takes
+    /// the one in `IN ((SELECT 1), 2)` for the whole list, and the one in `ROLLUP ((a) + 1)` for a list of keys.
+    fn follows_misleading_bracket(&self) -> bool {
+        let is =
+            |index: usize, words| self.tokens.get(index).is_some_and(|token| is_any_of(&token.token, words));
+        let (first, last) = (self.last_closed, self.tokens.len() - 1);
+        let Some(list) = self.open.iter().rev().map(|bracket| bracket.start).find(|&start| start < last)
+        else {
+            return false;
+        };
+        if list == 0 || !self.ends_with(&[&[")"], &[]]) || is(last, &[")"]) {
+            return false;
+        }
+        if is(list - 1, &["rollup", "cube", "sets"]) {
+            return (first == list + 1 || is(first - 1, &[","])) && !is(last, &[","]);
+        }
+        is(list - 1, &["in"])
+            && first == list + 1
+            && is(first + 1, &["select", "with"])
+            && !is(last, &["order", "limit", "offset", "fetch"])
     }
 
     fn move_exclusion(&mut self, words: usize) {

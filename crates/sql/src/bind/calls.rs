@@ -297,7 +297,10 @@ impl Binder<'_> {
         if self.levels[level].aggregates.iter().any(|(column, _)| read.contains(column)) {
             return Err(not_allowed("aggregate functions", ARGUMENTS));
         }
-        self.levels[level].pending.append(steps);
+        let pending = &mut self.levels[level].pending;
+        let first_step = pending.count();
+        pending.append(steps);
+        pending.make_unconditional(first_step);
         let (data_type, is_volatile) =
             (call.data_type.clone(), call.arguments.iter().chain(&call.filter).any(Expression::is_volatile));
         let mut fresh = Vec::new();
@@ -320,11 +323,17 @@ impl Binder<'_> {
         let arguments = self.values(
             syntax.within_group.iter().map(|key| &key.expr).chain(syntax.arguments.iter().copied()),
         )?;
-        let mut call = calls::aggregate_call(&syntax.name, arguments)?;
+        let mut call = calls::aggregate_call(&syntax.name, arguments.clone())?;
         call.distinct = syntax.distinct || syntax.name == "approx_distinct";
         call.filter = syntax.filter.map(|filter| self.condition(filter, "FILTER")).transpose()?;
         for key in syntax.order.iter().chain(syntax.within_group) {
-            let value = self.value(&key.expr)?;
+            // Bound again, a subquery would be another value.
+            let written =
+                syntax.within_group.iter().map(|key| &key.expr).chain(syntax.arguments.iter().copied());
+            let repeated = written
+                .zip(&arguments)
+                .find(|(written, _)| **written == key.expr);
+            let value = repeated.map_or_else(|| self.value(&key.expr), |(_, value)| Ok(value.clone()))?;
             if call.distinct && !call.arguments.iter().any(|argument| argument.reads() == value.reads()) {
                 return Err(ErrorKind::Grouping.with(
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list",

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use crossdock_expression::fold;
 use crossdock_plan::Expression;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use itertools::Itertools;
@@ -153,7 +154,7 @@ impl Binder<'_> {
         };
 
         let regrouping = Regrouping {
-            keys: group_by.keys.into_iter().zip(columns.values(results)).collect(),
+            keys: group_by.keys.iter().map(fold).zip(columns.values(results)).collect(),
             hidden,
             fields: &level.fields,
         };
@@ -200,7 +201,8 @@ fn bounded(sets: impl Iterator<Item = Set>) -> Result<Vec<Set>> {
 }
 
 struct Regrouping<'a> {
-    /// Each key as it was written, and as it comes out of the aggregation.
+    /// Each key as it goes into the aggregation, and as it comes out. Constants are folded, here and in
+    /// what is searched, because a call has already folded those in its arguments.
     keys: Vec<(Expression, Expression)>,
     /// The columns below the aggregation.
     hidden: ColumnSet,
@@ -214,7 +216,7 @@ impl Regrouping<'_> {
 
     /// A literal is taken for a key only if it is a whole item.
     fn whole_item(&self, value: &mut Expression) -> Result<()> {
-        match self.result_for(value) {
+        match self.result_for(&fold(value)) {
             Some(result) => *value = result,
             None => self.apply(value)?,
         }
@@ -222,11 +224,16 @@ impl Regrouping<'_> {
     }
 
     fn apply(&self, value: &mut Expression) -> Result<()> {
+        *value = fold(value);
+        self.replace_keys(value)
+    }
+
+    fn replace_keys(&self, value: &mut Expression) -> Result<()> {
         match (self.result_for(value), value.identity()) {
             _ if value.as_literal().is_some() => {}
             (Some(result), _) => *value = result,
             (None, Some(column)) if self.hidden.contains(&column) => return Err(self.ungrouped(column)),
-            _ => value.operands.iter_mut().try_for_each(|operand| self.apply(operand))?,
+            _ => value.operands.iter_mut().try_for_each(|operand| self.replace_keys(operand))?,
         }
         Ok(())
     }

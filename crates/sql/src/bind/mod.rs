@@ -9,6 +9,7 @@ mod column_names;
 mod from;
 mod grouping;
 mod hypothetical;
+mod limit;
 mod patterns;
 mod predicates;
 mod query;
@@ -197,6 +198,11 @@ impl<'a> Binder<'a> {
         let null = ScalarValue::try_from(&value.data_type)?;
         self.consumed.push(value);
         Ok(null)
+    }
+
+    /// A parameter is null while a statement is only being described.
+    fn may_be_describing(&self) -> bool {
+        self.untyped.is_some() || !self.parameters.is_empty()
     }
 
     /// Runs `bind` one level deeper. An error that has no position yet gets that of `syntax`.

@@ -1,4 +1,4 @@
-//! Whole queries: set operations, `VALUES`, and the `ORDER BY` and `LIMIT` around them.
+//! Whole queries: set operations, `VALUES`, and the `ORDER BY` around them.
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{Expression, JoinKind, batch_of, schema_of};
@@ -44,20 +44,7 @@ impl Binder<'_> {
             let outer_tables = binder.common_tables.len();
             query.with.iter().try_for_each(|with| binder.with(with))?;
             let mut result = binder.ordered(&query.body, order_of(query)?)?;
-            let mut node = result.output.node.take();
-            let (skip, fetch) = binder.limit(query, &mut node)?;
-            result.output.node = match (&query.fetch, fetch) {
-                (Some(ast::Fetch { with_ties: true, .. }), _) if query.order_by.is_none() => {
-                    return Err(
-                        ErrorKind::Syntax.with("WITH TIES cannot be specified without ORDER BY clause")
-                    );
-                }
-                (Some(ast::Fetch { with_ties: true, .. }), Some(fetch @ 1..)) => {
-                    sets::with_ties(&mut binder.tree.columns, node, skip.saturating_add(fetch))
-                        .limit(skip, None)
-                }
-                _ => node.limit(skip, fetch),
-            };
+            result.output.node = binder.limited(result.output.node.take(), query)?;
             binder.common_tables.truncate(outer_tables);
             Ok(result)
         })
@@ -167,61 +154,6 @@ impl Binder<'_> {
         let rows =
             batch_of(&schema_of(types.clone()), columns.iter().map(array).try_collect()?, columns[0].len())?;
         Ok(self.tree.columns.read(Source::Rows(rows), types))
-    }
-
-    /// The rows to skip and to fetch. A limit that is not a constant filters `rows` instead.
-    fn limit(&mut self, query: &ast::Query, rows: &mut Node) -> Result<(u64, Option<u64>)> {
-        let (limit, offset) = match &query.limit_clause {
-            None => (None, None),
-            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
-                (limit.as_ref(), offset.as_ref())
-            }
-            Some(_) => return Err(unsupported("this form of LIMIT")),
-        };
-        let skip = offset.map_or(Ok(None), |offset| self.count(&offset.value, "OFFSET"))?;
-        let fetch = match (&query.fetch, limit) {
-            (Some(_), Some(_)) => return Err(ErrorKind::Syntax.with("multiple LIMIT clauses not allowed")),
-            (Some(fetch), None) => {
-                refuse([(fetch.percent, "FETCH PERCENT")])?;
-                fetch.quantity.as_ref().map_or(Ok(Some(1)), |count| self.count(count, "LIMIT"))?
-            }
-            (None, None) => None,
-            (None, Some(count)) => {
-                let (value, mut level) = self
-                    .in_level(Level::new(Vec::new(), Clause::Plain("LIMIT")), |binder| binder.value(count))?;
-                if typing::is_constant(&value) || value.is_volatile() || self.untyped.is_some() {
-                    self.count(count, "LIMIT")?
-                } else {
-                    let count = typing::assign(value, &DataType::Int64)?;
-                    *rows = sets::first_rows(
-                        &mut self.tree.columns,
-                        &mut level.pending,
-                        rows.take(),
-                        skip.unwrap_or(0),
-                        count,
-                    )?;
-                    None
-                }
-            }
-        };
-        Ok((skip.unwrap_or(0), fetch))
-    }
-
-    /// A number of rows. `None` for null.
-    pub(super) fn count(&mut self, count: &ast::Expr, clause: &'static str) -> Result<Option<u64>> {
-        self.within(count, |binder| {
-            let (value, _) = binder
-                .in_level(Level::new(Vec::new(), Clause::Plain(clause)), |binder| binder.value(count))?;
-            let ScalarValue::Int64(Some(count)) =
-                binder.constant(typing::assign(value, &DataType::Int64)?, clause)?
-            else {
-                return Ok(None);
-            };
-            count
-                .try_into()
-                .map(Some)
-                .map_err(|_| ErrorKind::InvalidArgument.with(format!("{clause} must not be negative")))
-        })
     }
 }
 

@@ -61,8 +61,11 @@ impl Binder<'_> {
             ast::WindowType::NamedWindow(name) => named_window(definitions, name)?,
             ast::WindowType::WindowSpec(specification) => completed(definitions, specification)?,
         };
-        let window = self
-            .in_clause(Clause::Grouped("window functions"), |binder| binder.window(call, &specification))?;
+        let first_step = self.level().pending.count();
+let window = self.in_clause(Clause::Grouped("window functions"), |binder| {
+            binder.window(call, &specification)
+        })?;
+        self.level().pending.make_unconditional(first_step);
         let windows = &mut self.level().windows;
         let result = windows
             .iter()
@@ -130,8 +133,7 @@ impl Binder<'_> {
                 .map(|offset| self.count(offset, "a frame offset").map(ScalarValue::UInt64))
                 .try_collect()?,
         };
-        // A parameter is null while a statement is only being described.
-        if offsets.iter().any(ScalarValue::is_null) && self.parameters.is_empty() && self.untyped.is_none() {
+        if offsets.iter().any(ScalarValue::is_null) && !self.may_be_describing() {
             return Err(ErrorKind::InvalidArgument.with("a frame offset must not be null"));
         }
         let mut offsets = offsets.into_iter().map(Literal);

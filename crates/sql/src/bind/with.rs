@@ -1,7 +1,7 @@
 //! Common table expressions, plain and recursive.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use crossdock_plan::SharedId;
+use crossdock_plan::{Expression, SharedId};
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator};
@@ -22,7 +22,10 @@ pub struct CommonTable {
 enum Rows {
     Shared(SharedId),
     /// It reads an enclosing query, so each reader gets a copy.
-    Correlated(Output),
+    Correlated {
+        output: Output,
+        is_read: bool,
+    },
     /// A recursive query, as its own step sees it.
     PreviousRound {
         types: Vec<DataType>,
@@ -59,7 +62,7 @@ impl Binder<'_> {
                     self.tree.share(output, table.materialized == Some(ast::CteAsMaterialized::Materialized)),
                 )
             } else {
-                Rows::Correlated(output)
+                Rows::Correlated { output, is_read: false }
             };
             self.common_tables.push(CommonTable {
                 name: identifier(&table.alias.name),
@@ -80,7 +83,15 @@ impl Binder<'_> {
         let table = &mut self.common_tables[index];
         let output = match &mut table.rows {
             Rows::Shared(id) => self.tree.read_shared(*id),
-            Rows::Correlated(output) => output.copy(&mut self.tree.columns),
+            Rows::Correlated { output, is_read: true } if is_left_to_chance(&output.node) => {
+                return Err(unsupported(
+                    "reading twice a correlated WITH query that is random or has an unordered LIMIT",
+                ));
+            }
+            Rows::Correlated { output, is_read } => {
+                *is_read = true;
+                output.copy(&mut self.tree.columns)
+            }
             Rows::PreviousRound { .. } if is_in_inner_step => return Err(unsupported("mutual recursion")),
             Rows::PreviousRound { types, is_read } => {
                 *is_read = true;
@@ -147,6 +158,13 @@ impl Binder<'_> {
         let rows = self.common_tables.pop().map(|table| table.rows);
         Ok((output, matches!(rows, Some(Rows::PreviousRound { is_read: true, .. }))))
     }
+}
+
+fn is_left_to_chance(node: &Node) -> bool {
+    node.nodes().any(|node| match &node.operator {
+        Operator::Limit { .. } => node.order().is_empty(),
+        operator => operator.expressions().into_iter().any(Expression::is_volatile),
+    })
 }
 
 /// The type of a recursive column. A decimal that grows in one round would grow in every round.

@@ -18,19 +18,37 @@ use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, So
 pub fn decorrelate(tree: &mut Tree) -> Result<()> {
     for id in super::sharing::readers_first(tree) {
         let node = tree.shared[id.0].output.node.take();
-        tree.shared[id.0].output.node = rewrite(node, tree)?;
+        tree.shared[id.0].output.node = rewrite_all(node, tree)?;
     }
-    tree.root.node = rewrite(tree.root.node.take(), tree)?;
+    tree.root.node = rewrite_all(tree.root.node.take(), tree)?;
     Ok(())
+}
+
+/// Each pass removes at least the outermost of the joins that had to wait.
+fn rewrite_all(mut node: Node, tree: &mut Tree) -> Result<Node> {
+    while node.nodes().any(is_dependent) {
+        node = rewrite(node, tree)?;
+    }
+    Ok(node)
+}
+
+fn is_dependent(node: &Node) -> bool {
+    matches!(node.operator, Operator::Join { .. }) && {
+        let free = node.inputs[1].free();
+        !free.is_empty() && !free.is_disjoint(&node.inputs[0].defined())
+    }
+}
+
+/// A left side that could differ between two runs is shared with its domain. While it reads an
+/// enclosing query it cannot be, so its join waits until that query's values are carried in.
+fn must_wait(join: &Node) -> bool {
+    join.inputs[0].is_unrepeatable() && !join.inputs[0].free().is_empty() && !join.reads_a_round()
 }
 
 fn rewrite(mut node: Node, tree: &mut Tree) -> Result<Node> {
     node.inputs = node.inputs.into_iter().map(|input| rewrite(input, tree)).try_collect()?;
     limits::check_width(&tree.columns)?;
-    match node.operator {
-        Operator::Join { .. } if !node.inputs[1].free().is_empty() => join(node, tree),
-        _ => Ok(node),
-    }
+    if is_dependent(&node) && !must_wait(&node) { join(node, tree) } else { Ok(node) }
 }
 
 fn join(node: Node, tree: &mut Tree) -> Result<Node> {
@@ -49,7 +67,7 @@ fn join(node: Node, tree: &mut Tree) -> Result<Node> {
                     .filter(conditions));
             }
             Operator::Aggregate { keys, .. } if keys.is_empty() => {
-                return Ok(join_totals(left, right, outer, tree)?.filter(conditions));
+                return Ok(join_totals(left, right, tree)?.filter(conditions));
             }
             _ => {}
         }
@@ -62,7 +80,7 @@ fn join(node: Node, tree: &mut Tree) -> Result<Node> {
         conditions.extend(found);
         left
     } else {
-        let mut domain = Domain::new(left, outer, tree);
+        let mut domain = Domain::new(left, &mut right, tree);
         let carried = domain.carry(right)?;
         conditions.extend(domain.matches(&carried));
         right = carried.node;
@@ -86,11 +104,28 @@ fn hoist(node: &mut Node, outer: &ColumnSet, found: &mut Vec<Expression>) {
 }
 
 /// An aggregate without keys has a row even for the left rows that match nothing.
-fn join_totals(left: Node, totals: Node, outer: ColumnSet, tree: &mut Tree) -> Result<Node> {
-    let mut domain = Domain::new(left, outer, tree);
+fn join_totals(left: Node, mut totals: Node, tree: &mut Tree) -> Result<Node> {
+    let mut domain = Domain::new(left, &mut totals, tree);
     let (groups, defaults) = domain.carry_totals(totals)?;
     let conditions = domain.matches(&groups);
     Ok(domain.left.join(JoinKind::Left, groups.node, conditions).map(defaults))
+}
+
+/// `left` without the other subqueries that have been joined to it, which would make the plan double
+/// with each. They only add columns or drop rows, and a larger domain does no harm.
+fn origin<'a>(left: &'a mut Node, needed: &ColumnSet) -> &'a mut Node {
+    let (mut origin_depth, mut node) = (0, &*left);
+    for depth in 1.. {
+        let Some(input) = node.inputs.first().filter(|input| needed.is_subset(&input.defined())) else { break };
+        match node.operator {
+            Operator::Filter(_) | Operator::Map(_) => {}
+            Operator::Join { kind: JoinKind::Inner, .. } if node.inputs[1].has_exactly_one_row() => origin_depth = depth,
+            Operator::Join { kind, .. } if !matches!(kind, JoinKind::Inner | JoinKind::Full) => origin_depth = depth,
+            _ => break,
+        }
+        node = input;
+    }
+    (0..origin_depth).fold(left, |node, _| &mut node.inputs[0])
 }
 
 struct Domain<'a> {
@@ -104,8 +139,21 @@ struct Domain<'a> {
 
 /// In every `Output` here, the columns are those that carry the values of `outer`.
 impl<'a> Domain<'a> {
-    fn new(left: Node, outer: ColumnSet, tree: &'a mut Tree) -> Self {
-        Self { left, outer: outer.into_iter().collect(), is_in_step: false, tree }
+    /// What `right` equates to a formula over the left side, the left side computes beforehand. Its
+    /// results are often far fewer than its inputs, and can be substituted.
+    fn new(mut left: Node, right: &mut Node, tree: &'a mut Tree) -> Self {
+        let own = left.defined();
+        right.for_each_operator(&mut |operator| {
+            let (Operator::Filter(conditions) | Operator::Join { conditions, .. }) = operator else { return };
+            for condition in conditions.iter_mut().filter(|condition| condition.as_join_key(&own).is_some()) {
+                for formula in condition.operands.iter_mut().filter(|operand| operand.reads_some_of(&own)) {
+                    let column = tree.columns.compute(origin(&mut left, &formula.reads()), [formula.clone()])[0];
+                    *formula = tree.columns.value(column);
+                }
+            }
+        });
+        let outer = right.free().intersection(&left.defined()).copied().collect();
+        Self { left, outer, is_in_step: false, tree }
     }
 
     fn columns(&mut self) -> &mut Columns {
@@ -135,26 +183,8 @@ impl<'a> Domain<'a> {
         Output { node: copy.node.distinct(&copy.columns), columns: copy.columns }
     }
 
-    /// `left` without the other subqueries that have been joined to it, which would make the plan
-    /// double with each. They only add columns or drop rows, and a larger domain does no harm.
-    fn origin(&self) -> &Node {
-        let (mut origin, mut node) = (&self.left, &self.left);
-        while let Some(input) = node.inputs.first() {
-            let defined = input.defined();
-            match node.operator {
-                _ if !self.outer.iter().all(|column| defined.contains(column)) => break,
-                Operator::Filter(_) | Operator::Map(_) => {}
-                Operator::Join { kind: JoinKind::Inner, .. } if node.inputs[1].has_exactly_one_row() => {
-                    origin = input
-                }
-                Operator::Join { kind, .. } if !matches!(kind, JoinKind::Inner | JoinKind::Full) => {
-                    origin = input
-                }
-                _ => break,
-            }
-            node = input;
-        }
-        origin
+    fn origin(&mut self) -> &Node {
+        origin(&mut self.left, &self.outer.iter().copied().collect())
     }
 
     /// The domain must be of the very rows that the join sees.
@@ -263,30 +293,49 @@ impl<'a> Domain<'a> {
     }
 
     fn carry_join(&mut self, node: Node) -> Result<Output> {
+        let is_waiting = is_dependent(&node);
         let (mut operator, [mut left, mut right]) = node.into_parts();
         let Operator::Join { kind, .. } = operator else { unreachable!("only joins come here") };
-        if kind == JoinKind::Inner && !self.is_read_by(&left) {
+        if kind == JoinKind::Inner && !is_waiting && !self.is_read_by(&left) {
             std::mem::swap(&mut left, &mut right);
         }
         let left = self.carry(left)?;
         self.redirect(&mut operator, &left.columns);
-        if kind != JoinKind::Full && !self.is_read_by(&right) {
-            return Ok(Output {
-                node: Node { operator, inputs: vec![left.node, right] },
-                columns: left.columns,
-            });
+        if is_waiting {
+            right.for_each_operator(&mut |operator| self.redirect(operator, &left.columns));
+        }
+        let Operator::Join { conditions, .. } = &mut operator else { unreachable!("only joins come here") };
+        if kind != JoinKind::Full {
+            let (right, matches) = self.carry_beside(right, &left.columns)?;
+            conditions.extend(matches);
+            return Ok(Output { node: Node { operator, inputs: vec![left.node, right] }, columns: left.columns });
         }
         let right = self.carry(right)?;
-        if let Operator::Join { conditions, .. } = &mut operator {
-            conditions.extend(self.pairwise(&left.columns, &right.columns));
-        }
+        conditions.extend(self.pairwise(&left.columns, &right.columns));
         let node = Node { operator, inputs: vec![left.node, right.node] };
-        if kind != JoinKind::Full {
-            return Ok(Output { node, columns: left.columns });
-        }
         let either =
             self.columns().values(&left.columns).into_iter().zip(self.columns().values(&right.columns));
         Ok(self.columns().project(node, either.map(|(left, right)| scalar::coalesce(left, right))))
+    }
+
+    /// Readies `node` to be joined to a side that has the `carried` values already, and gives the
+    /// conditions for that. It takes as little of the domain as it can: none, or the columns that it reads.
+    fn carry_beside(&mut self, node: Node, carried: &[Column]) -> Result<(Node, Vec<Expression>)> {
+        let (mut hoisted, mut conditions) = (node.clone(), Vec::new());
+        hoist(&mut hoisted, &self.outer.iter().copied().collect(), &mut conditions);
+        if !self.is_read_by(&hoisted) {
+            let renamed = self.outer.iter().copied().zip(carried.iter().copied()).collect();
+            conditions.iter_mut().for_each(|condition| condition.rename(&renamed));
+            return Ok((hoisted, conditions));
+        }
+        // A round holds every column of the domain.
+        let (free, needs_all) = (node.free(), node.reads_a_round());
+        let pairs = self.outer.iter().copied().zip(carried.iter().copied());
+        let (read, carried): (Vec<_>, Vec<_>) = pairs.filter(|(column, _)| needs_all || free.contains(column)).unzip();
+        let all = std::mem::replace(&mut self.outer, read);
+        let output = self.carry(node)?;
+        self.outer = all;
+        Ok((output.node, self.pairwise(&carried, &output.columns)))
     }
 
     fn carry_union(&mut self, Node { mut operator, inputs }: Node) -> Result<Output> {

@@ -7,6 +7,7 @@ use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind, Share
 use itertools::Itertools;
 
 use super::simplify::conditions_of;
+use crate::tree::scalar::cannot_fail;
 use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, Source, Tree, scalar};
 
 /// A condition stays above a computed column rather than grow by more than this to pass it.
@@ -254,21 +255,6 @@ fn share_of(condition: &Expression, side: &ColumnSet) -> Option<Expression> {
         ExpressionKind::Binary(BinaryOperator::And) => Expression::all_of(shares().flatten()),
         _ => (cannot_fail(condition) && condition.reads_only(side)).then(|| condition.clone()),
     }
-}
-
-/// Whether a condition is safe to try on rows that would never have reached it.
-pub fn cannot_fail(condition: &Expression) -> bool {
-    let is_safe = match condition.kind {
-        ExpressionKind::Column(_) | ExpressionKind::Literal(_) | ExpressionKind::InList => true,
-        ExpressionKind::Like { .. } => condition.operands[1].as_literal().is_some(),
-        ExpressionKind::Unary(operator) => operator != UnaryOperator::Negate,
-        ExpressionKind::Binary(operator) => {
-            matches!(operator, BinaryOperator::And | BinaryOperator::Or)
-                || scalar::negated(operator).is_some()
-        }
-        _ => false,
-    };
-    is_safe && condition.operands.iter().all(cannot_fail)
 }
 
 /// What is known about the first column of each pair, said about the second.

@@ -3,6 +3,7 @@
 mod decorrelate;
 mod distinct;
 mod estimate;
+mod existence;
 mod filters;
 mod join_order;
 mod ordered_sets;
@@ -25,6 +26,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     sharing::inline(tree)?;
     limits::check_height(tree)?;
     filters::push_down(tree);
+    each_node(tree, existence::keep_deciding_rows);
     each_node(tree, ordered_sets::find_deciding_rows);
     each_node(tree, distinct::split_distinct_calls);
     prune::prune(tree, Definitions::Final);

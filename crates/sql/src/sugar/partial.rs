@@ -1,6 +1,6 @@
 //! Aggregates that can be computed over parts of a group and then combined, with the same result.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind};
 
 use crate::tree::{Column, Columns, scalar};
@@ -18,6 +18,10 @@ pub fn combiner(call: &AggregateCall) -> Option<&str> {
         "count" => Some("sum"),
         // Rounding each part would change the last bits.
         "sum" if call.data_type.is_floating() => None,
+        // Even two of these can overflow in a part, where the whole would not.
+        "sum" if matches!(call.arguments[0].data_type, DataType::Decimal128(DECIMAL128_MAX_PRECISION, _)) => {
+            None
+        }
         function @ ("sum" | "min" | "max" | "bool_and" | "bool_or") => Some(function),
         _ => None,
     }

@@ -11,6 +11,8 @@ use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, scalar};
 pub struct Pending {
     /// Each lacks its first input, and may read the columns of those before it.
     steps: Vec<Node>,
+    /// The columns of the steps that no `CASE` around them can spare a row.
+    unconditional: ColumnSet,
 }
 
 impl Pending {
@@ -44,25 +46,34 @@ impl Pending {
         self.steps.len()
     }
 
-    /// The scalar subqueries from `first` on are in a branch that a row takes only if `is_reached`.
-    /// No other row may fail for having too many matches.
+    /// The steps from `first` on are in the arguments of an aggregate or a window function. Those
+    /// are computed for every row, before any `CASE` around the call chooses its branch.
+    pub fn make_unconditional(&mut self, first: usize) {
+        self.unconditional.extend(self.steps[first..].iter().flat_map(Node::defined));
+    }
+
+    /// The steps from `first` on are in a branch that a row takes only if `is_reached`. No other
+    /// row may fail in them, by its values or for having too many matches.
     pub fn guard(&mut self, first: usize, is_reached: impl Fn() -> Expression) {
         for step in &mut self.steps[first..] {
-            if let Operator::Join { kind: JoinKind::Single, conditions, .. } = &mut step.operator
-                && !is_reached().is_volatile()
-            {
-                *conditions = vec![scalar::when(
-                    is_reached(),
-                    scalar::all(conditions.drain(..)),
-                    scalar::boolean(false),
-                )];
+            let is_reached = is_reached();
+            if is_reached.is_volatile() || !step.defined().is_disjoint(&self.unconditional) {
+                continue;
+            }
+            let outer = step.free();
+            step.for_each_operator(&mut |operator| {
+                operator.expressions_mut().into_iter().for_each(|value| spare(value, &outer, &is_reached));
+            });
+            if let Operator::Join { kind: JoinKind::Single, conditions, .. } = &mut step.operator {
+                *conditions =
+                    vec![scalar::when(is_reached, scalar::all(conditions.drain(..)), scalar::boolean(false))];
             }
         }
     }
 
     /// Takes away the steps from `first` on.
     pub fn split_off(&mut self, first: usize) -> Self {
-        Self { steps: self.steps.split_off(first) }
+        Self { steps: self.steps.split_off(first), ..Self::default() }
     }
 
     pub fn append(&mut self, mut later: Self) {
@@ -127,6 +138,15 @@ impl Pending {
         later.into_iter().fold(input.filter(plain), |input, condition| {
             self.apply_for(input, condition.reads()).filter(vec![condition])
         })
+    }
+}
+
+/// Makes null the parts of `value` that could fail on `outer`, for the rows that are not reached.
+fn spare(value: &mut Expression, outer: &ColumnSet, is_reached: &Expression) {
+    if scalar::step_cannot_fail(value) {
+        value.operands.iter_mut().for_each(|operand| spare(operand, outer, is_reached));
+    } else if value.reads_some_of(outer) {
+        *value = scalar::when(is_reached.clone(), value.clone(), scalar::null(&value.data_type));
     }
 }
 

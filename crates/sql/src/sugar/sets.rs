@@ -1,9 +1,8 @@
 //! `UNION`, `INTERSECT` and `EXCEPT`, `DISTINCT ON` and `WITH TIES`.
 
-use crossdock_plan::{BinaryOperator, Expression, JoinKind, SortKey};
+use crossdock_plan::{Expression, JoinKind, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 
-use super::pending::Pending;
 use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, scalar};
 use crate::typing;
 
@@ -69,26 +68,4 @@ pub fn with_ties(columns: &mut Columns, mut node: Node, count: u64) -> Node {
     let order = node.order().to_vec();
     let rank = columns.rank_rows("rank", &mut node, Vec::new(), order.clone());
     node.filter(vec![scalar::at_most(columns.value(rank), count)]).sort(order)
-}
-
-/// The first `skip + count` rows of a node, or all if `count`, which `pending` computes, is null.
-pub fn first_rows(
-    columns: &mut Columns,
-    pending: &mut Pending,
-    mut node: Node,
-    skip: u64,
-    count: Expression,
-) -> Result<Node> {
-    let order = node.order().to_vec();
-    let number = columns.number_rows(&mut node, Vec::new(), order.clone());
-    let place = typing::operators::binary(
-        columns.value(number),
-        BinaryOperator::Subtract,
-        scalar::bigint(skip as i64),
-    )?;
-    let is_wanted = scalar::any([
-        scalar::is_null(count.clone()),
-        Expression::predicate(place, BinaryOperator::LessOrEqual, count),
-    ]);
-    Ok(pending.filter(node, is_wanted).sort(order))
 }

@@ -2,7 +2,7 @@
 //! stands for it.
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, Expression, JoinKind};
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
@@ -77,15 +77,35 @@ pub fn any(
         }
         _ => {
             let [matching, doubtful] = tree.duplicate(subquery);
-            let (matches, may_match) =
-                (compare(tree, &matching)?, scalar::is_null(compare(tree, &doubtful)?));
-            (
-                exists(tree, pending, matching.node, vec![matches]),
-                exists(tree, pending, doubtful.node, vec![may_match]),
-            )
+            let condition = compare(tree, &matching)?;
+            let is_true = exists(tree, pending, matching.node, vec![condition]);
+            (is_true, compares_unknown(tree, pending, &values, operator, doubtful)?)
         }
     };
     Ok(scalar::any([is_true, scalar::all([is_unknown, scalar::null(&DataType::Boolean)])]))
+}
+
+/// Whether comparing `values` with some row gives null. That takes a null on one side, so only the
+/// rows that hold one need meet every row of the other side.
+fn compares_unknown(
+    tree: &mut Tree,
+    pending: &mut Pending,
+    values: &[Expression],
+    operator: BinaryOperator,
+    subquery: Output,
+) -> Result<Expression> {
+    let has_null = |row: &[Expression]| scalar::any(row.iter().cloned().map(scalar::is_null));
+    let is_unknown = |row| compare_rows(values.to_vec(), operator, row).map(scalar::is_null);
+    let [with_nulls, mut all] = tree.duplicate(subquery);
+    let row = tree.columns.values(&with_nulls.columns);
+    let conditions = vec![has_null(&row), is_unknown(row)?];
+    let by_their_nulls = exists(tree, pending, with_nulls.node, conditions);
+
+    // As a join key, the test keeps the values without nulls from meeting any row.
+    let truth = tree.columns.compute(&mut all.node, [scalar::boolean(true)])[0];
+    let key = scalar::equal(has_null(values), tree.columns.value(truth));
+    let conditions = vec![key, is_unknown(tree.columns.values(&all.columns))?];
+    Ok(scalar::any([by_their_nulls, exists(tree, pending, all.node, conditions)]))
 }
 
 /// Some row is less than a value if the least one is, so no row need meet every other.
@@ -158,7 +178,7 @@ pub fn compare_rows(
     Ok(earlier.fold(last, |rest, (decides, ties)| scalar::any([decides, scalar::all([ties, rest])])))
 }
 
-/// `value operator ANY (list)`. A list that is not constant is searched like a subquery.
+/// `value operator ANY (list)`. A list whose length is not known is searched like a subquery.
 pub fn any_element(
     tree: &mut Tree,
     pending: &mut Pending,
@@ -169,7 +189,10 @@ pub fn any_element(
     let DataType::List(element) = &list.data_type else {
         unreachable!("the caller has checked that this is a list")
     };
-    if let Some(elements) = typing::arrays::constant_elements(&list)? {
+    let is_spelled_out = matches!(&list.kind, ExpressionKind::Call { function, .. } if function == "make_array");
+    let elements = typing::arrays::constant_elements(&list)?.or_else(|| is_spelled_out.then(|| list.operands.clone()));
+    if let Some(elements) = elements {
+        let value = pending.once(&mut tree.columns, value);
         if operator == BinaryOperator::Equal && !elements.is_empty() {
             return operators::in_list([vec![value], elements].concat());
         }

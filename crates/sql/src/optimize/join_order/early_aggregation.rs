@@ -8,8 +8,8 @@ use arrow::datatypes::DECIMAL128_MAX_PRECISION;
 use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, JoinKind};
 
 use super::Ordering;
-use crate::optimize::filters::cannot_fail;
 use crate::sugar::partial::{Levels, can_combine};
+use crate::tree::scalar::cannot_fail;
 use crate::tree::{Column, ColumnSet, Node, Operator, Scalar};
 use crate::typing::{digits, whole_digits};
 

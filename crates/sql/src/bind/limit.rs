@@ -1,0 +1,101 @@
+//! `LIMIT`, `OFFSET` and `FETCH`.
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{BinaryOperator, Expression, JoinKind};
+use crossdock_protocol::{ErrorKind, Result};
+use datafusion_common::ScalarValue;
+use sqlparser::ast;
+
+use super::scope::{Clause, Level};
+use super::{Binder, refuse, unsupported};
+use crate::sugar::sets;
+use crate::tree::{Node, Output, scalar};
+use crate::typing::{self, operators};
+
+impl Binder<'_> {
+    pub(super) fn limited(&mut self, node: Node, query: &ast::Query) -> Result<Node> {
+        let (offset, limit) = written_counts(query)?;
+        if offset.is_none() && limit.is_none() && query.fetch.is_none() {
+            return Ok(node);
+        }
+        let with_ties = query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties);
+        if with_ties && query.order_by.is_none() {
+            return Err(ErrorKind::Syntax.with("WITH TIES cannot be specified without ORDER BY clause"));
+        }
+        let unwritten =
+            if query.fetch.is_some() { scalar::bigint(1) } else { scalar::null(&DataType::Int64) };
+        let (counts, mut level) =
+            self.in_level(Level::new(Vec::new(), Clause::Plain("LIMIT")), |binder| {
+                let skip = offset.map_or(Ok(scalar::bigint(0)), |count| binder.bigint(count))?;
+                Ok([skip, limit.map_or(Ok(unwritten), |count| binder.bigint(count))?])
+            })?;
+        if self.untyped.is_none() && !counts.iter().all(typing::is_constant) {
+            refuse([(with_ties, "WITH TIES after a count that is not a constant")])?;
+            // The way through an unsigned type makes a negative count an error.
+            let counts =
+                counts.map(|count| scalar::cast(scalar::cast(count, &DataType::UInt64), &DataType::Int64));
+            let counts = self.tree.columns.project(level.pending.apply_all(Node::default()), counts);
+            return self.limited_by_row(node, counts);
+        }
+        let [skip, fetch] = counts;
+        let skip = self.constant_count(skip, "OFFSET")?.unwrap_or(0);
+        Ok(match self.constant_count(fetch, "LIMIT")? {
+            Some(fetch @ 1..) if with_ties => {
+                sets::with_ties(&mut self.tree.columns, node, skip.saturating_add(fetch)).limit(skip, None)
+            }
+            fetch => node.limit(skip, fetch),
+        })
+    }
+
+    /// `counts` has one row: how many rows to skip, and how many to keep. Null means no bound.
+    fn limited_by_row(&mut self, mut node: Node, counts: Output) -> Result<Node> {
+        let (columns, order) = (&mut self.tree.columns, node.order().to_vec());
+        let number = columns.number_rows(&mut node, Vec::new(), order.clone());
+        let skip = scalar::coalesce(columns.value(counts.columns[0]), scalar::bigint(0));
+        let fetch = scalar::coalesce(columns.value(counts.columns[1]), scalar::bigint(i64::MAX));
+        let place = operators::binary(columns.value(number), BinaryOperator::Subtract, skip)?;
+        let conditions = vec![
+            Expression::predicate(place.clone(), BinaryOperator::Greater, scalar::bigint(0)),
+            Expression::predicate(place, BinaryOperator::LessOrEqual, fetch),
+        ];
+        Ok(node.join(JoinKind::Inner, counts.node, conditions).sort(order))
+    }
+
+    /// A number of rows that must be a constant. `None` for null.
+    pub(super) fn count(&mut self, count: &ast::Expr, clause: &'static str) -> Result<Option<u64>> {
+        self.within(count, |binder| {
+            let level = Level::new(Vec::new(), Clause::Plain(clause));
+            let (count, _) = binder.in_level(level, |binder| binder.bigint(count))?;
+            binder.constant_count(count, clause)
+        })
+    }
+
+    fn bigint(&mut self, syntax: &ast::Expr) -> Result<Expression> {
+        self.within(syntax, |binder| typing::assign(binder.value(syntax)?, &DataType::Int64))
+    }
+
+    fn constant_count(&mut self, count: Expression, clause: &str) -> Result<Option<u64>> {
+        let ScalarValue::Int64(Some(count)) = self.constant(count, clause)? else { return Ok(None) };
+        count
+            .try_into()
+            .map(Some)
+            .map_err(|_| ErrorKind::InvalidArgument.with(format!("{clause} must not be negative")))
+    }
+}
+
+/// The offset and the limit.
+fn written_counts(query: &ast::Query) -> Result<(Option<&ast::Expr>, Option<&ast::Expr>)> {
+    let (offset, limit) = match &query.limit_clause {
+        None => (None, None),
+        Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+            (offset.as_ref().map(|offset| &offset.value), limit.as_ref())
+        }
+        Some(_) => return Err(unsupported("this form of LIMIT")),
+    };
+    match (&query.fetch, limit) {
+        (Some(_), Some(_)) => Err(ErrorKind::Syntax.with("multiple LIMIT clauses not allowed")),
+        (Some(fetch), None) if fetch.percent => Err(unsupported("FETCH PERCENT")),
+        (Some(fetch), None) => Ok((offset, fetch.quantity.as_ref())),
+        (None, limit) => Ok((offset, limit)),
+    }
+}

@@ -1,0 +1,30 @@
+"""A slice of the fuzzer in fuzz/. To replay a seed that fails: `cd tests; python -m fuzz SEED`."""
+import pytest
+
+from fuzz import pieces, rounds
+from fuzz.engines import postgres_programs, postgres_server
+from harness import require
+
+
+@pytest.fixture
+def postgres():
+    require(postgres_programs(), "a PostgreSQL server")
+    with postgres_server() as address:
+        yield address
+
+
+@pytest.mark.parametrize("round", range(3))
+def test_random_queries_have_the_answers_of_duckdb_or_postgresql(postgres, round):
+    first = round * rounds.SEEDS_PER_ROUND
+    counts, reports = rounds.run(range(first, first + rounds.SEEDS_PER_ROUND), postgres)
+    assert not reports, "\n".join(reports)
+    assert counts["equal to DuckDB"] > 0.9 * rounds.SEEDS_PER_ROUND
+    assert [what for what in rounds.EVIDENCE if not counts[f"queries that {what}"]] == []
+
+
+def test_shrinking_keeps_only_what_fails():
+    def value(text):
+        return pieces.piece(text, "0")
+
+    text = f"SELECT {value(value('a') + ' + ' + value('bad'))}, {value('b')}{pieces.piece(' WHERE c')}"
+    assert pieces.plain(pieces.shrink(text, lambda text: "bad" in text)) == "SELECT bad, 0"

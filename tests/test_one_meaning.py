@@ -1,0 +1,87 @@
+"""A query means one thing, however it is cut into tasks and however often they are tried again."""
+import psycopg
+import pytest
+
+ROWS = 20_000
+NUMBERS = f"generate_series(1, {ROWS}) AS series(n)"
+BIGGEST = 2**63 - 1
+# The last leaves first attempts too little memory, so that tasks run twice.
+DIVISIONS = {
+    "one task": "RESET ALL",
+    "broadcast": "SET crossdock.task_bytes = '16kB'",
+    "partitioned": "SET crossdock.task_bytes = '16kB'; SET crossdock.broadcast_bytes = 0",
+    "retried": "SET crossdock.task_bytes = '16kB'; SET crossdock.first_attempt_bytes = '1kB'",
+}
+
+
+@pytest.fixture(params=DIVISIONS)
+def connection(request, cluster):
+    with cluster.connect() as connection:
+        connection.execute(DIVISIONS[request.param])
+        yield connection
+
+
+def test_the_last_division_does_retry(cluster):
+    sql = f"SELECT count(DISTINCT n) AS tried_twice FROM {NUMBERS}"
+    with cluster.connect() as connection:
+        connection.execute(DIVISIONS["retried"])
+        assert connection.execute(sql).fetchall() == [(ROWS,)]
+    assert cluster.value("SELECT min(attempts - tasks) FROM system.queries WHERE sql = %s", [sql]) > 0
+
+
+def test_every_reader_sees_the_same_draws_and_the_same_unordered_limit(connection):
+    drawn = f"SELECT n, random() AS r FROM {NUMBERS}"
+    for sql, expected in [
+        (f"WITH w AS ({drawn}) SELECT count(*) FROM w a JOIN w b USING (n, r)", ROWS),
+        (f"WITH w AS NOT MATERIALIZED ({drawn}) SELECT count(*) FROM (TABLE w EXCEPT ALL TABLE w) x", 0),
+        (f"WITH w AS (SELECT n FROM {NUMBERS} GROUP BY n LIMIT 5000) SELECT count(*) FROM w WHERE n IN (TABLE w)", 5000),
+        (f"SELECT count(*) FROM ({drawn}) x WHERE r < 0.5 OR r >= 0.5", ROWS),
+        (f"SELECT count(DISTINCT (SELECT random())) FROM {NUMBERS}", 1),
+        (f"SELECT count(DISTINCT r) FROM {NUMBERS}, (SELECT random() AS r) x", 1),
+        (f"SELECT count(DISTINCT r) FROM {NUMBERS} JOIN (SELECT k, random() AS r FROM generate_series(0, 2) k) x ON k = n % 3", 3),
+        (f"SELECT count(DISTINCT total) FROM (SELECT sum(r) AS total FROM ({drawn}) x GROUP BY GROUPING SETS ((), ())) y", 1),
+        (f"SELECT count(*) FROM ({drawn}) x WHERE r = (SELECT max(r + 0 * k) FROM generate_series(1, 2) k)", ROWS),
+        # The draws belong to a subquery that is itself correlated.
+        ("SELECT sum((SELECT count(*) FROM (SELECT random() AS r FROM generate_series(1, 50) m WHERE m <= n) x"
+         " WHERE r = (SELECT max(r + 0 * k) FROM generate_series(1, 2) k))) FROM generate_series(1, 50) n", 50 * 51 // 2),
+    ]:
+        assert connection.execute(sql).fetchall() == [(expected,)], sql
+
+
+def test_the_time_is_read_once(connection):
+    assert connection.execute(f"""
+        SELECT count(DISTINCT moment), bool_and(moment = now()) FROM (
+            SELECT max(now()) AS moment FROM {NUMBERS} GROUP BY n
+            UNION ALL SELECT (SELECT current_timestamp WHERE n > 0) FROM {NUMBERS}) moments""").fetchall() == [(1, True)]
+
+
+def test_only_the_total_of_a_sum_can_overflow(connection):
+    nines, sign = "9" * 38, f"CASE WHEN n <= {ROWS // 2} THEN 1 ELSE -1 END"
+    assert connection.execute(f"SELECT sum({nines} * {sign}), sum({BIGGEST} * {sign}), sum({BIGGEST} + 0 * n) FROM {NUMBERS}"
+                              ).fetchall() == [(0, 0, BIGGEST * ROWS)]
+    assert connection.execute(f"SELECT sum(1e308::FLOAT8 * {sign}) FROM {NUMBERS}").fetchall() == [(0,)]
+
+
+def test_a_sum_does_not_overflow_in_parts_that_the_query_never_asked_for(connection):
+    rows = f"(SELECT n % 2 AS a, n <= {ROWS // 2} AS b, {'9' * 38} * (1 - 2 * ((n % 2 = 0) = (n <= {ROWS // 2}))::INT) AS v FROM {NUMBERS}) x"
+    assert connection.execute(f"SELECT sum(v), count(DISTINCT a * 2 + b::INT) FROM {rows}").fetchall() == [(0, 4)]
+    assert connection.execute(f"SELECT sum(v) FROM {rows} GROUP BY GROUPING SETS (a, b)").fetchall() == [(0,)] * 4
+
+
+def test_overflow_in_one_row_of_many_is_an_error(connection):
+    for value in [f"sum(n + {2**31 - ROWS})", f"max(n + {BIGGEST - ROWS + 1})", f"sum({'9' * 34} + 0 * n)",
+                  f"max((n + {32768 - ROWS})::SMALLINT)", "max((n / 2)::NUMERIC(4))", f"min(- ({-2**31 + ROWS} - n))"]:
+        with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+            connection.execute(f"SELECT {value} FROM {NUMBERS}")
+
+
+@pytest.mark.parametrize("sql, name", [
+    ("WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT n FROM r) CYCLE n SET seen USING path TABLE r", "CYCLE"),
+    ("SELECT * FROM orders FOR UPDATE", "locking rows"),
+    ("SELECT 1 FROM orders a FULL JOIN orders b ON a.order_id IN (SELECT b.order_id)", "FULL JOIN"),
+    ("SELECT (WITH w AS (SELECT random() + order_id AS r) SELECT count(*) FROM w a JOIN w b USING (r)) FROM orders", "WITH"),
+    ("SELECT 1::MONEY", "MONEY"),
+])
+def test_what_is_not_supported_is_refused_by_name(cluster, sql, name):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match=name):
+        cluster.query(sql)
