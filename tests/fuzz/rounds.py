@@ -123,6 +123,9 @@ def killing_workers(cluster):
     def kill():
         while not is_over.wait(0.01):
             if busy := next((worker for worker in cluster.workers if worker.attempt_threads()), None):
+                # Attempts here end within a millisecond. Paused, the worker is sure to die holding some.
+                busy.pause()
+                is_over.wait(0.05)
                 busy.restart(wipe_disk=True)
                 is_over.wait(SECONDS_BETWEEN_KILLS)
 

@@ -330,9 +330,7 @@ impl Binder<'_> {
             // Bound again, a subquery would be another value.
             let written =
                 syntax.within_group.iter().map(|key| &key.expr).chain(syntax.arguments.iter().copied());
-            let repeated = written
-                .zip(&arguments)
-                .find(|(written, _)| **written == key.expr);
+            let repeated = written.zip(&arguments).find(|(written, _)| **written == key.expr);
             let value = repeated.map_or_else(|| self.value(&key.expr), |(_, value)| Ok(value.clone()))?;
             if call.distinct && !call.arguments.iter().any(|argument| argument.reads() == value.reads()) {
                 return Err(ErrorKind::Grouping.with(

@@ -62,9 +62,8 @@ impl Binder<'_> {
             ast::WindowType::WindowSpec(specification) => completed(definitions, specification)?,
         };
         let first_step = self.level().pending.count();
-let window = self.in_clause(Clause::Grouped("window functions"), |binder| {
-            binder.window(call, &specification)
-        })?;
+        let window = self
+            .in_clause(Clause::Grouped("window functions"), |binder| binder.window(call, &specification))?;
         self.level().pending.make_unconditional(first_step);
         let windows = &mut self.level().windows;
         let result = windows

@@ -116,11 +116,17 @@ fn join_totals(left: Node, mut totals: Node, tree: &mut Tree) -> Result<Node> {
 fn origin<'a>(left: &'a mut Node, needed: &ColumnSet) -> &'a mut Node {
     let (mut origin_depth, mut node) = (0, &*left);
     for depth in 1.. {
-        let Some(input) = node.inputs.first().filter(|input| needed.is_subset(&input.defined())) else { break };
+        let Some(input) = node.inputs.first().filter(|input| needed.is_subset(&input.defined())) else {
+            break;
+        };
         match node.operator {
             Operator::Filter(_) | Operator::Map(_) => {}
-            Operator::Join { kind: JoinKind::Inner, .. } if node.inputs[1].has_exactly_one_row() => origin_depth = depth,
-            Operator::Join { kind, .. } if !matches!(kind, JoinKind::Inner | JoinKind::Full) => origin_depth = depth,
+            Operator::Join { kind: JoinKind::Inner, .. } if node.inputs[1].has_exactly_one_row() => {
+                origin_depth = depth
+            }
+            Operator::Join { kind, .. } if !matches!(kind, JoinKind::Inner | JoinKind::Full) => {
+                origin_depth = depth
+            }
             _ => break,
         }
         node = input;
@@ -147,7 +153,8 @@ impl<'a> Domain<'a> {
             let (Operator::Filter(conditions) | Operator::Join { conditions, .. }) = operator else { return };
             for condition in conditions.iter_mut().filter(|condition| condition.as_join_key(&own).is_some()) {
                 for formula in condition.operands.iter_mut().filter(|operand| operand.reads_some_of(&own)) {
-                    let column = tree.columns.compute(origin(&mut left, &formula.reads()), [formula.clone()])[0];
+                    let column =
+                        tree.columns.compute(origin(&mut left, &formula.reads()), [formula.clone()])[0];
                     *formula = tree.columns.value(column);
                 }
             }
@@ -308,7 +315,10 @@ impl<'a> Domain<'a> {
         if kind != JoinKind::Full {
             let (right, matches) = self.carry_beside(right, &left.columns)?;
             conditions.extend(matches);
-            return Ok(Output { node: Node { operator, inputs: vec![left.node, right] }, columns: left.columns });
+            return Ok(Output {
+                node: Node { operator, inputs: vec![left.node, right] },
+                columns: left.columns,
+            });
         }
         let right = self.carry(right)?;
         conditions.extend(self.pairwise(&left.columns, &right.columns));
@@ -331,7 +341,8 @@ impl<'a> Domain<'a> {
         // A round holds every column of the domain.
         let (free, needs_all) = (node.free(), node.reads_a_round());
         let pairs = self.outer.iter().copied().zip(carried.iter().copied());
-        let (read, carried): (Vec<_>, Vec<_>) = pairs.filter(|(column, _)| needs_all || free.contains(column)).unzip();
+        let (read, carried): (Vec<_>, Vec<_>) =
+            pairs.filter(|(column, _)| needs_all || free.contains(column)).unzip();
         let all = std::mem::replace(&mut self.outer, read);
         let output = self.carry(node)?;
         self.outer = all;

@@ -189,8 +189,10 @@ pub fn any_element(
     let DataType::List(element) = &list.data_type else {
         unreachable!("the caller has checked that this is a list")
     };
-    let is_spelled_out = matches!(&list.kind, ExpressionKind::Call { function, .. } if function == "make_array");
-    let elements = typing::arrays::constant_elements(&list)?.or_else(|| is_spelled_out.then(|| list.operands.clone()));
+    let is_spelled_out =
+        matches!(&list.kind, ExpressionKind::Call { function, .. } if function == "make_array");
+    let elements =
+        typing::arrays::constant_elements(&list)?.or_else(|| is_spelled_out.then(|| list.operands.clone()));
     if let Some(elements) = elements {
         let value = pending.once(&mut tree.columns, value);
         if operator == BinaryOperator::Equal && !elements.is_empty() {

@@ -123,6 +123,30 @@ fn a_subquery_correlated_by_equality_needs_no_copy_of_the_outer_query() {
 }
 
 #[test]
+fn nor_does_one_that_is_correlated_by_a_formula() {
+    let query = plan("SELECT (SELECT avg(price) FROM sales WHERE at::DATE = i.at::DATE + 1) FROM items i");
+    assert_eq!(query.scans().count(), 2);
+}
+
+#[test]
+fn an_inner_subquery_is_not_joined_to_the_outer_values_that_it_does_not_need() {
+    let query = plan(
+        "SELECT (SELECT count(*) FROM sales s WHERE item = i.id
+                 AND EXISTS (SELECT FROM stores WHERE id = s.store AND region = i.region)) FROM items i",
+    );
+    assert_eq!(tables(&query.root).iter().filter(|&&table| table == "items").count(), 2);
+}
+
+#[test]
+fn exists_keeps_only_the_rows_that_can_decide_it() {
+    let query = plan("SELECT EXISTS (SELECT FROM sales WHERE store = 7)");
+    assert!(matches!(joins(&query)[0].right, Relation::Limit { fetch: Some(1), .. }));
+    let query =
+        plan("SELECT 1 FROM sales a WHERE NOT EXISTS (SELECT FROM sales WHERE item = a.item AND at > a.at)");
+    assert!(matches!(&aggregations(&query)[..], [latest] if latest.calls[0].function == "max"));
+}
+
+#[test]
 fn not_in_is_an_anti_join_on_its_key() {
     let query = plan("SELECT 1 FROM sales WHERE item NOT IN (SELECT id FROM items)");
     assert!(
