@@ -51,6 +51,7 @@ def test_answers_equal_duckdbs(engines, topic):
     ("SELECT generate_series(1, a) FROM k WHERE a < 3 ORDER BY 1", [(1,), (1,), (2,)]),
     ("SELECT '2024-01-01 10:00:00.5'::TIMESTAMP(0)::TEXT", [("2024-01-01 10:00:01",)]),
     ("SELECT every(a > 0) FROM k", [(True,)]),
+    ("SELECT count(DISTINCT (SELECT max(day + i) FROM t)) FROM (VALUES (INTERVAL '1 month'), ('30 days')) v(i)", [(2,)]),
     ("SELECT CASE WHEN a <> 1 THEN (SELECT max(c / (k.a - 1)) FROM u) END, CASE WHEN a <> 2 THEN 10 / (a - 2) IN (SELECT c FROM u) END"
      " FROM k WHERE a < 4 ORDER BY a", [(None, None), (50, None), (25, True)]),
     ("SELECT count(*) FROM k, LATERAL (SELECT b FROM t ORDER BY b LIMIT k.a) x", [(12,)]),

@@ -75,6 +75,8 @@ class Queries(Expressions):
                                f"LIMIT (SELECT least(count(*), {fetch}) FROM several)"])
             query = Query(f"{query.text}{self.order_by(kinds)} {limit}", kinds,
                           query.rows if limit.startswith("OFFSET") else min(query.rows, fetch), is_ordered=True)
+        elif self.chance(0.02) and not query.is_ordered:
+            query = replace(query, text=f"SELECT * FROM ({query.text} ORDER BY c0 FETCH FIRST 3 ROWS WITH TIES) tied")
         simplest = f"SELECT {named(map(null, kinds))}"
         return replace(query, text=piece(prefix + query.text, simplest))
 
@@ -122,6 +124,10 @@ class Queries(Expressions):
                      f" SELECT {step} FROM {text} WHERE {rounds} < 2{where}", [*kinds, "int"], scope.rows)
 
     def select(self, kinds, outer, budget, ends_inexactly=False, is_total=False, grouped_share=0.3):
+        if outer and not is_total and self.chance(0.04):
+            scope = Scope([], outer, 1, budget)
+            values = [self.value(kind, replace(scope, columns=outer), 1) for kind in kinds]
+            return Query(f"SELECT {named(values)}" + piece(f" WHERE {self.value('bool', scope, 1)}"), kinds, 1)
         text, scope = self.from_where(outer, budget)
         if is_total or self.chance(grouped_share):
             clauses, scope = self.grouping(scope, is_total)
@@ -251,6 +257,8 @@ class Queries(Expressions):
             key = self.value("int", Scope(outer, subqueries=False), 1)
             return f"(SELECT {self.value(kind, Scope(columns, outer), 1)} FROM {table} WHERE {columns[0][0]} = {key})"
         query = self.query([kind], outer, budget)
+        if self.chance(0.15):
+            return f"(ARRAY(SELECT * FROM ({query.text}) listed{self.order_by([kind])}))[{self.pick('123')}]"
         text = f"SELECT * FROM ({query.text}) first" if query.is_ordered else query.text
         return f"({text}{self.order_by([kind])} LIMIT 1{self.pick(['', '', ' OFFSET 1'])})"
 

@@ -14,6 +14,7 @@ use itertools::Itertools;
 
 use crate::limits;
 use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, scalar};
+use crate::typing::{INTERVAL, TEXT};
 
 pub fn decorrelate(tree: &mut Tree) -> Result<()> {
     for id in super::sharing::readers_first(tree) {
@@ -134,6 +135,23 @@ fn origin<'a>(left: &'a mut Node, needed: &ColumnSet) -> &'a mut Node {
     (0..origin_depth).fold(left, |node, _| &mut node.inputs[0])
 }
 
+/// A month equals 30 days, but they are not the same to add to a date. As text they stay apart in a domain.
+fn spell_out_intervals(left: &mut Node, right: &mut Node, columns: &mut Columns) {
+    for &column in right.free().intersection(&left.defined()) {
+        if *columns.type_of(column) == INTERVAL {
+            let text = scalar::cast(columns.value(column), &TEXT);
+            let text = columns.compute(origin(left, &[column].into()), [text])[0];
+            let value_of = |read| (read == column).then(|| scalar::cast(columns.value(text), &INTERVAL));
+            right.for_each_operator(&mut |operator| {
+                operator
+                    .expressions_mut()
+                    .into_iter()
+                    .for_each(|value| *value = value.substituted(&value_of));
+            });
+        }
+    }
+}
+
 struct Domain<'a> {
     left: Node,
     /// The columns of `left` that the right side reads.
@@ -159,6 +177,7 @@ impl<'a> Domain<'a> {
                 }
             }
         });
+        spell_out_intervals(&mut left, right, &mut tree.columns);
         let outer = right.free().intersection(&left.defined()).copied().collect();
         Self { left, outer, is_in_step: false, tree }
     }
