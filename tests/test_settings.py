@@ -61,13 +61,16 @@ def test_starting_the_coordinator_twice_does_not_depose_the_first(start_cluster)
 
 def test_logs_can_be_json_and_hold_no_secret(start_cluster):
     cluster = start_cluster(workers=1, environment={"CROSSDOCK_LOG_FORMAT": "json", "CROSSDOCK_LOG": "debug"})
-    cluster.query("SELECT sum(n) FROM generate_series(1, 100) t(n)")
+    cluster.query(sql := "SELECT sum(n) FROM generate_series(1, 100) t(n)")
+    query = cluster.value("SELECT query_id FROM system.queries WHERE sql = %s", [sql])
     for node in reversed(cluster.nodes):
         node.terminate()
         assert node.wait() == 0
         events = [json.loads(line) for line in node.log().splitlines()]
         assert events and all({"timestamp", "level"} <= event.keys() for event in events)
         assert cluster.secret not in node.log() and cluster.password not in node.log()
+    [ended] = [line for line in cluster.coordinator.log().splitlines() if sql in line]
+    assert f'"query":"{query}"' in ended and '"state":"finished"' in ended
 
 
 def test_a_worker_remembers_its_cluster_across_a_restart(start_cluster):

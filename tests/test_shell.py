@@ -93,6 +93,20 @@ def test_ctrl_c_cancels_the_query_and_not_the_shell(cluster, url, tmp_path):
         terminal.expect("sensor_readings")
 
 
+def test_ctrl_c_stops_a_flood_of_rows(cluster, url, tmp_path):
+    with shell(cluster, url, tmp_path) as terminal:
+        terminal.type("SELECT n FROM generate_series(1, 5000000) s(n);\r")
+        terminal.expect("─\r\n")
+        terminal.type("\x03")
+        terminal.expect("[57014]")
+
+
+def test_a_table_that_is_too_wide_gets_a_line_for_each_value(cluster, url, tmp_path):
+    with shell(cluster, url, tmp_path) as terminal:
+        terminal.type("SELECT 7 AS n, repeat('a', 150) AS first, repeat('b', 150) AS second;\r")
+        terminal.expect(f"      n │ 7\r\n  first │ {'a' * 150}\r\n second │ b")
+
+
 def test_history_outlasts_the_shell(cluster, url, tmp_path):
     with shell(cluster, url, tmp_path) as terminal:
         terminal.type("SELECT 1111 *\r")

@@ -19,6 +19,7 @@ const MAX_LISTED_ATTEMPTS: u32 = 50_000;
 
 /// Of a statement's text, and of each stage's plan.
 const MAX_TEXT_BYTES: usize = 64 << 10;
+const MAX_LOGGED_BYTES: usize = 1 << 10;
 
 /// What a worker says of an attempt that has ended.
 pub(crate) struct Report {
@@ -58,7 +59,7 @@ impl Record {
             id,
             user: user.into(),
             user_id,
-            sql: shortened(sql).into(),
+            sql: shortened(sql, MAX_TEXT_BYTES).into(),
             submitted: (SystemTime::now(), Instant::now()),
             ending: OnceLock::new(),
             failed: CancellationToken::new(),
@@ -77,7 +78,27 @@ impl Record {
         if first && failed {
             self.failed.cancel();
         }
+        if first {
+            self.log();
+        }
         first
+    }
+
+    /// The history ends with this process, and this line does not.
+    fn log(&self) {
+        let status = self.status();
+        tracing::info!(
+            query = %status.id,
+            user = &*status.user,
+            state = status.state.name(),
+            milliseconds = status.elapsed.as_millis() as u64,
+            rows = status.result_rows,
+            tasks = status.tasks,
+            attempts = status.attempts,
+            error = status.error.as_ref().map(|error| shortened(&error.message, MAX_LOGGED_BYTES)),
+            sql = shortened(&status.sql, MAX_LOGGED_BYTES),
+            "a query ended"
+        );
     }
 
     /// Fails if the query has.
@@ -120,7 +141,7 @@ impl Record {
 
     /// Apart from `stage_added`, so that the stage's tasks need not wait for it.
     pub(crate) fn describe_stage(&self, stage: &Stage) {
-        let plan = shortened(&stage.to_string()).into();
+        let plan = shortened(&stage.to_string(), MAX_TEXT_BYTES).into();
         self.progress.lock().stages.entry(stage.id.number).and_modify(|stage| stage.plan = plan);
     }
 
@@ -266,6 +287,6 @@ fn combined(left: Usage, right: Usage) -> Usage {
     }
 }
 
-fn shortened(text: &str) -> &str {
-    &text[..text.floor_char_boundary(MAX_TEXT_BYTES)]
+fn shortened(text: &str, bytes: usize) -> &str {
+    &text[..text.floor_char_boundary(bytes)]
 }

@@ -3,10 +3,11 @@
 mod output;
 mod statements;
 
+use std::cell::Cell;
 use std::io::IsTerminal;
 use std::time::Instant;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, ValueEnum};
 use futures::TryStreamExt;
 use rustyline::{DefaultEditor, error::ReadlineError};
@@ -143,20 +144,28 @@ impl Shell {
 
     /// Returns how many rows the statement returned or changed, if it is of such a kind.
     async fn execute(&self, sql: &str) -> Result<Option<u64>> {
-        let cancel_on_interrupt =
-            async { while tokio::signal::ctrl_c().await.is_ok() && self.client.cancel().await.is_ok() {} };
+        let interrupted = Cell::new(false);
+        let cancel_on_interrupt = async {
+            while tokio::signal::ctrl_c().await.is_ok() {
+                interrupted.set(true);
+                if self.client.cancel().await.is_err() {
+                    break;
+                }
+            }
+        };
         tokio::select! {
-            outcome = self.print_result(sql) => outcome.map_err(|error| explain(error, sql)),
+            outcome = self.print_result(sql, &interrupted) => outcome.map_err(|error| explain(error, sql)),
             () = cancel_on_interrupt => bail!("cannot reach the server to cancel the statement"),
         }
     }
 
-    async fn print_result(&self, sql: &str) -> Result<Option<u64>> {
+    /// Once `interrupted`, rows that were already on their way are not shown.
+    async fn print_result(&self, sql: &str, interrupted: &Cell<bool>) -> Result<Option<u64>> {
         // The simple protocol gives every type as text, but this library does not pass on which.
         let description = self.client.postgres.prepare(sql).await?;
         let mut printer = Printer::new(self.format, description.columns());
         let mut messages = std::pin::pin!(self.client.postgres.simple_query_raw(sql).await?);
-        let mut count = 0;
+        let (mut count, mut is_whole) = (0, true);
         let until_first_row = async {
             while let Some(message) = messages.try_next().await? {
                 if !matches!(message, SimpleQueryMessage::RowDescription(_)) {
@@ -168,13 +177,17 @@ impl Shell {
         let mut next = self.client.with_progress("Running", sql, until_first_row).await?;
         while let Some(message) = next {
             match message {
+                SimpleQueryMessage::Row(_) if interrupted.get() => is_whole = false,
                 SimpleQueryMessage::Row(row) => printer.row(row)?,
                 SimpleQueryMessage::CommandComplete(rows) => count = rows,
                 _ => {}
             }
+            // Before a slow terminal a row is always ready, and Ctrl-C would never get its turn.
+            tokio::task::consume_budget().await;
             next = messages.try_next().await?;
         }
         printer.finish()?;
+        ensure!(is_whole, "interrupted: not every row was shown");
         Ok((count > 0 || !description.columns().is_empty()).then_some(count))
     }
 }

@@ -3,7 +3,7 @@
 use std::io::{BufWriter, Result, Stdout, Write};
 
 use clap::ValueEnum;
-use console::{Alignment, measure_text_width, pad_str};
+use console::{Alignment, Term, measure_text_width, pad_str};
 use tokio_postgres::{Column, SimpleQueryRow, types::Type};
 
 /// A table's columns are as wide as these first rows need.
@@ -11,7 +11,7 @@ const MEASURED_ROWS: usize = 1000;
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum Format {
-    /// Aligned columns
+    /// Aligned columns, or a line for each value if they would not fit the terminal
     Table,
     /// With a header. A null is an empty field, and an empty string is quoted
     Csv,
@@ -26,6 +26,8 @@ pub(super) struct Printer<'a> {
     /// Rows that wait for the header to be printed.
     held: Option<Vec<SimpleQueryRow>>,
     widths: Vec<usize>,
+    /// For a table that is too wide, the width of its longest name. Each value then gets a line.
+    name_width: Option<usize>,
 }
 
 /// Whether our reader has gone, as `head` does.
@@ -36,7 +38,7 @@ pub(super) fn is_closed_pipe(error: &anyhow::Error) -> bool {
 impl<'a> Printer<'a> {
     pub(super) fn new(format: Format, columns: &'a [Column]) -> Self {
         let output = BufWriter::new(std::io::stdout());
-        Self { format, columns, output, held: Some(Vec::new()), widths: Vec::new() }
+        Self { format, columns, output, held: Some(Vec::new()), widths: Vec::new(), name_width: None }
     }
 
     pub(super) fn row(&mut self, row: SimpleQueryRow) -> Result<()> {
@@ -59,6 +61,9 @@ impl<'a> Printer<'a> {
         };
         self.widths = names().enumerate().map(width).collect();
         match self.format {
+            Format::Table if !rows.is_empty() && self.is_too_wide() => {
+                self.name_width = names().map(measure_text_width).max();
+            }
             Format::Table => {
                 let rules: Vec<_> = self.widths.iter().map(|&width| "─".repeat(width)).collect();
                 writeln!(self.output, "{}\n─{}─", self.table_line(names().map(Some)), rules.join("─┼─"))?;
@@ -71,15 +76,30 @@ impl<'a> Printer<'a> {
 
     fn print(&mut self, row: &SimpleQueryRow) -> Result<()> {
         let values = (0..row.len()).map(|index| row.get(index));
-        let line = match self.format {
-            Format::Table => self.table_line(values),
-            Format::Csv => csv_line(values),
-            Format::Json => {
+        let line = match (self.format, self.name_width) {
+            (Format::Table, None) => self.table_line(values),
+            (Format::Table, Some(width)) => self.record(values, width),
+            (Format::Csv, _) => csv_line(values),
+            (Format::Json, _) => {
                 let members: Vec<_> = self.columns.iter().zip(values).map(json_member).collect();
                 format!("{{{}}}", members.join(","))
             }
         };
         writeln!(self.output, "{line}")
+    }
+
+    fn is_too_wide(&self) -> bool {
+        let needed: usize = self.widths.iter().map(|width| width + " │ ".chars().count()).sum();
+        let terminal = Term::stdout().size_checked();
+        self.columns.len() > 1 && terminal.is_some_and(|(_, room)| needed > usize::from(room))
+    }
+
+    fn record<'v>(&self, values: impl Iterator<Item = Option<&'v str>>, name_width: usize) -> String {
+        let lines = values.zip(self.columns).map(|(value, column)| {
+            let name = table_cell(Some(column.name()));
+            format!(" {} │ {}\n", pad_str(&name, name_width, Alignment::Right, None), table_cell(value))
+        });
+        lines.collect()
     }
 
     fn table_line<'v>(&self, values: impl Iterator<Item = Option<&'v str>>) -> String {
