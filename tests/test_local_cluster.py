@@ -89,6 +89,15 @@ def test_the_benchmark_notices_a_wrong_answer(home, tmp_path):
     assert done.returncode == 1 and "WRONG ANSWER" in done.stderr
 
 
+def test_the_remote_benchmark_checks_each_row_as_it_arrives(cluster):
+    def bench(seed):
+        return cluster.command("bench", "remote", "--url", cluster.url(), "--orders", 60_000, "--seed", seed,
+                               "--workers", 3, "--runs", 1, "--every", 1)
+
+    assert "rows, exact" in bench(seed=1).stdout
+    assert "WRONG ANSWER: row 1 " in bench(seed=2).stderr
+
+
 def test_the_generators_shares_add_up_to_the_definition(tmp_path):
     for share in range(3):
         succeed("generate", tmp_path / f"share{share}", "--orders", 30_011, "--seed", 7, "--share", f"{share}/3")

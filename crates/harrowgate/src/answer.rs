@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::str::Lines;
 
 use anyhow::{Result, ensure};
 use chrono::DateTime;
@@ -19,8 +20,8 @@ const SHARDS: usize = 64;
 /// A customer and a service level.
 type Group = (i64, &'static str);
 
-/// The rows that [`crate::RECONCILIATION`] must return, in order.
-pub struct Answer(Vec<(Group, Totals)>);
+/// The rows that [`crate::RECONCILIATION`] must return, in order, one on each line.
+pub struct Answer(String);
 
 #[derive(Clone, Copy)]
 struct Totals {
@@ -55,26 +56,37 @@ impl Answer {
         })?;
         let mut rows: Vec<_> = shards.into_iter().flat_map(Mutex::into_inner).collect();
         rows.sort_unstable_by_key(|&(group, totals)| (Reverse(totals.charged), group));
-        Ok(Self(rows))
+        Ok(Self(rows.into_iter().map(|(group, totals)| totals.line(group)).collect()))
     }
 
-    /// Compares a whole result, given as PostgreSQL's text for each value.
-    pub fn check<'a, Values>(&self, rows: impl ExactSizeIterator<Item = Values>) -> Result<()>
-    where
-        Values: Iterator<Item = Option<&'a str>>,
-    {
-        ensure!(
-            rows.len() == self.0.len(),
-            "the result has {} rows, and should have {}",
-            rows.len(),
-            self.0.len()
-        );
-        for (number, (row, (group, totals))) in rows.zip(&self.0).enumerate() {
-            let got: Vec<_> = row.map(|value| value.unwrap_or("NULL")).collect();
-            let (got, expected) = (got.join(", "), totals.text(*group));
-            ensure!(got == expected, "row {} is ({got}), and should be ({expected})", number + 1);
-        }
+    pub fn check(&self) -> Check<'_> {
+        Check { expected: self.0.lines(), rows: 0, line: String::new() }
+    }
+}
+
+/// Compares a result with the answer as its rows arrive, so that none of them need be kept.
+pub struct Check<'a> {
+    expected: Lines<'a>,
+    rows: usize,
+    line: String,
+}
+
+impl Check<'_> {
+    /// Takes PostgreSQL's text for each value of the next row.
+    pub fn row<'a>(&mut self, values: impl Iterator<Item = Option<&'a str>>) -> Result<()> {
+        self.rows += 1;
+        self.line.clear();
+        self.line.extend(values.flat_map(|value| [", ", value.unwrap_or("NULL")]).skip(1));
+        let (got, expected) = (&self.line, self.expected.next().unwrap_or("the end of the result"));
+        ensure!(got == expected, "WRONG ANSWER: row {} is ({got}), and should be ({expected})", self.rows);
         Ok(())
+    }
+
+    /// Returns the number of rows, if none is missing.
+    pub fn end(self) -> Result<usize> {
+        let missing = self.expected.count();
+        ensure!(missing == 0, "WRONG ANSWER: the last {missing} rows are missing");
+        Ok(self.rows)
     }
 }
 
@@ -108,7 +120,7 @@ impl Totals {
         self.excess_weight += more.excess_weight;
     }
 
-    fn text(&self, (customer, service_level): Group) -> String {
+    fn line(&self, (customer, service_level): Group) -> String {
         let Self { events, late, misrouted, mislabelled, .. } = self;
         let first = DateTime::from_timestamp(self.first_ordered_at, 0).unwrap_or_default().naive_utc();
         let money = |hundredths: i64| format!("{}.{:02}", hundredths / 100, hundredths % 100);
@@ -116,7 +128,7 @@ impl Totals {
         let excess = format!("{}.{:03}", self.excess_weight / 1000, self.excess_weight % 1000);
         format!(
             "{customer}, {service_level}, {first}, {events}, {charged}, {quoted}, {late}, {misrouted}, \
-             {mislabelled}, {excess}"
+             {mislabelled}, {excess}\n"
         )
     }
 }

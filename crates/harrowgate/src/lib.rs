@@ -11,7 +11,7 @@ mod parallel;
 mod rows;
 mod tables;
 
-pub use answer::Answer;
+pub use answer::{Answer, Check};
 pub use files::{DataFile, Share};
 pub use mix::{Mix, Request};
 use serde::{Deserialize, Serialize};

@@ -89,7 +89,9 @@ impl MainJob {
             failure = strike => failure,
         };
         let (elapsed, rows) = (started.elapsed(), rows.context("the reconciliation failed")?);
-        check(&self.answer, &rows)?;
+        let mut check = self.answer.check();
+        block_in_place(|| rows.iter().try_for_each(|row| check.row(values(row))))?;
+        check.end()?;
         Ok((Run { elapsed, rows }, has_killed))
     }
 }
@@ -99,9 +101,8 @@ pub(super) async fn work_out_answer(data: DataSet) -> Result<Answer> {
     spawn_blocking(move || Answer::compute(data, |events| bar.inc(events))).await?
 }
 
-pub(super) fn check(answer: &Answer, rows: &[SimpleQueryRow]) -> Result<()> {
-    let values = rows.iter().map(|row| (0..row.len()).map(|column| row.get(column)));
-    block_in_place(|| answer.check(values)).context("WRONG ANSWER")
+pub(super) fn values(row: &SimpleQueryRow) -> impl Iterator<Item = Option<&str>> {
+    (0..row.len()).map(|column| row.get(column))
 }
 
 /// When to kill, in a job that takes `calm` without faults.

@@ -3,14 +3,16 @@
 //! Runs start on the beat of the wall clock, so that a script on another machine can time a fault
 //! without talking to this one.
 
+use std::pin::pin;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use clap::{Args, value_parser};
-use crossdock_harrowgate::{DataSet, MAX_ORDERS, MAX_SEED, RECONCILIATION};
-use tokio_postgres::Config;
+use crossdock_harrowgate::{Answer, DataSet, MAX_ORDERS, MAX_SEED, RECONCILIATION};
+use futures::TryStreamExt;
+use tokio_postgres::{Config, SimpleQueryMessage};
 
-use super::job::{check, work_out_answer};
+use super::job::{values, work_out_answer};
 use super::seconds;
 use crate::client::Client;
 
@@ -43,15 +45,25 @@ pub(super) async fn run(options: Options) -> Result<()> {
     for _ in 0..options.runs {
         let (client, beat, workers) = wait_for_a_beat(&config, &options).await?;
         let started = Instant::now();
-        let rows = client.rows(RECONCILIATION).await.context("the reconciliation failed")?;
+        let rows = reconcile(&client, &answer).await.context("the reconciliation failed")?;
         let (elapsed, left) = (seconds(started.elapsed()), active_workers(&client).await?);
-        check(&answer, &rows)?;
         println!(
-            "At {beat}: {} rows, exact, in {elapsed:.2} s; {workers} workers before and {left} after",
-            rows.len()
+            "At {beat}: {rows} rows, exact, in {elapsed:.2} s; {workers} workers before and {left} after"
         );
     }
     Ok(())
+}
+
+/// Rows are checked and dropped as they come. Keeping 22 million would take longer than the query.
+async fn reconcile(client: &Client, answer: &Answer) -> Result<usize> {
+    let (mut messages, mut check) =
+        (pin!(client.postgres.simple_query_raw(RECONCILIATION).await?), answer.check());
+    while let Some(message) = messages.try_next().await? {
+        if let SimpleQueryMessage::Row(row) = message {
+            check.row(values(&row))?;
+        }
+    }
+    check.end()
 }
 
 async fn wait_for_a_beat(config: &Config, options: &Options) -> Result<(Client, u64, u32)> {
