@@ -1,6 +1,7 @@
 """A query in flight, and a network link that can be cut without root."""
 import socket
 import threading
+import time
 from contextlib import suppress
 
 import psycopg
@@ -48,9 +49,11 @@ class Running:
 
 
 class Relay:
-    """Forwards TCP connections. While cut, it passes nothing on and closes nothing, like a dead cable."""
+    """Forwards TCP connections. While cut, it passes nothing on and closes nothing, like a dead cable.
+    `upload_bytes_per_s` slows what each connection sends to `host`."""
 
-    def __init__(self, host, port):
+    def __init__(self, host, port, upload_bytes_per_s=None):
+        self._upload_bytes_per_s, self.uploaded_bytes, self.downloaded_bytes = upload_bytes_per_s, 0, 0
         self._target, self._is_whole = (host, port), threading.Event()
         self._listener = socket.create_server((host, 0))
         self.address = f"{host}:{self._listener.getsockname()[1]}"
@@ -71,13 +74,22 @@ class Relay:
             except OSError:
                 near.close()
                 continue
-            for ends in ((near, far), (far, near)):
+            for ends in ((near, far, self._upload), (far, near, self._download)):
                 threading.Thread(target=self._forward, args=ends, daemon=True).start()
 
-    def _forward(self, source, sink):
+    def _upload(self, size):
+        self.uploaded_bytes += size
+        if self._upload_bytes_per_s:
+            time.sleep(size / self._upload_bytes_per_s)
+
+    def _download(self, size):
+        self.downloaded_bytes += size
+
+    def _forward(self, source, sink, account):
         with suppress(OSError):
             while data := source.recv(1 << 16):
                 self._is_whole.wait()
+                account(len(data))
                 sink.sendall(data)
         self._is_whole.wait()
         with suppress(OSError):

@@ -34,6 +34,10 @@ const FEW_QUERIES: usize = 4;
 const INLINE_UNTIL_BYTES: u64 = 512 << 20;
 const MAX_HELD_BYTES: u64 = 2 << 30;
 
+/// With more workers, a consumer would talk to each for a few kilobytes, where one request to each
+/// store fetches the same.
+const MOST_HOLDERS: usize = 64;
+
 pub(crate) struct Control {
     pub(crate) registry: Registry,
     chores: Chores,
@@ -108,11 +112,18 @@ impl Control {
     }
 
     pub(crate) fn hear(&self, worker: WorkerId, heartbeat: Heartbeat) {
-        let Heartbeat { number, resident_bytes, reaches_stores, draining, spooled_bytes } = heartbeat;
+        let Heartbeat { number, resident_bytes, reaches_stores, draining, spooled_bytes, kept_stages } =
+            heartbeat;
         let state = &mut *self.state.lock();
         state.peers.entry(worker).and_modify(|peer| peer.resident_bytes = resident_bytes);
         state.send(worker, Outgoing::Message(ToWorker::Lease { heartbeat: number }));
         self.apply(state, Event::Heartbeat { worker, reaches_stores, draining }, None);
+        let is_over =
+            |stage: &StageId| !state.runs.get(&stage.query).is_some_and(|run| run.has_stage(*stage));
+        let stages: Vec<_> = kept_stages.into_iter().filter(is_over).collect();
+        if !stages.is_empty() {
+            state.send(worker, Outgoing::Message(ToWorker::Discard { stages }));
+        }
         for (attempt, bytes) in spooled_bytes {
             state.change_run(attempt.query(), |run| run.attempt_spooled(attempt, bytes));
             self.enforce_limits(state, attempt.query());
@@ -268,6 +279,7 @@ impl Control {
                         task: Default::default(),
                         memory_bytes,
                         inline_bytes,
+                        may_keep: !stage.is_result && state.peers.len() <= MOST_HOLDERS,
                         background,
                     };
                     state.send(worker, Outgoing::Start(assignment, stage));

@@ -112,6 +112,10 @@ impl Run {
         self.stages.insert(number, run);
     }
 
+    pub(crate) fn has_stage(&self, id: StageId) -> bool {
+        self.stages.contains_key(&id.number)
+    }
+
     /// How much of its grant an attempt may use.
     pub(crate) fn usable_bytes(&self, cause: AttemptCause, granted_bytes: u64) -> u64 {
         if cause == AttemptCause::First { granted_bytes.min(self.first_attempt_bytes) } else { granted_bytes }

@@ -13,4 +13,4 @@ pub mod spool;
 mod writer;
 
 pub use reader::read;
-pub use writer::{FENCE_BYTES, Writer};
+pub use writer::{FENCE_BYTES, Keeper, Writer};

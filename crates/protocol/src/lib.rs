@@ -12,5 +12,5 @@ mod secret;
 
 pub use error::{Error, ErrorKind, Result};
 pub use ids::{AttemptId, ClusterId, Epoch, QueryId, SegmentId, StageId, TaskId, UserId, WorkerId};
-pub use manifest::{Extent, Manifest, Piece, Segment};
+pub use manifest::{Extent, Holder, Manifest, Piece, Segment};
 pub use secret::Secret;

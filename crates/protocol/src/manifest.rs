@@ -4,6 +4,7 @@
 //! its extents back to back, so a run of neighbouring extents is one ranged read. Consumers are
 //! handed pieces cut from winners' manifests, and never look for anything themselves.
 
+use std::net::SocketAddr;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -28,6 +29,16 @@ pub struct Segment {
     pub fences: Vec<Bytes>,
     /// The segment itself, if it was small enough to skip the spool.
     pub inline: Option<Bytes>,
+    /// Its producer, if that kept a copy after the store had it.
+    pub holder: Option<Holder>,
+}
+
+/// Where a worker serves its copies. It may be gone at any time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Holder {
+    pub address: SocketAddr,
+    /// Random for each registration, so that a successor at the same address is not mistaken for it.
+    pub identity: u64,
 }
 
 /// A size, or a position counted from a segment's start.
@@ -45,6 +56,7 @@ pub struct Piece {
     pub size: Extent,
     /// Just this piece's bytes, if its segment skipped the spool.
     pub inline: Option<Bytes>,
+    pub holder: Option<Holder>,
 }
 
 impl Manifest {
@@ -77,7 +89,7 @@ impl Segment {
         let (offset, size) = (self.start_of(extents.start).bytes, self.size_of(extents));
         let span = offset as usize..(offset + size.bytes) as usize;
         let inline = self.inline.as_ref().map(|bytes| bytes.slice(span));
-        (size.rows > 0).then_some(Piece { segment: self.id, offset, size, inline })
+        (size.rows > 0).then_some(Piece { segment: self.id, offset, size, inline, holder: self.holder })
     }
 
     fn start_of(&self, extent: usize) -> Extent {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, ClusterId, Epoch, Error, Manifest, WorkerId};
+use crate::{AttemptId, ClusterId, Epoch, Error, Manifest, StageId, WorkerId};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -34,9 +34,17 @@ pub enum ToCoordinator {
 pub enum ToWorker {
     Welcome(Welcome),
     Refused(Error),
-    Lease { heartbeat: u64 },
+    Lease {
+        heartbeat: u64,
+    },
     Start(Assignment),
-    Stop { attempt: AttemptId },
+    Stop {
+        attempt: AttemptId,
+    },
+    /// Answers a heartbeat's `kept_stages`: nobody will read these again.
+    Discard {
+        stages: Vec<StageId>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,6 +78,8 @@ pub struct Heartbeat {
     pub draining: bool,
     /// What each running attempt has spooled so far, so that a limit holds before any of them ends.
     pub spooled_bytes: Vec<(AttemptId, u64)>,
+    /// Those of which the worker holds copies of segments.
+    pub kept_stages: Vec<StageId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,6 +90,8 @@ pub struct Assignment {
     pub memory_bytes: u64,
     /// An output no larger than this rides in `Finished`.
     pub inline_bytes: u32,
+    /// Whether the output's consumers could make use of copies on the worker.
+    pub may_keep: bool,
     /// The attempt belongs to a query that has already had much CPU, and yields cores to others.
     pub background: bool,
 }

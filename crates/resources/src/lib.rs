@@ -10,6 +10,7 @@ mod scratch;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use crossdock_protocol::{Error, ErrorKind, Result, messages::Usage};
 pub use memory::Reservation;
@@ -34,6 +35,8 @@ struct Inner {
     io: Handle,
     stopped: CancellationToken,
     stop_reason: OnceLock<Error>,
+    began: Instant,
+    waited_nanoseconds: AtomicU64,
     input_rows: AtomicU64,
     input_bytes: AtomicU64,
     spilled_bytes: Arc<AtomicU64>,
@@ -49,6 +52,8 @@ impl Resources {
             io,
             stopped: CancellationToken::new(),
             stop_reason: OnceLock::new(),
+            began: Instant::now(),
+            waited_nanoseconds: AtomicU64::new(0),
             input_rows: AtomicU64::new(0),
             input_bytes: AtomicU64::new(0),
             spilled_bytes: Arc::default(),
@@ -93,9 +98,16 @@ impl Resources {
 
     /// Blocks this thread until `future` is done or the work is stopped.
     pub fn wait<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
+        let began = Instant::now();
         let outcome = self.0.io.block_on(self.0.stopped.run_until_cancelled(future));
+        self.0.waited_nanoseconds.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
         self.check()?;
         outcome.unwrap_or_else(|| Err(ErrorKind::Internal.with("stopped without a reason")))
+    }
+
+    /// Whether more than half of the work's time so far has passed in [`Self::wait`].
+    pub fn has_mostly_waited(&self) -> bool {
+        u128::from(self.0.waited_nanoseconds.load(Relaxed)) * 2 > self.0.began.elapsed().as_nanos()
     }
 
     /// Starts I/O in the background, to be collected with [`Self::join`].

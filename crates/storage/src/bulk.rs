@@ -46,6 +46,7 @@ pub(crate) struct Bulk {
     last_break: Mutex<Option<Instant>>,
     /// The most recently used is last.
     idle: Mutex<Vec<(Socket, Instant)>>,
+    most_idle: usize,
 }
 
 /// Why a call failed.
@@ -75,7 +76,12 @@ impl Bulk {
             tls,
             last_break: Mutex::default(),
             idle: Mutex::default(),
+            most_idle: MOST_IDLE_CONNECTIONS,
         }
+    }
+
+    pub fn with_most_idle(self, most_idle: usize) -> Self {
+        Self { most_idle, ..self }
     }
 
     pub async fn read(&self, ranges: &[(String, Range<u64>)]) -> Result<Vec<Bytes>> {
@@ -158,7 +164,7 @@ impl Bulk {
         // A large cluster has a hundred thousand idle connections, which should stay silent.
         SockRef::from(tcp_of(&socket)).set_keepalive(false)?;
         let mut idle = self.idle.lock();
-        if idle.len() < MOST_IDLE_CONNECTIONS {
+        if idle.len() < self.most_idle {
             idle.push((socket, Instant::now()));
         }
         verdict.map_err(Failure::Refused)

@@ -8,6 +8,7 @@
 
 mod bulk;
 mod conditional;
+mod holders;
 mod ranges;
 mod retry;
 mod shard;
@@ -37,6 +38,7 @@ pub struct Storage {
     shards: Arc<[Arc<Shard>]>,
     /// Bounds the requests of reads that span several stores.
     scattered_requests: Arc<Semaphore>,
+    holders: Option<Arc<holders::Holders>>,
 }
 
 /// An entry of a listing.
@@ -71,7 +73,11 @@ impl Storage {
     }
 
     fn of(shards: Arc<[Arc<Shard>]>) -> Self {
-        Self { shards, scattered_requests: Arc::new(Semaphore::new(ranges::MOST_SCATTERED_REQUESTS)) }
+        Self {
+            shards,
+            scattered_requests: Arc::new(Semaphore::new(ranges::MOST_SCATTERED_REQUESTS)),
+            holders: None,
+        }
     }
 
     pub fn store_count(&self) -> usize {

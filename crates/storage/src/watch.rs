@@ -52,7 +52,7 @@ impl Contact {
         self.waiting.load(Relaxed) > 0
     }
 
-    fn silence(&self) -> Duration {
+    pub fn silence(&self) -> Duration {
         self.last_heard.lock().elapsed()
     }
 }

@@ -27,14 +27,38 @@ const BUFFER_BYTES: usize = 256 << 10;
 const FEWEST_SENDFILE_BYTES: u64 = 16 << 10;
 const STACK_BYTES: usize = 256 << 10;
 
+/// What is served: a store's disk, or a worker's shelf.
+pub(crate) trait Objects: Send + Sync {
+    fn identity(&self) -> u64;
+
+    /// The file and its length.
+    fn open(&self, path: &str) -> Outcome<(Arc<File>, u64)>;
+
+    fn writable(&self) -> Option<&Disk>;
+}
+
+impl Objects for Disk {
+    fn identity(&self) -> u64 {
+        Disk::identity(self)
+    }
+
+    fn open(&self, path: &str) -> Outcome<(Arc<File>, u64)> {
+        self.read(&Key::parse(path.to_owned())?).map(|(file, stamp)| (Arc::new(file), stamp.bytes))
+    }
+
+    fn writable(&self) -> Option<&Disk> {
+        Some(self)
+    }
+}
+
 pub(crate) struct BulkService {
-    disk: Arc<Disk>,
+    objects: Arc<dyn Objects>,
     proof_key: hmac::Key,
 }
 
 impl BulkService {
-    pub fn new(disk: Arc<Disk>, secret: &Secret) -> Self {
-        Self { disk, proof_key: wire::proof_key(secret) }
+    pub fn new(objects: Arc<dyn Objects>, secret: &Secret) -> Self {
+        Self { objects, proof_key: wire::proof_key(secret) }
     }
 
     pub async fn serve(&self, mut socket: tokio::net::TcpStream) -> io::Result<()> {
@@ -59,9 +83,9 @@ impl BulkService {
         socket.0.set_read_timeout(Some(CLIENT_PATIENCE))?;
         socket.0.set_write_timeout(Some(CLIENT_PATIENCE))?;
         let (ended, end) = tokio::sync::oneshot::channel();
-        let (disk, own_socket) = (self.disk.clone(), socket.0.clone());
+        let (objects, own_socket) = (self.objects.clone(), socket.0.clone());
         let thread = std::thread::Builder::new().name("bulk".into()).stack_size(STACK_BYTES);
-        thread.spawn(move || ended.send(converse(&disk, &mut Channel { socket: &own_socket, tls })))?;
+        thread.spawn(move || ended.send(converse(&*objects, &mut Channel { socket: &own_socket, tls })))?;
         end.await.map_err(io::Error::other)?
     }
 
@@ -72,7 +96,7 @@ impl BulkService {
             return Err(io::Error::other("the client speaks another version"));
         }
         let nonce = uuid::Uuid::new_v4().into_bytes();
-        socket.write_all(&wire::encode(&Challenge { identity: self.disk.identity(), nonce })?).await?;
+        socket.write_all(&wire::encode(&Challenge { identity: self.objects.identity(), nonce })?).await?;
         socket.flush().await?;
         socket.read_exact(&mut proof).await?;
         let verdict: Verdict = hmac::verify(&self.proof_key, &nonce, &proof)
@@ -93,15 +117,16 @@ impl Drop for HangUp {
 }
 
 /// Errors of the socket end the connection. Those of the disk go to the client, as verdicts.
-fn converse(disk: &Disk, channel: &mut Channel) -> io::Result<()> {
+fn converse(objects: &dyn Objects, channel: &mut Channel) -> io::Result<()> {
     loop {
         let mut header = [0; 4];
         channel.receive(&mut header)?;
         let mut message = wire::buffer_for(header)?;
         channel.receive(&mut message)?;
         match wire::decode(&message)? {
-            BulkRequest::Read(ranges) => read(disk, channel, ranges)?,
+            BulkRequest::Read(ranges) => read(objects, channel, ranges)?,
             BulkRequest::Write { path, bytes } => {
+                let disk = objects.writable().ok_or(io::ErrorKind::ReadOnlyFilesystem)?;
                 let verdict: Verdict = write(disk, channel, path, bytes)?.map_err(Failure::into_error);
                 channel.send(&wire::encode(&verdict)?)?;
             }
@@ -123,7 +148,7 @@ fn write(disk: &Disk, channel: &mut Channel, path: String, mut remaining: u64) -
     Ok(draft.and_then(|draft| disk.publish(draft, &Condition::Always)).map(drop))
 }
 
-fn read(disk: &Disk, channel: &mut Channel, ranges: Vec<(String, Range<u64>)>) -> io::Result<()> {
+fn read(objects: &dyn Objects, channel: &mut Channel, ranges: Vec<(String, Range<u64>)>) -> io::Result<()> {
     let total = ranges
         .iter()
         .try_fold(0u64, |total, (_, range)| total.checked_add(range.end.checked_sub(range.start)?));
@@ -132,8 +157,8 @@ fn read(disk: &Disk, channel: &mut Channel, ranges: Vec<(String, Range<u64>)>) -
         .ok_or_else(|| io::Error::other("the ranges are invalid"))?;
     let mut answer = Answer::begin(channel, owed)?;
     for (path, range) in ranges {
-        let sent = match Key::parse(path.clone()).and_then(|key| disk.read(&key)) {
-            Ok((_, stamp)) if stamp.bytes < range.end => Err(Failure::TooShort),
+        let sent = match objects.open(&path) {
+            Ok((_, bytes)) if bytes < range.end => Err(Failure::TooShort),
             Ok((file, _)) => answer.send(&file, range)?,
             Err(failure) => Err(failure),
         };

@@ -4,12 +4,15 @@
 //! `spool/` is on disk before it is acknowledged. The spool is left to the page cache: it outlasts
 //! this process, and if the machine fails too, its readers' checksums notice. The store knows
 //! nothing of SQL, and nothing of other stores.
+//!
+//! A [`Shelf`] is the little of this that a worker needs to serve copies of its own outputs.
 
 mod bulk;
 mod channel;
 mod disk;
 mod s3;
 mod server;
+mod shelf;
 mod testing;
 
 use std::net::SocketAddr;
@@ -17,6 +20,7 @@ use std::path::PathBuf;
 
 use crossdock_protocol::{Result, Secret};
 use server::Server;
+pub use shelf::{Shelf, ShelfConfig};
 pub use testing::TestStore;
 use tokio_util::sync::CancellationToken;
 

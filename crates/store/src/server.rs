@@ -133,7 +133,7 @@ impl Server {
 }
 
 /// A client that dies or is cut off must not hold a connection, or half an upload, for long.
-fn tune(socket: &TcpStream) -> std::io::Result<()> {
+pub(crate) fn tune(socket: &TcpStream) -> std::io::Result<()> {
     let socket = SockRef::from(socket);
     socket.set_tcp_nodelay(true)?;
     #[cfg(target_os = "linux")]

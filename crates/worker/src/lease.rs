@@ -116,6 +116,7 @@ impl Lease<'_> {
             reaches_stores: self.stores.are_reachable(),
             draining,
             spooled_bytes: attempts.spooled_bytes(),
+            kept_stages: self.stores.copies().stages(),
         };
         self.outbox
             .try_send(ToCoordinator::Heartbeat(heartbeat))
@@ -133,6 +134,9 @@ impl Lease<'_> {
                 self.worker.attempts.start(assignment, self.stores.clients(), self.outbox.clone())?;
             }
             ToWorker::Stop { attempt } => self.worker.attempts.stop(attempt),
+            ToWorker::Discard { stages } => {
+                stages.into_iter().for_each(|stage| self.stores.copies().discard(stage))
+            }
             ToWorker::Refused(error) => return Err(error),
             ToWorker::Welcome(_) => return Err(ErrorKind::Protocol.with("a second welcome")),
         }

@@ -5,12 +5,14 @@
 //! - the **control** thread talks to the coordinator and does nothing else, so neither a busy core
 //!   nor a slow store delays a heartbeat or a stop (`registration`, `lease`);
 //! - each **attempt** has a thread of its own (`attempts`, `task`);
-//! - a small **I/O** runtime moves their bytes to and from the stores (`stores`);
+//! - a small **I/O** runtime moves their bytes to and from the stores (`stores`), and accepts other
+//!   workers, each connection on a thread of its own, if it has kept `copies` for them;
 //! - the **watchdog** deals with attempts that take too much memory or ignore a stop (`watchdog`).
 //!
 //! It holds nothing that cannot be lost, and never sees SQL text or the catalog.
 
 mod attempts;
+mod copies;
 mod lease;
 mod memory;
 mod registration;
@@ -32,7 +34,7 @@ use crate::{attempts::Attempts, memory::Budget};
 
 #[derive(Clone, Debug)]
 pub struct WorkerConfig {
-    /// How the worker is shown to operators. It listens on no port.
+    /// How the worker is shown to operators, and where it listens if it has copies to serve.
     pub host: String,
     pub folder: PathBuf,
     /// `host:port`
@@ -43,6 +45,12 @@ pub struct WorkerConfig {
     pub spill_bytes: Option<u64>,
     pub cores: u32,
     pub secret: Secret,
+}
+
+impl WorkerConfig {
+    fn spill_folder(&self) -> PathBuf {
+        self.folder.join("spill")
+    }
 }
 
 /// Why [`run`] returned.
@@ -58,6 +66,7 @@ struct Worker {
     config: WorkerConfig,
     budget: Budget,
     attempts: Arc<Attempts>,
+    copies_limit_bytes: u64,
     io: Handle,
     /// Cancelled when the worker should finish what it has and leave.
     drain: CancellationToken,
@@ -67,7 +76,11 @@ struct Worker {
 /// the control thread.
 pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
     let budget = Budget::divide(config.memory_bytes)?;
-    let scratch = open_scratch(&config)?;
+    let free_bytes = open_spill_folder(&config)?;
+    let spill_bytes = config.spill_bytes.unwrap_or(free_bytes / 10 * 9);
+    let scratch = Scratch::new(config.spill_folder(), spill_bytes);
+    // From what spill files leave, so that a copy is never the reason why a query cannot spill.
+    let copies_limit_bytes = (free_bytes.saturating_sub(spill_bytes) / 2).min(spill_bytes);
     memory::exempt_this_thread();
     let control = Builder::new_current_thread().enable_all().build()?;
     let io = Builder::new_multi_thread()
@@ -76,7 +89,14 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
         .enable_all()
         .build()?;
     let attempts = Attempts::new(scratch, io.handle().clone());
-    let worker = Worker { config, budget, attempts, io: io.handle().clone(), drain: drain.child_token() };
+    let worker = Worker {
+        config,
+        budget,
+        attempts,
+        copies_limit_bytes,
+        io: io.handle().clone(),
+        drain: drain.child_token(),
+    };
     let _watchdog = watchdog::start(worker.attempts.clone(), &worker.budget, worker.drain.clone())?;
 
     let outcome = control.block_on(registration::serve(&worker));
@@ -85,11 +105,11 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
     outcome.map(|()| if must_restart { Ending::MustRestart } else { Ending::Drained })
 }
 
-fn open_scratch(config: &WorkerConfig) -> Result<Arc<Scratch>> {
-    let folder = config.folder.join("spill");
-    let free_bytes = std::fs::create_dir_all(&folder)
+/// Returns its disk's free bytes.
+fn open_spill_folder(config: &WorkerConfig) -> Result<u64> {
+    let folder = config.spill_folder();
+    std::fs::create_dir_all(&folder)
         .and_then(|()| Ok(rustix::fs::statvfs(&folder)?))
         .map(|disk| disk.f_bavail * disk.f_frsize)
-        .map_err(|error| Error::from(error).context(format!("cannot use {}", folder.display())))?;
-    Ok(Scratch::new(folder, config.spill_bytes.unwrap_or(free_bytes / 10 * 9)))
+        .map_err(|error| Error::from(error).context(format!("cannot use {}", folder.display())))
 }

@@ -7,7 +7,7 @@ use crossdock_protocol::Result;
 use crossdock_resources::{AbortOnDropHandle, spawn};
 use crossdock_storage::Storage;
 
-use crate::Worker;
+use crate::{Worker, copies::Copies};
 
 pub(crate) struct Stores {
     clients: Arc<Clients>,
@@ -17,7 +17,10 @@ pub(crate) struct Stores {
 /// What an attempt reads and writes through.
 pub(crate) struct Clients {
     pub(crate) storage: Storage,
+    /// The same, but it reads other workers' copies where it can.
+    pub(crate) storage_and_copies: Storage,
     pub(crate) reader: Reader,
+    pub(crate) copies: Copies,
 }
 
 impl Stores {
@@ -26,11 +29,18 @@ impl Stores {
         let storage = Storage::connect(urls, &worker.config.secret)?;
         let reader = Reader::new(storage.clone(), worker.budget.cache_bytes as usize);
         let watch = spawn(storage.clone().watch());
-        Ok(Self { clients: Arc::new(Clients { storage, reader }), _watch: watch })
+        let encrypted = !urls.iter().all(|url| url.starts_with("http://"));
+        let storage_and_copies = storage.with_holders(&worker.config.secret, encrypted);
+        let copies = Copies::new(worker, encrypted);
+        Ok(Self { clients: Arc::new(Clients { storage, storage_and_copies, reader, copies }), _watch: watch })
     }
 
     pub(crate) fn clients(&self) -> Arc<Clients> {
         self.clients.clone()
+    }
+
+    pub(crate) fn copies(&self) -> &Copies {
+        &self.clients.copies
     }
 
     pub(crate) fn are_reachable(&self) -> bool {

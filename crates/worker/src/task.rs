@@ -14,12 +14,16 @@ use crate::stores::Clients;
 
 /// When this returns a manifest, the output is durable.
 pub(crate) fn run(assignment: Assignment, clients: Arc<Clients>, resources: &Resources) -> Result<Manifest> {
-    let Assignment { attempt, task: encoded, inline_bytes, .. } = assignment;
+    let Assignment { attempt, task: encoded, inline_bytes, may_keep, .. } = assignment;
     let Task { fragment, sources, output } = Task::decode(&encoded)?;
     drop(encoded);
     let storage = clients.storage.clone();
     let mut writer =
         Writer::new(attempt, &fragment.types(), &output, inline_bytes, storage, resources.clone())?;
+    if may_keep {
+        let (clients, resources) = (clients.clone(), resources.clone());
+        writer.offer_segments_to(Box::new(move |id, blocks| clients.copies.offer(id, blocks, &resources)));
+    }
     let leaves = TaskLeaves { attempt, sources, clients, resources: resources.clone() };
     for batch in crossdock_operators::execute(&fragment, Arc::new(leaves), resources)? {
         writer.write(&batch?)?;
@@ -46,7 +50,11 @@ impl Leaves for TaskLeaves {
         let Some(Source::Pieces { pieces, range }) = self.sources.get(&source) else {
             return Err(missing(source));
         };
-        let storage = self.clients.storage.clone();
+        // The first attempt may have failed on a damaged copy, so later ones read the originals.
+        let storage = match self.attempt.number {
+            0 => self.clients.storage_and_copies.clone(),
+            _ => self.clients.storage.clone(),
+        };
         Ok(crossdock_exchange::read(pieces.clone(), range.clone(), types, storage, self.resources.clone()))
     }
 

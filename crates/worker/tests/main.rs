@@ -67,8 +67,14 @@ impl Link {
 
     async fn start(&mut self, number: u32, task: Bytes) {
         let attempt = attempt(number);
-        let assignment =
-            Assignment { attempt, task, memory_bytes: 64 << 20, inline_bytes: 1 << 20, background: false };
+        let assignment = Assignment {
+            attempt,
+            task,
+            memory_bytes: 64 << 20,
+            inline_bytes: 1 << 20,
+            may_keep: false,
+            background: false,
+        };
         self.send(ToWorker::Start(assignment)).await;
     }
 

@@ -108,7 +108,7 @@ async fn report(assignment: Assignment, seen: Arc<Mutex<Seen>>) -> ToCoordinator
         let end = |n| Extent { bytes: n * ROWS_IN_AN_EXTENT * 8, rows: n * ROWS_IN_AN_EXTENT };
         for number in 0..SEGMENTS_IN_AN_OUTPUT {
             let (id, ends) = (attempt.segment(number), (1..=count).map(end).collect());
-            manifest.segments.push(Segment { id, ends, fences: Vec::new(), inline: None });
+            manifest.segments.push(Segment { id, ends, fences: Vec::new(), inline: None, holder: None });
         }
         manifest.decoded_bytes = manifest.bytes();
     } else {

@@ -236,8 +236,14 @@ impl Puppet {
 }
 
 pub fn heartbeat(spooled_bytes: Vec<(AttemptId, u64)>) -> ToCoordinator {
-    let heartbeat =
-        Heartbeat { number: 0, resident_bytes: 0, reaches_stores: true, draining: false, spooled_bytes };
+    let heartbeat = Heartbeat {
+        number: 0,
+        resident_bytes: 0,
+        reaches_stores: true,
+        draining: false,
+        spooled_bytes,
+        kept_stages: Vec::new(),
+    };
     ToCoordinator::Heartbeat(heartbeat)
 }
 

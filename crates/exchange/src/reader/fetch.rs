@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use crossdock_protocol::{ErrorKind, Piece, Result, SegmentId};
+use crossdock_protocol::{ErrorKind, Holder, Piece, Result, SegmentId};
 use crossdock_resources::{AbortOnDropHandle, Resources};
 use crossdock_storage::Storage;
 
@@ -27,7 +27,7 @@ pub struct Fetcher {
     most_fetch_bytes: u64,
     next_fetch_bytes: u64,
     total_bytes: u64,
-    wanted: VecDeque<(SegmentId, Range<u64>)>,
+    wanted: VecDeque<(SegmentId, Option<Holder>, Range<u64>)>,
     under_way: VecDeque<AbortOnDropHandle<Result<Vec<Bytes>>>>,
     arrived: std::vec::IntoIter<Bytes>,
 }
@@ -37,13 +37,13 @@ impl Fetcher {
         let spooled = pieces.iter().filter(|piece| piece.inline.is_none() && piece.size.bytes > 0);
         let range =
             |piece: &Piece| u64::from(piece.offset)..u64::from(piece.offset) + u64::from(piece.size.bytes);
-        let wanted: VecDeque<_> = spooled.map(|piece| (piece.segment, range(piece))).collect();
+        let wanted: VecDeque<_> = spooled.map(|piece| (piece.segment, piece.holder, range(piece))).collect();
         let useful_bytes = (storage.store_count() * BYTES_FOR_EACH_STORE).min(MOST_FETCH_BYTES);
         Self {
             storage,
             most_fetch_bytes: (resources.memory_bytes() / 48).clamp(FEWEST_FETCH_BYTES, useful_bytes) as u64,
             next_fetch_bytes: FIRST_FETCH_BYTES,
-            total_bytes: wanted.iter().map(|(_, range)| range.end - range.start).sum(),
+            total_bytes: wanted.iter().map(|(_, _, range)| range.end - range.start).sum(),
             resources,
             wanted,
             under_way: VecDeque::new(),
@@ -63,21 +63,22 @@ impl Fetcher {
                 return Ok(bytes);
             }
             while self.under_way.len() <= FETCHES_AHEAD && !self.wanted.is_empty() {
-                let (storage, ranges) = (self.storage.clone(), self.next_ranges());
-                self.under_way
-                    .push_back(self.resources.spawn(async move { storage.get_ranges(&ranges).await }));
+                let fetch = self.start_fetch();
+                self.under_way.push_back(fetch);
             }
             let fetch = self.under_way.pop_front().ok_or_else(|| ErrorKind::Corrupt.with("it ends early"))?;
             self.arrived = self.resources.join(fetch)?.into_iter();
         }
     }
 
-    fn next_ranges(&mut self) -> Vec<(String, Range<u64>)> {
-        let (mut ranges, mut room) = (Vec::new(), self.next_fetch_bytes.min(self.most_fetch_bytes));
+    fn start_fetch(&mut self) -> AbortOnDropHandle<Result<Vec<Bytes>>> {
+        let (mut ranges, mut holders, storage) = (Vec::new(), Vec::new(), self.storage.clone());
+        let mut room = self.next_fetch_bytes.min(self.most_fetch_bytes);
         self.next_fetch_bytes = 2 * room;
-        while let Some((segment, range)) = self.wanted.front_mut() {
+        while let Some((segment, holder, range)) = self.wanted.front_mut() {
             let end = range.end.min(range.start + room);
             ranges.push((spool::segment_path(*segment), range.start..end));
+            holders.push(*holder);
             room -= end - range.start;
             range.start = end;
             if range.is_empty() {
@@ -87,6 +88,6 @@ impl Fetcher {
                 break;
             }
         }
-        ranges
+        self.resources.spawn(async move { storage.get_ranges_from(&holders, &ranges).await })
     }
 }

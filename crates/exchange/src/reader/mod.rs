@@ -106,7 +106,7 @@ impl Reader {
     }
 
     fn open_piece(&mut self) -> Option<OpenPiece> {
-        let Piece { segment, offset, size, inline } =
+        let Piece { segment, offset, size, inline, .. } =
             self.pieces.find(|piece| piece.size != Extent::default())?;
         let place = Place::start_of(segment).after(offset as usize);
         self.fetched = inline.unwrap_or_default();

@@ -12,7 +12,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
 use crossdock_plan::{BATCH_ROWS, Partitioning, batch_of, schema_of};
-use crossdock_protocol::{AttemptId, Manifest, Result};
+use crossdock_protocol::{AttemptId, Holder, Manifest, Result, SegmentId};
 use crossdock_resources::{AbortOnDropHandle, Reservation, Resources};
 use crossdock_storage::Storage;
 pub use routing::FENCE_BYTES;
@@ -45,10 +45,15 @@ pub struct Writer {
     segment: OpenSegment,
     upload: Option<Upload>,
     manifest: Manifest,
+    keeper: Option<Keeper>,
 }
+
+/// Is shown each segment once the store has it, and says if a copy can be read elsewhere too.
+pub type Keeper = Box<dyn Fn(SegmentId, &[Bytes]) -> Option<Holder> + Send>;
 
 struct Upload {
     task: AbortOnDropHandle<Result<()>>,
+    blocks: Vec<Bytes>,
     bytes: usize,
 }
 
@@ -77,7 +82,12 @@ impl Writer {
             segment: OpenSegment::default(),
             upload: None,
             manifest: Manifest::default(),
+            keeper: None,
         })
+    }
+
+    pub fn offer_segments_to(&mut self, keeper: Keeper) {
+        self.keeper = Some(keeper);
     }
 
     pub fn write(&mut self, batch: &RecordBatch) -> Result<()> {
@@ -183,14 +193,19 @@ impl Writer {
         let (segment, blocks) = self.segment.close(id, &self.router);
         self.resources.record_spooled(segment.size().bytes.into());
         self.manifest.segments.push(segment);
-        let storage = self.storage.clone();
+        let (storage, chunks) = (self.storage.clone(), blocks.clone());
         let task =
-            self.resources.spawn(async move { storage.put_chunks(&spool::segment_path(id), blocks).await });
-        self.upload = Some(Upload { task, bytes });
+            self.resources.spawn(async move { storage.put_chunks(&spool::segment_path(id), chunks).await });
+        self.upload = Some(Upload { task, blocks, bytes });
         Ok(())
     }
 
     fn finish_upload(&mut self) -> Result<()> {
-        self.upload.take().map_or(Ok(()), |upload| self.resources.join(upload.task))
+        let Some(Upload { task, blocks, .. }) = self.upload.take() else { return Ok(()) };
+        self.resources.join(task)?;
+        if let Some((keeper, segment)) = self.keeper.as_ref().zip(self.manifest.segments.last_mut()) {
+            segment.holder = keeper(segment.id, &blocks);
+        }
+        Ok(())
     }
 }

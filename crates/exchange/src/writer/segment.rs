@@ -33,7 +33,7 @@ impl OpenSegment {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.bytes + self.blocks.len() * (size_of::<Block>() + size_of::<Bytes>())
+        self.bytes + self.blocks.len() * (size_of::<Block>() + 2 * size_of::<Bytes>())
     }
 
     pub fn add(&mut self, mut chunk: Vec<u8>, spans: Vec<Range<usize>>, labels: Vec<Label>) {
@@ -67,7 +67,7 @@ impl OpenSegment {
             }
             Rule::Sorted(sorted) => equal_extents(&blocks, &positions, bytes.div_ceil(sorted.count)),
         };
-        (Segment { id, ends, fences, inline: None }, slices(chunks, &blocks))
+        (Segment { id, ends, fences, inline: None, holder: None }, slices(chunks, &blocks))
     }
 }
 
