@@ -17,12 +17,10 @@ SETTINGS = {"crossdock.task_bytes": ROWS * 8 // 12}
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster(workers=0, cores=1)
+    cluster = start_cluster(start=False, cores=1)
     cluster.link = Relay(cluster.stores[0].host, cluster.store_port, upload_bytes_per_s=3e6)
     options = cluster.coordinator.options
     options[options.index("--store") + 1] = f"http://{cluster.link.address}"
-    cluster.coordinator.kill()
-    cluster.add_worker(), cluster.add_worker()
     return cluster.restore()
 
 
