@@ -39,10 +39,11 @@ class DuckDB:
     name = "DuckDB"
 
     def __init__(self, tables):
-        self.tables, self.db = tables, None
+        self.tables, self.reference, self.db = tables, None, None
 
     def connect(self):
-        self.db = Reference().db
+        self.reference = Reference()
+        self.db = self.reference.db
         self.db.execute("SET threads = 1; SET memory_limit = '1GB'")
         for name, table in self.tables.items():
             self.db.from_arrow(table).create(name)
@@ -150,11 +151,11 @@ def is_close(ours, theirs):
     return math.isclose(ours, theirs, rel_tol=RELATIVE_ERROR, abs_tol=RELATIVE_ERROR)
 
 
-def describe(ours, theirs):
-    """How a judge's answer differs from ours."""
+def describe(query, ours, theirs):
+    """How a judge's answer differs from ours, in its exact columns."""
     if isinstance(theirs, Failure):
         return theirs[:200]
     if isinstance(ours, Failure):
         return f"{len(theirs)} rows"
-    ours, theirs = Counter(canonical(ours)), Counter(canonical(theirs))
+    ours, theirs = (Counter(row[:len(query.kinds)] for row in canonical(rows)) for rows in (ours, theirs))
     return f"{theirs.total()} rows; only ours: {list((ours - theirs).items())[:3]}; only its: {list((theirs - ours).items())[:3]}"[:600]

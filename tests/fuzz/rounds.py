@@ -46,9 +46,9 @@ def settings_of(seed):
     return "; ".join(f"SET crossdock.{name} = '{'auto' if size is None else size * scale}'" for name, size in chosen.items())
 
 
-def account(text, ours, answers):
+def account(query, text, ours, answers):
     return "\n".join([f"  {plain(text)}", f"  Crossdock: {ours if isinstance(ours, Failure) else f'{len(ours)} rows'}",
-                      *(f"  {name}: {describe(ours, its)}" for name, its in answers.items())])
+                      *(f"  {name}: {describe(query, ours, its)}" for name, its in answers.items())])
 
 
 class Round:
@@ -74,7 +74,7 @@ class Round:
         self.connection.execute(settings_of(seed))
         query = generate(seed)
         verdict, ours, answers = self.verdict(query, query.text)
-        return verdict, verdict == WRONG and account(query.text, ours, answers)
+        return verdict, verdict == WRONG and account(query, query.text, ours, answers)
 
     def shrunk(self, seed):
         """An account of the shortest query on which the same engines fail. `None` if it cannot be repeated quickly."""
@@ -88,7 +88,7 @@ class Round:
         if first[0] != WRONG or TIMED_OUT in first[1]:
             return None
         text = shrink(query.text, lambda text: outcome(text) == first)
-        return account(text, *self.verdict(query, text)[1:])
+        return account(query, text, *self.verdict(query, text)[1:])
 
     def evidence(self):
         return {f"queries that {what}": self.cluster.value(f"SELECT count(DISTINCT query_id) FROM system.{table} WHERE {test}")
