@@ -45,3 +45,8 @@ SELECT concat(b / 10, 'x'), greatest(coalesce(d, 7.25), 1), sum(coalesce(d, 7.25
 SELECT CASE WHEN count(*) > 1 THEN max((SELECT c FROM u WHERE u.a = t.a AND c < 8)) END FROM t GROUP BY b;
 SELECT CASE WHEN count(*) OVER () > 1 THEN sum((SELECT c FROM u WHERE u.a = t.a AND c < 8)) OVER () END FROM t;
 SELECT (a + 1) * 2, (b)::TEXT, count(*) FROM t GROUP BY ROLLUP ((a + 1) * 2, (b)::TEXT, (a, b)), GROUPING SETS ((s) || s, ((s) || s, d));
+SELECT a, b, count(DISTINCT b) OVER (PARTITION BY a), sum(DISTINCT b) FILTER (WHERE f > 0) OVER (ORDER BY a), rank() OVER (ORDER BY a) FROM t ORDER BY 1, 2
+SELECT a, count(DISTINCT c) OVER (ORDER BY a RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING), count(DISTINCT a) OVER (ORDER BY a, c ROWS UNBOUNDED PRECEDING) FROM u ORDER BY a, c
+SELECT n, count(*) FROM (SELECT count(DISTINCT 0 * b) OVER (ROWS UNBOUNDED PRECEDING) n FROM t WHERE b > 0) x GROUP BY n ORDER BY n
+SELECT a, b, median(f) OVER (PARTITION BY a), median(b) FILTER (WHERE a > 1) OVER (), median(f) OVER (ORDER BY a) FROM t ORDER BY 1, 2
+SELECT a, percentile_cont(ARRAY[0.1, 0.5, 1]) WITHIN GROUP (ORDER BY f), percentile_disc(ARRAY[0.75, 0]) WITHIN GROUP (ORDER BY b) FROM t GROUP BY a ORDER BY a

@@ -66,3 +66,6 @@ SELECT a FROM t WHERE a NOT IN ((SELECT min(a) FROM u) + 1) AND b IN ((SELECT c 
 SELECT t.a, u.c FROM t FULL JOIN u ON t.a = u.a AND t.b = ANY (ARRAY[u.c, 30]);
 SELECT a, EXISTS (SELECT 1 FROM u WHERE c > 20), EXISTS (SELECT 1 FROM u WHERE c > 50) FROM t;
 SELECT k.a, (SELECT sum((SELECT count(*) FROM u WHERE u.c < x.b + k.a)) FROM (SELECT b FROM t WHERE t.a <= k.a ORDER BY b LIMIT 3) x) FROM k;
+SELECT a, b FROM t WHERE NOT EXISTS (SELECT 1 FROM u WHERE u.a = t.a AND u.c > t.b - 5) ORDER BY 1, 2
+SELECT a, b, EXISTS (SELECT 1 FROM t x WHERE x.a + 1 = t.a AND t.s >= x.s), EXISTS (SELECT 1 FROM t x WHERE x.f < t.f) FROM t ORDER BY 1, 2
+SELECT a, b FROM t WHERE EXISTS (SELECT 1 FROM t x WHERE x.a IS NOT DISTINCT FROM t.a AND t.day <= x.day) AND NOT EXISTS (SELECT 1 FROM e WHERE e.c >= t.b) ORDER BY 1, 2

@@ -1,7 +1,10 @@
 //! Turns calls such as `count(DISTINCT x)` into two plain aggregations, so that no group has to
 //! hold a set of values: the first groups by `x` too, and the second counts those groups.
+//! Over a window, such a call becomes a plain one of the rows in which each value first appears.
 
-use crossdock_plan::{AggregateCall, Expression};
+use crossdock_plan::{
+    AggregateCall, Expression, FrameBound, FrameUnits, SortKey, WindowCall, WindowFunction,
+};
 use itertools::Itertools;
 
 use crate::sugar::partial::{Calls, Levels, can_combine};
@@ -44,6 +47,36 @@ pub fn split_distinct_calls(node: Node, columns: &mut Columns) -> Node {
             .aggregate(keys, levels.totals)
             .map(levels.results)
     })
+}
+
+pub fn count_first_appearances(node: Node, columns: &mut Columns) -> Node {
+    node.rewrite(&mut |mut node| {
+        let Operator::Window { partition, order, calls } = &mut node.operator else { return node };
+        let mut input = node.inputs.remove(0);
+        for (result, mut window) in calls.extract_if(.., |(_, window)| has_first_appearances(window)) {
+            let WindowFunction::Aggregate(call) = &mut window.function else { continue };
+            let mut order =
+                if window.frame.end == FrameBound::Unbounded { Vec::new() } else { order.clone() };
+            let value = columns.compute(&mut input, [distinct_value(call)])[0];
+            let number = columns.number_rows(&mut input, [partition, &[value][..]].concat(), order.clone());
+            (call.arguments, call.distinct) = (vec![columns.value(value)], false);
+            call.filter = Some(scalar::at_most(columns.value(number), 1));
+            if window.frame.units == FrameUnits::Rows && window.frame.end != FrameBound::Unbounded {
+                // Such a frame can end among tied rows, so a first appearance must lead its ties.
+                order.push(SortKey { column: number.0, descending: false, nulls_first: false });
+            }
+            let (partition, calls) = (partition.clone(), vec![(result, window)]);
+            input = input.under(Operator::Window { partition, order, calls });
+        }
+        if calls.is_empty() { input } else { input.under(node.operator) }
+    })
+}
+
+/// Only a frame that starts with its partition holds the first appearance of every value in it.
+fn has_first_appearances(window: &WindowCall) -> bool {
+    matches!(&window.function, WindowFunction::Aggregate(call) if can_split(call))
+        && window.frame.start == FrameBound::Unbounded
+        && window.frame.exclusion.is_none()
 }
 
 fn can_split(call: &AggregateCall) -> bool {

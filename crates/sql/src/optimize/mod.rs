@@ -28,6 +28,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     filters::push_down(tree);
     each_node(tree, existence::keep_deciding_rows);
     each_node(tree, ordered_sets::find_deciding_rows);
+    each_node(tree, distinct::count_first_appearances);
     each_node(tree, distinct::split_distinct_calls);
     prune::prune(tree, Definitions::Final);
     join_order::order_joins(tree);

@@ -3,7 +3,7 @@
 //! As aggregates they keep every row of a group in memory. A window, which can spill, finds the
 //! one or two rows that decide the result, and the aggregate then sees only those.
 
-use arrow::datatypes::DataType::{Float64, Int64};
+use arrow::datatypes::DataType::{self, Float64, Int64};
 use crossdock_expression::fold;
 use crossdock_plan::BinaryOperator::{self, GreaterOrEqual, Less, Multiply, Subtract};
 use crossdock_plan::{
@@ -14,20 +14,87 @@ use datafusion_common::ScalarValue;
 
 use crate::tree::{Column, Columns, Node, Operator, scalar};
 
+/// Each fraction costs a test of every row.
+const MOST_FRACTIONS: usize = 128;
+
 pub fn find_deciding_rows(node: Node, columns: &mut Columns) -> Node {
     node.rewrite(&mut |mut node| {
-        if let Operator::Aggregate { keys, calls } = &mut node.operator {
-            let mut rows = Rows { input: &mut node.inputs[0], keys, columns, ranked: Vec::new() };
-            for (_, call) in calls.iter_mut().filter(|(_, call)| !call.distinct) {
-                match fraction(call) {
-                    Some(fraction) => rows.narrow_percentile(call, fraction),
-                    None if call.function == "mode" => rows.replace_mode(call),
-                    None => {}
+        let mut lists = Vec::new();
+        match &mut node.operator {
+            Operator::Aggregate { keys, calls } => {
+                lists = split_lists(calls, columns);
+                let mut rows = Rows { input: &mut node.inputs[0], keys, columns, ranked: Vec::new() };
+                for (_, call) in calls.iter_mut().filter(|(_, call)| !call.distinct) {
+                    match fraction(call) {
+                        Some(fraction) => rows.narrow_percentile(call, fraction),
+                        None if call.function == "mode" => rows.replace_mode(call),
+                        None => {}
+                    }
                 }
             }
+            Operator::Window { partition: keys, calls, .. } => {
+                let mut rows = Rows { input: &mut node.inputs[0], keys, columns, ranked: Vec::new() };
+                for call in calls.iter_mut().filter_map(|(_, window)| of_whole_partition(window)) {
+                    if let Some(fraction) = fraction(call) {
+                        rows.narrow_percentile(call, fraction);
+                        // A window's call is never descending, and ranks its own values.
+                        call.order.clear();
+                    }
+                }
+            }
+            _ => {}
         }
-        node
+        node.map(lists)
     })
+}
+
+fn of_whole_partition(window: &mut WindowCall) -> Option<&mut AggregateCall> {
+    let Frame { start: FrameBound::Unbounded, end: FrameBound::Unbounded, exclusion: None, .. } =
+        window.frame
+    else {
+        return None;
+    };
+    match &mut window.function {
+        WindowFunction::Aggregate(call) if !call.distinct => Some(call),
+        _ => None,
+    }
+}
+
+/// Replaces each percentile of a list of fractions by a call for each. Returns how to make the lists.
+fn split_lists(calls: &mut Vec<(Column, AggregateCall)>, columns: &mut Columns) -> Vec<(Column, Expression)> {
+    let mut lists = Vec::new();
+    for (result, call) in std::mem::take(calls) {
+        let Some(parts) = call_for_each_fraction(&call) else {
+            calls.push((result, call));
+            continue;
+        };
+        let mut values = Vec::new();
+        for part in parts {
+            let column = columns.add(part.data_type.clone());
+            values.push(columns.value(column));
+            calls.push((column, part));
+        }
+        let has_rows = scalar::is_not_null(values[0].clone());
+        let list = scalar::call("make_array", values, call.data_type.clone());
+        lists.push((result, scalar::when(has_rows, list, scalar::null(&call.data_type))));
+    }
+    lists
+}
+
+fn call_for_each_fraction(call: &AggregateCall) -> Option<Vec<AggregateCall>> {
+    let ([value, fractions], DataType::List(element)) = (&call.arguments[..], &call.data_type) else {
+        return None;
+    };
+    let ExpressionKind::Literal(fractions) = fold(fractions).kind else { return None };
+    let is_repeatable = !value.is_volatile() && !call.filter.as_ref().is_some_and(Expression::is_volatile);
+    let fractions =
+        fractions.elements().filter(|list| is_repeatable && (1..=MOST_FRACTIONS).contains(&list.len()))?;
+    let part = |position| {
+        let literal = Expression::literal(ScalarValue::try_from_array(&fractions, position).ok()?);
+        let (arguments, data_type) = (vec![value.clone(), literal], element.data_type().clone());
+        Some(AggregateCall { arguments, data_type, ..call.clone() }).filter(|part| fraction(part).is_some())
+    };
+    (0..fractions.len()).map(part).collect()
 }
 
 /// That of a percentile, if it is one valid constant.
