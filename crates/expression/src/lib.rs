@@ -16,3 +16,4 @@ mod value;
 pub use cast::{canonical_type, cast};
 pub use evaluator::{Evaluator, Projection, fold};
 pub use functions::{Functions, functions};
+pub use kernels::membership::pack_long_list;

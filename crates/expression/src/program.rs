@@ -8,7 +8,7 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use crate::cast::cast;
 use crate::functions::Call;
-use crate::kernels::membership::ValueSet;
+use crate::kernels::membership::{ValueSet, constants_of_list};
 use crate::value::Value;
 
 /// Up to this many constants, comparing with each is faster than a hash lookup.
@@ -99,10 +99,10 @@ impl<'a> Compiler<'a> {
         else {
             return Err(ErrorKind::Internal.with("IN has no operands"));
         };
-        let constants: Option<Vec<_>> = rest.iter().map(Expression::as_literal).collect();
-        if let Some(constants) = constants.filter(|constants| constants.len() > SHORT_LIST)
-            && let Some(set) = ValueSet::new(&first.data_type, &constants)?
+        if rest.len() > SHORT_LIST
+            && let Some(constants) = constants_of_list(expression)
         {
+            let set = ValueSet::new(&first.data_type, &constants)?;
             return Ok(self.add(Operation::InSet(set), vec![needle], DataType::Boolean));
         }
         let equals =
@@ -164,6 +164,10 @@ fn operation(expression: &Expression) -> Result<Operation> {
             "greatest" => Operation::Extreme(BinaryOperator::Greater),
             "least" => Operation::Extreme(BinaryOperator::Less),
             _ => Operation::Call(Call::new(function, &expression.operands, *volatile)?),
+        },
+        ExpressionKind::InSet(list) => match (&expression.operands[..], list.elements()) {
+            ([needle], Some(values)) => Operation::InSet(ValueSet::new(&needle.data_type, &values)?),
+            _ => return Err(ErrorKind::Internal.with("IN needs one operand and a list")),
         },
         ExpressionKind::InList => return Err(ErrorKind::Internal.with("IN is not one operation")),
     })

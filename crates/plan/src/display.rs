@@ -180,9 +180,11 @@ impl Names {
     }
 
     fn operand(&self, expression: &Expression) -> String {
-        use ExpressionKind::{Binary, InList, Like, Unary};
+        use ExpressionKind::{Binary, InList, InSet, Like, Unary};
         match expression.kind {
-            Unary(_) | Binary(_) | InList | Like { .. } => format!("({})", self.expression(expression)),
+            Unary(_) | Binary(_) | InList | InSet(_) | Like { .. } => {
+                format!("({})", self.expression(expression))
+            }
             _ => self.expression(expression),
         }
     }
@@ -221,6 +223,9 @@ impl Names {
             }
             ExpressionKind::InList => {
                 format!("{} IN ({})", operand(0), self.list(operands.get(1..).unwrap_or_default()))
+            }
+            ExpressionKind::InSet(list) => {
+                format!("{} IN ({} values)", operand(0), list.elements().map_or(0, |values| values.len()))
             }
             ExpressionKind::Like { ignore_case } => {
                 format!("{} {} {}", operand(0), if *ignore_case { "ILIKE" } else { "LIKE" }, operand(1))

@@ -64,6 +64,7 @@ fn is_test_of(expression: &Expression, column: usize) -> bool {
         ExpressionKind::Binary(Equal | NotEqual | Less | LessOrEqual | Greater | GreaterOrEqual)
             | ExpressionKind::Unary(UnaryOperator::IsNull | UnaryOperator::IsNotNull)
             | ExpressionKind::InList
+            | ExpressionKind::InSet(_)
     );
     let variables = expression.operands.iter().filter(|operand| operand.as_literal().is_none());
     compares && variables.exactly_one().is_ok_and(|operand| operand.as_column() == Some(column))

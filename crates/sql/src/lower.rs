@@ -2,6 +2,7 @@
 //! those that are needed above it.
 
 use arrow::datatypes::DataType;
+use crossdock_expression::pack_long_list;
 use crossdock_plan::{
     Aggregate, AggregateCall, AggregatePhase, Expression, Join, JoinKey, JoinKind, Query, Recursion,
     Relation, Rows, Scan, SortKey, SourceId, Window, WindowCall, WindowFunction, batch_of, schema_of,
@@ -48,6 +49,7 @@ impl Layout {
         if let Some(column) = expression.identity() {
             *expression = Expression::column(self.position(column)?, expression.data_type.clone());
         }
+        pack_long_list(expression);
         expression.operands.iter_mut().try_for_each(|operand| self.place(operand))
     }
 

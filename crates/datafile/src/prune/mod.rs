@@ -97,7 +97,7 @@ impl Judge<'_> {
     }
 
     fn understood(&self, predicate: &Expression) -> Option<Outcomes> {
-        use ExpressionKind::{Binary, InList, Like, Unary};
+        use ExpressionKind::{Binary, InList, InSet, Like, Unary};
         match (&predicate.kind, predicate.operands.as_slice()) {
             (Binary(BinaryOperator::And), [left, right]) => {
                 Some(self.outcomes(left).and(self.outcomes(right)))
@@ -110,6 +110,7 @@ impl Judge<'_> {
                 Outcomes::compare(&self.bounds(left)?, *operator, &self.bounds(right)?)
             }
             (InList, [value, list @ ..]) => self.in_list(&self.bounds(value)?, list),
+            (InSet(list), [value]) => self.in_long_list(&self.bounds(value)?, list.elements()?),
             (Like { ignore_case: false }, [text, pattern]) => self.like(&self.bounds(text)?, pattern),
             _ => Outcomes::compare(
                 &self.bounds(predicate)?,
@@ -133,13 +134,17 @@ impl Judge<'_> {
         if list.len() > LONGEST_LIST {
             let values =
                 list.iter().map(|element| element.as_literal().cloned()).collect::<Option<Vec<_>>>()?;
-            let list = Bounds::exactly(ScalarValue::iter_to_array(values).ok()?).merged();
-            return self.only_between(value, &list.least()?, &list.greatest()?);
+            return self.in_long_list(value, ScalarValue::iter_to_array(values).ok()?);
         }
         let matches = list
             .iter()
             .map(|element| Outcomes::compare(value, BinaryOperator::Equal, &self.bounds(element)?));
         matches.reduce(|left, right| Some(left?.or(right?)))?
+    }
+
+    fn in_long_list(&self, value: &Bounds, list: arrow::array::ArrayRef) -> Option<Outcomes> {
+        let list = Bounds::exactly(list).merged();
+        self.only_between(value, &list.least()?, &list.greatest()?)
     }
 
     /// Text that begins with `abc` lies between `abc` and `abd`.

@@ -5,11 +5,35 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
+use crossdock_plan::{Expression, ExpressionKind, Literal};
 use crossdock_protocol::Result;
-use datafusion_common::ScalarValue;
+use datafusion_common::{ScalarValue, utils::SingleRowListArrayBuilder};
 use hashbrown::HashSet;
 
 use crate::cast::cast;
+
+/// Longer lists are past what statistics and Bloom filters are asked about, value by value.
+const LONG_LIST: usize = 1000;
+
+/// Makes an `InSet` of an `InList` of very many constants.
+pub fn pack_long_list(expression: &mut Expression) {
+    if expression.kind == ExpressionKind::InList
+        && expression.operands.len() > LONG_LIST
+        && let Some(values) = constants_of_list(expression)
+    {
+        let list = SingleRowListArrayBuilder::new(values).build_list_scalar();
+        expression.kind = ExpressionKind::InSet(Literal(list));
+        expression.operands = vec![expression.operands.swap_remove(0)];
+    }
+}
+
+/// The items of an `InList`, if they are all constants that a [`ValueSet`] can hold.
+pub(crate) fn constants_of_list(list: &Expression) -> Option<ArrayRef> {
+    let (needle, items) =
+        list.operands.split_first().filter(|(needle, _)| ValueSet::can_hold(&needle.data_type))?;
+    let constants = items.iter().map(|item| item.as_literal().cloned()).collect::<Option<Vec<_>>>()?;
+    cast(&ScalarValue::iter_to_array(constants).ok()?, &needle.data_type).ok()
+}
 
 pub struct ValueSet {
     /// The bits of fixed-width values, and the views of strings that are short enough to be one.
@@ -19,28 +43,32 @@ pub struct ValueSet {
 }
 
 impl ValueSet {
-    /// `None` for types whose equality is not that of their bytes.
-    pub fn new(data_type: &DataType, constants: &[&ScalarValue]) -> Result<Option<Self>> {
-        let is_plain = data_type.is_primitive() && !matches!(data_type, DataType::Interval(_));
-        if !is_plain && *data_type != DataType::Utf8View {
-            return Ok(None);
-        }
-        let mut set = Self { words: HashSet::new(), long_strings: HashSet::new(), has_null: false };
-        for constant in constants {
-            let array = crossdock_keys::normalize(&cast(&constant.to_array()?, data_type)?);
-            match array.as_string_view_opt() {
-                _ if array.is_null(0) => set.has_null = true,
-                Some(text) if text.value(0).len() > 12 => _ = set.long_strings.insert(text.value(0).into()),
-                Some(text) => _ = set.words.insert(text.views()[0]),
+    /// False for types whose equality is not that of their bytes.
+    fn can_hold(data_type: &DataType) -> bool {
+        (data_type.is_primitive() && !matches!(data_type, DataType::Interval(_)))
+            || *data_type == DataType::Utf8View
+    }
+
+    pub fn new(data_type: &DataType, values: &ArrayRef) -> Result<Self> {
+        let values = crossdock_keys::normalize(&cast(values, data_type)?);
+        let has_null = values.null_count() > 0;
+        let mut set = Self { words: HashSet::new(), long_strings: HashSet::new(), has_null };
+        let (data, width) = (values.to_data(), data_type.primitive_width().unwrap_or(0));
+        for row in (0..values.len()).filter(|&row| values.is_valid(row)) {
+            match values.as_string_view_opt() {
+                Some(text) if text.value(row).len() > 12 => {
+                    _ = set.long_strings.insert(text.value(row).into())
+                }
+                Some(text) => _ = set.words.insert(text.views()[row]),
                 None => {
-                    let (data, width) = (array.to_data(), data_type.primitive_width().unwrap_or(0));
                     let mut word = [0; 16];
-                    word[..width].copy_from_slice(&data.buffers()[0][data.offset() * width..][..width]);
+                    word[..width]
+                        .copy_from_slice(&data.buffers()[0][(data.offset() + row) * width..][..width]);
                     set.words.insert(u128::from_le_bytes(word));
                 }
             }
         }
-        Ok(Some(set))
+        Ok(set)
     }
 
     pub fn contains(&self, array: &ArrayRef) -> Result<ArrayRef> {
