@@ -18,11 +18,15 @@ use crate::memory::Held;
 /// The most that a value takes once decoded, apart from a string's bytes.
 const VALUE_BYTES: usize = 16;
 
+/// A chunk of strings this large may hold more in one batch's rows than an attempt has room for.
+const HUGE_CHUNK_BYTES: i64 = 48 << 20;
+
 pub(crate) struct Decoder {
     pages: Pages,
     plain: Plain,
     data_type: DataType,
     has_flags: bool,
+    is_huge: bool,
     rows: usize,
     dictionary: Option<ArrayRef>,
     page: Page,
@@ -68,12 +72,24 @@ impl Decoder {
             plain,
             data_type: data_type.clone(),
             has_flags,
+            is_huge: !data_type.is_primitive() && chunk.uncompressed_size() > HUGE_CHUNK_BYTES,
             rows: footer.row_groups()[group].num_rows() as usize,
             dictionary: None,
             page: Page::default(),
             held_for_dictionary: fetcher.memory.hold(0)?,
             held_for_page: fetcher.memory.hold(0)?,
         }))
+    }
+
+    /// How many rows from `first` on can be read in about `bytes`. At least one.
+    pub fn rows_within(&mut self, first: usize, bytes: usize) -> Result<usize> {
+        if !self.is_huge {
+            return Ok(usize::MAX);
+        }
+        self.move_to(first)?;
+        let value_bytes =
+            if self.page.indices.is_some() { 0 } else { self.plain.expected_bytes(&self.pages, 1) };
+        Ok((bytes / value_bytes.max(1)).clamp(1, self.page.end_row - first))
     }
 
     pub fn read(&mut self, rows: &Rows) -> Result<ArrayRef> {

@@ -37,7 +37,7 @@ pub(crate) enum Column {
 }
 
 impl Column {
-    /// Every later read must be one of the group's batches of `batch_rows`.
+    /// Unless the column is flat, every later read must be one of the group's batches of `batch_rows`.
     pub fn open(
         fetcher: &Fetcher,
         field: Option<usize>,

@@ -170,12 +170,11 @@ impl Plain {
 
     fn string_array(&self, views: Vec<u128>, bytes: Vec<u8>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
         let is_text = self.data_type == DataType::Utf8View;
-        // The lengths between the strings are ASCII too, unless some string is long.
-        let is_ascii = is_text && bytes.is_ascii();
+        let is_valid = is_text && is_all_text(&bytes, &views);
         let (views, buffers) = (views.into(), Arc::from([Buffer::from_vec(bytes)]));
-        if is_ascii {
+        if is_valid {
             // SAFETY: `add_views` made each view from bytes that lie within the buffer, the view of a
-            // null is all zeros, and any part of ASCII is UTF-8.
+            // null is all zeros, and every string has just been checked.
             return Ok(Arc::new(unsafe { StringViewArray::new_unchecked(views, buffers, nulls) }));
         }
         // SAFETY: as above, and these need not be text.
@@ -185,6 +184,14 @@ impl Plain {
         }
         Ok(Arc::new(binary.to_string_view().map_err(|_| damaged("a string is not valid UTF-8"))?))
     }
+}
+
+/// Checks all the strings in one pass, if the lengths between them are ASCII: a character then cannot
+/// reach from one string into the next.
+fn is_all_text(bytes: &[u8], views: &[u128]) -> bool {
+    bytes.is_ascii()
+        || (views.iter().fold(0, |lengths, &view| lengths | view as u32) & 0x8080_8080 == 0
+            && simdutf8::basic::from_utf8(bytes).is_ok())
 }
 
 /// Adds views until there are `count`, or the next string is not all in `bytes`, which ends with

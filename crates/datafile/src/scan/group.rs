@@ -40,7 +40,8 @@ pub(super) struct Group {
     batch_rows: usize,
     /// Which batches the file's indexes leave to be read.
     batches: BooleanBuffer,
-    next_batch: usize,
+    next_row: usize,
+    latest_rows: usize,
 }
 
 impl Selected {
@@ -100,7 +101,14 @@ impl Group {
     pub fn open(selected: Selected, job: &Job) -> Result<Self> {
         let (batch_rows, batches) = (selected.batch_rows(job), batches_worth_reading(&selected, job)?);
         if batches.count_set_bits() == 0 {
-            return Ok(Self { selected, columns: BTreeMap::new(), batch_rows, batches, next_batch: 0 });
+            return Ok(Self {
+                selected,
+                columns: BTreeMap::new(),
+                batch_rows,
+                batches,
+                next_row: 0,
+                latest_rows: 0,
+            });
         }
         let fetcher = Fetcher {
             reader: &job.reader,
@@ -116,32 +124,46 @@ impl Group {
             Ok((column, Column::open(&fetcher, field, &job.columns[column].data_type, batch_rows)?))
         };
         let columns = selected.fields(job).into_iter().map(open).collect::<Result<_>>()?;
-        Ok(Self { selected, columns, batch_rows, batches, next_batch: 0 })
+        Ok(Self { selected, columns, batch_rows, batches, next_row: 0, latest_rows: 0 })
     }
 
-    pub fn batch_rows(&self) -> usize {
-        self.batch_rows
+    /// How many rows the latest batch had before any was tested.
+    pub fn latest_rows(&self) -> usize {
+        self.latest_rows
     }
 
     /// What passes of the next batch of rows, which may be nothing. `None` at the end of the group.
     pub fn read(&mut self, job: &Job) -> Result<Option<RecordBatch>> {
-        let Some(batch) = (self.next_batch..self.batches.len()).find(|&batch| self.batches.value(batch))
-        else {
+        let mut later_batches = self.next_row / self.batch_rows..self.batches.len();
+        let Some(batch) = later_batches.find(|&batch| self.batches.value(batch)) else { return Ok(None) };
+        let first = self.next_row.max(batch * self.batch_rows);
+        let end = self.selected.rows().min((batch + 1) * self.batch_rows);
+        if first == end {
             return Ok(None);
-        };
-        self.next_batch = batch + 1;
-        let first = batch * self.batch_rows;
-        let count = self.batch_rows.min(self.selected.rows() - first);
-        let rows = Rows { first, count, wanted: None, wanted_count: count };
-        job.resources.record_input(count as u64, 0);
-        let batch = self.read_rows(rows, job).map_err(|error| match error.kind {
+        }
+        let rows = self.rows_that_fit(first, end - first);
+        let batch = rows.and_then(|rows| self.read_rows(rows, job)).map_err(|error| match error.kind {
             ErrorKind::Corrupt => error.context(format_args!("cannot read {}", self.selected.footer.path)),
             _ => error,
         });
         batch.map(Some)
     }
 
+    /// Batches are sized by the average row, but very long strings may all lie together.
+    fn rows_that_fit(&mut self, first: usize, mut count: usize) -> Result<Rows> {
+        if !self.columns.values().any(|column| matches!(column, Column::Library(_))) {
+            for column in self.columns.values_mut() {
+                if let Column::Flat(decoder) = column {
+                    count = count.min(decoder.rows_within(first, 2 * BATCH_BYTES)?);
+                }
+            }
+        }
+        (self.next_row, self.latest_rows) = (first + count, count);
+        Ok(Rows { first, count, wanted: None, wanted_count: count })
+    }
+
     fn read_rows(&mut self, mut rows: Rows, job: &Job) -> Result<RecordBatch> {
+        job.resources.record_input(rows.count as u64, 0);
         // Each of these holds exactly the wanted rows.
         let mut decoded = BTreeMap::new();
         for (position, &test) in self.selected.tests.iter().enumerate() {

@@ -106,12 +106,12 @@ impl Scanner {
             };
             match group.read(&self.job)? {
                 Some(batch) if batch.num_rows() == 0 => {}
-                Some(batch) if batch.num_rows() * 4 >= group.batch_rows() && self.remnants.is_empty() => {
+                Some(batch) if batch.num_rows() * 4 >= group.latest_rows() && self.remnants.is_empty() => {
                     return Ok(Some(batch));
                 }
                 Some(batch) => {
                     self.remnants.push_batch(batch)?;
-                    if self.remnants.get_buffered_rows() * 2 >= group.batch_rows() {
+                    if self.remnants.get_buffered_rows() * 2 >= group.latest_rows() {
                         self.remnants.finish_buffered_batch()?;
                     }
                 }

@@ -29,6 +29,9 @@ const ROW_GROUP_BYTES: usize = 64 << 20;
 /// What an [`Upload`] may hold.
 const UPLOAD_BYTES: usize = 10 << 20;
 
+/// What zstd keeps for each column of an open file. The encoder does not count it.
+const ZSTD_COLUMN_BYTES: usize = 1 << 20;
+
 /// What a write reports of each file, as one row.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WrittenFile {
@@ -74,8 +77,17 @@ pub fn write(
 
 /// How files are encoded, wherever they are made.
 pub fn parquet_writer<W: std::io::Write + Send>(output: W, schema: SchemaRef) -> Result<ArrowWriter<W>> {
+    writer_with(Compression::ZSTD(ZstdLevel::default()), output, schema)
+}
+
+fn writer_with<W: std::io::Write + Send>(
+    codec: Compression,
+    output: W,
+    schema: SchemaRef,
+) -> Result<ArrowWriter<W>> {
     let properties = WriterProperties::builder()
-        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_compression(codec)
+        .set_dictionary_enabled(codec != Compression::SNAPPY)
         .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
         .set_max_row_group_bytes(Some(ROW_GROUP_BYTES));
     let options =
@@ -106,6 +118,7 @@ struct Partition {
 struct File {
     path: String,
     encoder: ArrowWriter<Vec<u8>>,
+    codec_bytes: usize,
     upload: Upload,
 }
 
@@ -137,7 +150,7 @@ impl Writer {
         };
         let (key, held) = (key.clone(), partition.memory_bytes());
         match &mut partition.file {
-            Some(file) if file.encoder.memory_size() * 4 > held => {
+            Some(file) if file.encoder.memory_size() * 8 > held - file.codec_bytes => {
                 file.encoder.flush().map_err(cannot_encode)?;
                 file.send(&self.resources)
             }
@@ -152,8 +165,13 @@ impl Writer {
             none => {
                 self.file_count += 1;
                 let path = format!("{}/{}-{:05}.parquet", self.target.folder, self.attempt, self.file_count);
-                let encoder = parquet_writer(Vec::new(), self.schema.clone())?;
-                none.insert(File { upload: self.storage.upload(&path)?, path, encoder })
+                // A table too wide for zstd's contexts takes Snappy, and has no room for dictionaries either.
+                let (codec, codec_bytes) = match ZSTD_COLUMN_BYTES * self.schema.fields().len() {
+                    bytes if bytes > self.resources.memory_bytes() / 2 => (Compression::SNAPPY, 0),
+                    bytes => (Compression::ZSTD(ZstdLevel::default()), bytes),
+                };
+                let encoder = writer_with(codec, Vec::new(), self.schema.clone())?;
+                none.insert(File { upload: self.storage.upload(&path)?, path, encoder, codec_bytes })
             }
         };
         partition.waiting_bytes = 0;
@@ -195,8 +213,10 @@ impl Writer {
 
 impl Partition {
     fn memory_bytes(&self) -> usize {
-        let of_file =
-            |file: &File| file.encoder.memory_size() + file.encoder.bytes_written().min(UPLOAD_BYTES);
+        // Ending a row group copies it.
+        let of_file = |file: &File| {
+            file.codec_bytes + 2 * file.encoder.memory_size() + file.encoder.bytes_written().min(UPLOAD_BYTES)
+        };
         self.waiting_bytes + self.file.as_ref().map_or(0, of_file)
     }
 }

@@ -58,7 +58,11 @@ impl Dictionary {
     /// half of the rows.
     pub fn if_worth_repeating(&self, blocks: usize) -> Option<(&List, &[u8])> {
         let is_worth = !self.codes.is_empty() && 2 * self.entries.len() * blocks <= self.codes.len();
-        is_worth.then_some((&self.entries, &self.codes))
+        // A rare entry may be far longer than the common ones.
+        let row_bytes = || self.codes.iter().map(|&code| self.entries.get(code.into()).len()).sum::<usize>();
+        let repeated_bytes = self.entries.bytes() * blocks;
+        (is_worth && (repeated_bytes <= 16 * self.codes.len() || repeated_bytes <= row_bytes()))
+            .then_some((&self.entries, &self.codes))
     }
 
     pub fn move_into(&mut self, list: &mut List) -> Result<()> {
