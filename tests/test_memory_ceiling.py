@@ -25,9 +25,9 @@ def small_workers(start_cluster, large_harrowgate):
     return start_cluster(workers=2, cores=2, memory_mib=256).load_folders(large_harrowgate)
 
 
-def test_twenty_heavy_queries_at_once_are_exact_or_refused_alone(small_workers, large_harrowgate):
-    queries = [(sql, Running(small_workers, sql)) for sql in HEAVY + IMPOSSIBLE + HEAVY * 2 + HEAVY[:1]]
-    reference = Reference(large_harrowgate)
+def check_twenty_at_once(cluster, data):
+    queries = [(sql, Running(cluster, sql)) for sql in HEAVY + IMPOSSIBLE + HEAVY * 2 + HEAVY[:1]]
+    reference = Reference(data)
     for sql, query in queries:
         if sql in HEAVY:
             reference.check(sql, query.rows())
@@ -35,10 +35,64 @@ def test_twenty_heavy_queries_at_once_are_exact_or_refused_alone(small_workers, 
         with pytest.raises(psycopg.errors.OutOfMemory) as refusal:
             query.rows()
         assert "MiB" in str(refusal.value) and refusal.value.diag.message_hint, sql
-    small_workers.wait_for_workers(2)
-    blamed = small_workers.query("SELECT sql FROM system.queries JOIN system.tasks t USING (query_id)"
-                                 " WHERE t.error LIKE '%the task needs%'")
+    cluster.wait_for_workers(len(cluster.workers))
+    blamed = cluster.query("SELECT sql FROM system.queries JOIN system.tasks t USING (query_id)"
+                           " WHERE t.error LIKE '%the task needs%'")
     assert set(blamed) == {(IMPOSSIBLE[-1],)}, "the watchdog must stop the culprit, and only it"
+
+
+def test_twenty_heavy_queries_at_once_are_exact_or_refused_alone(small_workers, large_harrowgate):
+    check_twenty_at_once(small_workers, large_harrowgate)
+
+
+def test_queries_that_look_impossible_are_answered(small_workers, large_harrowgate):
+    reference = Reference(large_harrowgate)
+    some_ids = "SELECT tracking_ref FROM orders ORDER BY order_id LIMIT 60000"
+    long_list = ", ".join(f"'{text}'" for (text,) in reference.rows(some_ids))
+    assert small_workers.value(f"SELECT count(*) FROM orders WHERE tracking_ref IN ({long_list})") == 60000
+    assert small_workers.value(f"SELECT count(*) FROM orders WHERE tracking_ref NOT IN ({long_list}, NULL)") == 0
+    # Every pair of the hot key's rows is a candidate.
+    last_of_each = "NOT EXISTS (SELECT 1 FROM events b WHERE b.order_id = a.order_id AND b.event_id > a.event_id)"
+    reference.check("SELECT count(DISTINCT order_id) FROM events",
+                    small_workers.query(f"SELECT count(order_id) FROM events a WHERE {last_of_each}"))
+    for sql in [
+        "SELECT max(n) FROM (SELECT count(DISTINCT event_id) OVER () n FROM events) t",
+        "SELECT max(n) FROM (SELECT median(event_id) OVER () n FROM events) t",
+        "SELECT percentile_disc(ARRAY[0.5, 0.9]) WITHIN GROUP (ORDER BY event_id) FROM events",
+        "SELECT max(md5(text)) FROM (SELECT lag(repeat(tracking_ref, 500)) OVER (ORDER BY order_id) AS text"
+        " FROM orders WHERE carrier_id = 9) t",
+        "SELECT count(*) FROM (SELECT DISTINCT order_id, repeat(status, 5000) AS text FROM orders WHERE carrier_id = 30) t"
+        " WHERE text > ''",
+        # A few very long strings among many empty ones.
+        "SELECT max(substr(text, 9, 9)) FROM (SELECT max(text) OVER (ORDER BY order_id ROWS 5000 PRECEDING) AS text FROM"
+        " (SELECT order_id, CASE WHEN carrier_id > 57 THEN repeat(tracking_ref, 10000) ELSE '' END AS text"
+        " FROM orders WHERE origin_depot_id = 30) x) t",
+    ]:
+        reference.check(sql, small_workers.query(sql))
+    assert not any("cannot be stopped" in worker.log() for worker in small_workers.workers)
+
+
+def test_tables_with_very_many_columns_or_very_uneven_rows_are_written_and_read(small_workers):
+    columns = ", ".join(f"order_id % {1000 * n + 7} AS c{n}" for n in range(400))
+    small_workers.query(f"CREATE TABLE wide AS SELECT {columns} FROM orders WHERE carrier_id = 3")
+    assert small_workers.value("SELECT count(c399) - (SELECT count(*) FROM orders WHERE carrier_id = 3) FROM wide") == 0
+    small_workers.query("CREATE TABLE uneven AS SELECT CASE WHEN n <= 400 THEN repeat(md5(n::text), 20000) ELSE '' END"
+                        " AS text FROM generate_series(1, 200000) t(n)")
+    assert small_workers.value("SELECT sum(octet_length(text)) FROM uneven") == 400 * 32 * 20000
+    assert not any("cannot be stopped" in worker.log() for worker in small_workers.workers)
+
+
+def test_a_huge_result_waits_for_its_slow_client_outside_the_coordinator(small_workers):
+    before = small_workers.coordinator.peak_memory()
+    with small_workers.connect() as connection:
+        rows = connection.cursor().stream("SELECT repeat(tracking_ref, 500) FROM orders WHERE order_id % 8 = 0")
+        received = len(next(rows)[0])
+        # While that client reads nothing, others are served.
+        expected = 9000 * small_workers.value("SELECT count(*) FROM orders WHERE order_id % 8 = 0")
+        assert small_workers.query(HEAVY[0])
+        received += sum(len(text) for (text,) in rows)
+    assert received == expected > 1 << 30
+    assert small_workers.coordinator.peak_memory() - before < 256 << 20
 
 
 def test_memory_that_no_operator_counts_cannot_break_the_ceiling(start_cluster, harrowgate):
@@ -48,7 +102,7 @@ def test_memory_that_no_operator_counts_cannot_break_the_ceiling(start_cluster, 
     refused = Running(cluster, IMPOSSIBLE[-1])
     while not refused.is_done():  # the kernel forgets the peak when the worker restarts
         worker.peak_memory()
-    with pytest.raises(psycopg.errors.OutOfMemory):
+    with pytest.raises(psycopg.errors.OutOfMemory, match=r"stage 1: out of memory in an expression: .* needs \d+ MiB"):
         refused.rows()
     assert worker.peak_memory() > 200 << 20
     assert "cannot be stopped" in worker.log(), "the query was refused before it reached the backstop"

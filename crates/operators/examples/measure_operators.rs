@@ -99,8 +99,9 @@ fn read(source: u32, columns: usize) -> Relation {
 }
 
 fn join(probe: u32, build: u32, key: usize, kind: JoinKind, output: Vec<usize>) -> Relation {
+    let width = if output.is_empty() { key + 1 } else { 7 };
     let (left, right, keys) =
-        (read(probe, 7), read(build, 7), vec![JoinKey { left: key, right: key, nulls_match: false }]);
+        (read(probe, width), read(build, width), vec![JoinKey { left: key, right: key, nulls_match: false }]);
     Relation::Join(Box::new(Join { left, right, kind, keys, residual: None, build: Side::Right, output }))
 }
 
@@ -172,6 +173,10 @@ fn cases() -> Vec<(String, usize, Relation)> {
         ("join, string keys, no columns".into(), 400, join(NEAR, BUILD, REFERENCE, Inner, vec![])),
         ("join, repeated build keys, 2 columns".into(), 400, join(BUILD, NEAR, KEY, Inner, vec![1, 8])),
         ("join, every 20th of ascending keys".into(), 400, join(NEAR, SPARSE, NUMBER, Inner, vec![])),
+        ("join, dense keys".into(), 400, join(NEAR, RANDOM, NUMBER, Inner, vec![])),
+        ("sort, two integers".into(), 4, sort(read(RANDOM, 4), &[KEY, NUMBER], None)),
+        ("sort, two strings".into(), 24, sort(read(RANDOM, 5), &[KIND, REFERENCE], None)),
+        ("join, random keys, 12 columns".into(), 4, join(RANDOM, BUILD, KEY, Inner, payload())),
         ("key filter, bitmap".into(), 400, key_filter(NEAR, SPARSE, NUMBER)),
         ("key filter, Bloom".into(), 400, key_filter(TINY_GROUPS, SPARSE, KEY)),
         ("sort, two integers".into(), 400, sort(read(RANDOM, 4), &[KEY, NUMBER], None)),

@@ -85,6 +85,17 @@ pub(crate) fn bytes_of_each_row(batch: &RecordBatch) -> Vec<usize> {
     bytes
 }
 
+/// The bytes of the longest string in any column.
+pub(crate) fn longest_string(batch: &RecordBatch) -> usize {
+    let views = batch.columns().iter().filter_map(|column| match column.data_type() {
+        DataType::Utf8View => Some(column.as_string_view().views()),
+        DataType::BinaryView => Some(column.as_binary_view().views()),
+        _ => None,
+    });
+    views.map(|views| views.iter().fold(0, |longest, &view| longest.max(view as u32))).max().unwrap_or(0)
+        as usize
+}
+
 /// What any batch of this many columns takes, beyond its rows.
 pub(crate) fn overhead_bytes(columns: usize) -> usize {
     ARRAY_OVERHEAD_BYTES * columns
@@ -102,9 +113,10 @@ pub(crate) fn detach(batch: &RecordBatch) -> Result<RecordBatch> {
 }
 
 pub(crate) fn detach_column(column: &ArrayRef) -> Result<ArrayRef> {
-    let column = own_strings(column.clone())?;
-    let bytes = column_bytes(&column);
-    if column.get_buffer_memory_size() <= bytes + bytes / 16 {
+    let bytes = column_bytes(column);
+    let is_snug = |column: &ArrayRef| column.get_buffer_memory_size() <= bytes + bytes / 16;
+    let column = if is_snug(column) { column.clone() } else { own_strings(column.clone())? };
+    if is_snug(&column) {
         return Ok(column);
     }
     // Of a single array, `concat` would make no copy.

@@ -74,7 +74,7 @@ impl Pipeline {
                 let filters = move_filters(filters, |column| plan.keys.get(column).copied());
                 let input = match &plan.input {
                     Relation::Join(below) if join::only_build_side_gives(below, &plan.keys) => {
-                        self.guarded(join::open(below, filters, true, self)?)
+                        self.guarded(join::open(below, filters, true, self)?, &plan.input)
                     }
                     input => self.open_filtered(input, filters)?,
                 };
@@ -92,11 +92,15 @@ impl Pipeline {
             Relation::Recursion(plan) => recursion::open(plan, schema, self),
             Relation::Write { input, target } => self.leaves.write(self.open(input)?, target),
         }?;
-        Ok(self.guarded(operator))
+        Ok(self.guarded(operator, relation))
     }
 
-    fn guarded(&self, operator: Batches) -> Batches {
-        Box::new(Guard { operator: Some(operator), resources: self.resources.clone() })
+    fn guarded(&self, operator: Batches, relation: &Relation) -> Batches {
+        Box::new(Guard {
+            operator: Some(operator),
+            name: name_of(relation),
+            resources: self.resources.clone(),
+        })
     }
 
     /// The scan starts at the first pull, when its filters are known. Until then a stand-in keeps
@@ -109,6 +113,24 @@ impl Pipeline {
             let known = |promised: &PromisedFilter| Some((promised.column, promised.filter.get()?.clone()));
             leaves.scan(&scan, filters.iter().filter_map(known).collect())
         }))
+    }
+}
+
+fn name_of(relation: &Relation) -> &'static str {
+    match relation {
+        Relation::Scan(_) => "a scan",
+        Relation::Exchange { .. } | Relation::Shared { .. } => "reading an earlier stage",
+        Relation::Values(_) | Relation::Series { .. } => "generating rows",
+        Relation::Filter { .. } | Relation::Project { .. } | Relation::Expand { .. } => "an expression",
+        Relation::Unnest { .. } => "unnest",
+        Relation::Join(_) => "a join",
+        Relation::Aggregate(_) => "an aggregation",
+        Relation::Window(_) => "a window",
+        Relation::Sort { .. } => "a sort",
+        Relation::Limit { .. } => "a limit",
+        Relation::Union(_) => "a union",
+        Relation::Recursion(_) | Relation::PreviousRound { .. } => "a recursion",
+        Relation::Write { .. } => "writing a table",
     }
 }
 
@@ -137,6 +159,7 @@ pub(crate) fn stream(mut next: impl FnMut() -> Result<Option<RecordBatch>> + Sen
 /// Checks for a stop between batches, and frees an operator's memory and files as soon as it ends.
 struct Guard {
     operator: Option<Batches>,
+    name: &'static str,
     resources: Resources,
 }
 
@@ -146,7 +169,8 @@ impl Iterator for Guard {
     fn next(&mut self) -> Option<Self::Item> {
         loop {
             let operator = self.operator.as_mut()?;
-            match self.resources.check().and_then(|()| operator.next().transpose()) {
+            let next = |()| self.resources.during(self.name, || operator.next().transpose());
+            match self.resources.check().and_then(next) {
                 Ok(Some(batch)) if batch.num_rows() == 0 => {}
                 Ok(Some(batch)) => return Some(Ok(batch)),
                 ended => {

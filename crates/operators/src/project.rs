@@ -33,6 +33,8 @@ pub(crate) struct Computation {
     unread: Option<RecordBatch>,
     /// Halved when a slice proves too wide, and slowly raised again.
     slice_rows: usize,
+    /// Fewer than a batch has if there are very many expressions.
+    most_rows: usize,
     /// Held only while the latest result is one row that is larger than a batch.
     large_row: Option<Reservation>,
 }
@@ -40,7 +42,10 @@ pub(crate) struct Computation {
 impl Computation {
     pub fn new(expressions: &[Expression], resources: &Resources) -> Result<Self> {
         let (projection, resources) = (Projection::new(expressions)?, resources.clone());
-        Ok(Self { projection, resources, unread: None, slice_rows: usize::MAX, large_row: None })
+        let computed = expressions.iter().filter(|expression| expression.as_column().is_none()).count();
+        let most_rows =
+            (2 * BATCH_BYTES).checked_div(size_of::<u128>() * computed).unwrap_or(usize::MAX).max(1);
+        Ok(Self { projection, resources, unread: None, slice_rows: usize::MAX, most_rows, large_row: None })
     }
 
     /// The next few rows of `input`, and the expressions' values for them.
@@ -54,7 +59,8 @@ impl Computation {
         };
         loop {
             self.resources.check()?;
-            let (rows, all_rows) = (batch.num_rows().min(self.slice_rows), batch.num_rows());
+            let (rows, all_rows) =
+                (batch.num_rows().min(self.slice_rows).min(self.most_rows), batch.num_rows());
             let slice = if rows == all_rows { batch.clone() } else { batch.slice(0, rows) };
             let columns = match self.projection.evaluate(&slice, BATCH_BYTES) {
                 Err(error) if error.kind == ErrorKind::OutOfMemory && rows > 1 => {

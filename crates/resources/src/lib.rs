@@ -15,6 +15,7 @@ use std::time::Instant;
 use crossdock_protocol::{Error, ErrorKind, Result, messages::Usage};
 pub use memory::Reservation;
 use memory::Share;
+use parking_lot::Mutex;
 pub use scratch::{Scratch, ScratchFile};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -37,6 +38,7 @@ struct Inner {
     stop_reason: OnceLock<Error>,
     began: Instant,
     waited_nanoseconds: AtomicU64,
+    activity: Mutex<&'static str>,
     input_rows: AtomicU64,
     input_bytes: AtomicU64,
     spilled_bytes: Arc<AtomicU64>,
@@ -54,6 +56,7 @@ impl Resources {
             stop_reason: OnceLock::new(),
             began: Instant::now(),
             waited_nanoseconds: AtomicU64::new(0),
+            activity: Mutex::new("its plan or its output"),
             input_rows: AtomicU64::new(0),
             input_bytes: AtomicU64::new(0),
             spilled_bytes: Arc::default(),
@@ -83,6 +86,18 @@ impl Resources {
 
     pub fn scratch_file(&self) -> Result<ScratchFile> {
         self.0.scratch.create(self.0.spilled_bytes.clone())
+    }
+
+    /// Does `work` under a name, which is blamed if the work takes memory that it has not reserved.
+    pub fn during<T>(&self, activity: &'static str, work: impl FnOnce() -> T) -> T {
+        let outer = std::mem::replace(&mut *self.0.activity.lock(), activity);
+        let outcome = work();
+        *self.0.activity.lock() = outer;
+        outcome
+    }
+
+    pub fn activity(&self) -> &'static str {
+        *self.0.activity.lock()
     }
 
     /// Makes every later `check` and `wait` fail. The first reason stands.

@@ -94,7 +94,10 @@ fn stop_the_greediest(attempts: &[Arc<Attempt>]) {
     // If it is already stopped this does nothing, and rightly: its memory is on the way back.
     if let Some((attempt, needed)) = needs.max_by_key(excess) {
         let (needed, share) = (needed.div_ceil(1 << 20), attempt.resources.memory_bytes() >> 20);
-        let message = format!("out of memory: the task needs {needed} MiB or more, and can have {share} MiB");
+        let activity = attempt.resources.activity();
+        let message = format!(
+            "out of memory in {activity}: the task needs {needed} MiB or more, and can have {share} MiB"
+        );
         let hint = "Make single values and groups smaller, or give workers more --memory.";
         attempt.resources.stop(ErrorKind::OutOfMemory.with(message).with_hint(hint));
     }

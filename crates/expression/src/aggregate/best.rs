@@ -5,8 +5,8 @@ use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BinaryViewBuilder, UInt32Array};
-use arrow::buffer::BooleanBuffer;
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, MAX_INLINE_VIEW_LEN, UInt32Array, make_view};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
 use crossdock_keys::{KeyEncoder, prefetch};
@@ -86,11 +86,25 @@ impl Slots {
     }
 
     fn array(&self, groups: Range<usize>) -> BinaryViewArray {
-        let bytes: usize = self.slots[groups.clone()].iter().flatten().map(|slot| slot.length as usize).sum();
-        let block_bytes = bytes.clamp(1, u32::MAX as usize / 2) as u32;
-        let mut builder = BinaryViewBuilder::with_capacity(groups.len()).with_fixed_block_size(block_bytes);
-        groups.for_each(|group| builder.append_option(self.get(group)));
-        builder.finish()
+        let slots = &self.slots[groups.clone()];
+        let bytes: usize = slots.iter().flatten().map(|slot| slot.length as usize).sum();
+        if bytes > u32::MAX as usize / 2 {
+            return groups.map(|group| self.get(group)).collect();
+        }
+        let mut buffer = Vec::with_capacity(bytes);
+        let views = groups.map(|group| {
+            let value = self.get(group).unwrap_or_default();
+            let view = make_view(value, 0, buffer.len() as u32);
+            if value.len() > MAX_INLINE_VIEW_LEN as usize {
+                buffer.extend_from_slice(value);
+            }
+            view
+        });
+        let views: Vec<_> = views.collect();
+        let nulls = NullBuffer::new(BooleanBuffer::collect_bool(slots.len(), |index| slots[index].is_some()));
+        let nulls = Some(nulls).filter(|nulls| nulls.null_count() > 0);
+        // SAFETY: each long view was made for the place in the one buffer that its bytes went to.
+        unsafe { BinaryViewArray::new_unchecked(views.into(), Arc::from([Buffer::from_vec(buffer)]), nulls) }
     }
 
     fn memory_bytes(&self) -> usize {

@@ -209,4 +209,9 @@ impl Function for Collected {
     fn memory_bytes(&self) -> usize {
         capacity_bytes(&self.groups) + COPIES_TO_FINISH * self.row_bytes + INDEX_BYTES * self.rows
     }
+
+    fn largest_group_bytes(&self) -> usize {
+        let largest = self.groups.iter().max_by_key(|bytes| bytes.len());
+        largest.map_or(0, |bytes| COPIES_TO_FINISH * bytes.len() + INDEX_BYTES * entries(bytes).count())
+    }
 }

@@ -115,6 +115,11 @@ impl Accumulators {
     pub fn memory_bytes(&self) -> usize {
         self.words.memory_bytes() + self.calls.iter().map(|call| call.function.memory_bytes()).sum::<usize>()
     }
+
+    /// Some group would take at least this much, even if it were alone.
+    pub fn largest_group_bytes(&self) -> usize {
+        self.calls.iter().map(|call| call.function.largest_group_bytes()).max().unwrap_or(0)
+    }
 }
 
 /// One aggregate function. Its state for a group is a few [`Words`], and whatever it holds itself.
@@ -146,6 +151,10 @@ trait Function: Send {
     fn clear(&mut self);
 
     fn memory_bytes(&self) -> usize;
+
+    fn largest_group_bytes(&self) -> usize {
+        0
+    }
 }
 
 /// What [`Accumulators::update`] takes: the call's arguments, then the columns that order its rows.

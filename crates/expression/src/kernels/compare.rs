@@ -1,8 +1,6 @@
 //! Comparisons. They agree with the order and the equality that sorts and joins use.
 
-use arrow::array::{
-    Array, AsArray, BooleanArray, ByteView, MAX_INLINE_VIEW_LEN, StringViewArray, make_comparator,
-};
+use arrow::array::{AsArray, BooleanArray, ByteView, MAX_INLINE_VIEW_LEN, StringViewArray, make_comparator};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::SortOptions;
 use arrow::compute::kernels::cmp;
@@ -84,37 +82,63 @@ fn less(pair: Pair) -> Result<BooleanBuffer> {
     })
 }
 
-/// After a join, one side's strings lie all over memory, so they are asked for a block ahead.
 fn equal_strings(left: &StringViewArray, right: &StringViewArray) -> BooleanBuffer {
-    let [left_buffers, right_buffers] = [left, right]
-        .map(|strings| strings.data_buffers().iter().map(|buffer| buffer.as_slice()).collect::<Vec<_>>());
-    let is_long = |view: u128| view as u32 > MAX_INLINE_VIEW_LEN;
-    let ask_for = |buffers: &[&[u8]], views: &[u128], block: usize| {
-        for &view in views.iter().skip(64 * block).take(64).filter(|&&view| is_long(view)) {
-            let string = long_string(buffers, view);
-            prefetch(string, 0);
-            prefetch(string, string.len() - 1);
-        }
-    };
-    let blocks = left.views().chunks(64).zip(right.views().chunks(64)).enumerate();
+    let (left, right) = (Strings::of(left), Strings::of(right));
+    let blocks = left.views.chunks(64).zip(right.views.chunks(64)).enumerate();
     let words = blocks.map(|(block, (left_views, right_views))| {
-        ask_for(&left_buffers, left.views(), block + 1);
-        ask_for(&right_buffers, right.views(), block + 1);
-        pack(left_views.iter().zip(right_views).map(|(&left, &right)| {
+        left.ask_for(block + 1);
+        right.ask_for(block + 1);
+        left_views.iter().zip(right_views).rev().fold(0, |word, (&ours, &theirs)| {
             // The low word of a view is the string's length and its first four bytes.
-            match is_long(left) && left as u64 == right as u64 {
-                true => same_bytes(long_string(&left_buffers, left), long_string(&right_buffers, right)),
-                false => left == right,
-            }
-        }))
+            let same = match ours as u32 > MAX_INLINE_VIEW_LEN && ours as u64 == theirs as u64 {
+                // SAFETY: each view is its array's own, and both are long.
+                true => unsafe { same_bytes(left.long(ours), right.long(theirs)) },
+                false => ours == theirs,
+            };
+            word << 1 | u64::from(same)
+        })
     });
-    BooleanBuffer::new(words.collect::<Vec<_>>().into(), 0, left.len())
+    BooleanBuffer::new(words.collect::<Vec<_>>().into(), 0, left.views.len())
 }
 
-#[inline]
-fn long_string<'a>(buffers: &[&'a [u8]], view: u128) -> &'a [u8] {
-    let view = ByteView::from(view);
-    &buffers[view.buffer_index as usize][view.offset as usize..][..view.length as usize]
+struct Strings<'a> {
+    views: &'a [u128],
+    buffers: Vec<&'a [u8]>,
+    /// After a join, one side's strings lie all over more memory than the cache holds.
+    is_scattered: bool,
+}
+
+impl<'a> Strings<'a> {
+    fn of(strings: &'a StringViewArray) -> Self {
+        let buffers: Vec<_> = strings.data_buffers().iter().map(|buffer| buffer.as_slice()).collect();
+        let is_scattered = buffers.iter().map(|buffer| buffer.len()).sum::<usize>() > 1 << 20;
+        Self { views: strings.views(), buffers, is_scattered }
+    }
+
+    /// What a short string's view seems to point at is asked for too, which is harmless.
+    #[inline]
+    fn ask_for(&self, block: usize) {
+        let Some(views) = self.views.chunks(64).nth(block).filter(|_| self.is_scattered) else { return };
+        for view in views.iter().map(|&view| ByteView::from(view)) {
+            let buffer = self.buffers[(view.buffer_index as usize).min(self.buffers.len() - 1)];
+            prefetch(buffer, view.offset as usize);
+            prefetch(buffer, view.offset as usize + 16);
+        }
+    }
+
+    /// # Safety
+    /// `view` must be one of `self.views`, and of a string that is not inline.
+    #[inline]
+    unsafe fn long(&self, view: u128) -> &'a [u8] {
+        let view = ByteView::from(view);
+        let start = view.offset as usize;
+        // SAFETY: in a valid array every long view, even a null's, lies within its buffer.
+        unsafe {
+            self.buffers
+                .get_unchecked(view.buffer_index as usize)
+                .get_unchecked(start..start + view.length as usize)
+        }
+    }
 }
 
 /// The strings have the same length. Short ones are compared without a call.

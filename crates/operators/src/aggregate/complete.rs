@@ -95,6 +95,7 @@ impl Complete {
     }
 
     fn spill(&mut self, partitions: &mut Partitions) -> Result<()> {
+        self.groups.insist_on_largest_group()?;
         let (schema, mut position) = (self.groups.state_schema().clone(), 0);
         while let Some(states) = self.groups.emit(&mut position, Form::States, &schema)? {
             partitions.push(&states, &states.columns()[..self.key_count()])?;

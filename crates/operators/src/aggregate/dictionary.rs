@@ -10,6 +10,7 @@ pub(super) struct Dictionary {
     /// Each string's hash, and its place in `bytes`.
     entries: HashTable<Entry>,
     hasher: DefaultHashBuilder,
+    pub longest_bytes: usize,
 }
 
 struct Entry {
@@ -27,6 +28,7 @@ impl Dictionary {
     /// Equal strings get the same number.
     #[inline]
     pub fn number(&mut self, string: &[u8]) -> usize {
+        self.longest_bytes = self.longest_bytes.max(string.len());
         let (hash, bytes) = (self.hasher.hash_one(string) as u32, &mut self.bytes);
         let matches =
             |entry: &Entry| entry.hash == hash && bytes[entry.start..][..entry.length as usize] == *string;

@@ -176,7 +176,16 @@ impl Groups {
 
     /// For groups that cannot be divided any further.
     pub fn insist_on_memory(&mut self) -> Result<()> {
-        self.memory.resize(self.memory_bytes()).map_err(|mut error| {
+        self.insist_on(self.memory_bytes())
+    }
+
+    /// Spilling a group takes about ten copies of it, where finishing it takes four. Better to refuse it now.
+    pub fn insist_on_largest_group(&mut self) -> Result<()> {
+        self.insist_on((self.accumulators.largest_group_bytes() / 2 * 5).max(self.memory.bytes()))
+    }
+
+    fn insist_on(&mut self, bytes: usize) -> Result<()> {
+        self.memory.resize(bytes).map_err(|mut error| {
             error.message.push_str(", for one group that may still be growing");
             error
         })
@@ -198,6 +207,8 @@ impl Groups {
         let used_bytes =
             self.memory_bytes().saturating_sub(self.capacity.saturating_sub(len) * self.empty_group_bytes);
         let groups = *position..len.min(*position + rows_within(BATCH_BYTES, used_bytes, len));
+        let groups =
+            self.table.as_ref().map_or(groups.clone(), |table| table.groups_within(groups, BATCH_BYTES));
         *position = groups.end;
         let keys = self.table.as_ref().map_or(Ok(Vec::new()), |table| table.keys(groups.clone()))?;
         self.batch(keys, groups, form, schema).map(Some)

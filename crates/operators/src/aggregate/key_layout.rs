@@ -85,7 +85,7 @@ impl KeyLayout {
             let value = allocate(&mut used, bits);
             fields.push(Field { data_type: data_type.clone(), kind, value, null: Place::default() });
         }
-        for field in fields.iter_mut().filter(|field| !matches!(field.kind, Kind::String | Kind::Nested(_))) {
+        for field in fields.iter_mut().filter(|field| !field.is_string()) {
             field.null = allocate(&mut used, 1);
         }
         Ok(Self { fields, words: used.len(), dictionary: Dictionary::default() })
@@ -133,6 +133,23 @@ impl KeyLayout {
             }
         }
         Ok(())
+    }
+
+    /// How many of `keys` unpack to no more than `bytes` of strings. A string is held once, but is
+    /// unpacked for each key that has it.
+    pub fn keys_within(&self, keys: &[u64], mut bytes: usize) -> usize {
+        let (keys, strings) =
+            (keys.chunks_exact(self.words), self.fields.iter().filter(|field| field.is_string()));
+        if keys.len() * self.dictionary.longest_bytes <= bytes {
+            return keys.len();
+        }
+        let fitting = keys.take_while(|key| {
+            let lengths =
+                strings.clone().map(|field| key[field.value.word]).filter(|&word| word != NULL_STRING);
+            bytes = bytes.saturating_sub(lengths.map(|word| word as u32 as usize).sum());
+            bytes > 0
+        });
+        fitting.count().max(1)
     }
 
     /// The inverse of [`Self::pack`]. The columns share no memory with this layout.
@@ -199,6 +216,10 @@ impl KeyLayout {
 }
 
 impl Field {
+    fn is_string(&self) -> bool {
+        matches!(self.kind, Kind::String | Kind::Nested(_))
+    }
+
     /// Also wipes the value, since a null may hold anything.
     fn set_null(&self, key: &mut [u64]) {
         let Place { word, shift } = self.value;

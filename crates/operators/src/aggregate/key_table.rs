@@ -221,6 +221,12 @@ impl KeyTable {
         }
     }
 
+    /// The first of `groups`, as many as have no more than `bytes` of strings in their keys.
+    pub fn groups_within(&self, groups: Range<usize>, bytes: usize) -> Range<usize> {
+        let keys = &self.keys[groups.start * self.layout.words..groups.end * self.layout.words];
+        groups.start..groups.start + self.layout.keys_within(keys, bytes)
+    }
+
     pub fn keys(&self, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
         let mut columns = self
             .layout

@@ -17,8 +17,11 @@ const POOR_PERCENT: usize = 75;
 /// With more than this, no table is worth having.
 const USELESS_PERCENT: usize = 95;
 
-/// After a useless table, this many times its rows pass straight through before the next try.
-const PASSED_FOR_EACH_TRIED: usize = 15;
+/// A poor table has absorbed little but hot keys, and one that fits in the cache does that as well.
+const CACHED_GROUPS: usize = 1 << 13;
+
+/// A poor or useless table's verdict stands for this many times its rows. Then there is another try.
+const ROWS_FOR_EACH_TRIED: usize = 15;
 
 pub(super) struct Partial {
     input: Input,
@@ -27,12 +30,13 @@ pub(super) struct Partial {
     /// How far the table has been emptied, while it is being.
     emitted: Option<usize>,
     rows_to_pass: usize,
+    rows_for_small_tables: usize,
     ended: bool,
 }
 
 impl Partial {
     pub fn new(input: Input, groups: Groups, schema: SchemaRef) -> Self {
-        Self { input, groups, schema, emitted: None, rows_to_pass: 0, ended: false }
+        Self { input, groups, schema, emitted: None, rows_to_pass: 0, rows_for_small_tables: 0, ended: false }
     }
 
     pub fn next(&mut self) -> Result<Option<RecordBatch>> {
@@ -52,8 +56,13 @@ impl Partial {
                 return self.groups.states_of_rows(&chunk, &self.schema).map(Some);
             }
             let rows = self.fill()?;
-            if self.groups.has_keys() && self.groups.len() * 100 > rows * USELESS_PERCENT {
-                self.rows_to_pass = rows * PASSED_FOR_EACH_TRIED;
+            let percent = if self.groups.has_keys() { self.groups.len() * 100 / rows.max(1) } else { 0 };
+            if self.rows_for_small_tables > 0 {
+                self.rows_for_small_tables = self.rows_for_small_tables.saturating_sub(rows);
+            } else if percent >= USELESS_PERCENT {
+                self.rows_to_pass = rows * ROWS_FOR_EACH_TRIED;
+            } else if percent >= POOR_PERCENT {
+                self.rows_for_small_tables = rows * ROWS_FOR_EACH_TRIED;
             }
             self.emitted = Some(0);
         }
@@ -69,6 +78,7 @@ impl Partial {
             let groups = self.groups.len();
             if added == 0
                 || !self.groups.fit()
+                || (groups >= CACHED_GROUPS && self.rows_for_small_tables > 0)
                 || (groups >= GROUPS_TO_JUDGE && groups * 100 > rows * POOR_PERCENT)
             {
                 return Ok(rows);

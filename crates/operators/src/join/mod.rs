@@ -137,6 +137,9 @@ impl HashJoin {
             if let Some(probe) = &mut self.probe
                 && let Some(batch) = probe.next()?
             {
+                if probe.is_output_even() {
+                    return Ok(Some(batch));
+                }
                 self.ready = batch::split(batch, batch::batch_bytes(&self.resources)).into_iter();
                 continue;
             }

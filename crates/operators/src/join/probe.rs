@@ -23,6 +23,8 @@ use super::shape::{Alone, Shape, Source, emits_pairs};
 use super::swaps::hits_first;
 use crate::{batch, gather};
 
+const SHORT_STRING_BYTES: usize = 32;
+
 /// What one chunk of a build side hands to the next.
 pub(super) struct Chunk {
     pub is_last: bool,
@@ -67,6 +69,7 @@ pub(super) struct Probe {
     /// Empty if the kind does not ask. So too for the probe rows.
     build_matched: Vec<bool>,
     build_row_bytes: usize,
+    has_short_build_strings: bool,
     input: Batches,
     current: Option<Current>,
     chunk: Chunk,
@@ -87,6 +90,7 @@ impl Probe {
         Self {
             build_matched: no_matches(&shape, build.side, &build.rows),
             build_row_bytes: gathered_row_bytes(&build.rows, build.bytes),
+            has_short_build_strings: batch::longest_string(&build.rows) <= SHORT_STRING_BYTES,
             resources: resources.clone(),
             shape,
             build,
@@ -100,6 +104,11 @@ impl Probe {
 
     pub fn into_next_chunk(self) -> Option<Chunk> {
         (!self.chunk.is_last).then_some(self.chunk)
+    }
+
+    /// Whether a batch of output is sure to be near the size that was meant, and need not be measured.
+    pub fn is_output_even(&self) -> bool {
+        self.has_short_build_strings && self.build.index.groups.is_none() && self.build_matched.is_empty()
     }
 
     pub fn next(&mut self) -> Result<Option<RecordBatch>> {

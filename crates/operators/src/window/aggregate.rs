@@ -65,8 +65,8 @@ impl Aggregate {
         let columns =
             inputs(call, &derived.input_types).into_iter().map(|input| derived.add(Column::Value(input)));
         let reader = Reader {
-            columns: columns.collect::<Result<_>>()?,
-            filter: call.filter.clone().map(|filter| derived.add(Column::Value(filter))).transpose()?,
+            columns: columns.collect(),
+            filter: call.filter.clone().map(|filter| derived.add(Column::Value(filter))),
             accumulator: Accumulators::new(
                 std::slice::from_ref(call),
                 &derived.input_types,

@@ -1,6 +1,6 @@
 //! The columns that are added to each batch as it arrives, and where its partitions start.
 //!
-//! Arguments are evaluated once, here, however often a row is read afterwards. The other derived
+//! Arguments are evaluated once, however often a row is read afterwards. The other derived
 //! columns never decrease within a partition, so that a row can be found by searching for its value.
 
 use std::sync::Arc;
@@ -10,10 +10,9 @@ use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::compute::SortOptions;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::{DataType, Decimal128Type, DecimalType, SchemaRef};
-use crossdock_expression::Evaluator;
 use crossdock_keys::normalize;
 use crossdock_plan::{Expression, SortKey, Window, batch_of, schema_of};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::Result;
 
 use super::coordinates::coordinates;
 use crate::batch;
@@ -43,7 +42,6 @@ pub(super) struct Derived {
 
 struct Slot {
     column: Column,
-    evaluator: Option<Evaluator>,
     /// Where a running count has got to.
     count: i128,
 }
@@ -60,21 +58,28 @@ impl Derived {
     }
 
     /// The number that `column` has on the tape.
-    pub fn add(&mut self, column: Column) -> Result<usize> {
+    pub fn add(&mut self, column: Column) -> usize {
         if let Some(index) =
             self.columns.iter().position(|slot| slot.column == column && !is_volatile(&column))
         {
-            return Ok(self.input_types.len() + index);
+            return self.input_types.len() + index;
         }
-        let evaluator = match &column {
-            Column::Value(expression) => match expression.as_column() {
-                Some(index) => return Ok(index),
-                None => Some(Evaluator::new(expression)?),
-            },
+        if let Column::Value(expression) = &column
+            && let Some(index) = expression.as_column()
+        {
+            return index;
+        }
+        self.columns.push(Slot { column, count: 0 });
+        self.input_types.len() + self.columns.len() - 1
+    }
+
+    /// What the caller of [`Self::extend`] must compute.
+    pub fn arguments(&self) -> Vec<Expression> {
+        let argument = |slot: &Slot| match &slot.column {
+            Column::Value(expression) => Some(expression.clone()),
             _ => None,
         };
-        self.columns.push(Slot { column, evaluator, count: 0 });
-        Ok(self.input_types.len() + self.columns.len() - 1)
+        self.columns.iter().filter_map(argument).collect()
     }
 
     pub fn schema(&self) -> SchemaRef {
@@ -86,24 +91,26 @@ impl Derived {
     }
 
     /// The batch with its derived columns, and the rows in it that start a partition.
-    pub fn extend(&mut self, batch: &RecordBatch) -> Result<(RecordBatch, BooleanBuffer)> {
+    pub fn extend(
+        &mut self,
+        batch: &RecordBatch,
+        arguments: Vec<ArrayRef>,
+    ) -> Result<(RecordBatch, BooleanBuffer)> {
+        let mut arguments = arguments.into_iter();
         let starts = self.partition_changes.next(batch)?;
         let mut columns = batch.columns().to_vec();
-        for Slot { column, evaluator, count } in &mut self.columns {
-            let values = match (&*column, evaluator) {
-                (_, Some(evaluator)) => {
-                    columns.push(batch::detach_column(&evaluator.evaluate(batch)?)?);
+        for Slot { column, count } in &mut self.columns {
+            let values = match &*column {
+                Column::Value(_) => {
+                    columns.extend(arguments.next().as_ref().map(batch::detach_column).transpose()?);
                     continue;
                 }
-                (Column::PeerGroup, _) => running_count(&(&starts | &self.order_changes.next(batch)?), count),
-                (Column::Coordinate(key), _) => coordinates(batch.column(key.column), *key)?.into(),
-                (Column::ValuesSoFar(column), _) => match columns[*column].logical_nulls() {
+                Column::PeerGroup => running_count(&(&starts | &self.order_changes.next(batch)?), count),
+                Column::Coordinate(key) => coordinates(batch.column(key.column), *key)?.into(),
+                Column::ValuesSoFar(column) => match columns[*column].logical_nulls() {
                     Some(nulls) => values_so_far(nulls.iter(), count),
                     None => values_so_far(std::iter::repeat_n(true, batch.num_rows()), count),
                 },
-                (Column::Value(_), None) => {
-                    return Err(ErrorKind::Internal.with("an argument has no evaluator"));
-                }
             };
             columns.push(Arc::new(Decimal128Array::new(values, None)));
         }

@@ -88,7 +88,7 @@ impl Bound {
         let count = match (offset, units, &derived.order[..]) {
             (None, ..) => 0,
             (Some(offset), FrameUnits::Range, &[key]) if !offset.is_null() => {
-                let search = Search::new(derived.add(Column::Coordinate(key))?);
+                let search = Search::new(derived.add(Column::Coordinate(key)));
                 return Ok(Self::Range { key, offset: offset.clone(), after, is_end, search });
             }
             (Some(ScalarValue::UInt64(Some(count))), FrameUnits::Rows | FrameUnits::Groups, _) => {
@@ -103,7 +103,7 @@ impl Bound {
         let distance = if after { count } else { -count } + i128::from(is_end);
         Ok(match units {
             FrameUnits::Rows => Self::Rows { distance },
-            _ => Self::Groups { distance, search: Search::new(derived.add(Column::PeerGroup)?) },
+            _ => Self::Groups { distance, search: Search::new(derived.add(Column::PeerGroup)) },
         })
     }
 

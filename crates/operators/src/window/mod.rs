@@ -27,6 +27,7 @@ use self::positional::Positional;
 use self::tape::Tape;
 use crate::batch;
 use crate::pipeline::stream;
+use crate::project::Computation;
 
 pub(crate) fn open(
     input: Batches,
@@ -39,6 +40,7 @@ pub(crate) fn open(
         plan.calls.iter().map(|call| Call::new(call, &mut derived, resources)).collect::<Result<_>>()?;
     let mut window = Windowing {
         input: batch::evened(input, batch::batch_bytes(resources) / 2),
+        arguments: Computation::new(&derived.arguments(), resources)?,
         tape: Tape::new(derived.schema(), resources),
         derived,
         calls,
@@ -46,6 +48,7 @@ pub(crate) fn open(
         resources: resources.clone(),
         partition_starts: VecDeque::new(),
         next_row: 0,
+        longest_strings: plan.calls.iter().any(|call| !call.data_type().is_primitive()).then(VecDeque::new),
     };
     Ok(stream(move || window.next()))
 }
@@ -95,6 +98,7 @@ impl Call {
 
 struct Windowing {
     input: Batches,
+    arguments: Computation,
     derived: Derived,
     calls: Vec<Call>,
     schema: SchemaRef,
@@ -103,20 +107,24 @@ struct Windowing {
     /// From the partition of `next_row` on. Once the input has ended, its length is the last of them.
     partition_starts: VecDeque<usize>,
     next_row: usize,
+    /// If answers may be strings: the end of each batch on the tape whose longest string is longer than
+    /// all later ones, and that string's bytes.
+    longest_strings: Option<VecDeque<(usize, usize)>>,
 }
 
 impl Windowing {
     fn next(&mut self) -> Result<Option<RecordBatch>> {
         while !self.is_ready() {
-            let Some(batch) = self.input.next().transpose()? else {
+            let Some((batch, arguments)) = self.arguments.next(&mut self.input)? else {
                 if self.next_row == self.tape.end() {
                     return Ok(None);
                 }
                 self.partition_starts.push_back(self.tape.end());
                 break;
             };
-            let (extended, starts) = self.derived.extend(&batch)?;
+            let (extended, starts) = self.derived.extend(&batch, arguments)?;
             self.partition_starts.extend(starts.set_indices().map(|row| self.tape.end() + row));
+            self.note_longest_string(&extended);
             self.tape.push(extended)?;
         }
         let current = self.take_current()?;
@@ -126,6 +134,14 @@ impl Windowing {
         }
         self.tape.forget_before(self.partition_starts[0])?;
         batch_of(&self.schema, columns, current.partitions.len()).map(Some)
+    }
+
+    fn note_longest_string(&mut self, batch: &RecordBatch) {
+        let Some(strings) = &mut self.longest_strings else { return };
+        let longest = batch::longest_string(batch);
+        while strings.pop_back_if(|(_, bytes)| *bytes <= longest).is_some() {}
+        while strings.pop_front_if(|(end, _)| *end <= self.partition_starts[0]).is_some() {}
+        strings.push_back((self.tape.end() + batch.num_rows(), longest));
     }
 
     fn is_ready(&self) -> bool {
@@ -139,6 +155,11 @@ impl Windowing {
         let mut end = block_start + block.num_rows();
         if self.calls.iter().any(|call| matches!(call, Call::Aggregate(call) if call.result_grows())) {
             end = first_row + self.rows_with_growing_results(end);
+        }
+        // One long string may be the answer for every row.
+        if let Some(&(_, longest)) = self.longest_strings.as_ref().and_then(VecDeque::front) {
+            end =
+                end.min(first_row + batch::rows_within(2 * batch::batch_bytes(&self.resources), longest, 1));
         }
         let mut partitions = Vec::with_capacity(end - first_row);
         while self.next_row < end {

@@ -52,10 +52,10 @@ impl Positional {
         derived: &mut Derived,
     ) -> Result<Self> {
         let arguments = arguments.iter().map(|argument| derived.add(Column::Value(argument.clone())));
-        let arguments: Vec<usize> = arguments.collect::<Result<_>>()?;
+        let arguments: Vec<usize> = arguments.collect();
         let counting = match arguments.first() {
             Some(&value) if ignore_nulls => {
-                let column = derived.add(Column::ValuesSoFar(value))?;
+                let column = derived.add(Column::ValuesSoFar(value));
                 Counting::Values(Box::new([column; 3].map(Search::new)))
             }
             _ => Counting::Rows,
@@ -65,7 +65,7 @@ impl Positional {
             ("rank", _) => Function::Rank(Frames::of_peers(derived)?),
             ("percent_rank", _) => Function::PercentRank(Frames::of_peers(derived)?),
             ("cume_dist", _) => Function::CumulativeDistribution(Frames::of_peers(derived)?),
-            ("dense_rank", _) => Function::DenseRank(Search::new(derived.add(Column::PeerGroup)?)),
+            ("dense_rank", _) => Function::DenseRank(Search::new(derived.add(Column::PeerGroup))),
             ("ntile", 1) => Function::Tile,
             ("lead", 1..) => Function::Neighbour { direction: 1, counting },
             ("lag", 1..) => Function::Neighbour { direction: -1, counting },

@@ -258,6 +258,24 @@ fn an_enormous_value_is_refused_before_it_is_allocated() {
 }
 
 #[test]
+fn a_group_too_large_to_spill_is_refused_within_the_share() {
+    let number = |value: i64| Expression::literal(Some(value).into());
+    let is_cold =
+        Expression::predicate(Expression::column(SCATTERED, Int64), BinaryOperator::Greater, number(1 << 54));
+    let operands = vec![is_cold, Expression::column(SCATTERED, Int64), number(0)];
+    let key = Expression { kind: ExpressionKind::Case, operands, data_type: Int64 };
+    let columns = vec![key, Expression::column(TEXT, Utf8View)];
+    let input = Relation::Project { input: Box::new(generated(300)), columns };
+    let plan = complete(input, &[0], &[call("string_agg", Some(Expression::column(1, Utf8View)), Utf8View)]);
+    let before = LIVE_BYTES.get();
+    PEAK_BYTES.set(before);
+    let batches =
+        execute(&plan, Arc::new(Generated { text_bytes: 200 }), &Resources::standalone(SHARE_BYTES));
+    assert_eq!(batches.unwrap().find_map(Result::err).map(|error| error.kind), Some(ErrorKind::OutOfMemory));
+    assert!(PEAK_BYTES.get() - before < SHARE_BYTES as isize);
+}
+
+#[test]
 fn operators_that_all_spill_share_one_budget() {
     let pairs = joined(join(generated(600), generated(600), JoinKind::Inner, Some(SCATTERED)));
     check_memory(&count_of_the_rest(sort(pairs, TEXT), false), 20, 600_000, true);

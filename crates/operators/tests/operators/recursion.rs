@@ -38,7 +38,11 @@ fn graph(seeds: Vec<Cell>, edges: Vec<Row>) -> std::sync::Arc<Inputs> {
 
 #[test]
 fn union_emits_each_node_of_a_cyclic_graph_once() {
-    let random = &mut StdRng::seed_from_u64(3);
+    (3..7).for_each(check_random_graph);
+}
+
+fn check_random_graph(seed: u64) {
+    let random = &mut StdRng::seed_from_u64(seed);
     let mut node =
         || if random.random_bool(0.01) { Cell::Null } else { Cell::of(random.random_range(0..20_000)) };
     let edges: Vec<Row> = (0..60_000).map(|_| vec![node(), node()]).collect();
@@ -56,7 +60,7 @@ fn union_emits_each_node_of_a_cyclic_graph_once() {
     for memory_bytes in [PLENTY, 1 << 20] {
         let outcome = inputs.run(&reachable(true), memory_bytes).unwrap();
         assert_eq!(outcome.spilled_bytes > 0, memory_bytes < PLENTY);
-        assert_same(&sorted(outcome.rows), &expected, &format!("in {memory_bytes} bytes"));
+        assert_same(&sorted(outcome.rows), &expected, &format!("seed {seed} in {memory_bytes} bytes"));
     }
 }
 
