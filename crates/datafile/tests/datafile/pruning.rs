@@ -3,7 +3,7 @@
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Int64Type, IntervalMonthDayNano, TimeUnit};
 use crossdock_plan::BinaryOperator::*;
-use crossdock_plan::{Expression, ExpressionKind, UnaryOperator};
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, UnaryOperator};
 use datafusion_common::ScalarValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use rand::prelude::*;
@@ -22,6 +22,23 @@ fn call(function: &str, part: &str, operand: Expression, data_type: DataType) ->
         vec![text(part), operand],
         data_type,
     )
+}
+
+fn zoned() -> DataType {
+    DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))
+}
+
+fn formatted(operand: Expression, format: &str) -> Expression {
+    let kind = ExpressionKind::Call { function: "to_char".into(), volatile: false };
+    apply(kind, vec![operand, text(format)], DataType::Utf8View)
+}
+
+fn number(value: i32) -> Expression {
+    Expression::literal(value.into())
+}
+
+fn arithmetic(left: Expression, operator: BinaryOperator, right: Expression) -> Expression {
+    apply(ExpressionKind::Binary(operator), vec![left, right], DataType::Int32)
 }
 
 fn unary(operator: UnaryOperator, operand: Expression) -> Expression {
@@ -50,12 +67,23 @@ fn random_predicates_lose_no_row() {
         call("date_part", "day", time(), DataType::Int32),
         call("date_part", "hour", time(), DataType::Int32),
         call("date_part", "month", file.column("day"), DataType::Int32),
+        call("date_part", "week", file.column("day"), DataType::Int32),
+        call("timezone", "America/Nuuk", cast_to(time(), zoned()), TIMESTAMP),
+        call("timezone", "UTC", time(), zoned()),
+        cast_to(time(), DataType::Utf8View),
+        cast_to(file.column("day"), DataType::Utf8View),
+        formatted(time(), "YYYY-MM"),
+        formatted(time(), "DD/MM"),
+        arithmetic(file.column("small"), Divide, number(3)),
+        arithmetic(file.column("small"), Multiply, number(-3)),
+        arithmetic(number(5), Subtract, file.column("small")),
         plus(time(), 1, 0),
+        plus(time(), -1, 1),
         plus(time(), 0, -3),
     ]);
     let random = &mut StdRng::seed_from_u64(7);
     let all = file.expected(&file.scan(None));
-    let (mut looked_at, rounds) = (0, 300);
+    let (mut looked_at, rounds) = (0, 600);
     for _ in 0..rounds {
         let filter = random_predicate(random, &terms, &all, 2);
         looked_at += file.check(&crossdock_plan::Scan { output: vec![0], ..file.scan(Some(filter)) });
@@ -116,6 +144,8 @@ fn row_groups_are_skipped_through_casts_and_date_functions() {
         compare(call("date_part", "month", time(), DataType::Int32), Equal, 3),
         compare(plus(time(), 0, 2), Less, "1969-12-20"),
         unary(UnaryOperator::IsNotNull, file.column("nothing")),
+        compare(formatted(time(), "YYYY-MM-DD"), Equal, "1970-03-01"),
+        compare(call("timezone", "Asia/Tokyo", cast_to(time(), zoned()), TIMESTAMP), Less, "1969-12-20"),
         like,
     ];
     for filter in filters {
