@@ -98,12 +98,12 @@ impl Manifest {
         Ok(Self { files, columns: columns.collect(), partitions })
     }
 
-    /// The files that may hold rows for `scan`.
-    pub fn files_for(&self, scan: &Scan) -> Vec<&File> {
+    /// Which of `files` may hold rows for `scan`.
+    pub fn files_for(&self, scan: &Scan) -> Vec<usize> {
         let bounds = |column: usize| self.bounds(&scan.columns[column]);
         let wanted = Outcomes::of_filter(scan.filter.as_ref(), self.files.len(), &bounds).may_be_true;
         let wanted = self.partitions.iter().fold(wanted, |wanted, field| &wanted & &field.may_match(scan));
-        wanted.set_indices().map(|index| &self.files[index]).filter(|file| file.rows > 0).collect()
+        wanted.set_indices().filter(|&index| self.files[index].rows > 0).collect()
     }
 
     /// For each file.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crossdock_datafile::Footer;
-use crossdock_datafile::prune::Outcomes;
+use crossdock_datafile::prune::{Bounds, Outcomes};
 use crossdock_plan::{FileSplit, Scan, TableColumn};
 use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::files::Files;
 use crate::manifest::{File, Manifest};
 use crate::root::Pointer;
-use crate::top::Top;
+use crate::top::{Containers, Top, narrowed};
 use crate::version::{CONCURRENT_READS, Version};
 
 /// Up to this many files, their footers are read and each row group is a split. With more, there
@@ -58,37 +58,66 @@ impl Table {
         &self.version.statistics
     }
 
-    /// The parts of files that may hold rows for `scan`, or with `top`, for the first of those rows.
-    pub async fn splits(&self, scan: &Scan, top: Option<Top>) -> Result<Vec<FileSplit>> {
-        // At each level, what `top` proves is added to a filter that serves only for pruning.
-        let mut narrowed = scan.clone();
-        if let Some(top) = top {
-            let rows: Vec<_> = self.version.manifests.iter().map(|manifest| manifest.rows).collect();
-            top.narrow(
-                &mut narrowed,
-                top.witnesses(scan, &rows, &|column| self.version.bounds(&scan.columns[column])),
+    /// The parts of files that may hold rows for `scan`. With `tops`, only for the first rows in those orders.
+    pub async fn splits(&self, scan: &Scan, mut tops: Vec<Top>) -> Result<Vec<FileSplit>> {
+        let version = &self.version;
+        for top in &mut tops {
+            let rows = version.manifests.iter().map(|manifest| manifest.rows).collect();
+            top.tighten(scan, [containers(scan, rows, |column| version.bounds(column))].into_iter());
+        }
+        let manifests = self.manifests(&narrowed(scan, &tops)).await?;
+        for top in &mut tops {
+            let rows = |manifest: &Manifest| manifest.files.iter().map(|file| file.rows).collect();
+            top.tighten(
+                scan,
+                manifests
+                    .iter()
+                    .map(|manifest| containers(scan, rows(manifest), |column| manifest.bounds(column))),
             );
         }
-        let manifests = self.manifests(&narrowed).await?;
-        if let Some(top) = top {
-            let witnesses = manifests.iter().flat_map(|manifest| {
-                let rows: Vec<_> = manifest.files.iter().map(|file| file.rows).collect();
-                top.witnesses(scan, &rows, &|column| manifest.bounds(&scan.columns[column]))
-            });
-            top.narrow(&mut narrowed, witnesses.collect());
-        }
-        let files: Vec<_> = manifests.iter().flat_map(|manifest| manifest.files_for(&narrowed)).collect();
+        let wanted = narrowed(scan, &tops);
+        let files = manifests
+            .iter()
+            .flat_map(|manifest| manifest.files_for(&wanted).into_iter().map(|index| &manifest.files[index]));
+        let files: Vec<_> = files.collect();
         if files.len() > MOST_FOOTERS {
             return Ok(files.into_iter().flat_map(cut_blindly).collect());
         }
         let footers = self.footers(&files).await?;
-        if let Some(top) = top {
-            let witnesses = footers.iter().flat_map(|footer| {
-                top.witnesses(scan, &footer.group_rows(), &|column| footer.bounds(&scan.columns[column]))
-            });
-            top.narrow(&mut narrowed, witnesses.collect());
+        for top in &mut tops {
+            top.tighten(
+                scan,
+                footers
+                    .iter()
+                    .map(|footer| containers(scan, footer.group_rows(), |column| footer.bounds(column))),
+            );
         }
-        Ok(footers.iter().flat_map(|footer| footer.splits(&narrowed)).collect())
+        let wanted = narrowed(scan, &tops);
+        Ok(footers.iter().flat_map(|footer| footer.splits(&wanted)).collect())
+    }
+
+    /// The row groups that end first in the order of `top`, in that order, from at most a quarter of the
+    /// files. Each comes with a value that none of its rows comes after.
+    pub async fn first_splits(&self, scan: &Scan, top: &Top) -> Result<Vec<(FileSplit, ScalarValue)>> {
+        let (key, manifests, mut files) =
+            (&scan.columns[top.key.column], self.manifests(scan).await?, Vec::new());
+        for manifest in &manifests {
+            let (bounds, wanted) = (manifest.bounds(key), manifest.files_for(scan).into_iter());
+            files.extend(
+                wanted.filter_map(|index| Some((&manifest.files[index], top.last_of(&bounds, index)?))),
+            );
+        }
+        files.sort_by(|(_, left), (_, right)| top.compare(left, right));
+        let count = files.len().div_ceil(4).min(MOST_FOOTERS);
+        let files: Vec<_> = files.into_iter().take(count).map(|(file, _)| file).collect();
+        let mut splits = Vec::new();
+        for footer in self.footers(&files).await? {
+            let (bounds, wanted) = (footer.bounds(key), footer.groups_for(scan).into_iter());
+            splits
+                .extend(wanted.filter_map(|group| Some((footer.split(group), top.last_of(&bounds, group)?))));
+        }
+        splits.sort_by(|(_, left), (_, right)| top.compare(left, right));
+        Ok(splits)
     }
 
     async fn manifests(&self, scan: &Scan) -> Result<Vec<Arc<Manifest>>> {
@@ -109,6 +138,14 @@ impl Table {
         });
         stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await
     }
+}
+
+fn containers<'a>(
+    scan: &'a Scan,
+    rows: Vec<u64>,
+    bounds: impl Fn(&TableColumn) -> Bounds + 'a,
+) -> Containers<'a> {
+    (rows, Box::new(move |column| bounds(&scan.columns[column])))
 }
 
 /// A row group belongs to the split that it begins in, so a file may be cut anywhere.

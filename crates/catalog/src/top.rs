@@ -2,78 +2,119 @@
 //!
 //! If some containers are known to hold enough rows that pass the filter, all at or before some value
 //! in the order, then no row after that value can be among the first. So `ORDER BY time DESC LIMIT 10`
-//! reads the newest row group, not the table.
+//! and `max(time)` read the newest row group, not the table.
 
-use crossdock_datafile::prune::{BoundsOf, Outcomes};
+use std::cmp::Ordering;
+
+use crossdock_datafile::prune::{Bounds, BoundsOf, Outcomes};
 use crossdock_plan::{
-    BinaryOperator, Expression, ExpressionKind, Query, Relation, Scan, SortKey, UnaryOperator,
+    AggregateCall, BinaryOperator, Expression, ExpressionKind, Query, Relation, Scan, SortKey, UnaryOperator,
 };
 use datafusion_common::ScalarValue;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Top {
     /// The first key of the order, over the scan's `columns`.
-    key: SortKey,
-    rows: u64,
+    pub key: SortKey,
+    pub rows: u64,
+    /// No wanted row comes after this. Statistics may prove it, or a count of the rows that pass.
+    pub last: Option<ScalarValue>,
 }
 
-/// A container all of whose rows pass the filter, and come no later than `last`.
-pub(crate) struct Witness {
-    last: ScalarValue,
-    rows: u64,
-}
+/// Containers of rows: the size of each, and the bounds of the scan's columns in them.
+pub(crate) type Containers<'a> = (Vec<u64>, Box<dyn Fn(usize) -> Bounds + 'a>);
 
 impl Top {
-    /// `Some` if all that `query` does with `scan` is to sort it by a column and keep the first rows.
-    pub fn of(scan: &Scan, query: &Query) -> Option<Self> {
-        query.nodes().find_map(|node| {
-            let Relation::Sort { input, keys, limit: Some(rows) } = node else { return None };
-            let (mut input, mut key) = (&**input, *keys.first()?);
-            while let Relation::Project { input: inner, columns } = input {
-                (input, key.column) = (inner, columns[key.column].as_column()?);
+    /// The orders whose first rows are all that `query` wants of `scan`. Empty if it may want any row.
+    pub fn of(scan: &Scan, query: &Query) -> Vec<Self> {
+        let tops = query.nodes().find_map(|node| match node {
+            Relation::Sort { input, keys, limit } => {
+                Some(vec![Self::over(scan, input, *keys.first()?, (*limit)?)?])
             }
-            let is_ours = matches!(input, Relation::Scan(found) if found.source == scan.source);
-            is_ours.then(|| Self { key: SortKey { column: scan.output[key.column], ..key }, rows: *rows })
-        })
+            Relation::Aggregate(aggregate) if aggregate.keys.is_empty() => aggregate
+                .calls
+                .iter()
+                .map(|call| Self::over(scan, &aggregate.input, order_of(call)?, 1))
+                .collect(),
+            _ => None,
+        });
+        tops.unwrap_or_default()
     }
 
-    /// `rows` has the size of each container.
-    pub(crate) fn witnesses(&self, scan: &Scan, rows: &[u64], bounds_of: BoundsOf) -> Vec<Witness> {
+    fn over(scan: &Scan, mut input: &Relation, mut key: SortKey, rows: u64) -> Option<Self> {
+        while let Relation::Project { input: inner, columns } = input {
+            (input, key.column) = (inner, columns[key.column].as_column()?);
+        }
+        let is_ours = matches!(input, Relation::Scan(found) if found.source == scan.source);
+        is_ours.then(|| Self { key: SortKey { column: scan.output[key.column], ..key }, rows, last: None })
+    }
+
+    /// A value that none of a container's rows comes after, given the bounds of the key.
+    pub(crate) fn last_of(&self, bounds: &Bounds, container: usize) -> Option<ScalarValue> {
+        let last = ScalarValue::try_from_array(
+            if self.key.descending { &bounds.min } else { &bounds.max },
+            container,
+        )
+        .ok()?;
+        (!last.is_null() && (self.key.nulls_first || !bounds.may_have_nulls.value(container))).then_some(last)
+    }
+
+    pub(crate) fn compare(&self, left: &ScalarValue, right: &ScalarValue) -> Ordering {
+        let order = left.partial_cmp(right).unwrap_or(Ordering::Equal);
+        if self.key.descending { order.reverse() } else { order }
+    }
+
+    /// Brings `last` forward, if the containers all of whose rows pass the filter are enough to prove it.
+    pub(crate) fn tighten<'a>(&mut self, scan: &Scan, containers: impl Iterator<Item = Containers<'a>>) {
+        let mut witnesses: Vec<_> =
+            containers.flat_map(|(rows, bounds_of)| self.witnesses(scan, &rows, &bounds_of)).collect();
+        witnesses.sort_by(|(left, _), (right, _)| self.compare(left, right));
+        let mut missing = self.rows;
+        let proven = witnesses.into_iter().find_map(|(last, rows)| {
+            missing = missing.saturating_sub(rows);
+            (missing == 0).then_some(last)
+        });
+        self.last =
+            self.last.take().into_iter().chain(proven).min_by(|left, right| self.compare(left, right));
+    }
+
+    fn witnesses(&self, scan: &Scan, rows: &[u64], bounds_of: BoundsOf) -> Vec<(ScalarValue, u64)> {
         let (filter, bounds) =
             (Outcomes::of_filter(scan.filter.as_ref(), rows.len(), bounds_of), bounds_of(self.key.column));
-        let lasts = if self.key.descending { &bounds.min } else { &bounds.max };
-        let witnesses = (0..rows.len())
-            .filter(|&index| filter.is_always_true(index) && lasts.is_valid(index))
-            .filter(|&index| self.key.nulls_first || !bounds.may_have_nulls.value(index))
-            .filter_map(|index| {
-                Some(Witness { last: ScalarValue::try_from_array(lasts, index).ok()?, rows: rows[index] })
-            });
-        witnesses.collect()
+        let passing = (0..rows.len()).filter(|&index| filter.is_always_true(index));
+        passing.filter_map(|index| Some((self.last_of(&bounds, index)?, rows[index]))).collect()
     }
 
-    /// Adds to the filter of `scan` what the witnesses prove, if they are enough.
-    pub(crate) fn narrow(&self, scan: &mut Scan, mut witnesses: Vec<Witness>) {
-        witnesses
-            .sort_by(|left, right| left.last.partial_cmp(&right.last).unwrap_or(std::cmp::Ordering::Equal));
-        if self.key.descending {
-            witnesses.reverse();
-        }
-        let mut missing = self.rows;
-        let Some(Witness { last, .. }) = witnesses.into_iter().find(|witness| {
-            missing = missing.saturating_sub(witness.rows);
-            missing == 0
-        }) else {
-            return;
-        };
+    /// True of every wanted row.
+    fn condition(&self, scan: &Scan) -> Option<Expression> {
         let column = Expression::column(self.key.column, scan.columns[self.key.column].data_type.clone());
         let operator =
             if self.key.descending { BinaryOperator::GreaterOrEqual } else { BinaryOperator::LessOrEqual };
-        let mut early = Expression::predicate(column.clone(), operator, Expression::literal(last));
-        if self.key.nulls_first {
-            let kind = ExpressionKind::Unary(UnaryOperator::IsNull);
-            let is_null = Expression { kind, operands: vec![column], data_type: early.data_type.clone() };
-            early = Expression::predicate(early, BinaryOperator::Or, is_null);
-        }
-        scan.filter = Expression::all_of(scan.filter.take().into_iter().chain([early]));
+        let early = Expression::predicate(column.clone(), operator, Expression::literal(self.last.clone()?));
+        let kind = ExpressionKind::Unary(UnaryOperator::IsNull);
+        let is_null = Expression { kind, operands: vec![column], data_type: early.data_type.clone() };
+        Some(if self.key.nulls_first {
+            Expression::predicate(early, BinaryOperator::Or, is_null)
+        } else {
+            early
+        })
     }
+}
+
+/// `scan`, with what `tops` prove added to its filter. It serves only for pruning.
+pub(crate) fn narrowed(scan: &Scan, tops: &[Top]) -> Scan {
+    let conditions: Vec<_> =
+        tops.iter().map(|top| top.condition(scan)).collect::<Option<_>>().unwrap_or_default();
+    let wanted =
+        conditions.into_iter().reduce(|left, right| Expression::predicate(left, BinaryOperator::Or, right));
+    Scan { filter: Expression::all_of(scan.filter.clone().into_iter().chain(wanted)), ..scan.clone() }
+}
+
+/// The order whose first row is all that `call` needs.
+fn order_of(call: &AggregateCall) -> Option<SortKey> {
+    let ("min" | "max", [argument], None) = (call.function.as_str(), &call.arguments[..], &call.filter)
+    else {
+        return None;
+    };
+    Some(SortKey { column: argument.as_column()?, descending: call.function == "max", nulls_first: false })
 }

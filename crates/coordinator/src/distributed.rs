@@ -3,24 +3,23 @@
 //! The result is read from the winners of the last stage, in task order, as soon as each is known.
 //! Rows are sent only from committed output, so no retry can repeat or withdraw one.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
-use crossdock_catalog::Top;
-use crossdock_plan::{FileSplit, Query, Scan, SourceId};
+use crossdock_plan::Query;
 use crossdock_planner::{ClusterShape, Stage, StageGraph};
-use crossdock_protocol::{ErrorKind, Manifest, Result, StageId};
+use crossdock_protocol::{Manifest, QueryId, Result, StageId};
 use crossdock_resources::Resources;
 use crossdock_scheduler::Capacity;
-use futures::future::try_join_all;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use crate::record::Record;
 use crate::rows::Rows;
 use crate::run::{Delivery, Run};
+use crate::scouting::{self, files};
 use crate::{Coordinator, Pinned, QueryHandle};
 
 /// What to plan for while no worker is connected.
@@ -65,20 +64,9 @@ pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> R
     };
     handle.coordinator.0.control.admit(run)?;
     handle.record.set_queued(true);
-    let result = watch.plan(StageGraph::new(handle.id(), query, files, shape)).await?;
+    let result = watch.plan(scouting::plan(&watch, query, files, &tables, shape).await?).await?;
     let (stage, types) = (result.id, result.fragment.types());
     Ok(Delivering { watch, stage, types, next_task: 0, read_bytes: 0, reading: None, _tables: tables })
-}
-
-async fn files(query: &Query, tables: &Pinned) -> Result<HashMap<SourceId, Vec<FileSplit>>> {
-    let scans: Vec<_> = query.scans().map(|scan| splits(scan, Top::of(scan, query), tables)).collect();
-    Ok(try_join_all(scans).await?.into_iter().collect())
-}
-
-async fn splits(scan: &Scan, top: Option<Top>, tables: &Pinned) -> Result<(SourceId, Vec<FileSplit>)> {
-    let unpinned = || ErrorKind::Internal.with(format!("table {} was not pinned", scan.table.name));
-    let table = tables.get(&scan.table).ok_or_else(unpinned)?;
-    Ok((scan.source, table.splits(scan, top).await?))
 }
 
 fn shape(handle: &QueryHandle) -> ClusterShape {
@@ -91,7 +79,7 @@ fn shape(handle: &QueryHandle) -> ClusterShape {
 }
 
 /// The client's end of a `Run`.
-struct Watch {
+pub(crate) struct Watch {
     coordinator: Coordinator,
     record: Arc<Record>,
     news: Arc<Notify>,
@@ -99,6 +87,21 @@ struct Watch {
 }
 
 impl Watch {
+    pub(crate) fn query(&self) -> QueryId {
+        self.record.id
+    }
+
+    /// Runs a stage that no other will read, while no other runs. Returns its winners' manifests.
+    pub(crate) async fn run_aside(&self, stage: Arc<Stage>) -> Result<Vec<Arc<Manifest>>> {
+        let control = &self.coordinator.0.control;
+        self.record.stage_added(&stage);
+        control.add_stage(stage.clone(), None);
+        self.record.describe_stage(&stage);
+        let completed = self.until(Run::take_completed).await?;
+        control.release(stage.id);
+        Ok(completed.into_iter().flat_map(|(_, manifests)| manifests).collect())
+    }
+
     /// Waits until `take` finds something.
     async fn until<T>(&self, mut take: impl FnMut(&mut Run) -> Option<T>) -> Result<T> {
         loop {

@@ -23,6 +23,7 @@ mod record;
 mod registry;
 mod rows;
 mod run;
+mod scouting;
 mod status;
 mod tenure;
 mod totals;

@@ -127,18 +127,18 @@ impl Footer {
 
     /// One split for each row group that may hold rows for `scan`.
     pub fn splits(&self, scan: &Scan) -> Vec<FileSplit> {
+        self.groups_for(scan).into_iter().map(|group| self.split(group)).collect()
+    }
+
+    pub fn groups_for(&self, scan: &Scan) -> Vec<usize> {
         let bounds = |column: usize| self.bounds(&scan.columns[column]);
-        let count = self.row_groups().len();
-        let wanted = Outcomes::of_filter(scan.filter.as_ref(), count, &bounds).may_be_true;
-        let groups = wanted.set_indices().filter(|&group| self.row_groups()[group].num_rows() > 0);
-        groups
-            .map(|group| FileSplit {
-                path: self.path.clone(),
-                file_bytes: self.file_bytes,
-                range: span_of(&self.row_groups()[group]),
-                rows: self.row_groups()[group].num_rows() as u64,
-            })
-            .collect()
+        let wanted = Outcomes::of_filter(scan.filter.as_ref(), self.row_groups().len(), &bounds).may_be_true;
+        wanted.set_indices().filter(|&group| self.row_groups()[group].num_rows() > 0).collect()
+    }
+
+    pub fn split(&self, group: usize) -> FileSplit {
+        let (path, group) = (self.path.clone(), &self.row_groups()[group]);
+        FileSplit { path, file_bytes: self.file_bytes, range: span_of(group), rows: group.num_rows() as u64 }
     }
 
     /// The row groups that belong to a split, leaving out empty ones.

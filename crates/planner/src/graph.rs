@@ -73,6 +73,11 @@ impl StageGraph {
         graph
     }
 
+    /// For a query that has run `count` stages before this plan.
+    pub fn after_stages(self, count: u32) -> Self {
+        Self { stage_count: count, ..self }
+    }
+
     /// The stages that can start now. Call it first, and again after each [`Self::finish`].
     pub fn advance(&mut self) -> Result<Vec<Arc<Stage>>> {
         let Some(mut root) = self.root.take() else { return Ok(Vec::new()) };

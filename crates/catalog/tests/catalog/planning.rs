@@ -25,7 +25,7 @@ async fn try_splits(catalog: &Catalog, table: &str, equal_to: Option<i64>) -> Re
         filter,
         output: vec![0],
     };
-    pinned.splits(&scan, None).await
+    pinned.splits(&scan, Vec::new()).await
 }
 
 #[tokio::test]
