@@ -49,13 +49,35 @@ impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
             return Ok(value.clone());
         }
         let value = cell.get_or_try_init(|| load).await?.clone();
-        let bytes = ENTRY_BYTES + (self.bytes_of)(&value);
+        self.weigh(&key, &value);
+        Ok(value)
+    }
+
+    pub(crate) fn insert(&self, key: K, value: V) {
+        if self.cell(&key).set(value.clone()).is_ok() {
+            self.weigh(&key, &value);
+        }
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.state.lock().entries.values().filter(|entry| entry.value.initialized()).count()
+    }
+
+    /// Returns false if the cache was empty.
+    pub(crate) fn halve(&self) -> bool {
         let state = &mut *self.state.lock();
-        if let Some(entry) = state.entries.get_mut(&key) {
+        let before = state.bytes;
+        state.shrink_to(before / 2);
+        before > 0
+    }
+
+    fn weigh(&self, key: &K, value: &V) {
+        let bytes = ENTRY_BYTES + (self.bytes_of)(value);
+        let state = &mut *self.state.lock();
+        if let Some(entry) = state.entries.get_mut(key) {
             state.bytes = state.bytes - std::mem::replace(&mut entry.bytes, bytes) + bytes;
             state.shrink_to(self.limit_bytes);
         }
-        Ok(value)
     }
 
     fn cell(&self, key: &K) -> Arc<OnceCell<V>> {

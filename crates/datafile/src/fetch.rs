@@ -19,7 +19,7 @@ pub(crate) struct Fetcher<'a> {
     pub reader: &'a Reader,
     pub resources: &'a Resources,
     pub memory: &'a Memory,
-    pub footer: &'a Footer,
+    pub footer: &'a Arc<Footer>,
     pub group: usize,
     pub window_bytes: u64,
     pub is_worth_caching: bool,

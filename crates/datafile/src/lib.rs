@@ -22,6 +22,7 @@ use crossdock_plan::{Batches, FileSplit, KeyFilter, Scan};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
+pub use decode::{PageCache, PageFiller};
 pub use footer::Footer;
 pub use write::{WrittenFile, parquet_writer, transform, write};
 
@@ -34,6 +35,7 @@ pub struct Reader {
     storage: Storage,
     footers: Arc<Cache<Arc<str>, Arc<Footer>>>,
     windows: Arc<Cache<Window, Bytes>>,
+    pages: Option<PageCache>,
 }
 
 impl Reader {
@@ -44,7 +46,13 @@ impl Reader {
             storage,
             footers: Arc::new(Cache::new(footer_bytes, |footer| footer.memory_bytes())),
             windows: Arc::new(Cache::new(cache_bytes - footer_bytes, Bytes::len)),
+            pages: None,
         }
+    }
+
+    /// A reader for short queries. A long one would push out their pages, and never come back to its own.
+    pub fn with_page_cache(&self, pages: PageCache) -> Self {
+        Self { pages: Some(pages), ..self.clone() }
     }
 
     pub async fn footer(&self, path: &Arc<str>, file_bytes: u64) -> Result<Arc<Footer>> {

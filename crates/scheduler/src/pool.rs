@@ -12,6 +12,10 @@ use crate::{Capacity, WorkerSpec};
 /// Each worker's points on the ring. More of them spread files more evenly.
 const RING_POINTS: u64 = 32;
 
+/// A file that is too popular for one worker spreads to the next few on the ring, whose caches then
+/// have it. Sent to whichever worker was least busy, its tasks would miss in every cache in turn.
+const HOMES: usize = 4;
+
 #[derive(Default)]
 pub(crate) struct Pool {
     workers: BTreeMap<WorkerId, Entry>,
@@ -85,11 +89,13 @@ impl Pool {
         self.open[lane as usize].iter().map(|(_, id)| &self.workers[id].worker)
     }
 
-    /// The worker that tasks of this affinity prefer, if one would not have to wait there.
+    /// The first of the workers that tasks of this affinity prefer on which one would not have to wait.
     pub(crate) fn home(&self, affinity: u64, lane: Lane) -> Option<&Worker> {
-        let (_, id) = self.ring.range((mix(affinity), WorkerId(0))..).next().or(self.ring.first())?;
-        let Entry { worker, crowding } = &self.workers[id];
-        (crowding[lane as usize].is_some() && worker.has_idle_core(lane)).then_some(worker)
+        let onwards = self.ring.range((mix(affinity), WorkerId(0))..).chain(&self.ring);
+        onwards.take(HOMES).find_map(|(_, id)| {
+            let Entry { worker, crowding } = &self.workers[id];
+            (crowding[lane as usize].is_some() && worker.has_idle_core(lane)).then_some(worker)
+        })
     }
 
     pub(crate) fn capacity(&self) -> Capacity {

@@ -1,12 +1,13 @@
 //! Runs attempts under a lease and a memory budget.
 //!
-//! A worker has four kinds of thread:
+//! A worker has five kinds of thread:
 //!
 //! - the **control** thread talks to the coordinator and does nothing else, so neither a busy core
 //!   nor a slow store delays a heartbeat or a stop (`registration`, `lease`);
 //! - each **attempt** has a thread of its own (`attempts`, `task`);
 //! - a small **I/O** runtime moves their bytes to and from the stores (`stores`), and accepts other
 //!   workers, each connection on a thread of its own, if it has kept `copies` for them;
+//! - the **pages** thread fills a cache for short queries (`pages`);
 //! - the **watchdog** deals with attempts that take too much memory or ignore a stop (`watchdog`).
 //!
 //! It holds nothing that cannot be lost, and never sees SQL text or the catalog.
@@ -15,6 +16,7 @@ mod attempts;
 mod copies;
 mod lease;
 mod memory;
+mod pages;
 mod registration;
 mod stores;
 mod task;
@@ -24,6 +26,7 @@ mod watchdog;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use crossdock_datafile::PageCache;
 use crossdock_protocol::{Error, Result, Secret};
 use crossdock_resources::Scratch;
 pub use memory::{Allocator, MINIMUM_MEMORY_BYTES};
@@ -67,6 +70,7 @@ struct Worker {
     budget: Budget,
     attempts: Arc<Attempts>,
     copies_limit_bytes: u64,
+    pages: PageCache,
     io: Handle,
     /// Cancelled when the worker should finish what it has and leave.
     drain: CancellationToken,
@@ -88,16 +92,18 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
         .thread_name("io")
         .enable_all()
         .build()?;
+    let pages = pages::start_cache(&budget, scratch.clone(), io.handle().clone())?;
     let attempts = Attempts::new(scratch, io.handle().clone());
     let worker = Worker {
         config,
         budget,
         attempts,
+        pages,
         copies_limit_bytes,
         io: io.handle().clone(),
         drain: drain.child_token(),
     };
-    let _watchdog = watchdog::start(worker.attempts.clone(), &worker.budget, worker.drain.clone())?;
+    let _watchdog = watchdog::start(&worker)?;
 
     let outcome = control.block_on(registration::serve(&worker));
     io.shutdown_background();

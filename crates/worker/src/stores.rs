@@ -20,6 +20,8 @@ pub(crate) struct Clients {
     /// The same, but it reads other workers' copies where it can.
     pub(crate) storage_and_copies: Storage,
     pub(crate) reader: Reader,
+    /// The same, with the page cache.
+    pub(crate) foreground_reader: Reader,
     pub(crate) copies: Copies,
 }
 
@@ -28,11 +30,15 @@ impl Stores {
         let _on_io_runtime = worker.io.enter();
         let storage = Storage::connect(urls, &worker.config.secret)?;
         let reader = Reader::new(storage.clone(), worker.budget.cache_bytes as usize);
+        let foreground_reader = reader.with_page_cache(worker.pages.clone());
         let watch = spawn(storage.clone().watch());
         let encrypted = !urls.iter().all(|url| url.starts_with("http://"));
         let storage_and_copies = storage.with_holders(&worker.config.secret, encrypted);
         let copies = Copies::new(worker, encrypted);
-        Ok(Self { clients: Arc::new(Clients { storage, storage_and_copies, reader, copies }), _watch: watch })
+        Ok(Self {
+            clients: Arc::new(Clients { storage, storage_and_copies, reader, foreground_reader, copies }),
+            _watch: watch,
+        })
     }
 
     pub(crate) fn clients(&self) -> Arc<Clients> {

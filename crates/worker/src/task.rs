@@ -14,7 +14,7 @@ use crate::stores::Clients;
 
 /// When this returns a manifest, the output is durable.
 pub(crate) fn run(assignment: Assignment, clients: Arc<Clients>, resources: &Resources) -> Result<Manifest> {
-    let Assignment { attempt, task: encoded, inline_bytes, may_keep, .. } = assignment;
+    let Assignment { attempt, task: encoded, inline_bytes, may_keep, background, .. } = assignment;
     let Task { fragment, sources, output } = Task::decode(&encoded)?;
     drop(encoded);
     let storage = clients.storage.clone();
@@ -24,7 +24,7 @@ pub(crate) fn run(assignment: Assignment, clients: Arc<Clients>, resources: &Res
         let (clients, resources) = (clients.clone(), resources.clone());
         writer.offer_segments_to(Box::new(move |id, blocks| clients.copies.offer(id, blocks, &resources)));
     }
-    let leaves = TaskLeaves { attempt, sources, clients, resources: resources.clone() };
+    let leaves = TaskLeaves { attempt, sources, clients, background, resources: resources.clone() };
     for batch in crossdock_operators::execute(&fragment, Arc::new(leaves), resources)? {
         writer.write(&batch?)?;
     }
@@ -35,6 +35,7 @@ struct TaskLeaves {
     attempt: AttemptId,
     sources: BTreeMap<SourceId, Source>,
     clients: Arc<Clients>,
+    background: bool,
     resources: Resources,
 }
 
@@ -43,7 +44,8 @@ impl Leaves for TaskLeaves {
         let Some(Source::Files(splits)) = self.sources.get(&scan.source) else {
             return Err(missing(scan.source));
         };
-        self.clients.reader.scan(scan, splits.clone(), key_filters, self.resources.clone())
+        let reader = if self.background { &self.clients.reader } else { &self.clients.foreground_reader };
+        reader.scan(scan, splits.clone(), key_filters, self.resources.clone())
     }
 
     fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches> {

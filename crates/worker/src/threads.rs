@@ -2,11 +2,16 @@
 
 use std::time::Duration;
 
-use rustix::process::Pid;
+use rustix::process::{Pid, getpid, getpriority_process, setpriority_process};
 use rustix::time::{ClockId, clock_gettime};
 
-/// Against a thread of ordinary priority, one this nice gets a tenth of a core.
+/// Against the worker's other threads, one that is this much nicer gets a tenth of a core.
 const BACKGROUND_NICENESS: i32 = 10;
+const MOST_NICENESS: i32 = 19;
+
+/// Longer than the usual 3 ms. Since Linux 6.12, a thread that wakes need not wait for the end of a
+/// slice that is longer than its own. Older kernels ignore it.
+const BACKGROUND_SLICE: Duration = Duration::from_millis(8);
 
 #[derive(Clone, Copy)]
 pub(crate) struct KernelThread(Pid);
@@ -18,8 +23,24 @@ impl KernelThread {
 
     /// Without privileges this cannot be undone, which is one reason why threads are not reused.
     pub(crate) fn yield_to_others(self) {
-        // It fails only if the thread has ended, or is already nicer.
-        let _ = rustix::process::setpriority_process(Some(self.0), BACKGROUND_NICENESS);
+        let niceness = getpriority_process(Some(getpid())).unwrap_or(0) + BACKGROUND_NICENESS;
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: libc::SCHED_BATCH as u32,
+            sched_flags: 0,
+            sched_nice: niceness.min(MOST_NICENESS),
+            sched_priority: 0,
+            sched_runtime: BACKGROUND_SLICE.as_nanos() as u64,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the kernel only reads the attributes, which are as long as they say.
+        if unsafe { libc::syscall(libc::SYS_sched_setattr, self.0.as_raw_pid(), &raw const attributes, 0) }
+            != 0
+        {
+            // Some sandboxes forbid that call. This one fails only if the thread has ended, or is already nicer.
+            let _ = setpriority_process(Some(self.0), attributes.sched_nice);
+        }
     }
 
     /// As of the scheduler's last tick, and zero if the thread has ended.

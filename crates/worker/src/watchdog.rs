@@ -1,7 +1,8 @@
 //! Deals with attempts that do not keep to the rules by themselves.
 //!
 //! - One that has used much CPU yields cores to those that have not.
-//! - When the process nears its ceiling, the one furthest over its share is stopped.
+//! - When the process nears its ceiling, and has given up its page cache, the one furthest over its
+//!   share is stopped.
 //! - One that is stopped but does not end is abandoned, and the worker drains and restarts: a thread
 //!   cannot be killed, and an allocation cannot be refused without aborting the process.
 
@@ -9,11 +10,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use crossdock_datafile::PageCache;
 use crossdock_protocol::{AttemptId, ErrorKind, Result};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::attempts::{Attempt, Attempts};
-use crate::memory::{self, Budget};
+use crate::{Worker, memory};
 
 const PATROL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -27,10 +29,11 @@ const STOPPED_WAITING_FOR_MEMORY: Duration = Duration::from_millis(500);
 const STOPPED_AT_ALL: Duration = Duration::from_secs(30);
 
 /// The watchdog ends when the guard is dropped.
-pub(crate) fn start(attempts: Arc<Attempts>, budget: &Budget, drain: CancellationToken) -> Result<DropGuard> {
+pub(crate) fn start(worker: &Worker) -> Result<DropGuard> {
+    let (attempts, pages, drain) = (worker.attempts.clone(), worker.pages.clone(), worker.drain.clone());
     let ended = CancellationToken::new();
     let guard = ended.clone().drop_guard();
-    let mut watchdog = Watchdog { attempts, drain, stopped: HashMap::new() };
+    let mut watchdog = Watchdog { attempts, pages, drain, stopped: HashMap::new() };
     let thread = std::thread::Builder::new().name("watchdog".into()).spawn(move || {
         memory::exempt_this_thread();
         while !ended.is_cancelled() {
@@ -38,12 +41,13 @@ pub(crate) fn start(attempts: Arc<Attempts>, budget: &Budget, drain: Cancellatio
             watchdog.patrol();
         }
     })?;
-    memory::enforce(budget, thread.thread().clone());
+    memory::enforce(&worker.budget, thread.thread().clone());
     Ok(guard)
 }
 
 struct Watchdog {
     attempts: Arc<Attempts>,
+    pages: PageCache,
     drain: CancellationToken,
     /// When each stopped attempt was first seen so, and its CPU time then.
     stopped: HashMap<AttemptId, (Instant, Duration)>,
@@ -54,7 +58,7 @@ impl Watchdog {
         let attempts = self.attempts.snapshot();
         self.stopped.retain(|id, _| attempts.iter().any(|attempt| attempt.id == *id));
         let wanted = attempts.iter().map(|attempt| attempt.account.wanted_bytes());
-        if memory::is_short(wanted.fold(0, u64::saturating_add)) {
+        if self.stays_short(wanted.fold(0, u64::saturating_add)) {
             if self.attempts.any_abandoned() {
                 // The culprit's memory will not come back, and the others must not take the blame.
                 self.attempts.stop_all("the worker is restarting");
@@ -76,6 +80,17 @@ impl Watchdog {
                 Err(_) => {}
             }
         }
+    }
+
+    /// Whether memory is short even without the page cache.
+    fn stays_short(&self, wanted_bytes: u64) -> bool {
+        while memory::is_short(wanted_bytes) {
+            if !self.pages.shed() {
+                return true;
+            }
+            tracing::info!(chunks_left = self.pages.chunks(), "gave up cached pages to make room for tasks");
+        }
+        false
     }
 
     fn will_not_end(&mut self, attempt: &Attempt, cpu: Duration) -> bool {

@@ -9,14 +9,17 @@ use parquet::basic::Encoding;
 
 use super::header::{Header, PageKind, ValueEncoding};
 use super::hybrid::{Indices, PADDING_BYTES, decode_flags};
-use super::pages::{Codec, Pages};
+use super::pages::Pages;
 use super::plain::{Plain, spread};
+use super::stream::{Codec, Stream};
 use super::{Rows, converted, damaged, uneven};
 use crate::fetch::Fetcher;
 use crate::memory::Held;
 
 /// The most that a value takes once decoded, apart from a string's bytes.
 const VALUE_BYTES: usize = 16;
+/// Values are picked out one by one if fewer than one in this many are wanted.
+const SPARSE: usize = 8;
 
 /// A chunk of strings this large may hold more in one batch's rows than an attempt has room for.
 const HUGE_CHUNK_BYTES: i64 = 48 << 20;
@@ -67,8 +70,12 @@ impl Decoder {
         let (true, Some(plain), Some(codec)) = (all_known, plain, Codec::of(chunk.compression())) else {
             return Ok(None);
         };
+        let pages = match fetcher.reader.pages.as_ref().and_then(|cache| cache.open(fetcher, chunk, codec)) {
+            Some(cached) => cached,
+            None => Pages::of_file(Stream::new(fetcher.open(chunk)?, codec, fetcher.memory)?),
+        };
         Ok(Some(Self {
-            pages: Pages::new(fetcher.open(chunk)?, codec, fetcher.memory)?,
+            pages,
             plain,
             data_type: data_type.clone(),
             has_flags,
@@ -191,12 +198,18 @@ impl Decoder {
 
     fn read_from_page(&mut self, count: usize, wanted: Option<BooleanBuffer>) -> Result<ArrayRef> {
         let nulls = self.page.advance(count);
-        let only_wanted = |array: ArrayRef| match wanted {
+        let only_wanted = |array: ArrayRef| match wanted.clone() {
             Some(wanted) => filter(&array, &BooleanArray::from(wanted)),
             None => Ok(array),
         };
         let Some(indices) = &mut self.page.indices else {
             self.held_for_page.grow_to(self.plain.expected_bytes(&self.pages, count))?;
+            let few =
+                wanted.as_ref().filter(|wanted| nulls.is_none() && wanted.count_set_bits() < count / SPARSE);
+            if let Some(picked) = few.map(|few| self.plain.pick(&mut self.pages, few)).transpose()?.flatten()
+            {
+                return Ok(picked);
+            }
             return Ok(only_wanted(self.plain.read(&mut self.pages, count, nulls)?)?);
         };
         let indices = indices.read(count - nulls.as_ref().map_or(0, NullBuffer::null_count))?;

@@ -18,6 +18,7 @@ const DOUBLE: u8 = 7;
 const BINARY: u8 = 8;
 const STRUCT: u8 = 12;
 
+#[derive(Clone, Copy)]
 pub(super) struct Header {
     pub kind: PageKind,
     pub stored_bytes: usize,

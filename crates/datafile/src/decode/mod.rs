@@ -9,8 +9,10 @@ mod flat;
 mod header;
 mod hybrid;
 mod library;
+mod page_cache;
 mod pages;
 mod plain;
+mod stream;
 
 use arrow::array::{ArrayRef, new_null_array};
 use arrow::buffer::BooleanBuffer;
@@ -18,6 +20,7 @@ use arrow::datatypes::DataType;
 use crossdock_expression::cast;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
+pub use self::page_cache::{PageCache, PageFiller};
 use crate::fetch::Fetcher;
 
 /// Some of the `count` rows from `first`. A column is asked for later rows each time.

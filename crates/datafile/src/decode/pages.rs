@@ -1,119 +1,89 @@
-//! The pages of a column chunk, each read as a stream of decompressed bytes.
-//!
-//! Some writers put a whole chunk in one page of ten megabytes or more. zstd can decompress that a
-//! piece at a time, straight into each batch's buffer, and never the part that nobody asks for.
+//! The pages of a column chunk, each read from front to back: from the file, or from the page cache.
 
-use std::cell::RefCell;
+use std::sync::Arc;
 
-use bytes::{Buf, Bytes};
-use crossdock_protocol::{ErrorKind, Result};
-use parquet::basic::Compression;
-use zstd::zstd_safe::{self, DCtx, InBuffer, OutBuffer, ResetDirective};
+use bytes::Bytes;
+use crossdock_protocol::{Error, Result};
 
 use super::damaged;
 use super::header::{Header, PageKind};
-use crate::fetch::{ChunkBytes, past_the_end};
-use crate::memory::{Held, Memory};
+use super::stream::Stream;
+use crate::fetch::past_the_end;
+use crate::memory::Held;
 
-const SKIP_BYTES: usize = 16 << 10;
-/// A stream needs about this much for itself, so a page that is no larger is decompressed whole.
-const SMALL_PAGE_BYTES: usize = 1 << 20;
+const SKIP_BYTES: usize = 32 << 10;
 
-thread_local! {
-    static SHARED_CONTEXT: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
-}
-
-#[derive(Clone, Copy)]
-pub(super) enum Codec {
-    None,
-    Snappy,
-    Zstd,
-}
+/// Every page of a chunk, decompressed.
+pub(super) type Unpacked = Arc<[(Header, Bytes)]>;
 
 pub(super) struct Pages {
-    bytes: ChunkBytes,
-    codec: Codec,
-    /// Where the current page ends in the file.
-    end: u64,
-    body: Body,
+    source: Source,
+    /// The current page, or its end, once that is in memory. Its last `remaining` bytes are unread.
+    whole: Option<Bytes>,
     /// Decompressed bytes that the current page has yet to give.
     remaining: usize,
-    zstd: Option<DCtx<'static>>,
-    held: Held,
 }
 
-enum Body {
-    Uncompressed,
-    Streaming,
-    Whole(Bytes),
-}
-
-impl Codec {
-    pub fn of(compression: Compression) -> Option<Self> {
-        match compression {
-            Compression::UNCOMPRESSED => Some(Self::None),
-            Compression::SNAPPY => Some(Self::Snappy),
-            Compression::ZSTD(_) => Some(Self::Zstd),
-            _ => None,
-        }
-    }
+enum Source {
+    File(Box<Stream>),
+    Cache { pages: Unpacked, next: usize, _held: Held },
+    Nothing,
 }
 
 impl Pages {
-    pub fn new(bytes: ChunkBytes, codec: Codec, memory: &Memory) -> Result<Self> {
-        let (end, held) = (bytes.position(), memory.hold(0)?);
-        Ok(Self { bytes, codec, end, body: Body::Uncompressed, remaining: 0, zstd: None, held })
+    pub fn of_file(stream: Stream) -> Self {
+        Self { source: Source::File(Box::new(stream)), whole: None, remaining: 0 }
+    }
+
+    /// The pages are `held` because they outlive their eviction for as long as they are read.
+    pub fn of_cache(pages: Unpacked, held: Held) -> Self {
+        Self { source: Source::Cache { pages, next: 0, _held: held }, whole: None, remaining: 0 }
+    }
+
+    /// The rest of one page, and no other.
+    pub fn of_bytes(bytes: Bytes) -> Self {
+        Self { source: Source::Nothing, remaining: bytes.len(), whole: Some(bytes) }
+    }
+
+    /// Fails if the pages come to more than `most_bytes`.
+    pub fn unpack(stream: Stream, mut most_bytes: usize) -> Result<Unpacked> {
+        let (mut pages, mut unpacked) = (Self::of_file(stream), Vec::new());
+        while matches!(&pages.source, Source::File(stream) if !stream.is_at_last_page()) {
+            let header = pages.next_header()?;
+            most_bytes = (most_bytes.checked_sub(header.decompressed_bytes + 1))
+                .ok_or_else(|| damaged("a column is larger than the footer says"))?;
+            let mut body = Vec::with_capacity(header.decompressed_bytes);
+            if let PageKind::DataV2 { level_bytes, .. } = header.kind {
+                pages.read_onto(&mut body, level_bytes)?;
+            }
+            pages.begin_decompressing(&header)?;
+            pages.read_onto(&mut body, pages.remaining)?;
+            unpacked.push((header, body.into()));
+        }
+        Ok(unpacked.into())
     }
 
     /// Leaves the current page, however much of it has been read.
     pub fn next_header(&mut self) -> Result<Header> {
-        self.bytes.seek(self.end);
-        let header = Header::read(&mut self.bytes)?;
-        self.end = self.bytes.position() + header.stored_bytes as u64;
-        (self.body, self.remaining) = (Body::Uncompressed, header.decompressed_bytes);
-        if self.end > self.bytes.range().end {
-            return Err(past_the_end());
-        }
+        let (header, whole) = match &mut self.source {
+            Source::File(stream) => (stream.next_header()?, None),
+            Source::Cache { pages, next, .. } => {
+                let (header, body) = pages.get(*next).ok_or_else(past_the_end)?;
+                *next += 1;
+                (*header, Some(body.clone()))
+            }
+            Source::Nothing => return Err(past_the_end()),
+        };
+        (self.whole, self.remaining) = (whole, header.decompressed_bytes);
         Ok(header)
     }
 
     /// From here on the page is compressed, if it is at all.
     pub fn begin_decompressing(&mut self, header: &Header) -> Result<()> {
         let is_compressed = !matches!(header.kind, PageKind::DataV2 { is_compressed: false, .. });
-        match self.codec {
-            _ if !is_compressed || self.remaining == 0 => {}
-            Codec::None => {}
-            Codec::Snappy => self.decompress_whole(|stored, page| {
-                page.resize(page.capacity(), 0);
-                snap::raw::Decoder::new().decompress(stored, page).ok()
-            })?,
-            Codec::Zstd if self.remaining <= SMALL_PAGE_BYTES => self.decompress_whole(|stored, page| {
-                SHARED_CONTEXT.with_borrow_mut(|context| context.decompress(page, stored).ok())
-            })?,
-            Codec::Zstd => {
-                let mut context = self
-                    .zstd
-                    .take()
-                    .or_else(DCtx::try_create)
-                    .ok_or_else(|| ErrorKind::OutOfMemory.with("zstd"))?;
-                context.reset(ResetDirective::SessionOnly).map_err(zstd_failure)?;
-                (self.zstd, self.body) = (Some(context), Body::Streaming);
-            }
+        if let (Source::File(stream), true) = (&mut self.source, is_compressed && self.remaining > 0) {
+            self.whole = stream.begin_decompressing(self.remaining)?;
         }
-        Ok(())
-    }
-
-    fn decompress_whole(
-        &mut self,
-        decompress: impl FnOnce(&[u8], &mut Vec<u8>) -> Option<usize>,
-    ) -> Result<()> {
-        self.held
-            .grow_to(self.remaining + self.stored_left() + self.zstd.as_ref().map_or(0, DCtx::sizeof))?;
-        let (stored, mut page) = (self.bytes.take(self.stored_left())?, Vec::with_capacity(self.remaining));
-        if decompress(&stored, &mut page) != Some(self.remaining) {
-            return Err(damaged("a page cannot be decompressed"));
-        }
-        self.body = Body::Whole(page.into());
         Ok(())
     }
 
@@ -121,21 +91,39 @@ impl Pages {
         self.remaining
     }
 
+    /// The rest of the page, if it is in memory. Nothing is consumed.
+    pub fn in_memory(&self) -> Option<&[u8]> {
+        self.whole.as_ref().map(|whole| &whole[whole.len() - self.remaining..])
+    }
+
+    /// Steps back over the last `length` bytes read. Returns false if they are no longer there.
+    pub fn unread(&mut self, length: usize) -> bool {
+        self.remaining += if self.whole.is_some() { length } else { 0 };
+        self.whole.is_some()
+    }
+
     /// Appends the page's next `length` bytes to `buffer`.
     pub fn read_onto(&mut self, buffer: &mut Vec<u8>, length: usize) -> Result<()> {
         self.check_room(length)?;
+        if let Some(rest) = self.in_memory() {
+            buffer.extend_from_slice(&rest[..length]);
+            return self.skip(length);
+        }
         let start = buffer.len();
         buffer.resize(start + length, 0);
         self.fill(&mut buffer[start..])
     }
 
-    pub fn skip(&mut self, mut length: usize) -> Result<()> {
-        while length > 0 {
-            let step = length.min(SKIP_BYTES);
-            self.fill(&mut [0; SKIP_BYTES][..step])?;
-            length -= step;
+    pub fn skip(&mut self, length: usize) -> Result<()> {
+        self.check_room(length)?;
+        if self.whole.is_some() {
+            self.remaining -= length;
+            return Ok(());
         }
-        Ok(())
+        let mut waste = vec![0; length.min(SKIP_BYTES)];
+        (0..length)
+            .step_by(SKIP_BYTES)
+            .try_for_each(|done| self.fill(&mut waste[..SKIP_BYTES.min(length - done)]))
     }
 
     /// For sizes that come from the file, before memory is taken on their word.
@@ -143,56 +131,20 @@ impl Pages {
         if length > self.remaining { Err(too_short()) } else { Ok(()) }
     }
 
-    pub fn fill(&mut self, mut output: &mut [u8]) -> Result<()> {
+    pub fn fill(&mut self, output: &mut [u8]) -> Result<()> {
         self.check_room(output.len())?;
-        self.remaining -= output.len();
-        match &mut self.body {
-            Body::Whole(page) => page.copy_to_slice(output),
-            Body::Streaming => self.stream_into(output)?,
-            Body::Uncompressed => {
-                if output.len() > self.stored_left() {
-                    return Err(too_short());
-                }
-                while !output.is_empty() {
-                    let piece = self.bytes.take_some(output.len())?;
-                    let (filled, rest) = output.split_at_mut(piece.len());
-                    filled.copy_from_slice(&piece);
-                    output = rest;
-                }
+        match (&self.whole, &mut self.source) {
+            (Some(whole), _) => {
+                output.copy_from_slice(&whole[whole.len() - self.remaining..][..output.len()])
             }
+            (None, Source::File(stream)) => stream.fill(output)?,
+            (None, _) => return Err(too_short()),
         }
+        self.remaining -= output.len();
         Ok(())
     }
-
-    fn stream_into(&mut self, output: &mut [u8]) -> Result<()> {
-        let Some(context) = &mut self.zstd else {
-            return Err(ErrorKind::Internal.with("no zstd stream has begun"));
-        };
-        let wanted = output.len();
-        let mut output = OutBuffer::around(output);
-        while output.pos() < wanted {
-            let (position, written) = (self.bytes.position(), output.pos());
-            let window = self.bytes.peek()?;
-            let mut input = InBuffer::around(&window[..window.len().min((self.end - position) as usize)]);
-            context.decompress_stream(&mut output, &mut input).map_err(zstd_failure)?;
-            let consumed = input.pos();
-            if consumed == 0 && output.pos() == written {
-                return Err(too_short());
-            }
-            self.bytes.seek(position + consumed as u64);
-        }
-        self.held.grow_to(context.sizeof())
-    }
-
-    fn stored_left(&self) -> usize {
-        (self.end - self.bytes.position()) as usize
-    }
 }
 
-pub(super) fn too_short() -> crossdock_protocol::Error {
+pub(super) fn too_short() -> Error {
     damaged("a page is shorter than its contents")
-}
-
-fn zstd_failure(code: usize) -> crossdock_protocol::Error {
-    damaged(format!("a page cannot be decompressed: {}", zstd_safe::get_error_name(code)))
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use arrow::array::{
     ArrayData, ArrayRef, AsArray, BinaryViewArray, Decimal128Array, StringViewArray, make_array,
 };
-use arrow::buffer::{Buffer, NullBuffer};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType, Int32Type, Int64Type};
 use bytemuck::Pod;
-use crossdock_protocol::Result;
+use crossdock_protocol::{Error, Result};
 use parquet::basic::Type as PhysicalType;
 use parquet::schema::types::ColumnDescriptor;
 
@@ -27,7 +27,7 @@ pub(super) struct Plain {
     data_type: DataType,
     /// The values that the current page has yet to give.
     left: usize,
-    /// Bytes that were read past the last string.
+    /// Bytes that were read past the last string, from a page that is not in memory.
     carried: Vec<u8>,
 }
 
@@ -38,6 +38,24 @@ enum Layout {
     /// A decimal of this many bytes.
     BigEndian(usize),
     Strings,
+}
+
+impl Layout {
+    /// `None` for strings.
+    fn width(self) -> Option<usize> {
+        match self {
+            Self::Four => Some(4),
+            Self::Eight => Some(8),
+            Self::BigEndian(width) => Some(width),
+            Self::Strings => None,
+        }
+    }
+
+    /// What the first `values` of `page` take. `None` if it has fewer.
+    fn bytes_of(self, page: &[u8], values: usize) -> Option<usize> {
+        let bytes = self.width().map_or_else(|| string_bytes(page, values), |width| Some(values * width));
+        bytes.filter(|&bytes| bytes <= page.len())
+    }
 }
 
 impl Plain {
@@ -101,18 +119,44 @@ impl Plain {
         Ok(array)
     }
 
-    pub fn skip(&mut self, pages: &mut Pages, mut values: usize) -> Result<()> {
-        while values > 0 {
-            let step = values.min(SKIP_ROWS);
-            match self.layout {
-                Layout::Four => pages.skip(step * 4)?,
-                Layout::Eight => pages.skip(step * 8)?,
-                Layout::BigEndian(width) => pages.skip(step * width)?,
-                Layout::Strings => drop(self.strings(pages, step)?),
-            }
-            (values, self.left) = (values - step, self.left - step);
+    /// Passes as many values as `wanted` has flags, and copies out only those that are set. `None`, with
+    /// nothing consumed, unless the page is in memory.
+    pub fn pick(&mut self, pages: &mut Pages, wanted: &BooleanBuffer) -> Result<Option<ArrayRef>> {
+        let Some(page) = pages.in_memory() else { return Ok(None) };
+        let (mut picked, mut position, mut next) = (Vec::new(), 0, 0);
+        let mut pass = |values: usize| {
+            let length = self.layout.bytes_of(&page[position..], values).ok_or_else(too_short)?;
+            position += length;
+            Ok::<_, Error>(&page[position - length..position])
+        };
+        for (start, end) in wanted.set_slices() {
+            pass(start - next)?;
+            picked.extend_from_slice(pass(end - start)?);
+            next = end;
         }
-        Ok(())
+        pass(wanted.len() - next)?;
+        pages.skip(position)?;
+        let (left, count) = (self.left - wanted.len(), wanted.count_set_bits());
+        self.left = count;
+        let array = self.read(&mut Pages::of_bytes(picked.into()), count, None)?;
+        self.left = left;
+        Ok(Some(array))
+    }
+
+    pub fn skip(&mut self, pages: &mut Pages, values: usize) -> Result<()> {
+        let bytes = match (pages.in_memory(), self.layout.width()) {
+            (_, Some(width)) => values * width,
+            (Some(page), None) => string_bytes(page, values).ok_or_else(too_short)?,
+            (None, None) => {
+                for step in (0..values).step_by(SKIP_ROWS).map(|done| SKIP_ROWS.min(values - done)) {
+                    self.strings(pages, step)?;
+                    self.left -= step;
+                }
+                return Ok(());
+            }
+        };
+        self.left -= values;
+        pages.skip(bytes)
     }
 
     /// Gives what [`Self::read`] returned the type that the file declares.
@@ -164,7 +208,10 @@ impl Plain {
             }
             wanted_end = needed_end.max(position + guess(count - views.len()));
         }
-        self.carried.extend(bytes.drain(position..));
+        if !pages.unread(bytes.len() - position) {
+            self.carried.extend(&bytes[position..]);
+        }
+        bytes.truncate(position);
         Ok((views, bytes))
     }
 
@@ -229,8 +276,23 @@ fn add_views(bytes: &[u8], position: &mut usize, views: &mut Vec<u128>, count: u
     needed_end
 }
 
+/// What the first `count` strings of `page` take. `None` if it has fewer.
+fn string_bytes(page: &[u8], count: usize) -> Option<usize> {
+    let after =
+        |at: usize| Some(at + LENGTH_BYTES + u32::from_le_bytes(*page.get(at..)?.first_chunk()?) as usize);
+    // As in `add_views`, strings of one length are passed without waiting for each length in turn.
+    let stride = after(0).unwrap_or(0);
+    let even = (0..count).take_while(|index| after(index * stride) == Some((index + 1) * stride)).count();
+    (even..count).try_fold(even * stride, |at, _| after(at))
+}
+
 fn numbers<T: Pod>(pages: &mut Pages, count: usize) -> Result<Vec<T>> {
-    pages.check_room(count * size_of::<T>())?;
+    let length = count * size_of::<T>();
+    pages.check_room(length)?;
+    if let Some(page) = pages.in_memory() {
+        let values = page[..length].chunks_exact(size_of::<T>()).map(bytemuck::pod_read_unaligned).collect();
+        return pages.skip(length).map(|()| values);
+    }
     let mut values = vec![T::zeroed(); count];
     pages.fill(bytemuck::cast_slice_mut(&mut values))?;
     Ok(values)

@@ -100,6 +100,7 @@ pub fn scan_of(columns: Vec<TableColumn>, filter: Option<Expression>) -> Scan {
 /// A stored file, and the rows that it was made from.
 pub struct File {
     pub rows: RecordBatch,
+    pub storage: Storage,
     pub reader: Reader,
     pub whole: FileSplit,
 }
@@ -109,7 +110,7 @@ impl File {
         let (storage, file_bytes) = (Storage::in_memory(), bytes.len() as u64);
         Resources::standalone(0).wait(storage.put("file", bytes.into())).unwrap();
         let whole = FileSplit { path: "file".into(), file_bytes, range: 0..file_bytes, rows: 0 };
-        Self { rows: rows.clone(), reader: Reader::new(storage, 32 << 20), whole }
+        Self { rows: rows.clone(), reader: Reader::new(storage.clone(), 32 << 20), storage, whole }
     }
 
     pub fn scan(&self, filter: Option<Expression>) -> Scan {

@@ -1,5 +1,6 @@
 //! Scans and writes, against files that the `parquet` crate made and rows that are filtered in memory.
 
+mod caching;
 mod damage;
 mod decoding;
 mod fixture;

@@ -152,6 +152,13 @@ fn a_task_goes_where_its_file_is_cached_unless_that_worker_is_busy() {
     assert_eq!(cluster.hosts(crowd).iter().filter(|&&host| host == before[0]).count(), 2);
     cluster.run_for(10);
 
+    let second_homes = (0..20).filter_map(|file| {
+        let crowd = cluster.submit(1, 3, 10, vec![Some(file); 3]);
+        cluster.run_for(10);
+        cluster.hosts(crowd).last().copied()
+    });
+    assert!(second_homes.collect::<BTreeSet<_>>().len() > 4, "each file overflows to a worker of its own");
+
     cluster.handle(Event::WorkerLeft(WorkerId(3)));
     let mut moves = before.iter().zip(homes(&mut cluster));
     assert!(moves.all(|(&before, after)| before == after || before == WorkerId(3)));

@@ -7,7 +7,7 @@
 //! ```text
 //! budget     ─────  never reached
 //! wait line  ─────  an attempt's allocation waits until it fits
-//! stop line  ─────  free pages go back to the kernel; failing that, the watchdog stops an attempt
+//! stop line  ─────  free pages go back to the kernel, then the page cache; failing that, an attempt is stopped
 //! grantable  ─────  what the coordinator may share among attempts
 //! ```
 //!
@@ -34,8 +34,10 @@ const CODE_BYTES: u64 = 44 * MIB;
 /// How a worker's `--memory` is divided.
 pub(crate) struct Budget {
     pub(crate) grantable_bytes: u64,
-    /// For Parquet footers and pages.
+    /// For Parquet footers, and bytes as they are stored.
     pub(crate) cache_bytes: u64,
+    /// For decompressed pages. It is only lent: the watchdog takes it back before it stops any attempt.
+    pub(crate) page_cache_bytes: u64,
     stop_line_bytes: u64,
     wait_line_bytes: u64,
 }
@@ -54,6 +56,7 @@ impl Budget {
             // The rest is for what attempts hold without reserving it, and for free pages kept for reuse.
             grantable_bytes: usable * 3 / 4,
             cache_bytes: usable / 12,
+            page_cache_bytes: usable / 4,
             stop_line_bytes,
             wait_line_bytes,
         })

@@ -1,0 +1,144 @@
+//! Keeps the pages that short queries come back to, decompressed.
+//!
+//! Decompressing is half of what a short query costs, and a page of megabytes cannot be entered in the
+//! middle. What is kept is the file's own bytes, by their place in it: nothing that a query has computed.
+//!
+//! No query waits for the cache to be filled, since fresh memory costs as much again as decompressing
+//! into it. A scan that misses reads the file as any other does. If the chunk was missed before, and not
+//! long ago, it is left for the [`PageFiller`] to read again on a thread of its own.
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+
+use crossdock_protocol::Result;
+use crossdock_resources::Resources;
+use parquet::file::metadata::ColumnChunkMetaData;
+
+use super::header::Header;
+use super::pages::{Pages, Unpacked};
+use super::stream::{Codec, Stream};
+use crate::fetch::Fetcher;
+use crate::footer::range_of;
+use crate::memory::Memory;
+use crate::{Cache, Footer, Reader, Window};
+
+/// No chunk may take more than one part in this many.
+const LEAST_CHUNKS: usize = 16;
+/// Chunks that wait for the filler. One that finds no place is offered again at its next miss.
+const MOST_WAITING: usize = 32;
+
+/// Clones share everything.
+#[derive(Clone)]
+pub struct PageCache {
+    chunks: Arc<Cache<Window, Unpacked>>,
+    /// Chunks that were missed, each counted as if it had been kept.
+    missed: Arc<Cache<Window, usize>>,
+    largest_chunk_bytes: usize,
+    wanted: SyncSender<Wanted>,
+}
+
+pub struct PageFiller {
+    chunks: Arc<Cache<Window, Unpacked>>,
+    wanted: Receiver<Wanted>,
+}
+
+struct Wanted {
+    reader: Reader,
+    footer: Arc<Footer>,
+    group: usize,
+    chunk: ColumnChunkMetaData,
+    codec: Codec,
+    window_bytes: u64,
+}
+
+impl PageCache {
+    pub fn new(limit_bytes: usize) -> (Self, PageFiller) {
+        let (chunks, missed) =
+            (Arc::new(Cache::new(limit_bytes, bytes_of)), Arc::new(Cache::new(limit_bytes, usize::clone)));
+        let (sender, wanted) = sync_channel(MOST_WAITING);
+        let largest_chunk_bytes = limit_bytes / LEAST_CHUNKS;
+        (
+            Self { chunks: chunks.clone(), missed, largest_chunk_bytes, wanted: sender },
+            PageFiller { chunks, wanted },
+        )
+    }
+
+    /// How many column chunks it holds.
+    pub fn chunks(&self) -> usize {
+        self.chunks.count()
+    }
+
+    /// Gives up the half that was used least recently. Returns false if there was nothing to give.
+    pub fn shed(&self) -> bool {
+        self.chunks.halve()
+    }
+
+    /// `None` if the chunk must be read from the file.
+    pub(super) fn open(&self, fetcher: &Fetcher, chunk: &ColumnChunkMetaData, codec: Codec) -> Option<Pages> {
+        let (key, bytes) =
+            ((fetcher.footer.path.clone(), range_of(chunk)), chunk.uncompressed_size() as usize);
+        // The file can be read in far less memory, so a scan that is short of it does that.
+        let room_bytes = fetcher.memory.spare_bytes().saturating_sub(fetcher.resources.memory_bytes() / 3);
+        if matches!(codec, Codec::None) || bytes > self.largest_chunk_bytes.min(room_bytes) {
+            return None;
+        }
+        if let Some(pages) = self.chunks.get(&key) {
+            fetcher.resources.record_input(0, chunk.compressed_size() as u64);
+            return Some(Pages::of_cache(pages, fetcher.memory.hold(bytes).ok()?));
+        }
+        if self.missed.get(&key).is_none() {
+            self.missed.insert(key, bytes);
+            return None;
+        }
+        let &Fetcher { reader, footer, group, window_bytes, .. } = fetcher;
+        // With the cache in it, a waiting request would keep its own queue open.
+        let reader = Reader { pages: None, ..reader.clone() };
+        self.wanted
+            .try_send(Wanted {
+                reader,
+                footer: footer.clone(),
+                group,
+                chunk: chunk.clone(),
+                codec,
+                window_bytes,
+            })
+            .ok();
+        None
+    }
+}
+
+impl PageFiller {
+    /// Blocks until the cache has been dropped.
+    pub fn run(self, resources: &Resources) {
+        let memory = Memory::new(resources.reservation("the page cache"));
+        for wanted in self.wanted {
+            let key = (wanted.footer.path.clone(), range_of(&wanted.chunk));
+            // Whatever is wrong with a chunk is for a scan of it to report.
+            if self.chunks.get(&key).is_none()
+                && let Ok(pages) = wanted.unpack(resources, &memory)
+            {
+                self.chunks.insert(key, pages);
+            }
+        }
+    }
+}
+
+impl Wanted {
+    fn unpack(&self, resources: &Resources, memory: &Memory) -> Result<Unpacked> {
+        let Self { reader, footer, group, chunk, codec, window_bytes } = self;
+        let fetcher = Fetcher {
+            reader,
+            resources,
+            memory,
+            footer,
+            group: *group,
+            window_bytes: *window_bytes,
+            is_worth_caching: false,
+        };
+        Pages::unpack(Stream::new(fetcher.open(chunk)?, *codec, memory)?, chunk.uncompressed_size() as usize)
+    }
+}
+
+fn bytes_of(pages: &Unpacked) -> usize {
+    pages.iter().map(|(_, body)| size_of::<(Header, bytes::Bytes)>() + body.len()).sum()
+}

@@ -1,0 +1,153 @@
+//! Decompresses a column chunk's pages as their bytes arrive from the file.
+//!
+//! Some writers put a whole chunk in one page of ten megabytes or more. zstd can decompress that a
+//! piece at a time, straight into each batch's buffer, and never the part that nobody asks for.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use crossdock_protocol::{ErrorKind, Result};
+use parquet::basic::Compression;
+use zstd::zstd_safe::{self, DCtx, InBuffer, OutBuffer, ResetDirective};
+
+use super::damaged;
+use super::header::Header;
+use super::pages::too_short;
+use crate::fetch::{ChunkBytes, past_the_end};
+use crate::memory::{Held, Memory};
+
+/// A stream needs about this much for itself, so a page that is no larger is decompressed whole.
+const SMALL_PAGE_BYTES: usize = 1 << 20;
+
+thread_local! {
+    static SHARED_CONTEXT: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Codec {
+    None,
+    Snappy,
+    Zstd,
+}
+
+pub(super) struct Stream {
+    bytes: ChunkBytes,
+    codec: Codec,
+    /// Where the current page ends in the file.
+    end: u64,
+    is_decompressing: bool,
+    zstd: Option<DCtx<'static>>,
+    held: Held,
+}
+
+impl Codec {
+    pub fn of(compression: Compression) -> Option<Self> {
+        match compression {
+            Compression::UNCOMPRESSED => Some(Self::None),
+            Compression::SNAPPY => Some(Self::Snappy),
+            Compression::ZSTD(_) => Some(Self::Zstd),
+            _ => None,
+        }
+    }
+}
+
+impl Stream {
+    pub fn new(bytes: ChunkBytes, codec: Codec, memory: &Memory) -> Result<Self> {
+        let (end, held) = (bytes.position(), memory.hold(0)?);
+        Ok(Self { bytes, codec, end, is_decompressing: false, zstd: None, held })
+    }
+
+    pub fn is_at_last_page(&self) -> bool {
+        self.end == self.bytes.range().end
+    }
+
+    /// Leaves the current page, however much of it has been read.
+    pub fn next_header(&mut self) -> Result<Header> {
+        self.bytes.seek(self.end);
+        let header = Header::read(&mut self.bytes)?;
+        (self.end, self.is_decompressing) = (self.bytes.position() + header.stored_bytes as u64, false);
+        if self.end > self.bytes.range().end {
+            return Err(past_the_end());
+        }
+        Ok(header)
+    }
+
+    /// The page's last `length` bytes are compressed. Returns them, unless they are left to [`Self::fill`].
+    pub fn begin_decompressing(&mut self, length: usize) -> Result<Option<Bytes>> {
+        match self.codec {
+            Codec::None => Ok(None),
+            Codec::Snappy => self.decompress_whole(length, |stored, page| {
+                page.resize(page.capacity(), 0);
+                snap::raw::Decoder::new().decompress(stored, page).ok()
+            }),
+            Codec::Zstd if length <= SMALL_PAGE_BYTES => self.decompress_whole(length, |stored, page| {
+                SHARED_CONTEXT.with_borrow_mut(|context| context.decompress(page, stored).ok())
+            }),
+            Codec::Zstd => {
+                let context = self.zstd.take().or_else(DCtx::try_create);
+                let mut context = context.ok_or_else(|| ErrorKind::OutOfMemory.with("zstd"))?;
+                context.reset(ResetDirective::SessionOnly).map_err(zstd_failure)?;
+                (self.zstd, self.is_decompressing) = (Some(context), true);
+                Ok(None)
+            }
+        }
+    }
+
+    fn decompress_whole(
+        &mut self,
+        length: usize,
+        decompress: impl FnOnce(&[u8], &mut Vec<u8>) -> Option<usize>,
+    ) -> Result<Option<Bytes>> {
+        self.held.grow_to(length + self.stored_left() + self.zstd.as_ref().map_or(0, DCtx::sizeof))?;
+        let (stored, mut page) = (self.bytes.take(self.stored_left())?, Vec::with_capacity(length));
+        if decompress(&stored, &mut page) != Some(length) {
+            return Err(damaged("a page cannot be decompressed"));
+        }
+        Ok(Some(page.into()))
+    }
+
+    /// The page's next bytes, which it must have.
+    pub fn fill(&mut self, mut output: &mut [u8]) -> Result<()> {
+        if self.is_decompressing {
+            return self.decompress_into(output);
+        }
+        if output.len() > self.stored_left() {
+            return Err(too_short());
+        }
+        while !output.is_empty() {
+            let piece = self.bytes.take_some(output.len())?;
+            let (filled, rest) = output.split_at_mut(piece.len());
+            filled.copy_from_slice(&piece);
+            output = rest;
+        }
+        Ok(())
+    }
+
+    fn decompress_into(&mut self, output: &mut [u8]) -> Result<()> {
+        let Some(context) = &mut self.zstd else {
+            return Err(ErrorKind::Internal.with("no zstd stream has begun"));
+        };
+        let wanted = output.len();
+        let mut output = OutBuffer::around(output);
+        while output.pos() < wanted {
+            let (position, written) = (self.bytes.position(), output.pos());
+            let window = self.bytes.peek()?;
+            let mut input = InBuffer::around(&window[..window.len().min((self.end - position) as usize)]);
+            context.decompress_stream(&mut output, &mut input).map_err(zstd_failure)?;
+            let consumed = input.pos();
+            if consumed == 0 && output.pos() == written {
+                return Err(too_short());
+            }
+            self.bytes.seek(position + consumed as u64);
+        }
+        self.held.grow_to(context.sizeof())
+    }
+
+    fn stored_left(&self) -> usize {
+        (self.end - self.bytes.position()) as usize
+    }
+}
+
+fn zstd_failure(code: usize) -> crossdock_protocol::Error {
+    damaged(format!("a page cannot be decompressed: {}", zstd_safe::get_error_name(code)))
+}
