@@ -78,8 +78,8 @@ def test_the_benchmarks_print_their_figures(home, large_harrowgate, harrowgate):
     job = succeed("bench", "job", "--home", home, "--data", large_harrowgate, "--runs", 1, *SMALL)
     assert {"no_faults_s", "killed_s", "cpu_s"} <= json.loads(job.splitlines()[-1]).keys()
     mix = succeed("bench", "mix", "--home", home, "--data", harrowgate, "--rates", "5,20", "--seconds", 1, "--alone",
-                  *SMALL)
-    assert [point["queries"] for point in json.loads(mix.splitlines()[-1])["curve"]] == [5, 20]
+                  "--give-up", 20, *SMALL)
+    assert [point["queries"] for point in json.loads(mix.splitlines()[-1])["curve"]] == [4, 16]
 
 
 def test_the_benchmark_notices_a_wrong_answer(home, tmp_path):

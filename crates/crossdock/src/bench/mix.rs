@@ -1,7 +1,7 @@
 //! The interactive latency curve.
 //!
 //! Traffic is open-loop: a query's latency counts from when it was due, so a slow cluster cannot
-//! hide behind clients that wait. Answers are not checked here; `tests/test_faults_under_load.py` does that.
+//! hide behind clients that wait. Answers are not checked here; `benchmarks/soak.py` does that.
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
@@ -11,11 +11,14 @@ use clap::{Args, value_parser};
 use crossdock_harrowgate::{Mix, Request};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::job::{MainJob, random_moment};
 use super::{percentile, seconds};
 use crate::client::Client;
+
+/// About what a short query takes, so that giving up catches it at any point of its life.
+const PATIENCE: Duration = Duration::from_millis(20);
 
 #[derive(Args)]
 pub(super) struct Traffic {
@@ -28,6 +31,9 @@ pub(super) struct Traffic {
     /// Without the reconciliation, which otherwise runs again and again and loses a worker each time
     #[arg(long)]
     alone: bool,
+    /// The share of queries that are cancelled or abandoned on the way. They are left out of the latencies
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = value_parser!(u32).range(0..=90))]
+    give_up: u32,
 }
 
 pub(super) async fn curve(job: &mut MainJob, traffic: &Traffic) -> Result<Value> {
@@ -46,7 +52,7 @@ pub(super) async fn curve(job: &mut MainJob, traffic: &Traffic) -> Result<Value>
         let requests = mix.schedule(rate, traffic.seconds);
         let is_over = Cell::new(traffic.alone);
         let interactive = async {
-            let latencies = send(&analysts, &requests).await;
+            let latencies = send(&analysts, &requests, traffic.give_up).await;
             is_over.set(true);
             latencies
         };
@@ -72,17 +78,31 @@ pub(super) async fn curve(job: &mut MainJob, traffic: &Traffic) -> Result<Value>
 }
 
 /// Each analyst takes the next request as soon as it is free. Any error ends the benchmark.
-async fn send(analysts: &[Client], requests: &[Request]) -> Result<Vec<Duration>> {
-    let (started, waiting) = (Instant::now(), RefCell::new(requests.iter()));
+async fn send(analysts: &[Client], requests: &[Request], give_up_percent: u32) -> Result<Vec<Duration>> {
+    let (started, waiting) = (Instant::now(), RefCell::new((0..).zip(requests)));
     let next = || waiting.borrow_mut().next();
     let served = analysts.iter().map(async |analyst| {
         let mut latencies = Vec::new();
-        while let Some(Request { due, template, sql }) = next() {
+        while let Some((number, Request { due, template, sql })) = next() {
             sleep_until(started + *due).await;
+            if (number + 1) * give_up_percent / 100 > number * give_up_percent / 100 {
+                give_up(analyst, sql).await?;
+                continue;
+            }
             analyst.rows(sql).await.with_context(|| format!("{template} failed"))?;
             latencies.push((started + *due).elapsed());
         }
         anyhow::Ok(latencies)
     });
     Ok(try_join_all(served).await?.concat())
+}
+
+/// On a connection of its own, since a cancel that came late could hit the analyst's next query.
+async fn give_up(analyst: &Client, sql: &str) -> Result<()> {
+    let client = analyst.reconnect().await?;
+    match timeout(PATIENCE.mul_f64(rand::random()), client.rows(sql)).await {
+        Ok(rows) => rows.map(drop),
+        Err(_) if rand::random() => client.cancel().await,
+        Err(_) => Ok(()),
+    }
 }
