@@ -62,6 +62,7 @@ def test_answers_equal_duckdbs(engines, topic):
     ("SELECT count(*) FROM (SELECT a FROM k GROUP BY DISTINCT ROLLUP (a), ROLLUP (a)) x", [(5,)]),
     ("SELECT unnest(ARRAY[a, parent]), count(*) FROM k GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2", [(1, 3), (2, 2)]),
     ("SELECT string_agg(n::TEXT, ' ' ORDER BY n) FROM generate_series(0, 1.3, 0.6) n", [("0.0 0.6 1.2",)]),
+    ("SELECT array_sort(ARRAY[2, NULL, 1]), array_reverse(ARRAY[1, 2])", [([1, 2, None], [2, 1])]),
     ("SELECT 1 = ANY (ARRAY[2, NULL]), (ARRAY[1, 2])[-1], 3 > ALL (ARRAY[1, 2])", [(None, None, True)]),
 ])
 def test_where_duckdb_differs_the_answer_is_postgresqls(engines, sql, expected):

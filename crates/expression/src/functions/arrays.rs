@@ -12,6 +12,7 @@ use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use datafusion_expr::ScalarUDF;
+use itertools::Itertools;
 
 use super::builtin::Parameter::{Any, Integer, List, Rest, Text};
 use super::builtin::{Arguments, Returns, builtin, overload};
@@ -34,6 +35,8 @@ pub(super) fn all() -> Vec<ScalarUDF> {
         builtin("array_element", [overload(&[List, Integer], Returns::Computed(element_type), element)]),
         builtin("array_slice", [overload(&[List, Integer, Integer], SAME, slice)]),
         builtin("trim_array", [overload(&[List, Integer], SAME, trim)]),
+        builtin("array_sort", [overload(&[List], SAME, sort)]),
+        builtin("array_reverse", [overload(&[List], SAME, reverse)]),
         builtin("array_flatten", [overload(&[List], Returns::Computed(element_type), flatten)]),
         builtin("array_cat", [overload(&[Any, Any], SAME, concatenate)]),
         builtin("array_remove", [overload(&[List, Any], SAME, substitute)]),
@@ -94,10 +97,13 @@ fn assemble(
     })
 }
 
-/// Each result is one run of its list's elements.
-fn assemble_run(arguments: &Arguments, run: impl Fn(usize) -> Result<Range<usize>>) -> Result<ArrayRef> {
+/// Each result is some of its list's own elements.
+fn assemble_own<Indices: Iterator<Item = usize>>(
+    arguments: &Arguments,
+    choose: impl Fn(usize) -> Result<Indices>,
+) -> Result<ArrayRef> {
     assemble(arguments, &[elements(&arguments.values[0])], |row, picked| {
-        picked.extend(run(row)?.map(|index| (0, index)));
+        picked.extend(choose(row)?.map(|index| (0, index)));
         Ok(true)
     })
 }
@@ -134,7 +140,7 @@ fn element(arguments: &Arguments) -> Result<ArrayRef> {
 
 fn slice(arguments: &Arguments) -> Result<ArrayRef> {
     let [first, last] = [1, 2].map(|index| arguments.read::<Int64Type>(index));
-    assemble_run(arguments, |row| {
+    assemble_own(arguments, |row| {
         let all = span(&arguments.values[0], row);
         let after = |count: i64| all.start + count.clamp(0, all.len() as i64) as usize;
         Ok(after(first(row).saturating_sub(1))..after(last(row)))
@@ -143,10 +149,20 @@ fn slice(arguments: &Arguments) -> Result<ArrayRef> {
 
 fn trim(arguments: &Arguments) -> Result<ArrayRef> {
     let count = arguments.read::<Int64Type>(1);
-    assemble_run(arguments, |row| match (span(&arguments.values[0], row), usize::try_from(count(row))) {
+    assemble_own(arguments, |row| match (span(&arguments.values[0], row), usize::try_from(count(row))) {
         (all, Ok(count)) if count <= all.len() => Ok(all.start..all.end - count),
         _ => Err(ErrorKind::InvalidArgument.with("number of elements to trim is out of range")),
     })
+}
+
+fn sort(arguments: &Arguments) -> Result<ArrayRef> {
+    let lists = &arguments.values[0];
+    let order = order(elements(lists), elements(lists))?;
+    assemble_own(arguments, |row| Ok(span(lists, row).sorted_by(|&left, &right| order(left, right))))
+}
+
+fn reverse(arguments: &Arguments) -> Result<ArrayRef> {
+    assemble_own(arguments, |row| Ok(span(&arguments.values[0], row).rev()))
 }
 
 /// Takes away one dimension.

@@ -227,7 +227,10 @@ fn timezone(arguments: &Arguments) -> Result<ArrayRef> {
             DataType::Utf8View => {
                 *zones.get(arguments.text(0)(row), |name| Zone::named(name).ok_or_else(|| unknown(name)))?
             }
-            _ => Zone::Fixed(arguments.read::<IntervalMonthDayNanoType>(0)(row).nanoseconds / 1_000_000_000),
+            _ => match arguments.read::<IntervalMonthDayNanoType>(0)(row) {
+IntervalMonthDayNano { months: 0, days: 0, nanoseconds } => Zone::Fixed(nanoseconds / 1_000_000_000),
+_ => return Err(ErrorKind::InvalidArgument.with("a time zone must not include months or days")),
+},
         };
         let moment = DateTime::from_timestamp_micros(value(row)).ok_or_else(overflow)?.naive_utc();
         let seconds = if arguments.result == TIMESTAMP {

@@ -166,12 +166,12 @@ impl Parts {
             _ if let Some(digits) = code.strip_prefix("FF") => {
                 self.microseconds % 1_000_000 / 10_i64.pow(6 - digits.parse::<u32>().ok()?)
             }
-            "Q" => (self.month + 2) / 3,
+            "Q" => self.date?.quarter().into(),
             "MM" => self.month,
             "DD" => self.day,
-            "W" => (self.day + 6) / 7,
+            "W" => self.date?.day().div_ceil(7).into(),
             "HH24" => seconds / 3600,
-            "HH" | "HH12" => (seconds / 3600 + 11) % 12 + 1,
+            "HH" | "HH12" => Some(seconds / 3600 % 12).filter(|&hours| hours != 0).unwrap_or(12),
             "MI" => seconds / 60 % 60,
             "SS" => seconds % 60,
             "SSSS" | "SSSSS" => seconds,
@@ -219,7 +219,8 @@ impl Parts {
                 }
                 Token::Code { code, digits, padded, ordinal, .. } => {
                     let number = self.number(code)?;
-                    let width = if padded { digits + usize::from(number < 0 && code != "DD") } else { 0 };
+                    let is_negative = self.number(if code.starts_with("HH") { "HH24" } else { code })? < 0;
+                    let width = if padded { digits + usize::from(is_negative && code != "DD") } else { 0 };
                     match code {
                         "Y,YYY" => write!(text, "{},{:03}", number / 1000, number % 1000).ok()?,
                         _ => write!(text, "{number:0width$}").ok()?,

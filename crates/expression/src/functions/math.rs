@@ -1,11 +1,12 @@
 //! Numeric functions. An argument outside a function's domain is an error, not a NaN.
 
+use std::f64::consts::LN_2;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, PrimitiveArray, downcast_integer_array};
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type};
 use crossdock_plan::BinaryOperator;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use datafusion_expr::ScalarUDF;
 
@@ -21,7 +22,7 @@ const WHOLE: Returns = Returns::Always(DataType::Decimal128(38, 0));
 
 pub(super) fn all() -> Vec<ScalarUDF> {
     let mut all = roundings();
-    all.extend(in_degrees());
+    all.extend(angles());
     all.extend([
         builtin(
             "sign signum",
@@ -110,9 +111,30 @@ pub(super) fn all() -> Vec<ScalarUDF> {
     all
 }
 
-fn in_degrees() -> Vec<ScalarUDF> {
+fn angles() -> Vec<ScalarUDF> {
     let of_one = |name, kernel| builtin(name, [overload(&[Float], DOUBLE, kernel)]);
     vec![
+        // The standard library's formulas overflow for the largest doubles.
+        of_one("asinh", |arguments| {
+            doubles(arguments, |value, _| {
+                Ok(if value.abs() > 1e150 {
+                    (value.abs().ln() + LN_2).copysign(value)
+                } else {
+                    value.asinh()
+                })
+            })
+        }),
+        of_one("acosh", |arguments| {
+            doubles(arguments, |value, _| match value {
+                ..1.0 => Err(outside_domain()),
+                1e150.. => Ok(value.ln() + LN_2),
+                _ => Ok(value.acosh()),
+            })
+        }),
+        of_one("atanh", |arguments| {
+            let value = arguments.read::<Float64Type>(0);
+            arguments.map::<Float64Type>(|row| Ok(unit(value(row))?.atanh()))
+        }),
         of_one("sind", |arguments| doubles(arguments, |angle, _| Ok(sine(angle)))),
         of_one("cosd", |arguments| doubles(arguments, |angle, _| Ok(sine(90.0 - angle % 360.0)))),
         of_one("asind", |arguments| doubles(arguments, |value, _| Ok(arcsine(unit(value)?)))),
@@ -260,7 +282,11 @@ fn logarithm(base: f64, value: f64) -> Result<f64> {
 }
 
 fn unit(value: f64) -> Result<f64> {
-    if value.abs() > 1.0 { Err(ErrorKind::OutOfRange.with("input is out of range")) } else { Ok(value) }
+    if value.abs() > 1.0 { Err(outside_domain()) } else { Ok(value) }
+}
+
+fn outside_domain() -> Error {
+    ErrorKind::OutOfRange.with("input is out of range")
 }
 
 fn remainder_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {

@@ -24,10 +24,10 @@ use datafusion_expr::{AggregateUDF, ScalarUDF, WindowUDF};
 
 /// The library's functions that give PostgreSQL's answers, and a few harmless ones that it lacks.
 /// Many others share a name with one of PostgreSQL's and mean something else.
-const BORROWED: &str = "acosh ascii asinh atan atan2 atanh btrim cbrt chr coalesce contains cos cosh cot degrees \
-    ends_with gcd get_field greatest initcap isnan lcm least left levenshtein lower lpad ltrim md5 overlay pi \
-    radians random repeat replace reverse right rpad rtrim sha224 sha256 sha384 sha512 sin sinh split_part \
-    starts_with strpos struct tan tanh translate upper uuid";
+const BORROWED: &str = "ascii atan atan2 btrim cbrt chr coalesce contains cos cosh cot degrees ends_with gcd get_field \
+    greatest initcap isnan lcm least left levenshtein lower ltrim md5 overlay pi radians random repeat replace \
+    reverse right rtrim sha224 sha256 sha384 sha512 sin sinh split_part starts_with strpos struct tan tanh \
+    translate upper uuid";
 
 /// An approximation would depend on how rows were divided, so the exact answer is given instead.
 /// The binder makes `approx_distinct` count distinct values.

@@ -1,7 +1,7 @@
 //! Templates such as `FM999,990.00`, for `to_char` of a number and for `to_number`.
 
-use arrow::array::ArrayRef;
-use arrow::datatypes::{DataType, Decimal128Type};
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
@@ -111,16 +111,16 @@ impl Template {
         }
     }
 
-    /// `value` counts units of the template's last digit.
-    fn write(&self, value: i128, text: &mut String) {
-        let (places, scale) = (count_digits(&self.whole), self.scale());
-        let mut digits = format!("{:01$}", value.unsigned_abs(), places + scale);
-        let fits = digits.len() == places + scale;
-        if !fits {
-            digits = "#".repeat(places + scale);
-        }
+    /// `number` is plainly written, and already rounded to the template's scale.
+    fn write(&self, number: &str, text: &mut String) {
+        let (places, is_negative) = (count_digits(&self.whole), number.starts_with('-'));
+        let magnitude = number.trim_start_matches('-');
+        let (whole, fraction) = magnitude.split_once('.').unwrap_or((magnitude, ""));
+        let fits = whole.len() <= places && whole != "inf";
+        let digits =
+            if fits { format!("{whole:0>places$}{fraction}") } else { "#".repeat(places + self.scale()) };
         let (whole, fraction) = digits.split_at(places);
-        let (before, after) = self.signs(value < 0);
+        let (before, after) = self.signs(is_negative);
         let fraction = self.fraction.as_ref().map(|pieces| self.fraction_text(pieces, fraction));
         // A zero is shown if nothing else would be.
         let needs_digit =
@@ -144,9 +144,12 @@ impl Template {
         text.extend(fraction);
         text.push_str(after);
         if let Some(spelling) =
-            self.ordinal.as_ref().filter(|_| fits && value >= 0 && self.fraction.is_none())
+            self.ordinal.as_ref().filter(|_| fits && !is_negative && self.fraction.is_none())
         {
-            text.push_str(&in_case_of(spelling, ordinal_suffix((value % 100) as i64)));
+            text.push_str(&in_case_of(
+                spelling,
+                ordinal_suffix(whole[places.saturating_sub(2)..].parse().unwrap_or(0)),
+            ));
         }
     }
 
@@ -191,10 +194,17 @@ pub(super) fn format(arguments: &Arguments) -> Result<ArrayRef> {
     let (numbers, source, mut templates) = (&arguments.values[0], arguments.text(1), Compiled::new());
     arguments.map_text(|row, text| {
         let template = templates.get(source(row), Template::parse)?;
-        let rounded = DataType::Decimal128(38, template.scale() as i8);
-        let number =
-            numbers.map(|numbers| cast(&numbers.slice(arguments.values[0].index(row), 1), &rounded))?;
-        template.write(number.values::<Decimal128Type>()?[0], text);
+        let number = numbers.array.slice(numbers.index(row), 1);
+        match number.as_primitive_opt::<Float64Type>().map(|doubles| doubles.value(0)) {
+            Some(double) if double.is_nan() => {
+                return Err(ErrorKind::Unsupported.with("to_char of NaN is not supported"));
+            }
+            Some(double) => template.write(&format!("{double:.0$}", template.scale()), text),
+            None => {
+                let rounded = cast(&number, &DataType::Decimal128(38, template.scale() as i8))?;
+                template.write(&rounded.as_primitive::<Decimal128Type>().value_as_string(0), text)
+            }
+        }
         Ok(true)
     })
 }

@@ -46,6 +46,14 @@ pub(super) fn all() -> Vec<ScalarUDF> {
             "bit_length",
             [&[Text], &[Bytes]].map(|value| overload(value, COUNT, |arguments| count_bytes(arguments, 8))),
         ),
+        builtin(
+            "lpad",
+            [overload(&[Text, Integer, Text], TEXT, |arguments| pad(arguments, true)).optional(1)],
+        ),
+        builtin(
+            "rpad",
+            [overload(&[Text, Integer, Text], TEXT, |arguments| pad(arguments, false)).optional(1)],
+        ),
         builtin("to_hex", [overload(&[SizedInteger], TEXT, to_hex)]),
         builtin("concat", [overload(&[Rest], TEXT, |arguments| join(arguments, 0))]),
         builtin("concat_ws", [overload(&[Text, Rest], TEXT, |arguments| join(arguments, 1))]),
@@ -95,6 +103,21 @@ fn substring(arguments: &Arguments) -> Result<ArrayRef> {
         } else {
             &rest[..skip_characters(rest, kept as usize)]
         });
+        Ok(true)
+    })
+}
+
+/// A text that is too long is cut at its end, whichever side is padded.
+fn pad(arguments: &Arguments, is_before: bool) -> Result<ArrayRef> {
+    let ([text, fill], width) = ([0, 2].map(|index| arguments.text(index)), arguments.read::<Int64Type>(1));
+    arguments.map_text(|row, result| {
+        let width = usize::try_from(width(row)).unwrap_or(0);
+        let kept = &text(row)[..skip_characters(text(row), width)];
+        let fill = if arguments.values.len() == 2 { " " } else { fill(row) };
+        let (before, after) = if is_before { ("", kept) } else { (kept, "") };
+        result.push_str(before);
+        result.extend(fill.chars().cycle().take(width - kept.chars().count()));
+        result.push_str(after);
         Ok(true)
     })
 }
