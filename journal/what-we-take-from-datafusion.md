@@ -50,7 +50,8 @@ printed form, so `SELECT a, a`, `SELECT count(*), count(*)` and `SELECT d::INTEG
 
 ## What we still take
 
-`sqlparser`, DataFusion's `ScalarValue`, and its library of functions with their signatures. The parser
+`sqlparser`, DataFusion's `ScalarValue`, and [some of its functions](outside-test-suites.md) with their
+signatures. The parser
 lacks a few PostgreSQL forms, such as `EXCLUDE` in a frame and `BETWEEN SYMMETRIC`; `tokens.rs` rewrites them.
 It also reads `-2 ^ 2` as -4, where PostgreSQL gives 4.
 

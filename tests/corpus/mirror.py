@@ -20,9 +20,11 @@ COLUMNS = """SELECT attname, format_type(coalesce(nullif(typbasetype, 0), atttyp
 RELATIONS = """SELECT relname FROM pg_class
     WHERE oid >= 16384 AND relkind IN ('r', 'v', 'm', 'p') AND pg_table_is_visible(oid)"""
 # Functions, types and schemas that the file itself defined.
-OWN_NAMES = """SELECT proname FROM pg_proc WHERE oid >= 16384 AND proname NOT IN (SELECT proname FROM pg_proc WHERE oid < 16384)
+OWN_NAMES = """SELECT proname FROM pg_proc
+    WHERE oid >= 16384 AND proname NOT IN (SELECT proname FROM pg_proc WHERE oid < 16384)
     UNION SELECT typname FROM pg_type LEFT JOIN pg_class ON pg_class.oid = typrelid
-    WHERE pg_type.oid >= 16384 AND coalesce(relkind, 'c') = 'c' AND typname NOT IN ('string', 'double', 'tinyint', 'datetime')
+    WHERE pg_type.oid >= 16384 AND coalesce(relkind, 'c') = 'c'
+    AND typname NOT IN ('string', 'double', 'tinyint', 'datetime')
     UNION SELECT nspname FROM pg_namespace WHERE oid >= 16384 AND nspname <> 'public'"""
 
 
