@@ -98,3 +98,5 @@ def test_an_acknowledged_load_survives_the_loss_of_power(start_cluster, harrowga
         store.dir = mounts.enter_context(mounted(tmp_path / "after the cut.img", tmp_path / "after")) / "store"
         assert not (store.dir / "never synced").exists(), "the cut lost nothing, so it proves nothing"
         assert cluster.restore().value("SELECT count(DISTINCT tracking_ref) FROM orders") == 60_000
+        # Before its disk is unmounted, which the coordinator would rightly take for an emptied store.
+        cluster.stop()
