@@ -128,7 +128,7 @@ class Expressions:
             if name in WORDS:
                 return self.pick(WORDS[name])
             if name == "filter":
-                own = replace(scope, outer=[], group=None)
+                own = replace(scope, outer=[], group=None, columns=[its for its in scope.columns if "GROUPING" not in its[0]])
                 return piece(f" FILTER (WHERE {self.value('bool', own, 1)})") if self.chance(0.2) else ""
             if name != "again":
                 made.append(self.value({"same": same, "any": self.kind_in(scope)}.get(name, name), scope, depth))

@@ -23,6 +23,7 @@ SETTINGS = {
     "first_attempt_bytes": [None, 256_000, 96_000, 48_000, 32_000, 16_000],
 }
 SECONDS_BETWEEN_KILLS = 1
+KILLS_PER_QUERY = 4
 # What the cluster's own records must show, each in some query.
 EVIDENCE = {
     "returned rows": ("queries", "result_rows > 0 AND sql NOT LIKE '%system.%'"),
@@ -53,7 +54,7 @@ def account(query, text, ours, answers):
 
 class Round:
     def __init__(self, cluster, connection, judges):
-        self.cluster, self.connection, self.judges = cluster, connection, judges
+        self.cluster, self.connection, self.judges, self.seed = cluster, connection, judges, None
 
     def verdict(self, query, text):
         """The first judge to agree settles it. Also returns our answer, and those of the judges."""
@@ -71,6 +72,7 @@ class Round:
 
     def check(self, seed):
         """The verdict, and an account of the answers if ours is wrong."""
+        self.seed = seed
         self.connection.execute(settings_of(seed))
         query = generate(seed)
         verdict, ours, answers = self.verdict(query, query.text)
@@ -116,18 +118,22 @@ def started(seed, postgres_address, postgres_first=False):
 
 
 @contextmanager
-def killing_workers(cluster):
-    """Kills a worker that is running an attempt, wipes its disk and restarts it, again and again."""
-    is_over = threading.Event()
+def killing_workers(round):
+    """Kills a worker that is running an attempt, wipes its disk and restarts it, again and again. No query may fail
+    of that, so it keeps to what is promised: most workers are up, and no task is hunted until it looks like the killer."""
+    cluster, is_over, kills = round.cluster, threading.Event(), Counter()
 
     def kill():
         while not is_over.wait(0.01):
-            if busy := next((worker for worker in cluster.workers if worker.attempt_threads()), None):
+            busy = next((worker for worker in cluster.workers if worker.attempt_threads()), None)
+            if busy and kills[round.seed] < KILLS_PER_QUERY:
                 # Attempts here end within a millisecond. Paused, the worker is sure to die holding some.
                 busy.pause()
                 is_over.wait(0.05)
+                kills[round.seed] += 1
                 busy.restart(wipe_disk=True)
                 is_over.wait(SECONDS_BETWEEN_KILLS)
+                cluster.wait_for_workers(len(cluster.workers))
 
     killer = threading.Thread(target=kill)
     killer.start()
@@ -141,7 +147,7 @@ def killing_workers(cluster):
 def run(seeds, postgres_address, postgres_first=False):
     """Runs seeds of one round. Returns counts of verdicts and of evidence, and a report for each wrong seed."""
     with started(seeds[0], postgres_address, postgres_first) as round:
-        with killing_workers(round.cluster):
+        with killing_workers(round):
             verdicts = {seed: round.check(seed) for seed in seeds}
         counts = Counter(verdict for verdict, _ in verdicts.values()) + Counter(round.evidence())
         wrong = [(seed, first) for seed, (_, first) in verdicts.items() if first]
