@@ -69,3 +69,4 @@ SELECT k.a, (SELECT sum((SELECT count(*) FROM u WHERE u.c < x.b + k.a)) FROM (SE
 SELECT a, b FROM t WHERE NOT EXISTS (SELECT 1 FROM u WHERE u.a = t.a AND u.c > t.b - 5) ORDER BY 1, 2
 SELECT a, b, EXISTS (SELECT 1 FROM t x WHERE x.a + 1 = t.a AND t.s >= x.s), EXISTS (SELECT 1 FROM t x WHERE x.f < t.f) FROM t ORDER BY 1, 2
 SELECT a, b FROM t WHERE EXISTS (SELECT 1 FROM t x WHERE x.a IS NOT DISTINCT FROM t.a AND t.day <= x.day) AND NOT EXISTS (SELECT 1 FROM e WHERE e.c >= t.b) ORDER BY 1, 2
+SELECT count(*) FROM t LEFT JOIN u ON t.a = u.a AND u.c NOT IN (SELECT DISTINCT ON (a) a FROM k WHERE k.a = u.a OR t.b = 10) WHERE t.f < ALL (SELECT a FROM k WHERE k.parent = t.b OR k.a = u.c);

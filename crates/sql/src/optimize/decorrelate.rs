@@ -19,18 +19,10 @@ use crate::typing::{INTERVAL, TEXT};
 pub fn decorrelate(tree: &mut Tree) -> Result<()> {
     for id in super::sharing::readers_first(tree) {
         let node = tree.shared[id.0].output.node.take();
-        tree.shared[id.0].output.node = rewrite_all(node, tree)?;
+        tree.shared[id.0].output.node = rewrite(node, tree)?;
     }
-    tree.root.node = rewrite_all(tree.root.node.take(), tree)?;
+    tree.root.node = rewrite(tree.root.node.take(), tree)?;
     Ok(())
-}
-
-/// Each pass removes at least the outermost of the joins that had to wait.
-fn rewrite_all(mut node: Node, tree: &mut Tree) -> Result<Node> {
-    while node.nodes().any(is_dependent) {
-        node = rewrite(node, tree)?;
-    }
-    Ok(node)
 }
 
 fn is_dependent(node: &Node) -> bool {
@@ -49,7 +41,12 @@ fn must_wait(join: &Node) -> bool {
 fn rewrite(mut node: Node, tree: &mut Tree) -> Result<Node> {
     node.inputs = node.inputs.into_iter().map(|input| rewrite(input, tree)).try_collect()?;
     limits::check_width(&tree.columns)?;
-    if is_dependent(&node) && !must_wait(&node) { join(node, tree) } else { Ok(node) }
+    if !is_dependent(&node) || must_wait(&node) {
+        return Ok(node);
+    }
+    let node = join(node, tree)?;
+    // The joins that waited go now, before a later domain can move them into a shared definition.
+    if node.free().is_empty() { rewrite(node, tree) } else { Ok(node) }
 }
 
 fn join(node: Node, tree: &mut Tree) -> Result<Node> {
