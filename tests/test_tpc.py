@@ -10,6 +10,8 @@ from harness import Reference, check_answer, tpc
 
 SCALE = os.environ.get("TPC_SCALE", "0.05")
 QUERY_COUNTS = {"tpch": 22, "tpcds": 99}
+# A task whose every attempt is killed cannot end, and after 14 it is rightly taken for the killer.
+KILLS_PER_QUERY = 12
 
 pytestmark = pytest.mark.parametrize("suite", QUERY_COUNTS)
 
@@ -28,9 +30,10 @@ def without_float_noise(name, sql):
     return sql.replace("round(", "round(1e-12 + ") if name == "q78" else sql
 
 
-def check_all(cluster, reference, queries):
+def check_all(cluster, reference, queries, before_each=lambda: None):
     failures = []
     for name, sql in queries.items():
+        before_each()
         try:
             check_answer(reference, without_float_noise(name, sql), cluster.query(sql))
         except Exception as error:
@@ -48,19 +51,21 @@ def test_answers_equal_duckdbs_in_256_mib(start_cluster, suite):
 
 def test_answers_equal_duckdbs_while_workers_are_killed(start_cluster, suite):
     cluster, reference, queries = loaded(start_cluster, suite, workers=4)
-    is_over, choose = threading.Event(), random.Random(1)
+    is_over, choose, victims = threading.Event(), random.Random(1), []
 
     def kill_busy_workers():
         while not is_over.wait(0.002):
-            if busy := [worker for worker in cluster.workers if worker.attempt_threads()]:
-                choose.choice(busy).restart(wipe_disk=True)
+            busy = [worker for worker in cluster.workers if worker.attempt_threads()]
+            if busy and len(victims) < KILLS_PER_QUERY:
+                victims.append(victim := choose.choice(busy))
+                victim.restart(wipe_disk=True)
                 cluster.wait_for_workers(len(cluster.workers))
                 is_over.wait(0.2)
 
     killer = threading.Thread(target=kill_busy_workers)
     killer.start()
     try:
-        check_all(cluster, reference, queries)
+        check_all(cluster, reference, queries, before_each=victims.clear)
     finally:
         is_over.set()
         killer.join()
