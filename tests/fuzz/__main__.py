@@ -1,6 +1,7 @@
 """Compares a cluster with DuckDB and PostgreSQL on random queries, and shrinks those that differ."""
 import argparse
 import sys
+import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from itertools import groupby
@@ -20,9 +21,14 @@ def main(arguments):
     totals = Counter()
     with postgres_server() as address, ProcessPoolExecutor(arguments.jobs) as pool:
         by_round = groupby(seeds, lambda seed: seed // rounds.SEEDS_PER_ROUND)
-        running = [pool.submit(rounds.run, list(group), address, arguments.postgres_first) for _, group in by_round]
+        groups = [list(group) for _, group in by_round]
+        running = {pool.submit(rounds.run, group, address, arguments.postgres_first): group for group in groups}
         for done, future in enumerate(as_completed(running), 1):
-            counts, reports = future.result()
+            if error := future.exception():
+                counts = Counter([rounds.WRONG])
+                reports = [f"the round from seed {running[future][0]} broke off:", *traceback.format_exception(error)]
+            else:
+                counts, reports = future.result()
             totals += counts
             print(*reports, f"{done} of {len(running)} rounds, {totals[rounds.WRONG]} wrong", sep="\n", flush=True)
     for what, count in sorted(totals.items()):

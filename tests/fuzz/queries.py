@@ -245,7 +245,7 @@ class Queries(Expressions):
 
     def inner(self, scope):
         """What a subquery in `scope` may read, and its budget."""
-        return scope.visible_inside() if self.chance(0.75) else [], scope.budget / scope.rows
+        return scope.visible_inside() if self.chance(0.75) else [], scope.budget / max(scope.rows, 1)
 
     def subquery_value(self, kind, scope):
         outer, budget = self.inner(scope)
