@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::{TlsConnector, client::TlsStream};
@@ -116,8 +116,7 @@ impl Bulk {
             self.guard(tcp_of(&socket))?;
             return Ok(socket);
         }
-        let socket =
-            timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await.map_err(io::Error::from)??;
+        let socket = timeout(CONNECT_TIMEOUT, connect(&self.address)).await.map_err(io::Error::from)??;
         socket.set_nodelay(true)?;
         let keepalive = TcpKeepalive::new().with_time(KEEP_ALIVE_INTERVAL).with_interval(KEEP_ALIVE_INTERVAL);
         SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
@@ -189,6 +188,22 @@ impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Self {
         Self::Broken(error)
     }
+}
+
+async fn connect(address: &str) -> io::Result<TcpStream> {
+    let mut outcome = Err(io::Error::other("the name has no address"));
+    for address in lookup_host(address).await? {
+        outcome = async {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            wire::send_unpaced(&socket);
+            socket.connect(address).await
+        }
+        .await;
+        if outcome.is_ok() {
+            break;
+        }
+    }
+    outcome
 }
 
 fn tcp_of(socket: &Socket) -> &TcpStream {

@@ -19,6 +19,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::os::fd::AsFd;
 
 use aws_lc_rs::hmac;
 use crossdock_protocol::{Error, ErrorKind, Secret};
@@ -68,6 +69,14 @@ pub type Verdict = Result<(), Error>;
 pub fn proof_key(secret: &Secret) -> hmac::Key {
     let key = hmac::Key::new(hmac::HMAC_SHA256, secret.reveal().as_bytes());
     hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&key, b"crossdock bulk connections").as_ref())
+}
+
+/// Asks for Linux's usual congestion control, on a socket that is yet to connect or accept. Where BBR
+/// is the default, its pacing took a quarter of the kernel's time for moving our bytes, and gained
+/// nothing between nodes so close (`journal/the-store.md`). A system that refuses keeps its own.
+pub fn send_unpaced(socket: &impl AsFd) {
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(socket).set_tcp_congestion(b"cubic");
 }
 
 pub fn encode(message: &impl Serialize) -> io::Result<Vec<u8>> {

@@ -63,6 +63,7 @@ impl Server {
     }
 
     pub async fn run(self, listener: TcpListener, shutdown: CancellationToken) {
+        crossdock_storage::wire::send_unpaced(&listener);
         let mut tasks = JoinSet::new();
         tasks.spawn(expire_uploads(self.disk.clone()));
         loop {

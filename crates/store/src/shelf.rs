@@ -153,6 +153,7 @@ impl Objects for Copies {
 }
 
 async fn serve(listener: TcpListener, service: Arc<BulkService>, tls: Option<TlsAcceptor>, most: usize) {
+    crossdock_storage::wire::send_unpaced(&listener);
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
