@@ -159,7 +159,7 @@ impl LocalCluster {
     }
 }
 
-/// Workers listen on nothing. An address each only tells them apart in `system.workers`.
+/// An address each tells workers apart in `system.workers`.
 fn worker_host(number: usize) -> String {
     format!("127.0.1.{number}")
 }
