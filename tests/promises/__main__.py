@@ -22,6 +22,8 @@ def local(options):
     client = Client([node.host for node in testbed.coordinators], testbed.password, options.record, 0)
     threading.Thread(target=watch, args=(testbed.folder, client.recorder, threading.Event()), daemon=True).start()
     try:
+        if options.store_mbit:
+            testbed.slow_stores(options.store_mbit)
         testbed.start()
         client.set_up(options.orders)
         with Crowd(client, options.clients, options.seed).sending() as crowd:
@@ -112,7 +114,7 @@ def parse():
         return options
 
     load = {"seed": 1, "clients": 8, "orders": 60_000}
-    command(local, **load, rounds=1, longest_outage_s=8, workers=4, stores=2, cores=1, memory_mib=256)
+    command(local, **load, rounds=1, longest_outage_s=8, workers=4, stores=2, cores=1, memory_mib=256, store_mbit=0)
     for options in command(drive, **load, seconds=120), command(audit):
         options.add_argument("coordinators", help="HOST,...: wherever a coordinator may be, on its usual ports")
     command(observe).add_argument("nodes", type=Path, help="the folder that holds the nodes' folders")

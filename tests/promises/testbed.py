@@ -53,6 +53,13 @@ class Testbed:
         self.nodes.append(node)
         return node
 
+    def slow_stores(self, mbit):
+        """Each way, so that tasks mostly wait for them, as they would on a real network."""
+        limit = f"root tbf rate {mbit}mbit burst 256kb latency 50ms"
+        for store in self.stores:
+            shell(f"tc qdisc add dev {store.name} {limit}")
+            shell(f"tc qdisc add dev wire {limit}", store)
+
     def appoint(self, coordinator):
         self.coordinator = coordinator
         Path("/run/hosts").write_text(f"{coordinator.host} {COORDINATOR_NAME}\n")
