@@ -1,8 +1,13 @@
 """The coordinator crashes, is paused, and is replaced."""
+import socket
+import struct
+import time
+
 import psycopg
 import pytest
 
 from harness import Reading, wait_until
+from harness.clients import message
 
 # Far more than the sockets between the coordinator and its client can hold.
 ROWS = 3_000_000
@@ -59,6 +64,22 @@ def test_a_pause_that_outlasts_every_lease_costs_only_time(start_cluster):
     wait_until(lambda: all("lease lapsed" in worker.log() for worker in cluster.workers), "every lease to lapse")
     cluster.coordinator.resume()
     assert client.read_all().complete and [n for n, _ in client.rows] == list(range(1, ROWS + 1))
+
+
+def test_a_pause_is_not_held_against_a_client_that_is_logging_in(start_cluster):
+    cluster = start_cluster(workers=0)
+    with socket.create_connection((cluster.host, cluster.postgres_port), timeout=60) as link:
+        link.sendall(message(b"", struct.pack("!I", 80877103)))
+        assert link.recv(1) == b"N"
+        cluster.coordinator.pause()
+        time.sleep(16)  # A login may take 15 s.
+        cluster.coordinator.resume()
+        cluster.query("SELECT 1")
+        link.sendall(message(b"", struct.pack("!I", 3 << 16), "user", "admin", ""))
+        assert link.recv(1) == b"R"
+        # One that stays silent is still closed.
+        while link.recv(1 << 10):
+            pass
 
 
 def test_a_stale_coordinator_that_wakes_commits_nothing_and_deletes_nothing(start_cluster):

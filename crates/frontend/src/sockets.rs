@@ -26,7 +26,7 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
 /// kernel's usual megabytes, a slow client would wait many seconds for it.
 pub(crate) const UNSENT_BYTES: usize = 128 << 10;
 
-pub(crate) const LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
+const LOGIN_SECONDS: u32 = 15;
 const MAX_CONNECTIONS: usize = 2048;
 
 pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
@@ -63,6 +63,14 @@ pub(crate) async fn serve_each<Attending: Future<Output = Result<()>> + Send>(
             drop(place);
         });
     }
+}
+
+/// Counts a second at a time, so that a pause of our own is not held against the client.
+pub(crate) async fn too_late_to_log_in() -> Error {
+    for _ in 0..LOGIN_SECONDS {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    ErrorKind::Protocol.with("the client did not log in")
 }
 
 /// Outlasts errors such as running out of file descriptors.
@@ -115,10 +123,9 @@ impl Tls {
     pub(crate) async fn encrypt(&self, socket: Socket, protocol: &[u8]) -> Result<Socket> {
         let mut config = ServerConfig::clone(&self.config);
         config.alpn_protocols = vec![protocol.to_vec()];
-        let handshake =
-            tokio::time::timeout(LOGIN_TIMEOUT, TlsAcceptor::from(Arc::new(config)).accept(socket));
-        let stream =
-            handshake.await.map_err(|_| ErrorKind::Protocol.with("the TLS handshake took too long"))??;
-        Ok(Box::new(stream))
+        tokio::select! {
+            stream = TlsAcceptor::from(Arc::new(config)).accept(socket) => Ok(Box::new(stream?)),
+            error = too_late_to_log_in() => Err(error),
+        }
     }
 }

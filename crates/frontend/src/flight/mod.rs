@@ -11,7 +11,6 @@ mod service;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
 use axum::Router;
@@ -27,7 +26,7 @@ use tonic::{Code, Status};
 
 use self::service::Service;
 use crate::http::authenticate;
-use crate::sockets::{LOGIN_TIMEOUT, Socket, Tls, serve_each};
+use crate::sockets::{Socket, Tls, serve_each, too_late_to_log_in};
 
 const MAX_REQUEST_BYTES: usize = 16 << 20;
 const MAX_CALLS_A_CONNECTION: u32 = 64;
@@ -53,17 +52,17 @@ async fn attend(socket: Socket, database: Database) -> Result<()> {
         .serve_connection(TokioIo::new(socket), TowerToHyperService::new(router));
     tokio::select! {
         ended = connection => Ok(ended.map_err(std::io::Error::other)?),
-        error = door.stays_shut(LOGIN_TIMEOUT) => Err(error),
+        error = door.stays_shut() => Err(error),
     }
 }
 
 impl Door {
-    async fn stays_shut(&self, limit: Duration) -> Error {
-        tokio::time::sleep(limit).await;
+    async fn stays_shut(&self) -> Error {
+        let error = too_late_to_log_in().await;
         if self.has_logged_in.load(Relaxed) {
             std::future::pending::<()>().await;
         }
-        ErrorKind::Protocol.with("the client did not log in")
+        error
     }
 }
 

@@ -26,7 +26,7 @@ use tokio::task::JoinSet;
 use self::cancel::CancelKeys;
 use self::connection::Connection;
 use self::login::Greeting;
-use crate::sockets::{LOGIN_TIMEOUT, Tls, accept};
+use crate::sockets::{Tls, accept, too_late_to_log_in};
 
 const MAX_SESSIONS: usize = 4096;
 
@@ -64,8 +64,10 @@ pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>) 
 
 impl Server {
     async fn attend(&self, socket: TcpStream, login: OwnedSemaphorePermit) -> Result<()> {
-        let greeting = tokio::time::timeout(LOGIN_TIMEOUT, login::greet(self, socket)).await;
-        let greeting = greeting.map_err(|_| ErrorKind::Protocol.with("the client did not log in"))??;
+        let greeting = tokio::select! {
+            greeting = login::greet(self, socket) => greeting?,
+            error = too_late_to_log_in() => return Err(error),
+        };
         let (mut wire, session) = match greeting {
             Greeting::Session(wire, session) => (wire, session),
             Greeting::Cancel(key, mut wire) => {
