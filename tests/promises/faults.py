@@ -58,7 +58,7 @@ class Faults:
 
 class WorkerFaults(Faults):
     def all(self):
-        cuts = [partial(self.cut_off, peers, self.rng.choice(WAYS)) for peers in ("coordinators", "stores", "nodes")]
+        cuts = [partial(self.cut_off, peers, self.rng.choice(WAYS)) for peers in ("coordinators", "stores", "workers", "nodes")]
         return [self.kill, self.kill, self.pause, self.drain, self.flap, *cuts]
 
     def busy_victims(self):

@@ -138,7 +138,7 @@ def cancel_means_stop(history):
             if (late := seconds_free_of(pauses, end_of(query), seen.at)) > STOP_S:
                 reported.add(query)
                 yield f"{seen.node} still had a thread of {query} at {seen.at:.2f}, {late:.1f} s after its end"
-        cuts = (cut for cut in history.faults_on(seen.node, {"cut"}) if cut.peers != "stores")
+        cuts = (cut for cut in history.faults_on(seen.node, {"cut"}) if cut.peers in ("coordinators", "nodes"))
         if seen.queries and any(cut.at + STOP_S < seen.at < cut.until - SKEW_S for cut in cuts):
             yield f"{seen.node} ran {seen.queries} at {seen.at:.2f}, long after it lost its coordinator"
 
