@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness import Relay, Running, wait_until
+from harness.clients import refuses_a_wrong_proof
 
 ROWS = 3_600_000
 # Twelve tasks spool 5 MB each, which is more than can run at once.
@@ -50,8 +51,9 @@ def wait_until_no_copies(workers):
 
 
 def test_consumers_spare_the_store_and_copies_go_with_their_query(cluster):
-    job, _, _ = start_until_a_copy_is_committed(cluster)
+    job, holder, _ = start_until_a_copy_is_committed(cluster)
     assert job.rows() == ANSWER
+    assert refuses_a_wrong_proof((holder.host, 7401))
     assert cluster.link.downloaded_bytes < cluster.link.uploaded_bytes - 4_000_000
     wait_until_no_copies(cluster.workers)
 

@@ -2,7 +2,6 @@
 import http.client
 import socket
 import ssl
-import struct
 from contextlib import closing, suppress
 
 import botocore.config
@@ -103,12 +102,7 @@ def test_buckets_without_a_true_signature(target):
 
 def test_the_nodes_own_protocols_without_the_secret(target):
     store = (target.stores[0].host, target.store_port)
-    with socket.create_connection(store, 60) as link, link.makefile("rb") as answers:
-        frame = lambda: answers.read(struct.unpack("<I", answers.read(4))[0])
-        link.sendall(b"\xc7bulk/1\n")
-        frame()
-        link.sendall(bytes(32))
-        assert b"the secret is wrong" in frame() and answers.read() == b""
+    assert clients.refuses_a_wrong_proof(store)
     trusting = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     trusting.check_hostname, trusting.verify_mode = False, ssl.CERT_NONE
     for address in store, (target.host, target.worker_port):

@@ -85,6 +85,16 @@ def http(url, login=None, body=None, headers=(), tls=None):
         return response.status, json.loads(text) if response.headers["Content-Type"] == "application/json" else text
 
 
+def refuses_a_wrong_proof(address):
+    """Over the bulk protocol of stores and of workers' copies. The connection must then be closed."""
+    with socket.create_connection(address, 60) as link, link.makefile("rb") as answers:
+        frame = lambda: answers.read(struct.unpack("<I", answers.read(4))[0])
+        link.sendall(b"\xc7bulk/1\n")
+        frame()
+        link.sendall(bytes(32))
+        return b"the secret is wrong" in frame() and answers.read() == b""
+
+
 def message(tag, *parts):
     """A PostgreSQL message. A part that is a string gets its closing zero."""
     body = b"".join(part.encode() + b"\0" if isinstance(part, str) else part for part in parts)
