@@ -1,10 +1,13 @@
 """`crossdock load`: good files become one version, and bad or interrupted ones change nothing."""
 import datetime
 import json
+import socket
 import subprocess
+import time
 import urllib.request
 import uuid
 from base64 import b64encode
+from contextlib import ExitStack
 from decimal import Decimal
 
 import duckdb
@@ -129,6 +132,26 @@ def test_an_interrupted_load_leaves_nothing(start_cluster, tmp_path, victim):
             load.kill()
     wait_until(lambda: not cluster.table_files(), "the file to go")
     assert versions(cluster, "t") == 0
+
+
+def test_a_load_waits_its_turn_however_long(start_cluster, tmp_path):
+    """HTTP clients usually give up when the other end has read nothing for 30 s."""
+    cluster = start_cluster(workers=1)
+    rows = parquet(tmp_path / "rows.parquet", "SELECT hash(range)::HUGEINT::TEXT AS n FROM range(3000000)")
+    login = f"Authorization: Basic {b64encode(f'admin:{cluster.password}'.encode()).decode()}"
+    request = urllib.request.Request(f"{cluster.http_url}/api/loads?table=hog", b"", dict([login.split(": ")]))
+    with urllib.request.urlopen(request) as lease, ExitStack() as hogs:
+        hog = json.loads(lease.readline())["id"]
+        for number in range(64):
+            upload = hogs.enter_context(socket.create_connection((cluster.host, cluster.http_port)))
+            upload.sendall(f"PUT /api/loads/{hog}/files/{number} HTTP/1.1\r\nHost: x\r\n{login}\r\n"
+                           "Content-Length: 9\r\n\r\n".encode())
+        time.sleep(2)
+        load = subprocess.Popen([BINARY, "load", "--server", cluster.http_url, "patient", rows], env=cluster.environment)
+        with pytest.raises(subprocess.TimeoutExpired):
+            load.wait(36)
+    assert load.wait(60) == 0
+    assert cluster.value("SELECT count(*) FROM patient") == 3000000
 
 
 def test_the_coordinator_checks_what_a_client_sends(cluster):

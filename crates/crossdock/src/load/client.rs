@@ -5,6 +5,7 @@ use crossdock_plan::TableColumn;
 use crossdock_resources::AbortOnDropHandle;
 use reqwest::{Body, Client, Method, RequestBuilder, Response};
 use serde::Deserialize;
+use tokio_util::sync::CancellationToken;
 
 use super::Login;
 
@@ -16,6 +17,7 @@ pub struct Load<'a> {
     id: String,
     /// `None` if the table is new.
     pub columns: Option<Vec<TableColumn>>,
+    lapsed: CancellationToken,
     _lease: AbortOnDropHandle<()>,
 }
 
@@ -31,7 +33,8 @@ impl<'a> Load<'a> {
             id: String,
             columns: Option<Vec<TableColumn>>,
         }
-        let mut client = Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
+        // A busy coordinator leaves an upload unread for minutes. The lease tells whether it is still there.
+        let mut client = Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).tcp_user_timeout(None);
         if !login.server.starts_with("https:") {
             // A machine with no certificates installed can still speak plain HTTP.
             client = client.tls_certs_only([]);
@@ -44,14 +47,19 @@ impl<'a> Load<'a> {
         }
         let Greeting { id, columns } =
             serde_json::from_slice(&line).context("the server is not a coordinator")?;
-        let lease =
-            crossdock_resources::spawn(async move { while let Ok(Some(_)) = response.chunk().await {} });
-        Ok(Self { api, id, columns, _lease: lease })
+        let lapsed = CancellationToken::new();
+        let lapse = lapsed.clone();
+        let lease = crossdock_resources::spawn(async move {
+            while let Ok(Some(_)) = response.chunk().await {}
+            lapse.cancel();
+        });
+        Ok(Self { api, id, columns, lapsed, _lease: lease })
     }
 
     pub async fn upload(&self, number: usize, file: Body) -> Result<()> {
         let request = self.api.request(Method::PUT, &format!("/{}/files/{number}", self.id));
-        self.api.send(request.body(file)).await.map(drop)
+        let sent = self.lapsed.run_until_cancelled(self.api.send(request.body(file))).await;
+        sent.with_context(|| self.api.no_answer())?.map(drop)
     }
 
     /// Returns the number of rows added.
@@ -76,10 +84,11 @@ impl Api<'_> {
 
     async fn send(&self, request: RequestBuilder) -> Result<Response> {
         let response = request.send().await.map_err(reqwest::Error::without_url);
-        accepted(
-            response.with_context(|| format!("no answer from the coordinator at {}", self.login.server))?,
-        )
-        .await
+        accepted(response.with_context(|| self.no_answer())?).await
+    }
+
+    fn no_answer(&self) -> String {
+        format!("no answer from the coordinator at {}", self.login.server)
     }
 }
 
