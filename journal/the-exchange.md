@@ -70,6 +70,7 @@ We had expected page faults to be a large part of the kernel's time. After the f
 ## What is left
 
 Encoding is the largest item. A chunk must hold several hundred rows for each of 214 partitions, which is megabytes, so
-each value is written to a buffer beyond the core's own caches and read back. On an Intel machine the pass that merely
-finds a column's least and greatest value was the encoder's costliest. Staging narrower values would shrink that buffer
-by about a fifth. We estimated the gain at 2% of the job, less than we could measure, and did not build it.
+each value is written to a buffer beyond the core's own caches and read back. After this profile, numbers that fit were
+staged in 32 bits. That took the writing of 20 million events from a median of 1.26 CPU s (1.15 to 1.42) to 1.11 (1.01
+to 1.46), in six alternating runs of `examples/shuffle.rs` on a busy Intel machine. The rest is spread over a
+dozen small loops. Strings are still staged whole, and are what we would try next.

@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use crossdock_protocol::Result;
 
 use super::damaged;
-use super::lane::{Lane, Packing};
+use super::lane::{Integer, Lane, Packing};
 use super::wire::{Input, Parts, put_signed};
 
 /// A chunk is judged by this many rows of one block, and a shorter block is not worth a try.
@@ -17,7 +17,7 @@ const TRIAL_ROWS: usize = 48;
 const FEWEST_SAVED_BITS: usize = 3;
 
 /// `packing` must be that of `values`.
-pub fn write(blocks: &[Cow<[u32]>], values: &[i64], packing: &Packing, parts: &mut Parts) {
+pub fn write(blocks: &[Cow<[u32]>], values: &[impl Integer], packing: &Packing, parts: &mut Parts) {
     let mut distances = Vec::new();
     let trial = blocks.iter().find_map(|rows| rows.get(..TRIAL_ROWS));
     let is_promising = trial.is_some_and(|rows| measure(rows, values, packing, &mut distances).is_some());
@@ -27,19 +27,26 @@ pub fn write(blocks: &[Cow<[u32]>], values: &[i64], packing: &Packing, parts: &m
         let is_tried = is_promising && rows.len() >= TRIAL_ROWS;
         let narrower = is_tried.then(|| measure(rows, values, packing, &mut distances)).flatten();
         output.push(narrower.is_some().into());
-        let Some(narrower) = narrower else { return packing.write(rows, move |row| values[row], output) };
-        put_signed(output, values[rows[0] as usize]);
+        let Some(narrower) = narrower else {
+            return packing.write(rows, move |row| values[row].into(), output);
+        };
+        put_signed(output, values[rows[0] as usize].into());
         let distances = distances.as_slice();
         narrower.write(&positions[..distances.len()], move |position| distances[position], output);
     });
 }
 
 /// Finds the distances, and their packing if it is worth using.
-fn measure(rows: &[u32], values: &[i64], packing: &Packing, distances: &mut Vec<i64>) -> Option<Packing> {
-    let mut previous = values[rows[0] as usize];
+fn measure(
+    rows: &[u32],
+    values: &[impl Integer],
+    packing: &Packing,
+    distances: &mut Vec<i64>,
+) -> Option<Packing> {
+    let mut previous = values[rows[0] as usize].into();
     distances.clear();
     distances.extend(rows[1..].iter().map(|&row| {
-        let value = values[row as usize];
+        let value: i64 = values[row as usize].into();
         value.wrapping_sub(std::mem::replace(&mut previous, value))
     }));
     packing.of_distances(distances).filter(|narrower| narrower.width() + FEWEST_SAVED_BITS <= packing.width())

@@ -18,6 +18,11 @@ pub const SLACK_BYTES: usize = 8;
 const WIDEST_PACKED: u32 = 56;
 const STEP_SAMPLES: usize = 16;
 
+pub trait Integer: Copy + Default + Ord + Into<i64> {}
+
+impl Integer for i32 {}
+impl Integer for i64 {}
+
 /// How the values of a chunk are packed, in all its blocks.
 pub struct Packing {
     base: i64,
@@ -28,14 +33,16 @@ pub struct Packing {
 }
 
 impl Packing {
-    pub fn of(values: &[i64]) -> Self {
+    pub fn of(values: &[impl Integer]) -> Self {
         let (least, greatest) = bounds(values);
-        let offset = |value: &i64| value.wrapping_sub(least) as u64;
-        let samples = values.iter().step_by(values.len() / STEP_SAMPLES + 1).map(offset);
-        let mut step = Divisor::new(samples.fold(offset(&greatest), greatest_common_divisor).max(1));
+        let offset = |value: i64| value.wrapping_sub(least) as u64;
+        let offsets = || values.iter().map(|&value| offset(value.into()));
+        let samples =
+            values.iter().step_by(values.len() / STEP_SAMPLES + 1).map(|&value| offset(value.into()));
+        let mut step = Divisor::new(samples.fold(offset(greatest), greatest_common_divisor).max(1));
         // Evenly spaced samples of a steady clock share factors that the rows between them lack.
         while step.value > 1
-            && let Some(other) = values.iter().map(offset).find(|&offset| !step.divides(offset))
+            && let Some(other) = offsets().find(|&offset| !step.divides(offset))
         {
             step = Divisor::new(greatest_common_divisor(step.value, other));
         }
@@ -76,9 +83,11 @@ impl Packing {
     }
 }
 
-fn bounds(values: &[i64]) -> (i64, i64) {
-    let first = values.first().copied().unwrap_or(0);
-    values.iter().fold((first, first), |(low, high), &value| (low.min(value), high.max(value)))
+fn bounds(values: &[impl Integer]) -> (i64, i64) {
+    let first = values.first().copied().unwrap_or_default();
+    let (least, greatest) =
+        values.iter().fold((first, first), |(low, high), &value| (low.min(value), high.max(value)));
+    (least.into(), greatest.into())
 }
 
 /// Appends the bits alone. Every code must fit `width`.

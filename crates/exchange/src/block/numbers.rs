@@ -7,7 +7,7 @@ use arrow::datatypes::{ArrowNativeType, DataType};
 use crossdock_protocol::Result;
 
 use super::column::{ValueDecoder, ValueEncoder, for_each_null};
-use super::lane::Packing;
+use super::lane::{Integer, Packing};
 use super::wire::{Growing, Input, Parts, capacity_bytes};
 use super::{damaged, differences, runs};
 
@@ -15,7 +15,7 @@ use super::{damaged, differences, runs};
 pub fn encoder(data_type: &DataType) -> Option<Box<dyn ValueEncoder>> {
     let widen: Widen = match (width_of(data_type)?, data_type.is_unsigned_integer()) {
         _ if *data_type == DataType::Boolean => {
-            |array, values| values.extend(array.as_boolean().values().iter().map(i64::from))
+            |array, values| values.add(|| array.as_boolean().values().iter().map(i64::from))
         }
         (1, true) => widen::<u8>,
         (2, true) => widen::<u16>,
@@ -50,27 +50,72 @@ fn width_of(data_type: &DataType) -> Option<usize> {
     }
 }
 
-type Widen = fn(&ArrayRef, &mut Vec<i64>);
+type Widen = fn(&ArrayRef, &mut Staged);
 
 /// An interval of days and milliseconds is aligned only as its halves are, hence the bytes.
-fn widen<T: bytemuck::Pod + Into<i64>>(array: &ArrayRef, values: &mut Vec<i64>) {
+fn widen<T: bytemuck::Pod + Into<i64>>(array: &ArrayRef, values: &mut Staged) {
     let data = array.to_data();
-    let natives = bytes_of(&data, size_of::<T>()).chunks_exact(size_of::<T>());
-    values.extend(natives.map(|bytes| bytemuck::pod_read_unaligned::<T>(bytes).into()));
+    let natives = || bytes_of(&data, size_of::<T>()).chunks_exact(size_of::<T>());
+    values.add(|| natives().map(|bytes| bytemuck::pod_read_unaligned::<T>(bytes).into()));
 }
 
 fn bytes_of(data: &ArrayData, width: usize) -> &[u8] {
     &data.buffers()[0][data.offset() * width..][..data.len() * width]
 }
 
-/// The values of a chunk. A null takes the value of another row, so that it never widens the lane.
+/// The values of a chunk. They outgrow a core's cache, so they take 32 bits each for as long as all fit.
 #[derive(Default)]
 struct Staged {
-    values: Vec<i64>,
-    has_valid: bool,
+    small: Values<i32>,
+    large: Values<i64>,
+    /// Stays set from one chunk to the next.
+    is_large: bool,
 }
 
 impl Staged {
+    fn len(&self) -> usize {
+        self.small.values.len() + self.large.values.len()
+    }
+
+    fn add<I: Iterator<Item = i64>>(&mut self, values: impl Fn() -> I) {
+        if !self.is_large {
+            let (start, mut misfits) = (self.len(), 0);
+            self.small.values.extend(values().map(|value| {
+                misfits |= value.wrapping_sub(i32::MIN.into()) as u64 >> 32;
+                value as i32
+            }));
+            if misfits == 0 {
+                return;
+            }
+            let Values { values, has_valid } = std::mem::take(&mut self.small);
+            self.large =
+                Values { values: values[..start].iter().map(|&value| value.into()).collect(), has_valid };
+            self.is_large = true;
+        }
+        self.large.values.extend(values());
+    }
+
+    fn hide_nulls(&mut self, start: usize, nulls: Option<&NullBuffer>) {
+        if self.is_large { self.large.hide_nulls(start, nulls) } else { self.small.hide_nulls(start, nulls) }
+    }
+
+    fn encode(&mut self, blocks: &[&[u32]], parts: &mut Parts) {
+        if self.is_large { self.large.encode(blocks, parts) } else { self.small.encode(blocks, parts) }
+    }
+
+    fn memory_bytes(&self) -> usize {
+        capacity_bytes(&self.small.values) + capacity_bytes(&self.large.values)
+    }
+}
+
+/// A null takes the value of another row, so that it never widens the lane.
+#[derive(Default)]
+struct Values<T> {
+    values: Vec<T>,
+    has_valid: bool,
+}
+
+impl<T: Integer> Values<T> {
     /// The values from `start` on have just been added.
     fn hide_nulls(&mut self, start: usize, nulls: Option<&NullBuffer>) {
         if !self.has_valid {
@@ -78,7 +123,7 @@ impl Staged {
             let filler = first_valid.and_then(|row| self.values.get(start + row)).copied();
             self.has_valid = filler.is_some();
             let leading_nulls = first_valid.map_or(self.values.len(), |row| start + row);
-            self.values[..leading_nulls].fill(filler.unwrap_or(0));
+            self.values[..leading_nulls].fill(filler.unwrap_or_default());
         }
         if let Some(nulls) = nulls {
             let (filler, added) = (self.values[0], &mut self.values[start..]);
@@ -103,8 +148,8 @@ struct NarrowEncoder {
 
 impl ValueEncoder for NarrowEncoder {
     fn push(&mut self, array: &ArrayRef, nulls: Option<&NullBuffer>) -> Result<()> {
-        let start = self.values.values.len();
-        (self.widen)(array, &mut self.values.values);
+        let start = self.values.len();
+        (self.widen)(array, &mut self.values);
         self.values.hide_nulls(start, nulls);
         Ok(())
     }
@@ -115,7 +160,7 @@ impl ValueEncoder for NarrowEncoder {
     }
 
     fn memory_bytes(&self) -> usize {
-        capacity_bytes(&self.values.values)
+        self.values.memory_bytes()
     }
 }
 
@@ -124,19 +169,16 @@ impl ValueEncoder for NarrowEncoder {
 struct WideEncoder {
     low: Staged,
     /// Only up to the last batch in which any was not zero.
-    high: Staged,
+    high: Values<i64>,
 }
 
 impl ValueEncoder for WideEncoder {
     fn push(&mut self, array: &ArrayRef, nulls: Option<&NullBuffer>) -> Result<()> {
-        let (data, start) = (array.to_data(), self.low.values.len());
+        let (data, start) = (array.to_data(), self.low.len());
         let halves =
             || bytes_of(&data, 16).as_chunks().0.iter().map(|&bytes| split(i128::from_ne_bytes(bytes)));
-        let mut any_high = 0;
-        self.low.values.extend(halves().map(|(low, high)| {
-            any_high |= high;
-            low
-        }));
+        let any_high = halves().fold(0, |any, (_, high)| any | high);
+        self.low.add(|| halves().map(|(low, _)| low));
         self.low.hide_nulls(start, nulls);
         if any_high != 0 {
             self.high.values.resize(start, 0);
@@ -147,7 +189,7 @@ impl ValueEncoder for WideEncoder {
     }
 
     fn encode(&mut self, blocks: &[&[u32]], parts: &mut Parts) -> Result<()> {
-        let (rows, has_high) = (self.low.values.len(), !self.high.values.is_empty());
+        let (rows, has_high) = (self.low.len(), !self.high.values.is_empty());
         self.low.encode(blocks, parts);
         parts.add_round(blocks, |_, output| output.push(has_high.into()));
         if has_high {
@@ -158,7 +200,7 @@ impl ValueEncoder for WideEncoder {
     }
 
     fn memory_bytes(&self) -> usize {
-        capacity_bytes(&self.low.values) + capacity_bytes(&self.high.values)
+        self.low.memory_bytes() + capacity_bytes(&self.high.values)
     }
 }
 

@@ -119,8 +119,9 @@ impl Router {
     pub fn cut(&mut self, decoded_bytes: usize) -> (Vec<&[u32]>, Vec<Label>) {
         let rows = std::mem::take(&mut self.rows);
         let run = |partition, rows, first| Label { partition, rows, first, last: None };
-        self.order.clear();
-        self.order.extend(0..rows as u32);
+        // Hashing overwrites every number, and the other rules leave them in order.
+        self.order.truncate(rows);
+        self.order.extend(self.order.len() as u32..rows as u32);
         let runs: Vec<Label> = match &mut self.rule {
             Rule::Whole => vec![run(0, rows, None)],
             Rule::Hash(hashed) => hashed

@@ -148,3 +148,29 @@ fn distances_that_overflow_lose_nothing() {
         }
     }
 }
+
+#[test]
+fn a_value_that_outgrows_32_bits_may_come_at_any_point_of_a_chunk() {
+    let (least, most) = (i64::from(i32::MIN), i64::from(i32::MAX));
+    let parts = [
+        vec![None, None],
+        vec![Some(least), None, Some(most)],
+        vec![Some(most + 1)],
+        vec![None, Some(least - 1)],
+    ];
+    let parts = parts.map(|values| {
+        let decimals = Decimal128Array::from_iter(values.iter().map(|value| value.map(i128::from)));
+        batch(vec![Arc::new(decimals), Arc::new(Int64Array::from(values))])
+    });
+    let schema = parts[0].schema();
+    for choice in 0..4usize.pow(4) {
+        let mut encoder = block::Encoder::new(&schema);
+        for chunk in [[choice % 4, choice / 4 % 4, choice / 16 % 4], [choice / 64, 1, 0]] {
+            let chunk = chunk.map(|part| &parts[part]);
+            chunk.iter().for_each(|part| encoder.push(part).unwrap());
+            let (written, mut bytes) = (arrow::compute::concat_batches(&schema, chunk).unwrap(), Vec::new());
+            encoder.encode(&[&Vec::from_iter(0..written.num_rows() as u32)], &mut bytes).unwrap();
+            assert_eq!(block::decode(bytes.into(), &schema).unwrap(), written);
+        }
+    }
+}
