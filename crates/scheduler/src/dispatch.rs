@@ -17,6 +17,9 @@ use crate::{AttemptCause, Command, Scheduler, WorkerState};
 /// How long a task that has failed waits for a worker on which it has not.
 const OTHER_WORKER_PATIENCE: Duration = Duration::from_secs(10);
 
+/// The same if there is no such worker, since one may be about to reconnect.
+const SAME_WORKER_PAUSE: Duration = Duration::from_secs(1);
+
 impl Scheduler {
     pub(crate) fn dispatch(&mut self) {
         for lane in Lane::ALL {
@@ -90,8 +93,13 @@ impl Scheduler {
     fn choose_with_care(&self, task: &Task, need: Need) -> Option<&Worker> {
         let failures = |worker: &Worker| task.failures.iter().filter(|(on, _)| *on == worker.spec.id).count();
         // A broken worker fails fast, so it is always free. Another is worth waiting for.
-        let can_wait = task.failures.last().is_some_and(|&(_, at)| self.now - at < OTHER_WORKER_PATIENCE);
-        let most_failures = self.pool.iter().map(failures).min().filter(|_| can_wait).unwrap_or(usize::MAX);
+        let most_failures = match task.failures.last().map(|&(_, at)| self.now - at) {
+            Some(waited) if waited < SAME_WORKER_PAUSE => 0,
+            Some(waited) if waited < OTHER_WORKER_PATIENCE => {
+                self.pool.iter().map(failures).min().unwrap_or(0)
+            }
+            _ => usize::MAX,
+        };
         let free =
             self.pool.iter().filter(|worker| worker.state == WorkerState::Active && worker.claim.is_none());
         free.filter(|worker| failures(worker) <= most_failures).min_by_key(|worker| {

@@ -45,6 +45,8 @@ pub use timers::{STORE_PATIENCE, TICK};
 pub struct Scheduler {
     now: Instant,
     last_tick: Instant,
+    /// When it ended.
+    last_long_stall: Option<Instant>,
     pool: Pool,
     queries: BTreeMap<QueryId, Query>,
     admission: Admission,
@@ -64,6 +66,7 @@ impl Scheduler {
         Self {
             now,
             last_tick: now,
+            last_long_stall: None,
             pool: Pool::default(),
             queries: BTreeMap::new(),
             admission: Admission::default(),

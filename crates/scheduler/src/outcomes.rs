@@ -59,8 +59,8 @@ impl Scheduler {
 
     pub(crate) fn lose_worker(&mut self, id: WorkerId) {
         let Some(worker) = self.pool.remove(id) else { return };
-        // A worker that fell silent first was paused or cut off. No task is to blame for that.
-        let died = worker.state == WorkerState::Active;
+        // No task is to blame if the worker fell silent first, or if we did and its lease lapsed.
+        let died = worker.state == WorkerState::Active && !self.may_have_let_leases_lapse();
         let is_suspect = |attempt: &Attempt| {
             self.task(attempt.id.task)
                 .is_some_and(|task| task.suspicion.as_ref().is_some_and(Suspicion::is_suspect))

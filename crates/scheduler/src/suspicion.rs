@@ -16,6 +16,10 @@ const SUSPECT_LOSSES: u32 = 2;
 /// Convict once bad luck would explain the deaths less often than this.
 const BEYOND_DOUBT: f64 = 1e-7;
 
+/// With over half of the cluster gone, the rest is not risked on being sure. One death proves this
+/// much only if no other worker is dying, and so the cluster has shrunk because of the task.
+const LIKELY_ENOUGH: f64 = CHANCE.0;
+
 /// Bounds on what one death proves. So a verdict takes from three to twelve deaths alone.
 const CHANCE: (f64, f64) = (1e-3, 0.25);
 
@@ -74,9 +78,8 @@ impl Suspicion {
         self.losses += 1;
         let can_afford = self.workers_at_first <= survivors + SUSPECT_LOSSES;
         self.chance_of_bad_luck *= chance.map_or(1.0, |chance| if can_afford { CHANCE.1 } else { chance });
-        // With over half of the cluster gone, the rest is not risked on being sure.
         let cannot_spare = chance.is_some() && 2 * survivors < self.workers_at_first;
-        if self.chance_of_bad_luck < BEYOND_DOUBT || cannot_spare {
+        if self.chance_of_bad_luck <= if cannot_spare { LIKELY_ENOUGH } else { BEYOND_DOUBT } {
             Verdict::Guilty
         } else if self.is_suspect() {
             Verdict::RunAlone

@@ -21,6 +21,9 @@ const EXPEL_AFTER: Duration = LEASE.saturating_add(Duration::from_secs(2));
 /// A longer gap between ticks means that we stood still ourselves, which is not the workers' silence.
 const OWN_STALL: Duration = Duration::from_millis(250);
 
+/// One this long may have cost workers their leases.
+const LONG_STALL: Duration = Duration::from_secs(1);
+
 /// A straggler has taken this many times as long as its stage's winners, and `STRAGGLER_SLACK` more.
 const STRAGGLER_FACTOR: u32 = 3;
 const STRAGGLER_SLACK: Duration = Duration::from_millis(500);
@@ -52,6 +55,9 @@ impl Scheduler {
 
     pub(crate) fn tick(&mut self) {
         let gap = self.now - std::mem::replace(&mut self.last_tick, self.now);
+        if gap > LONG_STALL {
+            self.last_long_stall = Some(self.now);
+        }
         for id in self.worker_ids() {
             if gap > OWN_STALL {
                 self.pool.change(id, |worker| worker.last_heard = self.now.min(worker.last_heard + gap));
@@ -69,6 +75,12 @@ impl Scheduler {
         self.preempt();
         self.duplicate_stragglers();
         self.fail_the_unserved();
+    }
+
+    /// Whether we have just woken from a stall. Workers that it sent away are heard of before or after the tick.
+    pub(crate) fn may_have_let_leases_lapse(&self) -> bool {
+        self.now - self.last_tick > LONG_STALL
+            || self.last_long_stall.is_some_and(|woke| self.now - woke < LEASE)
     }
 
     fn check_silence(&mut self, id: WorkerId) {

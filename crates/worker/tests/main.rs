@@ -155,12 +155,15 @@ async fn old_leases_renew_nothing_and_the_next_registration_hears_of_no_old_atte
     let mut rig = Rig::start().await;
     let (mut link, first) = rig.welcome().await;
     link.start(1, endless()).await;
-    while let Ok(message) = link.0.receiver.receive().await {
-        assert!(matches!(message, ToCoordinator::Heartbeat(_)));
-        let _ = link.0.sender.send(&ToWorker::Lease { heartbeat: 0 }).await;
-    }
-
-    let (mut link, second) = rig.welcome().await;
+    let lapse = async {
+        while let Ok(message) = link.0.receiver.receive().await {
+            assert!(matches!(message, ToCoordinator::Heartbeat(_)));
+            let _ = link.0.sender.send(&ToWorker::Lease { heartbeat: 0 }).await;
+        }
+        rig.welcome().await
+    };
+    let returned = tokio::time::timeout(std::time::Duration::from_secs(50), lapse).await;
+    let (mut link, second) = returned.expect("the worker stops its attempt and registers again");
     assert_eq!((first.cluster, second.cluster), (None, Some(CLUSTER)));
     assert_eq!(first.incarnation, second.incarnation);
     link.start(2, encode(series(1))).await;

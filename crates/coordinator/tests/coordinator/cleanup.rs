@@ -1,9 +1,10 @@
 //! However a query ends, its attempts stop and its spooled data goes.
 
 use crossdock_coordinator::QueryState;
+use crossdock_exchange::spool;
 use crossdock_plan::Relation;
 use crossdock_protocol::messages::ToWorker;
-use crossdock_protocol::{Error, ErrorKind, UserId};
+use crossdock_protocol::{Error, ErrorKind, QueryId, UserId};
 use futures::StreamExt;
 
 use crate::rig::{Rig, numbers, series, sorted, until};
@@ -60,6 +61,24 @@ async fn what_a_zombie_writes_after_the_cleanup_is_swept() {
     rig.until_the_spool_is_empty().await;
     assert_eq!(worker.execute(&assignment).await.rows(), 10);
     rig.until_the_spool_is_empty().await;
+}
+
+/// Trap 19.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sweep_spares_a_live_query() {
+    let rig = Rig::start().await;
+    let mut worker = rig.worker().await;
+    let (query, client) = rig.run(series(10));
+    let assignment = worker.assignment().await;
+    let manifest = worker.execute(&assignment).await;
+    let litter = format!("{}/0", spool::query_prefix(QueryId { number: 0, ..query.id() }));
+    // The sweep that takes the first piece has ended by the time that the second is gone.
+    for _ in 0..2 {
+        rig.store.storage().put(&litter, "rows".into()).await.unwrap();
+        until(async || !rig.spool().await.contains(&litter)).await;
+    }
+    worker.report(assignment.attempt, Ok(manifest)).await;
+    assert_eq!(client.await.unwrap().unwrap().len(), 10);
 }
 
 #[tokio::test(flavor = "multi_thread")]

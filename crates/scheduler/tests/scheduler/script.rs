@@ -26,6 +26,7 @@ scripts! {
     original_wakes_after_its_duplicate_won
     worker_silent_past_its_lease
     own_stall_is_not_silence
+    own_stall_is_no_tasks_fault
     success_twice_or_after_failure
     success_after_cancel
     worker_cut_off_from_the_stores
@@ -38,6 +39,7 @@ scripts! {
     half_die_under_one_task
     task_that_kills_workers_that_come_back
     unlucky_task
+    unlucky_task_in_a_shrinking_cluster
     failure_tries_other_workers
     error_in_the_statement
     store_outage

@@ -33,6 +33,8 @@ struct Scenario {
     fault_interval: Duration,
     /// Whether messages may be repeated and overtake each other. On a real connection they cannot.
     disorderly: bool,
+    /// Whether the coordinator itself is paused now and then, for longer than a lease.
+    stalls: bool,
     /// Changes the scheduler's answer to an event, to show that the checker notices.
     defect: Option<fn(&Event, &mut Vec<Command>)>,
 }
@@ -46,7 +48,8 @@ impl Scenario {
         };
         // A worker lasts from a few seconds to a few minutes.
         let fault_interval = Duration::from_secs(*[5, 20, 100].choose(random).unwrap()) / workers as u32;
-        Self { seed, workers, queries, most_tasks, fault_interval, disorderly: random.random(), defect: None }
+        let (disorderly, stalls) = (random.random(), seed / 1000 % 3 == 2);
+        Self { seed, workers, queries, most_tasks, fault_interval, disorderly, stalls, defect: None }
     }
 }
 
@@ -61,7 +64,7 @@ fn promises_hold_under_random_faults() {
         return;
     }
     let (seeds, next, total) =
-        (setting("SEEDS").unwrap_or(2000), AtomicU64::new(0), Mutex::new(Coverage::new()));
+        (setting("SEEDS").unwrap_or(3000), AtomicU64::new(0), Mutex::new(Coverage::new()));
     let work = || {
         for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < seeds) {
             let outcome = catch_unwind(|| World::new(Scenario::from_seed(seed), false).run());

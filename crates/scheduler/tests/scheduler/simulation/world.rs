@@ -1,5 +1,5 @@
 //! The simulated cluster: machines that crash, pause, slow down and are cut off, a network that
-//! delays and loses messages, and a store.
+//! delays and loses messages, a store, and a coordinator that may stand still.
 //!
 //! A connection loses messages as a real one does: all of them, in one direction or both, from some
 //! moment on. At most half of the machines are harmed at a time, and the harm always ends.
@@ -67,6 +67,7 @@ enum Order {
 enum Happening {
     Tick,
     Fault,
+    Stall,
     Heal(usize),
     Beat(usize),
     Up(Event, Duration),
@@ -79,14 +80,24 @@ enum Happening {
     CheckStopped(QueryId),
 }
 
+impl Happening {
+    fn needs_the_coordinator(&self) -> bool {
+        matches!(
+            self,
+            Self::Tick | Self::Up(..) | Self::Submit(_) | Self::Plan(_) | Self::Read(_) | Self::Cancel(_)
+        )
+    }
+}
+
 pub struct World {
     scenario: Scenario,
     verbose: bool,
-    /// The real time that the scheduler took for each event, with ticks apart.
-    costs: [Vec<Duration>; 2],
+    /// The real time that the scheduler took for each event, by its kind.
+    costs: BTreeMap<&'static str, Vec<Duration>>,
     random: StdRng,
     origin: Instant,
     now: Duration,
+    stalled_until: Duration,
     agenda: BTreeMap<(Duration, u64), Happening>,
     scheduled: u64,
     scheduler: Scheduler,
@@ -113,6 +124,7 @@ impl World {
             random,
             origin,
             now: Duration::ZERO,
+            stalled_until: Duration::ZERO,
             agenda: BTreeMap::new(),
             scheduled: 0,
             scheduler: Scheduler::new(origin),
@@ -130,6 +142,9 @@ impl World {
     pub fn run(mut self) -> Checker {
         self.after(TICK, Happening::Tick);
         self.within(self.scenario.fault_interval, Happening::Fault);
+        if self.scenario.stalls {
+            self.within(FAULTS_END / 2, Happening::Stall);
+        }
         (0..self.machines.len())
             .for_each(|machine| self.within(HEARTBEAT_INTERVAL, Happening::Beat(machine)));
         for number in 0..self.scenario.queries {
@@ -141,7 +156,7 @@ impl World {
             assert!(at < DEADLINE, "no progress, long after the last fault");
             self.happen(happening);
         }
-        for (what, mut costs) in ["events", "ticks"].into_iter().zip(self.costs).filter(|_| self.verbose) {
+        for (what, mut costs) in self.costs {
             costs.sort_unstable();
             let (count, total) = (costs.len(), costs.iter().sum::<Duration>());
             let (median, p99) = (costs[count / 2], costs[count * 99 / 100]);
@@ -171,12 +186,21 @@ impl World {
 
     fn happen(&mut self, happening: Happening) {
         match happening {
+            _ if self.now < self.stalled_until && happening.needs_the_coordinator() => {
+                self.after(self.stalled_until - self.now, happening);
+            }
+            Happening::Stall if self.now < 2 * FAULTS_END => {
+                let length = LEASE.mul_f64(self.random.random_range(0.5..1.5));
+                self.stalled_until = self.now + length;
+                let calm = Duration::from_secs(1).mul_f64(self.random.random());
+                self.after(length + calm, Happening::Stall);
+            }
             Happening::Tick => {
                 self.after(TICK, Happening::Tick);
                 self.tell(Event::Tick);
             }
             Happening::Fault if self.now < FAULTS_END => self.strike(),
-            Happening::Fault => {}
+            Happening::Fault | Happening::Stall => {}
             Happening::Heal(machine) => self.heal(machine),
             Happening::Beat(machine) => self.beat(machine),
             Happening::Up(event, sent) => {
@@ -210,7 +234,14 @@ impl World {
         let (input, began) = (event.clone(), Instant::now());
         let mut commands = self.scheduler.handle(self.origin + self.now, input);
         if self.verbose {
-            self.costs[usize::from(matches!(event, Event::Tick))].push(began.elapsed());
+            let cost = began.elapsed();
+            let kind = match event {
+                Event::Tick => "ticks",
+                Event::Heartbeat { .. } => "heartbeats",
+                Event::Finished { .. } => "reports",
+                _ => "other events",
+            };
+            self.costs.entry(kind).or_default().push(cost);
         }
         self.scenario.defect.inspect(|defect| defect(&event, &mut commands));
         if self.verbose && !(commands.is_empty() && matches!(event, Event::Tick | Event::Heartbeat { .. })) {
@@ -351,7 +382,9 @@ impl World {
                 let (reaches_stores, draining) = (harm != Some(Harm::NoStore), harm == Some(Harm::Draining));
                 self.send_up(index, Event::Heartbeat { worker, reaches_stores, draining });
             }
-            (None, None | Some(Harm::Slow | Harm::NoStore | Harm::Broken)) => {
+            (None, None | Some(Harm::Slow | Harm::NoStore | Harm::Broken))
+                if self.now > self.stalled_until =>
+            {
                 let id = WorkerId(self.hosts.len() as u64);
                 self.hosts.push(index);
                 self.machines[index] = Machine {
