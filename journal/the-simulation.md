@@ -1,0 +1,89 @@
+# The simulation
+
+**Decision.** The scheduler is a state machine with no I/O and no clock. Tests run the real one in a simulated cluster, with
+faults drawn from a seed, and a checker that sees only its events and commands. We plant defects to show that this can fail.
+
+## Why not only real processes
+
+The races that matter are rare orders of events: a success that arrives after its duplicate's, on a worker that was dropped,
+for a query that was just cancelled. A fault run on real processes takes ten minutes and injects some forty faults, and what
+it finds cannot be replayed.
+
+| Option | Verdict |
+|---|---|
+| Real processes alone | Kept beside it, since only they have sockets, disks and signals |
+| The whole coordinator and workers on a simulated async runtime | Not built. Attempts are real threads that block, and every library would have to use that runtime |
+| A model in a specification language | Not built. It checks the model, and the mistakes below were all in the code's details |
+| The real scheduler, and a simple world around it | Chosen |
+
+The price is that the coordinator's glue and the worker are outside it. They have scripted tests of their own, and they are
+where a planted defect was missed.
+
+## What a run does
+
+A seed picks 1 to 40 workers and up to 29 queries. Every 200th has 600 workers, 300 queries and stages of up to 3,000 tasks.
+Workers crash, pause, slow down, drain, lose their disk, and are cut off from the store or the coordinator, one way or both.
+In half of the runs messages are also repeated and overtake each other. In a third the coordinator pauses. Some tasks need
+more memory, divide by zero or kill their workers, and a quarter of the queries are cancelled.
+
+The checks: a task has one winner, and a stage is made of winners; nothing is deleted while it is needed; what is useless is
+stopped in the same step; no worker is granted more than it has; a query fails only for a flaw of its own; and after the
+faults stop, every query ends and nothing is left but what lost attempts wrote, which is the sweeper's.
+
+CI runs 3,000 seeds in 43 CPU seconds. That is 20 million events, with 82,000 attempts started for a lost worker and 10,000
+successes that came after the winner's. The test fails if any of 15 such situations never arose. Once we ran 60,000 seeds, and
+all passed. `SEED=n` replays one: seed 0, with 600 workers, printed the same trace in three processes.
+
+## Planted defects
+
+`scripts/plant-defects` changes the source, runs the tests and puts the source back. For the first ten it runs only the
+simulation.
+
+| Defect | Caught by |
+|---|---|
+| Accept a late attempt | "is a second winner" |
+| Delete a stage that is still read | "was deleted while still needed" |
+| Let the losers run on | "was not stopped" |
+| Reuse an attempt's name | "the name was used twice" |
+| End a `LIMIT` on rows that are not the first | "ended short of rows" |
+| Forget the task that waited for a dead worker | "no progress, long after the last fault" |
+| Never give up a silent worker | "no progress, long after the last fault" |
+| Grant more memory than there is | "has no memory" |
+| Convict a task on its second death | "did not deserve" |
+| Retry a failure on the same broken worker | "did not deserve" |
+| Give readers a loser's output | `an_original_that_reports_after_its_duplicate_is_never_read` |
+| Sweep a successor's spool | `a_sweep_never_touches_a_later_epoch` |
+| Sweep a live query's spool | **Missed** by the coordinator's tests, which seldom outlasted a sweep. Now `a_sweep_spares_a_live_query` |
+| End a result at a task that has no winner yet | Eight of the coordinator's tests |
+| Skip the checksum | `a_changed_byte_anywhere_is_an_error` and two more |
+| Skip the count of rows | `a_piece_must_hold_exactly_what_it_claims` |
+| Renew a lease on any answer | `old_leases_renew_nothing_and_the_next_registration_hears_of_no_old_attempt` |
+| Run on without a lease | The same. It hung on both of these, so it now has a time limit |
+| Commit after being replaced | `a_successor_has_every_table_and_value_and_its_predecessor_commits_nothing` |
+
+Seed 0 or seed 1 found each of the ten.
+
+## What it found, and what it did not
+
+Two thousand seeds passed for as long as the world had no way to pause the coordinator. With that one new fault, seed 2037
+failed an innocent query for [our own stall](leases-and-failure-detection.md#when-the-fault-is-ours), and once that was
+mended seed 2623 showed [retries used up in 30 ms](stragglers-and-poison-tasks.md#the-other-budgets). Twenty times the seeds
+then found nothing more. New kinds of fault are worth more than new seeds.
+
+It did not find the [wrong convictions](stragglers-and-poison-tasks.md#tasks-that-kill-their-workers) that real runs did,
+because its victims are drawn at random and it never harms more than half of them.
+
+## What the scheduler costs
+
+The time inside the scheduler, on one core, for three seeds with 600 workers and 300 queries. It leaves out decoding messages
+and spelling out tasks. The machine was busy, at a load average of 146.
+
+| Seed | Simulated seconds | Events | Reports among them | Seconds in the scheduler | Events a second |
+|---|---|---|---|---|---|
+| 0, three times | 84.5 | 730,627 | 185,959 | 0.87, 0.80, 0.78 | 840,000 to 930,000 |
+| 200 | 75.8 | 723,487 | 234,280 | 1.08 | 670,000 |
+| 400 | 66.1 | 526,594 | 127,593 | 0.64 | 830,000 |
+
+A heartbeat takes 0.17 µs, a report with the start that follows it 2.3 to 2.7 µs, and a tick about 100 µs (medians). So it could
+start some 350,000 tasks a second, and such a cluster keeps it about 1% busy. That is why one lock around it is enough, and
+why we did not build a scheduler for each query.
