@@ -1,0 +1,55 @@
+# Clean-up
+
+**Decision.** Spooled data is deleted twice over. A chore deletes it promptly, and may be lost. A sweeper lists the spool
+every second, and deletes whatever belongs to no live query. Nobody keeps a record of what was written.
+
+## The problem
+
+After a cancel, tasks must stop within 5 s and their data must be gone within 60 s. The hard part is not the data that we
+know of. A paused worker may write a minute after its query was cleaned up, and a coordinator that crashed deletes nothing:
+Trino still had 9.7 GB of spool a minute after we killed its coordinator.
+
+| Option | Verdict |
+|---|---|
+| Delete once, when the query ends | Not enough. It misses late writes, failed deletions and crashes |
+| Let objects expire with age | Not built. An age short enough for the promise deletes the inputs of a long query |
+| Record each object before it is written | Not built. It costs a durable write for each, and the record can itself be late |
+| Let the store refuse writes of dead queries | Not built. Only our own store could, and it would have to learn what a query is |
+| Sweep alone | Enough for the promise. But a running query would hold all its stages' data until its end |
+| **Chores and a sweeper** | Chosen. Chores can then be simple: a bounded queue, and no retries of their own |
+
+## Why the sweeper is safe
+
+It lists first, then confirms its epoch, then asks which queries are live. A query is admitted before any of its tasks
+starts, so whatever was listed belongs to a query that is either live now or over for good. A later epoch's folders are never
+touched. Age plays no part, so no clock can be wrong.
+
+A stage is deleted when all its readers have winners, since no retry can then need it. A result is deleted as the client
+reads it. A short query that spooled nothing sends no request at all. Spill files are unlinked when they are opened, so they
+go with their attempt however it ends.
+
+## How long it takes
+
+Five heavy queries at 30 million orders on 8 workers, each cancelled twice and abandoned once at a random moment. An outside
+observer watched the workers' CPU and the nodes' folders. It looks every 0.5 s, so these are upper bounds. The machine was
+busy, at load averages of 70 to 190.
+
+| Run of 15 cancels | Workers idle, worst | Data gone, usually | Data gone, worst |
+|---|---|---|---|
+| 1 | within the first 0.5 s | 0.51 s | 1.02 s |
+| 2 | 0.51 s, once | 0.51 s | 0.53 s |
+| 3 | within the first 0.5 s | 0.51 s | 1.02 s |
+
+The promises are 5 s and 60 s, and the aims were 1 s and 5 s. Trino took up to 7.8 s to stop and 8.6 s to delete.
+
+## The long query
+
+A sweeper that went by age, a lease that was not renewed or a budget that only ever filled would pass every short test.
+`tests/long_query.py` runs one query of 17 stages for 40 minutes. Its last join reads rows that were spooled at its start. A
+worker is killed and wiped about every 4 s, and litter is dropped in the spool to show that the sweeper is at work. The
+million rows are checked against plain arithmetic.
+
+| Run | Outcome |
+|---|---|
+| 1 | Exact, after 494 kills. But it ended after 34.6 minutes, so it was made larger |
+| 2 | **Failed** within three minutes with 58000: [an innocent task was convicted](stragglers-and-poison-tasks.md#tasks-that-kill-their-workers) |
