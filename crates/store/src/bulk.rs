@@ -20,6 +20,7 @@ use tokio_rustls::server::TlsStream;
 use crate::channel::Channel;
 use crate::disk::{Condition, Disk, Failure, Key, Outcome};
 use crate::server::CLIENT_PATIENCE;
+use crate::traffic::Traffic;
 
 /// Small enough to stay in cache between the two system calls that pass bytes through it.
 const BUFFER_BYTES: usize = 256 << 10;
@@ -54,11 +55,12 @@ impl Objects for Disk {
 pub(crate) struct BulkService {
     objects: Arc<dyn Objects>,
     proof_key: hmac::Key,
+    pub traffic: Arc<Traffic>,
 }
 
 impl BulkService {
     pub fn new(objects: Arc<dyn Objects>, secret: &Secret) -> Self {
-        Self { objects, proof_key: wire::proof_key(secret) }
+        Self { objects, proof_key: wire::proof_key(secret), traffic: Arc::default() }
     }
 
     pub async fn serve(&self, mut socket: tokio::net::TcpStream) -> io::Result<()> {
@@ -83,9 +85,11 @@ impl BulkService {
         socket.0.set_read_timeout(Some(CLIENT_PATIENCE))?;
         socket.0.set_write_timeout(Some(CLIENT_PATIENCE))?;
         let (ended, end) = tokio::sync::oneshot::channel();
-        let (objects, own_socket) = (self.objects.clone(), socket.0.clone());
+        let (objects, traffic, own_socket) = (self.objects.clone(), self.traffic.clone(), socket.0.clone());
         let thread = std::thread::Builder::new().name("bulk".into()).stack_size(STACK_BYTES);
-        thread.spawn(move || ended.send(converse(&*objects, &mut Channel { socket: &own_socket, tls })))?;
+        thread.spawn(move || {
+            ended.send(converse(&*objects, &traffic, &mut Channel { socket: &own_socket, tls }))
+        })?;
         end.await.map_err(io::Error::other)?
     }
 
@@ -117,17 +121,18 @@ impl Drop for HangUp {
 }
 
 /// Errors of the socket end the connection. Those of the disk go to the client, as verdicts.
-fn converse(objects: &dyn Objects, channel: &mut Channel) -> io::Result<()> {
+fn converse(objects: &dyn Objects, traffic: &Traffic, channel: &mut Channel) -> io::Result<()> {
     loop {
         let mut header = [0; 4];
         channel.receive(&mut header)?;
         let mut message = wire::buffer_for(header)?;
         channel.receive(&mut message)?;
         match wire::decode(&message)? {
-            BulkRequest::Read(ranges) => read(objects, channel, ranges)?,
+            BulkRequest::Read(ranges) => read(objects, traffic, channel, ranges)?,
             BulkRequest::Write { path, bytes } => {
                 let disk = objects.writable().ok_or(io::ErrorKind::ReadOnlyFilesystem)?;
                 let verdict: Verdict = write(disk, channel, path, bytes)?.map_err(Failure::into_error);
+                traffic.count_write(bytes);
                 channel.send(&wire::encode(&verdict)?)?;
             }
         }
@@ -148,13 +153,19 @@ fn write(disk: &Disk, channel: &mut Channel, path: String, mut remaining: u64) -
     Ok(draft.and_then(|draft| disk.publish(draft, &Condition::Always)).map(drop))
 }
 
-fn read(objects: &dyn Objects, channel: &mut Channel, ranges: Vec<(String, Range<u64>)>) -> io::Result<()> {
+fn read(
+    objects: &dyn Objects,
+    traffic: &Traffic,
+    channel: &mut Channel,
+    ranges: Vec<(String, Range<u64>)>,
+) -> io::Result<()> {
     let total = ranges
         .iter()
         .try_fold(0u64, |total, (_, range)| total.checked_add(range.end.checked_sub(range.start)?));
     let owed = total
         .filter(|&total| total <= MOST_READ_BYTES)
         .ok_or_else(|| io::Error::other("the ranges are invalid"))?;
+    traffic.count_read(ranges.len(), owed);
     let mut answer = Answer::begin(channel, owed)?;
     for (path, range) in ranges {
         let sent = match objects.open(&path) {

@@ -14,6 +14,7 @@ mod s3;
 mod server;
 mod shelf;
 mod testing;
+mod traffic;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

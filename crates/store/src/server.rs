@@ -66,11 +66,12 @@ impl Server {
         crossdock_storage::wire::send_unpaced(&listener);
         let mut tasks = JoinSet::new();
         tasks.spawn(expire_uploads(self.disk.clone()));
+        tasks.spawn(self.bulk.traffic.clone().report());
         loop {
             tokio::select! {
                 () = shutdown.cancelled() => break,
                 _ = tasks.join_next() => {}
-                accepted = listener.accept(), if tasks.len() <= MOST_CONNECTIONS => match accepted {
+                accepted = listener.accept(), if tasks.len() < MOST_CONNECTIONS => match accepted {
                     Ok((socket, _)) => drop(tasks.spawn(self.clone().serve_connection(socket))),
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
