@@ -1,6 +1,8 @@
 //! Decodes a column that is not nested, in which every row is one value or a null.
 
-use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array, new_null_array};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array, UInt32Builder, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::{concat, filter, take};
 use arrow::datatypes::DataType;
@@ -8,7 +10,7 @@ use crossdock_protocol::Result;
 use parquet::basic::Encoding;
 
 use super::header::{Header, PageKind, ValueEncoding};
-use super::hybrid::{Indices, PADDING_BYTES, decode_flags};
+use super::hybrid::{Indices, decode_flags};
 use super::pages::Pages;
 use super::plain::{Plain, spread};
 use super::stream::{Codec, Stream};
@@ -183,11 +185,10 @@ impl Decoder {
         match header.encoding {
             ValueEncoding::Plain => self.plain.begin_page(values),
             ValueEncoding::Dictionary => {
-                let length = self.pages.remaining();
-                self.held_for_page.grow_to(flag_bytes + length)?;
-                let mut bytes = Vec::with_capacity(length + PADDING_BYTES);
-                self.pages.read_onto(&mut bytes, length)?;
-                self.page.indices = Some(Indices::new(bytes)?);
+                // A page that is in memory has been counted already.
+                let copied_bytes = self.pages.in_memory().map_or(self.pages.remaining(), |_| 0);
+                self.held_for_page.grow_to(flag_bytes + copied_bytes)?;
+                self.page.indices = Some(Indices::new(self.pages.take_rest()?)?);
             }
             ValueEncoding::Other => {
                 return Err(damaged("a page is in an encoding that the footer does not list"));
@@ -198,37 +199,64 @@ impl Decoder {
 
     fn read_from_page(&mut self, count: usize, wanted: Option<BooleanBuffer>) -> Result<ArrayRef> {
         let nulls = self.page.advance(count);
-        let only_wanted = |array: ArrayRef| match wanted.clone() {
-            Some(wanted) => filter(&array, &BooleanArray::from(wanted)),
-            None => Ok(array),
-        };
+        let few = wanted.as_ref().filter(|wanted| wanted.count_set_bits() < count / SPARSE);
         let Some(indices) = &mut self.page.indices else {
             self.held_for_page.grow_to(self.plain.expected_bytes(&self.pages, count))?;
-            let few =
-                wanted.as_ref().filter(|wanted| nulls.is_none() && wanted.count_set_bits() < count / SPARSE);
-            if let Some(picked) = few.map(|few| self.plain.pick(&mut self.pages, few)).transpose()?.flatten()
-            {
-                return Ok(picked);
-            }
-            return Ok(only_wanted(self.plain.read(&mut self.pages, count, nulls)?)?);
+            let picked = few.filter(|_| nulls.is_none()).map(|few| self.plain.pick(&mut self.pages, few));
+            return match picked.transpose()?.flatten() {
+                Some(picked) => Ok(picked),
+                None => only_wanted(self.plain.read(&mut self.pages, count, nulls)?, wanted),
+            };
         };
         let indices = indices.read(count - nulls.as_ref().map_or(0, NullBuffer::null_count))?;
+        match few {
+            Some(few) => self.look_up(pick_indices(&indices, nulls.as_ref(), few), None),
+            None => self.look_up(UInt32Array::new(spread(indices, &nulls).into(), nulls), wanted),
+        }
+    }
+
+    /// The index under a null is zero.
+    fn look_up(&self, indices: UInt32Array, wanted: Option<BooleanBuffer>) -> Result<ArrayRef> {
         let Some(dictionary) = self.dictionary.as_ref().filter(|dictionary| !dictionary.is_empty()) else {
-            return if indices.is_empty() {
-                Ok(only_wanted(new_null_array(&self.data_type, count))?)
-            } else {
-                Err(stray_index())
-            };
+            if indices.null_count() < indices.len() {
+                return Err(stray_index());
+            }
+            return only_wanted(new_null_array(&self.data_type, indices.len()), wanted);
         };
         // A page has fewer than 2^31 values, and baseline x86 compares only signed numbers in bulk.
         let last = dictionary.len() as u32 - 1;
-        if indices.iter().fold(0, |stray, &index| stray | index | last.wrapping_sub(index)) >> 31 != 0 {
+        if indices.values().iter().fold(0, |stray, &index| stray | index | last.wrapping_sub(index)) >> 31
+            != 0
+        {
             return Err(stray_index());
         }
-        let indices =
-            only_wanted(std::sync::Arc::new(UInt32Array::new(spread(indices, &nulls).into(), nulls)))?;
-        Ok(take(dictionary, &indices, None)?)
+        Ok(take(dictionary, &only_wanted(Arc::new(indices), wanted)?, None)?)
     }
+}
+
+fn only_wanted(array: ArrayRef, wanted: Option<BooleanBuffer>) -> Result<ArrayRef> {
+    let Some(wanted) = wanted else { return Ok(array) };
+    Ok(filter(&array, &BooleanArray::from(wanted))?)
+}
+
+/// The index of each wanted row. `indices` has none for the nulls.
+fn pick_indices(indices: &[u32], nulls: Option<&NullBuffer>, wanted: &BooleanBuffer) -> UInt32Array {
+    let Some(nulls) = nulls else {
+        return wanted.set_indices().map(|row| indices[row]).collect::<Vec<_>>().into();
+    };
+    let (mut picked, mut before) = (UInt32Builder::with_capacity(wanted.len() / SPARSE), 0);
+    for (valid, mut wanted) in nulls.inner().bit_chunks().iter_padded().zip(wanted.bit_chunks().iter_padded())
+    {
+        while wanted != 0 {
+            let row = 1 << wanted.trailing_zeros();
+            picked.append_option(
+                (valid & row != 0).then(|| indices[before + (valid & (row - 1)).count_ones() as usize]),
+            );
+            wanted ^= row;
+        }
+        before += valid.count_ones() as usize;
+    }
+    picked.finish()
 }
 
 impl Page {

@@ -1,6 +1,7 @@
 //! Parquet's mix of repeated and bit-packed runs, which holds dictionary indices and null flags.
 
 use arrow::buffer::{BooleanBuffer, Buffer};
+use bytes::Bytes;
 use crossdock_protocol::Result;
 
 use super::damaged;
@@ -9,7 +10,7 @@ use super::pages::too_short;
 /// Values are packed eight at a time, so a group takes as many bytes as a value takes bits.
 const GROUP: usize = 8;
 /// Lets every group be read as whole words, even a last one that its writer cut short.
-pub(super) const PADDING_BYTES: usize = 40;
+const PADDING_BYTES: usize = 40;
 
 enum Run {
     Repeated { value: u32, count: usize },
@@ -75,8 +76,7 @@ pub(super) fn decode_flags(bytes: &[u8], count: usize) -> Result<BooleanBuffer> 
 
 /// A page's dictionary indices.
 pub(super) struct Indices {
-    /// Followed by padding.
-    bytes: Vec<u8>,
+    bytes: Bytes,
     width: usize,
     position: usize,
     run: Run,
@@ -85,12 +85,11 @@ pub(super) struct Indices {
 }
 
 impl Indices {
-    pub fn new(mut bytes: Vec<u8>) -> Result<Self> {
+    pub fn new(bytes: Bytes) -> Result<Self> {
         let width = bytes.first().map_or(0, |&width| usize::from(width));
         if width > 32 {
             return Err(damaged("a page's dictionary indices are too wide"));
         }
-        bytes.extend([0; PADDING_BYTES]);
         Ok(Self { bytes, width, position: 1, run: Run::Packed { start: 0, groups: 0 }, spare: Vec::new() })
     }
 
@@ -114,7 +113,7 @@ impl Indices {
                     let taken = (count - filled).div_ceil(GROUP).min(*groups);
                     unpack(
                         self.width,
-                        &self.bytes[*start..],
+                        self.bytes.get(*start..).unwrap_or_default(),
                         indices[filled..filled + taken * GROUP].as_chunks_mut().0,
                     );
                     (*start, *groups) = (*start + taken * self.width, *groups - taken);
@@ -148,7 +147,7 @@ impl Indices {
     }
 
     fn advance(&mut self) -> Result<()> {
-        self.run = next_run(&self.bytes[..self.bytes.len() - PADDING_BYTES], &mut self.position, self.width)?;
+        self.run = next_run(&self.bytes, &mut self.position, self.width)?;
         Ok(())
     }
 }
@@ -164,6 +163,10 @@ fn unpack(width: usize, bytes: &[u8], output: &mut [[u32; GROUP]]) {
             }
         }
     }
+    // Only a page's last run is short of bytes after it.
+    let padded =
+        (bytes.len() < output.len() * width + PADDING_BYTES).then(|| [bytes, &[0; PADDING_BYTES]].concat());
+    let bytes = padded.as_deref().unwrap_or(bytes);
     macro_rules! dispatch {
         ($($width:literal)*) => {
             match width {

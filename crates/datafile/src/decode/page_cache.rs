@@ -78,7 +78,7 @@ impl PageCache {
         let (key, bytes) =
             ((fetcher.footer.path.clone(), range_of(chunk)), chunk.uncompressed_size() as usize);
         // The file can be read in far less memory, so a scan that is short of it does that.
-        let room_bytes = fetcher.memory.spare_bytes().saturating_sub(fetcher.resources.memory_bytes() / 3);
+        let room_bytes = fetcher.memory.spare_bytes().saturating_sub(fetcher.resources.memory_bytes() / 8);
         if matches!(codec, Codec::None) || bytes > self.largest_chunk_bytes.min(room_bytes) {
             return None;
         }

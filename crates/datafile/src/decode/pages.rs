@@ -102,6 +102,15 @@ impl Pages {
         self.whole.is_some()
     }
 
+    /// The rest of the page, which is copied only if it is not in memory yet.
+    pub fn take_rest(&mut self) -> Result<Bytes> {
+        let Some(whole) = &self.whole else {
+            let mut rest = Vec::new();
+            return self.read_onto(&mut rest, self.remaining).map(|()| rest.into());
+        };
+        Ok(whole.slice(whole.len() - std::mem::take(&mut self.remaining)..))
+    }
+
     /// Appends the page's next `length` bytes to `buffer`.
     pub fn read_onto(&mut self, buffer: &mut Vec<u8>, length: usize) -> Result<()> {
         self.check_room(length)?;
