@@ -1,0 +1,68 @@
+# Fair sharing and admission
+
+**Decision.** Queries are sorted into two lanes by the CPU that they turn out to need. Every worker keeps slots and memory
+for both, and the kernel prefers the short lane. Within a lane, users share evenly. Only queries that have proved large
+wait for admission. There is nothing to configure.
+
+## The problem
+
+The nightly job can fill every core and all memory, in tasks of a tenth of a second or more. A 10 ms query has two or
+three stages. If each waited for a slot, the wait would be most of its time. Yet 300 analysts must not stop the job, and one
+analyst's hundred queries must not hold up another's one.
+
+## Slots and memory
+
+These were weighed on paper, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| One queue, short queries first | A short task still waits for a long one to end, and a flood starves the job |
+| Stop a long task to make room | Its work is lost, hundreds of times a second. It is kept for tasks that hold the cluster for seconds |
+| Workers set aside for short queries | That is the second cluster. They idle at night, and are too few in a burst |
+| Classify by the planner's estimate, or by who asks | A wrong estimate puts a runaway join in the fast lane for good, and pools need tuning |
+| Two lanes on every worker, by CPU used and in sight | Chosen |
+
+A query leaves the express lane once its CPU, used or expected of its planned stages, passes 1 s. On a worker of 4 cores and
+2 GiB, bulk attempts have five slots of 228 MiB. They can never take the last 285 MiB, which is four express attempts, and
+express attempts always leave one bulk share. So the worker runs more threads than it has cores, and the kernel decides.
+
+Within a lane, the user who has had the least CPU goes next, and then that user's query that has had least. A task is
+billed when it starts, at its stage's average, and corrected when it ends. Otherwise one query would take every free slot
+before its first bill. `crates/scheduler/tests/scheduler/sharing.rs` holds the shares to within a tenth.
+
+## Cores
+
+Bulk attempts began at nice 10. That settles their share, but since Linux 6.6 a thread that wakes may have to wait out the
+running one's slice whatever its niceness, and a short query wakes a dozen threads in turn.
+
+The interactive mix at 100 a second with a burst of 300, beside the main job, on a quiet machine of 32 cores. One run of
+20 s each, 2,300 queries:
+
+| Bulk attempts run as | Median ms | p99 ms | The job alone, s | Beside the mix, s |
+|---|---|---|---|---|
+| Nice 10 | 30.5 | 157 | 4.24 | 4.1 to 5.4 |
+| Nice 10, slices of 20 ms | 25.0 | 125 | 3.82 | 4.1 to 4.5 |
+| **`SCHED_BATCH`, nice 10, slices of 8 ms** | 24.5 | 119 | 3.96 | 4.0 to 4.4 |
+| `SCHED_BATCH`, nice 19, slices of 20 ms | 23.2 | 114 | 3.93 | 3.9 to 4.4 |
+| `SCHED_IDLE` | 21.7 | 91 | 4.20 | 4.0 to 5.0 |
+
+A longer slice helps because the kernel lets a thread with a shorter one cut in. Each row was one call with other
+arguments, so none has a commit of its own.
+
+`SCHED_IDLE` is the fastest, and we did not take it. Its weight is 3 against 1024, so a flood of short queries, or any other
+program on the machine, would stop the job altogether. Nice 19 has the same fault in a milder form, for 5 ms.
+
+We had expected `SCHED_IDLE` to bring the median down to that of an idle cluster, about 10 ms. It did not, so most of what is
+left is not waiting for bulk threads. We did not find out how it divides between shared memory bandwidth and the threads
+that move the job's bytes.
+
+## Admission
+
+A limit on running queries would make short ones wait behind long ones, so there is none. A query needs a place only once it
+would keep the whole cluster busy for a quarter of a second. Four have places, and a user who has none gets one anyway, up
+to 16. More would finish no sooner in total, and all their exchanges would be in the spool together. The rest show as
+`queued`, and can be cancelled.
+
+Tasks are never sent before there is room for them, so overload lengthens a queue in the coordinator and nothing else. At
+1,000 queries the next is refused at once with 53300, unless its user has fewer than four. `tests/test_crowds.py` fills the
+queue, is refused, gets in as another user, and then sees every query answered.
