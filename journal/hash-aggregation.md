@@ -64,7 +64,9 @@ That costs long strings a second lookup, and leaves one loop to tune. The other 
 - **A partial aggregate never spills.** It emits its table and starts again. At 131,072 groups it is judged: with
   over 75 groups for 100 rows it is emptied, and with over 95 the next fifteen times as many rows pass straight
   through. These thresholds were reasoned, not tuned. The middle band matters because one key has 15% of the events:
-  passing those through would send them all to one task.
+  passing those through would send them all to one task. A table in that band absorbs little but hot keys, so it is followed
+  by tables of 8,192 groups, which stay in the cache. On the query for every order, at 30 million, the first stage took 28.3 CPU s
+  with those against 32.3 without, and 31.2 with 30,000 groups (one run each, at a load of 120; the later stages did not change).
 - **The last phase spills states** to 32 partitions, and divides again with a new hash if it must. One group that
   outgrows the share is refused at once, so the recursion ends. With workers of 256 MiB, the query for every order
   spilled 439 MiB and took 13.0 CPU s, against 11.4 to 13.3 with 2 GiB.
@@ -74,8 +76,11 @@ That costs long strings a second lookup, and leaves one loop to tune. The other 
 `array_agg`, `string_agg` and ordered calls keep encoded rows, and reserve what finishing them takes: four times
 their size, and 48 bytes a row to sort them. Percentiles and `mode` did the same, which would refuse the median of any large table. The binder now
 puts a window below them, which spills, and they see only the one or two rows that decide the result. A median and a
-mode over 40 million rows in three groups took 7.7 s on two workers of 256 MiB. A percentile of a list of fractions
-still keeps its rows.
+mode over 40 million rows in three groups took 7.7 s on two workers of 256 MiB. A list of fractions
+becomes a call for each.
+
+Spilling one huge group takes about ten copies of it, between the table, the encoder and the file's buffer. We had counted on
+four, and an ordered `string_agg` of the hot key restarted a 256 MiB worker. Such a group is now refused before it is spilled.
 
 DataFusion's accumulators served the long tail until e9064ac. By then only the approximate functions were left, each
 group's sketch was allocated before it could be counted, and `approx_distinct` beside `count(DISTINCT ...)` ran a

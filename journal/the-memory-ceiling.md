@@ -90,6 +90,26 @@ peaked at only 178 MiB. On 8 workers of 2 cores:
 No attempt failed or was repeated in the last two rows. With twenty queries at once, some of them built to break the
 ceiling, the highest peak that we saw was 243 MiB of 256.
 
+## Trying to break it
+
+We then wrote about a hundred queries to do harm, and ran them over 20 million events on two workers of three cores and 256 MiB: every
+kind of join on the hot key, every kind of frame, forty joins in one task, values of megabytes, tables of 400 columns. The ceiling
+held for all of them, at 240 MiB or less, and no answer that we could check was wrong. But seven were held only by the last resort,
+a restart, and so were refused when most could have been answered. Each was memory that nobody had counted:
+
+| Query | What was not counted | Now |
+|---|---|---|
+| `IN` with 100,000 strings | Each literal crossed the wire as an Arrow stream of its own, in every task. The coordinator reached 1,281 MiB | A long list is one array. It is answered in 0.9 s, with the coordinator at 232 MiB |
+| A few strings of 180 kB among many empty ones | The exchange repeated their dictionary in every block, and wrote 405 MiB | A dictionary is judged by its bytes too |
+| Reading a table whose long strings lie together | Batches were sized by the average row | In a huge column chunk they are sized by the page |
+| Writing 400 columns | A zstd context for each column, and 8,192 rows of each at once | Counted. A table too wide for them is written with Snappy |
+| `DISTINCT` with one long string in every key | It was held once, and emitted once for each key | Batches of groups are cut by their keys' bytes |
+| `max` of long strings over a frame | See [bounded-windows.md](bounded-windows.md) | Answered |
+| `string_agg` of the hot key | See [hash-aggregation.md](hash-aggregation.md) | Refused by the aggregation itself |
+
+Five of the seven are one mistake: a size taken from the average row, or from a string that many rows share. Expect more of that
+kind. So the watchdog's error now names the operator that was running, which is how most of these were found.
+
 ## What it does not cover
 
 The coordinator and the stores have no such gate. They rely on their own bounds.
