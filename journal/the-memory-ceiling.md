@@ -107,8 +107,10 @@ a restart, and so were refused when most could have been answered. Each was memo
 | `max` of long strings over a frame | See [bounded-windows.md](bounded-windows.md) | Answered |
 | `string_agg` of the hot key | See [hash-aggregation.md](hash-aggregation.md) | Refused by the aggregation itself |
 
-Five of the seven are one mistake: a size taken from the average row, or from a string that many rows share. Expect more of that
+Four of the seven are one mistake: a size taken from the average row, or from a string that many rows share. Expect more of that
 kind. So the watchdog's error now names the operator that was running, which is how most of these were found.
+The next file that we tried had one more: `upper` of long strings from a Parquet dictionary, now computed in slices. Still open is a
+column of lists whose few huge values lie together. Its query is refused, by a restart.
 
 ## What it does not cover
 

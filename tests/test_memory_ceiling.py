@@ -79,6 +79,10 @@ def test_tables_with_very_many_columns_or_very_uneven_rows_are_written_and_read(
     small_workers.query("CREATE TABLE uneven AS SELECT CASE WHEN n <= 400 THEN repeat(md5(n::text), 20000) ELSE '' END"
                         " AS text FROM generate_series(1, 200000) t(n)")
     assert small_workers.value("SELECT sum(octet_length(text)) FROM uneven") == 400 * 32 * 20000
+    reference = Reference()  # DuckDB puts these strings in a dictionary, so a batch is far larger than its buffers
+    reference.db.execute("CREATE TABLE shared AS SELECT repeat('ab' || n % 3, 10000) AS text FROM range(9000) t(n)")
+    small_workers.load_from(reference, "shared")
+    assert small_workers.query("SELECT max(left(upper(text), 3)) FROM shared WHERE upper(text) < 'AB2'") == [("AB1",)]
     assert not any("cannot be stopped" in worker.log() for worker in small_workers.workers)
 
 

@@ -13,7 +13,10 @@ use crate::value::Value;
 /// What each element of a list takes, at most, beyond its variable bytes.
 const ELEMENT_BYTES: i128 = 16;
 
-/// Zero for functions whose results are no larger than their arguments.
+/// No batch holds this much, but its rows may share a dictionary's strings, and a function copies each.
+const SHARED_STRING_BYTES: i128 = 4 << 20;
+
+/// Usually zero for functions whose results are no larger than their arguments.
 pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<usize> {
     let all_arguments =
         || arguments.iter().map(|argument| variable_bytes(argument, rows) as i128).sum::<i128>();
@@ -85,6 +88,11 @@ pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> 
             _,
         ) => 0,
         _ if function.starts_with("array_") => all_arguments(),
+        _ if rows > 1 => {
+            let columns = arguments.iter().filter(|argument| !argument.constant);
+            let bytes = columns.map(|column| variable_bytes(column, rows) as i128);
+            bytes.filter(|&bytes| bytes > SHARED_STRING_BYTES).sum()
+        }
         _ => 0,
     };
     Ok(usize::try_from(bytes).unwrap_or(usize::MAX))
