@@ -2,6 +2,8 @@
 
 The harness checks that of every worker when a cluster stops. These tests push against it.
 """
+from functools import cache
+
 import psycopg
 import pytest
 
@@ -28,6 +30,7 @@ def small_workers(start_cluster, large_harrowgate):
 def check_twenty_at_once(cluster, data):
     queries = [(sql, Running(cluster, sql)) for sql in HEAVY + IMPOSSIBLE + HEAVY * 2 + HEAVY[:1]]
     reference = Reference(data)
+    reference.rows = cache(reference.rows)
     for sql, query in queries:
         if sql in HEAVY:
             reference.check(sql, query.rows())
