@@ -29,6 +29,8 @@ clients, its faults and its assertions were one object.
 | Writes failed after a store had been away for 15 s, though queries waited 2 minutes | The first run with outages of up to 45 s | The coordinator's storage client has the longer patience. Its own retry loops went |
 | A coordinator that woke after 16 s hung up on a client that was logging in | The second such run | The time allowed is counted a second at a time |
 | After the coordinator's machine lost power, 12 statements never ended | The first run on separate machines | No server can mend that. Our shell sets a keepalive, the docs tell others to, and so do the check's clients |
+| So did 4 statements over Flight SQL, whose driver has no such option | The second run there | Its sockets follow `net.ipv4.tcp_keepalive_time`, as the docs now say |
+| A load failed as "may have been saved" after 8 s of a one-way cut, because an abandoned commit had moved the root | The second run there | A root that has moved proves that the write cannot land, so it is made again |
 
 No run had a wrong row, a lost write or a worker over its budget.
 

@@ -246,11 +246,12 @@ impl Ledger {
                 Err(_) if landed => return Ok(result),
                 Err(error) => return Err(in_doubt(&failure, error)),
             };
-            *version = found_version;
+            // Only one of our own abandoned writes can have moved the root, and then this one cannot land.
+            let was_overtaken = std::mem::replace(&mut *version, found_version) != *version;
             self.install(found);
             if landed {
                 return Ok(result);
-            } else if failure.kind != ErrorKind::Conflict {
+            } else if !was_overtaken && failure.kind != ErrorKind::Conflict {
                 return Err(in_doubt(&failure, failure.clone()));
             }
         }

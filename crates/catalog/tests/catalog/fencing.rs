@@ -91,6 +91,23 @@ async fn a_running_coordinator_notices_a_store_that_is_emptied_or_rolled_back() 
     assert!(storage.list("catalog").await.unwrap().is_empty());
 }
 
+#[tokio::test]
+async fn a_commit_that_an_abandoned_one_overtook_during_an_outage_is_made_again() {
+    let mut store = TestStore::start().await;
+    let storage = store.storage();
+    let catalog = open(&storage).await;
+    // As if a commit whose client had left had landed after all.
+    let root = storage.get("catalog/root.json").await.unwrap();
+    storage.put("catalog/root.json", root).await.unwrap();
+    store.stop().await;
+    let restart = async {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        store.restart().await;
+    };
+    tokio::join!(catalog.create_schema("s"), restart).0.unwrap();
+    assert_eq!(open(&storage).await.schemas(), ["public", "s"]);
+}
+
 /// A commit's future is dropped when its client hangs up, which may be after its write has left.
 #[tokio::test]
 async fn commits_that_are_dropped_at_any_point_land_whole_or_not_at_all() {
