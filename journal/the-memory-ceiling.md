@@ -4,7 +4,7 @@
 reuse until memory is short. Each attempt has an allocator arena of its own, so the one to stop can be named. If it cannot
 be stopped, the worker restarts itself.
 
-All figures are from one 32-core virtual machine that was also compiling, at a load average of 70 to 140. CPU seconds and
+Unless they say otherwise, figures are from one 32-core virtual machine that was also compiling, at a load average of 70 to 140. CPU seconds and
 page faults mean something there; wall times do not.
 
 ## The problem
@@ -90,6 +90,10 @@ peaked at only 178 MiB. On 8 workers of 2 cores:
 No attempt failed or was repeated in the last two rows. With twenty queries at once, some of them built to break the
 ceiling, the highest peak that we saw was 243 MiB of 256.
 
+On a quiet machine of 32 cores, later, `benchmarks/memory.py` gave 5.09 to 5.41 s with 2 GiB and 6.72 to 6.95 s with 256 MiB: 1.31 times
+as long, and 149 CPU s against 112. With twenty heavy queries at once at 30 million orders, workers peaked at 222 MiB of 256, the
+coordinator at 346 and the store at 140.
+
 ## Trying to break it
 
 We then wrote about a hundred queries to do harm, and ran them over 20 million events on two workers of three cores and 256 MiB: every
@@ -114,4 +118,5 @@ column of lists whose few huge values lie together. Its query is refused, by a r
 
 ## What it does not cover
 
-The coordinator and the stores have no such gate. They rely on their own bounds.
+The coordinator and the stores have no such gate. They rely on their own bounds. A statement's text is the weak one: planning a
+`VALUES` list of 100,000 rows took the coordinator from 241 to 506 MiB.
