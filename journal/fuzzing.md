@@ -1,0 +1,103 @@
+# Fuzzing the SQL
+
+**Decision.** Random queries run on a real cluster and are compared with DuckDB. Where the two differ, a PostgreSQL
+server decides. The code is in `tests/fuzz/`, and `python -m fuzz SEED` replays and shrinks one query.
+
+## The problem
+
+The binder, the decorrelation and the optimiser are our own. TPC-H, TPC-DS and hand-written cases only try what their
+authors thought of. And the paths that matter most, such as a split hot key or a spill, need large data before they
+run at all.
+
+## Choices
+
+| Question | Chosen | Rejected, on reasoning alone |
+|---|---|---|
+| Who is right? | DuckDB, then PostgreSQL | DuckDB alone, with a list of excuses. Each excuse would also hide our own bugs |
+| Queries with several right answers | Never generated. Where order picks rows, only identical rows tie | A checker that knows every answer that is allowed |
+| Floating point | Short binary fractions, whose sums are exact. A quotient may only be a query's last column, compared to 1e-9 | A tolerance everywhere, which fails once a rounded value is a key |
+| Spills of small data | A setting that caps a task's first attempt at 16 to 256 kB. Attempts that cannot manage are retried, which tests that too | Large tables for every query. They are kept for seeds from one billion on |
+| Shrinking | Each part of the text carries its simplest stand-in | A syntax tree in Python |
+
+A seed also draws the size of tasks and of broadcasts. About once a second, a busy worker is killed and its disk wiped.
+After each 500 queries the cluster's own records must show what was forced.
+
+## What it found
+
+The first 15,000 queries gave 36 reports. None of those that we could repeat was a wrong row of ours. They were errors
+on valid queries:
+
+1. `SELECT concat(j / 10, 'x') .. GROUP BY j / 10` was refused. A call folds the constants in its arguments, so the key no
+   longer matched. This is the one that analysts would have met first.
+2. A subquery inside an aggregate inside a `CASE` gave an internal error. It was guarded by a condition that does not
+   exist until after the aggregation.
+3. `x IN ((SELECT ..), 7)` was a syntax error. So was `ROLLUP ((a) + 1)`, found later.
+4. `= ANY (ARRAY[a, b])` became a subquery, and so was refused in a `FULL JOIN`.
+5. `string_agg(DISTINCT (SELECT ..), ',' ORDER BY (SELECT ..))` was refused.
+
+Reading the code and probing by hand against PostgreSQL found what the generator cannot make:
+
+6. **Lost rows.** A subquery's outer values were copied rather than shared when they were themselves correlated. With
+   `random()` or an unordered `LIMIT` among them, the copies disagreed. Such a join now waits for the one around it. The
+   first fix had a bug of its own, which the fuzzer found over the large table.
+7. **A wrong date.** A subquery ran once for the outer values `'1 month'` and `'30 days'`, because they are equal.
+8. `CASE WHEN k <> 0 THEN (SELECT sum(j / k) ..) END` divided by zero.
+9. A sum of 38-digit values could overflow in parts that the query never asked for.
+
+Correlated queries over half a million orders showed three plans that were right but quadratic. Each was cancelled
+after 8 s on a busy machine before its fix:
+
+| Subquery | Fix | After |
+|---|---|---|
+| Correlated by a formula, such as the same month | The outer side computes the formula first | 0.1 s |
+| An inner `EXISTS` that reads the outermost query | It takes only the outer columns that it reads | 0.6 s |
+| `NOT EXISTS` a later event, with a hot key | Compare with each key's latest | 0.3 s |
+
+## The runs after the last fix
+
+111,500 queries on fresh seeds gave no wrong answer. One, seed 500684, passed the limit of 20 s on a starved machine.
+Given more time it equalled DuckDB's answer in 54 s, and without the forced settings it took 2.5 s.
+
+Two runs of 36,000, from seeds 400000 and 600000, went to their end and have full counts. The other 39,500 queries were
+the finished rounds of two runs that we stopped early, from seeds 500000 and 540000.
+
+| Of 72,000 queries | |
+|---|---|
+| Equal to DuckDB | 65,688 |
+| Equal to PostgreSQL, where DuckDB refused or failed | 5,954 |
+| Equal to PostgreSQL, where DuckDB differed | 334 |
+| Failed as PostgreSQL does | 23 |
+| Neither judge could answer | 1 |
+| Broadcast a side, joined by partitions, split a hot partition | 24,268, 13,283, 3,500 |
+| Aggregated in two phases, sorted by ranges | 16,703, 10,191 |
+| Spilled | 5,122 |
+| Retried with more memory, retried after a kill | 2,963, 2,873 |
+
+## Can it fail?
+
+We planted five defects, one at a time, and ran from seed 0.
+
+| Defect | First seed to fail |
+|---|---|
+| A correlated `count` over no rows is null | 5 |
+| A hot partition is split even where its rows must stay together | 5 |
+| The kept side of an outer join is broadcast | 139 |
+| `ts::date <= day` leaves out that day | 1,734 |
+| A filter crosses the keys of a `FULL JOIN` | Not found in 3,000 |
+
+CI runs seeds 0 to 1,499, so it catches the first three. A bug that needs three particular things at once needs the long run.
+
+## What we guessed wrong
+
+- We expected wrong rows from decorrelation. The errors were nearly all in the binder and the parser.
+- The first killer broke the promise that it was testing. On a starved machine it killed a second worker of three
+  before the first was back, and it killed one slow task 14 times, until that was taken for a task that kills workers.
+  Sixteen queries failed with 58000. It now waits for the worker, and kills at most four times in a query. Three early
+  reports that did not repeat were probably the same, but their first answers were not kept. Now they are.
+- DuckDB is not always right. It differs in about one query of 200, for instance by comparing rows that hold nulls as if
+  null were a value.
+
+## What it does not try
+
+Queries that should fail, text made from floats, and most functions: `tests/expressions.txt` has those. Nearly half of
+its queries return no rows, which tests less than it seems to.
