@@ -114,7 +114,9 @@ class Queries(Expressions):
             scope.columns = previous + columns
 
         def typed(values):
-            return [f"({value})::{TYPE_NAMES[kind]}" for value, kind in zip(values, [*kinds, "int"])]
+            # A sum or a rounding of `wide` values needs more digits than they have.
+            names = TYPE_NAMES | {"wide": "DECIMAL(34, 4)"}
+            return [f"({value})::{names[kind]}" for value, kind in zip(values, [*kinds, "int"])]
 
         rounds = f"{alias}.c{len(kinds)}"
         first = named(typed([*(column for column, _ in columns_of("seed", kinds)), "0"]))
