@@ -1,8 +1,8 @@
 """Real Crossdock clusters for tests, and DuckDB to compare their answers with."""
 from .answers import check_answer
 from .background import Relay, Running
-from .client import Reading
 from .cluster import BINARY, ROOT, Cluster, Node, crossdock
+from .reading import Reading
 from .reference import Reference, harrowgate_query
 from .waiting import require, wait_until
 

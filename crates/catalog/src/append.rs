@@ -15,11 +15,11 @@ use iceberg::spec::{
 };
 use uuid::Uuid;
 
-use crate::definitions::{check_name, missing, not_a_table};
 use crate::layout::{
     NewColumn, TableDefinition, built, columns_of, name_mapping, partitioning_of, with_name_mapping,
 };
-use crate::root::{Entry, Pointer, Root, already_exists, quoted};
+use crate::names::{already_exists, check_name, missing, not_a_table, quoted};
+use crate::root::{Entry, Pointer, Root};
 use crate::snapshot::NewSnapshot;
 use crate::sweep::{Chore, Writer};
 use crate::types::to_datum;
@@ -175,7 +175,8 @@ impl Append {
         let shared = self.catalog.shared.clone();
         let outcome = self.write_and_commit().await;
         if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
-            // A successor deletes its predecessor's unfinished writes. Then nothing is damaged: we were replaced.
+            // A successor deletes its predecessor's unfinished writes. Then nothing is damaged:
+            // we were replaced.
             shared.ledger.confirm_current().await?;
         }
         outcome

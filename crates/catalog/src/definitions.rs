@@ -1,18 +1,17 @@
 //! Creates, changes and drops schemas, tables and views. Tables are created by an [`crate::Append`].
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crossdock_plan::TableRef;
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{ErrorKind, Result};
 use iceberg::spec::{NestedField, NestedFieldRef, TableMetadata};
 
 use crate::layout::{NewColumn, built, name_mapping, schema_of, with_name_mapping};
-use crate::root::{Entry, Pointer, Root, already_exists, quoted};
+use crate::names::{already_exists, check_name, missing, not_a_table, quoted};
+use crate::root::{Entry, Pointer, Root};
 use crate::sweep::Chore;
 use crate::{Catalog, DEFAULT_SCHEMA};
 
-const LONGEST_NAME_BYTES: usize = 255;
 /// Views are kept in the root, which is rewritten by every commit.
 const LONGEST_VIEW_BYTES: usize = 256 << 10;
 
@@ -27,18 +26,6 @@ pub enum ColumnChange {
     Add(NewColumn),
     Rename { from: String, to: String },
     Drop(String),
-}
-
-/// One entry of a table's history.
-#[derive(Clone, Debug)]
-pub struct PastVersion {
-    pub number: i64,
-    pub snapshot_id: i64,
-    pub committed: SystemTime,
-    pub operation: String,
-    pub added_rows: Option<u64>,
-    pub total_rows: Option<u64>,
-    pub total_files: Option<u64>,
 }
 
 impl Catalog {
@@ -139,48 +126,6 @@ impl Catalog {
         update.await.map(drop)
     }
 
-    /// Oldest first.
-    pub async fn history(&self, name: &TableRef) -> Result<Vec<PastVersion>> {
-        let pointer = self.pointer(name)?;
-        let metadata = self.shared.files.metadata(&pointer.metadata).await?;
-        let versions = metadata.snapshots().map(|snapshot| {
-            let count = |name: &str| snapshot.summary().additional_properties.get(name)?.parse().ok();
-            PastVersion {
-                number: snapshot.sequence_number(),
-                snapshot_id: snapshot.snapshot_id(),
-                committed: UNIX_EPOCH + Duration::from_millis(snapshot.timestamp_ms().max(0) as u64),
-                operation: snapshot.summary().operation.as_str().to_owned(),
-                added_rows: count("added-records"),
-                total_rows: count("total-records"),
-                total_files: count("total-data-files"),
-            }
-        });
-        let mut versions: Vec<_> = versions.collect();
-        versions.sort_by_key(|version| (version.number, version.committed));
-        Ok(versions)
-    }
-
-    /// Forgets all but the newest `keep` versions, and those that a branch or tag names. Returns how
-    /// many went. Files that only they had are deleted once no query can be reading them.
-    pub async fn expire_versions(&self, name: &TableRef, keep: usize) -> Result<usize> {
-        let mut expired_count = 0;
-        let update = self.update_table(name, |metadata, previous| {
-            let json = serde_json::json!(metadata);
-            let references = json["refs"].as_object().into_iter().flatten();
-            let named: Vec<_> = references.map(|(_, reference)| reference["snapshot-id"].as_i64()).collect();
-            let mut snapshots: Vec<_> = metadata.snapshots().collect();
-            snapshots.sort_by_key(|snapshot| (snapshot.sequence_number(), snapshot.timestamp_ms()));
-            let expired = snapshots.iter().rev().skip(keep).map(|snapshot| snapshot.snapshot_id());
-            let expired: Vec<_> = expired
-                .filter(|&id| !named.contains(&Some(id)) && metadata.current_snapshot_id() != Some(id))
-                .collect();
-            expired_count = expired.len();
-            built(Ok(metadata.into_builder(Some(previous)).remove_snapshots(&expired)))
-        });
-        update.await?;
-        Ok(expired_count)
-    }
-
     pub(crate) fn pointer(&self, name: &TableRef) -> Result<Arc<Pointer>> {
         let root = self.shared.ledger.root();
         root.entry(name).ok_or_else(|| missing(name))?.pointer().cloned().ok_or_else(|| not_a_table(name))
@@ -264,7 +209,7 @@ impl Root {
     /// For a table that has just left the root.
     fn leave_to_sweeper(&mut self, pointer: &Pointer) {
         self.abandon_appends_to(&pointer.folder);
-        self.chores.retain(|_, chore| !matches!(chore, Chore::Expired { table_folder, .. } if *table_folder == pointer.folder));
+        self.chores.retain(|_, chore| chore.expiry_in(&pointer.folder).is_none());
         self.chores.insert(pointer.folder.clone(), Chore::Dropped { revision: self.revision });
     }
 
@@ -274,20 +219,4 @@ impl Root {
             |chore: &&mut Chore| matches!(chore, Chore::Open { table_folder, .. } if table_folder == folder);
         self.chores.values_mut().filter(is_there).for_each(Chore::abandon_if_open);
     }
-}
-
-pub(crate) fn check_name(name: &str) -> Result<()> {
-    if name.is_empty() || name.len() > LONGEST_NAME_BYTES || name.contains(char::is_control) {
-        let message = format!("a name must have 1 to {LONGEST_NAME_BYTES} bytes, and no control characters");
-        return Err(ErrorKind::InvalidArgument.with(message));
-    }
-    Ok(())
-}
-
-pub(crate) fn missing(name: &TableRef) -> Error {
-    ErrorKind::UndefinedTable.with(format!("relation {} does not exist", quoted(name)))
-}
-
-pub(crate) fn not_a_table(name: &TableRef) -> Error {
-    ErrorKind::WrongObjectType.with(format!("{} is a view, not a table", quoted(name)))
 }

@@ -57,6 +57,7 @@ pub(crate) async fn delete_expired(
     Ok(())
 }
 
+/// The store reports a missing file as `Corrupt`. Here that means that it has been deleted already.
 pub(crate) fn unless_gone<T>(read: Result<T>) -> Result<Option<T>> {
     match read {
         Err(error) if error.kind == ErrorKind::Corrupt => Ok(None),

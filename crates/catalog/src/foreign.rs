@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Catalog;
 use crate::append::new_table_folder;
-use crate::definitions::check_name;
 use crate::files::path_of;
 use crate::layout::built;
+use crate::names::check_name;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -55,7 +55,7 @@ impl Catalog {
                 ErrorKind::Unsupported.with("a table cannot be staged, or given a location of its own")
             );
         }
-        let name = TableRef { schema: schema.to_owned(), name: creation.name, version: None };
+        let name = TableRef::current(schema, creation.name);
         let (files, folder) = (&self.shared.files, new_table_folder());
         let mut properties = creation.properties.take().unwrap_or_default();
         let format = match properties.remove("format-version").as_deref() {

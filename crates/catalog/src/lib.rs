@@ -4,6 +4,10 @@
 //! It also holds the coordinator's epoch, so taking over and committing are the same kind of write,
 //! and a coordinator that has been replaced can commit nothing. Everything else is written once,
 //! under a fresh name, and cached by that name. This crate knows nothing of queries.
+//!
+//! A read goes from [`Catalog::pin`] through `version` to `table`, which prunes by `outline`, `manifest`,
+//! `partitions` and `top`. A write goes from `append` through `snapshot` to `root`. `sweep` deletes
+//! the files that no version needs.
 
 mod append;
 mod avro;
@@ -12,8 +16,10 @@ mod expiry;
 mod files;
 mod fit;
 mod foreign;
+mod history;
 mod layout;
 mod manifest;
+mod names;
 mod outline;
 mod partitions;
 mod root;
@@ -33,9 +39,10 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::{ClusterId, Epoch, Result};
 use crossdock_resources::AbortOnDropHandle;
 use crossdock_storage::Storage;
-pub use definitions::{ColumnChange, Kind, PastVersion};
+pub use definitions::{ColumnChange, Kind};
 use files::Files;
 pub use foreign::{ForeignCommit, ForeignCreation, ForeignTable};
+pub use history::PastVersion;
 pub use layout::{NewColumn, TableDefinition};
 pub use root::EPOCH_TRUSTED_FOR;
 use root::{Entry, Ledger};
@@ -156,7 +163,8 @@ impl Catalog {
         let load =
             async { Version::load(&self.shared.files, &pointer.metadata, name.version).await.map(Arc::new) };
         let version = self.shared.versions.get_or_load((pointer.metadata.clone(), name.version), load).await;
-        let version = version.map_err(|error| error.context(format_args!("table {}", root::quoted(name))))?;
+        let version =
+            version.map_err(|error| error.context(format_args!("table {}", names::quoted(name))))?;
         Ok(Some(Arc::new(Table { version, files: self.shared.files.clone(), _pointer: pointer })))
     }
 
@@ -164,7 +172,7 @@ impl Catalog {
         let root = self.shared.ledger.root();
         let names = root.schemas.iter().flat_map(|(schema, entries)| {
             let entries = entries.iter().filter(|(_, entry)| wanted(entry));
-            entries.map(|(name, _)| TableRef { schema: schema.clone(), name: name.clone(), version: None })
+            entries.map(move |(name, _)| TableRef::current(schema, name))
         });
         names.collect()
     }

@@ -75,23 +75,9 @@ impl Manifest {
             .iter()
             .enumerate()
             .filter_map(|(index, field)| Some((field.id, column_of(&entries, index, field)?)));
-        let partitions =
-            metadata.partition_spec().fields().iter().enumerate().filter_map(|(index, field)| {
-                let source =
-                    metadata.schema().field_by_id(field.source_id).filter(|source| is_ordered(source))?;
-                let data_type = from_iceberg(&field.transform.result_type(&source.field_type).ok()?).ok()?;
-                let encoded: Vec<_> = entries
-                    .iter()
-                    .map(|entry| entry.partition.get(index).map(Option::as_deref))
-                    .collect::<Option<_>>()?;
-                let values = decode_values(encoded.iter().copied(), &data_type);
-                // A value that does not parse must not pass for a null.
-                let all_parsed =
-                    values.null_count() == encoded.iter().filter(|value| value.is_none()).count();
-                let transform = from_iceberg_transform(field.transform)?;
-                all_parsed.then_some(PartitionValues { source_id: source.id, transform, values })
-            });
-        let partitions: Vec<_> = partitions.collect();
+        let partition_fields = 0..metadata.partition_spec().fields().len();
+        let partitions: Vec<_> =
+            partition_fields.filter_map(|index| partition_of(&entries, index, &metadata)).collect();
         for field in partitions.iter().filter(|field| field.transform == Transform::Identity) {
             check_stored(&entries, fields.partition_point(|other| other.id < field.source_id), field)?;
         }
@@ -153,6 +139,20 @@ fn column_of(entries: &[Entry], index: usize, field: &NestedField) -> Option<Man
         nulls: each().try_fold(0u64, |sum, metrics| sum.checked_add(metrics.nulls?)),
         bytes: each().filter_map(|metrics| metrics.bytes).fold(0, u64::saturating_add),
     })
+}
+
+/// The values of the partition field at `index`. `None` if they cannot be trusted to prune.
+fn partition_of(entries: &[Entry], index: usize, metadata: &ManifestMetadata) -> Option<PartitionValues> {
+    let field = &metadata.partition_spec().fields()[index];
+    let source = metadata.schema().field_by_id(field.source_id).filter(|source| is_ordered(source))?;
+    let data_type = from_iceberg(&field.transform.result_type(&source.field_type).ok()?).ok()?;
+    let encoded = entries.iter().map(|entry| entry.partition.get(index).map(Option::as_deref));
+    let encoded: Vec<_> = encoded.collect::<Option<_>>()?;
+    let values = decode_values(encoded.iter().copied(), &data_type);
+    // A value that does not parse must not pass for a null.
+    let all_parsed = values.null_count() == encoded.iter().filter(|value| value.is_none()).count();
+    let transform = from_iceberg_transform(field.transform)?;
+    all_parsed.then_some(PartitionValues { source_id: source.id, transform, values })
 }
 
 /// `ids` are sorted.

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use uuid::Uuid;
 
+use crate::names::{already_exists, quoted};
 use crate::sweep::Chore;
 use crate::{DEFAULT_SCHEMA, stores};
 
@@ -136,6 +137,7 @@ impl Entry {
     }
 }
 
+/// This coordinator's hold on the root: the copy that reads see, and the way to commit a change.
 pub(crate) struct Ledger {
     store: Storage,
     seen: Mutex<Seen>,
@@ -315,12 +317,4 @@ fn in_doubt(failure: &Error, error: Error) -> Error {
         }
         _ => error,
     }
-}
-
-pub(crate) fn quoted(name: &TableRef) -> String {
-    format!("\"{}.{}\"", name.schema, name.name)
-}
-
-pub(crate) fn already_exists(name: &TableRef) -> Error {
-    ErrorKind::AlreadyExists.with(format!("{} already exists", quoted(name)))
 }

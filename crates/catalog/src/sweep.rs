@@ -26,7 +26,7 @@ const TICK: Duration = Duration::from_secs(1);
 const WATCH: Duration = Duration::from_secs(60 * 60);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// Keeps the root small when writes are frequent: the oldest are then watched for less long.
-const MOST_WATCHED: usize = 256;
+const MAX_WATCHED: usize = 256;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -47,6 +47,14 @@ impl Chore {
     pub fn abandon_if_open(&mut self) {
         if let Self::Open { .. } = self {
             *self = Self::Abandoned;
+        }
+    }
+
+    /// The revision at which versions of the table in `folder` expired, if that is this chore.
+    pub fn expiry_in(&self, folder: &str) -> Option<u64> {
+        match self {
+            Self::Expired { table_folder, revision, .. } if table_folder == folder => Some(*revision),
+            _ => None,
         }
     }
 
@@ -158,7 +166,10 @@ impl Sweeper {
 
     /// Settles appends whose writer has gone. Once this commit has landed, theirs cannot.
     async fn abandon_orphans(&self) -> Result<()> {
-        let is_orphan = |chore: &Chore| matches!(chore, Chore::Open { writer, .. } if !self.shared.writers.live.lock().contains(writer));
+        let is_orphan = |chore: &Chore| match chore {
+            Chore::Open { writer, .. } => !self.shared.writers.live.lock().contains(writer),
+            _ => false,
+        };
         if !self.shared.ledger.root().chores.values().any(is_orphan) {
             return Ok(());
         }
@@ -177,7 +188,8 @@ impl Sweeper {
             Chore::Dropped { revision } if ledger.is_pinned_before(path, *revision) => return Ok(false),
             Chore::Expired { table_folder, successor, revision } => {
                 // An earlier expiry must still read what a later one deletes.
-                let is_earlier = |other: &Chore| matches!(other, Chore::Expired { table_folder: folder, revision: when, .. } if folder == table_folder && when < revision);
+                let is_earlier =
+                    |other: &Chore| other.expiry_in(table_folder).is_some_and(|at| at < *revision);
                 if !ledger.is_pinned_before(table_folder, *revision)
                     && !ledger.root().chores.values().any(is_earlier)
                 {
@@ -210,10 +222,11 @@ impl Sweeper {
         Ok(self.shared.files.storage.list(folder).await?.into_iter().map(|object| object.path).collect())
     }
 
+    /// Takes the folders that have been watched for long enough out of the root.
     async fn retire(&mut self) -> Result<()> {
         let mut watched: Vec<_> = self.watched.iter().map(|(path, watch)| (watch.since, path)).collect();
         watched.sort_unstable();
-        let too_many = if watched.len() > MOST_WATCHED { watched.len() - MOST_WATCHED / 2 } else { 0 };
+        let too_many = if watched.len() > MAX_WATCHED { watched.len() - MAX_WATCHED / 2 } else { 0 };
         let retired = &watched[..watched.partition_point(|(since, _)| since.elapsed() > WATCH).max(too_many)];
         if retired.is_empty() {
             return Ok(());

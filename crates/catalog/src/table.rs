@@ -17,7 +17,7 @@ use crate::version::{CONCURRENT_READS, Version};
 
 /// Up to this many files, their footers are read and each row group is a split. With more, there
 /// are enough files to share out, and the workers skip row groups for themselves.
-const MOST_FOOTERS: usize = 1024;
+const MAX_FOOTERS: usize = 1024;
 const BLIND_SPLIT_BYTES: u64 = 256 << 20;
 
 pub struct Table {
@@ -60,6 +60,7 @@ impl Table {
 
     /// The parts of files that may hold rows for `scan`. With `tops`, only for the first rows in those orders.
     pub async fn splits(&self, scan: &Scan, mut tops: Vec<Top>) -> Result<Vec<FileSplit>> {
+        // Each level of metadata tightens the tops, so that less of the next has to be read.
         let version = &self.version;
         for top in &mut tops {
             let rows = version.manifests.iter().map(|manifest| manifest.rows).collect();
@@ -80,7 +81,7 @@ impl Table {
             .iter()
             .flat_map(|manifest| manifest.files_for(&wanted).into_iter().map(|index| &manifest.files[index]));
         let files: Vec<_> = files.collect();
-        if files.len() > MOST_FOOTERS {
+        if files.len() > MAX_FOOTERS {
             return Ok(files.into_iter().flat_map(cut_blindly).collect());
         }
         let footers = self.footers(&files).await?;
@@ -108,7 +109,7 @@ impl Table {
             );
         }
         files.sort_by(|(_, left), (_, right)| top.compare(left, right));
-        let count = files.len().div_ceil(4).min(MOST_FOOTERS);
+        let count = files.len().div_ceil(4).min(MAX_FOOTERS);
         let files: Vec<_> = files.into_iter().take(count).map(|(file, _)| file).collect();
         let mut splits = Vec::new();
         for footer in self.footers(&files).await? {

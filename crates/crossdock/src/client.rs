@@ -1,6 +1,5 @@
 //! The PostgreSQL client behind the shell, the demo and the benchmarks. It has no special access.
 
-use std::str::FromStr;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -13,7 +12,7 @@ use tokio_postgres::{Config, SimpleQueryMessage, SimpleQueryRow};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
 
-use crate::{process, progress, settings};
+use crate::{progress, settings};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A coordinator whose machine loses power closes nothing, and by default we would ask after two hours.
@@ -21,15 +20,6 @@ const KEEPALIVE: Duration = Duration::from_secs(10);
 
 /// A query that ends sooner than this never costs a second connection.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
-
-/// Runs a command until it ends, or until Ctrl-C or SIGTERM drops it.
-pub fn run_until_signal(command: impl Future<Output = Result<()>>) -> Result<()> {
-    let shutdown = process::shutdown_signal()?;
-    let runtime = tokio::runtime::Runtime::new()?;
-    let outcome = runtime.block_on(shutdown.run_until_cancelled(command));
-    runtime.shutdown_background();
-    outcome.unwrap_or(Ok(()))
-}
 
 /// Fills in what `url` leaves out.
 pub fn config_for(url: &str) -> Result<Config> {
@@ -73,10 +63,12 @@ impl Client {
         Ok(rows.collect())
     }
 
-    pub async fn value<T: FromStr>(&self, sql: &str) -> Result<T> {
-        let rows = self.rows(sql).await?;
-        let value = rows.first().and_then(|row| row.get(0)?.parse().ok());
-        value.with_context(|| format!("unexpected answer to {sql}"))
+    /// How many workers can take tasks.
+    pub async fn active_workers(&self) -> Result<usize> {
+        const COUNT: &str = "SELECT count(*) FROM system.workers WHERE state = 'active'";
+        let rows = self.rows(COUNT).await?;
+        let count = rows.first().and_then(|row| row.get(0)?.parse().ok());
+        count.with_context(|| format!("unexpected answer to {COUNT}"))
     }
 
     pub async fn cancel(&self) -> Result<()> {

@@ -11,7 +11,7 @@ use tokio_postgres::SimpleQueryRow;
 
 use crate::bench::MainJob;
 use crate::local::{self, Home, LocalCluster, Purpose, ShapeOptions};
-use crate::{client, process};
+use crate::process;
 
 #[derive(Args)]
 pub struct Options {
@@ -28,7 +28,7 @@ pub struct Options {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    client::run_until_signal(async {
+    process::run_until_signal(async {
         let orders = options.orders.unwrap_or(i64::from(process::cores().clamp(4, 32)) * 250_000);
         let (data, shape) = (DataSet { orders, seed: 1, without_hot_keys: false }, options.shape.resolve());
         ensure!(shape.workers >= 2, "the demo kills a worker, so it needs at least two");

@@ -1,6 +1,7 @@
 //! The command line: starts nodes and local clusters, and is their simplest client.
 //!
-//! Each command is a module with its `Options` and a `run`. None of them knows how queries run.
+//! `main` names the function behind each command, and its options are defined beside it. The modules
+//! `client`, `process`, `progress` and `settings` are shared by them. None knows how queries run.
 
 mod bench;
 mod client;

@@ -29,6 +29,15 @@ pub fn start_logging(filter: &str, format: LogFormat) -> Result<()> {
     Ok(())
 }
 
+/// Runs a command until it ends, or until Ctrl-C or SIGTERM drops it.
+pub fn run_until_signal(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let shutdown = shutdown_signal()?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let outcome = runtime.block_on(shutdown.run_until_cancelled(command));
+    runtime.shutdown_background();
+    outcome.unwrap_or(Ok(()))
+}
+
 /// A token that SIGTERM or Ctrl-C cancels. A second signal ends the process at once.
 pub fn shutdown_signal() -> Result<CancellationToken> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;

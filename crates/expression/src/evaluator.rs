@@ -7,7 +7,7 @@ use crossdock_plan::{Expression, ExpressionKind, batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
-use crate::frame::Frame;
+use crate::evaluation::Evaluation;
 use crate::kernels::Room;
 use crate::program::Program;
 use crate::value::Value;
@@ -38,8 +38,8 @@ impl Projection {
                 .collect());
         }
         let room = Room::new(room_bytes);
-        let mut frame = Frame::new(program, batch.columns(), rows, &room);
-        program.outputs.iter().map(|&id| room.broadcast(frame.value(id)?, rows)).collect()
+        let mut evaluation = Evaluation::new(program, batch.columns(), rows, &room);
+        program.outputs.iter().map(|&id| room.broadcast(evaluation.value(id)?, rows)).collect()
     }
 }
 

@@ -3,17 +3,20 @@
 //! Overflow and division by zero are errors, `-0.0` equals `0.0`, and NaN equals itself and is
 //! the greatest number. A result always has exactly its expression's type. This crate works on
 //! one batch at a time, and knows nothing of operators, files or memory shares.
+//!
+//! An [`Evaluator`] or a [`Projection`] compiles its expressions into a `program`, and an `evaluation` runs
+//! that over a batch. Operators are in `kernels`, and whatever is called by name is in `functions`.
 
 pub mod aggregate;
 mod cast;
+mod evaluation;
 mod evaluator;
-mod frame;
 mod functions;
 mod kernels;
 mod program;
 mod value;
 
-pub use cast::{canonical_type, cast};
+pub use cast::{canonical_type, cast, shown, write_date, write_timestamp};
 pub use evaluator::{Evaluator, Projection, fold};
 pub use functions::{Functions, functions};
 pub use kernels::membership::pack_long_list;

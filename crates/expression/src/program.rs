@@ -160,7 +160,7 @@ fn operation(expression: &Expression) -> Result<Operation> {
         ExpressionKind::Case => Operation::Case,
         ExpressionKind::Like { ignore_case } => Operation::Like { ignore_case: *ignore_case },
         ExpressionKind::Call { function, volatile } => match function.as_str() {
-            "coalesce" | "nvl" | "ifnull" => Operation::Coalesce,
+            "coalesce" => Operation::Coalesce,
             "greatest" => Operation::Extreme(BinaryOperator::Greater),
             "least" => Operation::Extreme(BinaryOperator::Less),
             _ => Operation::Call(Call::new(function, &expression.operands, *volatile)?),

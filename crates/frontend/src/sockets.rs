@@ -78,7 +78,6 @@ pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         let accepted = listener.accept().await.and_then(|(socket, peer)| {
             socket.set_nodelay(true)?;
-            #[cfg(target_os = "linux")]
             SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES as u32)?;
             SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
             Ok((socket, peer))

@@ -211,7 +211,7 @@ impl Names {
                 operands.iter().map(|operand| self.expression(operand)).join(" OR ")
             }
             ExpressionKind::Binary(operator) => {
-                format!("{} {} {}", operand(0), symbol(*operator), operand(1))
+                format!("{} {} {}", operand(0), operator.symbol(), operand(1))
             }
             ExpressionKind::Cast { .. } => format!("{}::{}", operand(0), type_name(&expression.data_type)),
             ExpressionKind::Case => {
@@ -249,30 +249,33 @@ fn literal_text(value: &ScalarValue) -> String {
     }
 }
 
-fn symbol(operator: BinaryOperator) -> &'static str {
-    use BinaryOperator::*;
-    match operator {
-        And => "AND",
-        Or => "OR",
-        Equal => "=",
-        NotEqual => "<>",
-        Less => "<",
-        LessOrEqual => "<=",
-        Greater => ">",
-        GreaterOrEqual => ">=",
-        IsDistinctFrom => "IS DISTINCT FROM",
-        IsNotDistinctFrom => "IS NOT DISTINCT FROM",
-        Add => "+",
-        Subtract => "-",
-        Multiply => "*",
-        Divide => "/",
-        Remainder => "%",
-        Concatenate => "||",
-        BitwiseAnd => "&",
-        BitwiseOr => "|",
-        BitwiseXor => "#",
-        ShiftLeft => "<<",
-        ShiftRight => ">>",
+impl BinaryOperator {
+    /// As SQL writes it.
+    pub fn symbol(self) -> &'static str {
+        use BinaryOperator::*;
+        match self {
+            And => "AND",
+            Or => "OR",
+            Equal => "=",
+            NotEqual => "<>",
+            Less => "<",
+            LessOrEqual => "<=",
+            Greater => ">",
+            GreaterOrEqual => ">=",
+            IsDistinctFrom => "IS DISTINCT FROM",
+            IsNotDistinctFrom => "IS NOT DISTINCT FROM",
+            Add => "+",
+            Subtract => "-",
+            Multiply => "*",
+            Divide => "/",
+            Remainder => "%",
+            Concatenate => "||",
+            BitwiseAnd => "&",
+            BitwiseOr => "|",
+            BitwiseXor => "#",
+            ShiftLeft => "<<",
+            ShiftRight => ">>",
+        }
     }
 }
 

@@ -19,6 +19,13 @@ pub struct TableRef {
     pub version: Option<i64>,
 }
 
+impl TableRef {
+    /// Names the table's current version.
+    pub fn current(schema: impl Into<String>, name: impl Into<String>) -> Self {
+        Self { schema: schema.into(), name: name.into(), version: None }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableColumn {
     /// Iceberg's id, which outlasts a rename.

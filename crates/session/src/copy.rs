@@ -1,8 +1,7 @@
 //! `COPY ... TO STDOUT`, which is what psql's `\copy` sends. `COPY` never touches a file of the server's.
 
-use arrow::array::{Array, AsArray, RecordBatch};
-use arrow::datatypes::DataType;
-use crossdock_expression::cast;
+use arrow::array::{Array, RecordBatch};
+use crossdock_expression::shown;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::{self, CopyLegacyCsvOption, CopyLegacyOption, CopyOption};
 use crossdock_sql::identifier;
@@ -81,18 +80,10 @@ impl LineFormat {
 
     /// Each line comes with its newline.
     pub fn for_each_line(&self, batch: &RecordBatch, mut emit: impl FnMut(&str) -> Result<()>) -> Result<()> {
-        let texts = batch
-            .columns()
-            .iter()
-            .map(|column| Ok(cast(column, &DataType::Utf8View)?.as_string_view().clone()));
-        let texts = texts.collect::<Result<Vec<_>>>()?;
+        let texts = batch.columns().iter().map(shown).collect::<Result<Vec<_>>>()?;
         let mut line = String::new();
         for row in 0..batch.num_rows() {
-            // A boolean is `t` or `f` here, and `true` or `false` as a cast.
-            let values = texts.iter().zip(batch.columns()).map(|(text, column)| {
-                let value = text.is_valid(row).then(|| text.value(row))?;
-                Some(if *column.data_type() == DataType::Boolean { &value[..1] } else { value })
-            });
+            let values = texts.iter().map(|text| text.is_valid(row).then(|| text.value(row)));
             line.clear();
             self.write_line(values, &mut line);
             emit(&line)?;

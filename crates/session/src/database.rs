@@ -5,8 +5,6 @@ use crossdock_protocol::{ErrorKind, QueryId, Result, Secret};
 
 use crate::{Role, Session, User, Users};
 
-pub const DATABASE_NAME: &str = "crossdock";
-
 /// A cheap handle; clones share everything.
 #[derive(Clone)]
 pub struct Database {

@@ -1,8 +1,10 @@
 //! Runs a logged-in user's statements: who they are, what they may do, and what each statement means.
 //!
 //! Every client protocol opens a [`Session`] on the one [`Database`], and gets [`Outcome`]s back.
+//! [`Session::execute`] is the way in, and `query.rs` takes a `SELECT` from there to the coordinator.
 //! This crate knows nothing of sockets or message formats, nor of tasks beyond showing them.
 
+mod canceller;
 mod copy;
 mod cursors;
 mod database;
@@ -22,10 +24,12 @@ mod types;
 mod users;
 mod verifier;
 
+pub use canceller::Canceller;
 pub use copy::{CopyFormat, LineFormat};
 use crossdock_protocol::{ErrorKind, Result};
-pub use database::{DATABASE_NAME, Database};
-pub use query::{Canceller, Description};
+pub use crossdock_sql::DATABASE_NAME;
+pub use database::Database;
+pub use query::Description;
 pub use relations::{Relation, RelationKind};
 pub use rows::{Column, Rows};
 pub use session::{Outcome, Session};

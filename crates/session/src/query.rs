@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_coordinator::{Pinned, QueryControl, QueryHandle};
+use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_plan::TableRef;
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
 use crossdock_sql::{Bound, ColumnStatistics, Context, Table, TableStatistics, ast, identifier};
 use datafusion_common::ScalarValue;
 use futures::StreamExt;
-use parking_lot::Mutex;
 
 use crate::pg_catalog::{self, Facts};
 use crate::table_builder::TableBuilder;
@@ -55,7 +54,7 @@ impl Session {
             .iter()
             .map(|declared| ScalarValue::try_new_null(declared.as_ref().unwrap_or(&DataType::Null)));
         let (mut context, _) =
-            self.gather(statement, nulls.collect::<Result<_, _>>()?, Facts::without_relations()).await?;
+            self.pin_tables(statement, nulls.collect::<Result<_, _>>()?, Facts::without_relations()).await?;
         context.result_types = self.inserted_types(statement).await?;
         let parsed = statement.parsed.clone();
         let found = blocking(move || crossdock_sql::describe(&parsed, &context)).await?;
@@ -71,7 +70,7 @@ impl Session {
 
     pub(crate) async fn select(&self, statement: &Statement, parameters: Vec<ScalarValue>) -> Result<Rows> {
         let (handle, deadline) = self.begin_query(statement)?;
-        let (bound, pinned) = handle.attend(self.bind(statement, parameters)).await?;
+        let (bound, pinned) = handle.attend(self.bind(statement, parameters, None)).await?;
         let (query, columns) = (Some(handle.id()), Column::zip(bound.column_names, bound.query.root.types()));
         let batches = handle.run(bound.query, pinned).inspect(move |_| {
             let _held_until_the_last_row = &deadline;
@@ -86,7 +85,7 @@ impl Session {
         analyze: bool,
     ) -> Result<Rows> {
         let (handle, _deadline) = self.begin_query(statement)?;
-        let (bound, pinned) = handle.attend(self.bind(statement, parameters)).await?;
+        let (bound, pinned) = handle.attend(self.bind(statement, parameters, None)).await?;
         let lines = match analyze {
             true => handle.explain_analyze(bound.query, pinned).await?,
             false => handle.explain(bound.query, pinned).await?,
@@ -99,7 +98,7 @@ impl Session {
         let mut handle =
             self.database.coordinator().begin(&self.user.name, self.user.id, statement.parsed.text())?;
         handle.tune(self.settings.tuning());
-        *self.canceller.0.lock() = Activity::Executing(Some(handle.control()));
+        self.canceller.aim_at(handle.control());
         let deadline = self.settings.statement_timeout().map(|timeout| {
             let control = handle.control();
             spawn(async move {
@@ -110,26 +109,22 @@ impl Session {
         Ok((handle, deadline))
     }
 
+    /// With `result_types`, the query's columns are converted to them, as an `INSERT` needs.
     pub(crate) async fn bind(
         &self,
         statement: &Statement,
         parameters: Vec<ScalarValue>,
+        result_types: Option<Vec<DataType>>,
     ) -> Result<(Bound, Pinned)> {
-        let (context, pinned) = self.context(statement, parameters).await?;
+        let (mut context, pinned) = self.pin_tables(statement, parameters, Facts::default()).await?;
+        context.result_types = result_types;
         let parsed = statement.parsed.clone();
         Ok((blocking(move || crossdock_sql::bind(&parsed, &context)).await?, pinned))
     }
 
-    pub(crate) async fn context(
-        &self,
-        statement: &Statement,
-        parameters: Vec<ScalarValue>,
-    ) -> Result<(Context, Pinned)> {
-        self.gather(statement, parameters, Facts::default()).await
-    }
-
-    /// Pins each table once, however often the statement and its views name it.
-    async fn gather(
+    /// Gathers what binding needs. A table is pinned once, however often the statement and its
+    /// views name it.
+    pub(crate) async fn pin_tables(
         &self,
         statement: &Statement,
         parameters: Vec<ScalarValue>,
@@ -196,41 +191,5 @@ impl Session {
         let stored = Table::Stored { columns: table.columns().to_vec(), statistics };
         pinned.insert(name.clone(), table);
         Ok(Some(stored))
-    }
-}
-
-/// Reaches the statement that a session is executing, from outside.
-#[derive(Clone, Default)]
-pub struct Canceller(Arc<Mutex<Activity>>);
-
-#[derive(Default)]
-enum Activity {
-    #[default]
-    Idle,
-    Executing(Option<QueryControl>),
-}
-
-impl Canceller {
-    /// Returns whether [`Session::execute`] is under way. If so, await it: it ends soon, and only
-    /// it knows whether a write was stopped in time. If not, there is nothing to stop but [`Rows`].
-    pub fn interrupt(&self, reason: Error) -> bool {
-        let Activity::Executing(query) = &*self.0.lock() else { return false };
-        if let Some(query) = query {
-            query.cancel(reason);
-        }
-        true
-    }
-
-    pub(crate) fn executing(&self) -> Executing {
-        *self.0.lock() = Activity::Executing(None);
-        Executing(self.clone())
-    }
-}
-
-pub(crate) struct Executing(Canceller);
-
-impl Drop for Executing {
-    fn drop(&mut self) {
-        *self.0.0.lock() = Activity::Idle;
     }
 }

@@ -149,17 +149,15 @@ impl Settings {
             None => self.at_login.get(definition.name).map_or(definition.default, String::as_str).to_owned(),
         };
         self.for_block.remove(definition.name);
-        if for_block { &mut self.for_block } else { &mut self.for_session }.insert(definition.name, value);
+        let layer = if for_block { &mut self.for_block } else { &mut self.for_session };
+        layer.insert(definition.name, value);
         Ok(())
     }
 }
 
 impl Session {
-    /// Takes one of the parameters that came with a login.
-    pub fn start_with(&mut self, name: &str, value: &str) -> Result<()> {
-        if matches!(name, "user" | "database") || name.starts_with("_pq_.") {
-            return Ok(());
-        }
+    /// Takes a setting that came with a login. `RESET` returns to it.
+    pub fn set_at_login(&mut self, name: &str, value: &str) -> Result<()> {
         let definition = definition(name)?;
         match definition.check(value) {
             Ok(value) => drop(self.settings.at_login.insert(definition.name, value)),

@@ -27,42 +27,60 @@ pub enum ScalarType {
 }
 
 /// A type as PostgreSQL's own catalog has it.
-struct Definition {
+pub(crate) struct Definition {
     scalar: ScalarType,
-    oid: u32,
-    array_oid: u32,
+    pub oid: u32,
+    pub array_oid: u32,
+    pub name: &'static str,
+    pub sql_name: &'static str,
     /// -1 if it varies.
-    size: i16,
+    pub size: i16,
+    pub category: &'static str,
 }
 
-const fn define(scalar: ScalarType, oid: u32, array_oid: u32, size: i16) -> Definition {
-    Definition { scalar, oid, array_oid, size }
+const fn define(
+    scalar: ScalarType,
+    [oid, array_oid]: [u32; 2],
+    [name, sql_name]: [&'static str; 2],
+    size: i16,
+    category: &'static str,
+) -> Definition {
+    Definition { scalar, oid, array_oid, name, sql_name, size, category }
 }
 
 /// First the types that we send, in the order of [`ScalarType`]. Then those that we only accept.
 const DEFINITIONS: &[Definition] = &[
-    define(ScalarType::Boolean, 16, 1000, 1),
-    define(ScalarType::Int2, 21, 1005, 2),
-    define(ScalarType::Int4, 23, 1007, 4),
-    define(ScalarType::Int8, 20, 1016, 8),
-    define(ScalarType::Float4, 700, 1021, 4),
-    define(ScalarType::Float8, 701, 1022, 8),
-    define(ScalarType::Numeric, 1700, 1231, -1),
-    define(ScalarType::Text, 25, 1009, -1),
-    define(ScalarType::Bytes, 17, 1001, -1),
-    define(ScalarType::Date, 1082, 1182, 4),
-    define(ScalarType::Time, 1083, 1183, 8),
-    define(ScalarType::Timestamp, 1114, 1115, 8),
-    define(ScalarType::TimestampTz, 1184, 1185, 8),
-    define(ScalarType::Interval, 1186, 1187, 16),
-    define(ScalarType::Int8, 26, 1028, 4),
-    define(ScalarType::Text, 19, 1003, 64),
-    define(ScalarType::Text, 1042, 1014, -1),
-    define(ScalarType::Text, 1043, 1015, -1),
-    define(ScalarType::Text, 2950, 2951, 16),
+    define(ScalarType::Boolean, [16, 1000], ["bool", "boolean"], 1, "B"),
+    define(ScalarType::Int2, [21, 1005], ["int2", "smallint"], 2, "N"),
+    define(ScalarType::Int4, [23, 1007], ["int4", "integer"], 4, "N"),
+    define(ScalarType::Int8, [20, 1016], ["int8", "bigint"], 8, "N"),
+    define(ScalarType::Float4, [700, 1021], ["float4", "real"], 4, "N"),
+    define(ScalarType::Float8, [701, 1022], ["float8", "double precision"], 8, "N"),
+    define(ScalarType::Numeric, [1700, 1231], ["numeric", "numeric"], -1, "N"),
+    define(ScalarType::Text, [25, 1009], ["text", "text"], -1, "S"),
+    define(ScalarType::Bytes, [17, 1001], ["bytea", "bytea"], -1, "U"),
+    define(ScalarType::Date, [1082, 1182], ["date", "date"], 4, "D"),
+    define(ScalarType::Time, [1083, 1183], ["time", "time without time zone"], 8, "D"),
+    define(ScalarType::Timestamp, [1114, 1115], ["timestamp", "timestamp without time zone"], 8, "D"),
+    define(ScalarType::TimestampTz, [1184, 1185], ["timestamptz", "timestamp with time zone"], 8, "D"),
+    define(ScalarType::Interval, [1186, 1187], ["interval", "interval"], 16, "T"),
+    define(ScalarType::Int8, [26, 1028], ["oid", "oid"], 4, "N"),
+    define(ScalarType::Text, [19, 1003], ["name", "name"], 64, "S"),
+    define(ScalarType::Text, [1042, 1014], ["bpchar", "character"], -1, "S"),
+    define(ScalarType::Text, [1043, 1015], ["varchar", "character varying"], -1, "S"),
+    define(ScalarType::Text, [PostgresType::UUID_OID, 2951], ["uuid", "uuid"], 16, "U"),
 ];
 
+/// The types that `pg_type` lists, in order of oid. Only a parameter can be a `uuid`.
+pub(crate) fn listed_types() -> Vec<&'static Definition> {
+    let mut listed: Vec<_> = DEFINITIONS.iter().filter(|found| found.oid != PostgresType::UUID_OID).collect();
+    listed.sort_by_key(|definition| definition.oid);
+    listed
+}
+
 impl PostgresType {
+    /// A parameter of this type is taken as its text.
+    pub const UUID_OID: u32 = 2950;
     pub const TEXT: Self = Self { scalar: ScalarType::Text, is_array: false };
 
     /// What PostgreSQL has no match for, such as a struct or a list of lists, is text.

@@ -182,7 +182,7 @@ impl Users {
             let message = format!("a user's name has 1 to {MAX_NAME_BYTES} bytes, and no colon");
             return Err(ErrorKind::InvalidArgument.with(message));
         }
-        let (id, verifier) = (UserId(rand::random_range(1 << 20..1 << 31)), hash(password).await?);
+        let (id, verifier) = (UserId(rand::random_range(1 << 20..1 << 31)), verifier_of(password).await?);
         self.change(|accounts| {
             if accounts.len() >= MAX_USERS {
                 return Err(ErrorKind::TooComplex.with(format!("there may be at most {MAX_USERS} users")));
@@ -201,7 +201,7 @@ impl Users {
         password: Option<&Secret>,
         role: Option<Role>,
     ) -> Result<()> {
-        let verifier = hash(password).await?;
+        let verifier = verifier_of(password).await?;
         self.change(|accounts| {
             let account = accounts.get_mut(name).ok_or_else(|| no_user(name))?;
             account.role = role.unwrap_or(account.role);
@@ -256,7 +256,7 @@ impl Account {
     }
 }
 
-async fn hash(password: Option<&Secret>) -> Result<Option<String>> {
+async fn verifier_of(password: Option<&Secret>) -> Result<Option<String>> {
     let Some(password) = password.cloned() else { return Ok(None) };
     blocking(move || Ok(Some(Verifier::new(password.reveal())?.to_string()))).await
 }

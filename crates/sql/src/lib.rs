@@ -2,6 +2,9 @@
 //!
 //! Nothing here does I/O or waits. The caller looks up the [`table_references`] of a parsed
 //! statement, puts what it found in a [`Context`], and calls [`bind`].
+//!
+//! The text passes through `parse`, `bind`, `optimize` and `lower`, in that order. From `bind` on it is
+//! a `tree`. Binding takes types from `typing`, and from `sugar` the constructs that have no operator.
 
 mod bind;
 mod context;
@@ -23,7 +26,7 @@ pub use sqlparser::ast;
 
 pub use context::{ColumnStatistics, Context, Table, TableStatistics};
 pub use parse::{Statement, StatementKind, parse};
-pub use references::{identifier, table_name, table_references};
+pub use references::{DATABASE_NAME, identifier, table_name, table_references};
 pub use typing::names::data_type;
 pub use users::UserChange;
 

@@ -39,8 +39,7 @@ pub fn check_width(columns: &Columns) -> Result<()> {
 }
 
 pub fn check_height(tree: &Tree) -> Result<()> {
-    let outputs = tree.shared.iter().map(|shared| &shared.output).chain([&tree.root]);
-    let mut level: Vec<_> = outputs.map(|output| &output.node).collect();
+    let mut level: Vec<_> = tree.outputs().map(|output| &output.node).collect();
     for _ in 0..MAX_HEIGHT {
         level = level.into_iter().flat_map(|node| &node.inputs).collect();
     }

@@ -57,7 +57,7 @@ impl Statement {
         let mut tokens =
             Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().ok()?.into_iter();
         let keyword = tokens.find(|token| is_word(&token.token, "as"))?;
-        Some(text[Cursor::new(text).advance_to(keyword.span.end)..].trim_start())
+        Some(text[ByteOffsets::new(text).advance_to(keyword.span.end)..].trim_start())
     }
 
     /// The query that this statement is, explains, stores or inserts.
@@ -115,21 +115,21 @@ fn parse_tokens(source: Arc<str>, tokens: Vec<TokenWithSpan>) -> Result<Vec<Stat
     let mut parser = Parser::new(&PostgreSqlDialect {})
         .with_recursion_limit(MAX_NESTING)
         .with_tokens_with_locations(tokens);
-    let mut cursor = Cursor::new(&source);
+    let mut offsets = ByteOffsets::new(&source);
     let mut statements = Vec::new();
     loop {
         while parser.consume_token(&Token::SemiColon) {}
         if parser.peek_token_ref().token == Token::EOF {
             return Ok(statements);
         }
-        let start = cursor.advance_to(parser.peek_token_ref().span.start);
+        let start = offsets.advance_to(parser.peek_token_ref().span.start);
         let kind = parse_statement(&mut parser).map_err(|error| syntax_error(&source, error))?;
         if let StatementKind::Sql(statement) = &kind
             && statement.visit(&mut Height(0)).is_break()
         {
             return Err(too_deep());
         }
-        let end = cursor.advance_to(parser.peek_token_ref().span.start);
+        let end = offsets.advance_to(parser.peek_token_ref().span.start);
         statements.push(Statement { kind, source: source.clone(), text: start..end });
     }
 }
@@ -177,22 +177,22 @@ fn syntax_error(text: &str, error: ParserError) -> Error {
 
 /// A line and column as a count of characters from 1. Line 0 means that the place is not known.
 pub(crate) fn position(text: &str, location: Location) -> Option<u32> {
-    let bytes = (location.line > 0).then(|| Cursor::new(text).advance_to(location))?;
+    let bytes = (location.line > 0).then(|| ByteOffsets::new(text).advance_to(location))?;
     Some(text[..bytes].chars().count() as u32 + 1)
 }
 
 /// Turns ascending lines and columns into byte offsets.
-struct Cursor<'a> {
+struct ByteOffsets<'a> {
     characters: std::str::CharIndices<'a>,
     location: Location,
 }
 
-impl<'a> Cursor<'a> {
+impl<'a> ByteOffsets<'a> {
     fn new(text: &'a str) -> Self {
         Self { characters: text.char_indices(), location: Location::new(1, 1) }
     }
 
-    /// The end of the input has no location, so the cursor runs to the end.
+    /// The end of the input has no location, so looking for it runs to the end.
     fn advance_to(&mut self, target: Location) -> usize {
         while self.location != target {
             match self.characters.next() {

@@ -9,7 +9,8 @@ use sqlparser::ast::{self, Visit, Visitor};
 use crate::Statement;
 use crate::tokens::VERSION_MARKER;
 
-pub(crate) const DATABASE: &str = "crossdock";
+/// A cluster has one database.
+pub const DATABASE_NAME: &str = "crossdock";
 
 /// Names are folded to lower case unless they are quoted.
 pub fn identifier(name: &ast::Ident) -> String {
@@ -27,7 +28,7 @@ pub fn table_name(name: &ast::ObjectName) -> Result<TableRef> {
         [name] if name.starts_with("pg_") => ("pg_catalog", name),
         [name] => ("public", name),
         [schema, name] => (schema.as_str(), name),
-        [database, schema, name] if database == DATABASE => (schema.as_str(), name),
+        [database, schema, name] if database == DATABASE_NAME => (schema.as_str(), name),
         _ => {
             return Err(
                 ErrorKind::Unsupported.with(format!("cross-database references are not supported: {name}"))

@@ -85,7 +85,9 @@ async fn send(analysts: &[Client], requests: &[Request], give_up_percent: u32) -
         let mut latencies = Vec::new();
         while let Some((number, Request { due, template, sql })) = next() {
             sleep_until(started + *due).await;
-            if (number + 1) * give_up_percent / 100 > number * give_up_percent / 100 {
+            // Those that are given up are spread evenly: one each time that their share reaches a whole query.
+            let given_up_among = |requests: u32| requests * give_up_percent / 100;
+            if given_up_among(number + 1) > given_up_among(number) {
                 give_up(analyst, sql).await?;
                 continue;
             }

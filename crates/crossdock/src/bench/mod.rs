@@ -15,8 +15,8 @@ use crossdock_harrowgate::{DataSet, MAX_ORDERS};
 pub use job::MainJob;
 use serde_json::json;
 
-use crate::client;
 use crate::local::{Home, LocalCluster, Purpose, ShapeOptions};
+use crate::process;
 
 #[derive(Args)]
 pub struct Options {
@@ -59,7 +59,7 @@ struct Setup {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    client::run_until_signal(async {
+    process::run_until_signal(async {
         let (mut figures, job) = match options.workload {
             Workload::Remote(options) => return remote::run(options).await,
             Workload::Job { setup, runs } => {

@@ -28,7 +28,7 @@ pub struct Options {
     seed: i64,
     /// No run starts until this many workers are active
     #[arg(long)]
-    workers: u32,
+    workers: usize,
     #[arg(long, default_value_t = 5)]
     runs: u32,
     /// Each run starts when the Unix time is a multiple of this
@@ -46,7 +46,7 @@ pub(super) async fn run(options: Options) -> Result<()> {
         let (client, beat, workers) = wait_for_a_beat(&config, &options).await?;
         let started = Instant::now();
         let rows = reconcile(&client, &answer).await.context("the reconciliation failed")?;
-        let (elapsed, left) = (seconds(started.elapsed()), active_workers(&client).await?);
+        let (elapsed, left) = (seconds(started.elapsed()), client.active_workers().await?);
         println!(
             "At {beat}: {rows} rows, exact, in {elapsed:.2} s; {workers} workers before and {left} after"
         );
@@ -66,19 +66,16 @@ async fn reconcile(client: &Client, answer: &Answer) -> Result<usize> {
     check.end()
 }
 
-async fn wait_for_a_beat(config: &Config, options: &Options) -> Result<(Client, u64, u32)> {
+/// Returns a new connection, the beat's Unix time, and the number of active workers.
+async fn wait_for_a_beat(config: &Config, options: &Options) -> Result<(Client, u64, usize)> {
     loop {
         let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
         let beat = (now.as_secs() + 1).next_multiple_of(options.every);
         tokio::time::sleep(Duration::from_secs(beat) - now).await;
         let client = Client::connect(config.clone()).await?;
-        let workers = active_workers(&client).await?;
+        let workers = client.active_workers().await?;
         if workers >= options.workers {
             return Ok((client, beat, workers));
         }
     }
-}
-
-async fn active_workers(client: &Client) -> Result<u32> {
-    client.value("SELECT count(*) FROM system.workers WHERE state = 'active'").await
 }

@@ -104,7 +104,7 @@ fn parse(texts: &mut [StringViewBuilder], schema: &SchemaRef, lines: &[u64]) -> 
 }
 
 struct Reader {
-    lines: csv::Reader<ProgressBarIter<Quotes>>,
+    lines: csv::Reader<ProgressBarIter<QuoteCheck>>,
     /// Follow the fields of each line.
     keys: Vec<hive::Key>,
 }
@@ -125,7 +125,7 @@ fn open(path: &Path, is_wanted: impl Fn(&str) -> bool, bar: &ProgressBar) -> Res
     let delimiter =
         DELIMITERS.into_iter().max_by_key(|delimiter| unquoted().filter(|&byte| byte == delimiter).count());
     let delimiter = delimiter.unwrap_or(b',');
-    let file = Quotes { file: File::open(path)?, delimiter, line: 1, opened: None, may_open: true };
+    let file = QuoteCheck { file: File::open(path)?, delimiter, line: 1, opened: None, may_open: true };
     let mut builder = csv::ReaderBuilder::new();
     let mut lines = builder.delimiter(delimiter).buffer_capacity(1 << 18).from_reader(bar.wrap_read(file));
     let mut header = lines.headers().map_err(explain)?.clone();
@@ -170,7 +170,7 @@ fn explain(error: csv::Error) -> anyhow::Error {
 
 /// Fails at the end of a file that ends inside quotes. The `csv` crate would take all the lines after
 /// a stray quote for one field, and so lose their rows without a word.
-struct Quotes {
+struct QuoteCheck {
     file: File,
     delimiter: u8,
     line: u64,
@@ -180,7 +180,7 @@ struct Quotes {
     may_open: bool,
 }
 
-impl Read for Quotes {
+impl Read for QuoteCheck {
     fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
         let length = self.file.read(buffer)?;
         if let (0, Some(line)) = (length, self.opened) {
@@ -188,11 +188,11 @@ impl Read for Quotes {
         }
         for &byte in &buffer[..length] {
             self.line += u64::from(byte == b'\n');
-            self.may_open = match (byte, self.opened) {
-                (b'"', Some(_)) => self.opened.take().is_some(),
-                (b'"', None) if self.may_open => self.opened.replace(self.line).is_some(),
-                _ => byte == b'\n' || byte == b'\r' || byte == self.delimiter,
-            };
+            match (byte, self.opened) {
+                (b'"', Some(_)) => (self.opened, self.may_open) = (None, true),
+                (b'"', None) if self.may_open => (self.opened, self.may_open) = (Some(self.line), false),
+                _ => self.may_open = byte == b'\n' || byte == b'\r' || byte == self.delimiter,
+            }
         }
         Ok(length)
     }

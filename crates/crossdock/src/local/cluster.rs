@@ -120,9 +120,9 @@ impl LocalCluster {
         let ticks = self.nodes.iter().filter_map(|node| {
             let text = node.kernel_file("stat")?;
             let user_and_system = text.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
-            user_and_system.map(|field| field.parse::<f64>().ok()).sum::<Option<f64>>()
+            user_and_system.map(|field| field.parse::<u64>().ok()).sum::<Option<u64>>()
         });
-        Duration::from_secs_f64(ticks.sum::<f64>().abs() / rustix::param::clock_ticks_per_second() as f64)
+        Duration::from_secs_f64(ticks.sum::<u64>() as f64 / rustix::param::clock_ticks_per_second() as f64)
     }
 
     /// The most that any running worker has had resident.
@@ -135,31 +135,26 @@ impl LocalCluster {
     }
 
     async fn active_workers(&self) -> Result<usize> {
-        self.connect().await?.value("SELECT count(*) FROM system.workers WHERE state = 'active'").await
+        self.connect().await?.active_workers().await
     }
 
     fn add(&mut self, name: &str, arguments: &str) -> Result<()> {
         let folder = self.folder().join(name);
         let log = File::create(folder.with_extension("log"))?;
-        let mut command = self.command()?;
-        command.args(arguments.split(' ')).arg("--dir").arg(&folder).stdout(log.try_clone()?).stderr(log);
-        // In a group of its own, a node does not get the terminal's Ctrl-C: we stop it ourselves.
-        command.process_group(0);
-        self.nodes.push(Node { name: name.into(), folder, command, process: None });
-        Ok(())
-    }
-
-    fn command(&self) -> Result<Command> {
         let mut command = Command::new(std::env::current_exe()?);
         command.env(SECRET_VARIABLE, &self.access.secret).env(PASSWORD_VARIABLE, &self.access.password);
         command.stdin(Stdio::null());
+        command.args(arguments.split(' ')).arg("--dir").arg(&folder).stdout(log.try_clone()?).stderr(log);
+        // In a group of its own, a node does not get the terminal's Ctrl-C: we stop it ourselves.
+        command.process_group(0);
         // SAFETY: the closure makes one system call, and neither allocates nor locks.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        Ok(command)
+        self.nodes.push(Node { name: name.into(), folder, command, process: None });
+        Ok(())
     }
 }
 
-/// An address each tells workers apart in `system.workers`.
+/// Each worker has an address of its own, which tells them apart in `system.workers`.
 fn worker_host(number: usize) -> String {
     format!("127.0.1.{number}")
 }

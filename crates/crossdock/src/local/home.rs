@@ -50,7 +50,7 @@ impl Home {
         format!("{} {command}{}", program.display(), home.unwrap_or_default())
     }
 
-    /// The shell's.
+    /// Where the shell keeps the lines that were typed.
     pub fn history_file(&self) -> Result<PathBuf> {
         fs::create_dir_all(self.root()?)?;
         Ok(self.root()?.join("history"))
@@ -109,6 +109,7 @@ impl Home {
     }
 }
 
+/// The lock file and the process of the cluster that is running in `folder`, if one is.
 fn owner(folder: &Path) -> Option<(File, Pid)> {
     let lock = File::open(folder.join(OWNER_FILE)).ok()?;
     lock.try_lock_shared().err()?;

@@ -10,8 +10,8 @@ use clap::{Args, value_parser};
 pub use cluster::LocalCluster;
 pub use home::{Home, Purpose};
 
+use crate::process;
 use crate::settings::parse_bytes;
-use crate::{client, process};
 
 /// The size of a local cluster. What is not given is chosen to suit the machine.
 #[derive(Args, Clone, Copy)]
@@ -68,7 +68,7 @@ pub struct UpOptions {
 }
 
 pub fn up(options: UpOptions) -> Result<()> {
-    client::run_until_signal(async {
+    process::run_until_signal(async {
         let shape = options.shape.resolve();
         let mut cluster = LocalCluster::start(&options.home, Purpose::Local, shape).await?;
         println!("Crossdock is up: {shape}. Its tables are kept in {}.", cluster.folder().display());

@@ -46,7 +46,7 @@ pub fn run(options: Options) -> Result<()> {
     let mut shell = Shell { client, format: options.format };
     let script = match options.sql {
         Some(sql) => sql,
-        None if std::io::stdin().is_terminal() => return shell.converse(&runtime, &options.home),
+        None if std::io::stdin().is_terminal() => return shell.run_interactively(&runtime, &options.home),
         None => std::io::read_to_string(std::io::stdin())?,
     };
     let (statements, rest) = statements::split(&script);
@@ -71,7 +71,7 @@ struct Shell {
 }
 
 impl Shell {
-    fn converse(&mut self, runtime: &Runtime, home: &Home) -> Result<()> {
+    fn run_interactively(&mut self, runtime: &Runtime, home: &Home) -> Result<()> {
         let mut editor = DefaultEditor::new()?;
         // The shell is still useful where its history cannot be kept.
         let history = home.history_file().unwrap_or_default();
@@ -107,7 +107,7 @@ impl Shell {
             eprintln!("The connection was lost. This is a new one, with the default settings.");
         }
         if let Some(command) = input.strip_prefix('\\') {
-            return self.obey(command).await;
+            return self.backslash_command(command).await;
         }
         for sql in statements::split(input).0 {
             let started = Instant::now();
@@ -121,7 +121,7 @@ impl Shell {
         Ok(())
     }
 
-    async fn obey(&mut self, command: &str) -> Result<()> {
+    async fn backslash_command(&mut self, command: &str) -> Result<()> {
         match command.trim_end_matches(';').split_whitespace().collect::<Vec<_>>()[..] {
             ["?" | "h"] => println!("{HELP}"),
             ["format", name] => self.format = Format::from_str(name, true).map_err(anyhow::Error::msg)?,

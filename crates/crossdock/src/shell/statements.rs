@@ -1,7 +1,7 @@
 //! Finds where statements end, minding quotes and comments.
 
-use datafusion_sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion_sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::tokenizer::{Location, Token, Tokenizer};
 
 /// The statements that end in a semicolon, without it, and then any unfinished one.
 pub(super) fn split(text: &str) -> (Vec<&str>, Option<&str>) {

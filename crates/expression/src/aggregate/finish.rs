@@ -85,8 +85,13 @@ impl Finish {
                 words.add_words(function.empty_words());
                 words.grow(members.groups().len());
                 function.grow(members.groups().len());
-                function.update(words.from(0), &members.arguments, &groups.collect::<Vec<_>>(), None)?;
-                function.results(words.from(0), 0..members.groups().len())
+                function.update(
+                    words.starting_at(0),
+                    &members.arguments,
+                    &groups.collect::<Vec<_>>(),
+                    None,
+                )?;
+                function.results(words.starting_at(0), 0..members.groups().len())
             }
         }
     }

@@ -85,25 +85,25 @@ impl Accumulators {
         filter: Option<&BooleanBuffer>,
     ) -> Result<()> {
         let call = &mut self.calls[call];
-        call.function.update(self.words.from(call.first_word), inputs, groups, filter)
+        call.function.update(self.words.starting_at(call.first_word), inputs, groups, filter)
     }
 
     /// Like `update`, for rows that came from `states`.
     pub fn merge(&mut self, call: usize, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
         let call = &mut self.calls[call];
-        call.function.merge(self.words.from(call.first_word), states, groups)
+        call.function.merge(self.words.starting_at(call.first_word), states, groups)
     }
 
     /// The groups may be updated further afterwards.
     pub fn states(&mut self, call: usize, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
         let call = &mut self.calls[call];
-        call.function.states(self.words.from(call.first_word), groups)
+        call.function.states(self.words.starting_at(call.first_word), groups)
     }
 
     /// Values of the call's type. The groups may be updated further afterwards.
     pub fn results(&mut self, call: usize, groups: Range<usize>) -> Result<ArrayRef> {
         let call = &mut self.calls[call];
-        cast(&call.function.results(self.words.from(call.first_word), groups)?, &call.data_type)
+        cast(&call.function.results(self.words.starting_at(call.first_word), groups)?, &call.data_type)
     }
 
     /// Forgets every group, and frees its memory.
@@ -181,7 +181,9 @@ fn streaming(call: &AggregateCall, types: &[DataType]) -> Result<Box<dyn Functio
     let accumulator = match (function, call.arguments.first().map(|first| &first.data_type)) {
         ("count", _) => Some(Box::new(count::Count { arguments: call.arguments.len() }) as _),
         (_, None) => None,
-        ("sum" | "avg" | "mean", Some(argument)) => sum::summer(argument, function != "sum", &call.data_type),
+        ("sum" | "avg" | "mean", Some(argument)) => {
+            sum::sum_or_average(argument, function != "sum", &call.data_type)
+        }
         ("min" | "max", Some(argument)) => match fold::extreme(argument, function == "max") {
             Some(primitive) => Some(primitive),
             None => Some(best::extreme(argument, function == "max")?),

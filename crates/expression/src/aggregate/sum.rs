@@ -30,7 +30,11 @@ const EMPTY: i64 = i64::MIN;
 
 const COUNT: Count = Count { arguments: 1 };
 
-pub(super) fn summer(argument: &DataType, average: bool, result: &DataType) -> Option<Box<dyn Function>> {
+pub(super) fn sum_or_average(
+    argument: &DataType,
+    average: bool,
+    result: &DataType,
+) -> Option<Box<dyn Function>> {
     let sum = match *argument {
         DataType::Null | DataType::Float32 | DataType::Float64 => return Some(moments::float_sum(average)),
         DataType::Interval(_) => {
@@ -97,7 +101,7 @@ impl Sum {
         let seen =
             BooleanBuffer::collect_bool(groups.len(), |index| *words.first(groups.start + index) != EMPTY);
         let nulls = Some(NullBuffer::new(seen)).filter(|nulls| nulls.null_count() > 0);
-        let sums: Vec<_> = groups.map(|group| self.total(words.from(0), group).as_i128()).collect();
+        let sums: Vec<_> = groups.map(|group| self.total(words.starting_at(0), group).as_i128()).collect();
         Decimal128Array::new(sums.into(), nulls).with_data_type(DataType::Decimal128(38, self.scale))
     }
 }
@@ -137,19 +141,20 @@ impl Function for Sum {
     }
 
     fn states(&mut self, mut words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
-        let mut states: Vec<ArrayRef> = vec![Arc::new(self.low_bits(words.from(0), groups.clone()))];
+        let mut states: Vec<ArrayRef> = vec![Arc::new(self.low_bits(words.starting_at(0), groups.clone()))];
         if self.may_carry {
             let carry = |total: i256| (total - i256::from_i128(total.as_i128())).to_parts().1 as i64;
-            let carries = groups.map(|group| carry(self.total(words.from(0), group)));
+            let carries = groups.map(|group| carry(self.total(words.starting_at(0), group)));
             states.push(Arc::new(Int64Array::from_iter_values(carries)));
         }
         Ok(states)
     }
 
     fn results(&mut self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
-        let sums = self.low_bits(words.from(0), groups.clone());
+        let sums = self.low_bits(words.starting_at(0), groups.clone());
         let shape = Shape::of(sums.data_type())?;
-        let fits = |group| self.total(words.from(0), group).to_i128().is_some_and(|total| shape.holds(total));
+        let fits =
+            |group| self.total(words.starting_at(0), group).to_i128().is_some_and(|total| shape.holds(total));
         match (groups.start..groups.end.min(self.set_aside.len())).all(fits) {
             true => Ok(Arc::new(sums)),
             false => Err(out_of_range(sums.data_type())),
@@ -184,18 +189,21 @@ impl Function for Average {
         groups: &[u32],
         filter: Option<&BooleanBuffer>,
     ) -> Result<()> {
-        self.count.update(words.from(0), inputs, groups, filter)?;
-        self.sum.update(words.from(1), inputs, groups, filter)
+        self.count.update(words.starting_at(0), inputs, groups, filter)?;
+        self.sum.update(words.starting_at(1), inputs, groups, filter)
     }
 
     fn merge(&mut self, mut words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
-        self.count.merge(words.from(0), states, groups)?;
-        self.sum.merge(words.from(1), &states[1..], groups)
+        self.count.merge(words.starting_at(0), states, groups)?;
+        self.sum.merge(words.starting_at(1), &states[1..], groups)
     }
 
     fn states(&mut self, mut words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
-        Ok([self.count.states(words.from(0), groups.clone())?, self.sum.states(words.from(1), groups)?]
-            .concat())
+        Ok([
+            self.count.states(words.starting_at(0), groups.clone())?,
+            self.sum.states(words.starting_at(1), groups)?,
+        ]
+        .concat())
     }
 
     fn results(&mut self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
@@ -203,10 +211,12 @@ impl Function for Average {
         let (shape, exponent) = (Shape::of(&data_type)?, i32::from(self.scale) - i32::from(self.sum.scale));
         let average = |group: usize| match *words.first(group) {
             0 => Ok(None),
-            count => match scaled_quotient(self.sum.total(words.from(1), group), exponent, count.into()) {
-                Some(average) if shape.holds(average) => Ok(Some(average)),
-                _ => Err(out_of_range(&data_type)),
-            },
+            count => {
+                match scaled_quotient(self.sum.total(words.starting_at(1), group), exponent, count.into()) {
+                    Some(average) if shape.holds(average) => Ok(Some(average)),
+                    _ => Err(out_of_range(&data_type)),
+                }
+            }
         };
         Ok(Arc::new(groups.map(average).collect::<Result<Decimal128Array>>()?.with_data_type(data_type)))
     }
@@ -231,7 +241,7 @@ struct IntervalSum {
 impl IntervalSum {
     fn result(&self, mut words: Words, group: usize) -> Option<IntervalMonthDayNano> {
         let [months, days, nanoseconds] =
-            [0, 1, 2].map(|part| self.parts[part].total(words.from(1 + part), group).as_i128());
+            [0, 1, 2].map(|part| self.parts[part].total(words.starting_at(1 + part), group).as_i128());
         let (months, days) = (months.try_into().ok()?, days.try_into().ok()?);
         if !self.average {
             return Some(IntervalMonthDayNano::new(months, days, nanoseconds.try_into().ok()?));
@@ -263,7 +273,7 @@ impl Function for IntervalSum {
                 [value.months.into(), value.days.into(), value.nanoseconds][index]
             };
             part.add(
-                words.from(1 + index),
+                words.starting_at(1 + index),
                 &intervals.iter().map(pick).collect::<Vec<i64>>(),
                 groups,
                 wanted.as_ref(),
@@ -274,15 +284,15 @@ impl Function for IntervalSum {
 
     fn merge(&mut self, mut words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
         for (part, position) in self.parts.iter_mut().zip(1..) {
-            part.merge(words.from(position), &states[position..], groups)?;
+            part.merge(words.starting_at(position), &states[position..], groups)?;
         }
         self.count.merge(words, states, groups)
     }
 
     fn states(&mut self, mut words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
-        let mut states = self.count.states(words.from(0), groups.clone())?;
+        let mut states = self.count.states(words.starting_at(0), groups.clone())?;
         for (part, position) in self.parts.iter_mut().zip(1..) {
-            states.extend(part.states(words.from(position), groups.clone())?);
+            states.extend(part.states(words.starting_at(position), groups.clone())?);
         }
         Ok(states)
     }
@@ -290,7 +300,7 @@ impl Function for IntervalSum {
     fn results(&mut self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
         let result = |group: usize| match *words.first(group) {
             0 => Ok(None),
-            _ => self.result(words.from(0), group).map(Some).ok_or_else(|| out_of_range(&INTERVAL)),
+            _ => self.result(words.starting_at(0), group).map(Some).ok_or_else(|| out_of_range(&INTERVAL)),
         };
         Ok(Arc::new(groups.map(result).collect::<Result<IntervalMonthDayNanoArray>>()?))
     }

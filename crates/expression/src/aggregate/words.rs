@@ -53,7 +53,7 @@ impl WordTable {
         }
     }
 
-    pub fn from(&mut self, first_word: usize) -> Words<'_> {
+    pub fn starting_at(&mut self, first_word: usize) -> Words<'_> {
         Words { words: self.words.get_mut(first_word..).unwrap_or_default(), stride: self.empty_group.len() }
     }
 
@@ -84,7 +84,7 @@ impl Words<'_> {
     }
 
     /// For a function that is made of others: the words of the one that starts at `first_word`.
-    pub fn from(&mut self, first_word: usize) -> Words<'_> {
+    pub fn starting_at(&mut self, first_word: usize) -> Words<'_> {
         Words { words: self.words.get_mut(first_word..).unwrap_or_default(), stride: self.stride }
     }
 

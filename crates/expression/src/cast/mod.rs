@@ -1,6 +1,7 @@
 //! Conversions between types. Arrow does those in which it agrees with PostgreSQL.
 
 mod moment;
+mod moment_text;
 mod number;
 mod parse;
 mod text;
@@ -16,8 +17,9 @@ use arrow::datatypes::{
 };
 use crossdock_plan::type_name;
 use crossdock_protocol::{Error, ErrorKind, Result};
+pub use moment_text::{write_date, write_timestamp};
 pub(crate) use parse::{parse_escaped_bytes, parse_hex};
-pub(crate) use text::shown;
+pub use text::shown;
 pub(crate) use zone::Zone;
 
 use crate::kernels::out_of_range;

@@ -204,36 +204,40 @@ pub(super) fn parse_time(text: &str) -> Result<i64, Failure> {
 struct Span([i128; 3]);
 
 impl Span {
+    const MONTHS: usize = 0;
+    const DAYS: usize = 1;
+    const TIME: usize = 2;
+
     /// A fraction of a year becomes whole months, of a month days, and of a day time.
     fn add(&mut self, count: i128, unit: &str) -> Result<(), Failure> {
         let unit = unit.to_ascii_lowercase();
         let (part, size) = match unit.strip_suffix('s').filter(|singular| singular.len() > 1).unwrap_or(&unit)
         {
-            "millennium" | "millennia" => (0, 12_000),
-            "century" | "centurie" => (0, 1200),
-            "decade" => (0, 120),
-            "year" | "yr" | "y" => (0, 12),
-            "quarter" => (0, 3),
-            "month" | "mon" => (0, 1),
-            "week" | "w" => (1, 7),
-            "day" | "d" => (1, 1),
-            "hour" | "hr" | "h" => (2, 3600 * SECOND),
-            "minute" | "min" | "m" => (2, 60 * SECOND),
-            "second" | "sec" | "s" | "" => (2, SECOND),
-            "millisecond" | "msec" | "ms" => (2, 1000),
-            "microsecond" | "usec" | "us" => (2, 1),
+            "millennium" | "millennia" => (Self::MONTHS, 12_000),
+            "century" | "centurie" => (Self::MONTHS, 1200),
+            "decade" => (Self::MONTHS, 120),
+            "year" | "yr" | "y" => (Self::MONTHS, 12),
+            "quarter" => (Self::MONTHS, 3),
+            "month" | "mon" => (Self::MONTHS, 1),
+            "week" | "w" => (Self::DAYS, 7),
+            "day" | "d" => (Self::DAYS, 1),
+            "hour" | "hr" | "h" => (Self::TIME, 3600 * SECOND),
+            "minute" | "min" | "m" => (Self::TIME, 60 * SECOND),
+            "second" | "sec" | "s" | "" => (Self::TIME, SECOND),
+            "millisecond" | "msec" | "ms" => (Self::TIME, 1000),
+            "microsecond" | "usec" | "us" => (Self::TIME, 1),
             _ => return Err(Malformed),
         };
         let mut amount =
             count.checked_mul(size.into()).filter(|amount| amount.abs() < ONE << 64).ok_or(OutOfRange)?;
-        if part == 0 && size > 1 {
+        if part == Self::MONTHS && size > 1 {
             amount = (amount + amount.signum() * ONE / 2) / ONE * ONE;
         }
         for (part, smaller_units) in [30, i128::from(DAY_MICROSECONDS)].into_iter().enumerate().skip(part) {
             self.0[part] += amount - amount % ONE;
             amount = amount % ONE * smaller_units;
         }
-        self.0[2] += amount;
+        self.0[Self::TIME] += amount;
         Ok(())
     }
 

@@ -81,7 +81,7 @@ fn rescale(decimals: &Decimal128Array, target: &DataType) -> Result<ArrayRef> {
 
 /// The nearest double.
 #[inline]
-pub(crate) fn decimal_to_float(value: i128, scale: i32) -> f64 {
+fn decimal_to_float(value: i128, scale: i32) -> f64 {
     const POWERS: [f64; 23] = [
         1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16, 1e17,
         1e18, 1e19, 1e20, 1e21, 1e22,
@@ -102,7 +102,7 @@ pub(crate) fn decimal_to_float(value: i128, scale: i32) -> f64 {
 }
 
 /// Rounds the shortest decimal that reads back as `value`, so that 1.005 becomes 1.01.
-pub(crate) fn float_to_decimal(value: f64, shape: Shape) -> Option<i128> {
+fn float_to_decimal(value: f64, shape: Shape) -> Option<i128> {
     let scaled = value * 10f64.powi(shape.scale);
     let clearly_not_a_tie = scaled.abs() < 1e12 && (scaled.fract().abs() - 0.5).abs() > 0.01;
     match clearly_not_a_tie {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringViewArray, StringViewBuilder};
 use arrow::datatypes::{
-    DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    DataType, Date32Type, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
     Time64MicrosecondType, TimestampMicrosecondType,
 };
 use arrow::temporal_conversions::timestamp_us_to_datetime;
@@ -13,11 +13,10 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use crossdock_protocol::Result;
 use itertools::Itertools;
 
-use super::{OnFailure, by_arrow, cast};
-use crate::kernels::temporal::DAY_MICROSECONDS;
+use super::{OnFailure, by_arrow, cast, write_date, write_timestamp};
 
 /// Values as a client is shown them, which for a boolean is shorter than its cast to text.
-pub(crate) fn shown(array: &ArrayRef) -> Result<StringViewArray> {
+pub fn shown(array: &ArrayRef) -> Result<StringViewArray> {
     Ok(match array.as_boolean_opt() {
         Some(booleans) => booleans.iter().map(|value| Some(if value? { "t" } else { "f" })).collect(),
         None => cast(array, &DataType::Utf8View)?.as_string_view().clone(),
@@ -35,40 +34,27 @@ pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
         DataType::Time64(_) => each(array, |row, text| {
             write_time(array.as_primitive::<Time64MicrosecondType>().value(row).unsigned_abs(), text)
         }),
-        DataType::Timestamp(_, zone) => each(array, |row, text| {
-            let timestamp = array.as_primitive::<TimestampMicrosecondType>().value(row);
-            let Some(moment) = timestamp_us_to_datetime(timestamp) else {
-                return write!(text, "{}infinity", if timestamp < 0 { "-" } else { "" });
-            };
-            write!(text, "{} ", moment.date())?;
-            write_time(timestamp.rem_euclid(DAY_MICROSECONDS) as u64, text)?;
-            text.write_str(if zone.is_some() { "+00" } else { "" })
-        }),
+        DataType::Date32 => {
+            let dates = array.as_primitive::<Date32Type>();
+            each_in_ascii(array, |row, text| write_date(dates.value(row), text))
+        }
+        DataType::Timestamp(_, zone) => {
+            let timestamps = array.as_primitive::<TimestampMicrosecondType>();
+            each_in_ascii(array, |row, text| match timestamps.value(row) {
+                // Other systems store their infinities as values far beyond any calendar.
+                timestamp if timestamp_us_to_datetime(timestamp).is_none() => {
+                    text.extend_from_slice(if timestamp < 0 { b"-infinity" } else { b"infinity" })
+                }
+                timestamp => write_timestamp(timestamp, zone.is_some(), text),
+            })
+        }
         DataType::Interval(_) => each(array, |row, text| {
             write_interval(array.as_primitive::<IntervalMonthDayNanoType>().value(row), text)
         }),
         DataType::BinaryView => {
             each(array, |row, text| write!(text, "\\x{}", hex::encode(array.as_binary_view().value(row))))
         }
-        DataType::List(element) => {
-            let lists = array.as_list::<i32>();
-            let (elements, nested) =
-                (shown(lists.values())?, matches!(element.data_type(), DataType::List(_)));
-            each(array, |row, text| {
-                text.push('{');
-                for (position, index) in
-                    (lists.offsets()[row] as usize..lists.offsets()[row + 1] as usize).enumerate()
-                {
-                    text.push_str(if position > 0 { "," } else { "" });
-                    match elements.value(index) {
-                        _ if elements.is_null(index) => text.push_str("NULL"),
-                        list if nested => text.push_str(list),
-                        element => write_element(element, text),
-                    }
-                }
-                text.write_char('}')
-            })
-        }
+        DataType::List(_) => lists_to_text(array),
         // A row value, whose members have no names of their own.
         DataType::Struct(members) if members.first().is_some_and(|first| first.name() == "c0") => {
             let fields = array.as_struct().columns().iter().map(shown).collect::<Result<Vec<_>>>()?;
@@ -88,7 +74,26 @@ pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
     }
 }
 
-fn each(array: &ArrayRef, write: impl Fn(usize, &mut String) -> std::fmt::Result) -> Result<ArrayRef> {
+fn lists_to_text(array: &ArrayRef) -> Result<ArrayRef> {
+    let lists = array.as_list::<i32>();
+    let (elements, nested) = (shown(lists.values())?, matches!(lists.value_type(), DataType::List(_)));
+    each(array, |row, text| {
+        text.push('{');
+        for (position, index) in
+            (lists.offsets()[row] as usize..lists.offsets()[row + 1] as usize).enumerate()
+        {
+            text.push_str(if position > 0 { "," } else { "" });
+            match elements.value(index) {
+                _ if elements.is_null(index) => text.push_str("NULL"),
+                list if nested => text.push_str(list),
+                element => write_element(element, text),
+            }
+        }
+        text.write_char('}')
+    })
+}
+
+fn each(array: &ArrayRef, mut write: impl FnMut(usize, &mut String) -> std::fmt::Result) -> Result<ArrayRef> {
     let (mut builder, mut text) = (StringViewBuilder::with_capacity(array.len()), String::new());
     for row in 0..array.len() {
         text.clear();
@@ -98,6 +103,15 @@ fn each(array: &ArrayRef, write: impl Fn(usize, &mut String) -> std::fmt::Result
         }
     }
     Ok(Arc::new(builder.finish()))
+}
+
+fn each_in_ascii(array: &ArrayRef, write: impl Fn(usize, &mut Vec<u8>)) -> Result<ArrayRef> {
+    let mut bytes = Vec::new();
+    each(array, |row, text| {
+        bytes.clear();
+        write(row, &mut bytes);
+        text.write_str(str::from_utf8(&bytes).map_err(|_| std::fmt::Error)?)
+    })
 }
 
 /// The shortest text that reads back exactly, with an exponent if the number is far from one.

@@ -214,6 +214,7 @@ fn date_bin(arguments: &Arguments) -> Result<ArrayRef> {
     })
 }
 
+/// A timestamp with a zone for one without, and the other way round.
 fn other_kind(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
     if types[1] == TIMESTAMP { zoned_timestamp() } else { TIMESTAMP }
 }
@@ -227,10 +228,7 @@ fn timezone(arguments: &Arguments) -> Result<ArrayRef> {
             DataType::Utf8View => {
                 *zones.get(arguments.text(0)(row), |name| Zone::named(name).ok_or_else(|| unknown(name)))?
             }
-            _ => match arguments.read::<IntervalMonthDayNanoType>(0)(row) {
-IntervalMonthDayNano { months: 0, days: 0, nanoseconds } => Zone::Fixed(nanoseconds / 1_000_000_000),
-_ => return Err(ErrorKind::InvalidArgument.with("a time zone must not include months or days")),
-},
+            _ => fixed_zone(arguments.read::<IntervalMonthDayNanoType>(0)(row))?,
         };
         let moment = DateTime::from_timestamp_micros(value(row)).ok_or_else(overflow)?.naive_utc();
         let seconds = if arguments.result == TIMESTAMP {
@@ -240,6 +238,13 @@ _ => return Err(ErrorKind::InvalidArgument.with("a time zone must not include mo
         };
         Ok(value(row) + seconds * 1_000_000)
     })
+}
+
+fn fixed_zone(offset: IntervalMonthDayNano) -> Result<Zone> {
+    if offset.months != 0 || offset.days != 0 {
+        return Err(ErrorKind::InvalidArgument.with("a time zone must not include months or days"));
+    }
+    Ok(Zone::Fixed(offset.nanoseconds / 1_000_000_000))
 }
 
 /// To the nearest value with this many digits after the point in its seconds.

@@ -21,99 +21,77 @@ const ROUNDED: Returns = Returns::Computed(rounded_type);
 const WHOLE: Returns = Returns::Always(DataType::Decimal128(38, 0));
 
 pub(super) fn all() -> Vec<ScalarUDF> {
-    let mut all = roundings();
-    all.extend(angles());
-    all.extend([
-        builtin(
-            "sign signum",
-            [
-                overload(&[Numeric], Returns::Always(DataType::Decimal128(1, 0)), |arguments| {
-                    let value = arguments.read::<Decimal128Type>(0);
-                    arguments.map::<Decimal128Type>(|row| Ok(value(row).signum()))
-                }),
-                overload(&[Float], DOUBLE, |arguments| {
-                    doubles(arguments, |value, _| {
-                        Ok(if value == 0.0 || value.is_nan() { 0.0 } else { value.signum() })
-                    })
-                }),
-            ],
-        ),
-        builtin(
-            "mod",
-            [
-                overload(&[SizedInteger, SizedInteger], Returns::Always(DataType::Int64), remainder),
-                overload(&[Numeric, Numeric], Returns::Computed(remainder_type), remainder),
-                overload(&[Float, Float], DOUBLE, remainder),
-            ],
-        ),
-        builtin(
-            "abs",
-            [
-                overload(&[SizedInteger], Returns::SameAs(0), magnitude),
-                overload(&[Numeric], Returns::SameAs(0), magnitude),
-                overload(&[Real], Returns::SameAs(0), |arguments| {
-                    let value = arguments.read::<Float32Type>(0);
-                    arguments.map::<Float32Type>(|row| Ok(value(row).abs()))
-                }),
-                overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(value.abs()))),
-            ],
-        ),
-        builtin("factorial", [overload(&[Integer], WHOLE, factorial)]),
+    [roundings(), signs(), quotients(), powers(), angles()].into_iter().flatten().collect()
+}
+
+/// A function of one double.
+fn of_one(names: &'static str, kernel: fn(&Arguments) -> Result<ArrayRef>) -> ScalarUDF {
+    builtin(names, [overload(&[Float], DOUBLE, kernel)])
+}
+
+fn signs() -> Vec<ScalarUDF> {
+    let sign = [
+        overload(&[Numeric], Returns::Always(DataType::Decimal128(1, 0)), |arguments| {
+            let value = arguments.read::<Decimal128Type>(0);
+            arguments.map::<Decimal128Type>(|row| Ok(value(row).signum()))
+        }),
+        overload(&[Float], DOUBLE, |arguments| {
+            doubles(arguments, |value, _| {
+                Ok(if value == 0.0 || value.is_nan() { 0.0 } else { value.signum() })
+            })
+        }),
+    ];
+    let abs = [
+        overload(&[SizedInteger], Returns::SameAs(0), magnitude),
+        overload(&[Numeric], Returns::SameAs(0), magnitude),
+        overload(&[Real], Returns::SameAs(0), |arguments| {
+            let value = arguments.read::<Float32Type>(0);
+            arguments.map::<Float32Type>(|row| Ok(value(row).abs()))
+        }),
+        overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(value.abs()))),
+    ];
+    vec![builtin("sign signum", sign), builtin("abs", abs)]
+}
+
+fn quotients() -> Vec<ScalarUDF> {
+    let modulo = [
+        overload(&[SizedInteger, SizedInteger], Returns::Always(DataType::Int64), remainder),
+        overload(&[Numeric, Numeric], Returns::Computed(remainder_type), remainder),
+        overload(&[Float, Float], DOUBLE, remainder),
+    ];
+    let bucket = overload(&[Float, Float, Float, Integer], Returns::Always(DataType::Int32), width_bucket);
+    vec![
+        builtin("mod", modulo),
         builtin("div", [overload(&[Numeric, Numeric], WHOLE, whole_quotient)]),
-        builtin(
-            "sqrt",
-            [overload(&[Float], DOUBLE, |arguments| {
-                doubles(arguments, |value, _| match value < 0.0 {
-                    true => Err(ErrorKind::InvalidPower.with("cannot take square root of a negative number")),
-                    false => Ok(value.sqrt()),
-                })
-            })],
-        ),
+        builtin("width_bucket", [bucket]),
+    ]
+}
+
+fn powers() -> Vec<ScalarUDF> {
+    let log = [
+        overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(positive(value)?.log10()))),
+        overload(&[Float, Float], DOUBLE, |arguments| doubles(arguments, logarithm)),
+    ];
+    vec![
+        builtin("factorial", [overload(&[Integer], WHOLE, factorial)]),
         builtin("power pow", [overload(&[Float, Float], DOUBLE, |arguments| doubles(arguments, power))]),
-        builtin(
-            "exp",
-            [overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(value.exp())))],
-        ),
-        builtin(
-            "ln",
-            [overload(&[Float], DOUBLE, |arguments| {
-                doubles(arguments, |value, _| Ok(positive(value)?.ln()))
-            })],
-        ),
-        builtin(
-            "log2",
-            [overload(&[Float], DOUBLE, |arguments| {
-                doubles(arguments, |value, _| Ok(positive(value)?.log2()))
-            })],
-        ),
-        builtin(
-            "log log10",
-            [
-                overload(&[Float], DOUBLE, |arguments| {
-                    doubles(arguments, |value, _| Ok(positive(value)?.log10()))
-                }),
-                overload(&[Float, Float], DOUBLE, |arguments| doubles(arguments, logarithm)),
-            ],
-        ),
-        builtin(
-            "asin",
-            [overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(unit(value)?.asin())))],
-        ),
-        builtin(
-            "acos",
-            [overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(unit(value)?.acos())))],
-        ),
-        builtin(
-            "width_bucket",
-            [overload(&[Float, Float, Float, Integer], Returns::Always(DataType::Int32), width_bucket)],
-        ),
-    ]);
-    all
+        builtin("log log10", log),
+        of_one("exp", |arguments| doubles(arguments, |value, _| Ok(value.exp()))),
+        of_one("ln", |arguments| doubles(arguments, |value, _| Ok(positive(value)?.ln()))),
+        of_one("log2", |arguments| doubles(arguments, |value, _| Ok(positive(value)?.log2()))),
+        of_one("sqrt", |arguments| {
+            doubles(arguments, |value, _| match value < 0.0 {
+                true => Err(ErrorKind::InvalidPower.with("cannot take square root of a negative number")),
+                false => Ok(value.sqrt()),
+            })
+        }),
+    ]
 }
 
 fn angles() -> Vec<ScalarUDF> {
-    let of_one = |name, kernel| builtin(name, [overload(&[Float], DOUBLE, kernel)]);
     vec![
+        of_one("asin", |arguments| doubles(arguments, |value, _| Ok(within_one(value)?.asin()))),
+        of_one("acos", |arguments| doubles(arguments, |value, _| Ok(within_one(value)?.acos()))),
         // The standard library's formulas overflow for the largest doubles.
         of_one("asinh", |arguments| {
             doubles(arguments, |value, _| {
@@ -133,12 +111,12 @@ fn angles() -> Vec<ScalarUDF> {
         }),
         of_one("atanh", |arguments| {
             let value = arguments.read::<Float64Type>(0);
-            arguments.map::<Float64Type>(|row| Ok(unit(value(row))?.atanh()))
+            arguments.map::<Float64Type>(|row| Ok(within_one(value(row))?.atanh()))
         }),
         of_one("sind", |arguments| doubles(arguments, |angle, _| Ok(sine(angle)))),
         of_one("cosd", |arguments| doubles(arguments, |angle, _| Ok(sine(90.0 - angle % 360.0)))),
-        of_one("asind", |arguments| doubles(arguments, |value, _| Ok(arcsine(unit(value)?)))),
-        of_one("acosd", |arguments| doubles(arguments, |value, _| Ok(90.0 - arcsine(unit(value)?)))),
+        of_one("asind", |arguments| doubles(arguments, |value, _| Ok(arcsine(within_one(value)?)))),
+        of_one("acosd", |arguments| doubles(arguments, |value, _| Ok(90.0 - arcsine(within_one(value)?)))),
         of_one("atand", |arguments| doubles(arguments, |value, _| Ok(value.atan().to_degrees()))),
         builtin(
             "atan2d",
@@ -244,6 +222,7 @@ fn round_doubles(arguments: &Arguments, round: impl Fn(f64) -> f64) -> Result<Ar
     })
 }
 
+/// A function of one argument is given zero for the second. Overflowing to infinity is an error.
 fn doubles(arguments: &Arguments, kernel: impl Fn(f64, f64) -> Result<f64>) -> Result<ArrayRef> {
     let (first, second) = (arguments.read::<Float64Type>(0), arguments.read::<Float64Type>(1));
     arguments.map::<Float64Type>(|row| match kernel(first(row), second(row))? {
@@ -281,7 +260,7 @@ fn logarithm(base: f64, value: f64) -> Result<f64> {
     }
 }
 
-fn unit(value: f64) -> Result<f64> {
+fn within_one(value: f64) -> Result<f64> {
     if value.abs() > 1.0 { Err(outside_domain()) } else { Ok(value) }
 }
 

@@ -37,18 +37,24 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Re
             Divide => floats(pair, |left, right| left / right),
             _ => floats(pair, |left, right| left % right),
         },
-        _ => integers(operator, pair).map_err(|error| reword(error, result)),
+        _ => by_arrow(operator, pair, result),
     }
 }
 
-pub(super) fn integers(operator: BinaryOperator, Pair { left, right }: Pair) -> Result<ArrayRef, ArrowError> {
-    match operator {
+/// Arrow's own kernels, which check for overflow.
+pub(super) fn by_arrow(
+    operator: BinaryOperator,
+    Pair { left, right }: Pair,
+    result: &DataType,
+) -> Result<ArrayRef> {
+    let computed = match operator {
         Add => numeric::add(left, right),
         Subtract => numeric::sub(left, right),
         Multiply => numeric::mul(left, right),
         Divide => numeric::div(left, right),
         _ => numeric::rem(left, right),
-    }
+    };
+    computed.map_err(|error| reword(error, result))
 }
 
 pub(super) fn reword(error: ArrowError, data_type: &DataType) -> Error {
@@ -63,6 +69,7 @@ fn floats(pair: Pair, kernel: impl Fn(f64, f64) -> f64) -> Result<ArrayRef> {
     if results.values().iter().fold(true, |finite, result| finite & result.is_finite()) {
         return Ok(Arc::new(results));
     }
+    // Only a division or a remainder makes something that is not finite of 1 and 0.
     let divides = !kernel(1.0, 0.0).is_finite();
     Ok(Arc::new(pair.try_map::<Float64Type, Float64Type, Float64Type>(|left, right| {
         match kernel(left, right) {

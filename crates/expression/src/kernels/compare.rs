@@ -31,7 +31,7 @@ pub fn compare(operator: BinaryOperator, pair: Pair) -> Result<BooleanArray> {
 }
 
 #[inline]
-pub fn float_less(left: f64, right: f64) -> bool {
+fn float_less(left: f64, right: f64) -> bool {
     (left < right) | (!left.is_nan() & right.is_nan())
 }
 
@@ -51,7 +51,10 @@ fn equal(pair: Pair) -> Result<BooleanBuffer> {
                 float_equal(left.into(), right.into())
             })
         }
-        DataType::Utf8View if right.constant && right.array.as_string_view().value(0).len() <= 12 => {
+        DataType::Utf8View
+            if right.constant
+                && right.array.as_string_view().value(0).len() <= MAX_INLINE_VIEW_LEN as usize =>
+        {
             // A short string is its own view, so no string needs to be looked at.
             let (left, right) = (left.array.as_string_view(), right.array.as_string_view());
             test(pair, left.views(), right.views(), |left, right| left == right)
@@ -86,8 +89,8 @@ fn equal_strings(left: &StringViewArray, right: &StringViewArray) -> BooleanBuff
     let (left, right) = (Strings::of(left), Strings::of(right));
     let blocks = left.views.chunks(64).zip(right.views.chunks(64)).enumerate();
     let words = blocks.map(|(block, (left_views, right_views))| {
-        left.ask_for(block + 1);
-        right.ask_for(block + 1);
+        left.prefetch_block(block + 1);
+        right.prefetch_block(block + 1);
         left_views.iter().zip(right_views).rev().fold(0, |word, (&ours, &theirs)| {
             // The low word of a view is the string's length and its first four bytes.
             let same = match ours as u32 > MAX_INLINE_VIEW_LEN && ours as u64 == theirs as u64 {
@@ -117,7 +120,7 @@ impl<'a> Strings<'a> {
 
     /// What a short string's view seems to point at is asked for too, which is harmless.
     #[inline]
-    fn ask_for(&self, block: usize) {
+    fn prefetch_block(&self, block: usize) {
         let Some(views) = self.views.chunks(64).nth(block).filter(|_| self.is_scattered) else { return };
         for view in views.iter().map(|&view| ByteView::from(view)) {
             let buffer = self.buffers[(view.buffer_index as usize).min(self.buffers.len() - 1)];

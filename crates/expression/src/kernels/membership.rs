@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, MAX_INLINE_VIEW_LEN};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use crossdock_plan::{Expression, ExpressionKind, Literal};
@@ -56,7 +56,7 @@ impl ValueSet {
         let (data, width) = (values.to_data(), data_type.primitive_width().unwrap_or(0));
         for row in (0..values.len()).filter(|&row| values.is_valid(row)) {
             match values.as_string_view_opt() {
-                Some(text) if text.value(row).len() > 12 => {
+                Some(text) if text.value(row).len() > MAX_INLINE_VIEW_LEN as usize => {
                     _ = set.long_strings.insert(text.value(row).into())
                 }
                 Some(text) => _ = set.words.insert(text.views()[row]),
@@ -75,7 +75,7 @@ impl ValueSet {
         let array = crossdock_keys::normalize(array);
         let found = match (array.as_string_view_opt(), array.data_type().primitive_width()) {
             (Some(text), _) => BooleanBuffer::collect_bool(text.len(), |row| match text.views()[row] {
-                view if view as u32 <= 12 => self.words.contains(&view),
+                view if view as u32 <= MAX_INLINE_VIEW_LEN => self.words.contains(&view),
                 _ => self.long_strings.contains(text.value(row)),
             }),
             (_, Some(1)) => self.find::<u8>(&array, u128::from),

@@ -2,7 +2,7 @@
 
 mod arithmetic;
 pub mod choose;
-pub mod compare;
+mod compare;
 pub mod decimal;
 pub mod membership;
 pub mod temporal;

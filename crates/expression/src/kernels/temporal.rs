@@ -99,7 +99,7 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Re
                 },
             )?)
         }
-        _ => arithmetic::integers(operator, pair).map_err(|error| arithmetic::reword(error, result))?,
+        _ => arithmetic::by_arrow(operator, pair, result)?,
     })
 }
 

@@ -57,6 +57,7 @@ async fn attend(socket: Socket, database: Database) -> Result<()> {
 }
 
 impl Door {
+    /// Resolves only if the time to log in passes and no call has done so.
     async fn stays_shut(&self) -> Error {
         let error = too_late_to_log_in().await;
         if self.has_logged_in.load(Relaxed) {

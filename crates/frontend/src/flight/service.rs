@@ -221,9 +221,9 @@ fn ticket_for(command: Any) -> FlightInfo {
 
 async fn parse(session: &Session, handle: &Handle) -> Result<Statement> {
     let statements = session.parse(handle.sql.clone()).await?;
-    let [statement] =
+    let [statement]: [Statement; 1] =
         statements.try_into().map_err(|_| ErrorKind::Syntax.with("expected exactly one statement"))?;
-    if Statement::lasts_for_the_session(&statement) {
+    if statement.lasts_for_the_session() {
         let error =
             ErrorKind::Unsupported.with("Flight SQL keeps no settings or transactions between statements");
         return Err(error.with_hint("Use the driver's timeouts, and its autocommit mode."));

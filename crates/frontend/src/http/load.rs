@@ -126,7 +126,7 @@ async fn upload(
         upload.write(chunk.map_err(|error| broken(&error))?).await?;
     }
     let bytes = upload.finish().await?;
-    Ok(load.append.lock().await.as_mut().ok_or_else(over)?.add_loaded_file(&path, bytes).await?)
+    Ok(load.append.lock().await.as_mut().ok_or_else(load_is_over)?.add_loaded_file(&path, bytes).await?)
 }
 
 #[derive(Deserialize)]
@@ -140,7 +140,7 @@ async fn commit(
     Path(id): Path<Uuid>,
     Query(request): Query<Commit>,
 ) -> Result<Json<Value>, HttpError> {
-    let append = loads.find(id, &user)?.append.lock().await.take().ok_or_else(over)?;
+    let append = loads.find(id, &user)?.append.lock().await.take().ok_or_else(load_is_over)?;
     if append.file_count() != request.files {
         let message = format!("{} of {} files have been accepted", append.file_count(), request.files);
         return Err(ErrorKind::InvalidArgument.with(message).into());
@@ -151,11 +151,11 @@ async fn commit(
 impl Loads {
     fn find(&self, id: Uuid, user: &User) -> Result<Arc<Load>> {
         user.require(Role::Write)?;
-        self.open.lock().get(&id).filter(|load| load.user.name == user.name).cloned().ok_or_else(over)
+        self.open.lock().get(&id).filter(|load| load.user.name == user.name).cloned().ok_or_else(load_is_over)
     }
 }
 
-fn over() -> Error {
+fn load_is_over() -> Error {
     ErrorKind::UndefinedObject.with("the load is over")
 }
 
@@ -173,9 +173,5 @@ fn table_name(text: &str) -> Result<TableRef> {
     if is_quoted || parts.len() > 1 {
         return Err(ErrorKind::Syntax.with(format!("{text} is not a name like orders or sales.orders")));
     }
-    Ok(TableRef {
-        schema: parts.pop().unwrap_or_else(|| DEFAULT_SCHEMA.to_owned()),
-        name: part,
-        version: None,
-    })
+    Ok(TableRef::current(parts.pop().unwrap_or_else(|| DEFAULT_SCHEMA.to_owned()), part))
 }

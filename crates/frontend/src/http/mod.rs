@@ -7,8 +7,8 @@ mod iceberg;
 mod load;
 mod login;
 mod metrics;
-mod snapshots;
 mod sql;
+mod status;
 
 use std::time::Duration;
 
@@ -44,12 +44,12 @@ fn router(database: Database, has_tls: bool) -> Router {
         .route("/ready", get(ready))
         .route("/metrics", get(metrics::render))
         .route("/api/login", post(login::issue_token))
-        .route("/api/queries", get(snapshots::queries))
-        .route("/api/queries/{id}", get(snapshots::query))
-        .route("/api/queries/{id}/cancel", post(snapshots::cancel))
+        .route("/api/queries", get(status::queries))
+        .route("/api/queries/{id}", get(status::query))
+        .route("/api/queries/{id}/cancel", post(status::cancel))
         .route("/api/sql", post(sql::run))
-        .route("/api/tables", get(snapshots::tables))
-        .route("/api/workers", get(snapshots::workers))
+        .route("/api/tables", get(status::tables))
+        .route("/api/workers", get(status::workers))
         .layer(map_response(harden))
         .with_state(database)
 }

@@ -10,7 +10,7 @@ use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 
 use super::cancel::Cancels;
 use super::extended::Extended;
-use super::results::{Cursor, copy_out, describe_rows, wire_columns};
+use super::results::{OpenResult, copy_out, describe_rows, wire_columns};
 use super::wire::{Input, Output, Wire};
 
 pub struct Connection {
@@ -29,13 +29,14 @@ impl Connection {
         this.ready()?;
         this.output.flush().await?;
 
+        // After an error, the extended protocol ignores every request until the next `Sync`.
         let mut skipping_to_sync = false;
         loop {
             let request = match cancels.ignored_during(input.next()).await {
                 Ok(request) => request,
                 Err(error) => return this.output.refuse(error).await,
             };
-            let flush = match request {
+            let must_flush = match request {
                 Request::Terminate(_) => return Ok(()),
                 Request::Flush(_) => true,
                 Request::Sync(_) => {
@@ -57,7 +58,7 @@ impl Connection {
                     simple || outcome.is_err()
                 }
             };
-            if flush || this.output.is_full() {
+            if must_flush || this.output.is_full() {
                 cancels.ignored_during(this.output.flush()).await?;
             }
         }
@@ -110,7 +111,7 @@ impl Connection {
                 Outcome::Rows(rows) => {
                     let columns = wire_columns(rows.columns(), &[])?;
                     self.output.send(describe_rows(&columns))?;
-                    Cursor::new(rows, columns)?.send(&mut self.output, None).await?;
+                    OpenResult::new(rows, columns)?.send(&mut self.output, None).await?;
                 }
                 outcome => self.complete(outcome).await?,
             }

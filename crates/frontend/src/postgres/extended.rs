@@ -14,7 +14,7 @@ use pgwire::messages::response::EmptyQueryResponse;
 
 use super::connection::Connection;
 use super::parameters;
-use super::results::{Cursor, Format, describe_rows, wire_columns};
+use super::results::{Format, OpenResult, describe_rows, wire_columns};
 
 const MAX_STATEMENTS: usize = 4096;
 const MAX_STATEMENT_BYTES: usize = 32 << 20;
@@ -47,7 +47,7 @@ enum Portal {
         described: Option<Vec<Column>>,
         formats: Vec<i16>,
     },
-    Open(Cursor),
+    Open(OpenResult),
 }
 
 impl Extended {
@@ -116,7 +116,7 @@ impl Connection {
                 ErrorKind::Protocol.with(format!("{given} parameters were given for {wanted} places"))
             );
         }
-        let formats = Format::for_each(&bind.parameter_format_codes, given)?;
+        let formats = Format::from_codes(&bind.parameter_format_codes, given)?;
         let values = (0..given).map(|index| {
             let bytes = bind.parameters[index].as_deref();
             parameters::decode(bytes, prepared.parameter_types[index], formats[index])
@@ -156,7 +156,7 @@ impl Connection {
         let portal = self.extended.take_portal(&name)?;
         let portal = self.open(portal).await?;
         match &portal {
-            Portal::Open(cursor) => self.output.send(describe_rows(cursor.columns()))?,
+            Portal::Open(result) => self.output.send(describe_rows(result.columns()))?,
             _ => self.output.send(NoData::new())?,
         }
         self.extended.portals.insert(name, portal);
@@ -172,10 +172,10 @@ impl Connection {
                 let outcome = self.session.execute(&statement, values).await?;
                 self.complete(outcome).await
             }
-            Portal::Open(mut cursor) => {
+            Portal::Open(mut result) => {
                 let limit = usize::try_from(execute.max_rows).ok().filter(|&rows| rows > 0);
-                cursor.send(&mut self.output, limit).await?;
-                self.extended.portals.insert(name, Portal::Open(cursor));
+                result.send(&mut self.output, limit).await?;
+                self.extended.portals.insert(name, Portal::Open(result));
                 Ok(())
             }
         }
@@ -198,7 +198,7 @@ impl Connection {
                     return Err(ErrorKind::Internal.with("a query returned no result"));
                 };
                 let columns = wire_columns(described.as_deref().unwrap_or(rows.columns()), &formats)?;
-                Ok(Portal::Open(Cursor::new(rows, columns)?))
+                Ok(Portal::Open(OpenResult::new(rows, columns)?))
             }
             portal => Ok(portal),
         }

@@ -1,5 +1,7 @@
 //! The start of a connection: encryption, then either a cancel request or a SCRAM login.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::{DATABASE_NAME, Session, User, wrong_password};
@@ -11,6 +13,9 @@ use tokio::net::TcpStream;
 use super::Server;
 use super::cancel::CancelKey;
 use super::wire::{Wire, malformed};
+
+/// Begins a startup parameter that asks for an extension of the protocol. We know none.
+const EXTENSION_PREFIX: &str = "_pq_.";
 
 pub enum Greeting {
     Session(Wire, Box<Session>),
@@ -37,6 +42,7 @@ pub async fn greet(server: &Server, socket: TcpStream) -> Result<Greeting> {
     }
 }
 
+/// Also returns whether the connection is now encrypted.
 async fn negotiate_encryption(server: &Server, socket: TcpStream) -> Result<(Wire, bool)> {
     let mut wire = Wire::new(Box::new(socket));
     let mut encrypted = false;
@@ -64,7 +70,7 @@ async fn start_session(server: &Server, wire: &mut Wire, startup: Startup) -> Re
     wire.input.context.awaiting_frontend_startup = false;
     let parameters = startup.parameters;
     let extensions: Vec<String> =
-        parameters.keys().filter(|name| name.starts_with("_pq_.")).cloned().collect();
+        parameters.keys().filter(|name| name.starts_with(EXTENSION_PREFIX)).cloned().collect();
     if startup.protocol_number_minor > 0 || !extensions.is_empty() {
         wire.output.send(NegotiateProtocolVersion::new(VERSION_3_0, extensions))?;
     }
@@ -78,13 +84,19 @@ async fn start_session(server: &Server, wire: &mut Wire, startup: Startup) -> Re
     wire.input.context.authentication_in_progress = false;
 
     let mut session = server.database.session(user);
-    for (name, value) in &parameters {
-        match name.as_str() {
-            "options" => options(value).try_for_each(|(name, value)| session.start_with(name, value))?,
-            _ => session.start_with(name, value)?,
-        }
+    for (name, value) in settings(&parameters) {
+        session.set_at_login(name, value)?;
     }
     Ok(session)
+}
+
+/// The startup parameters that are settings, with `options` spread into its own.
+fn settings(parameters: &BTreeMap<String, String>) -> impl Iterator<Item = (&str, &str)> {
+    let all = parameters.iter().flat_map(|(name, value)| match name.as_str() {
+        "options" => options(value).collect(),
+        name => vec![(name, value.as_str())],
+    });
+    all.filter(|(name, _)| !matches!(*name, "user" | "database") && !name.starts_with(EXTENSION_PREFIX))
 }
 
 /// The settings in `-c name=value --name=value`.

@@ -3,6 +3,10 @@
 //! `pgwire` frames the messages and checks SCRAM proofs. The conversation itself is ours, because
 //! it must keep listening for a cancel or a hang-up while it is blocked on a write, and must write
 //! rows a batch at a time.
+//!
+//! A connection passes through [`login`] into [`connection`], which answers simple queries itself and
+//! leaves prepared ones to [`extended`]. Their rows go back through [`results`], which has [`rows`]
+//! encode each batch, and out through [`wire`].
 
 mod binary;
 mod cancel;

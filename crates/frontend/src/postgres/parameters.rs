@@ -17,14 +17,12 @@ use uuid::Uuid;
 use super::binary::{EPOCH_DAYS, EPOCH_MICROSECONDS, NUMERIC_NEGATIVE, NUMERIC_POSITIVE};
 use super::results::Format;
 
-const UUID_OID: u32 = 2950;
-
 pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format) -> Result<ScalarValue> {
     let postgres_type = PostgresType::from_oid(oid);
     let Some(bytes) = bytes else { return Ok(ScalarValue::try_new_null(&postgres_type.data_type())?) };
     let element = PostgresType { is_array: false, ..postgres_type };
     match (format, postgres_type.is_array) {
-        _ if oid == UUID_OID => {
+        _ if oid == PostgresType::UUID_OID => {
             let uuid =
                 if format == Format::Text { Uuid::try_parse_ascii(bytes) } else { Uuid::from_slice(bytes) };
             Ok(ScalarValue::Utf8View(Some(uuid.map_err(|_| invalid("uuid"))?.to_string())))
@@ -77,7 +75,7 @@ fn numeric(text: &str) -> Result<ScalarValue> {
 }
 
 fn from_binary(bytes: &[u8], scalar: ScalarType) -> Result<ScalarValue> {
-    let too_late = || ErrorKind::OutOfRange.with("the value is out of range");
+    let out_of_range = || ErrorKind::OutOfRange.with("the value is out of range");
     Ok(match scalar {
         ScalarType::Boolean => ScalarValue::Boolean(Some(exactly::<1>(bytes)? != [0])),
         ScalarType::Int2 => ScalarValue::Int16(Some(i16::from_be_bytes(exactly(bytes)?))),
@@ -94,17 +92,17 @@ fn from_binary(bytes: &[u8], scalar: ScalarType) -> Result<ScalarValue> {
         ScalarType::Bytes => ScalarValue::BinaryView(Some(bytes.to_vec())),
         ScalarType::Date => {
             let days = i32::from_be_bytes(exactly(bytes)?).checked_add(EPOCH_DAYS);
-            ScalarValue::Date32(Some(days.ok_or_else(too_late)?))
+            ScalarValue::Date32(Some(days.ok_or_else(out_of_range)?))
         }
         ScalarType::Time => ScalarValue::Time64Microsecond(Some(i64::from_be_bytes(exactly(bytes)?))),
         ScalarType::Timestamp | ScalarType::TimestampTz => {
             let microseconds = i64::from_be_bytes(exactly(bytes)?).checked_add(EPOCH_MICROSECONDS);
-            let plain = ScalarValue::TimestampMicrosecond(Some(microseconds.ok_or_else(too_late)?), None);
+            let plain = ScalarValue::TimestampMicrosecond(Some(microseconds.ok_or_else(out_of_range)?), None);
             plain.cast_to(&PostgresType { scalar, is_array: false }.data_type())?
         }
         ScalarType::Interval => {
             let mut fields = &exactly::<16>(bytes)?[..];
-            let nanoseconds = fields.get_i64().checked_mul(1000).ok_or_else(too_late)?;
+            let nanoseconds = fields.get_i64().checked_mul(1000).ok_or_else(out_of_range)?;
             let (days, months) = (fields.get_i32(), fields.get_i32());
             ScalarValue::IntervalMonthDayNano(Some(IntervalMonthDayNano { months, days, nanoseconds }))
         }

@@ -36,7 +36,7 @@ pub enum Format {
 
 impl Format {
     /// A client gives no codes, one for all values, or one for each.
-    pub fn for_each(codes: &[i16], count: usize) -> Result<Vec<Self>> {
+    pub fn from_codes(codes: &[i16], count: usize) -> Result<Vec<Self>> {
         let format = |code: &i16| match code {
             0 => Ok(Self::Text),
             1 => Ok(Self::Binary),
@@ -66,7 +66,7 @@ pub fn wire_columns(columns: &[Column], format_codes: &[i16]) -> Result<Arc<[Wir
     if i16::try_from(columns.len()).is_err() {
         return Err(ErrorKind::TooComplex.with(format!("a result may have at most {} columns", i16::MAX)));
     }
-    let formats = Format::for_each(format_codes, columns.len())?;
+    let formats = Format::from_codes(format_codes, columns.len())?;
     let columns = columns.iter().zip(formats).map(|(column, format)| WireColumn {
         name: column.name.replace('\0', ""),
         postgres_type: PostgresType::of(&column.data_type),
@@ -85,7 +85,7 @@ pub fn describe_rows(columns: &[WireColumn]) -> RowDescription {
 }
 
 /// A result that is being fetched. Dropping it cancels the query.
-pub struct Cursor {
+pub struct OpenResult {
     columns: Arc<[WireColumn]>,
     command: &'static str,
     chunks: Chunks,
@@ -101,7 +101,7 @@ struct Chunk {
     rows: usize,
 }
 
-impl Cursor {
+impl OpenResult {
     pub fn new(rows: Rows, columns: Arc<[WireColumn]>) -> Result<Self> {
         if rows.columns().len() != columns.len() {
             return Err(ErrorKind::Unsupported.with("cached plan must not change result type"));

@@ -7,7 +7,7 @@ use arrow::datatypes::{
     Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType,
     TimestampMicrosecondType,
 };
-use crossdock_expression::cast;
+use crossdock_expression::{cast, write_date, write_timestamp};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::{LineFormat, PostgresType, ScalarType};
 
@@ -66,6 +66,7 @@ struct Field {
     values: Values,
 }
 
+/// The variants named `Text...` write the text format, and the others the binary one.
 enum Values {
     /// The same in both formats.
     Text(StringViewArray),
@@ -188,8 +189,8 @@ impl Values {
             Self::TextBoolean(values) => out.push(if values.value(row) { b't' } else { b'f' }),
             Self::TextInteger(values) => text::integer(values[row], out),
             Self::TextNumeric { values, scale } => text::numeric(values[row], *scale, out),
-            Self::TextDate(values) => text::date(values[row], out),
-            Self::TextTimestamp { values, zoned } => text::timestamp(values[row], *zoned, out),
+            Self::TextDate(values) => write_date(values[row], out),
+            Self::TextTimestamp { values, zoned } => write_timestamp(values[row], *zoned, out),
 
             Self::Boolean(values) => out.push(values.value(row).into()),
             Self::Int2(values) => out.extend(values[row].to_be_bytes()),

@@ -1,7 +1,5 @@
-//! The types that large results are mostly made of, printed straight into the output as PostgreSQL
-//! prints them. Any other type is cast to text first.
-
-const MICROSECONDS_A_DAY: i64 = 86_400_000_000;
+//! Numbers, printed straight into the output as PostgreSQL prints them. Large results are mostly made
+//! of these and of dates, for which a cast to text would be a copy too many.
 
 pub fn integer(value: i64, out: &mut Vec<u8>) {
     out.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
@@ -24,58 +22,4 @@ pub fn numeric(value: i128, scale: usize, out: &mut Vec<u8>) {
         out.resize(out.len() + scale - fraction.len(), b'0');
         out.extend_from_slice(fraction);
     }
-}
-
-pub fn date(days: i32, out: &mut Vec<u8>) {
-    let era = calendar_date(days.into(), out);
-    out.extend_from_slice(era);
-}
-
-pub fn timestamp(microseconds: i64, zoned: bool, out: &mut Vec<u8>) {
-    let era = calendar_date(microseconds.div_euclid(MICROSECONDS_A_DAY), out);
-    out.push(b' ');
-    time(microseconds.rem_euclid(MICROSECONDS_A_DAY) as u64, out);
-    if zoned {
-        out.extend_from_slice(b"+00");
-    }
-    out.extend_from_slice(era);
-}
-
-fn time(microseconds: u64, out: &mut Vec<u8>) {
-    let (seconds, fraction) = (microseconds / 1_000_000, microseconds % 1_000_000);
-    let hours = seconds / 3600;
-    let ([h1, h2], [m1, m2], [s1, s2]) = (pair(hours), pair(seconds / 60 % 60), pair(seconds % 60));
-    out.extend_from_slice(&[h1, h2, b':', m1, m2, b':', s1, s2]);
-    if fraction != 0 {
-        let ([a, b], [c, d], [e, f]) = (pair(fraction / 10_000), pair(fraction / 100), pair(fraction));
-        out.extend_from_slice(&[b'.', a, b, c, d, e, f]);
-        while out.pop_if(|digit| *digit == b'0').is_some() {}
-    }
-}
-
-/// Writes the date that is `days` after 1970-01-01, and returns the suffix that its era needs.
-fn calendar_date(days: i64, out: &mut Vec<u8>) -> &'static [u8] {
-    // Years are counted from March, so that the leap day comes last, in cycles of 400.
-    const DAYS_A_CYCLE: i64 = 146_097;
-    let since_year_zero = days + 719_468;
-    let day_of_cycle = since_year_zero.rem_euclid(DAYS_A_CYCLE) as u64;
-    let year_of_cycle =
-        (day_of_cycle - day_of_cycle / 1460 + day_of_cycle / 36_524 - day_of_cycle / 146_096) / 365;
-    let day_of_year = day_of_cycle - (365 * year_of_cycle + year_of_cycle / 4 - year_of_cycle / 100);
-    let since_march = (5 * day_of_year + 2) / 153;
-    let (month, day) = ((since_march + 2) % 12 + 1, day_of_year - (153 * since_march + 2) / 5 + 1);
-    let year = since_year_zero.div_euclid(DAYS_A_CYCLE) * 400 + year_of_cycle as i64 + i64::from(month <= 2);
-
-    let (year, era): (u64, &[u8]) = if year > 0 { (year as u64, b"") } else { ((1 - year) as u64, b" BC") };
-    if year >= 10_000 {
-        integer((year / 10_000) as i64, out);
-    }
-    let ([y1, y2], [y3, y4], [m1, m2], [d1, d2]) = (pair(year / 100), pair(year), pair(month), pair(day));
-    out.extend_from_slice(&[y1, y2, y3, y4, b'-', m1, m2, b'-', d1, d2]);
-    era
-}
-
-/// The last two digits.
-fn pair(value: u64) -> [u8; 2] {
-    [b'0' + (value / 10 % 10) as u8, b'0' + (value % 10) as u8]
 }

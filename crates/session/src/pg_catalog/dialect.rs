@@ -24,7 +24,7 @@ pub(crate) fn restate(statement: &mut Statement) -> Result<bool> {
     let reads_catalog =
         ast::visit_relations(query, |name| if in_catalog(name) { Break(()) } else { Continue(()) })
             .is_break();
-    let search = |expression: &Expr| if is_peculiar(expression) { Break(()) } else { Continue(()) };
+    let search = |expression: &Expr| if uses_catalog_syntax(expression) { Break(()) } else { Continue(()) };
     if (reads_catalog || ast::visit_expressions(query, search).is_break())
         && let StatementKind::Sql(syntax) = &mut statement.kind
     {
@@ -46,7 +46,8 @@ pub(super) fn expand(syntax: &mut impl VisitMut) -> Result<()> {
     syntax.visit(&mut Expander { copied_expressions: 0 }).break_value().map_or(Ok(()), Err)
 }
 
-fn is_peculiar(expression: &Expr) -> bool {
+/// Whether this is a call or a cast that [`Expander`] may have to restate.
+fn uses_catalog_syntax(expression: &Expr) -> bool {
     match expression {
         Expr::Function(call) => local_name(&call.name)
             .is_some_and(|name| call.name.0.len() > 1 || functions::body(&name).is_some()),
@@ -59,7 +60,7 @@ fn is_peculiar(expression: &Expr) -> bool {
 pub(super) fn local_name(name: &ObjectName) -> Option<String> {
     match name.0.iter().map(|part| part.as_ident().map(identifier)).collect::<Option<Vec<_>>>()?.as_slice() {
         [name] => Some(name.clone()),
-        [schema, name] if schema == SCHEMAS[0] => Some(name.clone()),
+        [schema, name] if schema == "pg_catalog" => Some(name.clone()),
         _ => None,
     }
 }
@@ -194,7 +195,7 @@ impl VisitorMut for Expander {
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
         for item in &mut select.projection {
             if let SelectItem::UnnamedExpr(expression) = item
-                && is_peculiar(expression)
+                && uses_catalog_syntax(expression)
                 && let Some(alias) = column_name(expression)
             {
                 *item = SelectItem::ExprWithAlias { expr: expression.clone(), alias };

@@ -43,7 +43,7 @@ impl VisitorMut for Pruner {
     type Break = Infallible;
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
-        if select.from.iter().any(joins_to_nothing) && !sums_up_everything(select) {
+        if select.from.iter().any(joins_to_nothing) && !aggregates_all_rows(select) {
             keep_only_names(select);
         }
         for join in select.from.iter_mut().flat_map(|from| &mut from.joins) {
@@ -67,7 +67,8 @@ impl VisitorMut for Pruner {
     fn post_visit_expr(&mut self, node: &mut Expr) -> ControlFlow<Infallible> {
         match node {
             Expr::Subquery(query) if is_pruned(&query.body) => *node = Expr::value(Value::Null),
-            Expr::Function(call) if matches!(&call.args, FunctionArguments::Subquery(query) if is_pruned(&query.body)) =>
+            Expr::Function(ast::Function { args: FunctionArguments::Subquery(query), .. })
+                if is_pruned(&query.body) =>
             {
                 *node = expression("CAST('{}' AS text[])");
             }
@@ -81,7 +82,7 @@ fn is_pruned(body: &SetExpr) -> bool {
     body.as_select().is_some_and(|select| {
         select.from.is_empty()
             && select.selection == Some(Expr::value(Value::Boolean(false)))
-            && !sums_up_everything(select)
+            && !aggregates_all_rows(select)
     })
 }
 
@@ -110,7 +111,7 @@ fn joins_to_nothing(from: &TableWithJoins) -> bool {
 }
 
 /// Whether it may have a row even when its input has none, as `SELECT count(*)` does.
-fn sums_up_everything(select: &Select) -> bool {
+fn aggregates_all_rows(select: &Select) -> bool {
     let is_column = |key: &Expr| matches!(key, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
     match &select.group_by {
         GroupByExpr::Expressions(keys, _) if keys.is_empty() => {

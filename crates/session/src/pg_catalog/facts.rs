@@ -9,33 +9,12 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::SCHEMAS;
 use crate::table_builder::TableBuilder;
+use crate::types::listed_types;
 use crate::{Column, PostgresType, Relation, RelationKind, Session};
 
 /// Those below are PostgreSQL's own.
 const FIRST_OID: u64 = 16_384;
 const OID_LIMIT: u64 = 1 << 31;
-
-/// Each type's oid, its array's oid, its name, its name in SQL, its size and its category.
-pub(super) const TYPES: &[(u32, u32, &str, &str, i16, &str)] = &[
-    (16, 1000, "bool", "boolean", 1, "B"),
-    (17, 1001, "bytea", "bytea", -1, "U"),
-    (19, 1003, "name", "name", 64, "S"),
-    (20, 1016, "int8", "bigint", 8, "N"),
-    (21, 1005, "int2", "smallint", 2, "N"),
-    (23, 1007, "int4", "integer", 4, "N"),
-    (25, 1009, "text", "text", -1, "S"),
-    (26, 1028, "oid", "oid", 4, "N"),
-    (700, 1021, "float4", "real", 4, "N"),
-    (701, 1022, "float8", "double precision", 8, "N"),
-    (1042, 1014, "bpchar", "character", -1, "S"),
-    (1043, 1015, "varchar", "character varying", -1, "S"),
-    (1082, 1182, "date", "date", 4, "D"),
-    (1083, 1183, "time", "time without time zone", 8, "D"),
-    (1114, 1115, "timestamp", "timestamp without time zone", 8, "D"),
-    (1184, 1185, "timestamptz", "timestamp with time zone", 8, "D"),
-    (1186, 1187, "interval", "interval", 16, "T"),
-    (1700, 1231, "numeric", "numeric", -1, "N"),
-];
 
 /// Serves one statement, so that all its catalog tables agree.
 #[derive(Default)]
@@ -100,13 +79,13 @@ impl Oids {
 }
 
 fn scalar_types() -> Result<RecordBatch> {
-    TableBuilder::new(TYPES)
-        .integer("_oid", |row| row.0)
-        .integer("_array", |row| row.1)
-        .text("_name", |row| row.2)
-        .text("_sql_name", |row| row.3)
-        .integer("_size", |row| row.4)
-        .text("_category", |row| row.5)
+    TableBuilder::new(&listed_types())
+        .integer("_oid", |listed| listed.oid)
+        .integer("_array", |listed| listed.array_oid)
+        .text("_name", |listed| listed.name)
+        .text("_sql_name", |listed| listed.sql_name)
+        .integer("_size", |listed| listed.size)
+        .text("_category", |listed| listed.category)
         .finish()
 }
 

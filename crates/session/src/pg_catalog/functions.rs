@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 
 use crossdock_sql::ast;
 
-use super::facts::TYPES;
 use crate::settings::SERVER_VERSION;
+use crate::types::{Definition, listed_types};
 
 /// About things that no table here has: comments, defaults, constraints, indexes and the like.
 const ALWAYS_NULL: &[&str] = &[
@@ -73,9 +73,9 @@ static BODIES: LazyLock<HashMap<&str, ast::Expr>> = LazyLock::new(|| {
 
 /// A subquery would be shorter, but may reorder rows, and psql's `\gdesc` counts on their order.
 fn format_type() -> String {
-    let cases = TYPES
-        .iter()
-        .map(|(oid, array, _, name, ..)| format!(" WHEN {oid} THEN '{name}' WHEN {array} THEN '{name}[]'"));
+    let cases = listed_types().into_iter().map(|Definition { oid, array_oid, sql_name, .. }| {
+        format!(" WHEN {oid} THEN '{sql_name}' WHEN {array_oid} THEN '{sql_name}[]'")
+    });
     format!(
         "CASE $1 {} END || CASE WHEN $1 = 1700 AND $2 >= 4
            THEN '(' || CAST(($2 - 4) / 65536 AS text) || ',' || CAST(($2 - 4) % 65536 AS text) || ')' ELSE '' END",

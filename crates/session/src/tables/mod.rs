@@ -9,6 +9,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier, table_name};
 use datafusion_common::ScalarValue;
 
+use crate::pg_catalog::Facts;
 use crate::{Outcome, Role, Session, Statement, blocking};
 
 pub(crate) fn handles(syntax: &ast::Statement) -> bool {
@@ -99,7 +100,7 @@ impl Session {
             query = format!("SELECT * FROM (\n{query}\n) AS renamed ({})", names.join(", "));
         }
         let stored = self.parse(query.clone()).await?.pop().ok_or_else(|| unsupported("an empty view"))?;
-        let (context, _pinned) = self.context(&stored, Vec::new()).await?;
+        let (context, _pinned) = self.pin_tables(&stored, Vec::new(), Facts::default()).await?;
         if context.tables.contains_key(&name) && create.or_replace {
             return Err(
                 ErrorKind::InvalidArgument.with(format!("view \"{}\" would depend on itself", name.name))

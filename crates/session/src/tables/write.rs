@@ -17,10 +17,10 @@ use datafusion_common::ScalarValue;
 use futures::TryStreamExt;
 
 use super::{definition, simple_name, unsupported};
-use crate::{Session, Statement, blocking};
+use crate::{Session, Statement};
 
 /// A write that is ready to run.
-struct Plan {
+struct PlannedWrite {
     append: Append,
     query: Query,
     pinned: Pinned,
@@ -40,8 +40,8 @@ impl Session {
             let target = append.target()?;
             let given = given_columns(insert, &target.columns)?;
             let types = given.iter().map(|&column| target.columns[column].data_type.clone()).collect();
-            let (bound, pinned) = self.bind_as(statement, parameters, Some(types)).await?;
-            Ok(Plan { query: writing(bound.query, &given, target)?, append, pinned })
+            let (bound, pinned) = self.bind(statement, parameters, Some(types)).await?;
+            Ok(PlannedWrite { query: writing(bound.query, &given, target)?, append, pinned })
         });
         plan.await?.run(handle).await
     }
@@ -61,8 +61,7 @@ impl Session {
         let plan = handle.attend(async {
             let declared = (!columns.is_empty())
                 .then(|| columns.iter().map(|column| column.data_type.clone()).collect());
-            let (Bound { query, column_names }, pinned) =
-                self.bind_as(statement, parameters, declared).await?;
+            let (Bound { query, column_names }, pinned) = self.bind(statement, parameters, declared).await?;
             if columns.is_empty() {
                 let found = column_names.into_iter().zip(query.root.types());
                 columns =
@@ -71,7 +70,7 @@ impl Session {
             let given: Vec<_> = (0..columns.len()).collect();
             let definition = definition::partitioned(columns, create.partition_by.as_deref())?;
             let append = self.catalog().begin_append(&name, Destination::New(&definition)).await?;
-            Ok(Plan { query: writing(query, &given, append.target()?)?, append, pinned })
+            Ok(PlannedWrite { query: writing(query, &given, append.target()?)?, append, pinned })
         });
         plan.await?.run(handle).await
     }
@@ -83,21 +82,9 @@ impl Session {
         let given = given_columns(insert, table.columns())?;
         Ok(Some(given.into_iter().map(|column| table.columns()[column].data_type.clone()).collect()))
     }
-
-    async fn bind_as(
-        &self,
-        statement: &Statement,
-        parameters: Vec<ScalarValue>,
-        types: Option<Vec<DataType>>,
-    ) -> Result<(Bound, Pinned)> {
-        let (mut context, pinned) = self.context(statement, parameters).await?;
-        context.result_types = types;
-        let parsed = statement.parsed.clone();
-        Ok((blocking(move || crossdock_sql::bind(&parsed, &context)).await?, pinned))
-    }
 }
 
-impl Plan {
+impl PlannedWrite {
     async fn run(self, handle: QueryHandle) -> Result<u64> {
         let Self { mut append, query, pinned } = self;
         let (control, coordinator) = (handle.control(), handle.coordinator().clone());

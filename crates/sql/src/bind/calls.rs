@@ -14,7 +14,7 @@ use super::select::Direction;
 use super::table_functions::lists_of;
 use super::{Binder, hypothetical, refuse, unsupported};
 use crate::identifier;
-use crate::references::{DATABASE, name_parts};
+use crate::references::{DATABASE_NAME, name_parts};
 use crate::sugar::subqueries;
 use crate::tree::{Column, ColumnSet, Scalar, scalar};
 use crate::typing::{self, arrays::element_type, calls, calls::scalar_call, operators};
@@ -164,7 +164,7 @@ impl Binder<'_> {
             ("now" | "transaction_timestamp" | "statement_timestamp" | "clock_timestamp", []) => {
                 Ok(self.now())
             }
-            ("current_database", []) => Ok(scalar::text(DATABASE)),
+            ("current_database", []) => Ok(scalar::text(DATABASE_NAME)),
             ("pg_typeof", [value]) => Ok(scalar::text(crossdock_plan::type_name(&value.data_type))),
             ("age", [since]) => {
                 let midnight = scalar::cast(scalar::cast(self.now(), &DataType::Date32), &typing::TIMESTAMP);
@@ -197,7 +197,7 @@ impl Binder<'_> {
             "current_date" => scalar::cast(self.now(), &DataType::Date32),
             "current_time" | "localtime" => scalar::cast(self.now(), &typing::TIME),
             "current_user" | "session_user" | "current_role" | "user" => scalar::text(&self.context.user),
-            "current_catalog" => scalar::text(DATABASE),
+            "current_catalog" => scalar::text(DATABASE_NAME),
             "current_schema" => scalar::text("public"),
             _ => return None,
         })

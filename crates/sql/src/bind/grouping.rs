@@ -40,13 +40,12 @@ impl Binder<'_> {
             _ => return Err(unsupported(clause)),
         };
         let mut group_by = GroupBy::default();
-        let is_marker = |element: &ast::Expr| matches!(element, ast::Expr::Identifier(name) if name.value == DISTINCT_MARKER);
-        for element in elements.iter().filter(|element| !is_marker(element)) {
+        for element in elements.iter().filter(|element| !is_distinct_marker(element)) {
             let sets = self.grouping_element(element, items, &mut group_by.keys)?;
             group_by.sets =
                 bounded(group_by.sets.iter().cartesian_product(&sets).map(|(earlier, set)| earlier | set))?;
         }
-        if elements.iter().any(is_marker) {
+        if elements.iter().any(is_distinct_marker) {
             group_by.sets = group_by.sets.into_iter().unique().collect();
         }
         Ok((!elements.is_empty()).then_some(group_by))
@@ -87,24 +86,34 @@ impl Binder<'_> {
         }
     }
 
-    /// A bare name means a column of the input if there is one, and an output column otherwise.
+    /// The place of `key` among `keys`, where it is added if it is new.
     fn grouping_key(&mut self, key: &ast::Expr, items: &[Item], keys: &mut Vec<Expression>) -> Result<usize> {
-        let value = self.within(key, |binder| {
-            let is_input = matches!(key, ast::Expr::Identifier(name) if scope::find(&binder.level().fields, None, &identifier(name)) != Ok(None));
-            let Some(index) = (if is_input { None } else { selected_item(items, key, "GROUP BY")? }) else {
-                return binder.in_clause(Clause::Plain("GROUP BY"), |binder| binder.value(key));
-            };
-            let level = binder.level();
-            let results = level.aggregates.iter().map(|call| call.0).chain(level.windows.iter().map(|window| window.result));
-            if items[index].value.reads_some_of(&results.chain(level.groupings.iter().map(|call| call.0)).collect()) {
-                return Err(ErrorKind::Grouping.with("aggregate and window functions are not allowed in GROUP BY"));
-            }
-            Ok(items[index].value.clone())
-        })?;
+        let value = self.within(key, |binder| binder.grouping_value(key, items))?;
         Ok(keys.iter().position(|key| *key == value).unwrap_or_else(|| {
             keys.push(value);
             keys.len() - 1
         }))
+    }
+
+    /// A bare name means a column of the input if there is one, and an output column otherwise.
+    fn grouping_value(&mut self, key: &ast::Expr, items: &[Item]) -> Result<Expression> {
+        let mut is_input = |name| scope::find(&self.level().fields, None, &identifier(name)) != Ok(None);
+        let selected = match key {
+            ast::Expr::Identifier(name) if is_input(name) => None,
+            _ => selected_item(items, key, "GROUP BY")?,
+        };
+        let Some(index) = selected else {
+            return self.in_clause(Clause::Plain("GROUP BY"), |binder| binder.value(key));
+        };
+        let level = self.level();
+        let mut results: ColumnSet = level.windows.iter().map(|window| window.result).collect();
+        results.extend(level.aggregates.iter().map(|(result, _)| result));
+        results.extend(level.groupings.iter().map(|(result, _)| result));
+        if items[index].value.reads_some_of(&results) {
+            let message = "aggregate and window functions are not allowed in GROUP BY";
+            return Err(ErrorKind::Grouping.with(message));
+        }
+        Ok(items[index].value.clone())
     }
 
     /// Aggregates `input`, and makes `items` and all that waits in `level` read the result.
@@ -173,6 +182,10 @@ impl Binder<'_> {
         });
         outcome.map(|()| node.map(groupings))
     }
+}
+
+fn is_distinct_marker(element: &ast::Expr) -> bool {
+    matches!(element, ast::Expr::Identifier(name) if name.value == DISTINCT_MARKER)
 }
 
 /// Inside `GROUPING SETS`, the parser takes `ROLLUP` and `CUBE` for functions.

@@ -178,9 +178,8 @@ impl<'a> Binder<'a> {
                 _ => value.operands.iter().find_map(|operand| cast_of(column, operand)),
             }
         }
-        let outputs = self.tree.shared.iter().map(|shared| &shared.output).chain([&self.tree.root]);
-        let values =
-            outputs.flat_map(|output| output.node.nodes()).flat_map(|node| node.operator.expressions());
+        let nodes = self.tree.outputs().flat_map(|output| output.node.nodes());
+        let values = nodes.flat_map(|node| node.operator.expressions());
         let values: Vec<_> = values.chain(&self.consumed).collect();
         let type_of =
             |column| values.iter().find_map(|value| cast_of(column, value)).cloned().unwrap_or(TEXT);

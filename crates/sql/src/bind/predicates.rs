@@ -66,6 +66,12 @@ impl Binder<'_> {
                 let opposite = scalar::negated(comparison(compare_op)?).ok_or_else(|| unsupported(syntax))?;
                 self.quantified(left, opposite, right).map(scalar::not)
             }
+            _ => self.pattern_test(syntax),
+        }
+    }
+
+    fn pattern_test(&mut self, syntax: &Expr) -> Result<Expression> {
+        match syntax {
             Expr::Like { negated, any, expr, pattern, escape_char }
             | Expr::ILike { negated, any, expr, pattern, escape_char } => {
                 let (ignore_case, escape) = (matches!(syntax, Expr::ILike { .. }), escape_char.as_deref());

@@ -210,7 +210,7 @@ impl Binder<'_> {
         };
         let mut operators: Vec<(Vec<Column>, Vec<_>, Vec<_>)> = Vec::new();
         for (partition, order, result, mut call) in
-            windows.into_iter().map(with_keys).sorted_by_key(|window| window.1.is_empty())
+            windows.into_iter().map(with_keys).sorted_by_key(|(_, order, ..)| order.is_empty())
         {
             // An aggregate of the whole partition can use any order that another call needs.
             let takes_any_order = order.is_empty()
@@ -221,7 +221,7 @@ impl Binder<'_> {
             }
             match operators
                 .iter_mut()
-                .find(|other| other.0 == partition && (takes_any_order || other.1 == order))
+                .find(|(keys, sorted_by, _)| *keys == partition && (takes_any_order || *sorted_by == order))
             {
                 Some((.., calls)) => calls.push((result, call)),
                 None => operators.push((partition, order, vec![(result, call)])),

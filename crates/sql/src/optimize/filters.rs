@@ -180,10 +180,11 @@ fn push_into_join(node: Node, mut above: Vec<Expression>, columns: &Columns) -> 
     }
     let right = push(right, for_right, columns);
     if may_filter_left {
-        let mut news = implied(&right, &pairs.iter().map(|&(left, right)| (right, left)).collect::<Vec<_>>());
-        news.retain(|fact| !fact.reads().into_iter().any(|column| facts(&left, column).contains(fact)));
-        if !news.is_empty() {
-            left = push(left, news, columns);
+        let mut new_facts =
+            implied(&right, &pairs.iter().map(|&(left, right)| (right, left)).collect::<Vec<_>>());
+        new_facts.retain(|fact| !fact.reads().into_iter().any(|column| facts(&left, column).contains(fact)));
+        if !new_facts.is_empty() {
+            left = push(left, new_facts, columns);
         }
     }
     conditions.iter_mut().for_each(|condition| prefer_equality(condition, &right));

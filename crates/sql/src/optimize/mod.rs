@@ -20,23 +20,24 @@ use prune::Definitions;
 pub fn optimize(tree: &mut Tree) -> Result<()> {
     limits::check_height(tree)?;
     // Simplifying first shows which subqueries are never looked at.
-    each_node(tree, |node, _| simplify::simplify(node));
+    each_output(tree, |node, _| simplify::simplify(node));
     prune::prune(tree, Definitions::MayBeInlined);
     decorrelate::decorrelate(tree)?;
     sharing::inline(tree)?;
     limits::check_height(tree)?;
     filters::push_down(tree);
-    each_node(tree, existence::keep_deciding_rows);
-    each_node(tree, ordered_sets::find_deciding_rows);
-    each_node(tree, distinct::count_first_appearances);
-    each_node(tree, distinct::split_distinct_calls);
+    each_output(tree, existence::keep_deciding_rows);
+    each_output(tree, ordered_sets::find_deciding_rows);
+    each_output(tree, distinct::count_first_appearances);
+    each_output(tree, distinct::split_distinct_calls);
     prune::prune(tree, Definitions::Final);
     join_order::order_joins(tree);
     sharing::compact(tree);
     Ok(())
 }
 
-fn each_node(tree: &mut Tree, mut pass: impl FnMut(Node, &mut Columns) -> Node) {
+/// Runs `pass` on the top node of every shared definition, and of the root.
+fn each_output(tree: &mut Tree, mut pass: impl FnMut(Node, &mut Columns) -> Node) {
     for output in tree.shared.iter_mut().map(|shared| &mut shared.output).chain([&mut tree.root]) {
         output.node = pass(output.node.take(), &mut tree.columns);
     }

@@ -15,7 +15,7 @@ use datafusion_common::ScalarValue;
 use crate::tree::{Column, Columns, Node, Operator, scalar};
 
 /// Each fraction costs a test of every row.
-const MOST_FRACTIONS: usize = 128;
+const MAX_FRACTIONS: usize = 128;
 
 pub fn find_deciding_rows(node: Node, columns: &mut Columns) -> Node {
     node.rewrite(&mut |mut node| {
@@ -23,7 +23,7 @@ pub fn find_deciding_rows(node: Node, columns: &mut Columns) -> Node {
         match &mut node.operator {
             Operator::Aggregate { keys, calls } => {
                 lists = split_lists(calls, columns);
-                let mut rows = Rows { input: &mut node.inputs[0], keys, columns, ranked: Vec::new() };
+                let mut rows = Input { input: &mut node.inputs[0], keys, columns, ranked: Vec::new() };
                 for (_, call) in calls.iter_mut().filter(|(_, call)| !call.distinct) {
                     match fraction(call) {
                         Some(fraction) => rows.narrow_percentile(call, fraction),
@@ -33,7 +33,7 @@ pub fn find_deciding_rows(node: Node, columns: &mut Columns) -> Node {
                 }
             }
             Operator::Window { partition: keys, calls, .. } => {
-                let mut rows = Rows { input: &mut node.inputs[0], keys, columns, ranked: Vec::new() };
+                let mut rows = Input { input: &mut node.inputs[0], keys, columns, ranked: Vec::new() };
                 for call in calls.iter_mut().filter_map(|(_, window)| of_whole_partition(window)) {
                     if let Some(fraction) = fraction(call) {
                         rows.narrow_percentile(call, fraction);
@@ -88,7 +88,7 @@ fn call_for_each_fraction(call: &AggregateCall) -> Option<Vec<AggregateCall>> {
     let ExpressionKind::Literal(fractions) = fold(fractions).kind else { return None };
     let is_repeatable = !value.is_volatile() && !call.filter.as_ref().is_some_and(Expression::is_volatile);
     let fractions =
-        fractions.elements().filter(|list| is_repeatable && (1..=MOST_FRACTIONS).contains(&list.len()))?;
+        fractions.elements().filter(|list| is_repeatable && (1..=MAX_FRACTIONS).contains(&list.len()))?;
     let part = |position| {
         let literal = Expression::literal(ScalarValue::try_from_array(&fractions, position).ok()?);
         let (arguments, data_type) = (vec![value.clone(), literal], element.data_type().clone());
@@ -111,7 +111,7 @@ fn fraction(call: &AggregateCall) -> Option<f64> {
     }
 }
 
-struct Rows<'a> {
+struct Input<'a> {
     input: &'a mut Node,
     keys: &'a [Column],
     columns: &'a mut Columns,
@@ -140,7 +140,7 @@ fn take_value(call: &mut AggregateCall) -> (Expression, bool) {
     )
 }
 
-impl Rows<'_> {
+impl Input<'_> {
     fn order_by(&mut self, (value, descending): (Expression, bool)) -> SortKey {
         SortKey { column: self.columns.compute(self.input, [value])[0].0, descending, nulls_first: false }
     }

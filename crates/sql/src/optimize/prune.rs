@@ -22,15 +22,13 @@ pub fn prune(tree: &mut Tree, definitions: Definitions) {
         output.columns = kept.iter().map(|&position| output.columns[position]).collect();
         pruning.output(output, definitions == Definitions::MayBeInlined);
     }
-    for output in tree.shared.iter_mut().map(|shared| &mut shared.output).chain([&mut tree.root]) {
-        output.node.for_each_operator(&mut |operator| {
-            if let Operator::Read { source: Source::Shared(id), columns } = operator {
-                columns
-                    .iter_mut()
-                    .for_each(|(_, position)| *position = pruning.shared[id.0].range(..*position).count());
-            }
-        });
-    }
+    tree.for_each_operator(&mut |operator| {
+        if let Operator::Read { source: Source::Shared(id), columns } = operator {
+            columns
+                .iter_mut()
+                .for_each(|(_, position)| *position = pruning.shared[id.0].range(..*position).count());
+        }
+    });
 }
 
 struct Pruning {

@@ -101,11 +101,9 @@ pub fn compact(tree: &mut Tree) {
     let mut definitions: Vec<_> = tree.shared.drain(..).map(Some).collect();
     tree.shared = order.iter().filter_map(|id| definitions[id.0].take()).collect();
     let new_ids: HashMap<_, _> = order.into_iter().zip((0..).map(SharedId)).collect();
-    for output in tree.shared.iter_mut().map(|shared| &mut shared.output).chain([&mut tree.root]) {
-        output.node.for_each_operator(&mut |operator| {
-            if let Operator::Read { source: Source::Shared(id), .. } = operator {
-                *id = new_ids[id];
-            }
-        });
-    }
+    tree.for_each_operator(&mut |operator| {
+        if let Operator::Read { source: Source::Shared(id), .. } = operator {
+            *id = new_ids[id];
+        }
+    });
 }

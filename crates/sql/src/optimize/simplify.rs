@@ -43,7 +43,7 @@ fn null_as_false(predicate: Expression) -> Expression {
     }
 }
 
-pub fn simplified(mut expression: Expression) -> Expression {
+fn simplified(mut expression: Expression) -> Expression {
     if let ExpressionKind::Binary(operator @ (And | Or)) = expression.kind {
         return connect(operator, expression.into_terms(operator).into_iter().map(simplified));
     }
@@ -147,7 +147,7 @@ fn widened(expression: &Expression) -> Option<&Expression> {
 }
 
 /// A constant in another type, if that has exactly the same value.
-pub fn narrowed(constant: &Expression, data_type: &DataType) -> Option<Expression> {
+fn narrowed(constant: &Expression, data_type: &DataType) -> Option<Expression> {
     constant.as_literal()?;
     let narrow = fold(&scalar::cast(constant.clone(), data_type));
     (narrow.as_literal().is_some() && fold(&scalar::cast(narrow.clone(), &constant.data_type)) == *constant)

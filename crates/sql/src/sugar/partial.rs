@@ -12,7 +12,7 @@ pub type Calls = Vec<(Column, AggregateCall)>;
 const MAX_AVERAGED_DIGITS: u8 = 28;
 
 /// The function that gives a call's result from its results over the parts.
-pub fn combiner(call: &AggregateCall) -> Option<&str> {
+fn combiner(call: &AggregateCall) -> Option<&str> {
     match call.function.as_str() {
         _ if call.distinct || !call.order.is_empty() => None,
         "count" => Some("sum"),

@@ -30,7 +30,7 @@ pub fn align(columns: &mut Columns, inputs: Vec<Output>, construct: &str) -> Res
 pub fn literal_behind(output: &Output, position: usize) -> Option<Expression> {
     let Operator::Map(added) = &output.node.operator else { return None };
     let (_, value) = added.iter().find(|(column, _)| *column == output.columns[position])?;
-    (typing::is_untyped(value) && !value.reads_any(&|_| true)).then(|| value.clone())
+    (typing::is_untyped(value) && value.reads_nothing()).then(|| value.clone())
 }
 
 /// `kind` is `Semi` for `INTERSECT` and `Anti` for `EXCEPT`. With `ALL`, the nth copy of a row

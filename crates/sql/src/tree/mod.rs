@@ -7,7 +7,7 @@
 //! The right input of a join may read columns of the left one. That is a correlated subquery or a
 //! lateral join, and `optimize::decorrelate` removes it.
 
-pub mod build;
+mod build;
 mod columns;
 pub mod scalar;
 
@@ -344,6 +344,17 @@ impl Output {
 impl Tree {
     pub fn new() -> Self {
         Self { columns: Columns::default(), shared: Vec::new(), root: Output::default() }
+    }
+
+    /// Every shared definition, and then the root.
+    pub fn outputs(&self) -> impl Iterator<Item = &Output> {
+        self.shared.iter().map(|shared| &shared.output).chain([&self.root])
+    }
+
+    /// Visits the operators of all the [`Self::outputs`].
+    pub fn for_each_operator(&mut self, visit: &mut impl FnMut(&mut Operator)) {
+        self.shared.iter_mut().for_each(|shared| shared.output.node.for_each_operator(visit));
+        self.root.node.for_each_operator(visit);
     }
 
     /// Lets `output` be read many times, with [`Self::read_shared`].

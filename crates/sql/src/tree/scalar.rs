@@ -8,11 +8,14 @@ use datafusion_common::ScalarValue;
 
 use super::{Column, ColumnSet};
 
+/// What the tree asks of an [`Expression`], whose column numbers are here identities and not positions.
 pub trait Scalar: Sized {
+    /// The column that this is, if it is nothing more.
     fn identity(&self) -> Option<Column>;
     fn add_reads(&self, read: &mut ColumnSet);
     fn reads(&self) -> ColumnSet;
     fn reads_any(&self, test: &impl Fn(Column) -> bool) -> bool;
+    fn reads_nothing(&self) -> bool;
     fn reads_only(&self, columns: &ColumnSet) -> bool;
     fn reads_some_of(&self, columns: &ColumnSet) -> bool;
     fn rename(&mut self, renamed: &HashMap<Column, Column>);
@@ -46,6 +49,10 @@ impl Scalar for Expression {
 
     fn reads_any(&self, test: &impl Fn(Column) -> bool) -> bool {
         self.identity().is_some_and(test) || self.operands.iter().any(|operand| operand.reads_any(test))
+    }
+
+    fn reads_nothing(&self) -> bool {
+        !self.reads_any(&|_| true)
     }
 
     fn reads_only(&self, columns: &ColumnSet) -> bool {
@@ -105,7 +112,7 @@ impl Scalar for Expression {
         let fits = |(ours, theirs): &(&Self, &Self)| {
             ours.reads_some_of(left)
                 && ours.reads_only(left)
-                && theirs.reads_any(&|_| true)
+                && !theirs.reads_nothing()
                 && !theirs.reads_some_of(left)
         };
         [(first, second), (second, first)]

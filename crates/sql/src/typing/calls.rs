@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef};
 use crossdock_expression::{canonical_type, fold, functions};
-use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, WindowFunction};
+use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, WindowFunction, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_expr::type_coercion::functions::{UDFCoercionExt, fields_with_udf};
 use datafusion_expr::{ReturnFieldArgs, Volatility};
@@ -13,7 +13,6 @@ use itertools::Itertools;
 use super::missing::{is_missing, is_missing_form};
 use super::{TEXT, arrays, convert, digits, is_untyped, operators, timestamp_with_zone, unify};
 use crate::tree::scalar;
-use crossdock_plan::type_name;
 
 pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression> {
     let (name, arguments) = arrays::resolve(name, arguments)?;

@@ -13,12 +13,11 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, IntervalUnit, TimeUnit};
 use crossdock_expression::{Evaluator, canonical_type};
-use crossdock_plan::{Expression, batch_of, schema_of};
+use crossdock_plan::{Expression, batch_of, schema_of, type_name};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
 use crate::tree::{Scalar, scalar};
-use crossdock_plan::type_name;
 
 pub const TEXT: DataType = DataType::Utf8View;
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
@@ -167,7 +166,7 @@ pub fn evaluate(constant: &Expression) -> Result<ScalarValue> {
 }
 
 pub fn is_constant(value: &Expression) -> bool {
-    !value.reads_any(&|_| true) && !value.is_volatile()
+    value.reads_nothing() && !value.is_volatile()
 }
 
 /// Converts a value for storing in a column. Text is read as another type only if it is a literal.

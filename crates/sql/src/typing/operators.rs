@@ -2,7 +2,7 @@
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use crossdock_plan::BinaryOperator::{self, *};
-use crossdock_plan::{Expression, ExpressionKind, UnaryOperator};
+use crossdock_plan::{Expression, ExpressionKind, UnaryOperator, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
@@ -11,7 +11,6 @@ use super::{
     literals, unify, whole_digits,
 };
 use crate::tree::scalar;
-use crossdock_plan::type_name;
 
 /// PostgreSQL gives a quotient at least 16 significant digits. A column has one scale, so ours
 /// has 16 after the point.
@@ -269,26 +268,7 @@ fn concatenate(left: Expression, right: Expression) -> Result<Expression> {
     Ok(operation(convert(left, &data_type)?, Concatenate, convert(right, &data_type)?, data_type))
 }
 
+/// As an error names it. PostgreSQL looks for `=` on behalf of `IS DISTINCT FROM`.
 fn symbol(operator: BinaryOperator) -> &'static str {
-    match operator {
-        And => "AND",
-        Or => "OR",
-        Equal | IsDistinctFrom | IsNotDistinctFrom => "=",
-        NotEqual => "<>",
-        Less => "<",
-        LessOrEqual => "<=",
-        Greater => ">",
-        GreaterOrEqual => ">=",
-        Add => "+",
-        Subtract => "-",
-        Multiply => "*",
-        Divide => "/",
-        Remainder => "%",
-        Concatenate => "||",
-        BitwiseAnd => "&",
-        BitwiseOr => "|",
-        BitwiseXor => "#",
-        ShiftLeft => "<<",
-        ShiftRight => ">>",
-    }
+    if matches!(operator, IsDistinctFrom | IsNotDistinctFrom) { "=" } else { operator.symbol() }
 }

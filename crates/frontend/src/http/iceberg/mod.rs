@@ -123,7 +123,7 @@ async fn load_table(
     headers: HeaderMap,
 ) -> Answer {
     database.coordinator().confirm_epoch().await?;
-    let table = catalog(&database).load_foreign(&TableRef { schema, name, version: None }).await?;
+    let table = catalog(&database).load_foreign(&TableRef::current(schema, name)).await?;
     Ok(with_credentials(table, &database, &user, scheme, &headers))
 }
 
@@ -134,7 +134,7 @@ async fn commit_table(
     Json(commit): Json<ForeignCommit>,
 ) -> Answer<Json<ForeignTable>> {
     user.require(Role::Write)?;
-    Ok(Json(catalog(&database).commit_foreign(&TableRef { schema, name, version: None }, commit).await?))
+    Ok(Json(catalog(&database).commit_foreign(&TableRef::current(schema, name), commit).await?))
 }
 
 async fn drop_table(
@@ -143,7 +143,7 @@ async fn drop_table(
     Path((schema, name)): Path<(String, String)>,
 ) -> Answer<StatusCode> {
     user.require(Role::Write)?;
-    catalog(&database).drop(Kind::Table, &[TableRef { schema, name, version: None }], false).await?;
+    catalog(&database).drop(Kind::Table, &[TableRef::current(schema, name)], false).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -154,7 +154,7 @@ async fn rename_table(
 ) -> Answer<StatusCode> {
     user.require(Role::Write)?;
     let [from, to] = [rename.source, rename.destination]
-        .map(|Identifier { namespace: [schema], name }| TableRef { schema, name, version: None });
+        .map(|Identifier { namespace: [schema], name }| TableRef::current(schema, name));
     catalog(&database).rename(&from, &to).await?;
     Ok(StatusCode::NO_CONTENT)
 }

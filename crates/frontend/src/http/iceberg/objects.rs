@@ -27,9 +27,9 @@ use uuid::Uuid;
 use crate::http::load::SILENCE_LIMIT;
 
 const READ_BYTES: u64 = 1 << 20;
-const MOST_KEYS: usize = 1000;
+const MAX_KEYS: usize = 1000;
 /// Each holds about 10 MiB. Further ones wait.
-const MOST_UPLOADS: usize = 32;
+const MAX_UPLOADS: usize = 32;
 
 type Answer<T> = S3Result<S3Response<T>>;
 
@@ -43,7 +43,7 @@ pub(super) fn routes(database: &Database) -> Router<Database> {
     let mut service = S3ServiceBuilder::new(Bucket {
         database: database.clone(),
         storage,
-        uploads: Semaphore::new(MOST_UPLOADS),
+        uploads: Semaphore::new(MAX_UPLOADS),
     });
     service.set_auth(Tokens(database.clone()));
     let service = service.build();
@@ -112,9 +112,8 @@ impl S3 for Bucket {
             self.storage.list(check_readable(prefix.trim_end_matches('/'))?).await.map_err(failure)?;
         let after = input.continuation_token.or(input.start_after).unwrap_or_default();
         let rest = &listing[listing.partition_point(|object| object.path <= after)..];
-        let page = &rest[..rest
-            .len()
-            .min(input.max_keys.map_or(MOST_KEYS, |most| most.clamp(1, MOST_KEYS as i32) as usize))];
+        let wanted = input.max_keys.map_or(MAX_KEYS, |asked| asked.clamp(1, MAX_KEYS as i32) as usize);
+        let (page, is_truncated) = (&rest[..rest.len().min(wanted)], rest.len() > wanted);
         let entry = |object: &Stored| Object {
             key: Some(object.path.clone()),
             size: Some(object.bytes as i64),
@@ -124,11 +123,8 @@ impl S3 for Bucket {
         Ok(S3Response::new(ListObjectsV2Output {
             key_count: Some(page.len() as i32),
             contents: Some(page.iter().map(entry).collect()),
-            is_truncated: Some(page.len() < rest.len()),
-            next_continuation_token: page
-                .last()
-                .filter(|_| page.len() < rest.len())
-                .map(|last| last.path.clone()),
+            is_truncated: Some(is_truncated),
+            next_continuation_token: page.last().filter(|_| is_truncated).map(|last| last.path.clone()),
             ..Default::default()
         }))
     }
@@ -216,7 +212,7 @@ impl Bucket {
             .and_then(|user| user.require(Role::Write))
             .map_err(failure)?;
         match check_readable(key)?.split('/').collect::<Vec<_>>()[..] {
-            [_, _, "data" | "metadata", _, ..] => Ok(()),
+            [_tables, _table, "data" | "metadata", _, ..] => Ok(()),
             _ => {
                 Err(s3_error!(AccessDenied, "files may be written only under a table's data/ and metadata/"))
             }

@@ -7,7 +7,7 @@
 use arrow::datatypes::DECIMAL128_MAX_PRECISION;
 use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, JoinKind};
 
-use super::Ordering;
+use super::JoinOrderer;
 use crate::sugar::partial::{Levels, can_combine};
 use crate::tree::scalar::cannot_fail;
 use crate::tree::{Column, ColumnSet, Node, Operator, Scalar};
@@ -19,7 +19,7 @@ const MIN_ROWS_PER_GROUP: f64 = 4.0;
 /// If the join drops more of the side than this, it is better done first.
 const MIN_JOINED_SHARE: f64 = 0.5;
 
-impl Ordering<'_> {
+impl JoinOrderer<'_> {
     /// `rows` is the estimate for the aggregation's input.
     pub(super) fn aggregate_early(&mut self, mut node: Node, rows: f64) -> Node {
         let Operator::Aggregate { keys, calls } = &mut node.operator else { return node };

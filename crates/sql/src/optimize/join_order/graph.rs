@@ -56,7 +56,7 @@ pub struct Class {
 }
 
 impl Class {
-    pub fn member_in(&self, inputs: Inputs) -> Option<&Member> {
+    fn member_in(&self, inputs: Inputs) -> Option<&Member> {
         self.members.iter().find(|member| contains(inputs, 1 << member.input))
     }
 

@@ -17,17 +17,17 @@ use graph::{Attachment, Graph, Input, MAX_INPUTS};
 
 pub fn order_joins(tree: &mut Tree) {
     let definitions = super::sharing::readers_first(tree);
-    let mut ordering = Ordering { estimator: Estimator::default(), columns: &mut tree.columns };
+    let mut orderer = JoinOrderer { estimator: Estimator::default(), columns: &mut tree.columns };
     for id in definitions.into_iter().rev() {
         let output = &mut tree.shared[id.0].output;
-        let (node, rows) = ordering.node(output.node.take());
+        let (node, rows) = orderer.node(output.node.take());
         output.node = node;
-        ordering.estimator.shared.insert(id, (rows, output.columns.clone()));
+        orderer.estimator.shared.insert(id, (rows, output.columns.clone()));
     }
-    tree.root.node = ordering.node(tree.root.node.take()).0;
+    tree.root.node = orderer.node(tree.root.node.take()).0;
 }
 
-struct Ordering<'a> {
+struct JoinOrderer<'a> {
     estimator: Estimator,
     columns: &'a mut Columns,
 }
@@ -47,7 +47,7 @@ fn smaller_side(left_rows: f64, right_rows: f64) -> Side {
     if left_rows < right_rows { Side::Left } else { Side::Right }
 }
 
-impl Ordering<'_> {
+impl JoinOrderer<'_> {
     /// The node with its joins in order, and its estimated rows.
     fn node(&mut self, node: Node) -> (Node, f64) {
         if is_movable(&node) {

@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use crossdock_plan::JoinKind;
 
-use super::graph::{Graph, Inputs, contains};
+use super::graph::{Attachment, Graph, Input, Inputs, contains};
 use crate::optimize::estimate::{Estimator, joined_rows, pairs_per_match};
 use crate::tree::Scalar;
 
@@ -52,7 +52,7 @@ pub fn cheapest(graph: &Graph, estimator: &Estimator) -> Rc<Plan> {
             }
         }
         let mut plans: Vec<_> = best.into_values().collect();
-        plans.sort_by(|left, right| search.promise(left).total_cmp(&search.promise(right)));
+        plans.sort_by(|left, right| search.least_total_cost(left).total_cmp(&search.least_total_cost(right)));
         by_size.push(plans.into_iter().take(KEPT_SETS / count).map(Rc::new).collect());
     }
     by_size[count - 1].pop().expect("every plan can be extended by some input until it has them all")
@@ -66,7 +66,7 @@ struct Search<'a> {
 
 impl<'a> Search<'a> {
     fn new(graph: &'a Graph, estimator: &Estimator) -> Self {
-        let share = |input: &super::Input| {
+        let share = |input: &Input| {
             let left_rows = graph
                 .inputs
                 .get(input.requires.trailing_zeros() as usize)
@@ -93,7 +93,7 @@ impl<'a> Search<'a> {
 
     /// A plan's cost so far, and the least that its rows and the other inputs' must still cost.
     /// Without that, plans that put off the large inputs would crowd out the rest.
-    fn promise(&self, plan: &Plan) -> f64 {
+    fn least_total_cost(&self, plan: &Plan) -> f64 {
         let others =
             self.graph.inputs.iter().enumerate().filter(|(index, _)| !contains(plan.inputs, 1 << index));
         plan.cost + plan.rows + others.map(|(_, input)| input.rows).sum::<f64>()
@@ -104,40 +104,15 @@ impl<'a> Search<'a> {
         if left.inputs & right.inputs != 0 || self.graph.attached(left.inputs).is_some() {
             return None;
         }
-        let conditions = || self.graph.conditions_between(left.inputs, right.inputs);
-        let pairs = left.rows * right.rows;
-        let (left, right, rows, work) = if let Some((input, attachment)) = self.graph.attached(right.inputs) {
-            if !contains(left.inputs, input.requires) {
-                return None;
-            }
-            let matches = pairs * self.attachment_shares[right.inputs.trailing_zeros() as usize];
-            let has_keys = attachment.conditions.iter().any(|condition| condition.as_equality().is_some());
-            (
-                left,
-                right,
-                joined_rows(attachment.kind, left.rows, right.rows, matches),
-                if has_keys { 0.0 } else { pairs },
-            )
-        } else {
-            let is_linked = left.neighbours & right.inputs != 0;
-            if !is_linked && left.neighbours != 0 && right.neighbours != 0 && conditions().next().is_none() {
-                return None;
-            }
-            let links = self.graph.classes.iter().filter_map(|class| class.link(left.inputs, right.inputs));
-            let candidates = pairs / pairs_per_match(links.map(|(left, right)| (left.side, right.side)));
-            let keyed: f64 = conditions()
-                .filter(|condition| condition.test.as_equality().is_some())
-                .map(|condition| condition.share)
-                .product();
-            let (left, right) = if left.rows < right.rows { (right, left) } else { (left, right) };
-            (
-                left,
-                right,
-                joined_rows(JoinKind::Inner, left.rows, right.rows, candidates),
-                candidates * keyed * PROBE_COST,
-            )
+        let attached = self.graph.attached(right.inputs);
+        let Step { rows, work } = match attached {
+            Some((input, attachment)) => self.attach(left, right, input, attachment)?,
+            None => self.inner_join(left, right)?,
         };
-        let rows = (rows * conditions().map(|condition| condition.share).product::<f64>()).max(1.0);
+        let conditions = self.graph.conditions_between(left.inputs, right.inputs);
+        let rows = (rows * conditions.map(|condition| condition.share).product::<f64>()).max(1.0);
+        let (left, right) =
+            if attached.is_none() && left.rows < right.rows { (right, left) } else { (left, right) };
         let inputs = left.inputs | right.inputs;
         Some(Plan {
             shape: Shape::Join(left.clone(), right.clone()),
@@ -147,6 +122,40 @@ impl<'a> Search<'a> {
             neighbours: (left.neighbours | right.neighbours) & !inputs,
         })
     }
+
+    /// `right` is `input` alone.
+    fn attach(&self, left: &Plan, right: &Plan, input: &Input, attachment: &Attachment) -> Option<Step> {
+        if !contains(left.inputs, input.requires) {
+            return None;
+        }
+        let pairs = left.rows * right.rows;
+        let matches = pairs * self.attachment_shares[right.inputs.trailing_zeros() as usize];
+        let has_keys = attachment.conditions.iter().any(|condition| condition.as_equality().is_some());
+        let rows = joined_rows(attachment.kind, left.rows, right.rows, matches);
+        Some(Step { rows, work: if has_keys { 0.0 } else { pairs } })
+    }
+
+    fn inner_join(&self, left: &Plan, right: &Plan) -> Option<Step> {
+        let conditions = || self.graph.conditions_between(left.inputs, right.inputs);
+        let is_linked = left.neighbours & right.inputs != 0;
+        if !is_linked && left.neighbours != 0 && right.neighbours != 0 && conditions().next().is_none() {
+            return None;
+        }
+        let links = self.graph.classes.iter().filter_map(|class| class.link(left.inputs, right.inputs));
+        let keys = links.map(|(left, right)| (left.side, right.side));
+        let candidates = left.rows * right.rows / pairs_per_match(keys);
+        let equalities = conditions().filter(|condition| condition.test.as_equality().is_some());
+        let keyed_share: f64 = equalities.map(|condition| condition.share).product();
+        let rows = joined_rows(JoinKind::Inner, left.rows, right.rows, candidates);
+        Some(Step { rows, work: candidates * keyed_share * PROBE_COST })
+    }
+}
+
+/// What one join gives and costs, before the conditions that are not its keys.
+struct Step {
+    rows: f64,
+    /// Beyond hashing its inputs and emitting its rows.
+    work: f64,
 }
 
 fn hash_cost(left_rows: f64, right_rows: f64) -> f64 {

@@ -20,7 +20,7 @@ use crate::value::Value;
 /// Even a cheap branch is run on its own rows when fewer than one in this many reach it.
 const SPARSE: usize = 16;
 
-pub(crate) struct Frame<'a> {
+pub(crate) struct Evaluation<'a> {
     program: &'a Program,
     source: Source<'a>,
     rows: usize,
@@ -33,10 +33,10 @@ pub(crate) struct Frame<'a> {
 
 enum Source<'a> {
     Batch(&'a [ArrayRef]),
-    Subset { parent: &'a Frame<'a>, rows: UInt32Array },
+    Subset { parent: &'a Evaluation<'a>, rows: UInt32Array },
 }
 
-impl<'a> Frame<'a> {
+impl<'a> Evaluation<'a> {
     pub fn new(program: &'a Program, columns: &'a [ArrayRef], rows: usize, room: &'a Room) -> Self {
         let computed = vec![None; program.nodes.len()];
         Self { program, source: Source::Batch(columns), rows, computed, room, speculating: false }
@@ -135,8 +135,8 @@ impl<'a> Frame<'a> {
             positions[row as usize] = position as u32;
         }
         let source = Source::Subset { parent: self, rows: rows.into() };
-        let value =
-            Frame { source, rows: count, computed: vec![None; self.computed.len()], ..*self }.value(id)?;
+        let value = Evaluation { source, rows: count, computed: vec![None; self.computed.len()], ..*self }
+            .value(id)?;
         // Copying a nested value to rows that do not want it could take any amount of memory.
         let nulls = node.data_type.is_nested().then(|| NullBuffer::new(wanted.clone()));
         gather(value, &UInt32Array::new(positions.into(), nulls))

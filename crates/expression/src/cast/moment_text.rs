@@ -1,0 +1,58 @@
+//! Writes dates and timestamps as PostgreSQL does, in ASCII. A cast to text and the wire protocol both
+//! use these, so a client sees one spelling however a value reaches it.
+
+use crate::kernels::temporal::DAY_MICROSECONDS;
+
+pub fn write_date(days: i32, out: &mut Vec<u8>) {
+    let era = calendar_date(days.into(), out);
+    out.extend_from_slice(era);
+}
+
+pub fn write_timestamp(microseconds: i64, zoned: bool, out: &mut Vec<u8>) {
+    let era = calendar_date(microseconds.div_euclid(DAY_MICROSECONDS), out);
+    out.push(b' ');
+    time(microseconds.rem_euclid(DAY_MICROSECONDS) as u64, out);
+    if zoned {
+        out.extend_from_slice(b"+00");
+    }
+    out.extend_from_slice(era);
+}
+
+fn time(microseconds: u64, out: &mut Vec<u8>) {
+    let (seconds, fraction) = (microseconds / 1_000_000, microseconds % 1_000_000);
+    let hours = seconds / 3600;
+    let ([h1, h2], [m1, m2], [s1, s2]) = (pair(hours), pair(seconds / 60 % 60), pair(seconds % 60));
+    out.extend_from_slice(&[h1, h2, b':', m1, m2, b':', s1, s2]);
+    if fraction != 0 {
+        let ([a, b], [c, d], [e, f]) = (pair(fraction / 10_000), pair(fraction / 100), pair(fraction));
+        out.extend_from_slice(&[b'.', a, b, c, d, e, f]);
+        while out.pop_if(|digit| *digit == b'0').is_some() {}
+    }
+}
+
+/// Writes the date that is `days` after 1970-01-01, and returns the suffix that its era needs.
+fn calendar_date(days: i64, out: &mut Vec<u8>) -> &'static [u8] {
+    // Years are counted from March, so that the leap day comes last, in cycles of 400.
+    const DAYS_A_CYCLE: i64 = 146_097;
+    let since_year_zero = days + 719_468;
+    let day_of_cycle = since_year_zero.rem_euclid(DAYS_A_CYCLE) as u64;
+    let year_of_cycle =
+        (day_of_cycle - day_of_cycle / 1460 + day_of_cycle / 36_524 - day_of_cycle / 146_096) / 365;
+    let day_of_year = day_of_cycle - (365 * year_of_cycle + year_of_cycle / 4 - year_of_cycle / 100);
+    let since_march = (5 * day_of_year + 2) / 153;
+    let (month, day) = ((since_march + 2) % 12 + 1, day_of_year - (153 * since_march + 2) / 5 + 1);
+    let year = since_year_zero.div_euclid(DAYS_A_CYCLE) * 400 + year_of_cycle as i64 + i64::from(month <= 2);
+
+    let (year, era): (u64, &[u8]) = if year > 0 { (year as u64, b"") } else { ((1 - year) as u64, b" BC") };
+    if year >= 10_000 {
+        out.extend_from_slice((year / 10_000).to_string().as_bytes());
+    }
+    let ([y1, y2], [y3, y4], [m1, m2], [d1, d2]) = (pair(year / 100), pair(year), pair(month), pair(day));
+    out.extend_from_slice(&[y1, y2, y3, y4, b'-', m1, m2, b'-', d1, d2]);
+    era
+}
+
+/// The last two digits.
+fn pair(value: u64) -> [u8; 2] {
+    [b'0' + (value / 10 % 10) as u8, b'0' + (value % 10) as u8]
+}
