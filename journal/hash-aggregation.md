@@ -5,7 +5,7 @@ side by side. Both are prefetched. A full table is handed on, or spilled by hash
 
 ## How it was measured
 
-A fifth of the stand-in (40 million events, 6 million orders) on two workers of four cores, with `perf`. The machine
+The main job at 40 million events and 6 million orders, on two workers of four cores, with `perf`. The machine
 was shared with other builds, at a load of 50 to 115 on 32 cores, so every figure is CPU time, cache misses cost more
 than they would on a quiet machine, and versions were run alternately. "Ours" is the samples in the aggregation and
 expression code, plus `memcmp`, some of which belongs to the exchange.

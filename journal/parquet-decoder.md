@@ -56,7 +56,7 @@ are granted 1425 MiB and seldom use half of it. So the page cache may grow to 47
 stop line, the watchdog halves the cache until there is room, and only then stops an attempt. A test fills the cache, and
 then runs a task that needs the whole worker.
 
-The cost is a higher peak: 1560 MiB against 1288 in the referee's `mixed`.
+The cost is a higher peak: 1560 MiB against 1288 with the interactive mix beside the main job.
 
 A cache is of use only if a row group's tasks go to the same worker. They go to its place on a hash ring, or when that has
 no idle core, to the next three. With every slot full, a task takes the first that frees, and more of them miss: 25 ms a query at
