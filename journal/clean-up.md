@@ -53,3 +53,4 @@ million rows are checked against plain arithmetic.
 |---|---|
 | 1 | Exact, after 494 kills. But it ended after 34.6 minutes, so it was made larger |
 | 2 | **Failed** within three minutes with 58000: [an innocent task was convicted](stragglers-and-poison-tasks.md#tasks-that-kill-their-workers) |
+| 3, with that mended | Exact after 41.3 minutes and 7,538 CPU seconds. It saw 587 kills, all but one of a worker at work, and took 6,868 attempts for 5,788 tasks. The sweeper kept taking the litter, which was dropped 587 times |
