@@ -18,10 +18,8 @@ const SHARED_STRING_BYTES: i128 = 4 << 20;
 
 /// Usually zero for functions whose results are no larger than their arguments.
 pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<usize> {
-    let all_arguments =
-        || arguments.iter().map(|argument| variable_bytes(argument, rows) as i128).sum::<i128>();
-    let total =
-        |bytes: &dyn Fn(usize) -> i128| (0..rows).map(|row| bytes(row).clamp(0, 1 << 64)).sum::<i128>();
+    let total = |bytes: &dyn Fn(usize) -> i128| total(rows, bytes);
+    let all_arguments = || total_of_arguments(arguments, rows);
     let bytes = match (function, arguments) {
         ("repeat", [text, count]) => {
             let count = numbers(count)?;
@@ -45,6 +43,41 @@ pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> 
             length(text, row) * (1 + references as i128)
                 + length(to, row) * if everywhere { matches } else { 1 }
         }),
+        ("regexp_match" | "regexp_matches", [text, pattern, flags @ ..]) => total(&|row| {
+            let everywhere = flags.iter().any(|flags| string(flags, row).contains('g'));
+            let groups = string(pattern, row).matches('(').count().max(1) as i128;
+            groups * (length(text, row) + ELEMENT_BYTES * if everywhere { length(text, row) + 1 } else { 1 })
+        }),
+        ("concat_ws", [separator, rest @ ..]) => {
+            all_arguments() + total(&|row| length(separator, row) * rest.len() as i128)
+        }
+        ("format", [template, ..]) => total(&|row| {
+            let specifiers = string(template, row).matches('%').count() as i128;
+            let longest = arguments.iter().map(|argument| length(argument, row)).max().unwrap_or(0);
+            length(template, row) + specifiers * (2 * longest).max(128)
+        }),
+        // It takes time rather than memory, but cannot be stopped once it has begun.
+        ("levenshtein", [left, right]) => total(&|row| length(left, row) * length(right, row)),
+        ("encode", _) => all_arguments() * 4,
+        ("translate" | "like_escape" | "similar_to_escape" | "quote_literal" | "quote_ident", _) => {
+            all_arguments() * 2
+        }
+        ("concat" | "to_char" | "overlay" | "make_array" | "struct", _) => all_arguments(),
+        _ if let Some(bytes) = array_bytes(function, arguments, rows)? => bytes,
+        _ if rows > 1 => {
+            let columns = arguments.iter().filter(|argument| !argument.constant);
+            let bytes = columns.map(|column| variable_bytes(column, rows) as i128);
+            bytes.filter(|&bytes| bytes > SHARED_STRING_BYTES).sum()
+        }
+        _ => 0,
+    };
+    Ok(usize::try_from(bytes).unwrap_or(usize::MAX))
+}
+
+/// The same for most functions that make or take arrays. `None` for any other.
+fn array_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<Option<i128>> {
+    let total = |bytes: &dyn Fn(usize) -> i128| total(rows, bytes);
+    Ok(Some(match (function, arguments) {
         ("array_fill", [element, sizes]) => {
             let counts = Value::column(sizes.array.as_list::<i32>().values().clone());
             let largest = (0..counts.array.len()).map(numbers(&counts)?).max().unwrap_or(0);
@@ -55,47 +88,29 @@ pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> 
             let steps = |row| stop(row).saturating_sub(start(row)).checked_div(step(row)).unwrap_or(0);
             total(&|row| ELEMENT_BYTES.saturating_mul(steps(row)))
         }
-        ("regexp_match" | "regexp_matches", [text, pattern, flags @ ..]) => total(&|row| {
-            let everywhere = flags.iter().any(|flags| string(flags, row).contains('g'));
-            let groups = string(pattern, row).matches('(').count().max(1) as i128;
-            groups * (length(text, row) + ELEMENT_BYTES * if everywhere { length(text, row) + 1 } else { 1 })
-        }),
         ("array_to_string", [list, rest @ ..]) => {
             let between = |row| rest.iter().map(|text| length(text, row)).sum::<i128>();
             total(&|row| length(list, row) * 3 + length(list, row) * between(row))
         }
-        ("concat_ws", [separator, rest @ ..]) => {
-            all_arguments() + total(&|row| length(separator, row) * rest.len() as i128)
-        }
-        ("format", [template, ..]) => total(&|row| {
-            let specifiers = string(template, row).matches('%').count() as i128;
-            let longest = arguments.iter().map(|argument| length(argument, row)).max().unwrap_or(0);
-            length(template, row) + specifiers * (2 * longest).max(128)
-        }),
         ("string_to_array" | "regexp_split_to_array", [text, ..]) => {
             total(&|row| length(text, row) * (1 + ELEMENT_BYTES))
         }
-        // It takes time rather than memory, but cannot be stopped once it has begun.
-        ("levenshtein", [left, right]) => total(&|row| length(left, row) * length(right, row)),
-        ("encode", _) => all_arguments() * 4,
-        ("translate" | "like_escape" | "similar_to_escape" | "quote_literal" | "quote_ident", _) => {
-            all_arguments() * 2
-        }
-        ("concat" | "to_char" | "overlay" | "make_array" | "struct", _) => all_arguments(),
         (
             "array_element" | "array_length" | "array_position" | "array_has_all" | "array_has_any"
             | "array_bucket",
             _,
         ) => 0,
-        _ if function.starts_with("array_") => all_arguments(),
-        _ if rows > 1 => {
-            let columns = arguments.iter().filter(|argument| !argument.constant);
-            let bytes = columns.map(|column| variable_bytes(column, rows) as i128);
-            bytes.filter(|&bytes| bytes > SHARED_STRING_BYTES).sum()
-        }
-        _ => 0,
-    };
-    Ok(usize::try_from(bytes).unwrap_or(usize::MAX))
+        _ if function.starts_with("array_") => total_of_arguments(arguments, rows),
+        _ => return Ok(None),
+    }))
+}
+
+fn total(rows: usize, bytes: &dyn Fn(usize) -> i128) -> i128 {
+    (0..rows).map(|row| bytes(row).clamp(0, 1 << 64)).sum()
+}
+
+fn total_of_arguments(arguments: &[Value], rows: usize) -> i128 {
+    arguments.iter().map(|argument| variable_bytes(argument, rows) as i128).sum()
 }
 
 fn string(value: &Value, row: usize) -> &str {

@@ -1,0 +1,65 @@
+# The journal
+
+One entry for each design decision: the problem, what was tried, the numbers, and why one way was chosen. Most entries
+open with the decision. [The architecture](../docs/architecture.md) defines the words that they use. Read in this order.
+
+**Where it started**
+
+- [The baseline](baseline.md): the first whole version, which every later one is measured against.
+- [Libraries](libraries.md): why the plan and the operators are ours, and not DataFusion's.
+
+**Moving rows between stages**
+
+- [The exchange](the-exchange.md): every attempt's output is in the stores before it counts.
+- [The block format](the-block-format.md): cheap encodings in place of a general compressor.
+- [Merging outputs](merging-outputs.md): nothing merges them; consumers ask for many ranges at once.
+- [The store](the-store.md): S3, a small protocol for bulk bytes, and reaching a hundred stores.
+- [Reading from the producer](reading-from-the-producer.md): workers serve copies when the stores are slow.
+
+**Surviving faults**
+
+- [Fencing](fencing.md): one winner for each task, and nobody locked out.
+- [Leases and failure detection](leases-and-failure-detection.md): duplicate soon, and give up late.
+- [Stragglers and poison tasks](stragglers-and-poison-tasks.md): telling a bad task from bad luck.
+- [Clean-up](clean-up.md): a prompt deletion that may be lost, and a sweeper behind it.
+
+**Sharing a cluster**
+
+- [A thread for each attempt](a-thread-for-each-attempt.md): only network I/O is asynchronous.
+- [The memory ceiling](the-memory-ceiling.md): a gate on every allocation in a worker.
+- [Fair sharing and admission](fair-sharing.md): two lanes, by the CPU that a query turns out to need.
+- [The short path](the-short-path.md): short queries have no mode of their own, and read less.
+
+**From SQL to stages**
+
+- [What we take from DataFusion](what-we-take-from-datafusion.md): why the binder and the optimiser are ours too.
+- [Join order](join-order.md): dynamic programming over estimates, before the query starts.
+- [Planning one stage at a time](planning-one-stage-at-a-time.md): real sizes decide each next stage.
+- [Hot keys](skew.md): a partition that turns out too large is split afterwards.
+
+**Inside a task**
+
+- [Reading Parquet](parquet-decoder.md): our own decoder for flat columns, and three caches.
+- [The spilling hash join](the-spilling-hash-join.md): one operator for every kind of join.
+- [Hash aggregation](hash-aggregation.md): packed keys, and states side by side.
+- [Exact arithmetic](exact-arithmetic.md): sums that do not depend on the order of rows, and what they cost.
+- [Sorting and merging](sorting-and-merging.md): a radix sort that also merges spilled runs.
+- [Bounded windows](bounded-windows.md): partitions on a tape that overflows to disk.
+
+**Tables**
+
+- [The catalog's root](the-catalog-root.md): one small document fences every commit.
+- [Table metadata](table-metadata.md): planning on 700,000 files.
+- [Sharing tables](sharing-tables.md): how other Iceberg tools reach the files.
+
+**Clients**
+
+- [Client protocols](client-protocols.md): PostgreSQL's for every tool, and Flight SQL for large results.
+- [Locks on the doors](locks-on-the-doors.md): one secret for a cluster, and no cookies.
+
+**How we know that it works**
+
+- [The simulation](the-simulation.md): the real scheduler, under faults drawn from a seed.
+- [Other projects' tests](outside-test-suites.md): their SQL suites, judged by a real PostgreSQL.
+- [Fuzzing](fuzzing.md): random queries, compared with DuckDB.
+- [Checking the promises](checking-the-promises.md): a record of clients under faults, and a separate judge.
