@@ -66,3 +66,18 @@ to 16. More would finish no sooner in total, and all their exchanges would be in
 Tasks are never sent before there is room for them, so overload lengthens a queue in the coordinator and nothing else. At
 1,000 queries the next is refused at once with 53300, unless its user has fewer than four. `tests/test_crowds.py` fills the
 queue, is refused, gets in as another user, and then sees every query answered.
+
+## Under overload
+
+Clients of one user that ask again as soon as they are answered, on a busy machine, one run:
+
+| Clients | Queries a second | Their mean wait | Another user's median |
+|---|---|---|---|
+| 64 | 1,024 | 63 ms | 44 ms |
+| 300 | 1,082 | 277 ms | 46 ms |
+| 900 | 1,027 | 876 ms | 55 ms |
+
+Among the 300 the main job took 28 s, against 7.5 s before them.
+
+Our own benchmark first gave a p99 of 0.35 to 0.57 s beside the job, where the referee gave 0.12 s. Its analysts shared a task
+with the check of the job's answer, and stood still meanwhile. On a task of their own they see 0.09 to 0.14 s.

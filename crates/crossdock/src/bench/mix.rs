@@ -3,12 +3,15 @@
 //! Traffic is open-loop: a query's latency counts from when it was due, so a slow cluster cannot
 //! hide behind clients that wait. Answers are not checked here; `benchmarks/soak.py` does that.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, value_parser};
 use crossdock_harrowgate::{Mix, Request};
+use crossdock_resources::spawn;
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -41,6 +44,7 @@ pub(super) async fn curve(job: &mut MainJob, traffic: &Traffic) -> Result<Value>
     for _ in 0..Mix::CONNECTIONS {
         analysts.push(job.cluster.connect().await?);
     }
+    let analysts: Arc<[Client]> = analysts.into();
     let calm = job.run().await?.elapsed.min(job.run().await?.elapsed);
     println!("The reconciliation alone: {:.2} s", seconds(calm));
     println!(
@@ -51,10 +55,12 @@ pub(super) async fn curve(job: &mut MainJob, traffic: &Traffic) -> Result<Value>
     for &rate in &traffic.rates {
         let requests = mix.schedule(rate, traffic.seconds);
         let is_over = Cell::new(traffic.alone);
+        // On a task of their own, or the analysts would stand still while the job's answer is checked.
+        let sending = spawn(send(analysts.clone(), requests, traffic.give_up));
         let interactive = async {
-            let latencies = send(&analysts, &requests, traffic.give_up).await;
+            let latencies = sending.await;
             is_over.set(true);
-            latencies
+            latencies?
         };
         let nightly = async {
             let mut times = Vec::new();
@@ -78,10 +84,17 @@ pub(super) async fn curve(job: &mut MainJob, traffic: &Traffic) -> Result<Value>
 }
 
 /// Each analyst takes the next request as soon as it is free. Any error ends the benchmark.
-async fn send(analysts: &[Client], requests: &[Request], give_up_percent: u32) -> Result<Vec<Duration>> {
-    let (started, waiting) = (Instant::now(), RefCell::new((0..).zip(requests)));
-    let next = || waiting.borrow_mut().next();
-    let served = analysts.iter().map(async |analyst| {
+async fn send(
+    analysts: Arc<[Client]>,
+    requests: Vec<Request>,
+    give_up_percent: u32,
+) -> Result<Vec<Duration>> {
+    let (started, taken) = (Instant::now(), AtomicUsize::new(0));
+    let next = &|| {
+        let number = taken.fetch_add(1, Relaxed);
+        Some((number as u32, requests.get(number)?))
+    };
+    let served = analysts.iter().map(|analyst| async move {
         let mut latencies = Vec::new();
         while let Some((number, Request { due, template, sql })) = next() {
             sleep_until(started + *due).await;
@@ -96,7 +109,7 @@ async fn send(analysts: &[Client], requests: &[Request], give_up_percent: u32) -
         }
         anyhow::Ok(latencies)
     });
-    Ok(try_join_all(served).await?.concat())
+    Ok(try_join_all(served.collect::<Vec<_>>()).await?.concat())
 }
 
 /// On a connection of its own, since a cancel that came late could hit the analyst's next query.
