@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crossdock_protocol::Result;
 use parking_lot::Mutex;
@@ -13,6 +14,8 @@ use tokio::sync::OnceCell;
 
 /// What an entry costs apart from its value. It also bounds the entries whose load failed.
 const ENTRY_BYTES: usize = 256;
+/// Long enough for a thread that holds the lock, and lacks only a core, to get one.
+const HALVING_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Cache<K, V> {
     limit_bytes: usize,
@@ -63,9 +66,10 @@ impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
         self.state.lock().entries.values().filter(|entry| entry.value.initialized()).count()
     }
 
-    /// Returns false if the cache was empty.
-    pub(crate) fn halve(&self) -> bool {
-        let state = &mut *self.state.lock();
+    /// Returns false if nothing was freed. It does not wait long for the lock, whose holder may be
+    /// waiting for the very memory that the caller is trying to find.
+    pub fn halve(&self) -> bool {
+        let Some(mut state) = self.state.try_lock_for(HALVING_PATIENCE) else { return false };
         let before = state.bytes;
         state.shrink_to(before / 2);
         before > 0

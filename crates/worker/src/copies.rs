@@ -13,7 +13,7 @@ use crossdock_resources::Resources;
 use crossdock_store::{Shelf, ShelfConfig};
 use parking_lot::Mutex;
 
-use crate::Worker;
+use crate::{Worker, memory};
 
 /// The waits of a smaller output say more about round trips than about bandwidth.
 const FEWEST_SPOOLED_BYTES: u64 = 4 << 20;
@@ -43,10 +43,13 @@ impl Copies {
         if resources.spooled_bytes() < FEWEST_SPOOLED_BYTES || !resources.has_mostly_waited() {
             return None;
         }
-        let holder = self.shelf.keep(spool::segment_path(id), blocks)?;
-        // In this order, a copy that just misses a `discard` is reported again.
-        self.stages.lock().insert(id.attempt.task.stage);
-        Some(holder)
+        // The control thread takes the same locks, and a heartbeat must not wait for memory.
+        memory::without_waiting(|| {
+            let holder = self.shelf.keep(spool::segment_path(id), blocks)?;
+            // In this order, a copy that just misses a `discard` is reported again.
+            self.stages.lock().insert(id.attempt.task.stage);
+            Some(holder)
+        })
     }
 
     pub(crate) fn stages(&self) -> Vec<StageId> {

@@ -5,6 +5,9 @@
 //!   share is stopped.
 //! - One that is stopped but does not end is abandoned, and the worker drains and restarts: a thread
 //!   cannot be killed, and an allocation cannot be refused without aborting the process.
+//!
+//! An attempt may wait for memory under any lock, so the watchdog must never wait for good on one
+//! that attempts hold while they allocate.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -88,7 +91,7 @@ impl Watchdog {
             if !self.pages.shed() {
                 return true;
             }
-            tracing::info!(chunks_left = self.pages.chunks(), "gave up cached pages to make room for tasks");
+            tracing::info!("gave up cached pages to make room for tasks");
         }
         false
     }

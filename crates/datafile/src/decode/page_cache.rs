@@ -26,6 +26,8 @@ use crate::{Cache, Footer, Reader, Window};
 const LEAST_CHUNKS: usize = 16;
 /// Chunks that wait for the filler. One that finds no place is offered again at its next miss.
 const MOST_WAITING: usize = 32;
+/// The record of a miss takes real memory that is never shed. This keeps all of them to a small part of the limit.
+const LEAST_MISSED_BYTES: usize = 4 << 10;
 
 /// Clones share everything.
 #[derive(Clone)]
@@ -53,14 +55,12 @@ struct Wanted {
 
 impl PageCache {
     pub fn new(limit_bytes: usize) -> (Self, PageFiller) {
-        let (chunks, missed) =
-            (Arc::new(Cache::new(limit_bytes, bytes_of)), Arc::new(Cache::new(limit_bytes, usize::clone)));
+        let chunks = Arc::new(Cache::new(limit_bytes, bytes_of));
+        let missed = Arc::new(Cache::new(limit_bytes, usize::clone));
         let (sender, wanted) = sync_channel(MOST_WAITING);
         let largest_chunk_bytes = limit_bytes / LEAST_CHUNKS;
-        (
-            Self { chunks: chunks.clone(), missed, largest_chunk_bytes, wanted: sender },
-            PageFiller { chunks, wanted },
-        )
+        let filler = PageFiller { chunks: chunks.clone(), wanted };
+        (Self { chunks, missed, largest_chunk_bytes, wanted: sender }, filler)
     }
 
     /// How many column chunks it holds.
@@ -68,15 +68,15 @@ impl PageCache {
         self.chunks.count()
     }
 
-    /// Gives up the half that was used least recently. Returns false if there was nothing to give.
+    /// Gives up the half that was used least recently. Returns false if nothing could be given.
     pub fn shed(&self) -> bool {
         self.chunks.halve()
     }
 
     /// `None` if the chunk must be read from the file.
     pub(super) fn open(&self, fetcher: &Fetcher, chunk: &ColumnChunkMetaData, codec: Codec) -> Option<Pages> {
-        let (key, bytes) =
-            ((fetcher.footer.path.clone(), range_of(chunk)), chunk.uncompressed_size() as usize);
+        let key = (fetcher.footer.path.clone(), range_of(chunk));
+        let bytes = chunk.uncompressed_size() as usize;
         // The file can be read in far less memory, so a scan that is short of it does that.
         let room_bytes = fetcher.memory.spare_bytes().saturating_sub(fetcher.resources.memory_bytes() / 8);
         if matches!(codec, Codec::None) || bytes > self.largest_chunk_bytes.min(room_bytes) {
@@ -87,22 +87,15 @@ impl PageCache {
             return Some(Pages::of_cache(pages, fetcher.memory.hold(bytes).ok()?));
         }
         if self.missed.get(&key).is_none() {
-            self.missed.insert(key, bytes);
+            self.missed.insert(key, bytes.max(LEAST_MISSED_BYTES));
             return None;
         }
         let &Fetcher { reader, footer, group, window_bytes, .. } = fetcher;
         // With the cache in it, a waiting request would keep its own queue open.
         let reader = Reader { pages: None, ..reader.clone() };
-        self.wanted
-            .try_send(Wanted {
-                reader,
-                footer: footer.clone(),
-                group,
-                chunk: chunk.clone(),
-                codec,
-                window_bytes,
-            })
-            .ok();
+        let wanted =
+            Wanted { reader, footer: footer.clone(), group, chunk: chunk.clone(), codec, window_bytes };
+        self.wanted.try_send(wanted).ok();
         None
     }
 }

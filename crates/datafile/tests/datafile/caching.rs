@@ -1,8 +1,10 @@
 //! The page cache gives what the file would, and keeps only what scans come back to.
 
+use std::hash::{Hash, Hasher};
+use std::sync::Barrier;
 use std::time::Duration;
 
-use crossdock_datafile::{PageCache, Reader};
+use crossdock_datafile::{Cache, PageCache, Reader};
 use crossdock_plan::BinaryOperator::*;
 use crossdock_plan::Scan;
 use crossdock_resources::Resources;
@@ -89,4 +91,36 @@ fn what_is_read_only_once_is_not_kept() {
         file.check(&Scan { output: vec![COLUMNS.len() - 1], ..file.scan(None) });
     }
     assert_eq!(cache.chunks(), 1);
+}
+
+/// Stands for an attempt that waits at the memory ceiling in the middle of a look-up.
+#[derive(Clone, PartialEq, Eq)]
+struct Key {
+    stalls: bool,
+}
+
+static STALL: Barrier = Barrier::new(2);
+
+impl Hash for Key {
+    fn hash<H: Hasher>(&self, _: &mut H) {
+        if self.stalls {
+            STALL.wait();
+            STALL.wait();
+        }
+    }
+}
+
+#[test]
+fn shedding_does_not_wait_for_a_thread_that_waits_for_memory() {
+    let cache = std::sync::Arc::new(Cache::new(1 << 20, |_: &u8| 1));
+    Resources::standalone(0).wait(cache.get_or_load(Key { stalls: false }, async { Ok(1) })).unwrap();
+    let (attempts, watchdogs) = (cache.clone(), cache.clone());
+    let attempt = std::thread::spawn(move || attempts.get(&Key { stalls: true }));
+    STALL.wait();
+    let (report, outcome) = std::sync::mpsc::sync_channel(1);
+    std::thread::spawn(move || report.send(watchdogs.halve()));
+    assert_eq!(outcome.recv_timeout(Duration::from_secs(30)), Ok(false));
+    STALL.wait();
+    attempt.join().unwrap();
+    assert!(cache.halve());
 }

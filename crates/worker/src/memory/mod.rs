@@ -20,7 +20,7 @@ mod jemalloc;
 
 pub(crate) use account::Account;
 pub use allocator::Allocator;
-pub(crate) use allocator::exempt_this_thread;
+pub(crate) use allocator::{exempt_this_thread, without_waiting};
 pub(crate) use ceiling::{enforce, is_short, resident_bytes};
 use crossdock_protocol::{ErrorKind, Result};
 
