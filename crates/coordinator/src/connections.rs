@@ -181,7 +181,7 @@ impl Host {
         let reason = tokio::select! {
             error = self.listen(worker, receiver) => error,
             error = self.speak(worker, sender, outgoing) => error,
-            () = expelled.cancelled() => ErrorKind::Io.with("it was silent for too long, or has reconnected"),
+            () = expelled.cancelled() => expulsion(),
         };
         self.control.leave(worker);
         tracing::warn!(%worker, %peer, %reason, "a worker left");
@@ -227,7 +227,7 @@ impl Host {
                 return error;
             }
         }
-        ErrorKind::Io.with("it was silent for too long, or has reconnected")
+        expulsion()
     }
 
     /// A task that cannot be sent fails as if it had run.
@@ -259,6 +259,10 @@ fn fill_in(assignment: Assignment, stage: &Stage) -> Result<Assignment> {
         return Err(ErrorKind::TooComplex.with(message));
     }
     Ok(Assignment { task, ..assignment })
+}
+
+fn expulsion() -> Error {
+    ErrorKind::Io.with("it was silent for too long, or has reconnected")
 }
 
 fn another_cluster(ours: ClusterId, theirs: ClusterId) -> Error {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 use crossdock_planner::Stage;
 use crossdock_protocol::messages::{Assignment, Heartbeat, Registration, ToWorker, Usage, Welcome};
 use crossdock_protocol::{AttemptId, Epoch, Error, ErrorKind, Manifest, QueryId, Result, StageId, WorkerId};
-use crossdock_scheduler::{AttemptState, Capacity, Command, Event, Scheduler, StageSpec, UserId, WorkerSpec};
+use crossdock_scheduler::{AttemptState, Capacity, Command, Event, Scheduler, StageSpec, WorkerSpec};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -58,8 +58,9 @@ struct Peer {
     joined: SystemTime,
     resident_bytes: u64,
     outbox: mpsc::Sender<Outgoing>,
-    /// Dropping the peer closes its connection, even in the middle of a write.
-    connection: (CancellationToken, DropGuard),
+    /// Closes the connection, even in the middle of a write.
+    expelled: CancellationToken,
+    _expel_on_drop: DropGuard,
 }
 
 impl Control {
@@ -94,8 +95,14 @@ impl Control {
         let id = WorkerId(state.workers_seen);
         let Registration { cores, grantable_bytes, .. } = registration;
         let spec = WorkerSpec { id, home: xxh3_64(registration.host.as_bytes()), cores, grantable_bytes };
-        let connection = (expelled.clone(), expelled.drop_guard());
-        let peer = Peer { registration, joined: SystemTime::now(), resident_bytes: 0, outbox, connection };
+        let peer = Peer {
+            registration,
+            joined: SystemTime::now(),
+            resident_bytes: 0,
+            outbox,
+            _expel_on_drop: expelled.clone().drop_guard(),
+            expelled,
+        };
         state.peers.insert(id, peer);
         state.send(id, Outgoing::Message(ToWorker::Welcome(welcome(id))));
         self.apply(state, Event::WorkerJoined(spec), None);
@@ -172,15 +179,14 @@ impl Control {
         let (state, record) = (&mut *self.state.lock(), run.record.clone());
         // A cancel marks the record and then takes this lock, so it cannot slip between.
         record.check()?;
-        let own = || state.runs.values().filter(|run| run.record.user == record.user).count();
+        let own = || state.runs.values().filter(|run| run.record.user_id == record.user_id).count();
         if state.runs.len() >= MAX_QUERIES && own() >= FEW_QUERIES {
             let message = format!("the queue is full: {} queries are running or waiting", state.runs.len());
             return Err(ErrorKind::Overloaded.with(message).with_hint("Try again in a moment."));
         }
         state.held_bytes += run.held_bytes();
         state.runs.insert(record.id, run);
-        let user = UserId(xxh3_64(record.user.as_bytes()));
-        self.apply(state, Event::QueryStarted { query: record.id, user }, None);
+        self.apply(state, Event::QueryStarted { query: record.id, user: record.user_id }, None);
         self.enforce_limits(state, record.id);
         Ok(())
     }
@@ -207,14 +213,15 @@ impl Control {
 
     /// The client has read some of the result, so more may be made.
     pub(crate) fn consume(&self, stage: StageId, read: &[Arc<Manifest>], horizon: u32) {
-        let spooled = read.iter().flat_map(|manifest| &manifest.segments).filter(|s| s.inline.is_none());
+        let spooled =
+            read.iter().flat_map(|manifest| &manifest.segments).filter(|segment| segment.inline.is_none());
         spooled.for_each(|segment| self.chores.add(Chore::Segment(segment.id)));
         let state = &mut *self.state.lock();
         state.change_run(stage.query, |run| run.forget_outputs(stage, read));
         self.apply(state, Event::HorizonMoved { stage, horizon }, None);
     }
 
-    /// Looks at a query that has not ended.
+    /// `None` if the query has ended.
     pub(crate) fn with_run<T>(&self, query: QueryId, look: impl FnOnce(&mut Run) -> T) -> Option<T> {
         self.state.lock().change_run(query, look)
     }
@@ -322,7 +329,7 @@ impl State {
         if let Some(peer) = self.peers.get(&worker)
             && peer.outbox.try_send(message).is_err()
         {
-            peer.connection.0.cancel();
+            peer.expelled.cancel();
         }
     }
 

@@ -4,8 +4,9 @@
 //!
 //! - **On control threads of its own:** `connections` talk to workers, and feed `control`, which
 //!   holds the scheduler and every winner's manifest behind one lock. Nothing waits while it is held.
-//! - **On the client's task:** `handle` is a statement as its owner sees it. `distributed` plans it
-//!   stage by stage and reads the result, or `local` runs it here if it needs no worker.
+//! - **On the client's task:** `handle` is a statement as its owner sees it. `local` runs it here if
+//!   it needs no worker. Otherwise `distributed` has `scouting` choose its files and `driver` take it
+//!   from stage to stage, and then reads the result.
 //!
 //! `record` and `registry` remember what happened, and `janitor` deletes what is no longer needed.
 //! `identity` and `tenure` make sure that these are our stores, and that we are their coordinator.
@@ -14,6 +15,7 @@
 mod connections;
 mod control;
 mod distributed;
+mod driver;
 mod explain;
 mod handle;
 mod identity;

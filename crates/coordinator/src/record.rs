@@ -29,8 +29,8 @@ pub(crate) struct Report {
 
 pub(crate) struct Record {
     pub(crate) id: QueryId,
-    pub(crate) user: Arc<str>,
-    user_id: UserId,
+    pub(crate) user_id: UserId,
+    user: Arc<str>,
     sql: Arc<str>,
     submitted: (SystemTime, Instant),
     ending: OnceLock<(Result<()>, Duration)>,

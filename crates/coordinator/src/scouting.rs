@@ -5,16 +5,17 @@
 //! and stops at ten. Whatever is older than the last row group that it needed is then never read.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use crossdock_catalog::{Table, Top};
 use crossdock_plan::{Expression, FileSplit, Query, Relation, Scan, Source, SourceId};
-use crossdock_planner::{ClusterShape, StageGraph};
+use crossdock_planner::{ClusterShape, Stage, StageGraph};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use futures::future::try_join_all;
 
 use crate::Pinned;
-use crate::distributed::Watch;
+use crate::driver::Driver;
 
 /// A scan of fewer splits is over before a scout would be back.
 const LEAST_SPLITS: usize = 16;
@@ -36,67 +37,73 @@ fn table_of<'a>(scan: &Scan, tables: &'a Pinned) -> Result<&'a Table> {
 
 /// The plan of `query`, over what is left of `files` once the scouts are back.
 pub(crate) async fn plan(
-    watch: &Watch,
+    driver: &Driver,
     query: Query,
     mut files: Files,
     tables: &Pinned,
     shape: ClusterShape,
 ) -> Result<StageGraph> {
-    let mut scouts = Scouts { watch, shape, sent: 0 };
+    let mut scouts = Scouts { driver, shape, sent: 0 };
     let is_repeatable = |filter: &Expression| !filter.is_volatile();
     for scan in query.scans().collect::<Vec<_>>() {
-        let (table, mut tops, count) =
-            (table_of(scan, tables)?, Top::of(scan, &query), files[&scan.source].len());
-        if tops.is_empty() || count < LEAST_SPLITS || !scan.filter.as_ref().is_some_and(is_repeatable) {
+        let (table, mut tops) = (table_of(scan, tables)?, Top::of(scan, &query));
+        let splits = files[&scan.source].len();
+        // Without a filter, statistics have already told all that a scout could.
+        if tops.is_empty() || splits < LEAST_SPLITS || !scan.filter.as_ref().is_some_and(is_repeatable) {
             continue;
         }
         for top in &mut tops {
-            top.last = scouts.find_last(table, scan, top, count).await?;
+            top.last = scouts.find_last(table, scan, top, splits).await?;
         }
         if tops.iter().all(|top| top.last.is_some()) {
             files.insert(scan.source, table.splits(scan, tops).await?);
         }
     }
-    Ok(StageGraph::new(watch.query(), query, files, shape).after_stages(scouts.sent))
+    Ok(StageGraph::new(driver.query(), query, files, shape).after_stages(scouts.sent))
 }
 
 struct Scouts<'a> {
-    watch: &'a Watch,
+    driver: &'a Driver,
     shape: ClusterShape,
     sent: u32,
 }
 
 impl Scouts<'_> {
-    /// A value by which enough rows have passed the filter. The scan would otherwise read `count` splits.
+    /// A value of the key by which enough rows have passed the filter. Without it, the scan reads `splits`.
     async fn find_last(
         &mut self,
         table: &Table,
         scan: &Scan,
         top: &Top,
-        count: usize,
+        splits: usize,
     ) -> Result<Option<ScalarValue>> {
         let (ranked, lasts): (Vec<_>, Vec<_>) = table.first_splits(scan, top).await?.into_iter().unzip();
         // If the files are in no order by the key, even the best news would rule out little.
         let at_best = Top { last: lasts.first().cloned(), ..top.clone() };
-        if table.splits(scan, vec![at_best]).await?.len() > count / 2 {
+        if table.splits(scan, vec![at_best]).await?.len() > splits / 2 {
             return Ok(None);
         }
-        let input = Box::new(Relation::Scan(Scan { output: Vec::new(), ..scan.clone() }));
-        let query =
-            Query { shared: Vec::new(), root: Relation::Limit { input, skip: 0, fetch: Some(top.rows) } };
-        let files = Files::from([(scan.source, ranked)]);
-        let mut graph = StageGraph::new(self.watch.query(), query, files, self.shape).after_stages(self.sent);
-        // With too little to read for more than one task, the scout would be the whole of its plan.
-        let Some(stage) = graph.advance()?.pop().filter(|stage| !stage.is_result) else { return Ok(None) };
+        let Some(scout) = self.plan_scout(scan, ranked, top.rows)? else { return Ok(None) };
         self.sent += 1;
-        let found = self.watch.run_aside(stage.clone()).await?;
-        if found.iter().map(|manifest| manifest.rows()).sum::<u64>() < top.rows {
+        // A stage that has enough rows ends with its leading tasks, and those hold the leading splits.
+        let leading = self.driver.run_aside(&scout).await?;
+        if leading.iter().map(|manifest| manifest.rows()).sum::<u64>() < top.rows {
             return Ok(None);
         }
-        let read = (0..found.len() as u32).map(|task| match &stage.task(task).sources[&scan.source] {
+        let read = (0..leading.len() as u32).map(|task| match &scout.task(task).sources[&scan.source] {
             Source::Files(splits) => splits.len(),
             Source::Pieces { .. } => 0,
         });
         Ok(lasts[..read.sum()].last().cloned())
+    }
+
+    /// A stage that reads `ranked` in order, until `rows` have passed. `None` if it would be a single task.
+    fn plan_scout(&self, scan: &Scan, ranked: Vec<FileSplit>, rows: u64) -> Result<Option<Arc<Stage>>> {
+        let input = Box::new(Relation::Scan(Scan { output: Vec::new(), ..scan.clone() }));
+        let query = Query { shared: Vec::new(), root: Relation::Limit { input, skip: 0, fetch: Some(rows) } };
+        let files = Files::from([(scan.source, ranked)]);
+        let mut graph =
+            StageGraph::new(self.driver.query(), query, files, self.shape).after_stages(self.sent);
+        Ok(graph.advance()?.pop().filter(|stage| !stage.is_result))
     }
 }

@@ -39,15 +39,6 @@ impl KeyEncoder {
         Ok(self.converter.convert_columns(&self.keys_of(columns))?)
     }
 
-    /// Like [`Self::encode`], but adds to `rows`, which must have come from this encoder.
-    pub fn append(&self, rows: &mut Rows, columns: &[ArrayRef]) -> Result<()> {
-        Ok(self.converter.append(rows, &self.keys_of(columns))?)
-    }
-
-    pub fn empty_rows(&self) -> Rows {
-        self.converter.empty_rows(0, 0)
-    }
-
     /// Makes rows, for [`Self::decode`], of bytes that this encoder gave earlier.
     pub fn parser(&self) -> RowParser {
         self.converter.parser()

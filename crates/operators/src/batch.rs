@@ -1,12 +1,11 @@
 //! Measuring, copying and cutting batches, for operators that hold on to rows.
 
-use std::sync::Arc;
-
 use arrow::array::{
-    Array, ArrayRef, AsArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN, RecordBatch, UInt32Array, make_array,
+    Array, ArrayRef, AsArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN, RecordBatch, UInt32Array,
 };
 use arrow::compute::{concat, concat_batches, take};
 use arrow::datatypes::{ByteViewType, DataType};
+use crossdock_exchange::block::own_strings;
 use crossdock_plan::{BATCH_ROWS, Batches, batch_of};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
@@ -121,25 +120,6 @@ pub(crate) fn detach_column(column: &ArrayRef) -> Result<ArrayRef> {
     }
     // Of a single array, `concat` would make no copy.
     own_strings(concat(&[&column.slice(0, 0), &column])?)
-}
-
-/// Gives a freshly gathered column its own copy of the strings that it refers to.
-pub(crate) fn own_strings(column: ArrayRef) -> Result<ArrayRef> {
-    fn compacted<T: ByteViewType>(views: &GenericByteViewArray<T>) -> ArrayRef {
-        Arc::new(views.gc())
-    }
-    Ok(match column.data_type() {
-        DataType::Utf8View => compacted(column.as_string_view()),
-        DataType::BinaryView => compacted(column.as_binary_view()),
-        nested if nested.is_nested() => {
-            let data = column.to_data();
-            let children =
-                data.child_data().iter().map(|child| Ok(own_strings(make_array(child.clone()))?.to_data()));
-            let children = children.collect::<Result<_>>()?;
-            make_array(data.into_builder().child_data(children).build()?)
-        }
-        _ => column,
-    })
 }
 
 /// The given rows of one batch. Strings are shared with it.

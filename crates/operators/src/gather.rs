@@ -12,7 +12,7 @@ use arrow::array::{
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::compute::interleave;
 use arrow::datatypes::{BinaryViewType, ByteViewType, DataType, SchemaRef, StringViewType};
-pub(crate) use crossdock_keys::prefetch;
+use crossdock_keys::prefetch;
 use crossdock_plan::batch_of;
 use crossdock_protocol::Result;
 

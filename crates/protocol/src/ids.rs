@@ -27,7 +27,7 @@ identifiers! {
     /// One registration of a worker. A worker that reconnects gets a new id.
     pub struct WorkerId(pub u64);
 
-    /// Tells a user from an earlier one of the same name.
+    /// Unlike a name, it is not used again. The cluster is shared out by it.
     pub struct UserId(pub u32);
 
     pub struct QueryId {

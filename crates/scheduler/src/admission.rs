@@ -6,9 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use crossdock_protocol::QueryId;
-
-use crate::UserId;
+use crossdock_protocol::{QueryId, UserId};
 
 const PLACES: usize = 4;
 

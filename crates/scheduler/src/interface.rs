@@ -2,12 +2,8 @@
 
 use std::time::Duration;
 
-use crossdock_protocol::{AttemptId, Error, QueryId, StageId, WorkerId};
+use crossdock_protocol::{AttemptId, Error, QueryId, StageId, UserId, WorkerId};
 use serde::{Serialize, Serializer};
-
-/// Whose queries count as one when the cluster is shared out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct UserId(pub u64);
 
 #[derive(Clone, Debug)]
 pub enum Event {

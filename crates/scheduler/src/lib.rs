@@ -34,8 +34,7 @@ use admission::{Admission, Standing};
 use crossdock_protocol::{Error, QueryId, StageId, TaskId, WorkerId};
 use fairness::{Lane, Turns};
 pub use interface::{
-    AttemptCause, AttemptState, Capacity, Command, Event, StageSpec, UserId, WorkerLoad, WorkerSpec,
-    WorkerState,
+    AttemptCause, AttemptState, Capacity, Command, Event, StageSpec, WorkerLoad, WorkerSpec, WorkerState,
 };
 use pool::Pool;
 use query::{Query, Stage};

@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::{AttemptId, TaskId, WorkerId};
+use crossdock_protocol::{AttemptId, TaskId, UserId, WorkerId};
 
 use crate::admission::Standing;
 use crate::fairness::Lane;
 use crate::suspicion::Suspicion;
 use crate::worker::Need;
-use crate::{AttemptCause, StageSpec, UserId};
+use crate::{AttemptCause, StageSpec};
 
 /// A query that has used this much CPU, or is about to, leaves the express lane.
 const HEAVY_CPU: Duration = Duration::from_secs(1);

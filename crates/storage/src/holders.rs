@@ -56,10 +56,9 @@ impl Storage {
             return self.get_ranges(ranges).await;
         }
         let mut groups = HashMap::<_, Vec<usize>>::new();
-        holders
-            .iter()
-            .enumerate()
-            .for_each(|(position, &holder)| groups.entry(holder).or_default().push(position));
+        for (position, &holder) in holders.iter().enumerate() {
+            groups.entry(holder).or_default().push(position);
+        }
         let mut reads = Vec::new();
         for (&holder, positions) in &groups {
             for positions in positions.chunks(MOST_READ_RANGES) {
@@ -79,6 +78,7 @@ impl Storage {
         Ok(all)
     }
 
+    /// `None` if the stores must be asked instead.
     async fn ask_holder(
         &self,
         holder: Option<Holder>,
@@ -90,12 +90,16 @@ impl Storage {
         if known.has_failed.load(Relaxed) {
             return None;
         }
-        let outcome = timeout(PATIENCE, known.bulk.read(ranges)).await;
-        if !matches!(outcome, Ok(Ok(_))) && !known.has_failed.swap(true, Relaxed) {
-            let error = outcome.as_ref().ok().and_then(|outcome| outcome.as_ref().err());
-            tracing::info!(worker = %holder.address, ?error, after = ?asked.elapsed(), "a worker's copies cannot be had");
+        let error = match timeout(PATIENCE, known.bulk.read(ranges)).await {
+            Ok(Ok(found)) => return Some(found),
+            Ok(Err(error)) => error.message,
+            Err(silence) => silence.to_string(),
+        };
+        if !known.has_failed.swap(true, Relaxed) {
+            let (worker, after) = (holder.address, asked.elapsed());
+            tracing::info!(%worker, error, ?after, "a worker's copies cannot be had");
         }
-        outcome.ok()?.ok()
+        None
     }
 }
 
@@ -103,23 +107,15 @@ impl Holders {
     fn find(&self, holder: Holder) -> Arc<Known> {
         let mut known = self.known.lock();
         known.retain(|_, known| known.contact.silence() < REMEMBERED_FOR);
-        let meet = || {
-            // Whoever else has come to listen at that address has another identity, and is refused.
-            let (identity, contact) = (Arc::new(holder.identity.into()), Arc::new(Contact::new()));
-            let bulk = Bulk::new(
-                holder.address.to_string(),
-                &self.secret,
-                identity,
-                contact.clone(),
-                self.encrypted,
-            );
-            Arc::new(Known {
-                bulk: bulk.with_most_idle(MOST_IDLE_CONNECTIONS),
-                contact,
-                has_failed: false.into(),
-            })
-        };
-        known.entry(holder).or_insert_with(meet).clone()
+        known.entry(holder).or_insert_with(|| Arc::new(self.meet(holder))).clone()
+    }
+
+    fn meet(&self, holder: Holder) -> Known {
+        // Whoever else has come to listen at that address has another identity, and is refused.
+        let identity = Arc::new(holder.identity.into());
+        let (address, contact) = (holder.address.to_string(), Arc::new(Contact::new()));
+        let bulk = Bulk::new(address, &self.secret, identity, contact.clone(), self.encrypted);
+        Known { bulk: bulk.with_most_idle(MOST_IDLE_CONNECTIONS), contact, has_failed: false.into() }
     }
 }
 

@@ -83,6 +83,7 @@ impl Storage {
 }
 
 impl Shard {
+    /// `quiet` is how long the store may go unasked while nobody waits for it.
     async fn watch(&self, quiet: Duration) {
         let (contact, mut missed_last) = (&self.contact, false);
         // Workers start together, and should not ask together.
@@ -90,15 +91,12 @@ impl Shard {
         loop {
             sleep(CHECK_INTERVAL).await;
             let is_urgent = missed_last || contact.is_awaited();
-            let asked = Instant::now();
-            let outcome = match contact.silence() < if is_urgent { CHECK_INTERVAL } else { idle_limit } {
-                true => Ok(()),
-                false => {
-                    idle_limit = quiet;
-                    self.in_time(self.ping()).await
-                }
-            };
-            let miss = outcome.err().filter(|_| contact.silence() >= asked.elapsed());
+            let allowed_silence = if is_urgent { CHECK_INTERVAL } else { idle_limit };
+            let mut miss = None;
+            if contact.silence() >= allowed_silence {
+                idle_limit = quiet;
+                miss = self.check_alive().await.err();
+            }
             // One miss that holds nobody up is no reason to turn work away.
             let is_lost = miss.is_some() && (missed_last || contact.is_awaited());
             missed_last = miss.is_some();
@@ -108,6 +106,13 @@ impl Shard {
                 _ => {}
             }
         }
+    }
+
+    /// Any bytes that come from the store meanwhile count as its answer.
+    async fn check_alive(&self) -> Result<()> {
+        let asked = Instant::now();
+        let outcome = self.in_time(self.ping()).await;
+        if self.contact.silence() < asked.elapsed() { Ok(()) } else { outcome }
     }
 
     /// The cheapest request that the store has.

@@ -45,10 +45,13 @@ pub fn secret_key(secret: &Secret) -> Secret {
 /// No HTTP request begins with this byte. The rest is the protocol's version.
 pub const BULK_GREETING: [u8; 8] = *b"\xc7bulk/1\n";
 
+/// Inside TLS, a bulk connection is told from HTTP by naming this as its protocol.
+pub const BULK_PROTOCOL: &[u8] = b"crossdock-bulk";
+
 /// The most that one `Read` may ask for. That many paths of any length fit one message.
 pub const MOST_READ_BYTES: u64 = 64 << 20;
 pub const MOST_READ_RANGES: usize = 1000;
-pub const MOST_MESSAGE_BYTES: usize = 2 << 20;
+const MOST_MESSAGE_BYTES: usize = 2 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub struct Challenge {
@@ -109,6 +112,3 @@ pub(crate) fn wrong_identity() -> Error {
         .with("it has come back empty, or with another store's disk")
         .with_hint("Start that store again with its own --dir.")
 }
-
-/// Inside TLS, a bulk connection is told from HTTP by naming this as its protocol.
-pub const BULK_PROTOCOL: &[u8] = b"crossdock-bulk";

@@ -53,7 +53,8 @@ impl Rig {
 
     /// Cuts the query into tasks of about 1000 rows.
     pub fn results(&self, user: &str, root: Relation) -> Results {
-        let mut handle = self.coordinator.begin(user, UserId(1), "a test").unwrap();
+        let id = UserId(if user == "analyst" { 1 } else { 2 });
+        let mut handle = self.coordinator.begin(user, id, "a test").unwrap();
         handle.tune(Tuning { task_bytes: Some(8000), ..Tuning::default() });
         handle.run(Query { shared: Vec::new(), root }, Pinned::new())
     }

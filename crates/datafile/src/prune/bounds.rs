@@ -27,7 +27,7 @@ impl Bounds {
         Self { may_have_values: BooleanBuffer::new_set(count), ..Self::only_nulls(data_type, count) }
     }
 
-    pub fn only_nulls(data_type: &DataType, count: usize) -> Self {
+    pub(crate) fn only_nulls(data_type: &DataType, count: usize) -> Self {
         Self::exactly(new_null_array(data_type, count))
     }
 
@@ -98,7 +98,7 @@ impl Bounds {
     }
 
     /// Which containers may hold a value in `least..=greatest`.
-    pub fn may_overlap(&self, least: &ScalarValue, greatest: &ScalarValue) -> BooleanBuffer {
+    pub(crate) fn may_overlap(&self, least: &ScalarValue, greatest: &ScalarValue) -> BooleanBuffer {
         let count = self.min.len();
         let constant = |value: &ScalarValue| {
             value.to_array_of_size(count).ok().filter(|_| !value.is_null()).map(Self::exactly)

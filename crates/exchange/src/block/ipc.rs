@@ -48,7 +48,7 @@ impl Arrays {
     }
 
     fn stream_of(&self, all: &ArrayRef, rows: &[u32]) -> Result<Vec<u8>> {
-        let array = drop_unused_strings(take(all, &UInt32Array::from(rows.to_vec()), None)?)?;
+        let array = own_strings(take(all, &UInt32Array::from(rows.to_vec()), None)?)?;
         let mut writer = StreamWriter::try_new(Vec::new(), &self.schema)?;
         writer.write(&batch_of(&self.schema, vec![array], rows.len())?)?;
         Ok(writer.into_inner()?)
@@ -98,18 +98,18 @@ impl ValueDecoder for Arrays {
 
 /// A copy that shares nothing with the larger array that `array` may have been cut from.
 fn compact(array: &ArrayRef) -> Result<ArrayRef> {
-    drop_unused_strings(take(array, &UInt32Array::from_iter_values(0..array.len() as u32), None)?)
+    own_strings(take(array, &UInt32Array::from_iter_values(0..array.len() as u32), None)?)
 }
 
-/// IPC would write every buffer that a view array refers to, whole.
-fn drop_unused_strings(array: ArrayRef) -> Result<ArrayRef> {
+/// Gives a freshly gathered column its own copy of the strings that it refers to. Otherwise it keeps
+/// alive every buffer that its views point into, and IPC writes each of them whole.
+pub fn own_strings(array: ArrayRef) -> Result<ArrayRef> {
     Ok(match array.data_type() {
         DataType::Utf8View => Arc::new(array.as_string_view().gc()),
         DataType::BinaryView => Arc::new(array.as_binary_view().gc()),
         nested if nested.is_nested() => {
             let data = array.to_data();
-            let children =
-                data.child_data().iter().map(|child| drop_unused_strings(make_array(child.clone())));
+            let children = data.child_data().iter().map(|child| own_strings(make_array(child.clone())));
             let children = children.map(|child| Ok(child?.to_data())).collect::<Result<_>>()?;
             make_array(data.into_builder().child_data(children).build()?)
         }

@@ -34,6 +34,7 @@ use column::{ColumnDecoder, ColumnEncoder};
 use crossdock_plan::batch_of;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use frame::{Frame, Place};
+pub use ipc::own_strings;
 use wire::{Input, Parts};
 
 /// How many rows a block needs before its fixed costs stop mattering.

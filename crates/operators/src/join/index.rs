@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, DynComparator, make_comparator};
 use arrow::compute::SortOptions;
-use crossdock_keys::{hash_columns, normalize};
+use crossdock_keys::{hash_columns, normalize, prefetch};
 use crossdock_plan::BATCH_ROWS;
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
@@ -15,7 +15,7 @@ use crossdock_resources::Resources;
 use super::shape::matchable;
 use super::slots::{NO_ROW, Slots};
 use super::words::{NO_WORD, Packing, hash_word};
-use crate::gather::{PREFETCH_DISTANCE, prefetch, prefetched};
+use crate::gather::{PREFETCH_DISTANCE, prefetched};
 
 const SEED: u64 = 0x6a09_e667_f3bc_c908;
 

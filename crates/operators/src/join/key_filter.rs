@@ -9,14 +9,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{Array, ArrayRef, BooleanArray};
 use arrow::buffer::BooleanBuffer;
-use crossdock_keys::hash_columns;
+use crossdock_keys::{hash_columns, prefetch};
 use crossdock_plan::{BATCH_ROWS, KeyFilter};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use datafusion_common::ScalarValue;
 
 use super::words::{hash_word, integers, range_of};
-use crate::gather::{PREFETCH_DISTANCE, prefetch};
+use crate::gather::PREFETCH_DISTANCE;
 
 const SEED: u64 = 0xbb67_ae85_84ca_a73b;
 

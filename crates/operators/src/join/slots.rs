@@ -4,7 +4,9 @@
 //! compared about once for each match and almost never otherwise. A batch is looked up in rounds
 //! that have no branches to mispredict, after all its first slots have been fetched together.
 
-use crate::gather::{prefetch, prefetched};
+use crossdock_keys::prefetch;
+
+use crate::gather::prefetched;
 
 /// Leaves at least four bits for the tag.
 pub(super) const MOST_ROWS: usize = (1 << 28) - 1;

@@ -10,6 +10,7 @@ use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::compute::SortOptions;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::{DataType, Decimal128Type, DecimalType, SchemaRef};
+use crossdock_exchange::block::own_strings;
 use crossdock_keys::normalize;
 use crossdock_plan::{Expression, SortKey, Window, batch_of, schema_of};
 use crossdock_protocol::Result;
@@ -154,7 +155,7 @@ impl Changes {
                 first |= differ(&before[position], &column.slice(0, 1))?.value(0);
             }
             rest = &rest | &differ(&column.slice(0, pairs), &column.slice(1, pairs))?;
-            last.push(batch::own_strings(column.slice(pairs, 1))?);
+            last.push(own_strings(column.slice(pairs, 1))?);
         }
         self.last = Some(last);
         let mut changes = BooleanBufferBuilder::new(batch.num_rows());

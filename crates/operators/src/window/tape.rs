@@ -6,6 +6,7 @@ use std::ops::Range;
 use arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::{concat, take};
 use arrow::datatypes::SchemaRef;
+use crossdock_exchange::block::own_strings;
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 
@@ -147,7 +148,7 @@ impl Tape {
                 rows[..count].iter().map(|row| row.map(|row| (row - start) as u32)).collect();
             let part = take(block.column(column), &indices, None)?;
             // A few strings from each of many blocks must not keep all those blocks alive.
-            parts.push(if parts.len() < CACHED_BLOCKS { part } else { batch::own_strings(part)? });
+            parts.push(if parts.len() < CACHED_BLOCKS { part } else { own_strings(part)? });
             rows = &rows[count..];
         }
         if parts.is_empty() {

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, StageId, WorkerId};
-use crossdock_scheduler::{AttemptCause, Command, Event, Scheduler, StageSpec, TICK, UserId, WorkerSpec};
+use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, StageId, UserId, WorkerId};
+use crossdock_scheduler::{AttemptCause, Command, Event, Scheduler, StageSpec, TICK, WorkerSpec};
 
 macro_rules! scripts {
     ($($name:ident)*) => {$(
@@ -110,7 +110,7 @@ impl Player {
             ["drain", name] => return self.set_health(worker(name), Health::Draining),
             ["heal", name] => return self.set_health(worker(name), Health::Well),
             ["query", name, ..] => {
-                Event::QueryStarted { query: query(name), user: UserId(number("user").unwrap_or(1)) }
+                Event::QueryStarted { query: query(name), user: UserId(number("user").unwrap_or(1) as u32) }
             }
             ["stage", name, ..] => Event::StageAdded(StageSpec {
                 id: stage(name),

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::{AttemptId, Epoch, QueryId, WorkerId};
-use crossdock_scheduler::{Command, Event, Scheduler, StageSpec, UserId, WorkerSpec};
+use crossdock_protocol::{AttemptId, Epoch, QueryId, UserId, WorkerId};
+use crossdock_scheduler::{Command, Event, Scheduler, StageSpec, WorkerSpec};
 
 struct Cluster {
     scheduler: Scheduler,
@@ -43,7 +43,7 @@ impl Cluster {
         }
     }
 
-    fn submit(&mut self, user: u64, tasks: u32, task_ms: u64, affinity: Vec<Option<u64>>) -> QueryId {
+    fn submit(&mut self, user: u32, tasks: u32, task_ms: u64, affinity: Vec<Option<u64>>) -> QueryId {
         let query = QueryId { epoch: Epoch(1), number: self.task_time.len() as u64 };
         self.task_time.insert(query, Duration::from_millis(task_ms));
         self.handle(Event::QueryStarted { query, user: UserId(user) });

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, LEASE};
-use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, StageId, WorkerId};
-use crossdock_scheduler::{AttemptState, Command, Event, Scheduler, TICK, UserId, WorkerSpec};
+use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, StageId, UserId, WorkerId};
+use crossdock_scheduler::{AttemptState, Command, Event, Scheduler, TICK, WorkerSpec};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -288,7 +288,7 @@ impl World {
         // On a smaller cluster its killings alone would take more than half of the workers.
         let may_kill = self.machines.len() >= 16;
         self.queries.insert(id, Query::random(id, self.scenario.most_tasks, may_kill, &mut self.random));
-        self.tell(Event::QueryStarted { query: id, user: UserId(id.number % 3) });
+        self.tell(Event::QueryStarted { query: id, user: UserId((id.number % 3) as u32) });
         self.within(Duration::from_millis(5), Happening::Plan(id));
         self.after(Duration::ZERO, Happening::Read(id));
         if self.random.random_ratio(1, 4) {

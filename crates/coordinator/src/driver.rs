@@ -1,0 +1,103 @@
+//! Takes a query from stage to stage: hands the scheduler what the planner has cut, and the planner
+//! what the winners have written.
+//!
+//! This runs on the client's task. The query's `Run` lies behind `Control`'s lock, where workers'
+//! reports reach it, and signals when there is something to take.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use crossdock_planner::{Stage, StageGraph};
+use crossdock_protocol::{Manifest, QueryId, Result};
+use tokio::sync::Notify;
+
+use crate::control::Control;
+use crate::record::Record;
+use crate::run::Run;
+use crate::{Coordinator, QueryHandle};
+
+/// About how much of a result waits in the spool for its client. It is seconds' worth for the fastest.
+const AHEAD_BYTES: u64 = 2 << 30;
+
+pub(crate) struct Driver {
+    pub(crate) coordinator: Coordinator,
+    record: Arc<Record>,
+    news: Arc<Notify>,
+    cores: u32,
+}
+
+impl Driver {
+    /// Lets a query in, or refuses it. `cores` are those of all workers together.
+    pub(crate) fn admit(handle: &QueryHandle, run: Run, cores: u32) -> Result<Self> {
+        let (coordinator, record) = (handle.coordinator.clone(), handle.record.clone());
+        let driver = Self { coordinator, record, news: run.news.clone(), cores };
+        driver.control().admit(run)?;
+        driver.record.set_queued(true);
+        Ok(driver)
+    }
+
+    pub(crate) fn query(&self) -> QueryId {
+        self.record.id
+    }
+
+    /// Returns the result stage, as soon as it has been started.
+    pub(crate) async fn run_until_result(&self, mut graph: StageGraph) -> Result<Arc<Stage>> {
+        let mut unreleased = BTreeSet::new();
+        loop {
+            let stages = graph.advance()?;
+            self.start(&stages);
+            unreleased.extend(stages.iter().filter(|stage| !stage.is_result).map(|stage| stage.id));
+            if let Some(result) = stages.into_iter().find(|stage| stage.is_result) {
+                // No more will be planned. The scheduler keeps what the result stage still reads.
+                unreleased.into_iter().for_each(|stage| self.control().release(stage));
+                return Ok(result);
+            }
+            for stage in graph.release() {
+                unreleased.remove(&stage);
+                self.control().release(stage);
+            }
+            for (stage, manifests) in self.until(Run::take_completed).await? {
+                graph.finish(stage, manifests);
+            }
+        }
+    }
+
+    /// Runs a stage that no other will read, while no other runs. Returns its winners' manifests.
+    pub(crate) async fn run_aside(&self, stage: &Arc<Stage>) -> Result<Vec<Arc<Manifest>>> {
+        self.start(std::slice::from_ref(stage));
+        let completed = self.until(Run::take_completed).await?;
+        self.control().release(stage.id);
+        Ok(completed.into_iter().flat_map(|(_, manifests)| manifests).collect())
+    }
+
+    /// Waits until `take` finds something.
+    pub(crate) async fn until<T>(&self, mut take: impl FnMut(&mut Run) -> Option<T>) -> Result<T> {
+        loop {
+            match self.control().with_run(self.record.id, &mut take) {
+                Some(Some(taken)) => return Ok(taken),
+                Some(None) => self.news.notified().await,
+                None => return Err(self.record.failed().await),
+            }
+        }
+    }
+
+    /// How many result tasks may run ahead of the client, if each yields `task_bytes`.
+    pub(crate) fn lookahead(&self, task_bytes: u64) -> u32 {
+        let to_fill_the_cores = (4 * u64::from(self.cores)).max(16);
+        (AHEAD_BYTES / task_bytes.max(1)).clamp(2, to_fill_the_cores) as u32
+    }
+
+    fn start(&self, stages: &[Arc<Stage>]) {
+        for stage in stages {
+            self.record.stage_added(stage);
+            let task_bytes = || stage.output_bytes() / u64::from(stage.task_count());
+            let horizon = stage.is_result.then(|| self.lookahead(task_bytes()));
+            self.control().add_stage(stage.clone(), horizon);
+        }
+        stages.iter().for_each(|stage| self.record.describe_stage(stage));
+    }
+
+    fn control(&self) -> &Control {
+        &self.coordinator.0.control
+    }
+}
