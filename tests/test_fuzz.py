@@ -18,6 +18,8 @@ def test_random_queries_have_the_answers_of_duckdb_or_postgresql(postgres, round
     first = round * rounds.SEEDS_PER_ROUND
     counts, reports = rounds.run(range(first, first + rounds.SEEDS_PER_ROUND), postgres)
     assert not reports, "\n".join(reports)
+    compared = sum(count for verdict, count in counts.items() if verdict.startswith("equal to"))
+    assert compared > 0.9 * rounds.SEEDS_PER_ROUND
     # DuckDB lacks some of the syntax, such as WITH TIES, and leaves about a tenth to PostgreSQL.
     assert counts["equal to DuckDB"] > 0.75 * rounds.SEEDS_PER_ROUND
     assert counts[rounds.UNJUDGED] < 0.02 * rounds.SEEDS_PER_ROUND

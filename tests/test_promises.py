@@ -76,6 +76,11 @@ def a_query_that_a_workers_death_failed(history):
     vars(history.completed("read")[0]).update(complete=False, sqlstate="58000", error="a worker died")
 
 
+@caught_by("failures_have_a_cause")
+def a_cancel_that_closed_the_connection(history):
+    vars(history.completed("set up")[0]).update(complete=False, give_up="cancel", gave_up=True, error="closed")
+
+
 @caught_by("cancel_means_stop")
 def a_thread_that_runs_on(history):
     later(history, "worker", 6, queries=["q1_1"])

@@ -10,8 +10,6 @@ from harness import Reference, check_answer, tpc
 
 SCALE = os.environ.get("TPC_SCALE", "0.05")
 QUERY_COUNTS = {"tpch": 22, "tpcds": 99}
-# A task whose every attempt is killed cannot end, and after 14 it is rightly taken for the killer.
-KILLS_PER_QUERY = 12
 
 pytestmark = pytest.mark.parametrize("suite", QUERY_COUNTS)
 
@@ -56,7 +54,9 @@ def test_answers_equal_duckdbs_while_workers_are_killed(start_cluster, suite):
     def kill_busy_workers():
         while not is_over.wait(0.002):
             busy = [worker for worker in cluster.workers if worker.attempt_threads()]
-            if busy and len(victims) < KILLS_PER_QUERY:
+            if busy and len(victims) >= cluster.MOST_LOSSES and cluster.has_a_hunted_task():
+                is_over.wait(0.5)
+            elif busy:
                 victims.append(victim := choose.choice(busy))
                 victim.restart(wipe_disk=True)
                 cluster.wait_for_workers(len(cluster.workers))

@@ -23,7 +23,6 @@ SETTINGS = {
     "first_attempt_bytes": [None, 256_000, 96_000, 48_000, 32_000, 16_000],
 }
 SECONDS_BETWEEN_KILLS = 1
-KILLS_PER_QUERY = 4
 # What the cluster's own records must show, each in some query.
 EVIDENCE = {
     "returned rows": ("queries", "result_rows > 0 AND sql NOT LIKE '%system.%'"),
@@ -126,7 +125,9 @@ def killing_workers(round):
     def kill():
         while not is_over.wait(0.01):
             busy = next((worker for worker in cluster.workers if worker.attempt_threads()), None)
-            if busy and kills[round.seed] < KILLS_PER_QUERY:
+            if busy and kills[round.seed] >= cluster.MOST_LOSSES and cluster.has_a_hunted_task():
+                is_over.wait(SECONDS_BETWEEN_KILLS)
+            elif busy:
                 # Attempts here end within a millisecond. Paused, the worker is sure to die holding some.
                 busy.pause()
                 is_over.wait(0.05)

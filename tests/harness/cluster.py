@@ -114,6 +114,9 @@ class Node:
 class Cluster:
     """Stores, a coordinator and workers. `store_urls` names S3 services to use instead of our stores."""
 
+    # A task whose every attempt is killed cannot end, and after 14 it is rightly taken for the killer.
+    MOST_LOSSES = 12
+
     def __init__(self, folder, workers=2, cores=2, memory_mib=512, stores=1, store_urls=None,
                  coordinator_options=(), worker_options=(), environment=None):
         self.dir, self.nodes, self.workers = Path(folder), [], []
@@ -164,6 +167,15 @@ class Cluster:
                 return self.value("SELECT count(*) FROM system.workers WHERE state = 'active'") == count
 
         wait_until(are_active, f"{count} active workers (logs in {self.dir})")
+
+    def has_a_hunted_task(self):
+        """Whether some task has lost so many attempts that a killer should now spare it."""
+        return self.value(f"""
+            SELECT count(*) > 0 FROM (
+              SELECT 1 FROM system.tasks
+              WHERE query_id IN (SELECT query_id FROM system.queries WHERE state IN ('queued', 'running'))
+              GROUP BY query_id, stage, task
+              HAVING count(*) FILTER (WHERE state = 'lost') >= {self.MOST_LOSSES} AND NOT bool_or(state = 'committed')) hunted""")
 
     def url(self, user="admin", password=None):
         return f"postgresql://{user}:{password or self.password}@{self.host}:{self.postgres_port}/crossdock"

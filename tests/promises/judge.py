@@ -109,7 +109,9 @@ def failures_have_a_cause(history):
     deaths, lost_spools = history.faults_on("coordinator", FATAL), history.faults_on("store", {"power"})
     for statement in (statement for statement in history.statements if not statement.complete):
         sqlstate, span = statement.sqlstate, (statement.sent, statement.at)
-        is_own_doing = statement.gave_up and statement.give_up and sqlstate in (None, "57014")
+        # A cancel or a timeout must be answered. Only a client that has left hears nothing.
+        has_left = statement.give_up == "drop" and sqlstate is None
+        is_own_doing = statement.gave_up and statement.give_up and (sqlstate == "57014" or has_left)
         is_expected = sqlstate and sqlstate == statement.must_fail or sqlstate == "42P01" and statement.kind in ("table", "drop")
         is_orphaned = overlaps(deaths, *span) and sqlstate in (None, "57P01", "F0000")
         is_spool_lost = overlaps(lost_spools, *span) and sqlstate == "XX001"
