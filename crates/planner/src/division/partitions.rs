@@ -49,9 +49,9 @@ pub(super) fn divide(hashed: &Hashed, tasks: u64, notes: &mut Vec<String>) -> Ve
 }
 
 /// If several inputs are hot, every part of one meets every part of the others.
-fn split(hashed: &Hashed, partition: usize, target: u64, parts_max: u64) -> Vec<Portion> {
+fn split(hashed: &Hashed, partition: usize, target: u64, most_parts: u64) -> Vec<Portion> {
     let bytes = |input: &HashedInput| input.output.partition_bytes[partition];
-    let mut parts_left = parts_max;
+    let mut parts_left = most_parts;
     let slices = hashed.inputs.iter().sorted_by_key(|input| Reverse(bytes(input))).map(|input| {
         let parts = if input.splittable { (bytes(input) / target).clamp(1, parts_left) } else { 1 };
         parts_left /= parts;
