@@ -68,6 +68,11 @@ memory, so the watchdog went on to blame the next largest attempt, with "the tas
 An innocent task that was already running alone would have failed its query. Now, once a thread is abandoned, the others are
 stopped as if the lease had lapsed, and run again without it counting against them. The test checks who was blamed.
 
+An attempt can wait for memory under any lock, so nothing that ends the wait may need such a lock. The page cache broke
+this rule: the watchdog took the cache's lock to shed pages, and a scan allocates while it holds it. Both could have waited
+for good, behind healthy heartbeats. We found it by reading, and never saw it on a cluster. The watchdog now tries the lock
+for half a second and goes on. Keeping a copy of a segment shares locks with the control thread, so it skips the gate.
+
 ## Dividing the budget
 
 | MiB | Of 256 | Of 2048 |
