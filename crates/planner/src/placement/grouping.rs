@@ -88,12 +88,12 @@ impl StageGraph {
 
     fn cut_by_keys(&mut self, input: &mut Relation, flow: Flow, columns: &[usize]) {
         let bytes = self.bytes(input);
+        // After a few joins `bytes` can be far too low, while the work that makes the rows is measured.
+        let producers = flow.tasks(&self.shape).min(self.shape.cores.into()) as u32;
+        let count = self.shape.partitions_for(bytes, bytes).max(producers);
         let output = match columns {
             [] => Partitioning::Whole,
-            _ => Partitioning::Hash {
-                columns: columns.to_vec(),
-                count: self.shape.partitions_for(bytes, bytes),
-            },
+            _ => Partitioning::Hash { columns: columns.to_vec(), count },
         };
         self.cut(input, flow, output);
     }

@@ -139,3 +139,12 @@ fn a_selective_side_filters_the_scan_below_the_other_sides_aggregate() {
     let is_filtered_scan = |node: &Relation| matches!(node, Relation::Join(join) if join.kind == JoinKind::Semi && is_scan(&join.left));
     assert!(run.stages.iter().flat_map(|stage| stage.fragment.nodes()).any(is_filtered_scan));
 }
+
+#[test]
+fn groups_that_were_underestimated_still_spread_over_the_cores() {
+    let mut tables = Tables::default();
+    let keep_all = |rows, _| filter(rows, less(column(0), number(5000)));
+    let all = (0..12).fold(unique(&mut tables, 4000), keep_all);
+    let run = run(&tables, aggregate(all, vec![0], vec![call("count", vec![])]), tiny_shape(8, 0));
+    assert!(run.stages[1].task_count() >= 8);
+}
