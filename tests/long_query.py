@@ -18,7 +18,7 @@ from harness import Cluster, Running, wait_until
 
 ROWS, ROUNDS, PRIME, MODULUS = 1_000_003, 6, 1009, 1_000_033
 SMALL_TASKS = {"crossdock.task_bytes": 1 << 14, "crossdock.broadcast_bytes": 1 << 22}
-WORKERS, FEWEST_WORKERS, SECONDS_BETWEEN_KILLS = 6, 2, 4
+WORKERS, MIN_WORKERS, SECONDS_BETWEEN_KILLS = 6, 2, 4
 TRIAL_TERMS = 500
 
 
@@ -47,7 +47,7 @@ def terms_to_last(cluster, seconds):
     """Enough that even the fewest workers have work for that long, although the trial overstates what a term costs."""
     assert Running(cluster, query(TRIAL_TERMS), SMALL_TASKS).rows() == answer(TRIAL_TERMS)
     cpu_seconds = cluster.value("SELECT max(cpu_seconds) FROM system.queries")
-    return int(TRIAL_TERMS * 1.75 * FEWEST_WORKERS * seconds / cpu_seconds)
+    return int(TRIAL_TERMS * 1.75 * MIN_WORKERS * seconds / cpu_seconds)
 
 
 def share_done(cluster, query_id):
@@ -74,7 +74,7 @@ def harass(cluster, job, query_id, seconds, rng):
         seen["moments with the query's data in the spool"] += any(query_id in file.parts for file in cluster.spool_files())
         victim.kill(wipe_disk=True)
         dead = [worker for worker in cluster.workers if not worker.is_running()]
-        for worker in dead[:max(0, (WORKERS if is_behind else FEWEST_WORKERS) - len(living) + 1)]:
+        for worker in dead[:max(0, (WORKERS if is_behind else MIN_WORKERS) - len(living) + 1)]:
             worker.start()
     return seen
 

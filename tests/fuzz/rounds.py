@@ -125,7 +125,7 @@ def killing_workers(round):
     def kill():
         while not is_over.wait(0.01):
             busy = next((worker for worker in cluster.workers if worker.attempt_threads()), None)
-            if busy and kills[round.seed] >= cluster.MOST_LOSSES and cluster.has_a_hunted_task():
+            if busy and kills[round.seed] >= cluster.MAX_LOSSES and cluster.has_a_hunted_task():
                 is_over.wait(SECONDS_BETWEEN_KILLS)
             elif busy:
                 # Attempts here end within a millisecond. Paused, the worker is sure to die holding some.

@@ -115,7 +115,7 @@ class Cluster:
     """Stores, a coordinator and workers. `store_urls` names S3 services to use instead of our stores."""
 
     # A task whose every attempt is killed cannot end, and after 14 it is rightly taken for the killer.
-    MOST_LOSSES = 12
+    MAX_LOSSES = 12
 
     def __init__(self, folder, workers=2, cores=2, memory_mib=512, stores=1, store_urls=None,
                  coordinator_options=(), worker_options=(), environment=None):
@@ -175,7 +175,7 @@ class Cluster:
               SELECT 1 FROM system.tasks
               WHERE query_id IN (SELECT query_id FROM system.queries WHERE state IN ('queued', 'running'))
               GROUP BY query_id, stage, task
-              HAVING count(*) FILTER (WHERE state = 'lost') >= {self.MOST_LOSSES} AND NOT bool_or(state = 'committed')) hunted""")
+              HAVING count(*) FILTER (WHERE state = 'lost') >= {self.MAX_LOSSES} AND NOT bool_or(state = 'committed')) hunted""")
 
     def url(self, user="admin", password=None):
         return f"postgresql://{user}:{password or self.password}@{self.host}:{self.postgres_port}/crossdock"

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_catalog::Catalog;
-use crossdock_link::{Listener, MOST_MESSAGE_BYTES, Receiver, Sender};
+use crossdock_link::{Listener, MAX_MESSAGE_BYTES, Receiver, Sender};
 use crossdock_planner::Stage;
 use crossdock_protocol::messages::{Assignment, Registration, ToCoordinator, ToWorker, Usage, Welcome};
 use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, Result, Secret, WorkerId};
@@ -254,7 +254,7 @@ fn fill_in(assignment: Assignment, stage: &Stage) -> Result<Assignment> {
     let encoded = catch_unwind(AssertUnwindSafe(|| stage.task(id.number).encode()));
     let task =
         encoded.unwrap_or_else(|_| Err(ErrorKind::Internal.with(format!("cannot spell out task {id}"))))?;
-    if task.len() + size_of::<Assignment>() > MOST_MESSAGE_BYTES {
+    if task.len() + size_of::<Assignment>() > MAX_MESSAGE_BYTES {
         let message = format!("task {id} takes {} MiB to describe, too much to send", task.len() >> 20);
         return Err(ErrorKind::TooComplex.with(message));
     }

@@ -26,17 +26,17 @@ use crate::registry::Registry;
 use crate::run::Run;
 
 /// Queries that are running or queued. Past this they are refused, unless their user has only a few.
-const MOST_QUERIES: usize = 1000;
+const MAX_QUERIES: usize = 1000;
 const FEW_QUERIES: usize = 4;
 
 /// What all queries' manifests, inline outputs and lists of files may take. Past the first, outputs
 /// go to the spool however small. Past the second, the query that holds most fails.
 const INLINE_UNTIL_BYTES: u64 = 512 << 20;
-const MOST_HELD_BYTES: u64 = 2 << 30;
+const MAX_HELD_BYTES: u64 = 2 << 30;
 
 /// With more workers, a consumer would talk to each for a few kilobytes, where one request to each
 /// store fetches the same.
-const MOST_HOLDERS: usize = 64;
+const MAX_HOLDERS: usize = 64;
 
 pub(crate) struct Control {
     pub(crate) registry: Registry,
@@ -180,7 +180,7 @@ impl Control {
         // A cancel marks the record and then takes this lock, so it cannot slip between.
         record.check()?;
         let own = || state.runs.values().filter(|run| run.record.user_id == record.user_id).count();
-        if state.runs.len() >= MOST_QUERIES && own() >= FEW_QUERIES {
+        if state.runs.len() >= MAX_QUERIES && own() >= FEW_QUERIES {
             let message = format!("the queue is full: {} queries are running or waiting", state.runs.len());
             return Err(ErrorKind::Overloaded.with(message).with_hint("Try again in a moment."));
         }
@@ -257,7 +257,7 @@ impl Control {
         if let Some(Err(error)) = state.change_run(query, |run| run.check_spool()) {
             self.fail(state, query, error);
         }
-        if state.held_bytes > MOST_HELD_BYTES
+        if state.held_bytes > MAX_HELD_BYTES
             && let Some((&largest, run)) = state.runs.iter().max_by_key(|(_, run)| run.held_bytes())
         {
             let needs = run.held_bytes() >> 20;
@@ -286,7 +286,7 @@ impl Control {
                         task: Default::default(),
                         memory_bytes,
                         inline_bytes,
-                        may_keep: !stage.is_result && state.peers.len() <= MOST_HOLDERS,
+                        may_keep: !stage.is_result && state.peers.len() <= MAX_HOLDERS,
                         background,
                     };
                     state.send(worker, Outgoing::Start(assignment, stage));

@@ -25,7 +25,7 @@ const ASSUMED_CAPACITY: Capacity = Capacity { workers: 1, cores: 8, share_bytes:
 
 /// The usual limit on what one query has in the spool. It grows with the cluster, as honest queries do.
 const SPOOL_BYTES_PER_CORE: u64 = 4 << 30;
-const LEAST_SPOOL_BYTES: u64 = 64 << 30;
+const MIN_SPOOL_BYTES: u64 = 64 << 30;
 
 /// For reading one client's result. It sizes the reader's buffers, and only a huge row needs it all.
 const READER_MEMORY_BYTES: usize = 48 << 20;
@@ -44,7 +44,7 @@ pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> R
     handle.coordinator.confirm_epoch().await?;
     let (files, shape) = (scouting::files(&query, &tables).await?, shape(handle));
     let plan_bytes = files.values().map(|splits| size_of_val(splits.as_slice()) as u64).sum();
-    let usual_limit = (u64::from(shape.cores) * SPOOL_BYTES_PER_CORE).max(LEAST_SPOOL_BYTES);
+    let usual_limit = (u64::from(shape.cores) * SPOOL_BYTES_PER_CORE).max(MIN_SPOOL_BYTES);
     let run = Run::new(
         handle.record.clone(),
         plan_bytes,

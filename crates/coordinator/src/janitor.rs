@@ -18,7 +18,7 @@ use crate::control::Control;
 use crate::tenure::Tenure;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-const MOST_CHORES: usize = 4096;
+const MAX_CHORES: usize = 4096;
 const DELETIONS_AT_ONCE: usize = 8;
 
 /// Something to delete.
@@ -40,7 +40,7 @@ impl Chores {
 }
 
 pub(crate) fn chores() -> (Chores, mpsc::Receiver<Chore>) {
-    let (sender, receiver) = mpsc::channel(MOST_CHORES);
+    let (sender, receiver) = mpsc::channel(MAX_CHORES);
     (Chores(sender), receiver)
 }
 

@@ -15,11 +15,11 @@ use crate::run::spooled_bytes;
 use crate::{AttemptStatus, QueryDetail, QueryState, QueryStatus, StageStatus};
 
 /// Later attempts are counted in their stage's totals, but not listed.
-const MOST_LISTED_ATTEMPTS: u32 = 50_000;
+const MAX_LISTED_ATTEMPTS: u32 = 50_000;
 
 /// Of a statement's text, and of each stage's plan.
-const MOST_TEXT_BYTES: usize = 64 << 10;
-const MOST_LOGGED_BYTES: usize = 1 << 10;
+const MAX_TEXT_BYTES: usize = 64 << 10;
+const MAX_LOGGED_BYTES: usize = 1 << 10;
 
 /// What a worker says of an attempt that has ended.
 pub(crate) struct Report {
@@ -59,7 +59,7 @@ impl Record {
             id,
             user: user.into(),
             user_id,
-            sql: shortened(sql, MOST_TEXT_BYTES).into(),
+            sql: shortened(sql, MAX_TEXT_BYTES).into(),
             submitted: (SystemTime::now(), Instant::now()),
             ending: OnceLock::new(),
             failed: CancellationToken::new(),
@@ -95,8 +95,8 @@ impl Record {
             rows = status.result_rows,
             tasks = status.tasks,
             attempts = status.attempts,
-            error = status.error.as_ref().map(|error| shortened(&error.message, MOST_LOGGED_BYTES)),
-            sql = shortened(&status.sql, MOST_LOGGED_BYTES),
+            error = status.error.as_ref().map(|error| shortened(&error.message, MAX_LOGGED_BYTES)),
+            sql = shortened(&status.sql, MAX_LOGGED_BYTES),
             "a query ended"
         );
     }
@@ -141,7 +141,7 @@ impl Record {
 
     /// Apart from `stage_added`, so that the stage's tasks need not wait for it.
     pub(crate) fn describe_stage(&self, stage: &Stage) {
-        let plan = shortened(&stage.to_string(), MOST_TEXT_BYTES).into();
+        let plan = shortened(&stage.to_string(), MAX_TEXT_BYTES).into();
         self.progress.lock().stages.entry(stage.id.number).and_modify(|stage| stage.plan = plan);
     }
 
@@ -161,7 +161,7 @@ impl Record {
         progress.attempts += 1;
         let Some(stage) = progress.stages.get_mut(&id.task.stage.number) else { return };
         stage.started_attempts += 1;
-        if progress.attempts <= MOST_LISTED_ATTEMPTS {
+        if progress.attempts <= MAX_LISTED_ATTEMPTS {
             progress.listed.insert(id, stage.attempts.len());
             stage.attempts.push(AttemptStatus {
                 id,

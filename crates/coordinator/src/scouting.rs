@@ -18,7 +18,7 @@ use crate::Pinned;
 use crate::driver::Driver;
 
 /// A scan of fewer splits is over before a scout would be back.
-const LEAST_SPLITS: usize = 16;
+const MIN_SPLITS: usize = 16;
 
 pub(crate) type Files = HashMap<SourceId, Vec<FileSplit>>;
 
@@ -49,7 +49,7 @@ pub(crate) async fn plan(
         let (table, mut tops) = (table_of(scan, tables)?, Top::of(scan, &query));
         let splits = files[&scan.source].len();
         // Without a filter, statistics have already told all that a scout could.
-        if tops.is_empty() || splits < LEAST_SPLITS || !scan.filter.as_ref().is_some_and(is_repeatable) {
+        if tops.is_empty() || splits < MIN_SPLITS || !scan.filter.as_ref().is_some_and(is_repeatable) {
             continue;
         }
         for top in &mut tops {

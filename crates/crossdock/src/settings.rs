@@ -8,13 +8,13 @@ pub const SECRET_VARIABLE: &str = "CROSSDOCK_SECRET";
 pub const PASSWORD_VARIABLE: &str = "CROSSDOCK_PASSWORD";
 
 /// Whoever can reach a node can test guesses at the secret offline, so it must not be guessable.
-const LEAST_SECRET_BYTES: usize = 16;
+const MIN_SECRET_BYTES: usize = 16;
 
 /// The secret that nodes share.
 pub fn secret() -> Result<Secret> {
     let problem = match std::env::var(SECRET_VARIABLE) {
-        Ok(text) if text.len() >= LEAST_SECRET_BYTES => return Ok(Secret::new(&text)),
-        Ok(_) => format!("{SECRET_VARIABLE} is shorter than {LEAST_SECRET_BYTES} characters"),
+        Ok(text) if text.len() >= MIN_SECRET_BYTES => return Ok(Secret::new(&text)),
+        Ok(_) => format!("{SECRET_VARIABLE} is shorter than {MIN_SECRET_BYTES} characters"),
         Err(_) => format!("{SECRET_VARIABLE} is not set"),
     };
     let hint = "Give every node the same random secret, such as the output of `openssl rand -hex 24`.";

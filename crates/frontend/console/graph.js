@@ -9,7 +9,7 @@ const CARD = { width: 232, height: 138 };
 const GAP = { x: 104, y: 16 };
 const SPREAD_BARS = 24;
 const FRAME = 36;
-const LEAST_ZOOM = 0.75;
+const MIN_ZOOM = 0.75;
 
 /** Puts each stage one column before its first reader, and level with the middle of its inputs. */
 function layOut(stages) {
@@ -99,7 +99,7 @@ export function stageGraph(query, room, chosen, choose) {
   const width = Math.max(...places.map(place => place.x)) + CARD.width + 80;
   const height = Math.max(...places.map(place => place.y)) + CARD.height;
   const mostBytes = Math.max(1, ...query.stages.map(stage => stage.output_bytes));
-  const zoom = Math.min(1, Math.max(LEAST_ZOOM, (room - FRAME) / width));
+  const zoom = Math.min(1, Math.max(MIN_ZOOM, (room - FRAME) / width));
   return h("div.scroll", h("div.graph", { style: { width: `${width}px`, height: `${height}px`, zoom } },
     h("svg", { width, height }, places.map(place => outflow(place, mostBytes))),
     places.map(place => card(place, query, chosen, choose))));

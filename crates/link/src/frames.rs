@@ -9,7 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 
 use crate::Stream;
 
-pub const MOST_MESSAGE_BYTES: usize = 64 << 20;
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 
@@ -104,8 +104,8 @@ impl<T: DeserializeOwned> Receiver<T> {
 }
 
 fn checked_length(bytes: usize) -> Result<usize> {
-    if bytes > MOST_MESSAGE_BYTES {
-        let message = format!("a message of {bytes} bytes is over the limit of {MOST_MESSAGE_BYTES}");
+    if bytes > MAX_MESSAGE_BYTES {
+        let message = format!("a message of {bytes} bytes is over the limit of {MAX_MESSAGE_BYTES}");
         return Err(ErrorKind::Protocol.with(message));
     }
     Ok(bytes)

@@ -12,13 +12,13 @@ use std::marker::PhantomData;
 use std::net::SocketAddr;
 
 use crossdock_protocol::{Error, ErrorKind, Result, Secret};
-pub use frames::{MOST_MESSAGE_BYTES, Receiver, Sender};
+pub use frames::{MAX_MESSAGE_BYTES, Receiver, Sender};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// Strangers cannot hold more sockets than this, and each only until its handshake times out.
-const MOST_HANDSHAKES: usize = 1024;
+const MAX_HANDSHAKES: usize = 1024;
 
 type Stream = TlsStream<TcpStream>;
 
@@ -77,7 +77,7 @@ impl<Out, In> Listener<Out, In> {
     pub async fn accept(&mut self) -> Connection<Out, In> {
         loop {
             tokio::select! {
-                accepted = self.socket.accept(), if self.handshakes.len() < MOST_HANDSHAKES => match accepted {
+                accepted = self.socket.accept(), if self.handshakes.len() < MAX_HANDSHAKES => match accepted {
                     Ok((socket, peer)) => {
                         let acceptor = self.acceptor.clone();
                         self.handshakes.spawn(async move { (handshake::answer(socket, &acceptor).await, peer) });

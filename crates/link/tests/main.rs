@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crossdock_link::{Connection, Listener, MOST_MESSAGE_BYTES, connect, tls};
+use crossdock_link::{Connection, Listener, MAX_MESSAGE_BYTES, connect, tls};
 use crossdock_protocol::{ErrorKind, Result, Secret};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -110,7 +110,7 @@ async fn garbage_and_silence_keep_nobody_out() {
 async fn an_oversized_message_is_neither_sent_nor_awaited() {
     let mut listener = listener().await;
     let (mut client, _server) = pair(&mut listener).await;
-    let error = client.sender.send(&vec![0; MOST_MESSAGE_BYTES].into()).await.unwrap_err();
+    let error = client.sender.send(&vec![0; MAX_MESSAGE_BYTES].into()).await.unwrap_err();
     assert_eq!(error.kind, ErrorKind::Protocol);
 
     let address = listener.address();

@@ -13,7 +13,7 @@ use crate::leaf::{Leaf, Series, StageOutput};
 use crate::narrowing::narrow;
 use crate::{ClusterShape, Stage};
 
-const MOST_STAGES: u32 = 2000;
+const MAX_STAGES: u32 = 2000;
 
 pub struct StageGraph {
     id: QueryId,
@@ -81,8 +81,8 @@ impl StageGraph {
     /// The stages that can start now. Call it first, and again after each [`Self::finish`].
     pub fn advance(&mut self) -> Result<Vec<Arc<Stage>>> {
         let Some(mut root) = self.root.take() else { return Ok(Vec::new()) };
-        if self.stage_count > MOST_STAGES {
-            return Err(ErrorKind::TooComplex.with(format!("the query needs more than {MOST_STAGES} stages")));
+        if self.stage_count > MAX_STAGES {
+            return Err(ErrorKind::TooComplex.with(format!("the query needs more than {MAX_STAGES} stages")));
         }
         match self.place(&mut root) {
             Some(flow) => {

@@ -5,10 +5,10 @@
 const MIB: u64 = 1 << 20;
 
 /// Past this, an exchange's pieces are too small to be worth a read each.
-const MOST_PARTITIONS: u64 = 4096;
+const MAX_PARTITIONS: u64 = 4096;
 
 /// Bounds what the coordinator holds for one stage.
-const MOST_TASKS: u64 = 50_000;
+const MAX_TASKS: u64 = 50_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClusterShape {
@@ -41,7 +41,7 @@ impl ClusterShape {
         let to_bound_a_retry = work_bytes / self.task_bytes.max(96 * MIB).saturating_mul(32);
         // A few waves of tasks even out the differences between them, and between workers.
         let to_balance = (work_bytes / (4 * self.least_task_bytes())).min((3 * cores).min(512));
-        to_fill_the_cores.max(to_balance).max(usual).max(to_bound_a_retry).clamp(1, MOST_TASKS)
+        to_fill_the_cores.max(to_balance).max(usual).max(to_bound_a_retry).clamp(1, MAX_TASKS)
     }
 
     /// Partitions for an exchange whose consumers do `work_bytes` and hold `held_bytes` in memory.
@@ -49,7 +49,7 @@ impl ClusterShape {
     pub(crate) fn partitions_for(&self, work_bytes: u64, held_bytes: u64) -> u32 {
         let to_fit = held_bytes / (self.attempt_memory_bytes / 4).max(1);
         let if_underestimated = self.tasks_for(work_bytes.saturating_mul(8)).min(2 * u64::from(self.cores));
-        self.tasks_for(work_bytes).max(to_fit).max(if_underestimated).clamp(4, MOST_PARTITIONS) as u32
+        self.tasks_for(work_bytes).max(to_fit).max(if_underestimated).clamp(4, MAX_PARTITIONS) as u32
     }
 
     /// Extents for each sorted run. A range's two end extents are also read by its neighbours.

@@ -13,7 +13,7 @@ use crate::worker::{Attempt, Need};
 use crate::{AttemptCause, AttemptState, Command, Scheduler, WorkerState};
 
 /// Of errors that may be the worker's own, such as a full disk. Each is tried on another worker.
-const MOST_FAILURES: usize = 4;
+const MAX_FAILURES: usize = 4;
 
 /// A suspect waits this long before it runs again, to let a failure of many workers pass.
 const SUSPECT_PAUSE: Duration = Duration::from_millis(300);
@@ -21,7 +21,7 @@ const SUSPECT_PAUSE: Duration = Duration::from_millis(300);
 const STORE_BACKOFF: Duration = Duration::from_millis(250);
 
 /// The bound on attempts whose endings no other budget counts.
-const MOST_ATTEMPTS: u32 = 1000;
+const MAX_ATTEMPTS: u32 = 1000;
 
 impl Scheduler {
     pub(crate) fn finish(
@@ -118,13 +118,13 @@ impl Scheduler {
                 let (since, failures) = task.store_failures.get_or_insert((now, 0));
                 *failures += 1;
                 // A long task may meet two short outages, far apart.
-                if now - *since < STORE_PATIENCE || *failures < MOST_FAILURES {
+                if now - *since < STORE_PATIENCE || *failures < MAX_FAILURES {
                     return self.retry_after(STORE_BACKOFF, id, AttemptCause::StoreUnreachable);
                 }
             }
             kind if kind.retry_may_help() => {
                 task.failures.push((worker, now));
-                if task.failures.len() < MOST_FAILURES {
+                if task.failures.len() < MAX_FAILURES {
                     return self.retry(id, AttemptCause::Failure);
                 }
             }
@@ -135,9 +135,9 @@ impl Scheduler {
     }
 
     fn retry_lost(&mut self, id: TaskId) {
-        if self.task(id).is_some_and(|task| task.attempts >= MOST_ATTEMPTS) {
+        if self.task(id).is_some_and(|task| task.attempts >= MAX_ATTEMPTS) {
             let message =
-                format!("task {id} was started {MOST_ATTEMPTS} times, and no worker lasted through it");
+                format!("task {id} was started {MAX_ATTEMPTS} times, and no worker lasted through it");
             return self.fail_query(id.stage.query, ErrorKind::NotEnoughWorkers.with(message));
         }
         self.retry(id, AttemptCause::WorkerLost);

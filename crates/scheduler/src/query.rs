@@ -19,7 +19,7 @@ const HEAVY_CPU: Duration = Duration::from_secs(1);
 
 /// One that would have the whole cluster busy for this long is large, and needs admission.
 const LARGE_CPU_PER_CORE: Duration = Duration::from_millis(250);
-const LEAST_LARGE_CPU: Duration = Duration::from_secs(5);
+const MIN_LARGE_CPU: Duration = Duration::from_secs(5);
 
 /// Bounds on the guess at a task's cost. Even a tiny task takes a slot, and a wild guess must not
 /// put its user at the back of the queue for good.
@@ -105,7 +105,7 @@ impl Query {
     }
 
     pub(crate) fn is_large(&self, cluster_cores: u32) -> bool {
-        self.cpu_in_sight() > (LARGE_CPU_PER_CORE * cluster_cores).max(LEAST_LARGE_CPU)
+        self.cpu_in_sight() > (LARGE_CPU_PER_CORE * cluster_cores).max(MIN_LARGE_CPU)
     }
 
     /// Whether it has done all that it may until its client reads on.

@@ -24,7 +24,7 @@ const LIKELY_ENOUGH: f64 = CHANCE.0;
 const CHANCE: (f64, f64) = (1e-3, 0.25);
 
 const MEMORY: Duration = Duration::from_secs(60);
-const MOST_REMEMBERED: usize = 4096;
+const MAX_REMEMBERED: usize = 4096;
 
 /// When workers died lately with no suspect on them.
 #[derive(Default)]
@@ -32,7 +32,7 @@ pub(crate) struct Deaths(VecDeque<Instant>);
 
 impl Deaths {
     pub(crate) fn record(&mut self, now: Instant) {
-        if self.0.len() == MOST_REMEMBERED {
+        if self.0.len() == MAX_REMEMBERED {
             self.0.pop_front();
         }
         self.0.push_back(now);

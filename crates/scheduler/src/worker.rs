@@ -11,7 +11,7 @@ use crate::fairness::Lane;
 use crate::{WorkerLoad, WorkerSpec, WorkerState};
 
 /// Operators are built to work in this much, spilling if they must.
-const LEAST_SHARE_BYTES: u64 = 48 << 20;
+const MIN_SHARE_BYTES: u64 = 48 << 20;
 
 /// How much more memory an attempt gets each time that its task has run out.
 const GROWTH: u64 = 3;
@@ -70,7 +70,7 @@ struct Layout {
 impl Layout {
     fn new(cores: u32, grantable: u64) -> Self {
         let cores = u64::from(cores.max(1));
-        let least = LEAST_SHARE_BYTES.min(grantable / 2).max(1);
+        let least = MIN_SHARE_BYTES.min(grantable / 2).max(1);
         // Attempts wait for I/O now and then, and a slot is empty for a round trip after each.
         let bulk_slots = cores + cores.div_ceil(4);
         // A worker too small for a reserve keeps its cores busy instead. Express tasks then go first.

@@ -23,7 +23,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use tokio_util::either::Either;
 
 use crate::transport::{
-    CONNECT_TIMEOUT, IDLE_LIMIT, Identity, KEEP_ALIVE_INTERVAL, MOST_IDLE_CONNECTIONS, SILENCE_LIMIT,
+    CONNECT_TIMEOUT, IDLE_LIMIT, Identity, KEEP_ALIVE_INTERVAL, MAX_IDLE_CONNECTIONS, SILENCE_LIMIT,
 };
 use crate::watch::Contact;
 use crate::wire::{self, BULK_GREETING, BULK_PROTOCOL, BulkRequest, Challenge, Verdict};
@@ -76,7 +76,7 @@ impl Bulk {
             tls,
             last_break: Mutex::default(),
             idle: Mutex::default(),
-            most_idle: MOST_IDLE_CONNECTIONS,
+            most_idle: MAX_IDLE_CONNECTIONS,
         }
     }
 

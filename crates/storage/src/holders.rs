@@ -19,13 +19,13 @@ use tokio::time::{Instant, timeout};
 use crate::Storage;
 use crate::bulk::Bulk;
 use crate::watch::Contact;
-use crate::wire::MOST_READ_RANGES;
+use crate::wire::MAX_READ_RANGES;
 
 const PATIENCE: Duration = Duration::from_millis(500);
 /// A holder is forgotten this long after its last good answer, with its failure if it had one.
 const REMEMBERED_FOR: Duration = Duration::from_secs(15);
 /// Each takes a thread of the holder's.
-const MOST_IDLE_CONNECTIONS: usize = 8;
+const MAX_IDLE_CONNECTIONS: usize = 8;
 
 pub(crate) struct Holders {
     secret: Secret,
@@ -61,7 +61,7 @@ impl Storage {
         }
         let mut reads = Vec::new();
         for (&holder, positions) in &groups {
-            for positions in positions.chunks(MOST_READ_RANGES) {
+            for positions in positions.chunks(MAX_READ_RANGES) {
                 let own: Vec<_> = positions.iter().map(|&position| ranges[position].clone()).collect();
                 reads.push(async move {
                     match self.ask_holder(holder, &own).await {
@@ -115,7 +115,7 @@ impl Holders {
         let identity = Arc::new(holder.identity.into());
         let (address, contact) = (holder.address.to_string(), Arc::new(Contact::new()));
         let bulk = Bulk::new(address, &self.secret, identity, contact.clone(), self.encrypted);
-        Known { bulk: bulk.with_most_idle(MOST_IDLE_CONNECTIONS), contact, has_failed: false.into() }
+        Known { bulk: bulk.with_most_idle(MAX_IDLE_CONNECTIONS), contact, has_failed: false.into() }
     }
 }
 

@@ -75,7 +75,7 @@ impl Storage {
     fn of(shards: Arc<[Arc<Shard>]>) -> Self {
         Self {
             shards,
-            scattered_requests: Arc::new(Semaphore::new(ranges::MOST_SCATTERED_REQUESTS)),
+            scattered_requests: Arc::new(Semaphore::new(ranges::MAX_SCATTERED_REQUESTS)),
             holders: None,
         }
     }

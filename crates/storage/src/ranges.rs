@@ -11,14 +11,14 @@ use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
 
 use crate::shard::Shard;
-use crate::wire::{MOST_READ_BYTES, MOST_READ_RANGES};
+use crate::wire::{MAX_READ_BYTES, MAX_READ_RANGES};
 use crate::{Storage, parse};
 
 /// How many requests one call may have under way.
 const CONCURRENT_REQUESTS: usize = 16;
 /// How many all calls together may have, of those that span several of our stores. Without it, each
 /// store of a large cluster would serve thousands at once, too slowly for TCP to keep any of them going.
-pub(crate) const MOST_SCATTERED_REQUESTS: usize = 32;
+pub(crate) const MAX_SCATTERED_REQUESTS: usize = 32;
 
 /// Some of a call's ranges, by their positions, that go to one store together.
 struct Request<'a> {
@@ -53,8 +53,8 @@ impl Storage {
             let (number, bytes) = (self.shard_number(path), range.end - range.start);
             let shard = &self.shards[number];
             let has_room = |request: &&mut Request| {
-                request.positions.len() < MOST_READ_RANGES
-                    && request.bytes.saturating_add(bytes) <= MOST_READ_BYTES
+                request.positions.len() < MAX_READ_RANGES
+                    && request.bytes.saturating_add(bytes) <= MAX_READ_BYTES
             };
             if let Some(request) =
                 requests.get_mut(latest[number]).filter(|request| shard.bulk.is_some() && has_room(request))
@@ -79,7 +79,7 @@ impl Request<'_> {
         turns: Option<&Semaphore>,
     ) -> Result<Vec<(usize, Bytes)>> {
         let Self { shard, positions, bytes } = self;
-        if let Some(bulk) = shard.bulk.as_ref().filter(|_| bytes <= MOST_READ_BYTES) {
+        if let Some(bulk) = shard.bulk.as_ref().filter(|_| bytes <= MAX_READ_BYTES) {
             let own: Vec<_> = positions.iter().map(|&position| ranges[position].clone()).collect();
             let explain = |error: Error| error.context(format_args!("store {} failed", shard.url));
             let read = || async {

@@ -25,7 +25,7 @@ pub(crate) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 /// Less than our stores allow, so that a connection is not reused just as they close it.
 pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(10);
-pub(crate) const MOST_IDLE_CONNECTIONS: usize = 32;
+pub(crate) const MAX_IDLE_CONNECTIONS: usize = 32;
 
 /// That of the first of our own stores to answer at an address.
 pub(crate) type Identity = Arc<OnceLock<u64>>;
@@ -53,7 +53,7 @@ impl Transport {
             .connect_timeout(CONNECT_TIMEOUT)
             .read_timeout(SILENCE_LIMIT)
             .pool_idle_timeout(IDLE_LIMIT)
-            .pool_max_idle_per_host(MOST_IDLE_CONNECTIONS)
+            .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS)
             .tcp_keepalive(KEEP_ALIVE_INTERVAL)
             .tcp_keepalive_interval(KEEP_ALIVE_INTERVAL);
         #[cfg(target_os = "linux")]

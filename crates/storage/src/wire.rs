@@ -49,9 +49,9 @@ pub const BULK_GREETING: [u8; 8] = *b"\xc7bulk/1\n";
 pub const BULK_PROTOCOL: &[u8] = b"crossdock-bulk";
 
 /// The most that one `Read` may ask for. That many paths of any length fit one message.
-pub const MOST_READ_BYTES: u64 = 64 << 20;
-pub const MOST_READ_RANGES: usize = 1000;
-const MOST_MESSAGE_BYTES: usize = 2 << 20;
+pub const MAX_READ_BYTES: u64 = 64 << 20;
+pub const MAX_READ_RANGES: usize = 1000;
+const MAX_MESSAGE_BYTES: usize = 2 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub struct Challenge {
@@ -92,7 +92,7 @@ pub fn encode(message: &impl Serialize) -> io::Result<Vec<u8>> {
 /// A buffer for the message that begins with `header`.
 pub fn buffer_for(header: [u8; 4]) -> io::Result<Vec<u8>> {
     match u32::from_le_bytes(header) as usize {
-        length @ ..=MOST_MESSAGE_BYTES => Ok(vec![0; length]),
+        length @ ..=MAX_MESSAGE_BYTES => Ok(vec![0; length]),
         _ => Err(io::Error::other("the peer does not speak this version of the store's protocol")),
     }
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use aws_lc_rs::hmac;
 use crossdock_protocol::Secret;
-use crossdock_storage::wire::{self, BULK_GREETING, BulkRequest, Challenge, MOST_READ_BYTES, Verdict};
+use crossdock_storage::wire::{self, BULK_GREETING, BulkRequest, Challenge, MAX_READ_BYTES, Verdict};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::rustls::ServerConnection;
 use tokio_rustls::server::TlsStream;
@@ -25,7 +25,7 @@ use crate::traffic::Traffic;
 /// Small enough to stay in cache between the two system calls that pass bytes through it.
 const BUFFER_BYTES: usize = 256 << 10;
 /// A smaller range is cheaper to copy, along with its neighbours, than to send from its file.
-const FEWEST_SENDFILE_BYTES: u64 = 16 << 10;
+const MIN_SENDFILE_BYTES: u64 = 16 << 10;
 const STACK_BYTES: usize = 256 << 10;
 
 /// What is served: a store's disk, or a worker's shelf.
@@ -163,7 +163,7 @@ fn read(
         .iter()
         .try_fold(0u64, |total, (_, range)| total.checked_add(range.end.checked_sub(range.start)?));
     let owed = total
-        .filter(|&total| total <= MOST_READ_BYTES)
+        .filter(|&total| total <= MAX_READ_BYTES)
         .ok_or_else(|| io::Error::other("the ranges are invalid"))?;
     traffic.count_read(ranges.len(), owed);
     let mut answer = Answer::begin(channel, owed)?;
@@ -197,7 +197,7 @@ impl<'a, 'socket> Answer<'a, 'socket> {
 
     fn send(&mut self, file: &File, mut range: Range<u64>) -> io::Result<Outcome<()>> {
         #[cfg(target_os = "linux")]
-        if range.end - range.start >= FEWEST_SENDFILE_BYTES && self.channel.tls.is_none() {
+        if range.end - range.start >= MIN_SENDFILE_BYTES && self.channel.tls.is_none() {
             self.flush()?;
             // If this fails, copying finds out whether the socket or the disk is at fault.
             while let length @ 1.. = (range.end - range.start) as usize

@@ -19,8 +19,8 @@ use crate::disk::{Condition, Disk, Draft, Entry, Failure, Key, Outcome, Stamp, b
 use crate::server::CLIENT_PATIENCE;
 
 const READ_BYTES: u64 = 512 << 10;
-const MOST_KEYS: i32 = 1000;
-const MOST_PARTS: i32 = 10_000;
+const MAX_KEYS: i32 = 1000;
+const MAX_PARTS: i32 = 10_000;
 
 type Answer<T> = S3Result<S3Response<T>>;
 
@@ -102,7 +102,7 @@ impl S3 for Bucket {
             Some("/") => false,
             Some(_) => return Err(s3_error!(NotImplemented, "the only delimiter is '/'")),
         };
-        let limit = input.max_keys.unwrap_or(MOST_KEYS).clamp(0, MOST_KEYS) as usize;
+        let limit = input.max_keys.unwrap_or(MAX_KEYS).clamp(0, MAX_KEYS) as usize;
         let prefix = input.prefix.clone().unwrap_or_default();
         let after = input.continuation_token.clone().or(input.start_after).unwrap_or_default();
         let mut entries = self.disk.run(move |disk| disk.list(&prefix, &after, recursive, limit + 1)).await?;
@@ -140,8 +140,8 @@ impl S3 for Bucket {
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Answer<UploadPartOutput> {
         let UploadPartInput { bucket, key, upload_id, part_number, content_length, body, .. } = request.input;
-        if !(1..=MOST_PARTS).contains(&part_number) {
-            return Err(s3_error!(InvalidArgument, "parts are numbered from 1 to {MOST_PARTS}"));
+        if !(1..=MAX_PARTS).contains(&part_number) {
+            return Err(s3_error!(InvalidArgument, "parts are numbered from 1 to {MAX_PARTS}"));
         }
         let mut hash = Box::new(Xxh3Default::new());
         let draft =

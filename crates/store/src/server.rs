@@ -27,7 +27,7 @@ use crate::disk::Disk;
 use crate::s3::Bucket;
 
 /// With [`CONNECTION_BUFFER_BYTES`], this bounds the store's memory. Further clients wait.
-const MOST_CONNECTIONS: usize = 16_384;
+const MAX_CONNECTIONS: usize = 16_384;
 const CONNECTION_BUFFER_BYTES: usize = 512 << 10;
 /// How long a client may keep a connection without using it, or stall in the middle of a request.
 pub(crate) const CLIENT_PATIENCE: Duration = Duration::from_secs(20);
@@ -71,7 +71,7 @@ impl Server {
             tokio::select! {
                 () = shutdown.cancelled() => break,
                 _ = tasks.join_next() => {}
-                accepted = listener.accept(), if tasks.len() < MOST_CONNECTIONS => match accepted {
+                accepted = listener.accept(), if tasks.len() < MAX_CONNECTIONS => match accepted {
                     Ok((socket, _)) => drop(tasks.spawn(self.clone().serve_connection(socket))),
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");

@@ -31,7 +31,7 @@ use crate::server::{CLIENT_PATIENCE, tune};
 /// A shelf takes the first that is free, so that workers can share a machine.
 const PORTS: RangeInclusive<u16> = 7401..=7464;
 /// Each takes a file descriptor.
-const MOST_COPIES: usize = 2048;
+const MAX_COPIES: usize = 2048;
 
 #[derive(Clone, Debug)]
 pub struct ShelfConfig {
@@ -72,7 +72,7 @@ impl Shelf {
         let (holder, _) = self.serving.get_or_init(|| self.open()).as_ref()?;
         let (copies, bytes) = (&self.copies, chunks.iter().map(|chunk| chunk.len() as u64).sum());
         let has_room = copies.bytes.fetch_add(bytes, Relaxed) + bytes <= self.config.limit_bytes
-            && copies.files.lock().len() < MOST_COPIES;
+            && copies.files.lock().len() < MAX_COPIES;
         let Some(Ok(file)) = has_room.then(|| self.write(chunks)) else {
             copies.bytes.fetch_sub(bytes, Relaxed);
             return None;

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use crate::{Worker, memory};
 
 /// The waits of a smaller output say more about round trips than about bandwidth.
-const FEWEST_SPOOLED_BYTES: u64 = 4 << 20;
+const MIN_SPOOLED_BYTES: u64 = 4 << 20;
 /// Connections are served outside any attempt's grant, so a small worker takes few.
 const BUDGET_FOR_EACH_CONNECTION_BYTES: u64 = 8 << 20;
 
@@ -40,7 +40,7 @@ impl Copies {
 
     /// `resources` are those of the attempt that has just uploaded the segment.
     pub(crate) fn offer(&self, id: SegmentId, blocks: &[Bytes], resources: &Resources) -> Option<Holder> {
-        if resources.spooled_bytes() < FEWEST_SPOOLED_BYTES || !resources.has_mostly_waited() {
+        if resources.spooled_bytes() < MIN_SPOOLED_BYTES || !resources.has_mostly_waited() {
             return None;
         }
         // The control thread takes the same locks, and a heartbeat must not wait for memory.

@@ -7,7 +7,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// Against the worker's other threads, one that is this much nicer gets a tenth of a core.
 const BACKGROUND_NICENESS: i32 = 10;
-const MOST_NICENESS: i32 = 19;
+const MAX_NICENESS: i32 = 19;
 
 /// Longer than the usual 3 ms. Since Linux 6.12, a thread that wakes need not wait for the end of a
 /// slice that is longer than its own. Older kernels ignore it.
@@ -28,7 +28,7 @@ impl KernelThread {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: libc::SCHED_BATCH as u32,
             sched_flags: 0,
-            sched_nice: niceness.min(MOST_NICENESS),
+            sched_nice: niceness.min(MAX_NICENESS),
             sched_priority: 0,
             sched_runtime: BACKGROUND_SLICE.as_nanos() as u64,
             sched_deadline: 0,

@@ -23,11 +23,11 @@ use crate::memory::Memory;
 use crate::{Cache, Footer, Reader, Window};
 
 /// No chunk may take more than one part in this many.
-const LEAST_CHUNKS: usize = 16;
+const MIN_CHUNKS: usize = 16;
 /// Chunks that wait for the filler. One that finds no place is offered again at its next miss.
-const MOST_WAITING: usize = 32;
+const MAX_WAITING: usize = 32;
 /// The record of a miss takes real memory that is never shed. This keeps all of them to a small part of the limit.
-const LEAST_MISSED_BYTES: usize = 4 << 10;
+const MIN_MISSED_BYTES: usize = 4 << 10;
 
 /// Clones share everything.
 #[derive(Clone)]
@@ -57,8 +57,8 @@ impl PageCache {
     pub fn new(limit_bytes: usize) -> (Self, PageFiller) {
         let chunks = Arc::new(Cache::new(limit_bytes, bytes_of));
         let missed = Arc::new(Cache::new(limit_bytes, usize::clone));
-        let (sender, wanted) = sync_channel(MOST_WAITING);
-        let largest_chunk_bytes = limit_bytes / LEAST_CHUNKS;
+        let (sender, wanted) = sync_channel(MAX_WAITING);
+        let largest_chunk_bytes = limit_bytes / MIN_CHUNKS;
         let filler = PageFiller { chunks: chunks.clone(), wanted };
         (Self { chunks, missed, largest_chunk_bytes, wanted: sender }, filler)
     }
@@ -87,7 +87,7 @@ impl PageCache {
             return Some(Pages::of_cache(pages, fetcher.memory.hold(bytes).ok()?));
         }
         if self.missed.get(&key).is_none() {
-            self.missed.insert(key, bytes.max(LEAST_MISSED_BYTES));
+            self.missed.insert(key, bytes.max(MIN_MISSED_BYTES));
             return None;
         }
         let &Fetcher { reader, footer, group, window_bytes, .. } = fetcher;

@@ -14,7 +14,7 @@ use super::wire::{Input, Parts, put_signed};
 
 /// A chunk is judged by this many rows of one block, and a shorter block is not worth a try.
 const TRIAL_ROWS: usize = 48;
-const FEWEST_SAVED_BITS: usize = 3;
+const MIN_SAVED_BITS: usize = 3;
 
 /// `packing` must be that of `values`.
 pub fn write(blocks: &[Cow<[u32]>], values: &[impl Integer], packing: &Packing, parts: &mut Parts) {
@@ -49,7 +49,7 @@ fn measure(
         let value: i64 = values[row as usize].into();
         value.wrapping_sub(std::mem::replace(&mut previous, value))
     }));
-    packing.of_distances(distances).filter(|narrower| narrower.width() + FEWEST_SAVED_BITS <= packing.width())
+    packing.of_distances(distances).filter(|narrower| narrower.width() + MIN_SAVED_BITS <= packing.width())
 }
 
 pub fn read<T: Copy>(

@@ -20,9 +20,9 @@ use super::damaged;
 pub const HEADER_BYTES: usize = 16;
 const CHECKSUM_BYTES: usize = 8;
 /// Leaves room for other blocks in a segment, whose offsets have 32 bits.
-pub const MOST_BYTES: usize = 1 << 30;
+pub const MAX_BYTES: usize = 1 << 30;
 /// Equal values take no bytes, so the length alone does not bound what a block decodes to.
-const MOST_ROWS: usize = 1 << 24;
+const MAX_ROWS: usize = 1 << 24;
 
 #[derive(Clone, Copy)]
 pub struct Place(u64);
@@ -60,7 +60,7 @@ impl<'a> Frame<'a> {
             return Err(damaged("its checksum is wrong"));
         }
         let rows = (header >> 96) as usize;
-        if rows <= MOST_ROWS { Ok(Self { rows, body }) } else { Err(damaged("it has too many rows")) }
+        if rows <= MAX_ROWS { Ok(Self { rows, body }) } else { Err(damaged("it has too many rows")) }
     }
 }
 
@@ -79,7 +79,7 @@ pub fn begin(output: &mut Vec<u8>) -> usize {
 pub fn end(output: &mut [u8], start: usize, rows: usize) -> Result<Range<usize>> {
     let block = &mut output[start..];
     let length = block.len();
-    if length > MOST_BYTES || rows > MOST_ROWS {
+    if length > MAX_BYTES || rows > MAX_ROWS {
         return Err(too_large());
     }
     block[8..12].copy_from_slice(&(length as u32).to_le_bytes());

@@ -13,9 +13,9 @@ use super::wire::{Input, Parts};
 
 /// Runs are looked for only if at least half of this many rows repeat the one before.
 const PROBES: usize = 8;
-const FEWEST_ROWS: usize = 4 * PROBES;
+const MIN_ROWS: usize = 4 * PROBES;
 /// The bitmap takes a bit a row, and decoding takes longer, so narrower values gain nothing.
-const FEWEST_VALUE_BITS: usize = 8;
+const MIN_VALUE_BITS: usize = 8;
 
 /// Writes each block's runs, and returns the rows whose values must be written after them.
 pub fn collapse<'a>(
@@ -32,7 +32,7 @@ pub fn collapse<'a>(
     };
     let mut kept = Vec::with_capacity(blocks.len());
     parts.add_round(blocks, |rows, output| {
-        let uses_runs = value_bits >= FEWEST_VALUE_BITS && rows.len() >= FEWEST_ROWS && has_runs(rows);
+        let uses_runs = value_bits >= MIN_VALUE_BITS && rows.len() >= MIN_ROWS && has_runs(rows);
         output.push(uses_runs.into());
         kept.push(if uses_runs {
             Cow::Owned(mark(rows, are_equal, output))

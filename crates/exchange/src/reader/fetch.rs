@@ -14,12 +14,12 @@ use crossdock_storage::Storage;
 use crate::spool;
 
 const FETCHES_AHEAD: usize = 3;
-const FEWEST_FETCH_BYTES: usize = 64 << 10;
+const MIN_FETCH_BYTES: usize = 64 << 10;
 /// A fetch is a request to each store, so with more stores it must be larger to be worth as much.
 const BYTES_FOR_EACH_STORE: usize = 2 << 20;
-const MOST_FETCH_BYTES: usize = 16 << 20;
+const MAX_FETCH_BYTES: usize = 16 << 20;
 const FIRST_FETCH_BYTES: u64 = 512 << 10;
-const MOST_FETCH_RANGES: usize = 4096;
+const MAX_FETCH_RANGES: usize = 4096;
 
 pub struct Fetcher {
     storage: Storage,
@@ -38,10 +38,10 @@ impl Fetcher {
         let range =
             |piece: &Piece| u64::from(piece.offset)..u64::from(piece.offset) + u64::from(piece.size.bytes);
         let wanted: VecDeque<_> = spooled.map(|piece| (piece.segment, piece.holder, range(piece))).collect();
-        let useful_bytes = (storage.store_count() * BYTES_FOR_EACH_STORE).min(MOST_FETCH_BYTES);
+        let useful_bytes = (storage.store_count() * BYTES_FOR_EACH_STORE).min(MAX_FETCH_BYTES);
         Self {
             storage,
-            most_fetch_bytes: (resources.memory_bytes() / 48).clamp(FEWEST_FETCH_BYTES, useful_bytes) as u64,
+            most_fetch_bytes: (resources.memory_bytes() / 48).clamp(MIN_FETCH_BYTES, useful_bytes) as u64,
             next_fetch_bytes: FIRST_FETCH_BYTES,
             total_bytes: wanted.iter().map(|(_, _, range)| range.end - range.start).sum(),
             resources,
@@ -84,7 +84,7 @@ impl Fetcher {
             if range.is_empty() {
                 self.wanted.pop_front();
             }
-            if room == 0 || ranges.len() == MOST_FETCH_RANGES {
+            if room == 0 || ranges.len() == MAX_FETCH_RANGES {
                 break;
             }
         }

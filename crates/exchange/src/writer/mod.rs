@@ -25,11 +25,11 @@ use crate::spool;
 /// A segment aims for extents of this size. A larger one means fewer pieces for consumers, but
 /// more left to upload after the last row, when there is no computing to overlap it with.
 const EXTENT_BYTES: usize = 64 << 10;
-const FEWEST_SEGMENT_BYTES: usize = 8 << 20;
-const MOST_SEGMENT_BYTES: usize = 128 << 20;
-const MOST_CHUNK_BYTES: usize = 64 << 20;
+const MIN_SEGMENT_BYTES: usize = 8 << 20;
+const MAX_SEGMENT_BYTES: usize = 128 << 20;
+const MAX_CHUNK_BYTES: usize = 64 << 20;
 /// Keeps a segment's row counts within 32 bits, even if its rows take no bytes.
-const MOST_SEGMENT_ROWS: usize = 1 << 31;
+const MAX_SEGMENT_ROWS: usize = 1 << 31;
 
 pub struct Writer {
     attempt: AttemptId,
@@ -131,11 +131,11 @@ impl Writer {
 
     /// Gathering and encoding a chunk can take about three times this.
     fn chunk_limit_bytes(&self) -> usize {
-        (self.resources.memory_bytes() / 24).min(MOST_CHUNK_BYTES)
+        (self.resources.memory_bytes() / 24).min(MAX_CHUNK_BYTES)
     }
 
     fn segment_limit_bytes(&self) -> usize {
-        let wanted = (self.router.extents() * EXTENT_BYTES).clamp(FEWEST_SEGMENT_BYTES, MOST_SEGMENT_BYTES);
+        let wanted = (self.router.extents() * EXTENT_BYTES).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
         wanted.min(self.resources.memory_bytes() / 10)
     }
 
@@ -147,7 +147,7 @@ impl Writer {
             self.encode_chunk()?;
         }
         if self.segment.memory_bytes() >= self.segment_limit_bytes()
-            || self.segment.rows() >= MOST_SEGMENT_ROWS
+            || self.segment.rows() >= MAX_SEGMENT_ROWS
         {
             self.start_upload()?;
         }

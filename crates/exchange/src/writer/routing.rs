@@ -17,8 +17,8 @@ pub const FENCE_BYTES: usize = 64;
 /// No operator uses this seed, so the rows of one partition still spread over a hash table.
 const SEED: u64 = 0x6578_6368_616e_6765;
 /// A reader cannot make a batch smaller than a block.
-const MOST_BLOCK_BYTES: usize = 1 << 20;
-const FEWEST_SORTED_BLOCK_ROWS: usize = 32;
+const MAX_BLOCK_BYTES: usize = 1 << 20;
+const MIN_SORTED_BLOCK_ROWS: usize = 32;
 
 /// What a segment needs to know about one block.
 pub struct Label {
@@ -140,7 +140,7 @@ impl Router {
                     .collect()
             }
         };
-        let most_rows = (MOST_BLOCK_BYTES * rows / decoded_bytes.max(1)).clamp(1, BATCH_ROWS);
+        let most_rows = (MAX_BLOCK_BYTES * rows / decoded_bytes.max(1)).clamp(1, BATCH_ROWS);
         let (mut blocks, mut labels, mut rest) = (Vec::new(), Vec::new(), self.order.as_slice());
         for mut label in runs {
             for block in rest[..label.rows].chunks(most_rows) {
@@ -199,7 +199,7 @@ impl Sorted {
     /// each extent, and only their first rows need a key.
     fn route(&mut self, batch: &RecordBatch, first_row: usize) -> Result<()> {
         self.rows_seen += batch.num_rows();
-        let step = (self.rows_seen / (4 * self.count)).clamp(FEWEST_SORTED_BLOCK_ROWS, BATCH_ROWS / 8);
+        let step = (self.rows_seen / (4 * self.count)).clamp(MIN_SORTED_BLOCK_ROWS, BATCH_ROWS / 8);
         let starts = (0..batch.num_rows()).step_by(step);
         let rows =
             UInt32Array::from_iter_values(starts.clone().chain([batch.num_rows() - 1]).map(|row| row as u32));

@@ -16,7 +16,7 @@ use super::stop_check;
 use crate::batch::{BATCH_BYTES, rows_within};
 
 /// However little memory is free, this many groups are held, or else the query is refused.
-const FEWEST_GROUPS: usize = 2;
+const MIN_GROUPS: usize = 2;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Form {
@@ -106,7 +106,7 @@ impl Groups {
             .max(2 * self.capacity)
             .max(self.last_len + rows)
             .min(affordable)
-            .clamp(FEWEST_GROUPS, KeyTable::MOST_GROUPS);
+            .clamp(MIN_GROUPS, KeyTable::MAX_GROUPS);
         if capacity > self.capacity + self.capacity / 8 {
             self.memory.resize(held + (capacity - self.capacity) * self.empty_group_bytes)?;
             self.capacity = capacity;

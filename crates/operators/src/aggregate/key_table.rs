@@ -79,7 +79,7 @@ fn home(hash: u64, mask: u32) -> (usize, u32) {
 }
 
 impl KeyTable {
-    pub const MOST_GROUPS: usize = 1 << 28;
+    pub const MAX_GROUPS: usize = 1 << 28;
 
     pub fn new(types: &[DataType]) -> Result<Self> {
         let intervals =

@@ -8,7 +8,7 @@ use crossdock_resources::{Reservation, Resources};
 
 use super::index::Index;
 use super::shape::Shape;
-use super::slots::MOST_ROWS;
+use super::slots::MAX_ROWS;
 use crate::batch;
 use crate::spill::Spill;
 
@@ -36,7 +36,7 @@ impl BuildRows {
 
     /// The index's room also serves, before the index is made, for the column being put together.
     fn bytes_needed(bytes: usize, rows: usize) -> usize {
-        bytes + rows * (Index::MOST_BYTES_PER_ROW + size_of::<bool>())
+        bytes + rows * (Index::MAX_BYTES_PER_ROW + size_of::<bool>())
     }
 
     /// Keeps `bytes` of the reservation for something else.
@@ -57,7 +57,7 @@ impl BuildRows {
     pub fn try_push(&mut self, batch: &RecordBatch, memory: &mut Reservation) -> Result<bool> {
         let (bytes, rows) = (self.bytes + batch::bytes_of(batch), self.rows + batch.num_rows());
         let needed = self.set_aside_bytes + Self::bytes_needed(bytes, rows);
-        if rows > MOST_ROWS || needed.max(bytes + self.least_spare_bytes) > memory.available() {
+        if rows > MAX_ROWS || needed.max(bytes + self.least_spare_bytes) > memory.available() {
             return Ok(false);
         }
         self.push(batch, memory).map(|()| true)

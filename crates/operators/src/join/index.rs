@@ -58,8 +58,7 @@ pub(super) struct Hits {
 
 impl Index {
     /// The table, a span and a member of the groups, and the row's first row while those are made.
-    pub const MOST_BYTES_PER_ROW: usize =
-        TABLE_BYTES_PER_ROW + size_of::<Range<u32>>() + 2 * size_of::<u32>();
+    pub const MAX_BYTES_PER_ROW: usize = TABLE_BYTES_PER_ROW + size_of::<Range<u32>>() + 2 * size_of::<u32>();
 
     pub fn new(keys: &[ArrayRef], nulls_match: &[bool], rows: usize, resources: &Resources) -> Result<Self> {
         let mut table = Table::new(keys, nulls_match, rows);

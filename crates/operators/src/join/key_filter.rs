@@ -27,7 +27,7 @@ const BLOOM_BITS_PER_KEY: usize = 16;
 const SMALL_BITMAP_BITS: u64 = 1 << 23;
 
 /// A larger one is still worth having: it is exact, and keys that come in order read it in order.
-const MOST_BITMAP_BITS_PER_KEY: u64 = 256;
+const MAX_BITMAP_BITS_PER_KEY: u64 = 256;
 
 /// After a batch of which less than a quarter was dropped, this many rows are not tested.
 const REST_ROWS: usize = 16 * BATCH_ROWS;
@@ -46,7 +46,7 @@ impl BuildKeys {
     pub fn new(keys: &ArrayRef, room_bytes: usize, resources: &Resources) -> Result<Option<Self>> {
         let range = range_of(keys).filter(|range| !range.is_empty());
         let most_bits =
-            SMALL_BITMAP_BITS.max(MOST_BITMAP_BITS_PER_KEY * keys.len() as u64).min(8 * room_bytes as u64);
+            SMALL_BITMAP_BITS.max(MAX_BITMAP_BITS_PER_KEY * keys.len() as u64).min(8 * room_bytes as u64);
         let narrow = range.clone().filter(|range| range.end().abs_diff(*range.start()) < most_bits);
         let bits = match &narrow {
             Some(range) => range.end().abs_diff(*range.start()) as usize,

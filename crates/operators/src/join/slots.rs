@@ -9,7 +9,7 @@ use crossdock_keys::prefetch;
 use crate::gather::prefetched;
 
 /// Leaves at least four bits for the tag.
-pub(super) const MOST_ROWS: usize = (1 << 28) - 1;
+pub(super) const MAX_ROWS: usize = (1 << 28) - 1;
 
 pub(super) const NO_ROW: u32 = u32::MAX;
 

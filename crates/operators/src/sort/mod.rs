@@ -19,7 +19,7 @@ use crossdock_resources::{Reservation, Resources};
 
 use self::cutoff::Cutoff;
 use self::merge::Run;
-use self::sorted::{Keyed, MOST_BATCHES, Sorted};
+use self::sorted::{Keyed, MAX_BATCHES, Sorted};
 use crate::pipeline::{deferred, stream};
 use crate::{batch, limit};
 
@@ -118,7 +118,7 @@ impl Sorter {
     fn push(&mut self, batch: RecordBatch) -> Result<()> {
         let keyed = Keyed::new(batch, &self.sorting.encoder)?;
         let bytes = batch::bytes_of(&keyed.rows) + keyed.sorting_bytes();
-        if self.held.len() == MOST_BATCHES || !self.memory.try_resize(self.held_bytes + bytes) {
+        if self.held.len() == MAX_BATCHES || !self.memory.try_resize(self.held_bytes + bytes) {
             self.spill()?;
             self.memory.resize(bytes)?;
         }

@@ -24,7 +24,7 @@ const FEW_KEYS: usize = 16;
 const FEW_ENTRIES: usize = 16;
 
 /// More buckets than this would not all stay in the first-level cache.
-const MOST_RADIX_BITS: u32 = 11;
+const MAX_RADIX_BITS: u32 = 11;
 
 pub(super) fn sort<'a>(
     entries: &mut [Entry],
@@ -163,7 +163,7 @@ fn radix_sort(entries: &mut [Entry], scratch: &mut [Entry], resources: &Resource
         return Ok(());
     }
     let differing = entries.iter().fold(0, |differing, entry| differing | (entry ^ entries[0]));
-    let bits = MOST_RADIX_BITS.min(entries.len().ilog2());
+    let bits = MAX_RADIX_BITS.min(entries.len().ilog2());
     let shift = (differing.ilog2() + 1).saturating_sub(bits);
     let bucket = |entry: Entry| (entry >> shift) as usize & ((1 << bits) - 1);
     let mut ends = vec![0_u32; 1 << bits];

@@ -13,7 +13,7 @@ use super::order::{self, Entry};
 use crate::{batch, gather};
 
 /// A row's 32-bit id is made of its batch's number and its own.
-pub(super) const MOST_BATCHES: usize = (1 << 32) / BATCH_ROWS;
+pub(super) const MAX_BATCHES: usize = (1 << 32) / BATCH_ROWS;
 
 /// An entry, and room to move it.
 pub(super) const SORTING_BYTES_PER_ROW: usize = 2 * size_of::<Entry>();

@@ -26,9 +26,9 @@ use crate::batch;
 pub(super) const BYTES_PER_KEPT_ROW: usize = 32;
 
 /// Fewer shared rows than this are cheaper to read again than to merge.
-const FEWEST_SHARED_ROWS: usize = 8;
+const MIN_SHARED_ROWS: usize = 8;
 
-const FEWEST_SUMMARISED_BLOCKS: usize = 4;
+const MIN_SUMMARISED_BLOCKS: usize = 4;
 
 /// With the accumulator that makes it. All summaries together take about as much as one batch.
 const BYTES_PER_SUMMARY: usize = 128;
@@ -230,7 +230,7 @@ impl Aggregate {
     #[inline]
     fn add(&mut self, rows: Range<usize>, group: u32, tape: &mut Tape) -> Result<()> {
         let Some(Summaries { blocks, states, .. }) =
-            self.summaries.as_ref().filter(|_| rows.len() > FEWEST_SHARED_ROWS)
+            self.summaries.as_ref().filter(|_| rows.len() > MIN_SHARED_ROWS)
         else {
             return self.reader.add(rows, group, tape);
         };
@@ -249,7 +249,7 @@ impl Aggregate {
     fn summarise(&mut self, frames: &[Range<usize>], current: &Current, tape: &mut Tape) -> Result<()> {
         let longest = frames.iter().max_by_key(|frame| frame.len()).cloned().unwrap_or_default();
         self.summaries.take_if(|summaries| summaries.partition.end <= current.first_row);
-        if tape.blocks_within(longest.clone()).len() < FEWEST_SUMMARISED_BLOCKS {
+        if tape.blocks_within(longest.clone()).len() < MIN_SUMMARISED_BLOCKS {
             return Ok(());
         }
         let position = current.partitions.partition_point(|partition| partition.end <= longest.start);
@@ -288,7 +288,7 @@ fn parents_of(nodes: &[Range<usize>]) -> Option<Vec<Range<usize>>> {
     let shared = |pair: &[Range<usize>]| {
         let (first, last) = (&pair[0], &pair[pair.len() - 1]);
         let shared = first.start.max(last.start)..first.end.min(last.end);
-        if shared.len() < FEWEST_SHARED_ROWS { 0..0 } else { shared }
+        if shared.len() < MIN_SHARED_ROWS { 0..0 } else { shared }
     };
     nodes.chunks_exact(2).any(|pair| !shared(pair).is_empty()).then(|| nodes.chunks(2).map(shared).collect())
 }

@@ -10,7 +10,7 @@ use crate::StageGraph;
 use crate::flow::{Flow, Spread};
 
 /// Up to this limit, one task merges the best rows of all the others.
-const MOST_TOP_ROWS: u64 = 100_000;
+const MAX_TOP_ROWS: u64 = 100_000;
 
 impl StageGraph {
     pub(super) fn place_sort(&mut self, relation: &mut Relation) -> Option<Flow> {
@@ -19,7 +19,7 @@ impl StageGraph {
         let runs = self.output_behind(input).filter(|(_, output)| {
             matches!(&output.partitioning, Partitioning::Sorted { keys: run_keys, .. } if run_keys == keys)
         });
-        let few_rows = runs.is_some() && limit.is_some_and(|limit| limit <= MOST_TOP_ROWS);
+        let few_rows = runs.is_some() && limit.is_some_and(|limit| limit <= MAX_TOP_ROWS);
         if few_rows || keys.is_empty() || flow.tasks(&self.shape) == 1 {
             return self.gather(input, flow).map(|flow| Flow { ordered: true, ..flow });
         }

@@ -10,7 +10,7 @@ use super::take;
 use crate::StageGraph;
 
 /// A side that keeps more of its table than this drops too little to pay for a second join.
-const MOST_KEPT: f64 = 0.3;
+const MAX_KEPT: f64 = 0.3;
 
 /// Where a filter would go: the way down from one side of a join, and the key columns there.
 pub(super) struct Target {
@@ -26,7 +26,7 @@ impl StageGraph {
         let (source, other) = (join.side(selective), selective.other());
         let already_done = self.output_behind(source).is_some_and(|(id, _)| self.reducers.contains(&id));
         let size = self.estimate(source);
-        if join.keys.is_empty() || join.kind.keeps_unmatched(other) || size.kept > MOST_KEPT || already_done {
+        if join.keys.is_empty() || join.kind.keeps_unmatched(other) || size.kept > MAX_KEPT || already_done {
             return None;
         }
         let mut target =

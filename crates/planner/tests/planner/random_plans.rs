@@ -14,7 +14,7 @@ use crate::relations::*;
 const WIDTH: usize = 3;
 
 /// A relation with more rows is cut down, so that joins of joins stay small.
-const MOST_ROWS: usize = 3000;
+const MAX_ROWS: usize = 3000;
 
 const STRATEGIES: [&str; 4] = ["broadcast", "merged", "split hot", "must stay whole"];
 
@@ -79,7 +79,7 @@ impl Generator {
         };
         let rows =
             self.tables.in_one_task(&Query { shared: self.shared.clone(), root: relation.clone() }).len();
-        if rows > MOST_ROWS { sort(relation, self.total_order(), Some(300)) } else { relation }
+        if rows > MAX_ROWS { sort(relation, self.total_order(), Some(300)) } else { relation }
     }
 
     fn leaf(&mut self) -> Relation {

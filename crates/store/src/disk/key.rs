@@ -4,8 +4,8 @@ use crossdock_storage::wire::SPOOL;
 
 use super::{Failure, Outcome};
 
-const MOST_KEY_BYTES: usize = 1024;
-const MOST_PART_BYTES: usize = 255;
+const MAX_KEY_BYTES: usize = 1024;
+const MAX_PART_BYTES: usize = 255;
 
 /// Joined to a folder, a key always names something inside that folder.
 #[derive(Clone, Debug)]
@@ -13,8 +13,8 @@ pub struct Key(String);
 
 impl Key {
     pub fn parse(text: String) -> Outcome<Self> {
-        let plain = |part: &str| !matches!(part, "" | "." | "..") && part.len() <= MOST_PART_BYTES;
-        if text.len() <= MOST_KEY_BYTES && !text.contains(char::is_control) && text.split('/').all(plain) {
+        let plain = |part: &str| !matches!(part, "" | "." | "..") && part.len() <= MAX_PART_BYTES;
+        if text.len() <= MAX_KEY_BYTES && !text.contains(char::is_control) && text.split('/').all(plain) {
             return Ok(Self(text));
         }
         Err(Failure::Invalid("each part of a key must be a file name, and neither '.' nor '..'"))

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::{Failure, Key, Outcome};
 
-const MOST_RESERVED_BYTES: u64 = 512 << 20;
+const MAX_RESERVED_BYTES: u64 = 512 << 20;
 /// A query may hold this many times what it leaves free.
 const GREED: u64 = 7;
 
@@ -38,7 +38,7 @@ impl Space {
     pub fn claim(self: &Arc<Self>, key: &Key, bytes: u64) -> Outcome<Claim> {
         if let Some(owner) = key.spool_owner() {
             let disk = rustix::fs::statvfs(&self.folder).map_err(std::io::Error::from)?;
-            let reserved = (disk.f_blocks * disk.f_frsize / 20).min(MOST_RESERVED_BYTES);
+            let reserved = (disk.f_blocks * disk.f_frsize / 20).min(MAX_RESERVED_BYTES);
             let free = (disk.f_bavail * disk.f_frsize).saturating_sub(reserved);
             let mut held = self.held.lock();
             let free = free.min(self.limit_bytes.saturating_sub(held.values().sum()));

@@ -2,7 +2,7 @@
 
 use crossdock_protocol::ErrorKind;
 use crossdock_storage::Storage;
-use crossdock_storage::wire::{MOST_READ_BYTES, MOST_READ_RANGES};
+use crossdock_storage::wire::{MAX_READ_BYTES, MAX_READ_RANGES};
 use crossdock_store::TestStore;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -109,10 +109,10 @@ async fn a_write_may_race_the_removal_of_its_folder() {
 #[tokio::test]
 async fn reads_too_many_or_too_large_for_one_bulk_request_are_divided() {
     let store = TestStore::start().await;
-    let (storage, large) = (store.storage(), MOST_READ_BYTES + 5);
+    let (storage, large) = (store.storage(), MAX_READ_BYTES + 5);
     let bytes = noise(large as usize + 10);
     storage.put("spool/q/large", bytes.clone()).await.unwrap();
-    let small = (0..3 * MOST_READ_RANGES as u64).map(|number| number * 7..number * 9);
+    let small = (0..3 * MAX_READ_RANGES as u64).map(|number| number * 7..number * 9);
     let ranges: Vec<_> =
         small.chain([3..large, 1..2]).map(|range| ("spool/q/large".to_owned(), range)).collect();
     for (found, (_, range)) in storage.get_ranges(&ranges).await.unwrap().iter().zip(&ranges) {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use super::{Budget, account, jemalloc};
 
 /// Close to a line, memory is measured again after no less than this has been allocated.
-const LEAST_HEADROOM_BYTES: u64 = 2 << 20;
+const MIN_HEADROOM_BYTES: u64 = 2 << 20;
 
 /// A waiting allocation looks less and less often, since each look empties the cache of free pages.
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
@@ -115,7 +115,7 @@ impl Ceiling {
         // Only half, since stacks and code become resident without passing the gate.
         let headroom_bytes = self.stop_line_bytes.saturating_sub(total_bytes) / 2;
         state.headroom_bytes =
-            headroom_bytes.max(LEAST_HEADROOM_BYTES).min(self.wait_line_bytes.saturating_sub(total_bytes));
+            headroom_bytes.max(MIN_HEADROOM_BYTES).min(self.wait_line_bytes.saturating_sub(total_bytes));
         total_bytes
     }
 }

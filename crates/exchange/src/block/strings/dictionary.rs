@@ -10,12 +10,12 @@ use super::list::List;
 use super::{NULL, Views};
 use crate::block::wire::capacity_bytes;
 
-const MOST_ENTRIES: usize = 255;
+const MAX_ENTRIES: usize = 255;
 /// If most of the first rows are distinct, there is no point in going on.
 const TRIAL_ENTRIES: usize = 48;
 const SLOT_BITS: u32 = 10;
 const SLOTS: usize = 1 << SLOT_BITS;
-const MOST_KNOWN_VIEWS: usize = SLOTS / 2;
+const MAX_KNOWN_VIEWS: usize = SLOTS / 2;
 
 #[derive(Default)]
 pub struct Dictionary {
@@ -45,7 +45,7 @@ impl Dictionary {
                 self.codes.truncate(start + done);
                 return Ok(done);
             };
-            if known.len() < MOST_KNOWN_VIEWS {
+            if known.len() < MAX_KNOWN_VIEWS {
                 slots[slot] = known.len() as u16;
                 known.push((*view, code));
             }
@@ -98,7 +98,7 @@ impl Dictionary {
             }
         };
         let entries = self.entries.len();
-        let is_full = entries == MOST_ENTRIES || (entries >= TRIAL_ENTRIES && 4 * entries > 3 * rows_before);
+        let is_full = entries == MAX_ENTRIES || (entries >= TRIAL_ENTRIES && 4 * entries > 3 * rows_before);
         if code.is_none() && !is_full {
             self.entries.add_one(value)?;
             *code = Some(entries as u8);

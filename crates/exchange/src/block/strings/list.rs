@@ -12,7 +12,7 @@ use crate::block::damaged;
 use crate::block::lane::{Lane, Packing};
 use crate::block::wire::{Input, capacity_bytes};
 
-const MOST_PREFIX_BYTES: usize = 16;
+const MAX_PREFIX_BYTES: usize = 16;
 /// A short string is copied as this many bytes, which is one instruction where its exact length
 /// would be a call. Every buffer that is copied into has this much room after its last string.
 const STRIDE: usize = 32;
@@ -159,7 +159,7 @@ impl List {
         let Some(first) = starts.next() else { return &[] };
         // A head may run into the next string, but the prefix is no longer than the shortest.
         let head = head_at(&self.bytes, first);
-        let not_ascii = head & u128::from_le_bytes([0x80; MOST_PREFIX_BYTES]);
+        let not_ascii = head & u128::from_le_bytes([0x80; MAX_PREFIX_BYTES]);
         let unusable = starts.fold(not_ascii, |bits, start| bits | (head ^ head_at(&self.bytes, start)));
         &self.bytes[first..][..(unusable.trailing_zeros() as usize / 8).min(self.shortest)]
     }
@@ -197,7 +197,7 @@ impl ListDecoder {
         views: &mut Vec<u128>,
         bytes: &mut Vec<u8>,
     ) -> Result<usize> {
-        let (mut head, prefix) = ([0; MOST_PREFIX_BYTES], usize::from(input.byte()?));
+        let (mut head, prefix) = ([0; MAX_PREFIX_BYTES], usize::from(input.byte()?));
         head.get_mut(..prefix)
             .ok_or_else(|| damaged("a prefix is too long"))?
             .copy_from_slice(input.take(prefix)?);
@@ -215,7 +215,7 @@ impl ListDecoder {
             bytes.resize(end + STRIDE, 0);
             let mut free = &mut bytes[start..];
             for length in self.lengths.iter().map(|&length| length as usize) {
-                free[..MOST_PREFIX_BYTES].copy_from_slice(&head);
+                free[..MAX_PREFIX_BYTES].copy_from_slice(&head);
                 copy(rests, length, &mut free[prefix..]);
                 (rests, free) = (&rests[length..], &mut free[prefix + length..]);
             }

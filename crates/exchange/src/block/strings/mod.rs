@@ -175,5 +175,5 @@ impl ValueDecoder for StringDecoder {
 
 /// Offsets into a column's bytes have 32 bits.
 fn check_size(bytes: usize) -> Result<()> {
-    if bytes <= frame::MOST_BYTES { Ok(()) } else { Err(frame::too_large()) }
+    if bytes <= frame::MAX_BYTES { Ok(()) } else { Err(frame::too_large()) }
 }
