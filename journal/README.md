@@ -15,6 +15,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Merging outputs](merging-outputs.md): nothing merges them; consumers ask for many ranges at once.
 - [The store](the-store.md): S3, a small protocol for bulk bytes, and reaching a hundred stores.
 - [Reading from the producer](reading-from-the-producer.md): workers serve copies when the stores are slow.
+- [Six hundred workers](six-hundred-workers.md): the full job on real machines, and what limits it there.
 
 **Surviving faults**
 
