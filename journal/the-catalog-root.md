@@ -28,6 +28,10 @@ A swap whose answer is lost may have landed, or may land later. Each root names 
 tells. If the store stays away, the client is told that the change may have been saved. The same happens without any fault
 when a client hangs up, since that drops the commit's future; a test drops it at every point where it waits.
 
+That test missed what such a commit does to the next one, which builds on the table as memory has it and then finds it
+changed. [The check of the promises](checking-the-promises.md) met that once. So after a commit to a table whose outcome was not heard,
+the next begins with an empty one, which either finds the first or shuts it out.
+
 ## What may be deleted
 
 The first idea was to list a table's folder and delete what its metadata does not name. That lists 700,000 files to find

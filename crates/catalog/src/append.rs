@@ -190,7 +190,7 @@ impl Append {
         let snapshot =
             NewSnapshot::write(&shared.files, &folder, planned.current_schema(), &spec, files).await?;
 
-        let _turn = shared.table_commits.lock().await;
+        let turn = shared.ledger.table_turn().await?;
         let pointer = self.check_open(&shared.ledger.root())?;
         let (base, spec_now) = match &pointer {
             Some(pointer) => self.prepared(shared.files.metadata(&pointer.metadata).await?)?,
@@ -204,7 +204,7 @@ impl Append {
         let metadata = snapshot.add_to(base, pointer.as_deref()).await?;
         // From here on only the root can say whether the files are wanted.
         self.writer.discard_on_drop(None);
-        let commit = shared.ledger.commit(|root| {
+        let commit = turn.commit(|root| {
             self.check_open(root)?;
             root.swap_table(&self.name, pointer.as_deref(), &self.table_folder, &metadata)?;
             root.chores.insert(folder.clone(), Chore::Committed { manifests: manifests.clone() });

@@ -137,7 +137,7 @@ impl Catalog {
         name: &TableRef,
         change: impl FnOnce(TableMetadata, String) -> Result<TableMetadata>,
     ) -> Result<(String, TableMetadata)> {
-        let (files, _turn) = (&self.shared.files, self.shared.table_commits.lock().await);
+        let (files, turn) = (&self.shared.files, self.shared.ledger.table_turn().await?);
         let pointer = self.pointer(name)?;
         let before = files.metadata(&pointer.metadata).await?;
         let mut after = change(before.clone(), files.storage.url_of(&pointer.metadata))?;
@@ -147,7 +147,7 @@ impl Catalog {
         let path = files.write_loose_metadata(&pointer.folder, &after).await?;
         let has_expired =
             before.snapshots().any(|snapshot| after.snapshot_by_id(snapshot.snapshot_id()).is_none());
-        let commit = self.shared.ledger.commit(|root| {
+        let commit = turn.commit(|root| {
             root.swap_table(name, Some(&pointer), &pointer.folder, &path)?;
             if has_expired {
                 let chore = Chore::Expired {

@@ -70,8 +70,6 @@ struct Shared {
     files: Files,
     /// By metadata file, and by the version asked for.
     versions: Cache<(String, Option<i64>), Arc<Version>>,
-    /// Held from reading a table's metadata to replacing it, so that commits queue rather than race.
-    table_commits: tokio::sync::Mutex<()>,
     writers: sweep::Writers,
 }
 
@@ -83,7 +81,6 @@ impl Catalog {
             ledger: Ledger::take_over(&storage, remembered).await?,
             files: Files::new(storage.clone(), Reader::new(storage, READER_CACHE_BYTES)),
             versions: Cache::new(VERSION_CACHE_BYTES, |version| version.memory_bytes()),
-            table_commits: tokio::sync::Mutex::default(),
             writers: sweep::Writers::default(),
         });
         let sweeper = crossdock_resources::spawn(sweep::run(shared.clone()));

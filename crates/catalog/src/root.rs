@@ -145,6 +145,23 @@ pub(crate) struct Ledger {
     version: tokio::sync::Mutex<Version>,
     /// When any predecessor has stopped answering. `None` in a cluster's first epoch.
     alone_from: Option<Instant>,
+    /// Locked by each [`TableTurn`]. True if the last one's commit may land without our having heard.
+    is_turn_in_doubt: tokio::sync::Mutex<bool>,
+}
+
+/// Held from reading a table's metadata to replacing it, so that commits queue rather than race.
+pub(crate) struct TableTurn<'a> {
+    ledger: &'a Ledger,
+    is_in_doubt: tokio::sync::MutexGuard<'a, bool>,
+}
+
+impl TableTurn<'_> {
+    pub async fn commit<T>(mut self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
+        *self.is_in_doubt = true;
+        let result = self.ledger.commit(change).await?;
+        *self.is_in_doubt = false;
+        Ok(result)
+    }
 }
 
 struct Seen {
@@ -163,7 +180,13 @@ impl Ledger {
                     let alone_from =
                         (root.epoch > Epoch(1)).then(|| Instant::now() + EPOCH_TRUSTED_FOR + CLOCK_ALLOWANCE);
                     let seen = Seen { root: Arc::new(root), retired: Vec::new() };
-                    return Ok(Self { store, seen: Mutex::new(seen), version: version.into(), alone_from });
+                    return Ok(Self {
+                        store,
+                        seen: Mutex::new(seen),
+                        version: version.into(),
+                        alone_from,
+                        is_turn_in_doubt: false.into(),
+                    });
                 }
                 Err(error) if error.kind == ErrorKind::Conflict => {}
                 Err(error) => return Err(error),
@@ -258,6 +281,17 @@ impl Ledger {
             }
         }
         Err(ErrorKind::Conflict.with("the catalog keeps changing"))
+    }
+
+    /// Once this returns, [`Self::root`] has the outcome of every earlier turn.
+    pub async fn table_turn(&self) -> Result<TableTurn<'_>> {
+        let mut is_in_doubt = self.is_turn_in_doubt.lock().await;
+        if *is_in_doubt {
+            // An empty commit either finds that the doubtful one has landed, or shuts it out.
+            self.commit(|_| Ok(())).await?;
+            *is_in_doubt = false;
+        }
+        Ok(TableTurn { ledger: self, is_in_doubt })
     }
 
     pub async fn confirm_current(&self) -> Result<()> {

@@ -6,6 +6,7 @@ use crossdock_catalog::{Catalog, Kind};
 use crossdock_protocol::{Epoch, ErrorKind};
 use crossdock_storage::Storage;
 use crossdock_store::TestStore;
+use futures::FutureExt;
 use futures::future::join_all;
 
 use crate::fixture::*;
@@ -136,4 +137,37 @@ async fn commits_that_are_dropped_at_any_point_land_whole_or_not_at_all() {
     successor.sweep().await.unwrap();
     assert_eq!(crate::planning::splits(&successor, "t", None).await.len() as u64, landed);
     assert_eq!(files(&storage, ".parquet").await.len() as u64, landed);
+}
+
+/// Drops an append to `t` once its commit is in the store, and before it has heard so.
+async fn land_unseen(catalog: &Catalog, storage: &Storage) {
+    let stored_pointer = || async {
+        let root = storage.get("catalog/root.json").await.unwrap();
+        serde_json::from_slice::<serde_json::Value>(&root).unwrap()["schemas"]["public"]["t"].take()
+    };
+    for patience_ms in 1..100 {
+        let mut commit = Box::pin(stage(catalog, storage, "t", once(0..0)).await.commit());
+        let before = stored_pointer().await;
+        while commit.as_mut().now_or_never().is_none() {
+            tokio::time::sleep(std::time::Duration::from_millis(patience_ms)).await;
+            if stored_pointer().await != before {
+                return;
+            }
+        }
+    }
+    panic!("every commit heard that it had landed");
+}
+
+#[tokio::test]
+async fn a_dropped_commit_that_lands_unseen_does_not_fail_the_next() {
+    let store = TestStore::start().await;
+    let storage = store.storage();
+    let catalog = open(&storage).await;
+    load(&catalog, &storage, "t", 0..1).await;
+    let next = stage(&catalog, &storage, "t", once(0..10)).await;
+    land_unseen(&catalog, &storage).await;
+    next.commit().await.unwrap();
+    land_unseen(&catalog, &storage).await;
+    catalog.expire_versions(&name("t"), 1).await.unwrap();
+    assert_eq!(rows(&open(&storage).await, "t").await, Some(11));
 }
