@@ -79,5 +79,10 @@ Clients of one user that ask again as soon as they are answered, on a busy machi
 
 Among the 300 the main job took 28 s, against 7.5 s before them.
 
-Our own benchmark first gave a p99 of 0.35 to 0.57 s beside the job, where the referee gave 0.12 s. Its analysts shared a task
+It fares worse among 300 queries of its own user that are cancelled and sent again without pause, a twentieth of them heavy. It
+took 35 s in a storm of 30 s, so it made little progress until that ended. In a model of the storm the job got 2% of the slots where
+its share was 10%. Letting the queue's clock advance with all service raised that only to 2.4%, so we dropped the change. Our next
+suspect is that a cancelled newcomer leaves before it has paid for the tasks that it started. This is not solved.
+
+Our own benchmark first gave a p99 of 0.35 to 0.57 s beside the job, where an outside driver gave 0.12 s. Its analysts shared a task
 with the check of the job's answer, and stood still meanwhile. On a task of their own they see 0.09 to 0.14 s.
