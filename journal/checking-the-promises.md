@@ -31,6 +31,7 @@ clients, its faults and its assertions were one object.
 | After the coordinator's machine lost power, 12 statements never ended | The first run on separate machines | No server can mend that. Our shell sets a keepalive, the docs tell others to, and so do the check's clients |
 | So did 4 statements over Flight SQL, whose driver has no such option | The second run there | Its sockets follow `net.ipv4.tcp_keepalive_time`, as the docs now say |
 | A load failed as "may have been saved" after 8 s of a one-way cut, because an abandoned commit had moved the root | The second run there | A root that has moved proves that the write cannot land, so it is made again |
+| A load failed as "changed meanwhile", because an expiry whose client had just left had landed without the coordinator hearing of it | The third run there | After a commit whose outcome was not heard, [the next begins with an empty one](the-catalog-root.md#answers-that-get-lost) |
 
 No run had a wrong row, a lost write or a worker over its budget.
 
@@ -55,3 +56,31 @@ Four defects were planted in the engine, one at a time, and one round was run wi
 | Dropped tables are not swept | 1 |
 
 The first was a narrow catch. Most tasks end by themselves within 5 s, so only the endless queries can show it.
+
+## The repeat, after the last fixes
+
+On separate machines there are nine: a coordinator and its spare, two stores, four workers and the clients'. Between them are
+10 ms of round trip, 5 ms of jitter and 0.5% of loss. One schedule of five minutes cuts power, pauses, partitions both ways
+and one way, slows the stores' disks and replaces the coordinator. It ends with every machine losing power, and only the
+stores keeping their disks.
+
+| Where | Commit | Seed | Statements | Faults noted | Verdict |
+|---|---|---|--:|--:|---|
+| Nine machines | 44a4580 | 21 | 2,427 | 23 | **Failed**: one load, the last finding above |
+| One machine, two rounds | 7fd8434 | 101 | 2,421 | 49 | Kept |
+| Nine machines | a9f97c3, the fix | 21 | 2,430 | 23 | Kept |
+| Nine machines | a9f97c3 | 22 | 2,631 | 23 | Kept |
+| One machine, two rounds | a9f97c3 | 201 | 2,171 | 49 | Kept |
+| One machine, outages of up to 45 s | a9f97c3 | 202 | 943 | 25 | Kept |
+| One machine, slow stores, so that workers keep copies | a9f97c3 | 203 | 643 | 25 | Kept |
+| One machine, three stores, six workers and 16 clients | a9f97c3 | 204 | 2,203 | 25 | Kept |
+
+The intruders' tests passed on that commit too. Workers on the nine machines peaked at 352 of their 384 MiB.
+
+So the first three runs on separate machines all failed, and the two since have passed. No run on one machine had met the
+last finding: a client must leave while its commit is on the wire, and on loopback that is a very short time. It is rare even
+with delay, so two passes say little about that fix. Its proof is a test in `catalog/tests` that stages the moment, and failed
+with the same message before.
+
+One Flight SQL statement of seed 22 took 86 s to learn that its coordinator had lost power. That is within the judge's 240 s.
+It fits a first keepalive after 10 s that went unanswered, and Linux's 75 s until the next; we did not capture the packets.

@@ -86,3 +86,29 @@ suspect is that a cancelled newcomer leaves before it has paid for the tasks tha
 
 Our own benchmark first gave a p99 of 0.35 to 0.57 s beside the job, where an outside driver gave 0.12 s. Its analysts shared a task
 with the check of the job's answer, and stood still meanwhile. On a task of their own they see 0.09 to 0.14 s.
+
+## Half an hour of it
+
+[`benchmarks/soak.py`](../benchmarks/soak.py) keeps 300 clients asking 150 queries a second beside heavy ones, on 3 million
+orders and four workers of 2 cores. A third of the queries are given up, and a worker is killed every few seconds. It fails if a
+figure grows from the middle ten minutes to the last ten. It has been run in full twice, with the same limits and workload:
+
+| Medians, middle third to last | At nice 19, on 32 shared cores whose load rose from 90 to 230 | Alone on 8 cores, at 44a4580 |
+|---|---|---|
+| Queries | 232,266 | 269,562 |
+| Wrong or failed | 0 | 0 |
+| Workers killed, and of those busy | 320, 224 | 359, 102 |
+| Median ms | **12 to 346** | 5 to 4 |
+| p99 ms | **1,179 to 13,111** | 41 to 38 |
+| The worst minute's p99, ms | 61,878 | 60 |
+| The coordinator's CPU for a query, ms | 1.7 to 1.2 | 2.6 to 2.3 |
+| The coordinator's MiB | 239 to 249 | 142 to 143 |
+| The store's MiB | 87 to 69 | 79 to 85 |
+| The spared worker's MiB | 709 to 683 | 787 to 794 |
+| Open files | 462 to 409 | 453 to 453 |
+| Threads | 338 to 324 | 153 to 154 |
+| Verdict | **Failed**, on both latencies | Passed |
+
+The first run could not tell a drift from starvation, so the second had a machine to itself, and was made once. It shows no
+drift, and we put the first down to starvation. The second also had a later build, so the machine was not the only difference.
+A run of 12 minutes on an earlier build and a busy machine had failed too, with a median that went from 22 to 39 ms.
