@@ -97,9 +97,10 @@ def test_watching_and_cancelling_a_query(page, cluster):
     with Wire(cluster) as wire:
         wire.send(message(b"Q", sql := silent_query()))
         query = wait_for_state(cluster, sql, "running")
-        expect(page.get_by_role("button", name="Cancel")).to_be_visible()
+        link = page.locator(f"a[href='#/queries/{query}']")
+        expect(page.get_by_role("row").filter(has=link).get_by_role("button", name="Cancel")).to_be_visible()
         look(page, "queries")
-        page.locator(f"a[href='#/queries/{query}']").click()
+        link.click()
         expect(page.locator(".stage.live")).to_be_visible()
         page.get_by_role("button", name="Cancel query").click()
         assert wire.tags() == "T[57014]"
