@@ -7,7 +7,7 @@ OURS, OTHERS, FAULT = "#1f6feb", "#9aa4b1", "#d1620b"
 MAIN_JOB_SECONDS = {"Trino 476, no kill": 29.8, "Our baseline, a kill": 21.1, "DuckDB, no kill": 5.4,
                     "Crossdock, a kill": 3.9}
 # For each number of workers, with a million orders each: seconds without a fault, and with a machine destroyed.
-SCALING_SECONDS = {16: ([5.88, 4.86, 4.70, 5.66, 5.07], []), 64: ([9.36, 8.80, 8.70, 9.27, 8.44], []),
+SCALING_SECONDS = {16: ([4.25, 3.53, 3.77, 3.76, 3.60], []), 64: ([5.47, 5.34, 4.91, 4.87, 5.12], []),
                    600: ([36.53, 36.65, 44.52], [35.00, 40.32, 40.50])}
 # For each rate: the median and the 99th percentile.
 LATENCY_MILLISECONDS = {32: (15, 69), 125: (12, 56), 250: (13, 57), 500: (18, 97), 750: (42, 420), 1000: (553, 1782),
