@@ -66,14 +66,14 @@ stores keeping their disks.
 
 | Where | Commit | Seed | Statements | Faults noted | Verdict |
 |---|---|---|--:|--:|---|
-| Nine machines | 44a4580 | 21 | 2,427 | 23 | **Failed**: one load, the last finding above |
-| One machine, two rounds | 7fd8434 | 101 | 2,421 | 49 | Kept |
-| Nine machines | a9f97c3, the fix | 21 | 2,430 | 23 | Kept |
-| Nine machines | a9f97c3 | 22 | 2,631 | 23 | Kept |
-| One machine, two rounds | a9f97c3 | 201 | 2,171 | 49 | Kept |
-| One machine, outages of up to 45 s | a9f97c3 | 202 | 943 | 25 | Kept |
-| One machine, slow stores, so that workers keep copies | a9f97c3 | 203 | 643 | 25 | Kept |
-| One machine, three stores, six workers and 16 clients | a9f97c3 | 204 | 2,203 | 25 | Kept |
+| Nine machines | 84558a5 | 21 | 2,427 | 23 | **Failed**: one load, the last finding above |
+| One machine, two rounds | 1137e65 | 101 | 2,421 | 49 | Kept |
+| Nine machines | 1dab96a, the fix | 21 | 2,430 | 23 | Kept |
+| Nine machines | 1dab96a | 22 | 2,631 | 23 | Kept |
+| One machine, two rounds | 1dab96a | 201 | 2,171 | 49 | Kept |
+| One machine, outages of up to 45 s | 1dab96a | 202 | 943 | 25 | Kept |
+| One machine, slow stores, so that workers keep copies | 1dab96a | 203 | 643 | 25 | Kept |
+| One machine, three stores, six workers and 16 clients | 1dab96a | 204 | 2,203 | 25 | Kept |
 
 The intruders' tests passed on that commit too. Workers on the nine machines peaked at 352 of their 384 MiB.
 

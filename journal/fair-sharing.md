@@ -93,7 +93,7 @@ with the check of the job's answer, and stood still meanwhile. On a task of thei
 orders and four workers of 2 cores. A third of the queries are given up, and a worker is killed every few seconds. It fails if a
 figure grows from the middle ten minutes to the last ten. It has been run in full twice, with the same limits and workload:
 
-| Medians, middle third to last | At nice 19, on 32 shared cores whose load rose from 90 to 230 | Alone on 8 cores, at 44a4580 |
+| Medians, middle third to last | At nice 19, on 32 shared cores whose load rose from 90 to 230 | Alone on 8 cores, at 84558a5 |
 |---|---|---|
 | Queries | 232,266 | 269,562 |
 | Wrong or failed | 0 | 0 |

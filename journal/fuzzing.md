@@ -73,7 +73,7 @@ the finished rounds of two runs that we stopped early, from seeds 500000 and 540
 | Spilled | 5,122 |
 | Retried with more memory, retried after a kill | 2,963, 2,873 |
 
-A later build, `624207f`, ran 9,000 more and 200 over the large table, with two reports. In seed 704460 the generator had
+A later build, `1e1d721`, ran 9,000 more and 200 over the large table, with two reports. In seed 704460 the generator had
 written a cast that does overflow, on a row that the judges never computed; the generator is mended. Seed 1000001562
 timed out on a busy machine, and equalled PostgreSQL's answer in 10 s when replayed.
 

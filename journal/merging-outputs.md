@@ -10,7 +10,7 @@ Read one at a time over S3, each is a signed request.
 
 ## Four designs
 
-`crates/store/examples/fanout.rs` in 10e68de (removed in 8b2ee44) moves pieces from 3,000 producers through 100 real
+`crates/store/examples/fanout.rs` in 883d92b (removed in 359d61d) moves pieces from 3,000 producers through 100 real
 stores in one process. The bytes are synthetic, so it measures moving them and nothing else.
 
 - **Single:** one request for each piece. It uses our own cheap protocol, so S3 would cost more.

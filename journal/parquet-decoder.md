@@ -33,7 +33,7 @@ a tenth of the cost. And analysts ask about the same few weeks all day.
 | Cache decoded Arrow arrays | Not built. A two-bit dictionary index becomes a 16-byte view, so the same memory would hold far fewer days |
 | Remember each batch's bounds, as a page index that the file lacks | Not built. It skips decoding, but a stream must still be decompressed up to the rows wanted |
 | Cache decompressed pages, filled by the query that misses | Not built. Fresh memory costs about 4 µs for each 4 kB ([the-memory-ceiling.md](the-memory-ceiling.md)), as much as zstd does. The coldest queries are the p99, and would get slower |
-| Cache decompressed pages, filled by another thread | Chosen (`8841c4b`) |
+| Cache decompressed pages, filled by another thread | Chosen (`283b44b`) |
 
 A scan that misses reads as it always did. On a chunk's second miss a thread reads it again for the cache, so what is read
 once costs nothing more. Only attempts of the express lane use the cache. A long query neither fills it nor gains by it.

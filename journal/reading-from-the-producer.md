@@ -11,7 +11,7 @@ workers' own links were nearly idle.
 
 ## Both sides of both questions
 
-10e68de has two prototypes, and 8b2ee44 removes them. Each is its idea at its best, and neither keeps the promises.
+883d92b has two prototypes, and 359d61d removes them. Each is its idea at its best, and neither keeps the promises.
 
 - **Early:** an attempt reports before its last upload ends, and a reader that is too soon waits.
 - **Producer:** a worker keeps all its segments in memory, outside any budget, and serves them. They still go to the
@@ -30,7 +30,7 @@ s.
 | Early | 3.97, 3.94, 3.94 | 107 | 8.79, 8.84 * | |
 | Producer | 4.08, 4.00, 4.26 | 112 | 6.74, 6.60 | 98 |
 | Producer and early | | | 6.30 | 98 |
-| As adopted (0d5ec10, with other changes) | 4.49, 4.11, 4.01, 3.81 | 110 | 6.87, 6.57 | 100 |
+| As adopted (fec1260, with other changes) | 4.49, 4.11, 4.01, 3.81 | 110 | 6.87, 6.57 | 100 |
 
 **Starting early** gains 2 to 6%. A task uploads one segment while it fills the next, and other tasks use its core
 meanwhile, so only the last uploads of a stage are exposed. The price would be the rule that everything else rests on: a

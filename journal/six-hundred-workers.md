@@ -39,7 +39,7 @@ half a second later. That is lost in the noise of the network: the slowest run o
 
 ## What did not scale as we wanted
 
-From 16 workers to 64, with four times the rows and the stores, the time should have stayed within 1.3 times. At first (7ec2bd2) it went from
+From 16 workers to 64, with four times the rows and the stores, the time should have stayed within 1.3 times. At first (0945c7e) it went from
 5.1 s to 8.8 s, which is 1.7 times.
 
 | | 16 workers | 64 workers |
@@ -53,7 +53,7 @@ The result grows with the rows, and there is still one client. The stages alone 
 0.6 s for the network, and a stage ends with its unluckiest task, of which there are four times as many to choose from. In one run a single join task
 stalled, and was duplicated only after 2.4 s.
 
-With the leaner client, the workers' copies and CUBIC (a9f97c3), other machines gave 3.76 s and 5.12 s, which is 1.36 times and still a miss. The stages
+With the leaner client, the workers' copies and CUBIC (1dab96a), other machines gave 3.76 s and 5.12 s, which is 1.36 times and still a miss. The stages
 grew 1.17 times. The rest went from 0.25 s to about 0.9 s, in step with the result.
 
 ## What we would try next

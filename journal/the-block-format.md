@@ -12,7 +12,7 @@ the limit.
 
 ## Both sides
 
-10e68de puts IPC back behind a switch, and 8b2ee44 removes it. We gave IPC what help we could: no schema in a block,
+883d92b puts IPC back behind a switch, and 359d61d removes it. We gave IPC what help we could: no schema in a block,
 strings with offsets instead of views, one `take` for a whole chunk, no validation on reading, and blocks as large as an
 attempt's memory allowed, which here is about 450 rows where ours had 256. It did not get dictionaries.
 

@@ -29,7 +29,7 @@ These alternatives were reasoned about, not built.
 ## Where the time goes
 
 The main job at 30 million orders, on 8 workers of 4 cores and one store, all on a quiet virtual machine of 32 AMD EPYC
-cores (0d5ec10). One run under `perf` took 3.59 s and 97 CPU s. Samples were sorted by their call stacks; the split
+cores (fec1260). One run under `perf` took 3.59 s and 97 CPU s. Samples were sorted by their call stacks; the split
 between probe, aggregate and expressions is rough, because of inlining.
 
 | Step | Share of CPU, % |

@@ -23,7 +23,7 @@ These were designed in from the start, so there are no figures for a version wit
 
 ## Where the time went
 
-The six kinds of interactive query at 30 million orders, one at a time, 100 of each with fresh parameters, at `8e9a5cf`. The
+The six kinds of interactive query at 30 million orders, one at a time, 100 of each with fresh parameters, at `d07dcfb`. The
 machine was busy. CPU is in milliseconds a query, user and system together.
 
 | | Median ms | Workers | Coordinator | Store |

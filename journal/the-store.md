@@ -14,7 +14,7 @@ the store moves 14 GB for 7.6 CPU s.
 
 ## What would have broken at 600 workers and 100 stores
 
-These came from reading the code with those numbers in mind, not from a failed run (c113b9e).
+These came from reading the code with those numbers in mind, not from a failed run (6225a3a).
 
 | Was | Would have meant | Is |
 |---|---|---|
