@@ -74,7 +74,8 @@ def test_lost_attempts_change_nothing(harmed, case):
     def has_lost_an_attempt():
         job = Running(harmed.restore(), sql, settings)
         for victim in random.sample(harmed.workers, 2):
-            wait_until(lambda: victim.attempt_threads() or job.is_done(), "the victim to be at work")
+            # On an idle machine, a whole query can fit between two looks at the usual interval.
+            wait_until(lambda: victim.attempt_threads() or job.is_done(), "the victim to be at work", interval_s=0.001)
             victim.kill(wipe_disk=True)
         assert job.rows() == answer
         return harmed.value("SELECT count(*) FROM system.tasks JOIN system.queries q USING (query_id)"
