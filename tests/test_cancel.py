@@ -1,5 +1,6 @@
 """Every way to cancel, at every point of a query's life: its attempts stop and its data goes."""
 import socket
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -69,6 +70,45 @@ def test_a_running_query_stops(start_cluster, point):
         assert client.sqlstate == "57014" or cancel is by_hanging_up
         # The answer to a cancel request waits behind few rows, so even a slow client soon has it.
         assert len(client.rows) < 20_000 or cancel is not by_request
+
+
+# Each is one call on one batch, and takes minutes. {n} is a column that holds 0.
+LONG_CALLS = [
+    "repeat('a', 3000000 + {n}) ~ '(a{{1,100}}){{1,100}}\\yb' OR repeat('é', 3000000 + {n}) ~ '(é{{1,100}}){{1,100}}\\yb'",
+    "regexp_match(repeat('a', 3000000 + {n}), '^(?:(a{{1,100}}){{1,100}})*$')",
+    "regexp_count(repeat('a', 1000000 + {n}), 'a.*b|a')",
+    "repeat('ab', 1500000 + {n}) LIKE '%a' || repeat('_', 9000) || 'c'",
+    "array_fill(1, ARRAY[300000 + {n}]) || 2 @> array_fill(2, ARRAY[300000])",
+]
+
+
+def assert_stops_at_once(cluster, node, sql):
+    """By the node's CPU time, which a busy machine does not stretch."""
+    before, client = node.cpu_seconds(), Reading(cluster, sql)
+    wait_until(lambda: node.cpu_seconds() > before + 0.3, f"work on {sql[:80]}")
+    client.connection.cancel_safe()
+    cancelled = node.cpu_seconds()
+    assert client.read_all().sqlstate == "57014", sql[:80]
+
+    def is_idle():
+        before = node.cpu_seconds()
+        assert before < cancelled + 1.5, sql[:80]
+        time.sleep(0.2)
+        return node.cpu_seconds() - before < 0.015
+
+    wait_until(is_idle, "the work to stop")
+
+
+def test_one_long_call_of_a_function_stops(start_cluster):
+    cluster = start_cluster(workers=1, cores=1)
+    for call in LONG_CALLS:
+        assert_stops_at_once(cluster, cluster.coordinator, f"SELECT {call.format(n=0)}")
+    for call in [*LONG_CALLS, "strpos(repeat('ab', 500000), 'abababab' || a || 'b')"]:
+        sql = f"SELECT count({call.format(n='(a / 1000000)::int')}) FROM generate_series(1, 999999) x(a)"
+        assert_stops_at_once(cluster, cluster.workers[0], sql)
+    # This one is small enough to be worked out while the query is planned.
+    assert_stops_at_once(cluster, cluster.coordinator, f"SELECT '{'é' * 500000}' ~ '(é{{1,100}}){{1,100}}\\yb'")
+    assert_nothing_is_left(cluster)
 
 
 def test_a_statement_timeout_stops_it_too(start_cluster):

@@ -15,6 +15,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use crate::cast::{cast, try_cast};
 use crate::kernels::{self, Room, choose::choose};
 use crate::program::{Node, NodeId, Operation, Program};
+use crate::stop;
 use crate::value::Value;
 
 /// Even a cheap branch is run on its own rows when fewer than one in this many reach it.
@@ -85,6 +86,7 @@ impl<'a> Evaluation<'a> {
         }
         let operands = node.operands.iter().map(|&id| self.value(id)).collect::<Result<Vec<_>>>()?;
         let data_type = &node.data_type;
+        stop::check()?;
         match (&node.operation, operands.as_slice()) {
             (Operation::Unary(operator), [operand]) => operand.map(|array| kernels::unary(*operator, array)),
             (Operation::Binary(operator), [left, right]) => {

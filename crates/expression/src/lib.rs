@@ -14,9 +14,11 @@ mod evaluator;
 mod functions;
 mod kernels;
 mod program;
+mod stop;
 mod value;
 
 pub use cast::{canonical_type, cast, shown, write_date, write_timestamp};
 pub use evaluator::{Evaluator, Projection, fold};
 pub use functions::{Functions, functions};
 pub use kernels::membership::pack_long_list;
+pub use stop::{StopCheck, stoppable};

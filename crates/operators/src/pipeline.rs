@@ -6,6 +6,7 @@
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
+use crossdock_expression::{StopCheck, stoppable};
 use crossdock_plan::{Batches, KeyFilter, Relation, Scan};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::Resources;
@@ -96,7 +97,9 @@ impl Pipeline {
     }
 
     fn guarded(&self, operator: Batches, relation: &Relation) -> Batches {
+        let resources = self.resources.clone();
         Box::new(Guard {
+            check: Arc::new(move || resources.check()),
             operator: Some(operator),
             name: name_of(relation),
             resources: self.resources.clone(),
@@ -156,11 +159,12 @@ pub(crate) fn stream(mut next: impl FnMut() -> Result<Option<RecordBatch>> + Sen
     Box::new(std::iter::from_fn(move || next().transpose()))
 }
 
-/// Checks for a stop between batches, and frees an operator's memory and files as soon as it ends.
+/// Checks for a stop between batches and inside functions, and frees an operator's memory and files as soon as it ends.
 struct Guard {
     operator: Option<Batches>,
     name: &'static str,
     resources: Resources,
+    check: StopCheck,
 }
 
 impl Iterator for Guard {
@@ -169,7 +173,9 @@ impl Iterator for Guard {
     fn next(&mut self) -> Option<Self::Item> {
         loop {
             let operator = self.operator.as_mut()?;
-            let next = |()| self.resources.during(self.name, || operator.next().transpose());
+            let next = |()| {
+                self.resources.during(self.name, || stoppable(&self.check, || operator.next().transpose()))
+            };
             match self.resources.check().and_then(next) {
                 Ok(Some(batch)) if batch.num_rows() == 0 => {}
                 Ok(Some(batch)) => return Some(Ok(batch)),

@@ -17,7 +17,8 @@ use itertools::Itertools;
 
 use super::finish::{Finish, Members};
 use super::words::Words;
-use super::{Function, StopCheck, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
+use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
+use crate::stop;
 
 /// Finishing a group takes its rows, their decoded columns, the result and a copy of that...
 const COPIES_TO_FINISH: usize = 4;
@@ -41,7 +42,6 @@ pub(super) struct Collected {
     groups: Vec<Vec<u8>>,
     rows: usize,
     row_bytes: usize,
-    check: StopCheck,
 }
 
 /// One row: its encoded order columns and its encoded arguments, each after its length.
@@ -71,48 +71,40 @@ fn entries(mut bytes: &[u8]) -> impl Iterator<Item = Entry<'_>> {
 }
 
 /// A stable sort. It gives up if the work is stopped, so the caller must check that again.
-fn sort<'a, Key: Ord>(entries: &mut Vec<Entry<'a>>, key: impl Fn(&Entry<'a>) -> Key, check: &StopCheck) {
+fn sort<'a, Key: Ord>(entries: &mut Vec<Entry<'a>>, key: impl Fn(&Entry<'a>) -> Key) {
     if entries.len() <= ENTRIES_BETWEEN_CHECKS {
         return entries.sort_by_key(key);
     }
-    let chunks = entries.chunks_mut(ENTRIES_BETWEEN_CHECKS).take_while(|_| check().is_ok());
+    let chunks = entries.chunks_mut(ENTRIES_BETWEEN_CHECKS).take_while(|_| stop::check().is_ok());
     chunks.for_each(|chunk| chunk.sort_by_key(&key));
     let runs = entries
         .chunks(ENTRIES_BETWEEN_CHECKS)
         .enumerate()
         .map(|(run, chunk)| chunk.iter().map(move |entry| (entry, run)));
     let merged = runs.kmerge_by(|left, right| (key(left.0), left.1) < (key(right.0), right.1)).enumerate();
-    let merged = merged.take_while(|(position, _)| position % ENTRIES_BETWEEN_CHECKS != 0 || check().is_ok());
+    let merged =
+        merged.take_while(|(position, _)| position % ENTRIES_BETWEEN_CHECKS != 0 || stop::check().is_ok());
     let mut sorted = Vec::with_capacity(entries.len());
     sorted.extend(merged.map(|(_, (entry, _))| *entry));
     *entries = sorted;
 }
 
-fn distinct_entries<'a>(bytes: &'a [u8], check: &StopCheck) -> Vec<Entry<'a>> {
+fn distinct_entries<'a>(bytes: &'a [u8]) -> Vec<Entry<'a>> {
     let mut entries: Vec<_> = entries(bytes).collect();
-    sort(&mut entries, |entry| (entry.arguments, entry.rank), check);
+    sort(&mut entries, |entry| (entry.arguments, entry.rank));
     entries.dedup_by_key(|entry| entry.arguments);
     entries
 }
 
 impl Collected {
-    pub fn new(call: &AggregateCall, types: &[DataType], finish: Finish, check: StopCheck) -> Result<Self> {
+    pub fn new(call: &AggregateCall, types: &[DataType], finish: Finish) -> Result<Self> {
         let nulls_last = SortOptions { descending: false, nulls_first: false };
         let fields = call
             .arguments
             .iter()
             .map(|argument| SortField::new_with_options(argument.data_type.clone(), nulls_last));
         let (order, converter) = (order_encoder(call, types)?, RowConverter::new(fields.collect())?);
-        Ok(Self {
-            call: call.clone(),
-            finish,
-            order,
-            converter,
-            groups: Vec::new(),
-            rows: 0,
-            row_bytes: 0,
-            check,
-        })
+        Ok(Self { call: call.clone(), finish, order, converter, groups: Vec::new(), rows: 0, row_bytes: 0 })
     }
 
     /// Duplicates are dropped whenever a group would outgrow its allocation.
@@ -121,7 +113,7 @@ impl Collected {
         self.row_bytes -= bytes.len();
         if self.call.distinct && bytes.len() + length > bytes.capacity() {
             let mut kept = Vec::new();
-            distinct_entries(bytes, &self.check).into_iter().for_each(|entry| entry.write(&mut kept));
+            distinct_entries(bytes).into_iter().for_each(|entry| entry.write(&mut kept));
             kept.reserve(kept.len() + length);
             self.rows -= entries(bytes).count() - entries(&kept).count();
             *bytes = kept;
@@ -134,12 +126,11 @@ impl Collected {
 
     fn entries_in_order(&self, group: usize) -> Vec<Entry<'_>> {
         let bytes = &self.groups[group];
-        let mut entries =
-            if self.call.distinct { distinct_entries(bytes, &self.check) } else { entries(bytes).collect() };
+        let mut entries = if self.call.distinct { distinct_entries(bytes) } else { entries(bytes).collect() };
         // The ranks are all empty if the call has no order. A final phase is not told whether it has.
         let by_value = self.finish.ranks_values();
         if by_value || entries.first().is_some_and(|entry| !entry.rank.is_empty()) {
-            sort(&mut entries, |entry| (entry.rank, by_value.then_some(entry.arguments)), &self.check);
+            sort(&mut entries, |entry| (entry.rank, by_value.then_some(entry.arguments)));
         }
         entries
     }
@@ -173,7 +164,7 @@ impl Function for Collected {
             let entry = Entry { rank, arguments: arguments.row(row).data() };
             self.append(group, 8 + rank.len() + entry.arguments.len(), |bytes| entry.write(bytes));
         });
-        (self.check)()
+        stop::check()
     }
 
     fn merge(&mut self, _: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
@@ -181,7 +172,7 @@ impl Function for Collected {
             let state = state.unwrap_or_default();
             self.append(group as usize, state.len(), |bytes| bytes.extend(state));
         }
-        (self.check)()
+        stop::check()
     }
 
     fn states(&mut self, _: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
@@ -196,7 +187,7 @@ impl Function for Collected {
             rows.extend(self.entries_in_order(group).iter().map(|entry| entry.arguments));
             offsets.push(rows.len());
         }
-        (self.check)()?;
+        stop::check()?;
         let parser = self.converter.parser();
         let arguments = self.converter.convert_rows(rows.into_iter().map(|bytes| parser.parse(bytes)))?;
         self.finish.apply(&self.call, &Members { arguments, offsets })

@@ -14,7 +14,6 @@ mod sum;
 mod words;
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::BooleanBuffer;
@@ -26,9 +25,6 @@ use self::collected::Collected;
 use self::finish::Finish;
 use self::words::{WordTable, Words};
 use crate::cast::cast;
-
-/// Fails from the moment that the work is stopped. Sorting one large group can take many seconds.
-pub type StopCheck = Arc<dyn Fn() -> Result<()> + Send + Sync>;
 
 /// The states of some calls, for groups numbered from zero. A call is named by its position.
 /// Each honours its `distinct` and its `order`. Evaluating its `filter` is left to the caller.
@@ -44,12 +40,12 @@ struct Call {
 }
 
 impl Accumulators {
-    pub fn new(calls: &[AggregateCall], input_types: &[DataType], check: StopCheck) -> Result<Self> {
+    pub fn new(calls: &[AggregateCall], input_types: &[DataType]) -> Result<Self> {
         let mut words = WordTable::default();
         let mut prepare = |call: &AggregateCall| {
             let types: Vec<_> = inputs(call, input_types).into_iter().map(|input| input.data_type).collect();
             let function = match Finish::of(call)? {
-                Some(finish) => Box::new(Collected::new(call, &types, finish, check.clone())?),
+                Some(finish) => Box::new(Collected::new(call, &types, finish)?),
                 None => streaming(call, &types)?,
             };
             let first_word = words.add_words(function.empty_words());
@@ -171,7 +167,7 @@ pub fn state_types(call: &AggregateCall) -> Option<Vec<DataType>> {
     }
     // No state's type depends on the types of the columns that order the rows.
     let unordered = AggregateCall { order: Vec::new(), ..call.clone() };
-    let states = Accumulators::new(&[unordered], &[], Arc::new(|| Ok(()))).ok()?.states(0, 0..0).ok()?;
+    let states = Accumulators::new(&[unordered], &[]).ok()?.states(0, 0..0).ok()?;
     Some(states.iter().map(|state| state.data_type().clone()).collect())
 }
 

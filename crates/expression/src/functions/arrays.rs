@@ -18,6 +18,7 @@ use super::builtin::Parameter::{Any, Integer, List, Rest, Text};
 use super::builtin::{Arguments, Returns, builtin, overload};
 use crate::cast::shown;
 use crate::kernels::out_of_range;
+use crate::stop;
 use crate::value::Value;
 
 const COUNT: Returns = Returns::Always(DataType::Int32);
@@ -232,7 +233,13 @@ fn has(arguments: &Arguments, all: bool) -> Result<ArrayRef> {
             nulls.as_ref().is_none_or(|nulls| nulls.is_valid(index))
                 && span(held, row).any(|other| order(other, index).is_eq())
         };
-        Ok(Some(if all { span(wanted, row).all(is_held) } else { span(wanted, row).any(is_held) }))
+        for index in span(wanted, row) {
+            stop::check()?;
+            if is_held(index) != all {
+                return Ok(Some(!all));
+            }
+        }
+        Ok(Some(all))
     })
 }
 

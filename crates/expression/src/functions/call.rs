@@ -12,9 +12,10 @@ use datafusion_common::{ScalarValue, config::ConfigOptions};
 use datafusion_expr::type_coercion::functions::fields_with_udf;
 use datafusion_expr::{ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF};
 
-use super::{functions, growth};
+use super::{effort, functions, growth};
 use crate::cast::cast;
 use crate::kernels::Room;
+use crate::stop;
 use crate::value::Value;
 
 pub(crate) struct Call {
@@ -43,10 +44,18 @@ impl Call {
     }
 
     pub fn invoke(&self, arguments: &[Value], rows: usize, room: &Room) -> Result<Value> {
-        static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
         let constant = !self.volatile && arguments.iter().all(|argument| argument.constant);
         let rows = if constant { 1 } else { rows };
-        room.take(growth::result_bytes(self.function.name(), arguments, rows)?, self.function.name())?;
+        let steps = |arguments: &[Value], rows| effort::steps(self.function.name(), arguments, rows);
+        stop::in_slices(arguments, rows, &steps, &|arguments, rows| {
+            effort::check(self.function.name(), arguments, rows)?;
+            room.take(growth::result_bytes(self.function.name(), arguments, rows)?, self.function.name())?;
+            self.invoke_at_once(arguments, rows, constant)
+        })
+    }
+
+    fn invoke_at_once(&self, arguments: &[Value], rows: usize, constant: bool) -> Result<Value> {
+        static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
         let convert = |(argument, parameter): (&Value, &FieldRef)| {
             let array = cast(&argument.array, parameter.data_type())?;
             Ok(match argument.constant {

@@ -56,8 +56,6 @@ pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> 
             let longest = arguments.iter().map(|argument| length(argument, row)).max().unwrap_or(0);
             length(template, row) + specifiers * (2 * longest).max(128)
         }),
-        // It takes time rather than memory, but cannot be stopped once it has begun.
-        ("levenshtein", [left, right]) => total(&|row| length(left, row) * length(right, row)),
         ("encode", _) => all_arguments() * 4,
         ("translate" | "like_escape" | "similar_to_escape" | "quote_literal" | "quote_ident", _) => {
             all_arguments() * 2
@@ -105,7 +103,7 @@ fn array_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<Optio
     }))
 }
 
-fn total(rows: usize, bytes: &dyn Fn(usize) -> i128) -> i128 {
+pub(super) fn total(rows: usize, bytes: &dyn Fn(usize) -> i128) -> i128 {
     (0..rows).map(|row| bytes(row).clamp(0, 1 << 64)).sum()
 }
 
@@ -118,7 +116,7 @@ fn string(value: &Value, row: usize) -> &str {
     strings.map_or("", |strings| strings.value(value.index(row)))
 }
 
-fn length(value: &Value, row: usize) -> i128 {
+pub(super) fn length(value: &Value, row: usize) -> i128 {
     match value.data_type() {
         DataType::Utf8View => string(value, row).len() as i128,
         fixed if fixed.is_primitive() => 0,

@@ -90,16 +90,17 @@ fn rewrite(arguments: &Arguments, rewrite: fn(&str, &str) -> Result<String>) -> 
 
 fn is_match(arguments: &Arguments) -> Result<ArrayRef> {
     let mut search = Search::new(arguments, 2);
-    arguments
-        .collect::<_, BooleanArray>(|row| search.row(row).map(|(text, pattern)| Some(pattern.is_match(text))))
+    arguments.collect::<_, BooleanArray>(|row| {
+        let (text, pattern) = search.row(row)?;
+        pattern.is_match(text).map(Some)
+    })
 }
 
 fn count(arguments: &Arguments) -> Result<ArrayRef> {
     let mut search = Search::new(arguments, 3);
     arguments.map::<Int32Type>(|row| {
         let (text, pattern) = search.row(row)?;
-        let mut start = start_byte(arguments, 2, row, text)?;
-        Ok(std::iter::from_fn(|| pattern.next(text, &mut start)).count() as i32)
+        Ok(pattern.count(text, start_byte(arguments, 2, row, text)?, usize::MAX)? as i32)
     })
 }
 
@@ -107,10 +108,10 @@ fn count(arguments: &Arguments) -> Result<ArrayRef> {
 fn chosen_group<'a>(search: &mut Search<'a>, row: usize) -> Result<(&'a str, Option<Range<usize>>)> {
     let (arguments, group) = (search.arguments, at_least(search.arguments, search.flags + 1, row, 0)?);
     let (text, pattern) = search.row(row)?;
-    let (mut start, number) = (start_byte(arguments, 2, row, text)?, at_least(arguments, 3, row, 1)?);
-    let found = std::iter::from_fn(|| pattern.next(text, &mut start)).nth(number - 1);
+    let (start, number) = (start_byte(arguments, 2, row, text)?, at_least(arguments, 3, row, 1)?);
+    let is_found = pattern.count(text, start, number)? == number;
     let group = if group == 1 { pattern.reported_groups().start } else { group };
-    Ok((text, found.and_then(|_| pattern.group(group))))
+    Ok((text, pattern.group(group).filter(|_| is_found)))
 }
 
 fn locate(arguments: &Arguments) -> Result<ArrayRef> {
@@ -140,7 +141,7 @@ pub(super) fn substring(arguments: &Arguments) -> Result<ArrayRef> {
     };
     arguments.collect::<_, StringViewArray>(|row| {
         let pattern = compiled.get((source(row), escape(row)), compile)?;
-        let found = pattern.find(text(row), 0).and_then(|_| pattern.group(pattern.reported_groups().start));
+        let found = pattern.find(text(row), 0)?.and_then(|_| pattern.group(pattern.reported_groups().start));
         Ok(found.map(|found| &text(row)[found]))
     })
 }
@@ -160,7 +161,7 @@ fn replace(arguments: &Arguments) -> Result<ArrayRef> {
         };
         let (mut copied, mut number) = (0, 0);
         while (wanted == 0 || number < wanted)
-            && let Some(found) = pattern.next(text, &mut start)
+            && let Some(found) = pattern.next(text, &mut start)?
         {
             number += 1;
             if number >= wanted {
@@ -202,7 +203,7 @@ fn first_groups(arguments: &Arguments) -> Result<ArrayRef> {
     let mut search = Search::new(arguments, 2);
     lists_of_text(arguments, |row, texts| {
         let (text, pattern) = search.row(row)?;
-        Ok(pattern.find(text, 0).map(|_| texts.extend(groups(pattern, text))).is_some())
+        Ok(pattern.find(text, 0)?.map(|_| texts.extend(groups(pattern, text))).is_some())
     })
 }
 
@@ -212,7 +213,7 @@ fn all_groups(arguments: &Arguments) -> Result<ArrayRef> {
     for row in 0..arguments.rows {
         if !arguments.is_null(row) {
             let ((text, pattern), mut start) = (search.row(row)?, 0);
-            while (start == 0 || flags(row).contains('g')) && pattern.next(text, &mut start).is_some() {
+            while (start == 0 || flags(row).contains('g')) && pattern.next(text, &mut start)?.is_some() {
                 rows.values().append_value(groups(pattern, text));
             }
         }
@@ -225,7 +226,7 @@ fn split(arguments: &Arguments) -> Result<ArrayRef> {
     let mut search = Search::new(arguments, 2);
     lists_of_text(arguments, |row, parts| {
         let ((text, pattern), mut start, mut part_start) = (search.row(row)?, 0, 0);
-        while let Some(found) = pattern.next(text, &mut start) {
+        while let Some(found) = pattern.next(text, &mut start)? {
             // An empty match divides nothing at either end, or right after another match.
             if !found.is_empty() || (found.start > part_start && found.start < text.len()) {
                 parts.push(Some(&text[part_start..found.start]));

@@ -2,11 +2,13 @@
 
 mod aggregates;
 mod arrays;
+mod automaton;
 mod builtin;
 mod bytes;
 mod calendar;
 mod call;
 mod date_format;
+mod effort;
 mod fields;
 mod growth;
 mod matching;
@@ -21,12 +23,13 @@ use std::sync::{Arc, LazyLock};
 
 pub(crate) use call::Call;
 use datafusion_expr::{AggregateUDF, ScalarUDF, WindowUDF};
+pub(crate) use pattern::Pattern;
 
 /// The library's functions that give PostgreSQL's answers, and a few harmless ones that it lacks.
 /// Many others share a name with one of PostgreSQL's and mean something else.
 const BORROWED: &str = "ascii atan atan2 btrim cbrt chr coalesce contains cos cosh cot degrees ends_with gcd get_field \
     greatest initcap isnan lcm least left levenshtein lower ltrim md5 overlay pi radians random repeat replace \
-    reverse right rtrim sha224 sha256 sha384 sha512 sin sinh split_part starts_with strpos struct tan tanh \
+    reverse right rtrim sha224 sha256 sha384 sha512 sin sinh split_part starts_with struct tan tanh \
     translate upper uuid";
 
 /// An approximation would depend on how rows were divided, so the exact answer is given instead.

@@ -5,15 +5,16 @@ use std::ops::Range;
 use std::str::Chars;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
-use regex_automata::meta::Regex;
 use regex_automata::util::{captures::Captures, syntax};
-use regex_automata::{Anchored, Input, MatchKind};
+use regex_automata::{Anchored, Input, MatchKind, PatternID};
+
+use super::automaton::{Automaton, invalid};
 
 /// A regular expression, and the groups of its last match.
-pub(super) struct Pattern {
-    first: Regex,
+pub(crate) struct Pattern {
+    first: Automaton,
     /// Of the matches that start first, POSIX wants the longest, and not the first alternative's.
-    longest: Option<Regex>,
+    longest: Option<Automaton>,
     groups: Captures,
 }
 
@@ -31,14 +32,7 @@ impl Pattern {
             .ignore_whitespace(flags.contains('x'))
             .multi_line(flags.contains(['m', 'n', 'w']))
             .dot_matches_new_line(!flags.contains(['m', 'n', 'p']));
-        let build = |kind| {
-            let built =
-                Regex::builder().syntax(syntax).configure(Regex::config().match_kind(kind)).build(&text);
-            built.map_err(|error| match error.syntax_error() {
-                Some(reason) => invalid(reason.to_string().rsplit("error: ").next().unwrap_or_default()),
-                None => invalid("it is too complex"),
-            })
-        };
+        let build = |kind| Automaton::new(&text, syntax, kind);
         let is_greedy = !["*?", "+?", "??", "}?"].iter().any(|lazy| source.contains(lazy));
         let first = build(MatchKind::LeftmostFirst)?;
         let longest =
@@ -46,29 +40,57 @@ impl Pattern {
         Ok(Self { groups: longest.as_ref().unwrap_or(&first).create_captures(), first, longest })
     }
 
-    pub fn is_match(&self, text: &str) -> bool {
+    /// A `LIKE` pattern whose escape character is the backslash.
+    pub fn like(pattern: &str, ignore_case: bool) -> Result<Self> {
+        let (mut text, mut letters) = (String::from("^"), pattern.chars());
+        while let Some(letter) = letters.next() {
+            match letter {
+                '%' => text += ".*",
+                '_' => text += ".",
+                '\\' => text += &literal(letters.next().unwrap_or(letter)),
+                _ => text += &literal(letter),
+            }
+        }
+        let syntax = syntax::Config::new().case_insensitive(ignore_case).dot_matches_new_line(true);
+        let first = Automaton::new(&(text + "$"), syntax, MatchKind::LeftmostFirst)?;
+        Ok(Self { groups: first.create_captures(), first, longest: None })
+    }
+
+    pub fn is_match(&mut self, text: &str) -> Result<bool> {
         self.first.is_match(text)
     }
 
     /// The first match that begins at or after the byte `start`.
-    pub fn find(&mut self, text: &str, start: usize) -> Option<Range<usize>> {
-        let input = Input::new(text).range(Some(start).filter(|&start| start <= text.len())?..);
-        match &self.longest {
-            Some(longest) => {
-                let start = self.first.search(&input)?.start();
-                longest.search_captures(&input.range(start..).anchored(Anchored::Yes), &mut self.groups)
-            }
-            None => self.first.search_captures(&input, &mut self.groups),
+    pub fn find(&mut self, text: &str, start: usize) -> Result<Option<Range<usize>>> {
+        if start > text.len() {
+            return Ok(None);
         }
-        self.group(0)
+        let input = Input::new(text).range(start..);
+        match &mut self.longest {
+            Some(longest) => {
+                let Some(start) = self.first.start(&input)? else { return Ok(None) };
+                longest.search(&input.range(start..).anchored(Anchored::Yes), &mut self.groups)?
+            }
+            None => self.first.search(&input, &mut self.groups)?,
+        }
+        Ok(self.group(0))
     }
 
     /// Like `find`, but moves `start` to where the next search must begin.
-    pub fn next(&mut self, text: &str, start: &mut usize) -> Option<Range<usize>> {
-        let found = self.find(text, *start)?;
+    pub fn next(&mut self, text: &str, start: &mut usize) -> Result<Option<Range<usize>>> {
+        let Some(found) = self.find(text, *start)? else { return Ok(None) };
         let next_letter = || text[found.end..].chars().next().map_or(1, char::len_utf8);
         *start = found.end + if found.is_empty() { next_letter() } else { 0 };
-        Some(found)
+        Ok(Some(found))
+    }
+
+    /// Goes through up to `most` matches from the byte `start` on, and says how many there were.
+    pub fn count(&mut self, text: &str, mut start: usize, most: usize) -> Result<usize> {
+        let mut count = 0;
+        while count < most && self.next(text, &mut start)?.is_some() {
+            count += 1;
+        }
+        Ok(count)
     }
 
     /// Group 0 is the whole match.
@@ -78,13 +100,9 @@ impl Pattern {
 
     /// The numbers of the groups in brackets, or of the whole match if there are none.
     pub fn reported_groups(&self) -> Range<usize> {
-        let count = self.first.captures_len();
+        let count = self.groups.group_info().group_len(PatternID::ZERO);
         usize::from(count > 1)..count
     }
-}
-
-fn invalid(reason: &str) -> Error {
-    ErrorKind::InvalidPattern.with(format!("invalid regular expression: {reason}"))
 }
 
 /// No automaton can match these, and backtracking could not be stopped in time.
@@ -93,7 +111,7 @@ fn unsupported(what: &str) -> Error {
 }
 
 fn literal(letter: char) -> String {
-    format!("\\x{{{:x}}}", u32::from(letter))
+    if letter.is_alphanumeric() { letter.into() } else { format!("\\x{{{:x}}}", u32::from(letter)) }
 }
 
 fn eat(letters: &mut Peekable<Chars>, wanted: &str) -> bool {

@@ -4,9 +4,10 @@ use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_expr::ScalarUDF;
+use memchr::memmem::Finder;
 
 use super::builtin::Parameter::{Bytes, Integer, Rest, SizedInteger, Text};
-use super::builtin::{Arguments, Returns, builtin, overload};
+use super::builtin::{Arguments, Compiled, Returns, builtin, overload};
 use super::matching;
 use crate::cast::{cast, shown};
 use crate::kernels::out_of_range;
@@ -54,6 +55,7 @@ pub(super) fn all() -> Vec<ScalarUDF> {
             "rpad",
             [overload(&[Text, Integer, Text], TEXT, |arguments| pad(arguments, false)).optional(1)],
         ),
+        builtin("strpos position instr", [overload(&[Text, Text], COUNT, position)]),
         builtin("to_hex", [overload(&[SizedInteger], TEXT, to_hex)]),
         builtin("concat", [overload(&[Rest], TEXT, |arguments| join(arguments, 0))]),
         builtin("concat_ws", [overload(&[Text, Rest], TEXT, |arguments| join(arguments, 1))]),
@@ -104,6 +106,15 @@ fn substring(arguments: &Arguments) -> Result<ArrayRef> {
             &rest[..skip_characters(rest, kept as usize)]
         });
         Ok(true)
+    })
+}
+
+/// The library's can take as many steps as the product of the two lengths.
+fn position(arguments: &Arguments) -> Result<ArrayRef> {
+    let ([text, wanted], mut finder) = ([0, 1].map(|index| arguments.text(index)), Compiled::new());
+    arguments.map::<Int32Type>(|row| {
+        let (text, finder) = (text(row), finder.get(wanted(row), |wanted| Ok(Finder::new(wanted)))?);
+        Ok(finder.find(text.as_bytes()).map_or(0, |byte| text[..byte].chars().count() as i32 + 1))
     })
 }
 

@@ -2,14 +2,19 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, GenericByteViewArray, GenericByteViewBuilder};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, GenericByteViewArray, GenericByteViewBuilder};
 use arrow::compute::kernels::comparison;
 use arrow::datatypes::{ByteViewType, DataType};
 use crossdock_protocol::Result;
 
 use super::Room;
 use crate::cast::cast;
+use crate::functions::Pattern;
+use crate::stop::{self, MAX_UNCHECKED_STEPS};
 use crate::value::{Pair, Value};
+
+/// Compiling a byte of a `LIKE` pattern takes as long as matching it against this much text.
+const COMPILING_STEPS: usize = 200;
 
 /// What `rows` rows of a value take beyond their fixed width, once no two share their bytes.
 pub fn variable_bytes(value: &Value, rows: usize) -> usize {
@@ -83,7 +88,44 @@ fn join<T: ByteViewType, Joined: Default + AsRef<T::Native>>(
 pub fn like(text: &Value, pattern: &Value, ignore_case: bool) -> Result<Value> {
     let text = text.map(|array| cast(array, &DataType::Utf8View))?;
     let pattern = pattern.map(|array| cast(array, &DataType::Utf8View))?;
-    let matches =
-        if ignore_case { comparison::ilike(&text, &pattern)? } else { comparison::like(&text, &pattern)? };
-    Ok(Value { array: Arc::new(matches), constant: text.constant && pattern.constant })
+    let rows = Pair { left: &text, right: &pattern }.rows();
+    let steps = |both: &[Value], rows| like_steps(&both[0], &both[1], ignore_case, rows);
+    stop::in_slices(&[text, pattern], rows, &steps, &|both, rows| {
+        let (text, pattern) = (&both[0], &both[1]);
+        let matches = match (only_string(text), only_string(pattern)) {
+            (Some(text), Some(pattern))
+                if !is_plain(pattern, ignore_case) && steps(both, rows) > MAX_UNCHECKED_STEPS =>
+            {
+                BooleanArray::from(vec![Pattern::like(pattern, ignore_case)?.is_match(text)?])
+            }
+            (None, _) | (_, None) if rows == 1 => BooleanArray::new_null(1),
+            _ if ignore_case => comparison::ilike(text, pattern)?,
+            _ => comparison::like(text, pattern)?,
+        };
+        Ok(Value { array: Arc::new(matches), constant: text.constant && pattern.constant })
+    })
+}
+
+fn only_string(value: &Value) -> Option<&str> {
+    let strings = value.array.as_string_view();
+    (strings.len() == 1 && strings.is_valid(0)).then(|| strings.value(0))
+}
+
+/// Whether Arrow does without a regular expression, and so takes one pass.
+fn is_plain(pattern: &str, ignore_case: bool) -> bool {
+    !ignore_case && !pattern.contains(['_', '\\']) && !pattern.contains("%%")
+}
+
+/// At the worst.
+fn like_steps(text: &Value, pattern: &Value, ignore_case: bool, rows: usize) -> usize {
+    match only_string(pattern) {
+        Some(pattern) if is_plain(pattern, ignore_case) => variable_bytes(text, rows) + pattern.len(),
+        Some(pattern) => (variable_bytes(text, rows) + COMPILING_STEPS).saturating_mul(pattern.len()),
+        None => {
+            let length =
+                |value: &Value, row| value.array.as_string_view().views()[value.index(row)] as u32 as usize;
+            let steps = |row| (length(text, row) + COMPILING_STEPS).saturating_mul(length(pattern, row));
+            (0..rows).map(steps).fold(0, usize::saturating_add)
+        }
+    }
 }

@@ -3,6 +3,7 @@
 
 mod branches;
 mod decimals;
+mod long_calls;
 mod sums;
 
 use arrow::array::{ArrayRef, RecordBatch};

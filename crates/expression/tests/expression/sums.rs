@@ -32,14 +32,14 @@ fn scattered(
     };
     let mut rows: Vec<u32> = (0..columns[0].len() as u32).collect();
     rows.shuffle(random);
-    let mut total = Accumulators::new(std::slice::from_ref(&call), &[], Arc::new(|| Ok(())))?;
+    let mut total = Accumulators::new(std::slice::from_ref(&call), &[])?;
     total.grow(1);
     for rows in rows.chunks(random.random_range(1..=rows.len())) {
         let inputs: Vec<_> = columns
             .iter()
             .map(|column| take(column, &UInt32Array::from(rows.to_vec()), None).unwrap())
             .collect();
-        let mut part = Accumulators::new(std::slice::from_ref(&call), &[], Arc::new(|| Ok(())))?;
+        let mut part = Accumulators::new(std::slice::from_ref(&call), &[])?;
         part.grow(1);
         part.update(0, &inputs, &vec![0; rows.len()], None)?;
         total.merge(0, &part.states(0, 0..1)?, &[0])?;

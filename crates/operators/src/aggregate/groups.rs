@@ -12,7 +12,6 @@ use crossdock_resources::{Reservation, Resources};
 use super::input::Chunk;
 use super::key_table::KeyTable;
 use super::memo::Memo;
-use super::stop_check;
 use crate::batch::{BATCH_BYTES, rows_within};
 
 /// However little memory is free, this many groups are held, or else the query is refused.
@@ -51,8 +50,7 @@ impl Groups {
             // The states carry the order. Its columns are those of an input that is long gone.
             calls.iter_mut().for_each(|call| call.order.clear());
         }
-        let (mut accumulators, mut state_widths) =
-            (Accumulators::new(&calls, &input_types, stop_check(resources))?, Vec::new());
+        let (mut accumulators, mut state_widths) = (Accumulators::new(&calls, &input_types)?, Vec::new());
         for call in 0..calls.len() {
             let states = accumulators.states(call, 0..0)?;
             state_widths.push(states.len());

@@ -12,10 +12,7 @@ mod key_table;
 mod memo;
 mod partial;
 
-use std::sync::Arc;
-
 use arrow::datatypes::SchemaRef;
-use crossdock_expression::aggregate::StopCheck;
 use crossdock_plan::{Aggregate, AggregatePhase, Batches};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
@@ -43,9 +40,4 @@ pub(crate) fn open(
     }
     let mut complete = Complete::new(input, groups, schema, resources);
     Ok(stream(move || complete.next()))
-}
-
-pub(crate) fn stop_check(resources: &Resources) -> StopCheck {
-    let resources = resources.clone();
-    Arc::new(move || resources.check())
 }

@@ -67,11 +67,7 @@ impl Aggregate {
         let reader = Reader {
             columns: columns.collect(),
             filter: call.filter.clone().map(|filter| derived.add(Column::Value(filter))),
-            accumulator: Accumulators::new(
-                std::slice::from_ref(call),
-                &derived.input_types,
-                crate::aggregate::stop_check(resources),
-            )?,
+            accumulator: Accumulators::new(std::slice::from_ref(call), &derived.input_types)?,
             memory: resources.reservation("window aggregate"),
             other_bytes: 0,
             block: None,

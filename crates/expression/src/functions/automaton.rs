@@ -1,0 +1,273 @@
+//! Runs a regular expression so that it can be stopped.
+//!
+//! A search may take as many steps as the text's length times the pattern's, and the library cannot
+//! be interrupted. So it gets only the searches that are sure to be short, which is nearly all. For
+//! the others its automata are stepped from here: a DFA finds where the match is, and if that is
+//! long too, or the DFA cannot tell, its groups are found by following every path of the NFA at once.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use crossdock_protocol::{Error, ErrorKind, Result};
+use regex_automata::hybrid::{self, LazyStateID, dfa::DFA};
+use regex_automata::nfa::thompson::{self, NFA, State};
+use regex_automata::util::primitives::{NonMaxUsize, PatternID, StateID};
+use regex_automata::util::{captures::Captures, syntax};
+use regex_automata::{Anchored, Input, MatchKind, meta};
+use regex_syntax::hir::{Hir, HirKind};
+
+use crate::stop::{self, MAX_UNCHECKED_STEPS};
+
+/// Compiling cannot be stopped either, so its cost is bounded: in bytes of pattern, or their like.
+const MAX_COMPILING_COST: usize = 256 << 10;
+/// A class may stand for hundreds of ranges, and ignoring case visits every character in them.
+const CLASS_COST: usize = 100;
+const CASELESS_CLASS_COST: usize = 1500;
+/// Each state of the NFA keeps a place for each group.
+const MAX_GROUPS_TIMES_BYTES: usize = 64 << 20;
+const BYTES_BETWEEN_CHECKS: usize = 32;
+
+pub(super) struct Automaton {
+    library: meta::Regex,
+    /// The longest text that the library searches.
+    short_bytes: usize,
+    source: (String, syntax::Config),
+    kind: MatchKind,
+    stepped: Option<Box<Stepped>>,
+}
+
+struct Stepped {
+    dfas: hybrid::regex::Regex,
+    cache: hybrid::regex::Cache,
+    nfa: NFA,
+}
+
+/// The DFA knows the boundaries of words only in ASCII.
+struct CannotTell;
+
+type Slots = Rc<[Option<NonMaxUsize>]>;
+
+impl Automaton {
+    /// `source` is in the library's syntax.
+    pub fn new(source: &str, syntax: syntax::Config, kind: MatchKind) -> Result<Self> {
+        stop::check()?;
+        if compiling_cost(source, &syntax) > MAX_COMPILING_COST {
+            return Err(too_complex(()));
+        }
+        let tree = syntax::parse_with(source, &syntax)
+            .map_err(|reason| invalid(reason.to_string().rsplit("error: ").next().unwrap_or_default()))?;
+        let library =
+            meta::Builder::new().configure(meta::Config::new().match_kind(kind)).build_from_hir(&tree);
+        let library = library.map_err(too_complex)?;
+        if library.captures_len() * library.memory_usage() > MAX_GROUPS_TIMES_BYTES {
+            return Err(too_complex(()));
+        }
+        let short_bytes = MAX_UNCHECKED_STEPS / positions(&tree) / (2 + library.captures_len() / 4);
+        Ok(Self { library, short_bytes, source: (source.to_owned(), syntax), kind, stepped: None })
+    }
+
+    pub fn create_captures(&self) -> Captures {
+        self.library.create_captures()
+    }
+
+    pub fn is_match(&mut self, text: &str) -> Result<bool> {
+        stop::check()?;
+        if text.len() <= self.short_bytes {
+            return Ok(self.library.is_match(text));
+        }
+        let (input, stepped) = (Input::new(text).earliest(true), self.stepped()?);
+        match stepped.end(&input)? {
+            Ok(end) => Ok(end.is_some()),
+            Err(CannotTell) => Ok(follow_paths(&stepped.nfa, &input, MatchKind::LeftmostFirst)?.is_some()),
+        }
+    }
+
+    /// Where the first match begins.
+    pub fn start(&mut self, input: &Input) -> Result<Option<usize>> {
+        stop::check()?;
+        if input.get_span().len() <= self.short_bytes {
+            return Ok(self.library.search(input).map(|found| found.start()));
+        }
+        let mut groups = self.create_captures();
+        self.search(input, &mut groups)?;
+        Ok(groups.get_match().map(|found| found.start()))
+    }
+
+    /// The `input` must reach to the end of its text.
+    pub fn search(&mut self, input: &Input, groups: &mut Captures) -> Result<()> {
+        stop::check()?;
+        let mut input = input.clone();
+        if input.get_span().len() > self.short_bytes {
+            match self.stepped()?.locate(&input)? {
+                Ok(Some(found)) => input = input.range(found).anchored(Anchored::Yes),
+                Ok(None) => input.set_range(input.end() + 1..input.end()),
+                Err(CannotTell) => {}
+            }
+        }
+        if input.get_span().len() <= self.short_bytes {
+            self.library.search_captures(&input, groups);
+            return Ok(());
+        }
+        let kind = self.kind;
+        let slots = follow_paths(&self.stepped()?.nfa, &input, kind)?;
+        groups.set_pattern(slots.as_ref().map(|_| PatternID::ZERO));
+        groups
+            .slots_mut()
+            .iter_mut()
+            .zip(slots.iter().flat_map(|slots| slots.iter()))
+            .for_each(|(to, from)| *to = *from);
+        Ok(())
+    }
+
+    fn stepped(&mut self) -> Result<&mut Stepped> {
+        let stepped = match self.stepped.take() {
+            Some(stepped) => stepped,
+            None => {
+                let (source, syntax) = &self.source;
+                let config = DFA::config()
+                    .match_kind(self.kind)
+                    .unicode_word_boundary(true)
+                    .skip_cache_capacity_check(true);
+                let dfas = hybrid::regex::Builder::new().syntax(*syntax).dfa(config).build(source);
+                let (dfas, nfa) =
+                    (dfas.map_err(too_complex)?, thompson::Compiler::new().syntax(*syntax).build(source));
+                Box::new(Stepped { cache: dfas.create_cache(), dfas, nfa: nfa.map_err(too_complex)? })
+            }
+        };
+        Ok(self.stepped.insert(stepped))
+    }
+}
+
+pub(super) fn invalid(reason: &str) -> Error {
+    ErrorKind::InvalidPattern.with(format!("invalid regular expression: {reason}"))
+}
+
+fn too_complex<Reason>(_: Reason) -> Error {
+    invalid("it is too complex")
+}
+
+fn compiling_cost(source: &str, syntax: &syntax::Config) -> usize {
+    let sets_caseless =
+        |group: &str| group.chars().take_while(char::is_ascii_alphabetic).any(|flag| flag == 'i');
+    let is_caseless = syntax.get_case_insensitive() || source.split("(?").skip(1).any(sets_caseless);
+    let count =
+        |openings: &[&str]| openings.iter().map(|opening| source.matches(opening).count()).sum::<usize>();
+    let folded = if is_caseless { count(&["[", "\\p", "\\P"]) - count(&["[0-9]"]) } else { 0 };
+    source.len() + count(&["\\w", "\\W", "\\p", "\\P"]) * CLASS_COST + folded * CASELESS_CLASS_COST
+}
+
+/// At how many places in the pattern a search can be at once, with repetitions written out.
+fn positions(tree: &Hir) -> usize {
+    let own = if let HirKind::Literal(literal) = tree.kind() { literal.0.len() } else { 1 };
+    let all = tree.kind().subs().iter().map(positions).fold(own, usize::saturating_add);
+    match tree.kind() {
+        HirKind::Repetition(repetition) => {
+            all.saturating_mul(repetition.max.unwrap_or(repetition.min).max(1) as usize)
+        }
+        _ => all,
+    }
+}
+
+impl Stepped {
+    fn end(&mut self, input: &Input) -> Result<Result<Option<usize>, CannotTell>> {
+        let (dfa, cache) = (self.dfas.forward(), self.cache.forward_mut());
+        let Ok(state) = dfa.start_state_forward(cache, input) else { return Ok(Err(CannotTell)) };
+        let bytes = input.haystack()[input.start()..].iter().copied().map(Some).chain([None]);
+        Ok(match walk(dfa, cache, state, bytes, input.get_earliest())? {
+            Ok(Some(length)) if !input.is_char_boundary(input.start() + length) => Err(CannotTell),
+            walked => walked.map(|length| Some(input.start() + length?)),
+        })
+    }
+
+    fn locate(&mut self, input: &Input) -> Result<Result<Option<Range<usize>>, CannotTell>> {
+        let end = match self.end(input)? {
+            Ok(Some(end)) if !input.get_anchored().is_anchored() => end,
+            other => return Ok(other.map(|end| Some(input.start()..end?))),
+        };
+        let (dfa, cache) = (self.dfas.reverse(), self.cache.reverse_mut());
+        let backwards = input.clone().range(input.start()..end).anchored(Anchored::Yes);
+        let Ok(state) = dfa.start_state_reverse(cache, &backwards) else { return Ok(Err(CannotTell)) };
+        let bytes = input.haystack()[..end].iter().rev().copied().map(Some).chain([None]);
+        let length = walk(dfa, cache, state, bytes.take(end - input.start() + 1), false)?;
+        Ok(length.map(|length| Some(end - length?..end)))
+    }
+}
+
+/// The length of the match. A DFA reports it one byte late, and `None` stands for the text's edge.
+fn walk(
+    dfa: &DFA,
+    cache: &mut hybrid::dfa::Cache,
+    mut state: LazyStateID,
+    bytes: impl Iterator<Item = Option<u8>>,
+    any_will_do: bool,
+) -> Result<Result<Option<usize>, CannotTell>> {
+    let mut length = None;
+    for (walked, byte) in bytes.enumerate() {
+        if walked % BYTES_BETWEEN_CHECKS == 0 {
+            stop::check()?;
+        }
+        let next = match byte {
+            Some(byte) => dfa.next_state(cache, state, byte),
+            None => dfa.next_eoi_state(cache, state),
+        };
+        state = match next {
+            Ok(next) if !next.is_quit() => next,
+            _ => return Ok(Err(CannotTell)),
+        };
+        if state.is_match() {
+            length = Some(walked);
+        }
+        if state.is_dead() || (any_will_do && state.is_match()) {
+            break;
+        }
+    }
+    Ok(Ok(length))
+}
+
+/// Pike's method. Paths are kept in order of preference, and of those that meet, the first goes on.
+fn follow_paths(nfa: &NFA, input: &Input, kind: MatchKind) -> Result<Option<Slots>> {
+    let start =
+        if input.get_anchored().is_anchored() { nfa.start_anchored() } else { nfa.start_unanchored() };
+    let mut next: Vec<(StateID, Slots)> = vec![(start, vec![None; nfa.group_info().slot_len()].into())];
+    let (mut pending, mut last_visit, mut found) = (Vec::new(), vec![usize::MAX; nfa.states().len()], None);
+    for at in input.start()..=input.end() {
+        stop::check()?;
+        let byte = input.haystack()[..input.end()].get(at).copied();
+        pending.extend(next.drain(..).rev());
+        while let Some((id, mut slots)) = pending.pop() {
+            if std::mem::replace(&mut last_visit[id], at) == at {
+                continue;
+            }
+            let mut step = |to: Option<StateID>| next.extend(to.map(|to| (to, slots.clone())));
+            match nfa.state(id) {
+                State::ByteRange { trans } => {
+                    step(byte.filter(|&byte| trans.matches_byte(byte)).map(|_| trans.next))
+                }
+                State::Sparse(transitions) => step(byte.and_then(|byte| transitions.matches_byte(byte))),
+                State::Dense(transitions) => step(byte.and_then(|byte| transitions.matches_byte(byte))),
+                State::Look { look, next } if nfa.look_matcher().matches(*look, input.haystack(), at) => {
+                    pending.push((*next, slots))
+                }
+                State::Union { alternates } => {
+                    pending.extend(alternates.iter().rev().map(|&to| (to, slots.clone())))
+                }
+                State::BinaryUnion { alt1, alt2 } => pending.extend([(*alt2, slots.clone()), (*alt1, slots)]),
+                State::Capture { next, slot, .. } => {
+                    Rc::make_mut(&mut slots)[slot.as_usize()] = NonMaxUsize::new(at);
+                    pending.push((*next, slots));
+                }
+                State::Match { .. } if input.is_char_boundary(at) => {
+                    found = Some(slots);
+                    if kind == MatchKind::LeftmostFirst {
+                        pending.clear();
+                    }
+                }
+                State::Look { .. } | State::Match { .. } | State::Fail => {}
+            }
+        }
+        if next.is_empty() || (input.get_earliest() && found.is_some()) {
+            break;
+        }
+    }
+    Ok(found)
+}

@@ -1,0 +1,37 @@
+//! Bounds the time of a call from its arguments, so that a batch can be cut into calls short enough
+//! to stop between. Functions of our own that can take long over one row check for a stop themselves.
+
+use crossdock_protocol::{ErrorKind, Result};
+
+use super::growth::{length, total};
+use crate::kernels::text::variable_bytes;
+use crate::value::Value;
+
+/// For one row of a borrowed function that compares each character with each of another string.
+const MAX_COMPARISONS: usize = 1 << 28;
+/// Trimming compares this many characters in the time of one step of an edit distance.
+const TRIMMED_AT_ONCE: i128 = 8;
+
+pub(super) fn steps(function: &str, arguments: &[Value], rows: usize) -> usize {
+    // A constant counts for every row, since most functions go through it each time.
+    let bytes = arguments.iter().map(|argument| variable_bytes(argument, rows));
+    bytes.fold(comparisons(function, arguments, rows), usize::saturating_add)
+}
+
+/// Refuses a row that could not be stopped in time.
+pub(super) fn check(function: &str, arguments: &[Value], rows: usize) -> Result<()> {
+    if rows == 1 && comparisons(function, arguments, rows) > MAX_COMPARISONS {
+        return Err(ErrorKind::TooComplex.with(format!("the arguments of {function} are too long")));
+    }
+    Ok(())
+}
+
+fn comparisons(function: &str, arguments: &[Value], rows: usize) -> usize {
+    let pairs = |left, right| total(rows, &|row| length(left, row) * length(right, row));
+    let count = match (function, arguments) {
+        ("levenshtein", [left, right]) => pairs(left, right),
+        ("btrim" | "ltrim" | "rtrim", [text, set]) => pairs(text, set) / TRIMMED_AT_ONCE,
+        _ => 0,
+    };
+    usize::try_from(count).unwrap_or(usize::MAX)
+}

@@ -1,0 +1,60 @@
+//! Lets a stop reach the inside of a function, where one call on one batch can take minutes.
+//!
+//! The signal belongs to the thread, because constants are evaluated from all over the binder, and
+//! kernels are called through a library's interface that has no place for it.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef};
+use crossdock_protocol::Result;
+
+use crate::value::Value;
+
+/// The most work that is handed to a library at once. A step takes from under 1 ns to about 20.
+pub(crate) const MAX_UNCHECKED_STEPS: usize = 1 << 25;
+
+/// Fails from the moment that the work is stopped.
+pub type StopCheck = Arc<dyn Fn() -> Result<()> + Send + Sync>;
+
+thread_local!(static CURRENT: RefCell<Option<StopCheck>> = const { RefCell::new(None) });
+
+/// Whatever `work` evaluates or aggregates on this thread fails soon after `check` does.
+pub fn stoppable<T>(check: &StopCheck, work: impl FnOnce() -> T) -> T {
+    struct Restore(Option<StopCheck>);
+
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            CURRENT.set(self.0.take());
+        }
+    }
+
+    let _outer = Restore(CURRENT.replace(Some(check.clone())));
+    work()
+}
+
+/// It takes a few nanoseconds.
+pub(crate) fn check() -> Result<()> {
+    CURRENT.with_borrow(|check| check.as_ref().map_or(Ok(()), |check| check()))
+}
+
+/// Runs `kernel` on so few rows at a time that each run takes few `steps`, or has only one row.
+pub(crate) fn in_slices(
+    operands: &[Value],
+    rows: usize,
+    steps: &impl Fn(&[Value], usize) -> usize,
+    kernel: &impl Fn(&[Value], usize) -> Result<Value>,
+) -> Result<Value> {
+    check()?;
+    if rows == 1 || steps(operands, rows) <= MAX_UNCHECKED_STEPS {
+        return kernel(operands, rows);
+    }
+    let part = |first: usize, rows: usize| -> Result<ArrayRef> {
+        let slice = |operand: &Value| match operand.constant {
+            true => operand.clone(),
+            false => Value::column(operand.array.slice(first, rows)),
+        };
+        in_slices(&operands.iter().map(slice).collect::<Vec<_>>(), rows, steps, kernel)?.into_array(rows)
+    };
+    Ok(Value::column(arrow::compute::concat(&[&part(0, rows / 2)?, &part(rows / 2, rows - rows / 2)?])?))
+}
