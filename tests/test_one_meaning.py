@@ -48,6 +48,38 @@ def test_every_reader_sees_the_same_draws_and_the_same_unordered_limit(connectio
         assert connection.execute(sql).fetchall() == [(expected,)], sql
 
 
+def test_a_value_that_is_used_twice_is_drawn_once(connection):
+    for sql, expected in [
+        (f"SELECT count(*) FROM {NUMBERS} WHERE (floor(random() * 2), 1) <= (1, 1)", ROWS),
+        (f"SELECT count(*) FROM {NUMBERS} WHERE nullif(floor(random() * 2), 1) = 1", 0),
+        (f"SELECT count(*) FROM (SELECT avg(7) FILTER (WHERE random() < 0.5) AS a FROM {NUMBERS} GROUP BY ROLLUP (n % 3)) x"
+         " WHERE a = 7", 4),
+        ("WITH RECURSIVE r AS (SELECT 1 AS n, NULL::FLOAT8 AS x UNION ALL SELECT n + 1, (SELECT random()) FROM r WHERE n < 5)"
+         " SELECT count(DISTINCT x) FROM r", 1),
+    ]:
+        assert connection.execute(sql).fetchall() == [(expected,)], sql
+
+
+def test_the_copies_of_a_correlated_subquery_agree(connection):
+    # Filters of their own, and a join, bring the rows to each copy in another order.
+    rows = f"FROM {NUMBERS} JOIN generate_series(0, 6) k ON k = n % 7 WHERE n % 5 = m"
+    for query, count in [(f"SELECT n {rows} ORDER BY n % 2 LIMIT 9", 9), (f"SELECT n {rows} LIMIT 9", 9),
+                         (f"SELECT DISTINCT ON (n % 3) n {rows}", 3), (f"SELECT string_agg(n::TEXT, ',') AS n {rows}", 1)]:
+        sql = f"SELECT DISTINCT (WITH w AS ({query}) SELECT count(*) FROM w a JOIN w b USING (n)) FROM generate_series(0, 4) m"
+        assert connection.execute(sql).fetchall() == [(count,)], sql
+    # The one row is 1 or null, so the test is true or null, unless its two halves see different rows.
+    for query in ["SELECT CASE WHEN random() < 0.5 THEN 1 END WHERE m >= 0",
+                  f"SELECT nullif(n % 2, 0) FROM {NUMBERS} WHERE n % 999 = m ORDER BY n % 999 LIMIT 1"]:
+        sql = f"SELECT count(*) FROM generate_series(0, 998) m WHERE (1 IN ({query})) IS FALSE"
+        assert connection.execute(sql).fetchall() == [(0,)], sql
+
+
+def test_equal_outer_rows_have_draws_of_their_own(connection):
+    for source in ["(SELECT (SELECT max(random()) FROM generate_series(0, 1) k WHERE k = n % 2) AS r FROM generate_series(1, 99) n) x",
+                   "generate_series(1, 99) n LEFT JOIN LATERAL (SELECT random() AS r WHERE n % 1 = 0 LIMIT 1) x ON true"]:
+        assert connection.execute(f"SELECT count(DISTINCT r) FROM {source}").fetchall() == [(99,)], source
+
+
 def test_the_time_is_read_once(connection):
     assert connection.execute(f"""
         SELECT count(DISTINCT moment), bool_and(moment = now()) FROM (
@@ -62,10 +94,35 @@ def test_only_the_total_of_a_sum_can_overflow(connection):
     assert connection.execute(f"SELECT sum(1e308::FLOAT8 * {sign}) FROM {NUMBERS}").fetchall() == [(0,)]
 
 
-def test_a_sum_does_not_overflow_in_parts_that_the_query_never_asked_for(connection):
-    rows = f"(SELECT n % 2 AS a, n <= {ROWS // 2} AS b, {'9' * 38} * (1 - 2 * ((n % 2 = 0) = (n <= {ROWS // 2}))::INT) AS v FROM {NUMBERS}) x"
+@pytest.mark.parametrize("digits", [35, 38])
+def test_a_sum_does_not_overflow_in_parts_that_the_query_never_asked_for(connection, digits):
+    value = f"CASE WHEN (n % 2 = 0) = (n <= {ROWS // 2}) THEN {'9' * digits} ELSE -{'9' * digits} END"
+    rows = f"(SELECT n % 2 AS a, n <= {ROWS // 2} AS b, {value} AS v FROM {NUMBERS}) x"
+    assert connection.execute(f"SELECT sum(v), avg(v), count(DISTINCT a * 2 + b::INT) FROM {rows}").fetchall() == [(0, 0, 4)]
     assert connection.execute(f"SELECT sum(v), count(DISTINCT a * 2 + b::INT) FROM {rows}").fetchall() == [(0, 4)]
     assert connection.execute(f"SELECT sum(v) FROM {rows} GROUP BY GROUPING SETS (a, b)").fetchall() == [(0,)] * 4
+    with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+        connection.execute(f"SELECT sum(v) FROM {rows} GROUP BY GROUPING SETS ((a, b), a)")
+
+
+def test_a_sum_below_a_join_overflows_only_with_its_total(start_cluster):
+    cluster, big = start_cluster(), "9" * 35
+    cluster.query(f"CREATE TABLE parts AS SELECT n % 2 AS k, CASE n % 2 WHEN 0 THEN {big} ELSE -{big} END AS v"
+                  " FROM generate_series(1, 300000) n")
+    cluster.query("CREATE TABLE wholes AS SELECT k::INT AS k, k * 0 AS whole FROM generate_series(0, 1) k")
+    sql = "SELECT sum(v) FROM parts JOIN wholes USING (k) GROUP BY whole"
+    assert "sum_carry" in str(cluster.query(f"EXPLAIN {sql}"))
+    assert cluster.query(sql) == [(0,)]
+    with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+        cluster.query(f"{sql}, wholes.k")
+
+
+def test_everyday_arithmetic_has_room(connection):
+    assert connection.execute(f"SELECT avg(x * x) - avg(x) * avg(x) FROM (SELECT 1700000000::BIGINT + n % 2 AS x FROM {NUMBERS}) x"
+                              ).fetchall() == [(0.25,)]
+    hours = f"{ROWS * 230} * INTERVAL '1 hour'"
+    assert connection.execute(f"SELECT sum(INTERVAL '230 hours') = {hours}, extract(epoch FROM {hours}) FROM {NUMBERS}"
+                              ).fetchall() == [(True, ROWS * 230 * 3600)]
 
 
 def test_overflow_in_one_row_of_many_is_an_error(connection):
@@ -80,6 +137,10 @@ def test_overflow_in_one_row_of_many_is_an_error(connection):
     ("SELECT * FROM orders FOR UPDATE", "locking rows"),
     ("SELECT 1 FROM orders a FULL JOIN orders b ON a.order_id IN (SELECT b.order_id)", "FULL JOIN"),
     ("SELECT (WITH w AS (SELECT random() + order_id AS r) SELECT count(*) FROM w a JOIN w b USING (r)) FROM orders", "WITH"),
+    ("WITH RECURSIVE a AS (TABLE b), b AS (TABLE a) TABLE a", "mutual recursion"),
+    ("WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT n FROM r LIMIT 1) TABLE r", "LIMIT"),
+    ("WITH RECURSIVE r(n) AS (SELECT 1::FLOAT8 UNION ALL SELECT (SELECT max(x + k) FROM generate_series(1, 2) k)"
+     " FROM (SELECT n + random() AS x FROM r WHERE n < 9) drawn) TABLE r", "random rows"),
     ("SELECT 1::MONEY", "MONEY"),
 ])
 def test_what_is_not_supported_is_refused_by_name(cluster, sql, name):

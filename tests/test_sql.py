@@ -50,6 +50,15 @@ def test_answers_equal_duckdbs(engines, topic):
     ("SELECT name FROM k WHERE name LIKE ANY (ARRAY['%oo%', 'x'])", [("root",)]),
     ("SELECT generate_series(1, a) FROM k WHERE a < 3 ORDER BY 1", [(1,), (1,), (2,)]),
     ("SELECT '2024-01-01 10:00:00.5'::TIMESTAMP(0)::TEXT", [("2024-01-01 10:00:01",)]),
+    ("WITH RECURSIVE early AS (SELECT * FROM k), k AS (SELECT 7) SELECT * FROM early", [(7,)]),
+    ("WITH RECURSIVE r(n) AS ((SELECT 1 UNION SELECT n + 1 FROM r WHERE n < 3)) SELECT sum(n) FROM r", [(6,)]),
+    ("SELECT 2 IN (((SELECT 1)) + 1, 3), (1, 2) IN (((SELECT 1), 2), (3, 4)), 1 IN ((VALUES (1)), 2),"
+     " 1 IN (((SELECT 1) INTERSECT (SELECT 1) LIMIT 1), 5)", [(True, True, True, True)]),
+    ("SELECT (SELECT a % 2) + 1, count(*) FROM k GROUP BY (SELECT a % 2) ORDER BY 1", [(1, 2), (2, 2)]),
+    ("SELECT (SELECT a % 2) AS odd FROM k GROUP BY odd HAVING (SELECT a % 2) > 0", [(1,)]),
+    ("SELECT ntile(a + 1) OVER (ORDER BY a) FROM k ORDER BY a", [(1,), (1,), (2,), (2,)]),
+    ("SELECT (SELECT max(x::TEXT || a) FROM k WHERE x = a - 1) FROM (VALUES (0::FLOAT8), ('-0')) v(x) ORDER BY 1", [("-01",), ("01",)]),
+    ("SELECT round(1e308::FLOAT8, -308), round(1.5e-300::FLOAT8, 300), round(1.25::FLOAT8, 400)", [(1e308, 2e-300, 1.25)]),
     ("SELECT every(a > 0) FROM k", [(True,)]),
     ("SELECT count(DISTINCT (SELECT max(day + i) FROM t)) FROM (VALUES (INTERVAL '1 month'), ('30 days')) v(i)", [(2,)]),
     ("SELECT CASE WHEN a <> 1 THEN (SELECT max(c / (k.a - 1)) FROM u) END, CASE WHEN a <> 2 THEN 10 / (a - 2) IN (SELECT c FROM u) END"

@@ -1,5 +1,6 @@
 //! Names, and the tables that a statement names.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use crossdock_plan::TableRef;
@@ -73,6 +74,45 @@ impl Visitor for References {
             if !is_function && !self.0.contains(&table) {
                 self.0.push(table);
             }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// The unqualified names that `query` reads as tables, other than those of its own `WITH` clauses.
+pub(crate) fn names_read(query: &ast::Query) -> HashSet<String> {
+    let mut names = NamesRead::default();
+    let ControlFlow::Continue(()) = query.visit(&mut names);
+    names.read
+}
+
+#[derive(Default)]
+struct NamesRead {
+    /// Those that each enclosing query defines.
+    defined: Vec<Vec<String>>,
+    read: HashSet<String>,
+}
+
+impl Visitor for NamesRead {
+    type Break = std::convert::Infallible;
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<Self::Break> {
+        let tables = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.defined.push(tables.map(|table| identifier(&table.alias.name)).collect());
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<Self::Break> {
+        self.defined.pop();
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<Self::Break> {
+        if let ast::TableFactor::Table { name, args: None, .. } = factor
+            && let [name] = name_parts(name).as_slice()
+            && !self.defined.iter().flatten().any(|defined| defined == name)
+        {
+            self.read.insert(name.clone());
         }
         ControlFlow::Continue(())
     }

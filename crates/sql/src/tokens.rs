@@ -20,6 +20,9 @@ pub const EXCLUSION_MARKER: &str = "\0exclude ";
 type Pattern = &'static [&'static [&'static str]];
 
 const BOUND_ENDS: &[&str] = &["row", "preceding", "following"];
+/// The empty one stands for any operator.
+const BEFORE_A_VALUE: &[&str] =
+    &["", "(", ",", "any", "some", "select", "where", "and", "or", "when", "then", "else"];
 const REFUSED: [(Pattern, &str); 8] = [
     (&[&["search"], &["depth", "breadth"], &["first"]], "SEARCH in a recursive query"),
     (&[&[")"], &["cycle"], &[], &["set", ","]], "CYCLE in a recursive query"),
@@ -87,6 +90,7 @@ struct Rewriting {
     is_in_query: bool,
     /// Where the bracket that closed last had opened.
     last_closed: usize,
+    last_closed_has_comma: bool,
     /// Tokens to put before the one at an index.
     insertions: Vec<(usize, Vec<Token>)>,
 }
@@ -94,6 +98,7 @@ struct Rewriting {
 #[derive(Default)]
 struct Bracket {
     start: usize,
+    has_comma: bool,
     has_order: bool,
     frame_start: Option<usize>,
     awaits_symmetric_and: bool,
@@ -151,13 +156,14 @@ impl Rewriting {
             Token::LParen => self.open.push(Bracket { start: index, ..Bracket::default() }),
             Token::RParen => {
                 let bracket = self.open.pop().unwrap_or_default();
-                self.last_closed = bracket.start;
+                (self.last_closed, self.last_closed_has_comma) = (bracket.start, bracket.has_comma);
                 match bracket.closing {
                     Closing::Kept => {}
                     Closing::Dropped => return,
                     Closing::Doubled => self.insertions.push((index, vec![Token::RParen])),
                 }
             }
+            Token::Comma => self.bracket().has_comma = true,
             Token::SemiColon => self.is_in_query = false,
             word if is_word(word, "select")
                 || is_word(word, "with") && self.open.is_empty() && self.ends_with(&[&[";"]]) =>
@@ -186,7 +192,7 @@ impl Rewriting {
             if self.open.last().is_some_and(|open| open.start + 1 == self.last_closed) {
                 self.insertions.push((self.last_closed, select_from()));
             }
-        } else if self.ends_with(&[&["any", "some", "select"], &["("], &["values"]]) {
+        } else if self.ends_with(&[BEFORE_A_VALUE, &["("], &["values"]]) {
             self.bracket().closing = Closing::Doubled;
             self.insertions.push((self.tokens.len() - 1, [select_from(), vec![Token::LParen]].concat()));
         } else if self.ends_with(&[&["grouping"], &["sets"], &["("]]) {
@@ -285,9 +291,13 @@ impl Rewriting {
         if is(list - 1, &["rollup", "cube", "sets"]) {
             return (first == list + 1 || is(first - 1, &[","])) && !is(last, &[","]);
         }
-        is(list - 1, &["in"])
-            && first == list + 1
-            && is(first + 1, &["select", "with"])
+        if !is(list - 1, &["in"]) || first != list + 1 {
+            return false;
+        }
+        let first_word = (first..last).find(|&index| !is(index, &["("])).unwrap_or(last);
+        let is_row = first_word > first + 1 && self.last_closed_has_comma;
+        is(first_word, &["select", "with", "values"])
+            && !is_row
             && !is(last, &["order", "limit", "offset", "fetch"])
     }
 

@@ -47,6 +47,9 @@ impl Members {
 impl Finish {
     /// `None` if the call can do without keeping its rows.
     pub fn of(call: &AggregateCall) -> Result<Option<Self>> {
+        if [super::SUM_LOW_BITS, super::SUM_CARRY].contains(&call.function.as_str()) {
+            return Ok(None);
+        }
         let unknown =
             || ErrorKind::UndefinedFunction.with(format!("function {} does not exist", call.function));
         Ok(match functions().aggregate.get(&call.function).ok_or_else(unknown)?.name() {

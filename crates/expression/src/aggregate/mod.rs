@@ -23,6 +23,7 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use self::collected::Collected;
 use self::finish::Finish;
+pub use self::sum::{NEVER_CARRIES_DIGITS, SUM_CARRY, SUM_LOW_BITS};
 use self::words::{WordTable, Words};
 use crate::cast::cast;
 
@@ -177,6 +178,8 @@ fn streaming(call: &AggregateCall, types: &[DataType]) -> Result<Box<dyn Functio
     let accumulator = match (function, call.arguments.first().map(|first| &first.data_type)) {
         ("count", _) => Some(Box::new(count::Count { arguments: call.arguments.len() }) as _),
         (_, None) => None,
+        (SUM_LOW_BITS | SUM_CARRY, _) => sum::in_halves(function, &call.arguments),
+        ("sum", _) if call.arguments.len() == 2 => sum::in_halves(function, &call.arguments),
         ("sum" | "avg" | "mean", Some(argument)) => {
             sum::sum_or_average(argument, function != "sum", &call.data_type)
         }

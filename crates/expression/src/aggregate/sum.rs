@@ -13,6 +13,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{
     DataType, Decimal128Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, i256,
 };
+use crossdock_plan::Expression;
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::count::Count;
@@ -20,10 +21,15 @@ use super::words::Words;
 use super::{Function, capacity_bytes, for_each_row, moments, wanted_rows};
 use crate::kernels::decimal::{Shape, scaled_quotient};
 use crate::kernels::out_of_range;
-use crate::kernels::temporal::{INTERVAL, scale_interval};
+use crate::kernels::temporal::{INTERVAL, interval_of_parts, scale_interval};
 
 /// With no more digits than this, it takes over ten trillion rows to overflow 128 bits.
-const NEVER_CARRIES_DIGITS: u8 = 25;
+pub const NEVER_CARRIES_DIGITS: u8 = 25;
+
+/// Two functions that no query can name. Together they hold a part of a sum, however large it is: its
+/// low 128 bits, and what those carry. They and `sum` take such a pair as their arguments, too.
+pub const SUM_LOW_BITS: &str = "sum_low_bits";
+pub const SUM_CARRY: &str = "sum_carry";
 
 /// The word of a group that has no rows.
 const EMPTY: i64 = i64::MIN;
@@ -52,17 +58,37 @@ pub(super) fn sum_or_average(
     Some(if average { Box::new(Average { sum, count: COUNT, scale }) } else { Box::new(sum) })
 }
 
+/// `sum`, [`SUM_LOW_BITS`] or [`SUM_CARRY`], of decimals and perhaps of what they carry.
+pub(super) fn in_halves(function: &str, arguments: &[Expression]) -> Option<Box<dyn Function>> {
+    let DataType::Decimal128(_, scale) = arguments.first()?.data_type else { return None };
+    let outcome = match function {
+        SUM_LOW_BITS => Outcome::LowBits,
+        SUM_CARRY => Outcome::Carry,
+        _ => Outcome::Total,
+    };
+    Some(Box::new(Sum { outcome, has_carried_inputs: arguments.len() == 2, ..Sum::new(scale, true) }))
+}
+
+enum Outcome {
+    Total,
+    LowBits,
+    Carry,
+}
+
 /// Its state is the low 128 bits of the total, and, if those may not be enough, what they carry.
 struct Sum {
     scale: i8,
     may_carry: bool,
+    /// Whether the second argument is what the first carries.
+    has_carried_inputs: bool,
+    outcome: Outcome,
     /// Only as long as the last group that has needed it.
     set_aside: Vec<i256>,
 }
 
 impl Sum {
     fn new(scale: i8, may_carry: bool) -> Self {
-        Self { scale, may_carry, set_aside: Vec::new() }
+        Self { scale, may_carry, has_carried_inputs: false, outcome: Outcome::Total, set_aside: Vec::new() }
     }
 
     fn add<T: Copy + Into<i128>>(
@@ -104,6 +130,31 @@ impl Sum {
         let sums: Vec<_> = groups.map(|group| self.total(words.starting_at(0), group).as_i128()).collect();
         Decimal128Array::new(sums.into(), nulls).with_data_type(DataType::Decimal128(38, self.scale))
     }
+
+    fn carries(&self, mut words: Words, groups: Range<usize>) -> ArrayRef {
+        let carry = |total: i256| (total - i256::from_i128(total.as_i128())).to_parts().1 as i64;
+        let carries = groups.map(|group| carry(self.total(words.starting_at(0), group)));
+        Arc::new(Int64Array::from_iter_values(carries))
+    }
+
+    fn add_carries(&mut self, carries: &[i64], groups: &[u32], wanted: Option<&BooleanBuffer>) {
+        for_each_row(groups, wanted, |row, group| {
+            if carries[row] != 0 {
+                self.set_aside(group, i256::from_parts(0, carries[row].into()));
+            }
+        });
+    }
+
+    fn checked_totals(&self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
+        let sums = self.low_bits(words.starting_at(0), groups.clone());
+        let shape = Shape::of(sums.data_type())?;
+        let fits =
+            |group| self.total(words.starting_at(0), group).to_i128().is_some_and(|total| shape.holds(total));
+        match (groups.start..groups.end.min(self.set_aside.len())).all(fits) {
+            true => Ok(Arc::new(sums)),
+            false => Err(out_of_range(sums.data_type())),
+        }
+    }
 }
 
 impl Function for Sum {
@@ -119,6 +170,9 @@ impl Function for Sum {
         filter: Option<&BooleanBuffer>,
     ) -> Result<()> {
         let (values, wanted) = (inputs[0].as_ref(), wanted_rows(&inputs[..1], filter));
+        if let Some(carries) = inputs.get(1).filter(|_| self.has_carried_inputs) {
+            self.add_carries(carries.as_primitive::<Int64Type>().values(), groups, wanted.as_ref());
+        }
         downcast_integer_array!(
             values => self.add(words, values.values(), groups, wanted.as_ref()),
             DataType::Decimal128(..) => {
@@ -131,33 +185,23 @@ impl Function for Sum {
 
     fn merge(&mut self, words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
         if self.may_carry {
-            for (&group, carry) in groups.iter().zip(states[1].as_primitive::<Int64Type>()) {
-                if let Some(carry) = carry.filter(|&carry| carry != 0) {
-                    self.set_aside(group as usize, i256::from_parts(0, carry.into()));
-                }
-            }
+            let wanted = wanted_rows(&states[..1], None);
+            self.add_carries(states[1].as_primitive::<Int64Type>().values(), groups, wanted.as_ref());
         }
-        self.update(words, states, groups, None)
+        self.update(words, &states[..1], groups, None)
     }
 
     fn states(&mut self, mut words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
         let mut states: Vec<ArrayRef> = vec![Arc::new(self.low_bits(words.starting_at(0), groups.clone()))];
-        if self.may_carry {
-            let carry = |total: i256| (total - i256::from_i128(total.as_i128())).to_parts().1 as i64;
-            let carries = groups.map(|group| carry(self.total(words.starting_at(0), group)));
-            states.push(Arc::new(Int64Array::from_iter_values(carries)));
-        }
+        states.extend(self.may_carry.then(|| self.carries(words, groups)));
         Ok(states)
     }
 
-    fn results(&mut self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
-        let sums = self.low_bits(words.starting_at(0), groups.clone());
-        let shape = Shape::of(sums.data_type())?;
-        let fits =
-            |group| self.total(words.starting_at(0), group).to_i128().is_some_and(|total| shape.holds(total));
-        match (groups.start..groups.end.min(self.set_aside.len())).all(fits) {
-            true => Ok(Arc::new(sums)),
-            false => Err(out_of_range(sums.data_type())),
+    fn results(&mut self, words: Words, groups: Range<usize>) -> Result<ArrayRef> {
+        match self.outcome {
+            Outcome::Total => self.checked_totals(words, groups),
+            Outcome::LowBits => Ok(Arc::new(self.low_bits(words, groups))),
+            Outcome::Carry => Ok(self.carries(words, groups)),
         }
     }
 
@@ -242,10 +286,10 @@ impl IntervalSum {
     fn result(&self, mut words: Words, group: usize) -> Option<IntervalMonthDayNano> {
         let [months, days, nanoseconds] =
             [0, 1, 2].map(|part| self.parts[part].total(words.starting_at(1 + part), group).as_i128());
-        let (months, days) = (months.try_into().ok()?, days.try_into().ok()?);
         if !self.average {
-            return Some(IntervalMonthDayNano::new(months, days, nanoseconds.try_into().ok()?));
+            return interval_of_parts(months, days, nanoseconds);
         }
+        let (months, days) = (months.try_into().ok()?, days.try_into().ok()?);
         let count = *words.first(group);
         let calendar =
             scale_interval(IntervalMonthDayNano::new(months, days, 0), |part| part / count as f64).ok()?;

@@ -34,8 +34,12 @@ pub(super) fn convert(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
             Arc::new(decimals.with_data_type(target.clone()))
         }
         (Float64, Float32) => {
-            let narrow =
-                |value: f64| Some(value as f32).filter(|narrow| narrow.is_finite() || !value.is_finite());
+            let narrow = |value: f64| {
+                let is_kept = |narrow: &f32| {
+                    narrow.is_finite() == value.is_finite() && (*narrow == 0.0) == (value == 0.0)
+                };
+                Some(value as f32).filter(is_kept)
+            };
             Arc::new(array.as_primitive::<Float64Type>().unary_opt::<_, Float32Type>(narrow))
         }
         (Float32, integer) if integer.is_integer() => {

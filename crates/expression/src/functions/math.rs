@@ -20,6 +20,9 @@ const DOUBLE: Returns = Returns::Always(DataType::Float64);
 const ROUNDED: Returns = Returns::Computed(rounded_type);
 const WHOLE: Returns = Returns::Always(DataType::Decimal128(38, 0));
 
+/// A double holds the powers of ten up to this one exactly.
+const MAX_EXACT_POWER: i64 = 22;
+
 pub(super) fn all() -> Vec<ScalarUDF> {
     [roundings(), signs(), quotients(), powers(), angles()].into_iter().flatten().collect()
 }
@@ -212,14 +215,24 @@ fn round_decimals(arguments: &Arguments, divide: impl Fn(i128, i128) -> i128) ->
 fn round_doubles(arguments: &Arguments, round: impl Fn(f64) -> f64) -> Result<ArrayRef> {
     let (value, digits) = (arguments.read::<Float64Type>(0), arguments.read::<Int64Type>(1));
     arguments.map::<Float64Type>(|row| {
-        let unit = || 10f64.powi(digits(row).unsigned_abs().min(308) as i32);
+        let unit = || 10f64.powi(digits(row).unsigned_abs() as i32);
         let rounded = match digits(row) {
             0 => round(value(row)),
-            1.. => round(value(row) * unit()) / unit(),
-            _ => round(value(row) / unit()) * unit(),
+            1..=MAX_EXACT_POWER => round(value(row) * unit()) / unit(),
+            digits @ ..0 if digits >= -MAX_EXACT_POWER => round(value(row) / unit()) * unit(),
+            digits => shifted(round(shifted(value(row), digits)), digits.saturating_neg()),
         };
         Ok(if rounded.is_finite() { rounded } else { value(row) })
     })
+}
+
+/// Moves the point in the shortest decimal that reads back as `value`.
+fn shifted(value: f64, digits: i64) -> f64 {
+    let text = format!("{value:e}");
+    let moved = text.split_once('e').and_then(|(mantissa, exponent)| {
+        format!("{mantissa}e{}", exponent.parse::<i64>().ok()?.saturating_add(digits)).parse().ok()
+    });
+    moved.unwrap_or(value)
 }
 
 /// A function of one argument is given zero for the second. Overflowing to infinity is an error.

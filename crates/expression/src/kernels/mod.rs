@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::kernels::{boolean, numeric};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use crossdock_plan::{BinaryOperator, UnaryOperator, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
@@ -58,11 +58,18 @@ impl Room {
 
 pub(crate) fn out_of_range(data_type: &DataType) -> Error {
     let kind = if data_type.is_temporal() { ErrorKind::DatetimeOverflow } else { ErrorKind::OutOfRange };
-    kind.with(match data_type {
+    let error = kind.with(match data_type {
         DataType::Decimal128(..) => "numeric field overflow".to_owned(),
         DataType::Float32 | DataType::Float64 => "value out of range: overflow".to_owned(),
         other => format!("{} out of range", type_name(other)),
-    })
+    });
+    match *data_type {
+        DataType::Decimal128(precision @ DECIMAL128_MAX_PRECISION, scale) => error.with_hint(format!(
+            "This value has room for {} digits before the point. Cast an operand to double precision, or round it.",
+            precision as i8 - scale
+        )),
+        _ => error,
+    }
 }
 
 pub(crate) fn division_by_zero() -> Error {

@@ -119,9 +119,16 @@ pub fn scale_interval(
     let days = days.trunc() + spilled_days.trunc() + (spilled_time / DAY_MICROSECONDS as f64).trunc();
     let microseconds = (scale((interval.nanoseconds / 1000) as f64) + spilled_time % DAY_MICROSECONDS as f64)
         .round_ties_even();
-    let limit = f64::from(i32::MAX);
-    if months.abs() <= limit && days.abs() <= limit && microseconds.abs() < (i64::MAX / 1000) as f64 {
-        return Ok(IntervalMonthDayNano::new(months as i32, days as i32, microseconds as i64 * 1000));
-    }
-    Err(out_of_range(&INTERVAL))
+    let is_finite = months.is_finite() && days.is_finite() && microseconds.abs() < i64::MAX as f64;
+    let interval = || interval_of_parts(months as i128, days as i128, microseconds as i128 * 1000);
+    is_finite.then(interval).flatten().ok_or_else(|| out_of_range(&INTERVAL))
+}
+
+/// The time part holds 292 years, which the hours of a million rows can pass. Its whole days then move
+/// to the days, which leaves the interval equal.
+pub fn interval_of_parts(months: i128, days: i128, nanoseconds: i128) -> Option<IntervalMonthDayNano> {
+    let day = i128::from(DAY_NANOSECONDS);
+    let (moved, time) = i64::try_from(nanoseconds)
+        .map_or_else(|_| (nanoseconds / day, (nanoseconds % day) as i64), |time| (0, time));
+    Some(IntervalMonthDayNano::new(months.try_into().ok()?, days.checked_add(moved)?.try_into().ok()?, time))
 }

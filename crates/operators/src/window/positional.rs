@@ -28,6 +28,7 @@ enum Function {
     PercentRank(Frames),
     CumulativeDistribution(Frames),
     DenseRank(Search),
+    /// `ntile`, which reads its argument in a partition's first row.
     Tile,
     /// `lead`, or with a direction of -1, `lag`.
     Neighbour {
@@ -109,7 +110,11 @@ impl Positional {
                 });
                 counts(ranks.collect::<Result<Vec<_>>>()?.into_iter())
             }
-            Function::Tile => tiles(&integers(argument(0), current)?, current)?,
+            Function::Tile => {
+                let firsts: Vec<_> =
+                    current.partitions.iter().map(|partition| Some(partition.start)).collect();
+                tiles(&integers(Some(&tape.gather(self.arguments[0], &firsts)?), current)?, current)?
+            }
             Function::Neighbour { direction, counting } => {
                 let distances = integers(argument(1), current)?;
                 let rows = neighbours(&distances, *direction, counting, current, tape)?;

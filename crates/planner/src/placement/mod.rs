@@ -10,6 +10,7 @@ mod order;
 mod reduction;
 
 use arrow::datatypes::DataType;
+use crossdock_expression::aggregate::{SUM_CARRY, SUM_LOW_BITS};
 use crossdock_plan::{AggregatePhase, Expression, Partitioning, Relation, Rows, Scan, SharedId};
 
 use crate::StageGraph;
@@ -130,7 +131,10 @@ fn is_repeatable(relation: &Relation) -> bool {
         Relation::Project { columns, .. } => columns.iter().all(steady),
         Relation::Join(join) => join.residual.iter().all(steady),
         Relation::Aggregate(aggregate) => aggregate.calls.iter().all(|call| {
-            let ignores_order = matches!(call.function.as_str(), "count" | "sum" | "avg" | "min" | "max");
+            let ignores_order = matches!(
+                call.function.as_str(),
+                "count" | "sum" | "avg" | "min" | "max" | SUM_LOW_BITS | SUM_CARRY
+            );
             ignores_order
                 && (aggregate.phase == AggregatePhase::Final
                     || call.arguments.iter().chain(&call.filter).all(steady))

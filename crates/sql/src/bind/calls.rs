@@ -152,6 +152,9 @@ impl Binder<'_> {
         if call.name == "grouping" {
             return self.grouping(arguments);
         }
+        if call.name == "nullif" {
+            arguments = self.repeatable(arguments);
+        }
         match lists_of(&call.name, &arguments)? {
             Some(lists) => self.set_returning(lists),
             None => self.named_call(&call.name, arguments),

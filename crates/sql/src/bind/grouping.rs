@@ -1,6 +1,7 @@
 //! `GROUP BY`, and the rule that everything above it reads only keys and aggregates.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 
 use crossdock_expression::fold;
 use crossdock_plan::Expression;
@@ -34,6 +35,22 @@ impl Default for GroupBy {
 }
 
 impl Binder<'_> {
+    /// Fills [`Level::bound_keys`], so that the other clauses can repeat those keys.
+    pub(super) fn bind_keys_with_subqueries(&mut self, select: &ast::Select) -> Result<()> {
+        let ast::GroupByExpr::Expressions(elements, _) = &select.group_by else { return Ok(()) };
+        for key in elements.iter().flat_map(written_keys) {
+            let (clause, key) = match named_item(select, key).filter(|_| !self.is_input(key)) {
+                Some(item) => (Clause::Select, item),
+                None => (Clause::Plain("GROUP BY"), key),
+            };
+            if has_subquery(key) {
+                let value = self.in_clause(clause, |binder| binder.value(key))?;
+                self.level().bound_keys.push((unbracketed(key).clone(), value));
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn group_by(&mut self, clause: &ast::GroupByExpr, items: &[Item]) -> Result<Option<GroupBy>> {
         let elements = match clause {
             ast::GroupByExpr::Expressions(elements, modifiers) if modifiers.is_empty() => elements,
@@ -96,12 +113,12 @@ impl Binder<'_> {
     }
 
     /// A bare name means a column of the input if there is one, and an output column otherwise.
+    fn is_input(&mut self, key: &ast::Expr) -> bool {
+        matches!(key, ast::Expr::Identifier(name) if scope::find(&self.level().fields, None, &identifier(name)) != Ok(None))
+    }
+
     fn grouping_value(&mut self, key: &ast::Expr, items: &[Item]) -> Result<Expression> {
-        let mut is_input = |name| scope::find(&self.level().fields, None, &identifier(name)) != Ok(None);
-        let selected = match key {
-            ast::Expr::Identifier(name) if is_input(name) => None,
-            _ => selected_item(items, key, "GROUP BY")?,
-        };
+        let selected = if self.is_input(key) { None } else { selected_item(items, key, "GROUP BY")? };
         let Some(index) = selected else {
             return self.in_clause(Clause::Plain("GROUP BY"), |binder| binder.value(key));
         };
@@ -182,6 +199,55 @@ impl Binder<'_> {
         });
         outcome.map(|()| node.map(groupings))
     }
+}
+
+fn written_keys(element: &ast::Expr) -> Vec<&ast::Expr> {
+    match element {
+        ast::Expr::GroupingSets(lists) | ast::Expr::Rollup(lists) | ast::Expr::Cube(lists) => {
+            lists.iter().flatten().flat_map(written_keys).collect()
+        }
+        // A `ROLLUP` or `CUBE` inside `GROUPING SETS`.
+        ast::Expr::Function(call)
+            if ["rollup", "cube"].contains(&name_parts(&call.name).concat().as_str()) =>
+        {
+            Vec::new()
+        }
+        ast::Expr::Tuple(list) => list.iter().collect(),
+        key => vec![key],
+    }
+}
+
+/// What `GROUP BY 2` or `GROUP BY alias` stands for, unless a `*` comes before it.
+fn named_item<'a>(select: &'a ast::Select, key: &ast::Expr) -> Option<&'a ast::Expr> {
+    let mut items = select.projection.iter().map_while(|item| match item {
+        ast::SelectItem::UnnamedExpr(expr) => Some((expr, None)),
+        ast::SelectItem::ExprWithAlias { expr, alias } => Some((expr, Some(identifier(alias)))),
+        _ => None,
+    });
+    let item = match key {
+        ast::Expr::Identifier(name) => items.find(|(_, alias)| *alias == Some(identifier(name))),
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(number, _), .. }) => {
+            items.nth(number.parse::<usize>().ok()?.checked_sub(1)?)
+        }
+        _ => None,
+    };
+    item.map(|(value, _)| value)
+}
+
+fn has_subquery(key: &ast::Expr) -> bool {
+    struct Search;
+    impl ast::Visitor for Search {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+            ControlFlow::Break(())
+        }
+    }
+    ast::Visit::visit(key, &mut Search).is_break()
+}
+
+fn unbracketed(key: &ast::Expr) -> &ast::Expr {
+    if let ast::Expr::Nested(inner) = key { unbracketed(inner) } else { key }
 }
 
 fn is_distinct_marker(element: &ast::Expr) -> bool {

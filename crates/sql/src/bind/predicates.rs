@@ -122,9 +122,13 @@ impl Binder<'_> {
     }
 
     pub(super) fn repeatable_row(&mut self, syntax: &Expr) -> Result<Vec<Expression>> {
-        let row = self.row(syntax)?;
+        self.row(syntax).map(|row| self.repeatable(row))
+    }
+
+    /// Values that are the same each time that they are used.
+    pub(super) fn repeatable(&mut self, values: Vec<Expression>) -> Vec<Expression> {
         let (tree, pending) = self.tree_and_pending();
-        Ok(row.into_iter().map(|value| pending.once(&mut tree.columns, value)).collect())
+        values.into_iter().map(|value| pending.once(&mut tree.columns, value)).collect()
     }
 
     pub(super) fn compare(
@@ -140,6 +144,8 @@ impl Binder<'_> {
             }
             _ => self.row(right)?,
         };
+        // Comparing rows by their order reads a field twice.
+        let [left, right] = [left, right].map(|row| if row.len() > 1 { self.repeatable(row) } else { row });
         subqueries::compare_rows(left, operator, right)
     }
 

@@ -32,6 +32,8 @@ pub struct Level {
     pub fields: Vec<Field>,
     pub clause: Clause,
     pub pending: Pending,
+    /// The keys of `GROUP BY` that hold a subquery, which would be another value each time that it was bound.
+    pub bound_keys: Vec<(ast::Expr, Expression)>,
     pub aggregates: Vec<(Column, AggregateCall)>,
     /// Calls of `GROUPING`, with their arguments.
     pub groupings: Vec<(Column, Vec<Expression>)>,

@@ -117,6 +117,7 @@ impl Binder<'_> {
 
     fn clauses<'a>(&mut self, select: &'a ast::Select, order: &'a [ast::OrderByExpr]) -> Result<Clauses<'a>> {
         let mut clauses = Clauses::default();
+        self.bind_keys_with_subqueries(select)?;
         for item in &select.projection {
             self.within(item, |binder| binder.select_item(item, &mut clauses.items))?;
         }

@@ -25,6 +25,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn value(&mut self, syntax: &Expr) -> Result<Expression> {
+        let mut bound_keys = self.levels.last().into_iter().flat_map(|level| &level.bound_keys);
+        if let Some((_, value)) = bound_keys.find(|(key, _)| key == syntax) {
+            return Ok(value.clone());
+        }
         let value = self.within(syntax, |binder| binder.any_value(syntax))?;
         if value.size() > limits::MAX_EXPRESSION_SIZE { Err(limits::too_large()) } else { Ok(value) }
     }
@@ -272,8 +276,17 @@ impl Binder<'_> {
         join: impl FnOnce(&mut Tree, &mut Pending, Output) -> Result<T>,
     ) -> Result<T> {
         let rows = self.query(query)?.output;
+        let runs_each_round = self.is_in_step();
         let (tree, pending) = self.tree_and_pending();
-        join(tree, pending, rows)
+        let first = pending.count();
+        let value = join(tree, pending, rows)?;
+        for rows in pending
+            .subqueries(first)
+            .filter(|rows| runs_each_round && rows.is_unrepeatable() && rows.can_be_shared())
+        {
+            *rows = tree.materialize(rows.take());
+        }
+        Ok(value)
     }
 }
 

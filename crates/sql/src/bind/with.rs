@@ -1,15 +1,18 @@
 //! Common table expressions, plain and recursive.
 
+use std::collections::HashSet;
+
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use crossdock_plan::{Expression, SharedId};
+use crossdock_plan::SharedId;
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator};
 
-use super::query::{is_unordered, keeps_all};
+use super::query::{is_bare, is_unordered, keeps_all};
 use super::scope::rename_columns;
 use super::{Binder, Named, unsupported};
 use crate::identifier;
+use crate::references::names_read;
 use crate::tree::{Node, Operator, Output, Source};
 use crate::typing::{self, names::NUMERIC};
 
@@ -24,6 +27,8 @@ enum Rows {
     /// It reads an enclosing query, so each reader gets a copy.
     Correlated {
         output: Output,
+        /// Whether all copies give the same rows.
+        is_repeatable: bool,
         is_read: bool,
     },
     /// A recursive query, as its own step sees it.
@@ -42,18 +47,24 @@ impl Binder<'_> {
                 ErrorKind::Syntax.with(format!("WITH query name \"{name}\" specified more than once"))
             );
         }
-        for table in &with.cte_tables {
-            let Named { output, mut names } = match &*table.query.body {
+        for table in in_order_of_use(with)? {
+            let query = unbracketed(&table.query);
+            let Named { mut output, mut names } = match &*query.body {
                 SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right }
-                    if with.recursive && is_unordered(&table.query) =>
+                    if with.recursive && is_unordered(query) =>
                 {
                     let outer_tables = self.common_tables.len();
-                    table.query.with.iter().try_for_each(|inner| self.with(inner))?;
+                    query.with.iter().try_for_each(|inner| self.with(inner))?;
                     let result = self.recursion(&table.alias, left, right, keeps_all(*set_quantifier)?)?;
                     self.common_tables.truncate(outer_tables);
                     result
                 }
-                _ => self.query(&table.query)?,
+                _ if with.recursive && names_read(query).contains(&identifier(&table.alias.name)) => {
+                    return Err(unsupported(
+                        "a recursive query that is not a UNION, or has ORDER BY or LIMIT,",
+                    ));
+                }
+                _ => self.query(query)?,
             };
             rename_columns(names.iter_mut(), &table.alias)?;
             // With a single reader, materialising changes nothing that can be seen.
@@ -62,7 +73,8 @@ impl Binder<'_> {
                     self.tree.share(output, table.materialized == Some(ast::CteAsMaterialized::Materialized)),
                 )
             } else {
-                Rows::Correlated { output, is_read: false }
+                let is_repeatable = output.node.settle_ties(&output.columns);
+                Rows::Correlated { output, is_repeatable, is_read: false }
             };
             self.common_tables.push(CommonTable {
                 name: identifier(&table.alias.name),
@@ -71,6 +83,11 @@ impl Binder<'_> {
             });
         }
         Ok(())
+    }
+
+    /// Whether the step of a recursion is being read.
+    pub(super) fn is_in_step(&self) -> bool {
+        self.common_tables.iter().any(|table| matches!(table.rows, Rows::PreviousRound { .. }))
     }
 
     pub(super) fn common_table(&mut self, name: &str) -> Result<Option<Named>> {
@@ -83,12 +100,12 @@ impl Binder<'_> {
         let table = &mut self.common_tables[index];
         let output = match &mut table.rows {
             Rows::Shared(id) => self.tree.read_shared(*id),
-            Rows::Correlated { output, is_read: true } if is_left_to_chance(&output.node) => {
+            Rows::Correlated { is_repeatable: false, is_read: true, .. } => {
                 return Err(unsupported(
-                    "reading twice a correlated WITH query that is random or has an unordered LIMIT",
+                    "reading twice a correlated WITH query that is random, or picks among a window's peers,",
                 ));
             }
-            Rows::Correlated { output, is_read } => {
+            Rows::Correlated { output, is_read, .. } => {
                 *is_read = true;
                 output.copy(&mut self.tree.columns)
             }
@@ -160,11 +177,29 @@ impl Binder<'_> {
     }
 }
 
-fn is_left_to_chance(node: &Node) -> bool {
-    node.nodes().any(|node| match &node.operator {
-        Operator::Limit { .. } => node.order().is_empty(),
-        operator => operator.expressions().into_iter().any(Expression::is_volatile),
-    })
+fn unbracketed(query: &ast::Query) -> &ast::Query {
+    match &*query.body {
+        SetExpr::Query(inner) if is_bare(query) && query.locks.is_empty() => unbracketed(inner),
+        _ => query,
+    }
+}
+
+/// With `RECURSIVE`, a query may read those that are written after it.
+fn in_order_of_use<'a>(with: &'a ast::With) -> Result<Vec<&'a ast::Cte>> {
+    if !with.recursive {
+        return Ok(with.cte_tables.iter().collect());
+    }
+    let with_names = |table: &'a ast::Cte| (table, identifier(&table.alias.name), names_read(&table.query));
+    let mut waiting: Vec<(&ast::Cte, _, _)> = with.cte_tables.iter().map(with_names).collect();
+    let mut ordered = Vec::new();
+    while !waiting.is_empty() {
+        let is_ready = |(_, own, read): &(_, String, HashSet<String>)| {
+            waiting.iter().all(|(_, other, _)| other == own || !read.contains(other))
+        };
+        let next = waiting.iter().position(is_ready).ok_or_else(|| unsupported("mutual recursion"))?;
+        ordered.push(waiting.remove(next).0);
+    }
+    Ok(ordered)
 }
 
 /// The type of a recursive column. A decimal that grows in one round would grow in every round.

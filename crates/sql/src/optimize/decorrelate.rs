@@ -9,20 +9,28 @@
 use std::collections::HashMap;
 
 use crossdock_plan::{AggregateCall, Expression, JoinKind};
-use crossdock_protocol::Result;
+use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 
+use super::outer_rows;
 use crate::limits;
-use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, scalar};
-use crate::typing::{INTERVAL, TEXT};
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Tree, scalar};
 
 pub fn decorrelate(tree: &mut Tree) -> Result<()> {
     for id in super::sharing::readers_first(tree) {
         let node = tree.shared[id.0].output.node.take();
-        tree.shared[id.0].output.node = rewrite(node, tree)?;
+        tree.shared[id.0].output.node = rewrite(separate_draws(node, &mut tree.columns)?, tree)?;
     }
-    tree.root.node = rewrite(tree.root.node.take(), tree)?;
+    tree.root.node = rewrite(separate_draws(tree.root.node.take(), &mut tree.columns)?, tree)?;
     Ok(())
+}
+
+fn separate_draws(mut node: Node, columns: &mut Columns) -> Result<Node> {
+    node.inputs = node.inputs.into_iter().map(|input| separate_draws(input, columns)).try_collect()?;
+    if is_dependent(&node) {
+        outer_rows::separate_draws(&mut node, columns)?;
+    }
+    Ok(node)
 }
 
 fn is_dependent(node: &Node) -> bool {
@@ -111,7 +119,7 @@ fn join_totals(left: Node, mut totals: Node, tree: &mut Tree) -> Result<Node> {
 
 /// `left` without the other subqueries that have been joined to it, which would make the plan double
 /// with each. They only add columns or drop rows, and a larger domain does no harm.
-fn origin<'a>(left: &'a mut Node, needed: &ColumnSet) -> &'a mut Node {
+pub(super) fn origin<'a>(left: &'a mut Node, needed: &ColumnSet) -> &'a mut Node {
     let (mut origin_depth, mut node) = (0, &*left);
     for depth in 1.. {
         let Some(input) = node.inputs.first().filter(|input| needed.is_subset(&input.defined())) else {
@@ -130,23 +138,6 @@ fn origin<'a>(left: &'a mut Node, needed: &ColumnSet) -> &'a mut Node {
         node = input;
     }
     (0..origin_depth).fold(left, |node, _| &mut node.inputs[0])
-}
-
-/// A month equals 30 days, but they are not the same to add to a date. As text they stay apart in a domain.
-fn spell_out_intervals(left: &mut Node, right: &mut Node, columns: &mut Columns) {
-    for &column in right.free().intersection(&left.defined()) {
-        if *columns.type_of(column) == INTERVAL {
-            let text = scalar::cast(columns.value(column), &TEXT);
-            let text = columns.compute(origin(left, &[column].into()), [text])[0];
-            let value_of = |read| (read == column).then(|| scalar::cast(columns.value(text), &INTERVAL));
-            right.for_each_operator(&mut |operator| {
-                operator
-                    .expressions_mut()
-                    .into_iter()
-                    .for_each(|value| *value = value.substituted(&value_of));
-            });
-        }
-    }
 }
 
 struct Domain<'a> {
@@ -174,7 +165,7 @@ impl<'a> Domain<'a> {
                 }
             }
         });
-        spell_out_intervals(&mut left, right, &mut tree.columns);
+        outer_rows::spell_out_variants(&mut left, right, &mut tree.columns);
         let outer = right.free().intersection(&left.defined()).copied().collect();
         Self { left, outer, is_in_step: false, tree }
     }
@@ -198,27 +189,22 @@ impl<'a> Domain<'a> {
     }
 
     /// The distinct values of `outer`.
-    fn values(&mut self) -> Output {
+    fn values(&mut self) -> Result<Output> {
         if self.origin().is_unrepeatable() && self.left.can_be_shared() {
-            self.share_left();
+            // The domain must be of the very rows that the join sees.
+            self.left = self.tree.materialize(self.left.take());
+        }
+        let visible = self.origin().visible();
+        if self.origin().is_unrepeatable() && !self.origin().settle_ties(&visible) {
+            let message = "a correlated subquery over random rows in a recursive query is not supported";
+            return Err(ErrorKind::Unsupported.with(message));
         }
         let copy = Output { node: self.origin().clone(), columns: self.outer.clone() }.copy(self.columns());
-        Output { node: copy.node.distinct(&copy.columns), columns: copy.columns }
+        Ok(Output { node: copy.node.distinct(&copy.columns), columns: copy.columns })
     }
 
-    fn origin(&mut self) -> &Node {
+    fn origin(&mut self) -> &mut Node {
         origin(&mut self.left, &self.outer.iter().copied().collect())
-    }
-
-    /// The domain must be of the very rows that the join sees.
-    fn share_left(&mut self) {
-        let visible = self.left.visible();
-        let definition = Output { node: self.left.take(), columns: visible.clone() }.copy(self.columns());
-        let source = Source::Shared(self.tree.share(definition, true));
-        self.left = Node {
-            operator: Operator::Read { source, columns: visible.into_iter().zip(0..).collect() },
-            inputs: Vec::new(),
-        };
     }
 
     /// Makes `operator` read the carried values in place of `outer`.
@@ -229,7 +215,7 @@ impl<'a> Domain<'a> {
     /// Computes `node` for every value of the domain at once.
     fn carry(&mut self, mut node: Node) -> Result<Output> {
         if !self.is_read_by(&node) {
-            let values = self.values();
+            let values = self.values()?;
             return Ok(Output {
                 node: node.join(JoinKind::Inner, values.node, Vec::new()),
                 columns: values.columns,
@@ -246,7 +232,7 @@ impl<'a> Domain<'a> {
             Operator::Read { .. } => Ok(self.carry_previous_round(node)),
             Operator::Aggregate { keys, .. } if keys.is_empty() => {
                 let (groups, defaults) = self.carry_totals(node)?;
-                let values = self.values();
+                let values = self.values()?;
                 let conditions = self.pairwise(&values.columns, &groups.columns);
                 Ok(Output {
                     node: values.node.join(JoinKind::Left, groups.node, conditions).map(defaults),

@@ -7,6 +7,7 @@ mod existence;
 mod filters;
 mod join_order;
 mod ordered_sets;
+mod outer_rows;
 mod prune;
 mod sharing;
 mod simplify;

@@ -1,6 +1,10 @@
 //! Aggregates that can be computed over parts of a group and then combined, with the same result.
+//!
+//! No part may overflow, or the plan would decide whether a sum does. So a part has room for ten
+//! trillion rows, or comes with what it carries.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use crossdock_expression::aggregate::{NEVER_CARRIES_DIGITS, SUM_CARRY, SUM_LOW_BITS};
 use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind};
 
 use crate::tree::{Column, Columns, scalar};
@@ -8,38 +12,57 @@ use crate::typing::{calls, digits};
 
 pub type Calls = Vec<(Column, AggregateCall)>;
 
-/// Ten billion values of this many digits cannot overflow a sum.
-const MAX_AVERAGED_DIGITS: u8 = 28;
-
 /// The function that gives a call's result from its results over the parts.
 fn combiner(call: &AggregateCall) -> Option<&str> {
     match call.function.as_str() {
-        _ if call.distinct || !call.order.is_empty() => None,
+        _ if !is_plain(call) => None,
         "count" => Some("sum"),
-        // Rounding each part would change the last bits.
-        "sum" if call.data_type.is_floating() => None,
-        // Even two of these can overflow in a part, where the whole would not.
-        "sum" if matches!(call.arguments[0].data_type, DataType::Decimal128(DECIMAL128_MAX_PRECISION, _)) => {
-            None
+        // Rounding each part would change the last bits of a float, and an interval has no room to spare.
+        "sum" if digits(&call.data_type).is_none() => None,
+        function @ ("sum" | SUM_LOW_BITS | SUM_CARRY | "min" | "max" | "bool_and" | "bool_or") => {
+            Some(function)
         }
-        function @ ("sum" | "min" | "max" | "bool_and" | "bool_or") => Some(function),
         _ => None,
     }
+}
+
+/// A part may take two calls, which would not see the same draws of a volatile function.
+fn is_plain(call: &AggregateCall) -> bool {
+    !call.distinct
+        && call.order.is_empty()
+        && !call.arguments.iter().chain(&call.filter).any(Expression::is_volatile)
 }
 
 pub fn can_combine(call: &AggregateCall) -> bool {
     combiner(call).is_some() || is_exact_average(call)
 }
 
+fn is_narrow(value: &Expression) -> bool {
+    digits(&value.data_type).is_some_and(|(precision, _)| precision <= NEVER_CARRIES_DIGITS)
+}
+
 fn is_exact_average(call: &AggregateCall) -> bool {
-    let is_narrow = |value: &Expression| {
-        digits(&value.data_type).is_some_and(|(precision, _)| precision <= MAX_AVERAGED_DIGITS)
+    call.function == "avg" && is_plain(call) && call.data_type.is_decimal() && is_narrow(&call.arguments[0])
+}
+
+/// The calls over a part whose results, in this order, are the arguments of the combiner.
+fn over_parts(call: &AggregateCall) -> Vec<AggregateCall> {
+    let like =
+        |function: &str, data_type| AggregateCall { function: function.into(), data_type, ..call.clone() };
+    let is_sum =
+        matches!(call.function.as_str(), "sum" | SUM_LOW_BITS | SUM_CARRY) && combiner(call).is_some();
+    let Some((precision, scale)) =
+        call.arguments.first().filter(|_| is_sum).and_then(|value| digits(&value.data_type))
+    else {
+        return vec![call.clone()];
     };
-    call.function == "avg"
-        && !call.distinct
-        && call.order.is_empty()
-        && call.data_type.is_decimal()
-        && is_narrow(&call.arguments[0])
+    match precision.saturating_add(DECIMAL128_MAX_PRECISION - NEVER_CARRIES_DIGITS) {
+        room @ ..=DECIMAL128_MAX_PRECISION => vec![like("sum", DataType::Decimal128(room, scale))],
+        _ => vec![
+            like(SUM_LOW_BITS, DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale)),
+            like(SUM_CARRY, DataType::Int64),
+        ],
+    }
 }
 
 /// Calls in two levels.
@@ -84,15 +107,24 @@ impl Levels {
     }
 
     fn total(&mut self, call: AggregateCall, columns: &mut Columns) -> Expression {
-        let (part, total) = (columns.add(call.data_type.clone()), columns.add(call.data_type.clone()));
+        let parts = over_parts(&call).into_iter().map(|part| self.part(part, columns)).collect::<Vec<_>>();
         let combined = scalar::aggregate(
             combiner(&call).unwrap_or("max"),
-            vec![columns.value(part)],
+            columns.values(&parts),
             call.data_type.clone(),
         );
-        let default = scalar::result_of_no_rows(&call);
-        self.parts.push((part, call));
+        let total = columns.add(call.data_type.clone());
         self.totals.push((total, combined));
-        default.into_iter().fold(columns.value(total), scalar::coalesce)
+        scalar::result_of_no_rows(&call).into_iter().fold(columns.value(total), scalar::coalesce)
+    }
+
+    /// Equal calls share a column, unless they draw random numbers.
+    fn part(&mut self, call: AggregateCall, columns: &mut Columns) -> Column {
+        if let Some((known, _)) = self.parts.iter().find(|(_, other)| *other == call && is_plain(&call)) {
+            return *known;
+        }
+        let column = columns.add(call.data_type.clone());
+        self.parts.push((column, call));
+        column
     }
 }

@@ -71,6 +71,11 @@ impl Pending {
         }
     }
 
+    /// What the steps from `first` on join to their input.
+    pub fn subqueries(&mut self, first: usize) -> impl Iterator<Item = &mut Node> {
+        self.steps[first..].iter_mut().flat_map(|step| &mut step.inputs)
+    }
+
     /// Takes away the steps from `first` on.
     pub fn split_off(&mut self, first: usize) -> Self {
         Self { steps: self.steps.split_off(first), ..Self::default() }

@@ -55,7 +55,7 @@ pub fn any(
     pending: &mut Pending,
     values: Vec<Expression>,
     operator: BinaryOperator,
-    subquery: Output,
+    mut subquery: Output,
 ) -> Result<Expression> {
     if values.len() != subquery.columns.len() {
         let amount = if values.len() < subquery.columns.len() { "many" } else { "few" };
@@ -68,6 +68,10 @@ pub fn any(
     let (is_true, is_unknown) = match values.as_slice() {
         [value] if operator != BinaryOperator::Equal => {
             compare_with_extremes(tree, pending, value, operator, subquery)?
+        }
+        _ if !can_be_read_twice(&mut subquery) => {
+            let comparison = compare(tree, &subquery)?;
+            compare_in_one_pass(tree, pending, comparison, subquery.node)
         }
         [value] => {
             let [matching, counted] = tree.duplicate(subquery);
@@ -83,6 +87,27 @@ pub fn any(
         }
     };
     Ok(scalar::any([is_true, scalar::all([is_unknown, scalar::null(&DataType::Boolean)])]))
+}
+
+fn can_be_read_twice(subquery: &mut Output) -> bool {
+    subquery.node.can_be_shared() || subquery.node.settle_ties(&subquery.columns)
+}
+
+/// Whether `comparison` is true of some row, and whether it is null of some. Every row meets the value.
+fn compare_in_one_pass(
+    tree: &mut Tree,
+    pending: &mut Pending,
+    comparison: Expression,
+    subquery: Node,
+) -> (Expression, Expression) {
+    let calls = [comparison.clone(), scalar::is_null(comparison)].map(|test| {
+        (tree.columns.add(DataType::Boolean), scalar::aggregate("bool_or", vec![test], DataType::Boolean))
+    });
+    let results = calls
+        .each_ref()
+        .map(|(column, _)| scalar::coalesce(tree.columns.value(*column), scalar::boolean(false)));
+    pending.join(JoinKind::Inner, subquery.aggregate(&[], calls.into()), Vec::new(), None);
+    results.into()
 }
 
 /// Whether comparing `values` with some row gives null. That takes a null on one side, so only the

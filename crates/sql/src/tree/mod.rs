@@ -10,6 +10,7 @@
 mod build;
 mod columns;
 pub mod scalar;
+mod ties;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -368,7 +369,18 @@ impl Tree {
         self.columns.read(Source::Shared(id), types)
     }
 
-    /// Two readers of the same rows.
+    /// Stands in for `node`, which is then computed just once. It must be one that can be shared.
+    pub fn materialize(&mut self, node: Node) -> Node {
+        let visible = node.visible();
+        let definition = Output { node, columns: visible.clone() }.copy(&mut self.columns);
+        let source = Source::Shared(self.share(definition, true));
+        Node {
+            operator: Operator::Read { source, columns: visible.into_iter().zip(0..).collect() },
+            inputs: Vec::new(),
+        }
+    }
+
+    /// Two readers of the same rows. If those cannot be shared, their ties must have been settled.
     pub fn duplicate(&mut self, output: Output) -> [Output; 2] {
         if !output.node.can_be_shared() {
             return [output.copy(&mut self.columns), output];

@@ -15,7 +15,8 @@ use crate::tree::scalar;
 /// PostgreSQL gives a quotient at least 16 significant digits. A column has one scale, so ours
 /// has 16 after the point.
 const QUOTIENT_SCALE: i8 = 16;
-/// A product is rounded to this scale, to leave room for its whole part.
+/// A product is exact up to this scale. Past it, it is rounded, to as few digits as a quotient has if its
+/// whole part may need the room.
 const MAX_PRODUCT_SCALE: i8 = 20;
 
 pub fn binary(left: Expression, operator: BinaryOperator, right: Expression) -> Result<Expression> {
@@ -202,10 +203,13 @@ fn arithmetic(mut left: Expression, operator: BinaryOperator, mut right: Express
 fn decimal_result(left: (u8, i8), operator: BinaryOperator, right: (u8, i8)) -> DataType {
     let scale = left.1.max(right.1);
     match operator {
-        Multiply => decimal(
-            whole_digits(left) + whole_digits(right),
-            (left.1 + right.1).min(scale.max(MAX_PRODUCT_SCALE)),
-        ),
+        Multiply => {
+            let whole = whole_digits(left) + whole_digits(right);
+            let room = (i32::from(DECIMAL128_MAX_PRECISION) - whole)
+                .clamp(QUOTIENT_SCALE.into(), MAX_PRODUCT_SCALE.into());
+            let exact = left.1 + right.1;
+            decimal(whole, if exact <= MAX_PRODUCT_SCALE { exact } else { scale.max(room as i8) })
+        }
         Divide => DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale.max(QUOTIENT_SCALE)),
         _ => decimal(whole_digits(left).max(whole_digits(right)) + 1, scale),
     }

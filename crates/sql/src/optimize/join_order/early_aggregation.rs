@@ -4,14 +4,14 @@
 //! a whole group just as it would each of the group's rows, so combining the groups afterwards
 //! gives the same result.
 
-use arrow::datatypes::DECIMAL128_MAX_PRECISION;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, JoinKind};
 
 use super::JoinOrderer;
 use crate::sugar::partial::{Levels, can_combine};
 use crate::tree::scalar::cannot_fail;
 use crate::tree::{Column, ColumnSet, Node, Operator, Scalar};
-use crate::typing::{digits, whole_digits};
+use crate::typing::{INTERVAL, digits, whole_digits};
 
 /// With fewer rows, another stage costs more than it saves.
 const MIN_ROWS: f64 = 250_000.0;
@@ -71,7 +71,10 @@ impl JoinOrderer<'_> {
         join.inputs.iter().take(sides).enumerate().find_map(|(side, input)| {
             let own = input.defined();
             let keys: Vec<_> = needed.intersection(&own).copied().collect();
+            // A group keeps one of its equal values, but 0 and -0, or a month and 30 days, can be told apart.
+            let has_variants = |data_type: &DataType| data_type.is_floating() || *data_type == INTERVAL;
             if keys.is_empty()
+                || self.columns.types_of(&keys).iter().any(has_variants)
                 || !calls.iter().flat_map(|call| inputs(call)).all(|value| value.reads_only(&own))
             {
                 return None;

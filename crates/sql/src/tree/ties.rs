@@ -1,0 +1,95 @@
+//! Makes the copies of a subtree choose alike among tied rows.
+//!
+//! Rows with several readers are computed once. That cannot be done while they depend on an enclosing
+//! query or on a recursion's round, so each reader gets a copy. Wherever an order picks rows, it is
+//! then extended by every column that matters, and only rows that no reader can tell apart still tie.
+
+use crossdock_plan::{Expression, FrameBound, FrameUnits, SortKey, WindowCall, WindowFunction};
+use itertools::Itertools;
+
+use super::{Column, ColumnSet, Node, Operator, depends_on_order};
+
+impl Node {
+    /// Returns whether every copy will now give the same values in `results`. If not, nothing is changed.
+    #[must_use]
+    pub fn settle_ties(&mut self, results: &[Column]) -> bool {
+        if self.nodes().any(|node| is_left_to_chance(&node.operator)) {
+            return false;
+        }
+        let read: ColumnSet =
+            self.nodes().flat_map(|node| node.operator.reads()).chain(results.iter().copied()).collect();
+        *self = self.take().rewrite(&mut |node| settled(node, &read));
+        true
+    }
+}
+
+fn is_left_to_chance(operator: &Operator) -> bool {
+    let is_beyond_help = |(_, call): &(Column, WindowCall)| picks_among_ties(call) && needs_peers(call);
+    matches!(operator, Operator::Window { calls, .. } if calls.iter().any(is_beyond_help))
+        || operator.expressions().into_iter().any(Expression::is_volatile)
+}
+
+fn picks_among_ties(call: &WindowCall) -> bool {
+    match &call.function {
+        WindowFunction::Positional { function, .. } => {
+            !["rank", "dense_rank", "percent_rank", "cume_dist"].contains(&function.as_str())
+        }
+        WindowFunction::Aggregate(aggregate) => {
+            depends_on_order(aggregate) || call.frame.units == FrameUnits::Rows
+        }
+    }
+}
+
+/// Whether a longer order would change the call's meaning.
+fn needs_peers(call: &WindowCall) -> bool {
+    let frame = &call.frame;
+    let is_from_start = frame.start == FrameBound::Unbounded;
+    match &call.function {
+        WindowFunction::Positional { function, .. } if !function.ends_with("_value") => false,
+        WindowFunction::Positional { function, .. }
+            if function == "first_value" && is_from_start && frame.end == FrameBound::CurrentRow =>
+        {
+            false
+        }
+        _ => {
+            let is_whole = is_from_start && frame.end == FrameBound::Unbounded;
+            frame.exclusion.is_some() || !(is_whole || frame.units == FrameUnits::Rows)
+        }
+    }
+}
+
+fn settled(mut node: Node, read: &ColumnSet) -> Node {
+    let [input] = node.inputs.as_mut_slice() else { return node };
+    let total = |order: &[SortKey], input: &Node| -> Vec<SortKey> {
+        let rest = input.visible().into_iter().filter(|column| read.contains(column));
+        let rest = rest.map(|column| SortKey { column: column.0, descending: false, nulls_first: false });
+        order.iter().copied().chain(rest).unique_by(|key| key.column).collect()
+    };
+    match &mut node.operator {
+        Operator::Limit { .. } => {
+            let order = total(input.order(), input);
+            *input = input.take().sort(order);
+        }
+        Operator::Aggregate { calls, .. } => {
+            for (_, call) in calls.iter_mut().filter(|(_, call)| depends_on_order(call) && !call.distinct) {
+                call.order = total(if call.order.is_empty() { input.order() } else { &call.order }, input);
+            }
+        }
+        Operator::Window { partition, order, calls } => {
+            let picking: Vec<_> = calls.extract_if(.., |(_, call)| picks_among_ties(call)).collect();
+            if !picking.is_empty() {
+                let order = total(if order.is_empty() { input.order() } else { order }, input);
+                *input = input.take().under(Operator::Window {
+                    partition: partition.clone(),
+                    order,
+                    calls: picking,
+                });
+            }
+            if calls.is_empty() {
+                return input.take();
+            }
+        }
+        _ => {}
+    }
+    node
+}
