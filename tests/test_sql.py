@@ -23,7 +23,7 @@ def engines(tmp_path_factory):
         cluster.stop()
 
 
-@pytest.mark.parametrize("topic", ["aggregates", "expressions", "relations", "subqueries"])
+@pytest.mark.parametrize("topic", ["aggregates", "expressions", "joins", "relations", "subqueries"])
 def test_answers_equal_duckdbs(engines, topic):
     cluster, reference = engines
     failures = []

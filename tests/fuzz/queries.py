@@ -152,6 +152,8 @@ class Queries(Expressions):
         text, columns, rows = self.joins(outer, budget, self.pick([1, 1, 1, 2, 2, 2, 3, 4]))
         scope = Scope(columns, outer, max(rows, 1), budget)
         conditions = [self.link(columns, outer) for _ in range(self.pick([0, 1, 1, 1, 2]) if outer else 0)]
+        if outer and self.chance(0.15):
+            conditions[:1] = [self.pick([self.band, self.alternatives])(columns, outer)]
         conditions += [self.value("bool", scope, self.pick([1, 1, 2])) for _ in range(self.pick([0, 0, 0, 0, 1, 1, 1, 1, 2]))]
         connective = " OR " if self.chance(0.2) else " AND "
         return f" FROM {text}" + piece(f" WHERE {connective.join(conditions)}" if conditions else ""), scope
@@ -188,8 +190,37 @@ class Queries(Expressions):
 
     def join_condition(self, left, right, scope):
         terms = [self.link(left, right) for _ in range(self.pick([1, 1, 1, 2]))]
+        if self.chance(0.25):
+            terms = [self.pick([self.band, self.band, self.alternatives])(left, right)] + terms[1:]
         terms += [self.value("bool", scope, 1)] * self.chance(0.35)
         return (" OR " if self.chance(0.07) else " AND ").join(terms)
+
+    def alike(self, left, right, count):
+        """A kind, and that many values of it from each side."""
+        kind = self.pick(left)[1]
+        return kind, *([self.pick([text for text, its in side if its == kind] or [self.constant(kind)]) for _ in range(count)]
+                       for side in self.random.sample([left, right], 2))
+
+    def band(self, left, right):
+        """Inequalities that a join can search by."""
+        kind, (a, b), (c, d) = self.alike(left, right, 2)
+        less, more = self.pick(["<", "<="]), self.pick([">", ">="])
+        forms = [f"{a} BETWEEN {c} AND {d}", f"{a} {less} {c} AND {b} {more} {d}", f"{a} {less} {c} AND {b} {less} {d}"]
+        margins = {"int": ["0", "1", "3", "(-2)"], "dec": ["0.5", "0.01", "(-1.00)"], "float": ["0.5", "2"], "date": ["1", "31"],
+                   "moment": ["INTERVAL '1 day'", "INTERVAL '1 month'", "INTERVAL '1 microsecond'"]}
+        if kind in margins:
+            margin = self.pick(margins[kind])
+            forms += [f"{a} {more} {c} AND {a} {less} {c} + {margin}", f"{a} - {c} {less} {margin} AND {a} {more} {c}",
+                      f"{a} - {c} {more} {margin}", *[f"abs({a} - {c}) {less} {margin}"] * (kind != "moment")]
+        return piece(f"({self.pick(forms)})", "TRUE")
+
+    def alternatives(self, left, right):
+        """An OR whose every term is a key."""
+        _, (a, b), (c, d) = self.alike(left, right, 2)
+        one, other = self.link(left, right), self.link(left, right)
+        forms = [f"{a} IN ({c}, {d})", f"{a} = {c} OR {one}", f"{one} OR {other}", f"{a} = {c} OR {b} = {d} AND {one} OR {other}",
+                 f"{a} = {c} OR {c} IS NULL AND {a} IS NULL"]
+        return piece(f"({self.pick(forms)})", "TRUE")
 
     def from_item(self, outer, budget):
         """Its text, its columns and its rows."""

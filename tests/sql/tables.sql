@@ -9,3 +9,8 @@ CREATE TABLE u AS SELECT a::BIGINT a, c::INTEGER c FROM (VALUES
 CREATE TABLE k AS SELECT a::INTEGER a, name::VARCHAR AS name, parent::INTEGER parent FROM (VALUES
     (1, 'root', NULL), (2, 'left', 1), (3, 'right', 1), (6, 'leaf', 2)) v(a, name, parent);
 CREATE TABLE e AS FROM u LIMIT 0;
+-- Enough rows for a join to search them, or to be split into one join for each term of an OR.
+CREATE TABLE m AS SELECT n::INTEGER id, nullif(n % 7, 3)::INTEGER a, nullif(n * 5 % 11, 4)::INTEGER b,
+    (nullif(n % 13, 5) * 0.25)::DECIMAL(8, 2) d, ['0', '-0', 'nan', 'inf', '-inf', '0.5', '1', NULL][n % 8 + 1]::DOUBLE f,
+    9223372036854775807 - n % 9 AS h, 'a long prefix ' || nullif(n % 6, 2) s,
+    TIMESTAMP '2024-01-29' + to_hours(nullif(n * 17 % 60, 8) * 15) ts FROM range(60) r(n);

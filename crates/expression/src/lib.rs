@@ -21,4 +21,5 @@ pub use cast::{canonical_type, cast, shown, write_date, write_timestamp};
 pub use evaluator::{Evaluator, Projection, fold};
 pub use functions::{Functions, functions};
 pub use kernels::membership::pack_long_list;
+pub use kernels::temporal::interval_nanoseconds;
 pub use stop::{StopCheck, stoppable};

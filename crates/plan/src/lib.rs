@@ -10,6 +10,7 @@
 mod batches;
 mod display;
 mod expression;
+mod inequality;
 mod join;
 mod relation;
 mod table;
@@ -22,6 +23,7 @@ pub use expression::{
     AggregateCall, BinaryOperator, Exclusion, Expression, ExpressionKind, Frame, FrameBound, FrameUnits,
     SortKey, UnaryOperator, WindowCall, WindowFunction,
 };
+pub use inequality::{Inequality, Margin};
 pub use join::{Join, JoinKey, JoinKind, Side};
 pub use relation::{Aggregate, AggregatePhase, Query, Recursion, Relation, SharedId, SourceId, Window};
 pub use table::{FileSplit, KeyFilter, PartitionKey, Scan, TableColumn, TableRef, Transform, WriteTarget};

@@ -8,6 +8,9 @@ use crossdock_plan::{
 
 use crate::StageGraph;
 
+/// For each row of a band join's larger side, before its conditions halve them.
+const MATCHES_IN_A_BAND: f64 = 16.0;
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Estimate {
     pub rows: f64,
@@ -97,6 +100,9 @@ impl Estimate {
     fn joined(join: &Join, left: Self, right: Self) -> Self {
         let unfiltered = |side: Self| side.rows / side.kept.max(1e-9);
         let matches = match () {
+            _ if join.keys.is_empty() && join.is_band() => {
+                left.times(right.rows.min(MATCHES_IN_A_BAND * (right.rows / left.rows.max(1.0)).max(1.0)))
+            }
             _ if join.keys.is_empty() => left.times(right.rows),
             _ if unfiltered(left) >= unfiltered(right) => left.keeping(right.kept),
             _ => right.keeping(left.kept),

@@ -7,6 +7,7 @@ use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 
 use super::index::Index;
+use super::ranges::Ranges;
 use super::shape::Shape;
 use super::slots::MAX_ROWS;
 use crate::batch;
@@ -17,6 +18,7 @@ pub(super) struct BuildRows {
     batches: Vec<RecordBatch>,
     rows: usize,
     bytes: usize,
+    index_bytes_per_row: usize,
     set_aside_bytes: usize,
     least_spare_bytes: usize,
 }
@@ -26,17 +28,23 @@ pub(super) struct Build {
     pub side: Side,
     pub rows: RecordBatch,
     pub index: Index,
+    pub ranges: Option<Ranges>,
     pub bytes: usize,
 }
 
 impl BuildRows {
-    pub fn bytes_for(spill: &Spill) -> usize {
-        Self::bytes_needed(spill.bytes(), spill.rows())
+    pub fn new(shape: &Shape) -> Self {
+        let for_ranges = if shape.lines.is_empty() { 0 } else { Ranges::MAX_BYTES_PER_ROW };
+        Self { index_bytes_per_row: Index::MAX_BYTES_PER_ROW + for_ranges, ..Self::default() }
+    }
+
+    pub fn bytes_for(shape: &Shape, spill: &Spill) -> usize {
+        Self::new(shape).bytes_needed(spill.bytes(), spill.rows())
     }
 
     /// The index's room also serves, before the index is made, for the column being put together.
-    fn bytes_needed(bytes: usize, rows: usize) -> usize {
-        bytes + rows * (Index::MAX_BYTES_PER_ROW + size_of::<bool>())
+    fn bytes_needed(&self, bytes: usize, rows: usize) -> usize {
+        bytes + rows * (self.index_bytes_per_row + size_of::<bool>())
     }
 
     /// Keeps `bytes` of the reservation for something else.
@@ -56,7 +64,7 @@ impl BuildRows {
     /// The reservation is never made smaller, so that room won for one partition is kept for the next.
     pub fn try_push(&mut self, batch: &RecordBatch, memory: &mut Reservation) -> Result<bool> {
         let (bytes, rows) = (self.bytes + batch::bytes_of(batch), self.rows + batch.num_rows());
-        let needed = self.set_aside_bytes + Self::bytes_needed(bytes, rows);
+        let needed = self.set_aside_bytes + self.bytes_needed(bytes, rows);
         if rows > MAX_ROWS || needed.max(bytes + self.least_spare_bytes) > memory.available() {
             return Ok(false);
         }
@@ -66,7 +74,7 @@ impl BuildRows {
     pub fn push(&mut self, batch: &RecordBatch, memory: &mut Reservation) -> Result<()> {
         self.rows += batch.num_rows();
         self.bytes += batch::bytes_of(batch);
-        let needed = self.set_aside_bytes + Self::bytes_needed(self.bytes, self.rows);
+        let needed = self.set_aside_bytes + self.bytes_needed(self.bytes, self.rows);
         memory.resize(needed.max(memory.bytes()))?;
         self.batches.push(batch::detach(batch)?);
         Ok(())
@@ -89,13 +97,18 @@ impl BuildRows {
             Ok(if parts.is_empty() { new_empty_array(field.data_type()) } else { concat(&parts)? })
         });
         let rows = batch_of(schema, columns.collect::<Result<_>>()?, self.rows)?;
-        let index = Index::new(&shape.keys(side, &rows), &shape.nulls_match, self.rows, resources)?;
-        Ok(Build { side, rows, index, bytes: self.bytes })
+        let mut index = Index::new(&shape.keys(side, &rows), &shape.nulls_match, self.rows, resources)?;
+        let ranges = match &mut index.groups {
+            Some(groups) => Ranges::new(&shape.lines, side, &rows, groups, resources)?,
+            None => None,
+        };
+        Ok(Build { side, rows, index, ranges, bytes: self.bytes })
     }
 }
 
 impl Build {
     pub fn memory_bytes(&self) -> usize {
-        self.bytes + self.index.memory_bytes() + self.rows.num_rows() * size_of::<bool>()
+        let ranges = self.ranges.as_ref().map_or(0, Ranges::memory_bytes);
+        self.bytes + self.index.memory_bytes() + ranges + self.rows.num_rows() * size_of::<bool>()
     }
 }

@@ -9,7 +9,7 @@ use super::index::{Groups, Hits};
 
 /// How many of its key's rows a probe row tries first, when one match is enough. Each further round
 /// tries this many times more.
-const ROUND_GROWTH: usize = 4;
+pub(super) const ROUND_GROWTH: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Pairs {

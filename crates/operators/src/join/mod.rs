@@ -5,12 +5,16 @@
 //! the same way, with whichever is smaller as its build side. A pair that still does not fit is
 //! partitioned again on a fresh hash. When that stops helping, because one key is large on both
 //! sides or there are no keys, the build side is taken a chunk at a time.
+//!
+//! Where many build rows share a key, or there are no keys, inequalities narrow them further: see `ranges`.
 
 mod build;
 mod candidates;
 mod index;
 mod key_filter;
+mod places;
 mod probe;
+mod ranges;
 mod shape;
 mod slots;
 mod swaps;
@@ -157,7 +161,7 @@ impl HashJoin {
     }
 
     fn start(&mut self, Inputs { build_side, mut build, probe, promises }: Inputs) -> Result<()> {
-        let mut rows = BuildRows::default();
+        let mut rows = BuildRows::new(&self.shape);
         rows.keep_spare(self.partition_buffer_bytes());
         while let Some(batch) = build.next().transpose()? {
             if !rows.try_push(&batch, &mut self.memory)? {
@@ -188,7 +192,7 @@ impl HashJoin {
     }
 
     fn start_pair(&mut self, pair: Pair) -> Result<()> {
-        let needed = BuildRows::bytes_for(&pair.build);
+        let needed = BuildRows::bytes_for(&self.shape, &pair.build);
         let available = self.memory.available();
         if needed <= available || !pair.shrank || pair.build.blocks() <= 1 {
             return self.start_chunk(pair, 0, Chunk::first_of_partition());
@@ -206,8 +210,8 @@ impl HashJoin {
 
     /// Joins as much of the build side as fits, from `block` on, with the whole probe side.
     fn start_chunk(&mut self, pair: Pair, mut block: usize, mut chunk: Chunk) -> Result<()> {
-        let mut rows = BuildRows::default();
-        if BuildRows::bytes_for(&pair.build) > self.memory.available() {
+        let mut rows = BuildRows::new(&self.shape);
+        if BuildRows::bytes_for(&self.shape, &pair.build) > self.memory.available() {
             rows.set_aside(Chunk::memory_bytes(pair.probe.rows()));
         }
         while block < pair.build.blocks() {
@@ -238,11 +242,12 @@ impl HashJoin {
         let build = self.partition_side(build_side, build, count, level)?;
         let probe = self.partition_side(build_side.other(), probe, count, level)?;
         for (build, probe) in build.into_iter().zip(probe) {
-            let (build_side, build, probe) = if BuildRows::bytes_for(&build) <= BuildRows::bytes_for(&probe) {
-                (build_side, build, probe)
-            } else {
-                (build_side.other(), probe, build)
-            };
+            let (build_side, build, probe) =
+                if BuildRows::bytes_for(&self.shape, &build) <= BuildRows::bytes_for(&self.shape, &probe) {
+                    (build_side, build, probe)
+                } else {
+                    (build_side.other(), probe, build)
+                };
             if build.rows() > 0 || (probe.rows() > 0 && self.shape.kind.keeps_unmatched(build_side.other())) {
                 let shrank = count > 1 && build.bytes() < build_bytes / 4 * 3;
                 self.pending.push(Pair { build_side, build, probe, level: level + 1, shrank });

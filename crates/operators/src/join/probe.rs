@@ -19,6 +19,7 @@ use crossdock_resources::Resources;
 use super::build::Build;
 use super::candidates::{Candidates, Pairs, Wanted};
 use super::index::Hits;
+use super::ranges::Searches;
 use super::shape::{Alone, Shape, Source, emits_pairs};
 use super::swaps::hits_first;
 use crate::{batch, gather};
@@ -81,8 +82,24 @@ pub(super) struct Probe {
 struct Current {
     rows: RecordBatch,
     matched: Vec<bool>,
-    candidates: Candidates,
+    listing: Listing,
     most_pairs: usize,
+}
+
+/// How the pairs for the residual to judge are found.
+enum Listing {
+    ByKey(Candidates),
+    ByKeyAndRange(Searches),
+}
+
+impl Listing {
+    fn next(&mut self, build: &mut Build, wanted: Wanted, limit: usize) -> Option<Pairs> {
+        let groups = build.index.groups.as_mut();
+        match self {
+            Self::ByKey(candidates) => candidates.next(groups, wanted, limit),
+            Self::ByKeyAndRange(searches) => searches.next(build.ranges.as_mut()?, groups?, wanted, limit),
+        }
+    }
 }
 
 impl Probe {
@@ -116,7 +133,7 @@ impl Probe {
             self.resources.check()?;
             let output = if let Some(mut current) = self.current.take() {
                 let wanted = wanted(&self.shape, self.build.side, &self.build_matched, &current.matched);
-                match current.candidates.next(self.build.index.groups.as_mut(), wanted, current.most_pairs) {
+                match current.listing.next(&mut self.build, wanted, current.most_pairs) {
                     Some(pairs) => {
                         let output = self.join_pairs(&mut current, pairs)?;
                         self.current = Some(current);
@@ -161,8 +178,13 @@ impl Probe {
         let row_bytes = if repeated { gathered_row_bytes(&rows, batch::bytes_of(&rows)) } else { 0 };
         let most_pairs =
             batch::rows_within(batch::batch_bytes(&self.resources), self.build_row_bytes + row_bytes, 1);
-        let candidates = Candidates::new(hits, wanted(&self.shape, self.build.side, &[], &[]));
-        Ok(Current { rows, matched, candidates, most_pairs })
+        let listing = match self.build.ranges.as_ref().zip(self.build.index.groups.as_ref()) {
+            Some((ranges, groups)) => {
+                Listing::ByKeyAndRange(ranges.search(&self.shape.lines, side, &rows, &hits, groups))
+            }
+            None => Listing::ByKey(Candidates::new(hits, wanted(&self.shape, self.build.side, &[], &[]))),
+        };
+        Ok(Current { rows, matched, listing, most_pairs })
     }
 
     /// With no residual, a key that is found is a match, and no pair need be listed.

@@ -7,6 +7,7 @@ use crossdock_expression::Evaluator;
 use crossdock_plan::{BATCH_ROWS, Join, JoinKind, Side, schema_of};
 use crossdock_protocol::Result;
 
+use super::places::Line;
 use crate::batch;
 
 pub(super) struct Shape {
@@ -14,6 +15,8 @@ pub(super) struct Shape {
     /// One for each key.
     pub nulls_match: Vec<bool>,
     pub residual: Option<Residual>,
+    /// One for each of the residual's inequalities that a search can use.
+    pub lines: Vec<Line>,
     pub output: Vec<Source>,
     pub schema: SchemaRef,
     left: SideShape,
@@ -78,6 +81,7 @@ impl Shape {
             kind: plan.kind,
             nulls_match: plan.keys.iter().map(|key| key.nulls_match).collect(),
             residual: residual.transpose()?,
+            lines: plan.inequalities().iter().map(Line::new).collect::<Result<_>>()?,
             output: output.chain(number_build_rows.then_some(Source::BuildRowNumber)).collect(),
             schema: schema_of(types.chain(number_build_rows.then_some(DataType::UInt32))),
             left,

@@ -47,13 +47,19 @@ fn join_of(
 
 /// `None` if a scalar subquery has two rows.
 fn nested_loop(join: &Join, left: &[Row], right: &[Row]) -> Option<Vec<Row>> {
-    let compared = join.keys.len();
+    let tests: Vec<_> = join.residual.iter().flat_map(Expression::conjuncts).collect();
     let matches = |left: &Row, right: &Row| {
         let equal = |key: &JoinKey| {
             left[key.left] == right[key.right] && (key.nulls_match || left[key.left] != Cell::Null)
         };
-        let less = || left[compared] != Cell::Null && left[compared] < right[compared];
-        join.keys.iter().all(equal) && (join.residual.is_none() || less())
+        let less = |test: &Expression| {
+            let cell = |operand: usize| {
+                let column = test.operands[operand].as_column().unwrap();
+                left.get(column).unwrap_or_else(|| &right[column - left.len()])
+            };
+            *cell(0) != Cell::Null && cell(0) < cell(1)
+        };
+        join.keys.iter().all(equal) && tests.iter().copied().all(less)
     };
     let nulls = |side| vec![Cell::Null; join.side(side).types().len()];
     let (no_left, no_right) = (nulls(Side::Left), nulls(Side::Right));
@@ -82,6 +88,13 @@ fn nested_loop(join: &Join, left: &[Row], right: &[Row]) -> Option<Vec<Row>> {
     Some(sorted(rows))
 }
 
+/// Compares two of the columns that a residual sees.
+fn less(join: &Join, lesser: usize, greater: usize) -> Expression {
+    let types = [join.left.types(), join.right.types()].concat();
+    let column = |index: usize| Expression::column(index, types[index].clone());
+    Expression::predicate(column(lesser), BinaryOperator::Less, column(greater))
+}
+
 fn relation(join: Join) -> Relation {
     Relation::Join(Box::new(join))
 }
@@ -102,6 +115,13 @@ fn check_random_joins(seeds: std::ops::Range<u64>) {
             right.rows.dedup_by(|row, before| row[..nulls_match.len()] == before[..nulls_match.len()]);
         }
         let mut join = join_of(&left, &right, kind, Side::Left, &nulls_match, random.random());
+        if let Some(first) = join.residual.take() {
+            let (width, any) = (left.types.len(), left.types.len() - 1);
+            let others = [(width + any, any), (any, width + any), (width + any - 1, any - 1)];
+            let second = others.choose(random).filter(|_| random.random_bool(0.7));
+            let second = second.map(|&(lesser, greater)| less(&join, lesser, greater));
+            join.residual = Expression::all_of([first].into_iter().chain(second));
+        }
         let last = join.output.len() - 1;
         join.output
             .retain(|&column| column == last || column == left.types.len() - 1 || random.random_bool(0.3));
@@ -203,6 +223,33 @@ fn a_semi_join_passes_over_rows_that_have_matched() {
         let join =
             Join { output: vec![], ..join_of(&left, &right, JoinKind::Semi, build, &[false], residual) };
         assert_eq!(inputs.run(&relation(join), PLENTY).unwrap().rows.len(), 300_000);
+    }
+}
+
+/// Points on the left and intervals on the right. Trying every pair would take forty billion steps.
+#[test]
+fn a_join_on_a_range_searches_even_past_a_long_interval() {
+    const ROWS: usize = 200_000;
+    let table = |row: &dyn Fn(usize) -> [usize; 2]| Table {
+        types: vec![Int64, Int64],
+        rows: (0..ROWS).map(|number| row(number * 7919 % ROWS).map(Cell::of).to_vec()).collect(),
+    };
+    let points = table(&|number| [0, 2 * number + 1]);
+    // One interval holds the first half of the points. Of the others, every fourth holds one.
+    let end = |number: usize| if number == 0 { ROWS } else { 2 * number + 2 * usize::from(number % 4 == 1) };
+    let intervals = table(&|number| [2 * number, end(number)]);
+    let inputs = inputs_of(&[&points, &intervals]);
+    let (pairs, matched) = (ROWS / 2 + ROWS / 4, ROWS / 2 + ROWS / 8);
+    let kinds =
+        [(JoinKind::Inner, pairs), (JoinKind::Left, pairs + ROWS - matched), (JoinKind::Semi, matched)];
+    for (kind, expected) in kinds {
+        for (build, memory_bytes) in [(Side::Left, PLENTY), (Side::Right, PLENTY), (Side::Right, 100 * TINY)]
+        {
+            let mut join = Join { output: vec![], ..join_of(&points, &intervals, kind, build, &[], false) };
+            join.residual = Expression::all_of([less(&join, 2, 1), less(&join, 1, 3)]);
+            let outcome = inputs.run(&relation(join), memory_bytes).unwrap();
+            assert_eq!((outcome.rows.len(), outcome.spilled_bytes > 0), (expected, memory_bytes < PLENTY));
+        }
     }
 }
 

@@ -43,13 +43,8 @@ impl StageGraph {
     fn place_sides(&mut self, join: &mut Join) -> Option<Flow> {
         let (left, right) = (self.place(&mut join.left), self.place(&mut join.right));
         let (left, right) = (self.input(join, Side::Left, left?), self.input(join, Side::Right, right?));
-        let pairs = if join.keys.is_empty() {
-            self.estimate(&join.left).rows * self.estimate(&join.right).rows
-        } else {
-            0.0
-        };
         let (small, mut large) = if left.bytes < right.bytes { (left, right) } else { (right, left) };
-        large.flow.work_bytes = large.flow.work_bytes.saturating_add(pairs as u64);
+        large.flow.work_bytes = large.flow.work_bytes.saturating_add(self.pairing_work(join));
 
         join.build = small.side;
         if small.flow.tasks(&self.shape) == 1 && large.flow.tasks(&self.shape) == 1 {
@@ -59,6 +54,18 @@ impl StageGraph {
         } else {
             self.with_keys(join, small, large)
         }
+    }
+
+    /// What a join without keys costs beyond reading its inputs.
+    fn pairing_work(&self, join: &Join) -> u64 {
+        if !join.keys.is_empty() {
+            return 0;
+        }
+        let pairs = (self.estimate(&join.left).rows * self.estimate(&join.right).rows) as u64;
+        // How many pairs lie in a range is anyone's guess. It may well be work for every core, but
+        // each further task would read the broadcast side again.
+        let for_every_core = u64::from(self.shape.cores) * self.shape.least_task_bytes();
+        if join.is_band() { pairs.min(for_every_core) } else { pairs }
     }
 
     /// Holds one side back, exchanges and all, if the other's keys would spare it most of its work.
@@ -94,6 +101,11 @@ impl StageGraph {
         let (whole, driving) =
             if join.kind.may_replicate(small.side) { (small, large) } else { (large, small) };
         if self.is_cheap_to_repeat(join, &whole) {
+            // A task holds its own share, and streams the broadcast side past it, if that is far less.
+            let share_bytes = driving.bytes / driving.flow.tasks(&self.shape).max(1);
+            if whole.bytes > self.shape.broadcast_bytes / 8 && share_bytes < whole.bytes / 2 {
+                join.build = driving.side;
+            }
             return Some(broadcast(join, whole, driving));
         }
         self.cut(join.side_mut(whole.side), whole.flow, Partitioning::Whole);

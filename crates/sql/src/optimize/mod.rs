@@ -1,5 +1,6 @@
 //! Rewrites a tree into a cheaper one with the same meaning, in a fixed sequence of passes.
 
+mod alternatives;
 mod decorrelate;
 mod distinct;
 mod estimate;
@@ -33,6 +34,9 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     each_output(tree, distinct::split_distinct_calls);
     prune::prune(tree, Definitions::Final);
     join_order::order_joins(tree);
+    if alternatives::split_joins(tree) {
+        prune::prune(tree, Definitions::Final);
+    }
     sharing::compact(tree);
     Ok(())
 }

@@ -61,7 +61,7 @@ pub fn inline(tree: &mut Tree) -> Result<()> {
 }
 
 /// Scanning a table again costs about as much as reading a spooled copy of it.
-fn is_cheap(node: &Node) -> bool {
+pub fn is_cheap(node: &Node) -> bool {
     const MAX_OPERATORS: usize = 12;
     let is_simple = |node: &Node| {
         matches!(

@@ -34,6 +34,9 @@ pub fn conditions_of(predicate: Expression) -> Vec<Expression> {
 
 /// A filter cannot tell null from false, and neither can the `AND` and `OR` directly under it.
 fn null_as_false(predicate: Expression) -> Expression {
+    if let Some(equality) = equal_or_both_null(&predicate) {
+        return equality;
+    }
     match predicate.kind {
         ExpressionKind::Binary(operator @ (And | Or)) => {
             connect(operator, predicate.into_terms(operator).into_iter().map(null_as_false))
@@ -41,6 +44,20 @@ fn null_as_false(predicate: Expression) -> Expression {
         _ if predicate.is_null_literal() => scalar::boolean(false),
         _ => predicate,
     }
+}
+
+/// As a condition, `a = b OR (a IS NULL AND b IS NULL)` is `IS NOT DISTINCT FROM`, which can be a key.
+fn equal_or_both_null(predicate: &Expression) -> Option<Expression> {
+    let (ExpressionKind::Binary(Or), [one, other]) = (&predicate.kind, predicate.operands.as_slice()) else {
+        return None;
+    };
+    [(one, other), (other, one)].into_iter().find_map(|(equality, nulls)| {
+        let (left, right, _) = equality.as_equality().filter(|_| !equality.is_volatile())?;
+        let [left_test, right_test] = [left, right].map(|value| scalar::is_null(value.clone()));
+        let tests = nulls.conjuncts();
+        (tests == [&left_test, &right_test] || tests == [&right_test, &left_test])
+            .then(|| scalar::not_distinct(left.clone(), right.clone()))
+    })
 }
 
 fn simplified(mut expression: Expression) -> Expression {
