@@ -73,6 +73,12 @@ def test_answers_equal_duckdbs(engines, topic):
     ("SELECT string_agg(n::TEXT, ' ' ORDER BY n) FROM generate_series(0, 1.3, 0.6) n", [("0.0 0.6 1.2",)]),
     ("SELECT array_sort(ARRAY[2, NULL, 1]), array_reverse(ARRAY[1, 2])", [([1, 2, None], [2, 1])]),
     ("SELECT 1 = ANY (ARRAY[2, NULL]), (ARRAY[1, 2])[-1], 3 > ALL (ARRAY[1, 2])", [(None, None, True)]),
+    ("SELECT count(u.*), count(u), count(DISTINCT u.*), count(*) FROM k LEFT JOIN u ON u.a = k.a OR k.a < 3 AND u.a IS NULL", [(9, 9, 7, 10)]),
+    ("SELECT count(e.*), (SELECT count(k.*) FROM u WHERE c = 7) FROM k LEFT JOIN e USING (a)", [(0, 4)]),
+    ("SELECT first_value(parent) IGNORE NULLS OVER w, nth_value(parent, 2) IGNORE NULLS OVER w FROM k"
+     " WINDOW w AS (ORDER BY a ROWS BETWEEN 2 PRECEDING AND 2 FOLLOWING EXCLUDE CURRENT ROW) ORDER BY a", [(1, 1), (1, 2), (1, 2), (1, 1)]),
+    ("SELECT count(x.*) FROM k LEFT JOIN (SELECT c FROM k LEFT JOIN e USING (a)) x ON a = 1", [(4,)]),
+    ("SELECT j.*, j.a, * FROM k FULL JOIN u USING (a) AS j WHERE j.a = 5", [(5, 5, 5, None, None, 50)]),
 ])
 def test_where_duckdb_differs_the_answer_is_postgresqls(engines, sql, expected):
     assert engines[0].query(sql) == expected
@@ -92,6 +98,20 @@ def test_where_duckdb_differs_the_answer_is_postgresqls(engines, sql, expected):
     ("SELECT pair IS NULL FROM (SELECT (a, parent) AS pair FROM k) x", "row"),
     ("SELECT rank(a) WITHIN GROUP (ORDER BY parent) FROM k GROUP BY ROLLUP (a)", "hypothetical"),
     ("SELECT DISTINCT ON (parent) generate_series(1, a) FROM k", "DISTINCT ON"),
+    ("SELECT a AS x, a AS y FROM k GROUP BY x, ROLLUP (y)", "two names"),
+    ("SELECT day + INTERVAL '5' DAYS FROM t", "DAYS"),
+    ("SELECT 'ab'::\"char\"", "char"),
+    ("SELECT pg_typeof('a'::VARCHAR)", "VARCHAR"),
+    ("SELECT float8send(f) FROM t", "float8send"),
+    ("SELECT now() AT TIME ZONE 'MSK'", "MSK"),
+    ("SELECT TIMESTAMPTZ '2024-01-01 10:00 MSK'", "MSK"),
+    ("SELECT DATE 'J2451187'", "J2451187"),
+    ("SELECT INTERVAL 'P0002-10-15'", "P0002"),
+    ("SELECT (f / 0.5 + 'Infinity')::NUMERIC FROM t", "inf"),
+    ("SELECT name::BYTEA LIKE 'r%' FROM k", "bytea"),
+    ("SELECT ctid FROM k", "ctid"),
+    ("SELECT (ROW(1, 2)).*", ".*"),
+    ("SELECT * FROM unnest(ARRAY[ROW(1, 2)])", "unnest"),
 ])
 def test_what_is_missing_is_refused_by_name(engines, sql, named):
     with pytest.raises(psycopg.errors.FeatureNotSupported) as refusal:

@@ -77,6 +77,19 @@ class Mirror:
             self.drop(name)
         return all(self.usable[name] for name in words & relations)
 
+    def error_without_keys(self, query):
+        """PostgreSQL's SQLSTATE for `query` over tables like ours, without keys, and without the file's operators."""
+        try:
+            with self.postgres.transaction(force_rollback=True):
+                self.postgres.execute("CREATE SCHEMA bare")
+                for name in self.copied.keys() & self.names[0]:
+                    table = sql.Identifier(name).as_string()
+                    self.postgres.execute(f"CREATE TABLE bare.{table} (LIKE {table})")
+                self.postgres.execute("SET LOCAL search_path = bare, pg_temp")
+                self.postgres.execute(query, prepare=False)
+        except psycopg.Error as error:
+            return error.sqlstate
+
     def copy(self, name):
         table = sql.Identifier(name).as_string()
         try:

@@ -26,11 +26,13 @@ VERDICTS = {
     "passed": "the file's answer or error, or PostgreSQL's if the file has none",
     "dialect": "PostgreSQL's answer, which is not the file's",
     "foreign": "an error here and in PostgreSQL, where the file has an answer",
+    "retyped": "the same text without char(n)'s padding, or the same moment without its zone",
     "unlike": "the file's answer, which is not PostgreSQL's",
     "refused": "SQLSTATE 0A000, where PostgreSQL answers",
-    "skipped": "needs a table, function or type that could not be copied",
+    "skipped": "needs a table, key, function or type that could not be copied",
     "lenient": "an answer where PostgreSQL gives an error, and not the file's answer",
     "reordered": "PostgreSQL's rows in another order, perhaps under a LIMIT: ties, or a fault",
+    "too large": "an error for a value beyond our types' ranges, where PostgreSQL answers",
     "failed": "another error, where PostgreSQL answers",
     "wrong": "not PostgreSQL's rows: an arbitrary choice, or a fault",
     "crashed": "an internal error, a timeout or a lost connection",
@@ -58,13 +60,15 @@ def judge(record, ours, theirs):
             return "skipped"
         if isinstance(theirs, str):
             return "foreign"
-        return "refused" if ours.startswith("0A000") else "failed"
+        if ours.startswith("0A000"):
+            return "refused"
+        return "too large" if re.match(r"22003 |22008 .*out of range", ours) else "failed"
     if isinstance(theirs, str):
         return "passed" if record.accepts(ours) else "lenient"
     if not same_rows(ours, theirs):
         if not same_rows(in_order(ours), in_order(theirs)):
             return "unlike" if record.accepts(ours) else "wrong"
-        if re.search(r"order\s+by", outside_brackets(record.sql), re.IGNORECASE):
+        if is_sorted(record.sql):
             return "passed" if record.accepts(ours) else "reordered"
     is_files = record.accepts(ours) or record.accepts(theirs) or not (has_answer or record.expects_error)
     return "passed" if is_files else "dialect"
@@ -76,10 +80,34 @@ def is_another_cut(ours, theirs, all_ours, all_theirs):
             and same_rows(in_order(all_ours), in_order(all_theirs)) and all(row in all_ours for row in ours))
 
 
-def outside_brackets(text):
+def retyped(postgres, query, rows):
+    """PostgreSQL's `rows`, as we write the two types that we give in place of its own."""
+    endings = {"bpchar": " +$", "timestamptz": r"\+00(?=$| BC)"}
+    types = [getattr(postgres.adapters.types.get(column.type_code), "name", "")
+             for column in postgres.execute(f"SELECT * FROM ({query}\n) q LIMIT 0", prepare=False).description]
+    return [[value and re.sub(endings.get(kind, "^"), "", value) for value, kind in zip(row, types)] for row in rows]
+
+
+def second_look(verdict, query, outcomes, ours, postgres, mirror):
+    """The verdict on a difference, once what may explain it has been tried."""
+    rows = outcomes["ours"]
+    if verdict == "failed" and mirror.error_without_keys(query) == rows[:5]:
+        return "skipped"
+    if verdict in ("wrong", "unlike"):
+        theirs = retyped(postgres, query, outcomes["postgres"])
+        if same_rows(rows, theirs) or not is_sorted(query) and same_rows(in_order(rows), in_order(theirs)):
+            return "retyped"
+    if verdict == "wrong" and (limit := LAST_LIMIT.search(query)):
+        whole = [outcome(connection, query[:limit.start()]) for connection in (ours, postgres)]
+        if is_another_cut(*outcomes.values(), *whole):
+            return "reordered"
+    return verdict
+
+
+def is_sorted(text):
     while (shorter := re.sub(r"\([^()]*\)", "", text)) != text:
         text = shorter
-    return text
+    return re.search(r"order\s+by", text, re.IGNORECASE)
 
 
 def findings(path, postgres, ours):
@@ -94,10 +122,7 @@ def findings(path, postgres, ours):
         if mirror.prepare(record.sql):
             outcomes = {"ours": outcome(ours, record.sql), "postgres": outcome(postgres, record.sql)}
             finding |= {"verdict": judge(record, *outcomes.values()), "expected": (record.expected or [])[:100]}
-            if finding["verdict"] == "wrong" and (limit := LAST_LIMIT.search(record.sql)):
-                whole = [outcome(connection, record.sql[:limit.start()]) for connection in (ours, postgres)]
-                if is_another_cut(*outcomes.values(), *whole):
-                    finding["verdict"] = "reordered"
+            finding["verdict"] = second_look(finding["verdict"], record.sql, outcomes, ours, postgres, mirror)
             finding |= {name: result[:300] for name, result in outcomes.items()}
         yield finding
         if ours.broken:

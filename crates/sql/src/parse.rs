@@ -89,7 +89,13 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
         return Err(ErrorKind::TooComplex.with(format!("statement is longer than {MAX_TEXT_BYTES} bytes")));
     }
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(|error| {
-        Error { position: position(text, error.location), ..ErrorKind::Syntax.with(error.message) }
+        // The tokenizer reads a string's escapes before it has seen what their mark is.
+        let failure = match error.message.contains("unicode") && text.to_ascii_lowercase().contains("uescape")
+        {
+            true => ErrorKind::Unsupported.with("UESCAPE is not supported"),
+            false => ErrorKind::Syntax.with(error.message),
+        };
+        Error { position: position(text, error.location), ..failure }
     })?;
     let tokens = tokens::rewrite(text, tokens)?;
     // `a JOIN b JOIN c ON .. ON ..` nests without brackets, and the parser does not count it.

@@ -2,8 +2,9 @@
 
 use crossdock_protocol::{Error, ErrorKind, Result};
 use sqlparser::keywords::Keyword;
-use sqlparser::tokenizer::{Token, TokenWithSpan};
+use sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 
+use crate::identifier;
 use crate::parse::position;
 
 // What has no other form reaches the binder under a name that no one would write.
@@ -15,15 +16,18 @@ pub const DISTINCT_MARKER: &str = "\0distinct";
 pub const SYMMETRIC_MARKER: &str = "\0symmetric";
 /// A frame's `EXCLUDE` becomes the window's last sort key: this, followed by the clause's last word.
 pub const EXCLUSION_MARKER: &str = "\0exclude ";
+/// `USING (a) AS x` becomes `USING (a, name)`, where the name is this, followed by the alias.
+pub const USING_ALIAS_MARKER: &str = "\0alias ";
 
 /// For each token in turn, what it may be. No alternatives at all means anything.
 type Pattern = &'static [&'static [&'static str]];
 
 const BOUND_ENDS: &[&str] = &["row", "preceding", "following"];
-/// The empty one stands for any operator.
+/// The empty one stands for any other operator.
 const BEFORE_A_VALUE: &[&str] =
-    &["", "(", ",", "any", "some", "select", "where", "and", "or", "when", "then", "else"];
-const REFUSED: [(Pattern, &str); 8] = [
+    &["", "*", "&", "(", ",", "any", "some", "select", "where", "and", "or", "when", "then", "else"];
+const SET_OPERATORS: &[&str] = &["union", "intersect", "except"];
+const REFUSED: [(Pattern, &str); 14] = [
     (&[&["search"], &["depth", "breadth"], &["first"]], "SEARCH in a recursive query"),
     (&[&[")"], &["cycle"], &[], &["set", ","]], "CYCLE in a recursive query"),
     (&[&["from", "join"], &["rows"], &["from"]], "ROWS FROM"),
@@ -32,6 +36,12 @@ const REFUSED: [(Pattern, &str); 8] = [
     (&[&["fetch"], &["first", "next"], &["("]], "an expression in FETCH"),
     (&[&["interval"], &["("], &["0"], &[")"], &["'"]], "a precision before an interval's text"),
     (&[&["for"], &["no", "key"], &["key", "share"]], "locking rows"),
+    (&[&["select"], SET_OPERATORS], "an empty select list without FROM"),
+    (&[&[")"], &["."], &["*"]], "expanding a value with .*"),
+    (&[&["u"], &["&"], &["\""]], "a name with Unicode escapes"),
+    (&[&["select", "("], &["@"]], "this prefix operator"),
+    (&[&[")"], &["repeatable"], &["("]], "TABLESAMPLE with REPEATABLE"),
+    (&[&["group"], &["by"], &["all"], &["rollup", "cube", "grouping"]], "ALL before grouping sets"),
 ];
 
 /// Other dialects' keywords, which within a query are ordinary names in PostgreSQL's.
@@ -45,6 +55,11 @@ pub fn is_word(token: &Token, text: &str) -> bool {
 fn is_any_of(token: &Token, alternatives: &[&str]) -> bool {
     let spelling = match token {
         Token::Word(word) if word.quote_style.is_none() => &word.value,
+        Token::Word(_) => "\"",
+        Token::Period => ".",
+        Token::Mul => "*",
+        Token::Ampersand => "&",
+        Token::CustomBinaryOperator(_) => "@",
         Token::LParen => "(",
         Token::RParen => ")",
         Token::SemiColon => ";",
@@ -70,6 +85,10 @@ pub fn rewrite(text: &str, tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSp
     for token in tokens.into_iter().filter(|token| !matches!(token.token, Token::Whitespace(_))) {
         let span = token.span;
         rewriting.push(token);
+        if rewriting.has_junk_after_number() {
+            let error = ErrorKind::Syntax.with("trailing junk after numeric literal");
+            return Err(Error { position: position(text, span.start), ..error });
+        }
         if let Some(feature) = rewriting.refused() {
             let error = ErrorKind::Unsupported.with(format!("{feature} is not supported"));
             return Err(Error { position: position(text, span.start), ..error });
@@ -125,13 +144,16 @@ impl Rewriting {
     }
 
     fn refused(&self) -> Option<&'static str> {
-        let before_brackets = self.tokens.get(self.last_closed.wrapping_sub(1));
-        if self.ends_with(&[&[")"], &["as"]])
-            && before_brackets.is_some_and(|word| is_word(&word.token, "using"))
-        {
-            return Some("an alias for USING");
-        }
         REFUSED.iter().find(|(pattern, _)| self.ends_with(pattern)).map(|(_, feature)| *feature)
+    }
+
+    /// The parser would take `2x` or `1e` for a number and its alias.
+    fn has_junk_after_number(&self) -> bool {
+        self.is_in_query
+            && matches!(&self.tokens[..], [.., number, TokenWithSpan { token: Token::Word(word), span }]
+                if matches!(number.token, Token::Number(..))
+                    && word.quote_style.is_none()
+                    && number.span.end == span.start)
     }
 
     /// Whether the innermost bracket holds the arguments of this function.
@@ -187,7 +209,7 @@ impl Rewriting {
             self.replace_last(if self.ends_with(&[&["for"], &[], &[], &[], &[]]) { 5 } else { 4 }, call);
         } else if self.ends_with(&[&[";", "(", ")", "union", "intersect", "except", "all"], &["table"]]) {
             self.replace_last(1, select_from());
-        } else if self.ends_with(&[&[")"], &["union", "intersect", "except"]]) {
+        } else if self.ends_with(&[&[")"], SET_OPERATORS]) {
             // In an expression, the parser takes `((SELECT 1) UNION ..` for a scalar subquery in brackets.
             if self.open.last().is_some_and(|open| open.start + 1 == self.last_closed) {
                 self.insertions.push((self.last_closed, select_from()));
@@ -201,6 +223,15 @@ impl Rewriting {
             // The parser takes a frame's offset that begins with a quote to be nothing else.
             let last = self.tokens.len() - 1;
             self.insertions.extend([(last - 3, vec![Token::LParen]), (last, vec![Token::RParen])]);
+        } else if let Token::Word(alias) = last
+            && self.ends_with(&[&[")"], &["as"], &[]])
+            && self.tokens.get(self.last_closed.wrapping_sub(1)).is_some_and(|it| is_word(&it.token, "using"))
+        {
+            let alias =
+                marker(&format!("{USING_ALIAS_MARKER}{}", identifier(&alias.to_ident(Span::empty()))));
+            self.replace_last(3, [Token::Comma, alias, Token::RParen]);
+        } else if self.is_in_query && self.ends_with(&[&["select", "(", ","], &["name", "bpchar"], &["'"]]) {
+            self.replace_last(2, [Token::make_keyword("TEXT"), last.clone()]);
         } else if self.follows_misleading_bracket() {
             // A plus sign changes no value, and shows the parser that one begins here.
             self.insertions.push((self.last_closed, vec![Token::Plus]));

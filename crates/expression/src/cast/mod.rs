@@ -12,8 +12,8 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
-    DataType, Date32Type, DurationMicrosecondType, Field, IntervalMonthDayNano, IntervalMonthDayNanoType,
-    IntervalUnit, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
+    DataType, Date32Type, DurationMicrosecondType, Field, Float64Type, IntervalMonthDayNano,
+    IntervalMonthDayNanoType, IntervalUnit, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
 use crossdock_plan::type_name;
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -107,7 +107,8 @@ fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result
         (_, Utf8View) => text::to_text(array)?,
         (Utf8View, _) => parse::from_text(array.as_string_view(), target, on_failure)?,
         _ if source.is_numeric() && target.is_numeric() => {
-            on_failure.check(array, number::convert(array, target)?, |_| out_of_range(target))?
+            on_failure
+                .check(array, number::convert(array, target)?, |row| unfit(&array.slice(row, 1), target))?
         }
         (Timestamp(_, None), Date32) => {
             let timestamps = array.as_primitive::<TimestampMicrosecondType>();
@@ -128,6 +129,17 @@ fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result
         }
         _ => by_arrow(array, target, on_failure)?,
     })
+}
+
+/// Why one number did not convert. PostgreSQL's `numeric` can be NaN or infinite, and ours cannot.
+fn unfit(number: &ArrayRef, target: &DataType) -> Error {
+    let double = cast(number, &DataType::Float64).map(|double| double.as_primitive::<Float64Type>().value(0));
+    match double {
+        Ok(double) if target.is_decimal() && !double.is_finite() => {
+            ErrorKind::Unsupported.with(format!("the value \"{double}\" is not supported for type numeric"))
+        }
+        _ => out_of_range(target),
+    }
 }
 
 fn by_arrow(array: &dyn Array, target: &DataType, on_failure: OnFailure) -> Result<ArrayRef> {

@@ -9,6 +9,9 @@ use crate::kernels::temporal::DAY_MICROSECONDS;
 const SECOND: i64 = 1_000_000;
 /// Fractions are read to 15 digits, so that one of a year is right to the microsecond.
 const ONE: i128 = 10_i128.pow(15);
+/// The calendar's library ends a little later.
+const MAX_YEAR: u32 = 250_000;
+const MAX_YEAR_BC: u32 = 4714;
 const MONTHS: [&str; 12] =
     ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
 const WEEKDAYS: [&str; 7] = ["sun", "mon", "tue", "wed", "thu", "fri", "sat"];
@@ -18,9 +21,11 @@ pub(super) enum Failure {
     Malformed,
     /// It is well formed, like the 30th of February.
     OutOfRange,
+    /// PostgreSQL may well read it.
+    Unsupported,
 }
 
-use Failure::{Malformed, OutOfRange};
+use Failure::{Malformed, OutOfRange, Unsupported};
 
 struct Scanner<'a>(&'a str);
 
@@ -107,7 +112,7 @@ impl<'a> Scanner<'a> {
     }
 
     /// The year comes first if it is written in full, and otherwise last. A time may come before it.
-    fn date(&mut self, time: &mut Option<i64>) -> Result<NaiveDate, Failure> {
+    fn date(&mut self, time: &mut Option<i64>, is_bc: bool) -> Result<NaiveDate, Failure> {
         if self.0.starts_with(char::is_alphabetic) && WEEKDAYS.iter().any(|weekday| self.eat(weekday)) {
             self.take(|byte| byte.is_ascii_alphabetic());
             self.take(|byte| b", ".contains(&byte));
@@ -128,7 +133,7 @@ impl<'a> Scanner<'a> {
                 packed if count == 0 && packed.len() == 8 => {
                     (numbers, count) = ([&packed[..4], &packed[4..6], &packed[6..]], 3)
                 }
-                packed if count == 0 && packed.len() == 6 => {
+                packed if count == 0 && packed.len() == 6 && !self.0.starts_with('-') => {
                     (numbers, count) = ([&packed[2..4], &packed[4..], &packed[..2]], 3)
                 }
                 digits => (numbers[count], count) = (digits, count + 1),
@@ -140,8 +145,8 @@ impl<'a> Scanner<'a> {
             (Some(_), true) => [numbers[0], "", numbers[1]],
             (Some(_), false) => [numbers[1], "", numbers[0]],
         };
-        let parse = |digits: &str| digits.parse::<u16>().map(u32::from).map_err(|_| Malformed);
-        let century = if year.len() > 2 {
+        let parse = |digits: &str| digits.parse::<i32>().map(i32::unsigned_abs).map_err(|_| Malformed);
+        let century = if year.len() > 2 || is_bc {
             0
         } else if parse(year)? < 70 {
             2000
@@ -149,7 +154,11 @@ impl<'a> Scanner<'a> {
             1900
         };
         let (year, month) = (parse(year)? + century, named_month.map_or_else(|| parse(month), Ok)?);
-        NaiveDate::from_ymd_opt(year as i32, month, parse(day)?).filter(|_| year > 0).ok_or(OutOfRange)
+        let (signed_year, last) =
+            if is_bc { (1 - year as i32, MAX_YEAR_BC) } else { (year as i32, MAX_YEAR) };
+        NaiveDate::from_ymd_opt(signed_year, month, parse(day)?)
+            .filter(|_| (1..=last).contains(&year))
+            .ok_or(OutOfRange)
     }
 
     /// The rest of the text, as seconds east of Greenwich.
@@ -159,7 +168,8 @@ impl<'a> Scanner<'a> {
             return Ok(0);
         }
         let Some(sign) = self.sign() else {
-            return Ok(Zone::named(self.0).ok_or(Malformed)?.offset_of_local_time(local));
+            let unknown = || if Zone::is_refused(self.0) { Unsupported } else { Malformed };
+            return Ok(Zone::named(self.0).ok_or_else(unknown)?.offset_of_local_time(local));
         };
         let seconds = match self.number()? {
             packed @ 100.. => packed / 100 * 3600 + packed % 100 * 60,
@@ -172,12 +182,46 @@ impl<'a> Scanner<'a> {
 
 /// Microseconds since 1970. A zone in the text is checked, but counts only if `zoned`.
 pub(super) fn parse_timestamp(text: &str, zoned: bool) -> Result<i64, Failure> {
-    if text.eq_ignore_ascii_case("epoch") {
-        return Ok(0);
+    match usual_timestamp(text, zoned, false) {
+        Err(Malformed | OutOfRange) if let Some(outcome) = unusual_timestamp(text, zoned) => outcome,
+        outcome => outcome,
     }
+}
+
+/// `None` if the text is in none of the rarer spellings.
+fn unusual_timestamp(text: &str, zoned: bool) -> Option<Result<i64, Failure>> {
+    let text = text.to_ascii_lowercase();
+    let mut words: Vec<_> = text.split_ascii_whitespace().collect();
+    let is_number = |word: &str| !word.is_empty() && word.bytes().all(|byte| byte.is_ascii_digit());
+    let is_labelled = text
+        .strip_prefix(['j', 'y'])
+        .is_some_and(|rest| rest.starts_with(|first: char| first.is_ascii_digit()));
+    let has_day_of_year = words
+        .first()?
+        .split_once(['.', '-'])
+        .is_some_and(|(year, day)| is_number(year) && is_number(day) && day.len() == 3);
+    Some(match words[..] {
+        ["epoch"] => Ok(0),
+        _ if is_labelled || has_day_of_year => Err(Unsupported),
+        _ if ["infinity", "now", "today", "tomorrow", "yesterday"].iter().any(|word| text.contains(word)) => {
+            Err(Unsupported)
+        }
+        _ if let Some(era) = words.iter().position(|word| matches!(*word, "ad" | "bc")) => {
+            let is_bc = words.remove(era) == "bc";
+            usual_timestamp(&words.join(" "), zoned, is_bc)
+        }
+        // As the `date` command writes it.
+        [ref day @ .., time, zone, year] if time.contains(':') && is_number(year) => {
+            usual_timestamp(&format!("{} {year} {time} {zone}", day.join(" ")), zoned, false)
+        }
+        _ => return None,
+    })
+}
+
+fn usual_timestamp(text: &str, zoned: bool, is_bc: bool) -> Result<i64, Failure> {
     let mut scanner = Scanner(text);
     let mut time = None;
-    let midnight = NaiveDateTime::from(scanner.date(&mut time)?);
+    let midnight = NaiveDateTime::from(scanner.date(&mut time, is_bc)?);
     scanner.take(|byte| b" ,".contains(&byte));
     if time.is_none()
         && scanner.0.trim_start_matches(['T', 't']).starts_with(|first: char| first.is_ascii_digit())
@@ -190,7 +234,7 @@ pub(super) fn parse_timestamp(text: &str, zoned: bool) -> Result<i64, Failure> {
 }
 
 pub(super) fn parse_time(text: &str) -> Result<i64, Failure> {
-    let mut scanner = Scanner(text);
+    let mut scanner = Scanner(text.strip_prefix('T').unwrap_or(text));
     match scanner.time() {
         Err(Malformed) if text.contains(':') => {
             parse_timestamp(text, false).map(|moment| moment.rem_euclid(DAY_MICROSECONDS))
@@ -265,10 +309,13 @@ pub(super) fn parse_interval(text: &str) -> Result<IntervalMonthDayNano, Failure
         let whole = if scanner.0.starts_with('.') {
             0
         } else {
-            scanner.digits().parse::<i64>().map_err(|_| Malformed)?
+            scanner.digits().parse::<u64>().map_err(|_| Malformed)?
         };
         let amount = sign * (i128::from(whole) * ONE + scanner.fine_fraction());
-        if scanner.0.starts_with(':') {
+        if is_iso && (scanner.0.starts_with(['-', ':', 'e', 'T']) || scanner.0.is_empty()) {
+            // Fields that have no letters after them, or an exponent.
+            return Err(Unsupported);
+        } else if scanner.0.starts_with(':') {
             span.add(amount, "hours")?;
             span.add(sign * i128::from(scanner.within_the_hour()?) * ONE, "microseconds")?;
         } else if scanner.eat("-") {
@@ -280,9 +327,14 @@ pub(super) fn parse_interval(text: &str) -> Result<IntervalMonthDayNano, Failure
         } else {
             scanner.skip_spaces();
             let unit = scanner.take(|byte| byte.is_ascii_alphabetic());
-            span.add(amount, if unit.is_empty() && !scanner.0.is_empty() { "days" } else { unit })?;
+            // A bare number is of seconds if it comes last, and of days if hours follow it.
+            let is_days = unit.is_empty() && !scanner.0.is_empty();
+            if is_days && !scanner.0.contains([':', 'h', 'H']) {
+                return Err(Malformed);
+            }
+            span.add(amount, if is_days { "days" } else { unit })?;
         }
-        scanner.take(|byte| b" ,".contains(&byte));
+        scanner.take(|byte| b" ,@".contains(&byte));
         if scanner.0.is_empty() {
             return span.finish(direction);
         }

@@ -25,10 +25,10 @@ pub(super) fn from_text(
     let parsed: ArrayRef = match target {
         DataType::Boolean => Arc::new(trimmed().map(|text| parse_boolean(text?)).collect::<BooleanArray>()),
         DataType::Float32 => {
-            Arc::new(trimmed().map(|text| parse_float(text?, f32::is_infinite)).collect::<Float32Array>())
+            Arc::new(trimmed().map(|text| parse_float::<f32>(text?)).collect::<Float32Array>())
         }
         DataType::Float64 => {
-            Arc::new(trimmed().map(|text| parse_float(text?, f64::is_infinite)).collect::<Float64Array>())
+            Arc::new(trimmed().map(|text| parse_float::<f64>(text?)).collect::<Float64Array>())
         }
         DataType::Decimal128(..) => {
             let shape = Shape::of(target)?;
@@ -68,16 +68,17 @@ fn is_unsupported(text: &str, target: &DataType) -> bool {
         DataType::List(_) => {
             text.starts_with('[') && text.contains('=') || text.replace(' ', "").starts_with("{{")
         }
-        DataType::Date32 | DataType::Timestamp(..) => {
-            ["infinity", "now", "today", "tomorrow", "yesterday"].iter().any(|word| text.contains(word))
-                || text.ends_with(" bc")
-        }
         _ => false,
     }
 }
 
 fn invalid(text: &str, target: &DataType) -> Error {
-    if is_unsupported(text, target) {
+    let failure = match target {
+        DataType::Interval(_) => parse_interval(text).err(),
+        DataType::Time64(_) => parse_time(text).err(),
+        _ => parse_timestamp(text, false).err().filter(|_| target.is_temporal()),
+    };
+    if failure == Some(Failure::Unsupported) || is_unsupported(text, target) {
         return ErrorKind::Unsupported
             .with(format!("the value \"{text:.200}\" is not supported for type {}", type_name(target)));
     }
@@ -87,9 +88,7 @@ fn invalid(text: &str, target: &DataType) -> Error {
             !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit())
         }
         number if number.is_numeric() => text.parse::<f64>().is_ok(),
-        DataType::Interval(_) => parse_interval(text) == Err(Failure::OutOfRange),
-        DataType::Time64(_) => parse_time(text) == Err(Failure::OutOfRange),
-        _ => target.is_temporal() && parse_timestamp(text, false) == Err(Failure::OutOfRange),
+        _ => failure == Some(Failure::OutOfRange),
     };
     let (range, syntax) = match target.is_temporal() {
         true => (ErrorKind::DatetimeOverflow, ErrorKind::InvalidDatetime),
@@ -114,11 +113,13 @@ fn parse_boolean(text: &str) -> Option<bool> {
     }
 }
 
-/// Infinity must be asked for by name, not reached by overflow.
-fn parse_float<T: std::str::FromStr + Copy>(text: &str, is_infinite: fn(T) -> bool) -> Option<T> {
+/// Infinity and zero must be asked for, not reached by overflow or underflow.
+fn parse_float<T: std::str::FromStr + Copy + Into<f64>>(text: &str) -> Option<T> {
+    let has_digits =
+        || text.bytes().take_while(|byte| !b"eE".contains(byte)).any(|byte| matches!(byte, b'1'..=b'9'));
     text.parse()
         .ok()
-        .filter(|&value| !is_infinite(value) || !text.contains(|letter: char| letter.is_ascii_digit()))
+        .filter(|&value: &T| !(value.into().is_infinite() || value.into() == 0.0) || !has_digits())
 }
 
 pub(super) fn parse_decimal(text: &str, shape: Shape) -> Option<i128> {

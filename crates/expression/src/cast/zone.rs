@@ -1,6 +1,6 @@
 //! Time zones, by the names that PostgreSQL knows them by.
 
-use chrono::{NaiveDateTime, Offset, TimeDelta, TimeZone};
+use chrono::{Datelike, NaiveDateTime, Offset, TimeDelta, TimeZone};
 use chrono_tz::{TZ_VARIANTS, Tz};
 
 /// The commonest, by their minutes east of Greenwich. None of them moves in summer.
@@ -29,6 +29,18 @@ const ABBREVIATIONS: [(i64, &str); 23] = [
     (720, "nzst"),
     (780, "nzdt"),
 ];
+/// The others that PostgreSQL knows. Many have meant different offsets in different years.
+const REFUSED_ABBREVIATIONS: &str = "\
+    acsst act acwst aesst aft almst almt amst amt anast anat arst art awsst azost azot azst azt bdst bdt \
+    bnt bort bot bra brst btt cadt cast cct cetdst chadt chast chut ckt clst clt cot cxt davt ddut easst \
+    east eetdst egst egt fet fjst fjt fkst fkt fnst fnt galt gamt gest get gft gilt gyt idt iot irkst \
+    irkt irt jayt kdt kgst kgt kost krast krat lhdt lhst ligt lint lkt magst magt mart mawt mesz metdst \
+    mez mht mmt mpt msd msk must mut mvt myt ndt nft novst novt npt nut nzt omsst omst pet petst pett \
+    pgt pkst pmdt pmst pont pwt pyst pyt ret sadt sct sgt taht tft tjt tkt tmt tot trut tvt ulast ulat \
+    uyst uyt uzst uzt vet vlast vlat volt vut wadt wakt wast wdt wetdst wft wgst wgt xjt yakst yakt yapt \
+    yekst yekt";
+/// The library's tables of summer time end soon after this year.
+const MAX_TABULATED_YEAR: i32 = 2095;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Zone {
@@ -56,21 +68,38 @@ impl Zone {
         Some(Self::Fixed(minutes * if hours.starts_with('-') { 60 } else { -60 }))
     }
 
+    pub fn is_refused(name: &str) -> bool {
+        REFUSED_ABBREVIATIONS.split(' ').any(|known| known.eq_ignore_ascii_case(name))
+    }
+
     /// In seconds, at a moment in UTC.
     pub fn offset_at(self, moment: NaiveDateTime) -> i64 {
         match self {
             Self::Fixed(seconds) => seconds,
-            Self::Place(place) => place.offset_from_utc_datetime(&moment).fix().local_minus_utc().into(),
+            Self::Place(place) => {
+                place.offset_from_utc_datetime(&tabulated(moment)).fix().local_minus_utc().into()
+            }
         }
     }
 
     /// A time that happens twice is the later. One that is skipped has the offset from before.
     pub fn offset_of_local_time(self, local: NaiveDateTime) -> i64 {
         match self {
-            Self::Place(place) if let Some(offset) = place.offset_from_local_datetime(&local).latest() => {
+            Self::Place(place)
+                if let Some(offset) = place.offset_from_local_datetime(&tabulated(local)).latest() =>
+            {
                 offset.fix().local_minus_utc().into()
             }
             _ => self.offset_at(local.checked_sub_signed(TimeDelta::days(1)).unwrap_or(local)),
         }
     }
+}
+
+/// The same day and time in a year with the same calendar, for which the rules are known.
+fn tabulated(moment: NaiveDateTime) -> NaiveDateTime {
+    if moment.year() <= MAX_TABULATED_YEAR {
+        return moment;
+    }
+    let mut earlier = (1970..=MAX_TABULATED_YEAR).rev().filter_map(|year| moment.with_year(year));
+    earlier.find(|other| other.weekday() == moment.weekday()).unwrap_or(moment)
 }

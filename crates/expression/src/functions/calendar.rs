@@ -155,6 +155,9 @@ fn make_interval(arguments: &Arguments) -> Result<ArrayRef> {
     );
     arguments.map::<IntervalMonthDayNanoType>(|row| {
         let [years, months, weeks, days, hours, minutes] = parts.each_ref().map(|part| i128::from(part(row)));
+        if seconds(row).is_nan() {
+            return Err(overflow());
+        }
         let microseconds =
             (hours * 60 + minutes) * 60_000_000 + i128::from((seconds(row) * 1e6).round() as i64);
         interval(years * 12 + months, weeks * 7 + days, microseconds * 1000)
@@ -222,7 +225,12 @@ fn other_kind(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
 /// `AT TIME ZONE`: what clocks there show at a moment, or the moment at which they show a time.
 fn timezone(arguments: &Arguments) -> Result<ArrayRef> {
     let (value, mut zones) = (arguments.read::<TimestampMicrosecondType>(1), Compiled::new());
-    let unknown = |name| ErrorKind::InvalidArgument.with(format!("time zone \"{name}\" not recognized"));
+    let unknown = |name| match Zone::is_refused(name) {
+        true => ErrorKind::Unsupported
+            .with(format!("the time zone abbreviation \"{name}\" is not supported"))
+            .with_hint("Give the zone's full name, such as Europe/Moscow."),
+        false => ErrorKind::InvalidArgument.with(format!("time zone \"{name}\" not recognized")),
+    };
     arguments.map::<TimestampMicrosecondType>(|row| {
         let zone = match arguments.values[0].data_type() {
             DataType::Utf8View => {

@@ -10,7 +10,7 @@ use chrono::{Datelike, NaiveDate};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_expr::ScalarUDF;
 
-use super::builtin::Parameter::{Float, Interval, Numeric, Text, Time, Timestamp};
+use super::builtin::Parameter::{Float, Interval, Numeric, Real, Text, Time, Timestamp};
 use super::builtin::{Arguments, Compiled, Returns, builtin, overload};
 use super::calendar::{date_of, midnight, overflow, zoned_timestamp};
 use super::number_format;
@@ -58,6 +58,7 @@ pub(super) fn all() -> Vec<ScalarUDF> {
                 overload(&[Interval, Text], TEXT, format_intervals),
                 overload(&[Time, Text], TEXT, format_intervals),
                 overload(&[Numeric, Text], TEXT, number_format::format),
+                overload(&[Real, Text], TEXT, number_format::format),
                 overload(&[Float, Text], TEXT, number_format::format),
             ],
         ),
@@ -77,11 +78,13 @@ pub(super) fn all() -> Vec<ScalarUDF> {
             [
                 overload(&[Float], Returns::Always(zoned_timestamp()), |arguments| {
                     let seconds = arguments.read::<Float64Type>(0);
-                    let convert = |seconds: f64| {
-                        (seconds.abs() < 8e12).then(|| (seconds * 1e6).round_ties_even() as i64)
-                    };
-                    arguments
-                        .map::<TimestampMicrosecondType>(|row| convert(seconds(row)).ok_or_else(overflow))
+                    arguments.map::<TimestampMicrosecondType>(|row| match seconds(row) {
+                        seconds if seconds.abs() < 8e12 => Ok((seconds * 1e6).round_ties_even() as i64),
+                        seconds if seconds.is_infinite() => {
+                            Err(ErrorKind::Unsupported.with("an infinite timestamp is not supported"))
+                        }
+                        _ => Err(overflow()),
+                    })
                 }),
                 overload(&[Text, Text], Returns::Always(zoned_timestamp()), |arguments| {
                     arguments.map::<TimestampMicrosecondType>(parser(arguments))
@@ -257,7 +260,8 @@ fn format(arguments: &Arguments, parts: impl Fn(usize) -> Result<Parts>) -> Resu
     arguments.map_text(|row, text| {
         let written = parts(row)?.write(templates.get(template(row), tokens)?, zoned, text);
         written.ok_or_else(|| {
-            ErrorKind::InvalidDatetime.with("invalid format specification for an interval value")
+            ErrorKind::Unsupported
+                .with(format!("the format \"{}\" is not supported for an interval", template(row)))
         })?;
         Ok(!template(row).is_empty())
     })
@@ -304,6 +308,9 @@ fn parser(arguments: &Arguments) -> impl FnMut(usize) -> Result<i64> {
 fn readable_tokens(template: &str) -> Result<Vec<Token<'_>>> {
     const UNREADABLE: [&str; 12] =
         ["RM", "AD", "BC", "A.D.", "B.C.", "TZ", "OF", "CC", "Y,YYY", "IDDD", "W", "J"];
+    let has = |tokens: &[Token], codes: &[&str]| {
+        tokens.iter().any(|token| matches!(token, Token::Code { code, .. } if codes.contains(code)))
+    };
     let tokens = tokens(template)?;
     for token in &tokens {
         if let Token::Code { code, .. } = token
@@ -312,12 +319,22 @@ fn readable_tokens(template: &str) -> Result<Vec<Token<'_>>> {
             return Err(ErrorKind::Unsupported.with(format!("reading the field \"{code}\" is not supported")));
         }
     }
+    if has(&tokens, &["IYYY", "IYY", "IY", "I", "IW", "ID"])
+        && has(&tokens, &["YYYY", "YYY", "YY", "Y", "MONTH", "MON", "MM", "DD", "DDD", "WW", "D"])
+    {
+        return Err(ErrorKind::InvalidDatetime.with("invalid combination of date conventions"));
+    }
     Ok(tokens)
+}
+
+fn is_separator(letter: char) -> bool {
+    letter.is_ascii() && !letter.is_ascii_alphanumeric()
 }
 
 #[derive(Default)]
 struct Reading {
     year: u32,
+    is_before_christ: bool,
     month: u32,
     day: u32,
     day_of_year: Option<u32>,
@@ -332,44 +349,55 @@ struct Reading {
 }
 
 impl Reading {
-    fn read(&mut self, mut text: &str, tokens: &[Token]) -> Option<()> {
+    /// Spaces around a field are free. A separator in the template takes one character that is no letter or digit, if there is one.
+    fn read(&mut self, whole: &str, tokens: &[Token]) -> Option<()> {
+        let mut text = whole.trim_start();
+        // How many more characters have been passed than the template has asked for.
+        let mut spare = (whole.len() - text.len()) as isize;
         for (position, token) in tokens.iter().enumerate() {
             let Some(next) = text.chars().next() else { break };
             match *token {
-                Token::Letter(_)
-                    if matches!(
-                        (next, tokens.get(position + 1)),
-                        ('+' | '-', Some(Token::Code { code: "TZH", .. }))
-                    ) => {}
-                Token::Code { code: "TZH", .. } => {
-                    let hours = text.trim_start_matches([' ', '+', '-']);
-                    let length = hours.bytes().take(2).take_while(u8::is_ascii_digit).count();
-                    self.zone = (
-                        if text.trim_start().starts_with('-') { -1 } else { 1 },
-                        hours[..length].parse::<i64>().ok()? * 60,
-                    );
-                    text = &hours[length..];
-                }
-                Token::Letter(letter) if letter.is_alphanumeric() || !next.is_alphanumeric() => {
-                    text = &text[next.len_utf8()..]
-                }
-                Token::Letter(_) => {}
-                Token::Code { code, digits: 0, .. } => text = self.read_word(code, text.trim_start())?,
+                Token::Letter(letter) if is_separator(letter) && is_separator(next) => text = &text[1..],
+                Token::Letter(letter) if is_separator(letter) || spare > 0 => spare -= 1,
+                Token::Letter(_) => text = &text[next.len_utf8()..],
                 Token::Code { code, digits, ordinal, .. } => {
-                    text = text.trim_start();
+                    let field = text.trim_start();
+                    let had_minus = spare > 0 && whole[..whole.len() - field.len()].ends_with('-');
                     // Only a number that runs into the next has a fixed width.
                     let crowded = matches!(tokens.get(position + 1), Some(Token::Code { digits: 1.., .. }));
-                    let length = text
-                        .bytes()
-                        .take(if crowded { digits } else { 9 })
-                        .take_while(u8::is_ascii_digit)
-                        .count();
-                    self.set(code, text[..length].parse().ok()?, length as u32)?;
-                    text = text.get(length + ordinal.map_or(0, str::len)..)?;
+                    let rest = match (code, digits) {
+                        ("TZH", _) => self.read_zone_hours(field, had_minus)?,
+                        (_, 0) => self.read_word(code, field)?,
+                        _ => {
+                            self.read_number(code, field, (crowded && ordinal.is_none()).then_some(digits))?
+                        }
+                    };
+                    let rest = rest.get(ordinal.map_or(0, str::len)..)?;
+                    text = rest.trim_start();
+                    spare = (rest.len() - text.len()) as isize;
                 }
             }
         }
         Some(())
+    }
+
+    /// A minus that was passed as a separator is the sign, unless the template had a place for it.
+    fn read_zone_hours<'a>(&mut self, text: &'a str, had_minus: bool) -> Option<&'a str> {
+        let hours = text.strip_prefix(['+', '-']).unwrap_or(text);
+        let is_west = if hours.len() < text.len() { text.starts_with('-') } else { had_minus };
+        let length = hours.bytes().take(2).take_while(u8::is_ascii_digit).count();
+        self.zone = (if is_west { -1 } else { 1 }, hours[..length].parse::<i64>().ok()? * 60);
+        Some(&hours[length..])
+    }
+
+    fn read_number<'a>(&mut self, code: &str, text: &'a str, width: Option<usize>) -> Option<&'a str> {
+        let unsigned = text.strip_prefix('-').filter(|_| code == "YYYY" && width.is_none());
+        self.is_before_christ |= unsigned.is_some();
+        let text = unsigned.unwrap_or(text);
+        let length = text.bytes().take(width.unwrap_or(9)).take_while(u8::is_ascii_digit).count();
+        let number = text[..length].parse().ok().filter(|_| text.len() >= width.unwrap_or(0))?;
+        self.set(code, number, length as u32)?;
+        Some(&text[length..])
     }
 
     fn read_word<'a>(&mut self, code: &str, text: &'a str) -> Option<&'a str> {
@@ -435,14 +463,13 @@ impl Reading {
     }
 
     fn timestamp(&self) -> Option<i64> {
+        let year = if self.is_before_christ { 1 - self.year as i32 } else { self.year as i32 };
         let date = match (self.day_of_year, self.iso_week) {
-            (Some(day), _) => NaiveDate::from_yo_opt(self.year as i32, day)?,
-            (_, Some(week)) => NaiveDate::from_isoywd_opt(
-                self.year as i32,
-                week,
-                u8::try_from(self.weekday).ok()?.try_into().ok()?,
-            )?,
-            _ => NaiveDate::from_ymd_opt(self.year as i32, self.month, self.day)?,
+            (Some(day), _) => NaiveDate::from_yo_opt(year, day)?,
+            (_, Some(week)) => {
+                NaiveDate::from_isoywd_opt(year, week, u8::try_from(self.weekday).ok()?.try_into().ok()?)?
+            }
+            _ => NaiveDate::from_ymd_opt(year, self.month, self.day)?,
         };
         let [hour, minute, second] = self.clock;
         let hour = self.afternoon.map_or(Some(hour), |afternoon| {

@@ -1,6 +1,6 @@
 //! Numeric functions. An argument outside a function's domain is an error, not a NaN.
 
-use std::f64::consts::LN_2;
+use std::f64::consts::{LN_2, LN_10};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, PrimitiveArray, downcast_integer_array};
@@ -72,15 +72,31 @@ fn quotients() -> Vec<ScalarUDF> {
 
 fn powers() -> Vec<ScalarUDF> {
     let log = [
-        overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(positive(value)?.log10()))),
+        overload(&[Numeric], DOUBLE, |arguments| {
+            decimals(arguments, common_logarithm, |ln, _| Ok(ln / LN_10))
+        }),
+        overload(&[Float], DOUBLE, |arguments| doubles(arguments, common_logarithm)),
+        overload(&[Numeric, Float], DOUBLE, |arguments| {
+            decimals(arguments, logarithm, |ln, value| Ok(positive(value)?.ln() / ln))
+        }),
         overload(&[Float, Float], DOUBLE, |arguments| doubles(arguments, logarithm)),
+    ];
+    let ln = [
+        overload(&[Numeric], DOUBLE, |arguments| decimals(arguments, natural_logarithm, |ln, _| Ok(ln))),
+        overload(&[Float], DOUBLE, |arguments| doubles(arguments, natural_logarithm)),
+    ];
+    let powers = [
+        overload(&[Numeric, Float], DOUBLE, |arguments| {
+            decimals(arguments, power, |ln, exponent| Ok((ln * exponent).exp()))
+        }),
+        overload(&[Float, Float], DOUBLE, |arguments| doubles(arguments, power)),
     ];
     vec![
         builtin("factorial", [overload(&[Integer], WHOLE, factorial)]),
-        builtin("power pow", [overload(&[Float, Float], DOUBLE, |arguments| doubles(arguments, power))]),
+        builtin("power pow", powers),
         builtin("log log10", log),
+        builtin("ln", ln),
         of_one("exp", |arguments| doubles(arguments, |value, _| Ok(value.exp()))),
-        of_one("ln", |arguments| doubles(arguments, |value, _| Ok(positive(value)?.ln()))),
         of_one("log2", |arguments| doubles(arguments, |value, _| Ok(positive(value)?.log2()))),
         of_one("sqrt", |arguments| {
             doubles(arguments, |value, _| match value < 0.0 {
@@ -244,6 +260,40 @@ fn doubles(arguments: &Arguments, kernel: impl Fn(f64, f64) -> Result<f64>) -> R
         }
         result => Ok(result),
     })
+}
+
+/// Like [`doubles`], for a first argument that is a decimal. Close to 1, a double keeps few of the digits
+/// that decide a power or a logarithm, so there `near_one` is given the decimal's own natural logarithm.
+fn decimals(
+    arguments: &Arguments,
+    kernel: impl Fn(f64, f64) -> Result<f64>,
+    near_one: impl Fn(f64, f64) -> Result<f64>,
+) -> Result<ArrayRef> {
+    let (exact, second) = (arguments.read::<Decimal128Type>(0), arguments.read::<Float64Type>(1));
+    let one = 10_i128.pow(Shape::of(arguments.values[0].data_type())?.scale as u32);
+    let rounded = arguments.values[0].map(|array| cast(array, &DataType::Float64))?;
+    let (first, near) = (rounded.values::<Float64Type>()?, one - one / 1000..one + one / 1000);
+    arguments.map::<Float64Type>(|row| {
+        let result = match exact(row) {
+            value if near.contains(&value) && value != one => {
+                near_one(((value - one) as f64 / one as f64).ln_1p(), second(row))?
+            }
+            _ => kernel(first[rounded.index(row)], second(row))?,
+        };
+        if result.is_infinite() && second(row).is_finite() {
+            Err(out_of_range(&DataType::Float64))
+        } else {
+            Ok(result)
+        }
+    })
+}
+
+fn natural_logarithm(value: f64, _: f64) -> Result<f64> {
+    Ok(positive(value)?.ln())
+}
+
+fn common_logarithm(value: f64, _: f64) -> Result<f64> {
+    Ok(positive(value)?.log10())
 }
 
 fn power(base: f64, exponent: f64) -> Result<f64> {

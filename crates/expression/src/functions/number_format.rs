@@ -1,7 +1,7 @@
 //! Templates such as `FM999,990.00`, for `to_char` of a number and for `to_number`.
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
+use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
@@ -111,14 +111,28 @@ impl Template {
         }
     }
 
-    /// `number` is plainly written, and already rounded to the template's scale.
+    /// No digit after the point is shown beyond the `sure_digits` that the number's type always has right.
+    fn write_float(&self, number: f64, sure_digits: u32, text: &mut String) -> Result<()> {
+        if number.is_nan() {
+            return Err(ErrorKind::Unsupported.with("to_char of NaN is not supported"));
+        }
+        let whole_digits = format!("{:.0}", number.abs()).len();
+        let scale = self.scale().min((sure_digits as usize).saturating_sub(whole_digits));
+        self.write(&format!("{number:.scale$}"), text);
+        Ok(())
+    }
+
+    /// `number` is plainly written, and already rounded to the template's scale or less.
     fn write(&self, number: &str, text: &mut String) {
         let (places, is_negative) = (count_digits(&self.whole), number.starts_with('-'));
         let magnitude = number.trim_start_matches('-');
         let (whole, fraction) = magnitude.split_once('.').unwrap_or((magnitude, ""));
         let fits = whole.len() <= places && whole != "inf";
-        let digits =
-            if fits { format!("{whole:0>places$}{fraction}") } else { "#".repeat(places + self.scale()) };
+        let digits = if fits {
+            format!("{whole:0>places$}{fraction}")
+        } else {
+            "#".repeat(places + if whole == "inf" { self.scale() } else { fraction.len() })
+        };
         let (whole, fraction) = digits.split_at(places);
         let (before, after) = self.signs(is_negative);
         let fraction = self.fraction.as_ref().map(|pieces| self.fraction_text(pieces, fraction));
@@ -155,7 +169,7 @@ impl Template {
 
     fn fraction_text(&self, pieces: &[Piece], digits: &str) -> String {
         let last_zero = pieces.iter().rposition(|piece| *piece == Piece::Digit { keeps_zero: true });
-        let required = last_zero.map_or(0, |last| count_digits(&pieces[..=last]));
+        let required = last_zero.map_or(0, |last| count_digits(&pieces[..=last])).min(digits.len());
         let shown =
             if self.is_tight { digits.trim_end_matches('0').len().max(required) } else { digits.len() };
         let point = (!digits.is_empty()).then_some('.');
@@ -195,12 +209,16 @@ pub(super) fn format(arguments: &Arguments) -> Result<ArrayRef> {
     arguments.map_text(|row, text| {
         let template = templates.get(source(row), Template::parse)?;
         let number = numbers.array.slice(numbers.index(row), 1);
-        match number.as_primitive_opt::<Float64Type>().map(|doubles| doubles.value(0)) {
-            Some(double) if double.is_nan() => {
-                return Err(ErrorKind::Unsupported.with("to_char of NaN is not supported"));
+        match number.data_type() {
+            DataType::Float32 => template.write_float(
+                number.as_primitive::<Float32Type>().value(0).into(),
+                f32::DIGITS,
+                text,
+            )?,
+            DataType::Float64 => {
+                template.write_float(number.as_primitive::<Float64Type>().value(0), f64::DIGITS, text)?
             }
-            Some(double) => template.write(&format!("{double:.0$}", template.scale()), text),
-            None => {
+            _ => {
                 let rounded = cast(&number, &DataType::Decimal128(38, template.scale() as i8))?;
                 template.write(&rounded.as_primitive::<Decimal128Type>().value_as_string(0), text)
             }

@@ -7,12 +7,12 @@ use arrow::array::{ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array};
 use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Int64Type};
 use crossdock_expression::cast;
-use crossdock_plan::{Expression, Frame};
+use crossdock_plan::{Exclusion, Expression, Frame};
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::Current;
 use super::derived::{Column, Derived};
-use super::frames::{Frames, Search};
+use super::frames::{Frames, Search, remaining_parts};
 use super::tape::Tape;
 
 pub(super) struct Positional {
@@ -38,6 +38,8 @@ enum Function {
     /// `nth_value`, of which `first_value` and `last_value` are the first from either end.
     Nth {
         frames: Frames,
+        /// With the frames of the rows' peers.
+        exclusion: Option<(Exclusion, Box<Frames>)>,
         from_end: bool,
         counting: Counting,
     },
@@ -72,6 +74,10 @@ impl Positional {
             ("lag", 1..) => Function::Neighbour { direction: -1, counting },
             ("first_value" | "last_value", 1) | ("nth_value", 2) => Function::Nth {
                 frames: Frames::new(frame, derived)?,
+                exclusion: match frame.exclusion {
+                    Some(exclusion) => Some((exclusion, Box::new(Frames::of_peers(derived)?))),
+                    None => None,
+                },
                 from_end: name == "last_value",
                 counting,
             },
@@ -124,10 +130,19 @@ impl Positional {
                     rows.iter().zip(&distances).map(|(row, distance)| row.is_none() && distance.is_some());
                 zip(&outside.collect::<BooleanArray>(), &cast(defaults, &self.data_type)?, &values)?
             }
-            Function::Nth { frames, from_end, counting } => {
+            Function::Nth { frames, exclusion, from_end, counting } => {
                 let frames = frames.of(current, tape)?;
+                let mut parts = match exclusion {
+                    Some((exclusion, peers)) => {
+                        remaining_parts(&frames, *exclusion, &peers.of(current, tape)?, current.first_row)
+                    }
+                    None => vec![frames],
+                };
+                if *from_end {
+                    parts.reverse();
+                }
                 let rows =
-                    nths(&integers(argument(1), current)?, &frames, *from_end, counting, current, tape)?;
+                    nths(&integers(argument(1), current)?, &parts, *from_end, counting, current, tape)?;
                 tape.gather(self.arguments[0], &rows)?
             }
         };
@@ -143,6 +158,16 @@ enum Counting {
 }
 
 impl Counting {
+    fn count(&mut self, rows: Range<usize>, tape: &mut Tape) -> Result<u64> {
+        match self {
+            Self::Values(searches) if !rows.is_empty() => {
+                let (before, through) = values_around(searches, rows, tape)?;
+                Ok((through - before) as u64)
+            }
+            _ => Ok(rows.len() as u64),
+        }
+    }
+
     /// The `n`th row that counts in `rows`, which lie in `partition`, from one end and from one.
     fn nth(
         &mut self,
@@ -158,15 +183,23 @@ impl Counting {
         let Self::Values(searches) = self else {
             return Ok(Some(if from_end { rows.end - n as usize } else { rows.start + n as usize - 1 }));
         };
-        let [at_start, at_end, between] = &mut **searches;
-        let before = at_start.value(rows.start, tape)? >> 1;
-        let through = (at_end.value(rows.end - 1, tape)? + 1) >> 1;
+        let (before, through) = values_around(searches, rows, tape)?;
+        let [.., between] = &mut **searches;
         let ordinal = if from_end { through + 1 - i128::from(n) } else { before + i128::from(n) };
         if ordinal <= before || ordinal > through {
             return Ok(None);
         }
         between.find(2 * ordinal - 1, partition.clone(), tape).map(Some)
     }
+}
+
+/// How many values come before `rows`, and how many up to their end.
+fn values_around(
+    [at_start, at_end, _]: &mut [Search; 3],
+    rows: Range<usize>,
+    tape: &mut Tape,
+) -> Result<(i128, i128)> {
+    Ok((at_start.value(rows.start, tape)? >> 1, (at_end.value(rows.end - 1, tape)? + 1) >> 1))
 }
 
 fn neighbours(
@@ -192,20 +225,26 @@ fn neighbours(
     Ok(rows)
 }
 
+/// Each of `parts` has a stretch of every row's frame. They come in the order in which they are counted.
 fn nths(
     ordinals: &Int64Array,
-    frames: &[Range<usize>],
+    parts: &[Vec<Range<usize>>],
     from_end: bool,
     counting: &mut Counting,
     current: &Current,
     tape: &mut Tape,
 ) -> Result<Vec<Option<usize>>> {
-    let mut rows = Vec::with_capacity(frames.len());
-    for ((frame, partition), ordinal) in frames.iter().zip(&current.partitions).zip(ordinals) {
-        rows.push(match ordinal {
-            None => None,
-            Some(n) => counting.nth(frame.clone(), positive(n, "nth_value")?, from_end, partition, tape)?,
-        });
+    let mut rows = vec![None; ordinals.len()];
+    for (index, (partition, ordinal)) in current.partitions.iter().zip(ordinals).enumerate() {
+        let Some(ordinal) = ordinal else { continue };
+        let mut n = positive(ordinal, "nth_value")?;
+        for stretches in parts {
+            rows[index] = counting.nth(stretches[index].clone(), n, from_end, partition, tape)?;
+            if rows[index].is_some() {
+                break;
+            }
+            n -= counting.count(stretches[index].clone(), tape)?;
+        }
     }
     Ok(rows)
 }

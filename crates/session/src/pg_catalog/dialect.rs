@@ -51,6 +51,12 @@ fn uses_catalog_syntax(expression: &Expr) -> bool {
     match expression {
         Expr::Function(call) => local_name(&call.name)
             .is_some_and(|name| call.name.0.len() > 1 || functions::body(&name).is_some()),
+        // `"char"` holds one byte. Text can stand in for it only among the catalog's own values.
+        Expr::Cast { data_type: DataType::Custom(name, _), .. }
+            if local_name(name).as_deref() == Some("char") =>
+        {
+            false
+        }
         Expr::Cast { data_type, .. } => catalog_type(data_type).is_some(),
         _ => false,
     }

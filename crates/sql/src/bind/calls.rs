@@ -23,6 +23,8 @@ use crate::typing::{self, arrays::element_type, calls, calls::scalar_call, opera
 pub struct Call<'a> {
     pub name: String,
     pub arguments: Vec<&'a Expr>,
+    /// The table in `count(t.*)`.
+    pub counted: Option<String>,
     pub distinct: bool,
     pub order: &'a [ast::OrderByExpr],
     pub within_group: &'a [ast::OrderByExpr],
@@ -39,6 +41,7 @@ impl<'a> Call<'a> {
                 name => name,
             },
             arguments: Vec::new(),
+            counted: None,
             distinct: false,
             order: &[],
             within_group: &syntax.within_group,
@@ -49,6 +52,9 @@ impl<'a> Call<'a> {
         call.distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
         match (call.name.as_str(), list.args.as_slice()) {
             ("count", [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]) if !call.distinct => {}
+            ("count", [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table))]) => {
+                call.counted = name_parts(table).pop()
+            }
             ("count", []) => return Err(calls::undefined("count", &[])),
             ("make_interval", arguments) => call.arguments = interval_parts(arguments)?,
             (_, arguments) => call.arguments = plain_arguments(arguments)?,
@@ -141,6 +147,11 @@ impl Binder<'_> {
             );
         }
         call.check_is_plain()?;
+        if let ("pg_typeof", [Expr::Cast { data_type, .. }]) = (call.name.as_str(), &call.arguments[..])
+            && typing::names::is_alias_of_text(data_type)
+        {
+            return Err(unsupported(format!("pg_typeof of {data_type}")).with_hint("Such a value is text."));
+        }
         let mut arguments = Vec::new();
         let mut found = Vec::new();
         for argument in call.arguments {
@@ -168,7 +179,7 @@ impl Binder<'_> {
                 Ok(self.now())
             }
             ("current_database", []) => Ok(scalar::text(DATABASE_NAME)),
-            ("pg_typeof", [value]) => Ok(scalar::text(crossdock_plan::type_name(&value.data_type))),
+            ("pg_typeof", [value]) => Ok(scalar::text(typing::names::formal_name(&value.data_type))),
             ("age", [since]) => {
                 let midnight = scalar::cast(scalar::cast(self.now(), &DataType::Date32), &typing::TIMESTAMP);
                 scalar_call(name, vec![midnight, since.clone()])
@@ -176,6 +187,10 @@ impl Binder<'_> {
             (_, [value]) if let Some(data_type) = typing::names::by_internal_name(name) => {
                 typing::convert(value.clone(), &data_type)
             }
+            ("timestamptz", [day, time]) => typing::convert(
+                operators::binary(day.clone(), BinaryOperator::Add, time.clone())?,
+                &typing::timestamp_with_zone(),
+            ),
             ("current_timestamp" | "current_time" | "localtimestamp" | "localtime", [digits]) => scalar_call(
                 "round_seconds",
                 self.session_value(name).into_iter().chain([digits.clone()]).collect(),
@@ -263,8 +278,9 @@ impl Binder<'_> {
     /// An aggregate belongs to the innermost query whose columns it reads.
     fn owning_level(&self, read: &ColumnSet) -> Result<usize> {
         let owns = |level: &super::Level| {
-            level.fields.iter().any(|field| field.value.reads_some_of(read))
-                || !level.pending.defined().is_disjoint(read)
+            level.fields.iter().any(|field| {
+                field.value.reads_some_of(read) || field.presence.is_some_and(|column| read.contains(&column))
+            }) || !level.pending.defined().is_disjoint(read)
         };
         let index = self.levels.iter().rposition(owns).unwrap_or(self.levels.len() - 1);
         match self.levels[index].clause {
@@ -323,9 +339,12 @@ impl Binder<'_> {
                 syntax.name
             )));
         }
-        let arguments = self.values(
-            syntax.within_group.iter().map(|key| &key.expr).chain(syntax.arguments.iter().copied()),
-        )?;
+        let arguments = match self.counted_row(syntax)? {
+            Some(row) => vec![row],
+            None => self.values(
+                syntax.within_group.iter().map(|key| &key.expr).chain(syntax.arguments.iter().copied()),
+            )?,
+        };
         let mut call = calls::aggregate_call(&syntax.name, arguments.clone())?;
         call.distinct = syntax.distinct || syntax.name == "approx_distinct";
         call.filter = syntax.filter.map(|filter| self.condition(filter, "FILTER")).transpose()?;

@@ -47,6 +47,25 @@ impl Binder<'_> {
         }
     }
 
+    /// In `ARRAY[1, 'NaN']::float8[]` each element is cast by itself, so they need have no type in common.
+    pub(super) fn cast_syntax(&mut self, value: &ast::Expr, name: &ast::DataType) -> Result<Expression> {
+        let value = match (value, name) {
+            (
+                ast::Expr::Array(array),
+                ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _)),
+            ) => {
+                let elements = self.values(&array.elem)?;
+                let cast_element = |value| match value {
+                    Expression { data_type: DataType::List(_), .. } => Ok(value),
+                    _ => self.cast(value, element),
+                };
+                scalar_call("make_array", elements.into_iter().map(cast_element).collect::<Result<_>>()?)?
+            }
+            _ => self.value(value)?,
+        };
+        self.cast(value, name)
+    }
+
     /// `'today'` and its like.
     fn relative_moment(&self, value: &Expression) -> Result<Option<Expression>> {
         let days = match typing::untyped_text(value).map(|text| text.trim().to_ascii_lowercase()).as_deref() {
@@ -96,6 +115,19 @@ impl Binder<'_> {
             _ => with_precision(value, digits),
         }
     }
+}
+
+/// The unit at the end of `day + INTERVAL '5' DAYS`. To PostgreSQL that is five seconds, and an alias.
+pub fn unit_or_alias(mut item: &ast::Expr) -> Option<&DateTimeField> {
+    use DateTimeField::{Day, Hour, Minute, Month, Second, Year};
+    while let ast::Expr::BinaryOp { right: last, .. } | ast::Expr::UnaryOp { expr: last, .. } = item {
+        item = last;
+    }
+    let ast::Expr::Interval(interval) = item else { return None };
+    let is_quoted =
+        matches!(&*interval.value, ast::Expr::Value(text) if text.clone().into_string().is_some());
+    let is_standard = |unit: &DateTimeField| matches!(unit, Year | Month | Day | Hour | Minute | Second);
+    interval.leading_field.as_ref().filter(|unit| is_quoted && !is_standard(unit))
 }
 
 fn with_precision(moment: Expression, digits: Option<u64>) -> Result<Expression> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{BinaryOperator, Expression, JoinKind, TableRef};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
@@ -13,6 +13,7 @@ use super::scope::{self, Clause, Field, FromItem, Level, has_table, rename_colum
 use super::{Binder, Named, refuse, unsupported};
 use crate::references::{name_parts, requested_version};
 use crate::sugar::pending::Pending;
+use crate::tokens::USING_ALIAS_MARKER;
 use crate::tree::{Node, Source, StoredTable, scalar};
 use crate::typing::{self, operators};
 use crate::{Table, identifier, parse, table_name};
@@ -100,12 +101,15 @@ impl Binder<'_> {
                     };
                     (binder.as_from_item(result, None), alias)
                 }
+                TableFactor::NestedJoin { table_with_joins, alias: None } => {
+                    return binder.joined(table_with_joins, lateral);
+                }
                 TableFactor::NestedJoin { table_with_joins, alias } => {
                     (binder.joined(table_with_joins, lateral)?, alias)
                 }
                 _ => return Err(unsupported(format!("{factor} in FROM"))),
             };
-            aliased(item, alias)
+            Ok(binder.marked_if_counted(aliased(item, alias)?))
         })
     }
 
@@ -176,6 +180,7 @@ impl Binder<'_> {
             .first()
             .and_then(crate::Statement::query)
             .ok_or_else(|| ErrorKind::Corrupt.with("a view's text is not a query"))?;
+        self.note_counted_names(query);
         use std::mem::take;
         let outer = (
             take(&mut self.source),
@@ -202,9 +207,7 @@ impl Binder<'_> {
             .dedup()
             .find(|table| has_table(&left.fields, table))
         {
-            return Err(
-                ErrorKind::AmbiguousColumn.with(format!("table name \"{table}\" specified more than once"))
-            );
+            return Err(repeated_table(table));
         }
         if matches!(kind, JoinKind::Right | JoinKind::Full)
             && !right.node.free().is_disjoint(&left.node.defined())
@@ -212,17 +215,7 @@ impl Binder<'_> {
             return Err(ErrorKind::UndefinedTable
                 .with("the combining JOIN type must be INNER or LEFT for a LATERAL reference"));
         }
-        let shared_names = match constraint {
-            JoinConstraint::Using(names) => names.iter().filter_map(|name| name_parts(name).pop()).collect(),
-            JoinConstraint::Natural => {
-                let in_both = |field: &&Field| {
-                    !field.is_merged
-                        && right.fields.iter().any(|other| !other.is_merged && other.name == field.name)
-                };
-                left.fields.iter().filter(in_both).map(|field| field.name.clone()).collect()
-            }
-            JoinConstraint::On(_) | JoinConstraint::None => Vec::new(),
-        };
+        let (shared_names, alias) = shared_names(constraint, &left.fields, &right.fields);
         let merged =
             shared_names.into_iter().map(|name| merge(name, &mut left.fields, kind, &mut right.fields));
         let (mut merged, conditions): (Vec<Field>, Vec<Expression>) =
@@ -237,13 +230,51 @@ impl Binder<'_> {
             });
         }
         let mut node = left.node.join(kind, right.node, conditions);
-        let columns = self.tree.columns.compute(&mut node, merged.iter().map(|field| field.value.clone()));
-        merged
-            .iter_mut()
-            .zip(columns)
-            .for_each(|(field, column)| field.value = self.tree.columns.value(column));
+        // Otherwise each is a column of one side, perhaps cast, and is grouped whenever that column is.
+        if kind == JoinKind::Full {
+            let columns =
+                self.tree.columns.compute(&mut node, merged.iter().map(|field| field.value.clone()));
+            merged
+                .iter_mut()
+                .zip(columns)
+                .for_each(|(field, column)| field.value = self.tree.columns.value(column));
+        }
+        if let Some(alias) = alias {
+            if has_table(&left.fields, &alias) {
+                return Err(repeated_table(&alias));
+            }
+            let under_alias =
+                |field: &Field| Field { table: Some(alias.clone()), is_merged: true, ..field.clone() };
+            left.fields.extend(merged.iter().map(under_alias));
+        }
         merged.append(&mut left.fields);
         Ok(FromItem { node, fields: merged })
+    }
+}
+
+fn repeated_table(table: &str) -> Error {
+    ErrorKind::AmbiguousColumn.with(format!("table name \"{table}\" specified more than once"))
+}
+
+/// The names of the columns that a join merges, and the alias under which they are to be found too.
+fn shared_names(
+    constraint: &JoinConstraint,
+    left: &[Field],
+    right: &[Field],
+) -> (Vec<String>, Option<String>) {
+    match constraint {
+        JoinConstraint::Using(names) => {
+            let mut names = names.iter().filter_map(|name| name_parts(name).pop()).collect_vec();
+            let alias = names.pop_if(|last| last.starts_with(USING_ALIAS_MARKER));
+            (names, alias.map(|marked| marked[USING_ALIAS_MARKER.len()..].to_owned()))
+        }
+        JoinConstraint::Natural => {
+            let in_both = |field: &&Field| {
+                !field.is_merged && right.iter().any(|other| !other.is_merged && other.name == field.name)
+            };
+            (left.iter().filter(in_both).map(|field| field.name.clone()).collect(), None)
+        }
+        JoinConstraint::On(_) | JoinConstraint::None => (Vec::new(), None),
     }
 }
 
@@ -280,7 +311,7 @@ fn merge(
         JoinKind::Full => scalar::coalesce(left, right),
         _ => left,
     };
-    Ok((Field { table: None, name, value, is_merged: false }, condition))
+    Ok((Field { table: None, name, value, is_merged: false, presence: None }, condition))
 }
 
 /// A subquery in an outer join's condition is joined to the side that it reads. If it reads both,

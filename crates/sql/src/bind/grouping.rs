@@ -12,7 +12,7 @@ use sqlparser::ast;
 use super::calls::plain_arguments;
 use super::scope::{self, Clause, Field, Level};
 use super::select::{Item, selected_item};
-use super::{Binder, unsupported};
+use super::{Binder, refuse, unsupported};
 use crate::identifier;
 use crate::limits::MAX_GROUPING_SETS;
 use crate::references::name_parts;
@@ -26,11 +26,13 @@ pub struct GroupBy {
     keys: Vec<Expression>,
     /// Which keys each grouping set has. A plain `GROUP BY` is one set.
     sets: Vec<Set>,
+    /// The items of the select list that keys have named.
+    named_items: Set,
 }
 
 impl Default for GroupBy {
     fn default() -> Self {
-        Self { keys: Vec::new(), sets: vec![Set::new()] }
+        Self { keys: Vec::new(), sets: vec![Set::new()], named_items: Set::new() }
     }
 }
 
@@ -58,13 +60,20 @@ impl Binder<'_> {
         };
         let mut group_by = GroupBy::default();
         for element in elements.iter().filter(|element| !is_distinct_marker(element)) {
-            let sets = self.grouping_element(element, items, &mut group_by.keys)?;
+            let sets = self.grouping_element(element, items, &mut group_by)?;
             group_by.sets =
                 bounded(group_by.sets.iter().cartesian_product(&sets).map(|(earlier, set)| earlier | set))?;
         }
         if elements.iter().any(is_distinct_marker) {
             group_by.sets = group_by.sets.into_iter().unique().collect();
         }
+        // PostgreSQL takes them for two keys, of which a set may have one without the other.
+        let are_distinct =
+            group_by.named_items.iter().array_combinations().all(|[&a, &b]| items[a].value != items[b].value);
+        refuse([(
+            group_by.sets.len() > 1 && !are_distinct,
+            "one expression under two names in grouping sets",
+        )])?;
         Ok((!elements.is_empty()).then_some(group_by))
     }
 
@@ -72,12 +81,12 @@ impl Binder<'_> {
         &mut self,
         element: &ast::Expr,
         items: &[Item],
-        keys: &mut Vec<Expression>,
+        group_by: &mut GroupBy,
     ) -> Result<Vec<Set>> {
         let mut sets_of = |lists: &[Vec<ast::Expr>]| -> Result<Vec<Set>> {
             lists
                 .iter()
-                .map(|list| list.iter().map(|key| self.grouping_key(key, items, keys)).collect())
+                .map(|list| list.iter().map(|key| self.grouping_key(key, items, group_by)).collect())
                 .collect()
         };
         match element {
@@ -85,7 +94,8 @@ impl Binder<'_> {
                 let mut sets = Vec::new();
                 for list in lists {
                     let element = nested_element(list)?;
-                    sets = bounded(sets.into_iter().chain(self.grouping_element(&element, items, keys)?))?;
+                    sets =
+                        bounded(sets.into_iter().chain(self.grouping_element(&element, items, group_by)?))?;
                 }
                 Ok(sets)
             }
@@ -99,13 +109,15 @@ impl Binder<'_> {
                 sets_of(lists)?.iter().powerset().map(|parts| parts.into_iter().flatten().copied().collect()),
             ),
             ast::Expr::Tuple(list) => sets_of(std::slice::from_ref(list)),
-            key => Ok(vec![Set::from([self.grouping_key(key, items, keys)?])]),
+            key => Ok(vec![Set::from([self.grouping_key(key, items, group_by)?])]),
         }
     }
 
-    /// The place of `key` among `keys`, where it is added if it is new.
-    fn grouping_key(&mut self, key: &ast::Expr, items: &[Item], keys: &mut Vec<Expression>) -> Result<usize> {
-        let value = self.within(key, |binder| binder.grouping_value(key, items))?;
+    /// The place of `key` among the keys, where it is added if it is new.
+    fn grouping_key(&mut self, key: &ast::Expr, items: &[Item], group_by: &mut GroupBy) -> Result<usize> {
+        let value =
+            self.within(key, |binder| binder.grouping_value(key, items, &mut group_by.named_items))?;
+        let keys = &mut group_by.keys;
         Ok(keys.iter().position(|key| *key == value).unwrap_or_else(|| {
             keys.push(value);
             keys.len() - 1
@@ -117,7 +129,7 @@ impl Binder<'_> {
         matches!(key, ast::Expr::Identifier(name) if scope::find(&self.level().fields, None, &identifier(name)) != Ok(None))
     }
 
-    fn grouping_value(&mut self, key: &ast::Expr, items: &[Item]) -> Result<Expression> {
+    fn grouping_value(&mut self, key: &ast::Expr, items: &[Item], named: &mut Set) -> Result<Expression> {
         let selected = if self.is_input(key) { None } else { selected_item(items, key, "GROUP BY")? };
         let Some(index) = selected else {
             return self.in_clause(Clause::Plain("GROUP BY"), |binder| binder.value(key));
@@ -130,6 +142,7 @@ impl Binder<'_> {
             let message = "aggregate and window functions are not allowed in GROUP BY";
             return Err(ErrorKind::Grouping.with(message));
         }
+        named.insert(index);
         Ok(items[index].value.clone())
     }
 

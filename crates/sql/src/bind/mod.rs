@@ -6,6 +6,7 @@
 mod calls;
 mod casts;
 mod column_names;
+mod counted_rows;
 mod from;
 mod grouping;
 mod hypothetical;
@@ -20,7 +21,7 @@ mod value;
 mod windows;
 mod with;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use arrow::datatypes::DataType;
@@ -78,6 +79,7 @@ struct Binder<'a> {
     levels: Vec<Level>,
     /// The common table expressions in scope, innermost last.
     common_tables: Vec<with::CommonTable>,
+    counted_names: BTreeSet<String>,
     parameters: Vec<Expression>,
     /// While describing: a made-up column for each parameter whose type is to be found.
     untyped: Option<BTreeMap<usize, Column>>,
@@ -118,6 +120,7 @@ impl<'a> Binder<'a> {
             tree: Tree::new(),
             levels: Vec::new(),
             common_tables: Vec::new(),
+            counted_names: BTreeSet::new(),
             parameters: parameters.iter().map(canonical).collect(),
             untyped: None,
             consumed: Vec::new(),
@@ -128,6 +131,7 @@ impl<'a> Binder<'a> {
 
     fn statement(&mut self, statement: &Statement) -> Result<Vec<String>> {
         let query = statement.query().ok_or_else(|| unsupported("planning a statement that has no query"))?;
+        self.note_counted_names(query);
         let wanted = self.context.result_types.as_deref();
         let Named { output, names } = match (&*query.body, wanted) {
             (sqlparser::ast::SetExpr::Values(rows), Some(_)) if query::is_bare(query) => {

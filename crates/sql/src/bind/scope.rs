@@ -5,7 +5,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::ast;
 
 use super::windows::PendingWindow;
-use super::{Binder, Named};
+use super::{Binder, Named, unsupported};
 use crate::identifier;
 use crate::sugar::pending::Pending;
 use crate::tree::{Column, Node};
@@ -17,6 +17,8 @@ pub struct Field {
     pub value: Expression,
     /// `USING` has merged it with another, so only its qualified name reaches it.
     pub is_merged: bool,
+    /// Null only where an outer join found no row of the field's table. Only a table that is counted has it.
+    pub presence: Option<Column>,
 }
 
 /// Part or all of a `FROM` clause.
@@ -78,7 +80,7 @@ pub fn has_table(fields: &[Field], table: &str) -> bool {
     fields.iter().any(|field| field.table.as_deref() == Some(table))
 }
 
-pub fn missing_table(table: &str) -> crossdock_protocol::Error {
+fn missing_table(table: &str) -> crossdock_protocol::Error {
     ErrorKind::UndefinedTable.with(format!("missing FROM-clause entry for table \"{table}\""))
 }
 
@@ -127,6 +129,9 @@ impl Binder<'_> {
 
     /// Loaded files often have capitals in their columns' names, which SQL folds away unless they are quoted.
     fn missing_column(&self, written: String, name: &str) -> crossdock_protocol::Error {
+        if ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"].contains(&name) {
+            return unsupported(format!("the system column {name}"));
+        }
         let error = ErrorKind::UndefinedColumn.with(format!("column {written} does not exist"));
         let mut names = self.levels.iter().flat_map(|level| &level.fields).map(|field| &field.name);
         match names.find(|known| *known != name && known.eq_ignore_ascii_case(name)) {
@@ -143,18 +148,19 @@ impl Binder<'_> {
         if self.levels.iter().flat_map(|level| &level.fields).any(|field| field.name == table) {
             return None;
         }
-        let fields = &self.levels.iter().rfind(|level| has_table(&level.fields, &table))?.fields;
-        Some(
-            fields
-                .iter()
-                .filter(|field| field.table.as_ref() == Some(&table))
-                .map(|field| field.value.clone())
-                .collect(),
-        )
+        Some(self.fields_of(&table).ok()?.map(|field| field.value.clone()).collect())
+    }
+
+    /// The fields of the nearest table that has this name.
+    pub(super) fn fields_of(&self, table: &str) -> Result<impl Iterator<Item = &Field>> {
+        let level = self.levels.iter().rfind(|level| has_table(&level.fields, table));
+        let fields = &level.ok_or_else(|| missing_table(table))?.fields;
+        Ok(fields.iter().filter(move |field| field.table.as_deref() == Some(table)))
     }
 
     pub(super) fn as_from_item(&self, Named { output, names }: Named, table: Option<String>) -> FromItem {
-        let field = |(name, value)| Field { table: table.clone(), name, value, is_merged: false };
+        let field =
+            |(name, value)| Field { table: table.clone(), name, value, is_merged: false, presence: None };
         let fields = names.into_iter().zip(self.tree.columns.values(&output.columns)).map(field).collect();
         FromItem { node: output.node, fields }
     }

@@ -6,9 +6,10 @@ use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast::{self, SelectItem, Spanned};
 
+use super::casts::unit_or_alias;
 use super::column_names::column_name;
 use super::grouping::GroupBy;
-use super::scope::{Clause, FromItem, Level, has_table, missing_table};
+use super::scope::{Clause, FromItem, Level};
 use super::{Binder, Named, refuse, unsupported};
 use crate::references::name_parts;
 use crate::sugar::sets;
@@ -166,6 +167,11 @@ impl Binder<'_> {
 
     fn select_item<'a>(&mut self, item: &'a SelectItem, items: &mut Vec<Item<'a>>) -> Result<()> {
         match item {
+            SelectItem::UnnamedExpr(syntax) if let Some(unit) = unit_or_alias(syntax) => {
+                let hint = "PostgreSQL would take the unit for the column's name. Put it inside the quotes.";
+                return Err(unsupported(format!("{unit} after an interval, at the end of a select item"))
+                    .with_hint(hint));
+            }
             SelectItem::UnnamedExpr(syntax) => items.push(Item {
                 name: column_name(syntax),
                 value: self.value(syntax)?,
@@ -200,20 +206,11 @@ impl Binder<'_> {
             None if self.level().fields.is_empty() => {
                 return Err(ErrorKind::Syntax.with("SELECT * with no tables specified is not valid"));
             }
-            None => &self.level().fields,
-            Some(table) => {
-                &self
-                    .levels
-                    .iter()
-                    .rfind(|level| has_table(&level.fields, table))
-                    .ok_or_else(|| missing_table(table))?
-                    .fields
-            }
+            None => self.level().fields.iter().filter(|field| !field.is_merged).collect_vec(),
+            Some(table) => self.fields_of(table)?.collect(),
         };
-        let fields = fields
-            .iter()
-            .filter(|field| if table.is_some() { field.table == table } else { !field.is_merged });
         Ok(fields
+            .into_iter()
             .map(|field| Item { name: field.name.clone(), value: field.value.clone(), syntax: None })
             .collect())
     }

@@ -9,7 +9,7 @@ use sqlparser::ast;
 
 use super::calls::plain_arguments;
 use super::scope::{FromItem, Level};
-use super::{Binder, Named};
+use super::{Binder, Named, refuse};
 use crate::identifier;
 use crate::references::name_parts;
 use crate::tree::{Node, Operator, Output, Source, scalar};
@@ -169,6 +169,7 @@ impl Binder<'_> {
                 .columns
                 .project(level.pending.apply_all(Node::default()), [value, scalar::bigint(1)]));
         };
+        refuse([(lists.iter().any(|list| typing::is_row(&element_type(list))), "unnest of rows in FROM")])?;
         let mut lists =
             lists.into_iter().map(|list| level.pending.once(&mut self.tree.columns, list)).collect_vec();
         let lengths = lists

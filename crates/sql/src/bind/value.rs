@@ -58,10 +58,7 @@ impl Binder<'_> {
                 expr,
                 data_type,
                 format: None,
-            } => {
-                let value = self.value(expr)?;
-                self.cast(value, data_type)
-            }
+            } => self.cast_syntax(expr, data_type),
             Expr::Cast { expr, data_type, format: None, .. } => {
                 let (operands, data_type) = (vec![self.value(expr)?], names::data_type(data_type)?);
                 Ok(Expression { kind: ExpressionKind::Cast { null_on_failure: true }, operands, data_type })
@@ -120,7 +117,8 @@ impl Binder<'_> {
                     scalar_call("array_element", vec![value, self.subscript(index)?])?
                 }
                 ast::AccessExpr::Dot(Expr::Identifier(field)) => {
-                    scalar_call("get_field", vec![value, scalar::text(identifier(field))])?
+                    let name = typing::member_name(&value.data_type, identifier(field));
+                    scalar_call("get_field", vec![value, scalar::text(name)])?
                 }
                 ast::AccessExpr::Subscript(ast::Subscript::Slice {
                     lower_bound,
@@ -256,8 +254,12 @@ impl Binder<'_> {
         taken: Option<&Expression>,
         bind: impl FnOnce(&mut Self) -> Result<Expression>,
     ) -> Result<Expression> {
-        let first = self.level().pending.count();
+        let (first, lists) = (self.level().pending.count(), self.level().lists.len());
         let value = bind(self)?;
+        // It would multiply the rows that do not reach it too.
+        if self.level().lists.len() > lists && (taken.is_some() || !passed.is_empty()) {
+            return Err(unsupported("a set-returning function in a branch of CASE or COALESCE"));
+        }
         self.level().pending.guard(first, || {
             let exits = passed.iter().flat_map(|condition| [condition.clone(), scalar::boolean(false)]);
             let operands = exits.chain([taken.cloned().unwrap_or(scalar::boolean(true))]).collect();

@@ -93,7 +93,8 @@ impl Binder<'_> {
         };
         let partition = self.values(&specification.partition_by)?;
         let exclusion = exclusion_of(specification);
-        let can_exclude = matches!(&function, WindowFunction::Aggregate(call) if state_types(call).is_some());
+        let can_exclude =
+            !matches!(&function, WindowFunction::Aggregate(call) if state_types(call).is_none());
         refuse([(exclusion.is_some() && !can_exclude, &format!("EXCLUDE with {}", call.name))])?;
         let order =
             sort_keys(specification).iter().map(|key| Ok((self.value(&key.expr)?, Direction::of(key)?)));
@@ -125,6 +126,15 @@ impl Binder<'_> {
         };
         let written = [start, end].into_iter().filter_map(|bound| {
             if let Preceding(offset) | Following(offset) = bound { offset.as_deref() } else { None }
+        });
+        // The parser takes any quoted offset for an interval.
+        let written = written.map(|offset| match offset {
+            ast::Expr::Interval(ast::Interval { value, leading_field: None, .. })
+                if units != FrameUnits::Range =>
+            {
+                value
+            }
+            _ => offset,
         });
         let offsets = match units {
             FrameUnits::Range => self.range_offsets(written.collect(), order)?,
@@ -249,7 +259,8 @@ fn sort_keys(window: &ast::WindowSpec) -> &[ast::OrderByExpr] {
 
 fn named_window(definitions: &[ast::NamedWindowDefinition], name: &ast::Ident) -> Result<ast::WindowSpec> {
     let name = identifier(name);
-    let index = definitions.iter().position(|definition| identifier(&definition.0) == name);
+    let index = definitions.iter().positions(|definition| identifier(&definition.0) == name).at_most_one();
+    let index = index.map_err(|_| ErrorKind::Syntax.with(format!("window \"{name}\" is already defined")))?;
     let index =
         index.ok_or_else(|| ErrorKind::UndefinedObject.with(format!("window \"{name}\" does not exist")))?;
     match &definitions[index].1 {

@@ -58,7 +58,15 @@ pub fn resolve(name: &str, mut arguments: Vec<Expression>) -> Result<(&str, Vec<
     let alone = |value| scalar_call("make_array", vec![value]);
     match (name, arguments.as_slice()) {
         ("make_array", _) => arguments = unify(arguments, "ARRAY")?,
-        ("array_cat", [left, right]) if is_array(left) && is_array(right) => arguments = arrays(arguments)?,
+        ("array_cat", [left, right]) if is_array(left) && is_array(right) => {
+            // An array of one dimension less is one more element.
+            let most = dimensions(&left.data_type).max(dimensions(&right.data_type));
+            let raised = |list: Expression| match dimensions(&list.data_type) {
+                count @ 1.. if count + 1 == most => alone(list),
+                _ => Ok(list),
+            };
+            arguments = arrays(arguments.into_iter().map(raised).collect::<Result<_>>()?)?
+        }
         ("array_cat", _) => return Err(super::calls::undefined(name, &arguments)),
         ("array_has_all" | "array_has_any", [_, _]) => {
             arguments = arrays(arguments.into_iter().map(flattened).collect::<Result<_>>()?)?

@@ -11,7 +11,9 @@ use datafusion_expr::{ReturnFieldArgs, Volatility};
 use itertools::Itertools;
 
 use super::missing::{is_missing, is_missing_form};
-use super::{TEXT, arrays, convert, digits, is_untyped, operators, timestamp_with_zone, unify};
+use super::{
+    INTERVAL, TEXT, TIME, arrays, convert, digits, is_untyped, operators, timestamp_with_zone, unify,
+};
 use crate::tree::scalar;
 
 pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression> {
@@ -54,6 +56,20 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
                 vec![zone.clone(), scalar_call(name, vec![field.clone(), local])?],
             );
         }
+        ("date_trunc", [field, time]) if time.data_type == TIME => {
+            vec![field.clone(), scalar::cast(time.clone(), &INTERVAL)]
+        }
+        // Its zone is read as in a timestamp's text, where `+02` is east of Greenwich.
+        ("make_timestamptz", [parts @ .., zone]) if parts.len() == 6 => {
+            let join = |left, right| operators::binary(left, BinaryOperator::Concatenate, right);
+            let local = join(scalar_call("make_timestamp", parts.to_vec())?, scalar::text(" "))?;
+            return convert(join(local, zone.clone())?, &timestamp_with_zone());
+        }
+        // No value here is infinite.
+        ("isfinite", [value]) if value.data_type.is_temporal() => {
+            let is_null = scalar::is_null(value.clone());
+            return Ok(scalar::when(is_null, scalar::null(&DataType::Boolean), scalar::boolean(true)));
+        }
         _ => arguments,
     };
     let function = functions().scalar.get(name).ok_or_else(|| undefined(name, &arguments))?;
@@ -94,6 +110,10 @@ pub fn aggregate_call(name: &str, arguments: Vec<Expression>) -> Result<Aggregat
     if name == "count" && arguments.len() <= 1 {
         return Ok(scalar::aggregate(name, arguments, DataType::Int64));
     }
+    let arguments = match (name, arguments.as_slice()) {
+        ("sum" | "avg", [time]) if time.data_type == TIME => vec![scalar::cast(time.clone(), &INTERVAL)],
+        _ => arguments,
+    };
     let function = functions().aggregate.get(name).ok_or_else(|| undefined(name, &arguments))?;
     let arguments: Vec<_> = coerce(name, function.as_ref(), arguments)?.iter().map(fold).collect();
     let field =

@@ -13,9 +13,10 @@ pub fn number(written: &str) -> Result<Expression> {
         .or_else(|| text.parse().map(|value| ScalarValue::Int64(Some(value))).ok())
         .or_else(|| exact(&text))
         .or_else(|| text.parse().map(|value| ScalarValue::Float64(Some(value))).ok());
+    let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
     match value {
         Some(ScalarValue::Float64(Some(value)))
-            if value.is_infinite() && text.contains(|c: char| c.is_ascii_digit()) =>
+            if (value.is_infinite() || value == 0.0) && mantissa.contains(|c| matches!(c, '1'..='9')) =>
         {
             Err(ErrorKind::OutOfRange.with(format!("{written} is out of range")))
         }

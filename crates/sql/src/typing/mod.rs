@@ -37,6 +37,12 @@ pub fn is_row(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Struct(members) if members.first().is_some_and(|first| first.name() == "c0"))
 }
 
+/// SQL calls a row's first member `f1`.
+pub fn member_name(data_type: &DataType, written: String) -> String {
+    let place = written.strip_prefix('f').and_then(|number| number.parse::<usize>().ok()?.checked_sub(1));
+    place.filter(|_| is_row(data_type)).map_or(written, |place| format!("c{place}"))
+}
+
 /// The precision and scale that hold every value of an exact numeric type.
 pub fn digits(data_type: &DataType) -> Option<(u8, i8)> {
     Some(match data_type {

@@ -1,6 +1,7 @@
 //! The SQL names of types.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use crossdock_plan::type_name;
 use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::ast::{self, ArrayElemTypeDef, ExactNumberInfo, TimezoneInfo};
 
@@ -50,7 +51,7 @@ pub fn data_type(name: &ast::DataType) -> Result<DataType> {
 /// The names in PostgreSQL's catalog, each of which is also a function that casts.
 pub fn by_internal_name(name: &str) -> Option<DataType> {
     Some(match name {
-        "text" | "name" | "char" | "bpchar" | "varchar" => TEXT,
+        "text" | "name" | "bpchar" | "varchar" => TEXT,
         "bool" => DataType::Boolean,
         "int2" => DataType::Int16,
         "int4" | "oid" => DataType::Int32,
@@ -61,6 +62,24 @@ pub fn by_internal_name(name: &str) -> Option<DataType> {
         "timestamptz" => timestamp_with_zone(),
         _ => return None,
     })
+}
+
+/// What `pg_typeof` answers.
+pub fn formal_name(data_type: &DataType) -> String {
+    match data_type {
+        DataType::Null => "unknown".to_owned(),
+        DataType::Decimal128(..) => "numeric".to_owned(),
+        DataType::Struct(_) => "record".to_owned(),
+        &TIME | &TIMESTAMP => format!("{} without time zone", type_name(data_type)),
+        DataType::List(element) => format!("{}[]", formal_name(element.data_type()).trim_end_matches("[]")),
+        _ => type_name(data_type),
+    }
+}
+
+/// Whether a type's values are `text` here, but have a type of their own in PostgreSQL.
+pub fn is_alias_of_text(name: &ast::DataType) -> bool {
+    let name = name.to_string().to_lowercase();
+    name.contains("char") || name.starts_with("name")
 }
 
 fn decimal(digits: &ExactNumberInfo) -> Result<DataType> {

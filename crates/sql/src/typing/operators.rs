@@ -89,6 +89,9 @@ pub fn in_list(operands: Vec<Expression>) -> Result<Expression> {
 }
 
 pub fn like(text: Expression, pattern: Expression, ignore_case: bool) -> Result<Expression> {
+    if text.data_type == DataType::BinaryView {
+        return Err(ErrorKind::Unsupported.with("LIKE is not supported for type bytea"));
+    }
     if [&text, &pattern].iter().any(|operand| operand.data_type != TEXT && !is_untyped(operand)) {
         return Err(undefined(format!(
             "{} LIKE {}",
