@@ -66,13 +66,12 @@ struct Target<'a> {
 
 impl Target<'_> {
     fn add(self, words: impl Iterator<Item = u64>) {
-        let pairs = self.hashes.iter_mut().zip(words);
-        match self.nulls {
-            None => pairs.for_each(|(hash, word)| *hash = mix(*hash ^ word)),
-            Some(nulls) => pairs.zip(nulls).for_each(|((hash, word), valid)| {
-                *hash = mix(*hash ^ if valid { word } else { NULL });
-            }),
-        }
+        // Nulls are mended afterwards, which leaves a loop that can be vectorised.
+        let null_rows = self.nulls.map(|nulls| !nulls.inner());
+        let null_rows = null_rows.iter().flat_map(|rows| rows.set_indices());
+        let null_hashes: Vec<_> = null_rows.map(|row| (row, mix(self.hashes[row] ^ NULL))).collect();
+        self.hashes.iter_mut().zip(words).for_each(|(hash, word)| *hash = mix(*hash ^ word));
+        null_hashes.into_iter().for_each(|(row, hash)| self.hashes[row] = hash);
     }
 
     fn add_integers<T: ArrowNativeType>(self, column: &ArrayRef, widen: impl Fn(T) -> u64) {

@@ -7,8 +7,8 @@
 //!
 //! - whatever has a fixed width is bit-packed as offsets from the least value (`numbers`, `lane`),
 //!   or from the row before (`differences`);
-//! - strings are codes into a dictionary if few are distinct, and otherwise lose their common
-//!   prefix and, if they are hexadecimal, half of each byte (`strings`);
+//! - strings are codes into a dictionary if few are distinct, or integers if they are serial numbers.
+//!   Others lose their common prefix and, if they are hexadecimal, half of each byte (`strings`);
 //! - in both, a run of equal values is stored once (`runs`);
 //! - any other type is Arrow IPC (`ipc`).
 //!

@@ -132,13 +132,18 @@ impl<T: Integer> Values<T> {
     }
 
     fn encode(&mut self, blocks: &[&[u32]], parts: &mut Parts) {
-        let (packing, values) = (Packing::of(&self.values), self.values.as_slice());
-        let blocks =
-            runs::collapse(blocks, packing.width(), move |row, other| values[row] == values[other], parts);
-        differences::write(&blocks, values, &packing, parts);
+        write(&self.values, blocks, parts);
         self.values.clear();
         self.has_valid = false;
     }
+}
+
+/// Writes each block's rows of `values`, as `runs` of `differences`.
+pub fn write(values: &[impl Integer], blocks: &[&[u32]], parts: &mut Parts) {
+    let packing = Packing::of(values);
+    let blocks =
+        runs::collapse(blocks, packing.width(), move |row, other| values[row] == values[other], parts);
+    differences::write(&blocks, values, &packing, parts);
 }
 
 struct NarrowEncoder {

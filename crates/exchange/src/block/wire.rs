@@ -108,10 +108,10 @@ impl<T> Growing<T> {
         &mut self.values
     }
 
-    /// Operators count a buffer by its capacity, so little is left spare.
+    /// Nothing is left spare: an operator that holds on to a buffer copies it if it has much.
     pub fn finish(&mut self) -> Vec<T> {
         self.last_length = self.values.len();
-        self.values.shrink_to(self.last_length + self.last_length / 4);
+        self.values.shrink_to_fit();
         std::mem::take(&mut self.values)
     }
 }

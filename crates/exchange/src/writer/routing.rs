@@ -4,7 +4,7 @@ use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::DataType;
 use bytes::Bytes;
-use crossdock_keys::{KeyEncoder, hash_columns};
+use crossdock_keys::{KeyEncoder, hash_columns, prefetch};
 use crossdock_plan::{BATCH_ROWS, Partitioning, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 
@@ -19,6 +19,7 @@ const SEED: u64 = 0x6578_6368_616e_6765;
 /// A reader cannot make a batch smaller than a block.
 const MAX_BLOCK_BYTES: usize = 1 << 20;
 const MIN_SORTED_BLOCK_ROWS: usize = 32;
+const ROWS_IN_A_CACHE_LINE: usize = 16;
 
 /// What a segment needs to know about one block.
 pub struct Label {
@@ -178,6 +179,8 @@ impl Hashed {
         let mut next: Vec<usize> = sizes.iter().scan(0, start).collect();
         for (row, &partition) in self.partitions.iter().enumerate() {
             let next = &mut next[usize::from(partition)];
+            // The processor cannot follow hundreds of lists by itself.
+            prefetch(order, *next + ROWS_IN_A_CACHE_LINE);
             order[*next] = row as u32;
             *next += 1;
         }

@@ -71,7 +71,9 @@ fn the_decoder_survives_any_bytes_that_have_a_good_checksum() {
     let (mut refused, mut accepted) = (0, 0);
     for seed in 0..400 {
         let random = &mut SmallRng::seed_from_u64(seed);
-        for column in columns::flat(random, [1, 9, 70][seed as usize % 3]) {
+        let serials = text((0..70).map(|_| Some(format!("ID-{:016x}", random.random::<u64>()))));
+        let columns = columns::flat(random, [1, 9, 70][seed as usize % 3]);
+        for column in columns.into_iter().chain(serials.columns().to_vec()) {
             let written = batch(vec![column]);
             let sound = encoded(&written);
             for _ in 0..40 {
@@ -171,6 +173,69 @@ fn a_value_that_outgrows_32_bits_may_come_at_any_point_of_a_chunk() {
             let (written, mut bytes) = (arrow::compute::concat_batches(&schema, chunk).unwrap(), Vec::new());
             encoder.encode(&[&Vec::from_iter(0..written.num_rows() as u32)], &mut bytes).unwrap();
             assert_eq!(block::decode(bytes.into(), &schema).unwrap(), written);
+        }
+    }
+}
+
+fn text(values: impl IntoIterator<Item = Option<String>>) -> RecordBatch {
+    batch(vec![Arc::new(StringViewArray::from_iter(values))])
+}
+
+/// Two chunks, so that the second finds whatever the first left behind.
+fn assert_chunks_come_back(parts: &[&RecordBatch]) {
+    let schema = parts[0].schema();
+    let (mut encoder, written) =
+        (block::Encoder::new(&schema), arrow::compute::concat_batches(&schema, parts.to_vec()).unwrap());
+    for _ in 0..2 {
+        parts.iter().for_each(|part| encoder.push(part).unwrap());
+        let mut bytes = Vec::new();
+        encoder.encode(&[&Vec::from_iter(0..written.num_rows() as u32)], &mut bytes).unwrap();
+        let read = block::decode(bytes.into(), &schema).unwrap();
+        read.column(0).to_data().validate_full().unwrap();
+        assert_eq!(read, written);
+    }
+}
+
+#[test]
+fn serial_numbers_of_any_length_take_the_bits_of_their_numbers() {
+    for prefix in ["", "#", "é-", "INV", "Order", "sixteen bytes of"] {
+        let written =
+            text((0..8000).map(|row| Some(format!("{prefix}9c-é/{:010x}", row * 2_654_435_761u64 % 4096))));
+        assert_eq!(encoded(&written).len() / 1000, 12);
+        assert_chunks_come_back(&[&written]);
+    }
+    assert!(encoded(&text((0..8000).map(|row| Some(format!("{row:020X}"))))).len() < 100);
+}
+
+#[test]
+fn nulls_among_serial_numbers_take_few_bits() {
+    let random = &mut SmallRng::seed_from_u64(4);
+    let serials = (0..8000).map(|row| (row % 4 == 0).then(|| format!("ID-{:016x}", random.random::<u64>())));
+    assert!(encoded(&text(serials)).len() / 1000 <= 64 / 4 + 6);
+}
+
+#[test]
+fn a_string_that_is_no_serial_number_may_come_at_any_point_of_a_chunk() {
+    let serial = |row: u64| format!("ID-{:016X}", row.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let serials = || (1..300).map(|row| (row % 20 != 1).then(|| serial(row)));
+    let (sound, only_nulls) = (text(serials()), text([None, None]));
+    let changed = (0..serial(0).len()).flat_map(|place| {
+        ["/", ":", "@", "G", "a", "\0", "", "00", "é"].map(|other| {
+            let mut stranger = serial(5);
+            stranger.replace_range(place..=place, other);
+            stranger
+        })
+    });
+    for stranger in changed.chain([String::new(), serial(5).repeat(2)]).map(Some) {
+        let (last, first) =
+            (text(serials().chain([stranger.clone()])), text([stranger].into_iter().chain(serials())));
+        for parts in [
+            [&sound, &sound, &last],
+            [&sound, &only_nulls, &sound],
+            [&last, &sound, &sound],
+            [&first, &sound, &only_nulls],
+        ] {
+            assert_chunks_come_back(&parts);
         }
     }
 }

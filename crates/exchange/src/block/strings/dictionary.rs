@@ -7,10 +7,10 @@ use crossdock_protocol::Result;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::list::List;
-use super::{NULL, Views};
+use super::{NULL, SERIALS, Views};
 use crate::block::wire::capacity_bytes;
 
-const MAX_ENTRIES: usize = 255;
+const MAX_ENTRIES: usize = SERIALS as usize - 1;
 /// If most of the first rows are distinct, there is no point in going on.
 const TRIAL_ENTRIES: usize = 48;
 const SLOT_BITS: u32 = 10;
@@ -28,6 +28,10 @@ pub struct Dictionary {
 }
 
 impl Dictionary {
+    pub fn is_empty(&self) -> bool {
+        self.codes.is_empty()
+    }
+
     /// Returns how many of the rows were added before there were too many entries.
     pub fn add(&mut self, rows: Views) -> Result<usize> {
         // A long string's view means something only within its own array, so this starts afresh.

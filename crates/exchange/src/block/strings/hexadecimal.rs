@@ -11,7 +11,7 @@ use crate::block::damaged;
 use crate::block::wire::Input;
 
 const RAW: u8 = 0;
-const TENS: [u8; 2] = [b'A', b'a'];
+pub const TENS: [u8; 2] = [b'A', b'a'];
 /// Most text shows within a few bytes that it is not digits.
 const PROBE_BYTES: usize = 32;
 
@@ -61,10 +61,10 @@ pub fn read<'a, 'block: 'a>(
 }
 
 /// Some number below 16, even for a byte that is no digit.
-fn value_of(digit: u8) -> u8 {
+pub fn value_of(digit: u8) -> u8 {
     (if digit > b'9' { digit.wrapping_add(9) } else { digit }) & 15
 }
 
-fn digit_of(value: u8, ten: u8) -> u8 {
+pub fn digit_of(value: u8, ten: u8) -> u8 {
     value + if value < 10 { b'0' } else { ten - 10 }
 }

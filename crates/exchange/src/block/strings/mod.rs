@@ -1,9 +1,10 @@
-//! Strings and byte strings. A column begins with the number of entries in its dictionary. If that
-//! is zero, the rows follow as `runs` of a `list`. Otherwise the entries do, and then a lane of codes.
+//! Strings and byte strings. A column's first byte says what follows: `runs` of a `list`, `serials`,
+//! or else a dictionary of that many entries, and then a lane of codes.
 
 mod dictionary;
 mod hexadecimal;
 mod list;
+mod serials;
 
 use std::sync::Arc;
 
@@ -13,11 +14,15 @@ use arrow::datatypes::DataType;
 use crossdock_protocol::Result;
 use dictionary::Dictionary;
 use list::{List, ListDecoder, Scratch};
+use serials::Serials;
 
 use super::column::{ValueDecoder, ValueEncoder, for_each_null};
 use super::lane::{Lane, Packing};
 use super::wire::{Growing, Input, Parts, capacity_bytes};
 use super::{damaged, frame, runs};
+
+const LIST: u8 = 0;
+const SERIALS: u8 = u8::MAX;
 
 /// `None` for a type that is not ours. The same goes for [`decoder`].
 pub fn encoder(data_type: &DataType) -> Option<Box<dyn ValueEncoder>> {
@@ -56,11 +61,12 @@ impl<'a> Views<'a> {
     }
 }
 
-/// Each chunk starts out with a dictionary, and turns it into a list if it grows too large.
+/// Each chunk starts out with a dictionary, or with serials if its first batch is too much for one.
+/// Either becomes a list when a row does not fit. Only one of the three holds rows.
 #[derive(Default)]
 struct StringEncoder {
     dictionary: Dictionary,
-    /// Empty while the dictionary is in use.
+    serials: Serials,
     list: List,
     views_with_nulls: Vec<u128>,
 }
@@ -79,16 +85,33 @@ impl ValueEncoder for StringEncoder {
             for_each_null(nulls, |row| self.views_with_nulls[row] = NULL);
             rows.views = &self.views_with_nulls;
         }
-        if self.list.len() == 0 {
-            rows.views = &rows.views[self.dictionary.add(rows)?..];
-            if !rows.views.is_empty() {
-                self.dictionary.move_into(&mut self.list)?;
+        let null_count = nulls.map_or(0, NullBuffer::null_count);
+        if !self.serials.is_empty() {
+            if self.serials.add(rows, null_count) {
+                return Ok(());
             }
+            self.serials.move_into(&mut self.list)?;
+        } else if self.list.len() == 0 {
+            let (is_first, added) = (self.dictionary.is_empty(), self.dictionary.add(rows)?);
+            if added == rows.views.len() {
+                return Ok(());
+            }
+            if is_first && self.serials.add(rows, null_count) {
+                self.dictionary.clear();
+                return Ok(());
+            }
+            self.dictionary.move_into(&mut self.list)?;
+            rows.views = &rows.views[added..];
         }
         self.list.add(rows)
     }
 
     fn encode(&mut self, blocks: &[&[u32]], parts: &mut Parts) -> Result<()> {
+        if !self.serials.is_empty() {
+            parts.add_round(blocks, |_, output| output.push(SERIALS));
+            self.serials.encode(blocks, parts);
+            return Ok(());
+        }
         if let Some((entries, codes)) = self.dictionary.if_worth_repeating(blocks.len()) {
             let mut header = vec![entries.len() as u8];
             entries.write(
@@ -107,7 +130,7 @@ impl ValueEncoder for StringEncoder {
         }
         self.dictionary.move_into(&mut self.list)?;
         let (list, prefix, mut scratch) = (&self.list, self.list.prefix(), Scratch::default());
-        parts.add_round(blocks, |_, output| output.push(0));
+        parts.add_round(blocks, |_, output| output.push(LIST));
         let blocks =
             runs::collapse(blocks, u128::BITS as usize, |row, other| list.are_equal(row, other), parts);
         parts.add_round(&blocks, |rows, output| list.write(rows, prefix, &mut scratch, output));
@@ -116,7 +139,10 @@ impl ValueEncoder for StringEncoder {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.dictionary.memory_bytes() + self.list.memory_bytes() + capacity_bytes(&self.views_with_nulls)
+        self.dictionary.memory_bytes()
+            + self.serials.memory_bytes()
+            + self.list.memory_bytes()
+            + capacity_bytes(&self.views_with_nulls)
     }
 }
 
@@ -138,9 +164,11 @@ impl ValueDecoder for StringDecoder {
         let mut read_list = |input: &mut Input, rows, views: &mut _| {
             self.list.read(input, rows, views, bytes).map(|length| longest = length)
         };
-        match usize::from(input.byte()?) {
-            0 => runs::expand(input, rows, views, read_list)?,
+        match input.byte()? {
+            LIST => runs::expand(input, rows, views, read_list)?,
+            SERIALS => longest = serials::read(input, rows, views, bytes)?,
             count => {
+                let count = usize::from(count);
                 read_list(input, count, views)?;
                 // A code beyond the entries, which no encoder writes, is then an empty string.
                 let mut entries = [0; 256];
@@ -162,7 +190,7 @@ impl ValueDecoder for StringDecoder {
         if needs_validation {
             return Ok(Arc::new(StringViewArray::try_new(views, buffers, nulls).map_err(damaged)?));
         }
-        // SAFETY: `ListDecoder::read` makes only well-formed views, of ranges within `bytes`, and
+        // SAFETY: `ListDecoder::read` and `serials::read` make only well-formed views, of ranges within `bytes`, and
         // there is one for each bit of `nulls`.
         let binary = unsafe { BinaryViewArray::new_unchecked(views, buffers.into(), nulls) };
         if !self.is_text {
