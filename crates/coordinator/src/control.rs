@@ -274,7 +274,7 @@ impl Control {
         // With its invariants broken the scheduler might pick two winners. A successor starts clean.
         for command in commands.unwrap_or_else(|_| std::process::abort()) {
             match command {
-                Command::Start { worker, attempt, cause, memory_bytes, background } => {
+                Command::Start { worker, attempt, cause, memory_bytes, priority } => {
                     let may_inline = state.held_bytes < INLINE_UNTIL_BYTES;
                     let Some(run) = state.runs.get_mut(&attempt.query()) else { continue };
                     let (stage, inline_bytes) = run.attempt_started(attempt);
@@ -287,7 +287,7 @@ impl Control {
                         memory_bytes,
                         inline_bytes,
                         may_keep: !stage.is_result && state.peers.len() <= MAX_HOLDERS,
-                        background,
+                        priority,
                     };
                     state.send(worker, Outgoing::Start(assignment, stage));
                 }

@@ -92,8 +92,18 @@ pub struct Assignment {
     pub inline_bytes: u32,
     /// Whether the output's consumers could make use of copies on the worker.
     pub may_keep: bool,
-    /// The attempt belongs to a query that has already had much CPU, and yields cores to others.
-    pub background: bool,
+    pub priority: Priority,
+}
+
+/// How an attempt shares its worker's cores and cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Priority {
+    /// Its query is short, so what it reads is worth caching.
+    Short,
+    /// Its query is heavy, and gives up its core to short ones.
+    Yielding,
+    /// Its query is heavy, but short ones have had the cores for so long that it holds its own.
+    Level,
 }
 
 /// What an attempt consumed, whatever its outcome.

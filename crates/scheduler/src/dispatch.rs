@@ -141,7 +141,8 @@ impl Scheduler {
             self.last_bulk_start = self.now;
         }
         self.turns[query.lane as usize].charge(query.user, id.stage.query, prepaid, Default::default());
-        self.pool.change(worker, |worker| {
+        let lane = query.lane;
+        let priority = self.pool.change(worker, |worker| {
             assert!(worker.has_room(grant), "{attempt} does not fit on {}", worker.spec.id);
             worker.attempts.push(Attempt {
                 id: attempt,
@@ -150,8 +151,9 @@ impl Scheduler {
                 prepaid,
                 preempted: false,
             });
+            worker.priority(lane)
         });
-        let (memory_bytes, background) = (grant.bytes, query.lane == Lane::Bulk);
-        self.commands.push(Command::Start { worker, attempt, cause, memory_bytes, background });
+        let (memory_bytes, priority) = (grant.bytes, priority.expect("the worker is in the pool"));
+        self.commands.push(Command::Start { worker, attempt, cause, memory_bytes, priority });
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Queries that need little CPU run in the express lane and the rest in the bulk lane. Every worker
 //! keeps slots and memory for both, so neither waits behind the other. Within a lane the cluster is
-//! shared evenly among users, and each user's part evenly among that user's queries.
+//! shared evenly among users, and each user's part among that user's queries, the oldest first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,11 +19,15 @@ impl Lane {
     pub(crate) const ALL: [Self; 2] = [Self::Express, Self::Bulk];
 }
 
-/// One lane's waiting queries.
+/// How many of a user's oldest waiting queries are owed slots: a half, a quarter, an eighth.
+const SENIORS: usize = 3;
+
+/// One lane's queries.
 #[derive(Default)]
 pub(crate) struct Turns {
+    /// A user's bill outlasts their queries, or cancelling and asking again would wipe it.
     users: FairQueue<UserId>,
-    queries: BTreeMap<UserId, FairQueue<QueryId>>,
+    queries: BTreeMap<UserId, UsersQueries>,
 }
 
 impl Turns {
@@ -36,29 +40,73 @@ impl Turns {
         self.queries.get_mut(&self.users.next()?)?.next()
     }
 
-    pub(crate) fn set_waiting(&mut self, user: UserId, query: QueryId, waiting: bool) {
+    /// Records whether the query has a task to start, and how many attempts it is running.
+    pub(crate) fn update(&mut self, user: UserId, query: QueryId, waiting: bool, running: u32) {
         let queries = self.queries.entry(user).or_default();
-        queries.set_waiting(query, waiting);
-        self.users.set_waiting(user, !queries.waiting.is_empty());
+        queries.update(query, waiting, running);
+        self.users.set_waiting(user, queries.any_waits());
     }
 
     /// Bills for `cpu`, of which `prepaid` was billed before.
     pub(crate) fn charge(&mut self, user: UserId, query: QueryId, cpu: Duration, prepaid: Duration) {
+        self.users.charge(user, cpu, prepaid);
         if let Some(queries) = self.queries.get_mut(&user) {
-            queries.charge(query, cpu, prepaid);
-            self.users.charge(user, cpu, prepaid);
+            queries.by_service.charge(query, cpu, prepaid);
         }
     }
 
     pub(crate) fn remove(&mut self, user: UserId, query: QueryId) {
         let Some(queries) = self.queries.get_mut(&user) else { return };
         queries.remove(query);
-        if queries.served.is_empty() {
+        self.users.set_waiting(user, queries.any_waits());
+        if queries.running.is_empty() {
             self.queries.remove(&user);
-            self.users.remove(user);
-        } else {
-            self.users.set_waiting(user, !queries.waiting.is_empty());
         }
+        if self.queries.is_empty() {
+            self.users = FairQueue::default();
+        }
+    }
+}
+
+/// One user's queries in one lane.
+///
+/// A newcomer has been served least, so a stream of newcomers would take every turn. Hence the
+/// oldest queries are first made up to their part of the user's slots.
+#[derive(Default)]
+struct UsersQueries {
+    by_service: FairQueue<QueryId>,
+    waiting_by_age: BTreeSet<QueryId>,
+    running: BTreeMap<QueryId, u32>,
+    running_in_all: u32,
+}
+
+impl UsersQueries {
+    fn next(&mut self) -> Option<QueryId> {
+        let slots = self.running_in_all + 1;
+        let mut seniors = self.waiting_by_age.iter().take(SENIORS).zip(1..);
+        let owed = seniors.find(|&(query, rank)| self.running[query] < slots >> rank);
+        owed.map(|(&query, _)| query).or_else(|| self.by_service.next())
+    }
+
+    fn any_waits(&self) -> bool {
+        !self.waiting_by_age.is_empty()
+    }
+
+    fn update(&mut self, query: QueryId, waiting: bool, running: u32) {
+        self.by_service.set_waiting(query, waiting);
+        if waiting {
+            self.waiting_by_age.insert(query);
+        } else {
+            self.waiting_by_age.remove(&query);
+        }
+        self.running_in_all += running;
+        self.running_in_all -= self.running.insert(query, running).unwrap_or(0);
+    }
+
+    fn remove(&mut self, query: QueryId) {
+        self.by_service.remove(query);
+        self.waiting_by_age.remove(&query);
+        self.running_in_all -= self.running.remove(&query).unwrap_or(0);
     }
 }
 

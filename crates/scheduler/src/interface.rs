@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crossdock_protocol::messages::Priority;
 use crossdock_protocol::{AttemptId, Error, QueryId, StageId, UserId, WorkerId};
 use serde::{Serialize, Serializer};
 
@@ -48,7 +49,7 @@ pub enum Command {
         attempt: AttemptId,
         cause: AttemptCause,
         memory_bytes: u64,
-        background: bool,
+        priority: Priority,
     },
     Stop {
         worker: WorkerId,

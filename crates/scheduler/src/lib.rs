@@ -192,7 +192,8 @@ impl Scheduler {
             unchanged => unchanged,
         };
         let (user, after) = (query.user, query.standing);
-        self.turns[query.lane as usize].set_waiting(user, id, after != Standing::Waiting && query.has_work());
+        let waiting = after != Standing::Waiting && query.has_work();
+        self.turns[query.lane as usize].update(user, id, waiting, query.running);
         match (before, after) {
             (Standing::Small, Standing::Waiting) => {
                 self.admission.join(id, user);

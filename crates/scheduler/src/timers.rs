@@ -7,7 +7,7 @@ use crossdock_protocol::messages::LEASE;
 use crossdock_protocol::{ErrorKind, TaskId, WorkerId};
 
 use crate::fairness::Lane;
-use crate::worker::{Attempt, Need};
+use crate::worker::{Attempt, Need, Worker};
 use crate::{AttemptCause, Command, Scheduler, WorkerState};
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -62,6 +62,7 @@ impl Scheduler {
             if gap > OWN_STALL {
                 self.pool.change(id, |worker| worker.last_heard = self.now.min(worker.last_heard + gap));
             }
+            self.pool.change(id, Worker::gauge_pressure);
             self.check_silence(id);
             self.review_claim(id);
         }

@@ -5,16 +5,24 @@
 
 use std::time::{Duration, Instant};
 
+use crossdock_protocol::messages::Priority;
 use crossdock_protocol::{AttemptId, TaskId};
 
 use crate::fairness::Lane;
-use crate::{WorkerLoad, WorkerSpec, WorkerState};
+use crate::{TICK, WorkerLoad, WorkerSpec, WorkerState};
 
 /// Operators are built to work in this much, spilling if they must.
 const MIN_SHARE_BYTES: u64 = 48 << 20;
 
 /// How much more memory an attempt gets each time that its task has run out.
 const GROWTH: u64 = 3;
+
+/// Bulk attempts give up their cores to a burst of short queries. One that lasts this long is a
+/// flood, which would starve them.
+const FLOOD_AFTER: Duration = Duration::from_secs(2);
+
+/// A flood is over once the cores have been free of it for this long.
+const FLOOD_EBB: Duration = Duration::from_secs(1);
 
 pub(crate) struct Worker {
     pub(crate) spec: WorkerSpec,
@@ -24,6 +32,8 @@ pub(crate) struct Worker {
     /// A task that starts here as soon as there is room. Other bulk tasks stay away until then.
     pub(crate) claim: Option<Claim>,
     layout: Layout,
+    /// Rises while express attempts have every core, and falls while they do not.
+    express_pressure: Duration,
 }
 
 pub(crate) struct Attempt {
@@ -90,7 +100,15 @@ impl Layout {
 impl Worker {
     pub(crate) fn new(spec: WorkerSpec, now: Instant) -> Self {
         let layout = Layout::new(spec.cores, spec.grantable_bytes);
-        Self { spec, state: WorkerState::Active, last_heard: now, attempts: Vec::new(), claim: None, layout }
+        Self {
+            spec,
+            state: WorkerState::Active,
+            last_heard: now,
+            attempts: Vec::new(),
+            claim: None,
+            layout,
+            express_pressure: Duration::ZERO,
+        }
     }
 
     pub(crate) fn load(&self) -> WorkerLoad {
@@ -114,6 +132,24 @@ impl Worker {
             Lane::Bulk => self.attempts.len(),
         };
         rivals < self.spec.cores as usize
+    }
+
+    /// Due every tick.
+    pub(crate) fn gauge_pressure(&mut self) {
+        self.express_pressure = if self.has_idle_core(Lane::Express) {
+            self.express_pressure.saturating_sub(TICK)
+        } else {
+            (self.express_pressure + TICK).min(FLOOD_AFTER + FLOOD_EBB)
+        };
+    }
+
+    /// Of an attempt that starts here now, for a query in `lane`.
+    pub(crate) fn priority(&self, lane: Lane) -> Priority {
+        match lane {
+            Lane::Express => Priority::Short,
+            Lane::Bulk if self.express_pressure < FLOOD_AFTER => Priority::Yielding,
+            Lane::Bulk => Priority::Level,
+        }
     }
 
     /// Lower is better. `None` if there is no room for a usual attempt of `lane`.

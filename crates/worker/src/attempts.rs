@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use crossdock_protocol::messages::{Assignment, ToCoordinator, Usage};
+use crossdock_protocol::messages::{Assignment, Priority, ToCoordinator, Usage};
 use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, Result};
 use crossdock_resources::{Resources, Scratch};
 use parking_lot::Mutex;
@@ -134,7 +134,7 @@ impl Attempts {
 impl Attempt {
     fn run(&self, assignment: Assignment, clients: Arc<Clients>) -> (Result<Manifest>, Usage) {
         let thread = *self.thread.get_or_init(KernelThread::current);
-        if assignment.background {
+        if assignment.priority == Priority::Yielding {
             thread.yield_to_others();
         }
         let work = || self.account.charge(|| task::run(assignment, clients, &self.resources));

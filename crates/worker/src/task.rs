@@ -7,14 +7,15 @@ use arrow::datatypes::DataType;
 use crossdock_exchange::Writer;
 use crossdock_operators::{KeyFilters, Leaves};
 use crossdock_plan::{Batches, Scan, Source, SourceId, Task, WriteTarget};
-use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, Result, messages::Assignment};
+use crossdock_protocol::messages::{Assignment, Priority};
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, Result};
 use crossdock_resources::Resources;
 
 use crate::stores::Clients;
 
 /// When this returns a manifest, the output is durable.
 pub(crate) fn run(assignment: Assignment, clients: Arc<Clients>, resources: &Resources) -> Result<Manifest> {
-    let Assignment { attempt, task: encoded, inline_bytes, may_keep, background, .. } = assignment;
+    let Assignment { attempt, task: encoded, inline_bytes, may_keep, priority, .. } = assignment;
     let Task { fragment, sources, output } = Task::decode(&encoded)?;
     drop(encoded);
     let storage = clients.storage.clone();
@@ -24,7 +25,7 @@ pub(crate) fn run(assignment: Assignment, clients: Arc<Clients>, resources: &Res
         let (clients, resources) = (clients.clone(), resources.clone());
         writer.offer_segments_to(Box::new(move |id, blocks| clients.copies.offer(id, blocks, &resources)));
     }
-    let leaves = TaskLeaves { attempt, sources, clients, background, resources: resources.clone() };
+    let leaves = TaskLeaves { attempt, sources, clients, priority, resources: resources.clone() };
     for batch in crossdock_operators::execute(&fragment, Arc::new(leaves), resources)? {
         writer.write(&batch?)?;
     }
@@ -35,7 +36,7 @@ struct TaskLeaves {
     attempt: AttemptId,
     sources: BTreeMap<SourceId, Source>,
     clients: Arc<Clients>,
-    background: bool,
+    priority: Priority,
     resources: Resources,
 }
 
@@ -44,7 +45,10 @@ impl Leaves for TaskLeaves {
         let Some(Source::Files(splits)) = self.sources.get(&scan.source) else {
             return Err(missing(scan.source));
         };
-        let reader = if self.background { &self.clients.reader } else { &self.clients.foreground_reader };
+        let reader = match self.priority {
+            Priority::Short => &self.clients.foreground_reader,
+            Priority::Yielding | Priority::Level => &self.clients.reader,
+        };
         reader.scan(scan, splits.clone(), key_filters, self.resources.clone())
     }
 

@@ -6,7 +6,9 @@ use std::thread::JoinHandle;
 use bytes::Bytes;
 use crossdock_link::{Connection, Listener};
 use crossdock_plan::{Aggregate, AggregatePhase, Partitioning, Relation, Task};
-use crossdock_protocol::messages::{Assignment, Heartbeat, Registration, ToCoordinator, ToWorker, Welcome};
+use crossdock_protocol::messages::{
+    Assignment, Heartbeat, Priority, Registration, ToCoordinator, ToWorker, Welcome,
+};
 use crossdock_protocol::{
     AttemptId, ClusterId, Epoch, ErrorKind, Manifest, QueryId, Result, Secret, WorkerId,
 };
@@ -73,7 +75,7 @@ impl Link {
             memory_bytes: 64 << 20,
             inline_bytes: 1 << 20,
             may_keep: false,
-            background: false,
+            priority: Priority::Short,
         };
         self.send(ToWorker::Start(assignment)).await;
     }

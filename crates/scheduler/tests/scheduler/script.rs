@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use crossdock_protocol::messages::Priority;
 use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, StageId, UserId, WorkerId};
 use crossdock_scheduler::{AttemptCause, Command, Event, Scheduler, StageSpec, TICK, WorkerSpec};
 
@@ -163,14 +164,18 @@ impl Player {
 
 fn show(command: &Command) -> String {
     match command {
-        Command::Start { worker, attempt, cause, memory_bytes, background } => {
+        Command::Start { worker, attempt, cause, memory_bytes, priority } => {
             let cause = if *cause == AttemptCause::First {
                 String::new()
             } else {
                 format!(", after {}", cause.name())
             };
-            let background = if *background { ", in the background" } else { "" };
-            format!("start {attempt} on {worker} with {} MiB{background}{cause}", memory_bytes >> 20)
+            let priority = match priority {
+                Priority::Short => "",
+                Priority::Yielding => ", in the background",
+                Priority::Level => ", level with a flood",
+            };
+            format!("start {attempt} on {worker} with {} MiB{priority}{cause}", memory_bytes >> 20)
         }
         Command::Stop { worker, attempt } => format!("stop {attempt} on {worker}"),
         Command::Expel(worker) => format!("expel {worker}"),

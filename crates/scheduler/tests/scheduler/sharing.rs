@@ -1,10 +1,11 @@
 //! Who gets the cluster, on healthy workers whose tasks take a known time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
+use crossdock_protocol::messages::Priority;
 use crossdock_protocol::{AttemptId, Epoch, QueryId, UserId, WorkerId};
-use crossdock_scheduler::{Command, Event, Scheduler, StageSpec, WorkerSpec};
+use crossdock_scheduler::{Command, Event, Scheduler, StageSpec, TICK, WorkerSpec};
 
 struct Cluster {
     scheduler: Scheduler,
@@ -13,13 +14,16 @@ struct Cluster {
     task_time: BTreeMap<QueryId, Duration>,
     /// The time that each query's attempts have been given, and where they ran.
     served: BTreeMap<QueryId, (Duration, Vec<WorkerId>)>,
+    /// Of each query's latest attempt.
+    priority: BTreeMap<QueryId, Priority>,
 }
 
 impl Cluster {
     fn new(workers: u64, cores: u32, grantable_mib: u64) -> Self {
         let now = Instant::now();
         let (scheduler, task_time, served) = (Scheduler::new(now), BTreeMap::new(), BTreeMap::new());
-        let mut cluster = Self { scheduler, now, running: BTreeSet::new(), task_time, served };
+        let mut cluster =
+            Self { scheduler, now, running: BTreeSet::new(), task_time, served, priority: BTreeMap::new() };
         for id in 0..workers {
             let spec = WorkerSpec { id: WorkerId(id), home: id, cores, grantable_bytes: grantable_mib << 20 };
             cluster.handle(Event::WorkerJoined(spec));
@@ -30,7 +34,8 @@ impl Cluster {
     fn handle(&mut self, event: Event) {
         for command in self.scheduler.handle(self.now, event) {
             match command {
-                Command::Start { worker, attempt, .. } => {
+                Command::Start { worker, attempt, priority, .. } => {
+                    self.priority.insert(attempt.query(), priority);
                     let time = self.task_time[&attempt.query()];
                     self.running.insert((self.now + time, attempt, worker));
                     let served = self.served.entry(attempt.query()).or_default();
@@ -72,6 +77,37 @@ impl Cluster {
         self.now = end;
     }
 
+    fn tick_for(&mut self, milliseconds: u64) {
+        let tick = TICK.as_millis() as u64;
+        for _ in 0..milliseconds / tick {
+            self.run_for(tick);
+            for worker in self.scheduler.workers().map(|load| load.id).collect::<Vec<_>>() {
+                self.handle(Event::Heartbeat { worker, reaches_stores: true, draining: false });
+            }
+            self.handle(Event::Tick);
+        }
+    }
+
+    /// For 30 s, keeps nine heavy queries in flight, and replaces the oldest every 10 ms. Their
+    /// tasks cost five times the guess, and none lives to be billed for that. Returns them all.
+    fn cancel_storm(&mut self, user_of: impl Fn(u32) -> u32) -> Vec<QueryId> {
+        let mut in_flight = VecDeque::new();
+        let step = |number| {
+            let query = self.submit(user_of(number), 100, 100, Vec::new());
+            in_flight.push_back(query);
+            if let Some(oldest) = in_flight.pop_front_if(|_| number >= 9) {
+                self.handle(Event::QueryEnded(oldest));
+            }
+            self.run_for(10);
+            query
+        };
+        (0..3000).map(step).collect()
+    }
+
+    fn share(&self, query: QueryId, others: &[QueryId]) -> f64 {
+        self.seconds(&[query]) / (self.seconds(&[query]) + self.seconds(others))
+    }
+
     fn seconds(&self, queries: &[QueryId]) -> f64 {
         queries.iter().filter_map(|query| self.served.get(query)).map(|served| served.0.as_secs_f64()).sum()
     }
@@ -101,6 +137,49 @@ fn a_flood_of_short_queries_never_starves_a_heavy_one() {
         assert!(cluster.seconds(&flood) >= 10.0, "short queries ran throughout on each worker");
         assert!(cluster.seconds(&[heavy]) >= 10.0, "and so did the heavy one");
     }
+}
+
+#[test]
+fn heavy_attempts_yield_their_cores_to_a_burst_but_not_to_a_flood() {
+    let mut cluster = Cluster::new(2, 4, 1600);
+    let heavy = cluster.submit(1, 10_000, 100, Vec::new());
+    let mut priority_after = |short_queries: u32, milliseconds| {
+        (0..short_queries).for_each(|_| _ = cluster.submit(2, 4, 20, Vec::new()));
+        cluster.tick_for(milliseconds);
+        cluster.priority[&heavy]
+    };
+    // The cluster serves 200 of them a second.
+    assert_eq!(priority_after(300, 1400), Priority::Yielding);
+    assert_eq!(priority_after(0, 2000), Priority::Yielding);
+    assert_eq!(priority_after(900, 2500), Priority::Level);
+    assert_eq!(priority_after(0, 3500), Priority::Yielding);
+}
+
+#[test]
+fn a_heavy_query_keeps_half_of_its_users_share_in_their_storm_of_cancels() {
+    let mut cluster = Cluster::new(8, 4, 1600);
+    let heavy = cluster.submit(1, 10_000, 300, Vec::new());
+    let storm = cluster.cancel_storm(|_| 1);
+    let share = cluster.share(heavy, &storm);
+    assert!((0.45..0.55).contains(&share), "{share}");
+}
+
+#[test]
+fn cancelling_wipes_nobodys_bill() {
+    let mut cluster = Cluster::new(8, 4, 1600);
+    let heavy = cluster.submit(0, 10_000, 300, Vec::new());
+    let storm = cluster.cancel_storm(|number| 1 + number % 19);
+    let share = cluster.share(heavy, &storm);
+    assert!(share > 0.045, "{share}, as one user of twenty");
+}
+
+#[test]
+fn a_short_query_of_many_tasks_gets_through_a_flood_of_single_ones() {
+    let mut cluster = Cluster::new(2, 2, 1600);
+    let many = cluster.submit(1, 40, 20, Vec::new());
+    (0..900).for_each(|_| _ = cluster.submit(1, 1, 20, Vec::new()));
+    cluster.run_for(250);
+    assert_eq!(cluster.hosts(many).len(), 40);
 }
 
 #[test]
