@@ -78,6 +78,15 @@ def test_answers_equal_duckdbs(engines, topic):
     ("SELECT first_value(parent) IGNORE NULLS OVER w, nth_value(parent, 2) IGNORE NULLS OVER w FROM k"
      " WINDOW w AS (ORDER BY a ROWS BETWEEN 2 PRECEDING AND 2 FOLLOWING EXCLUDE CURRENT ROW) ORDER BY a", [(1, 1), (1, 2), (1, 2), (1, 1)]),
     ("SELECT count(x.*) FROM k LEFT JOIN (SELECT c FROM k LEFT JOIN e USING (a)) x ON a = 1", [(4,)]),
+    ("SELECT k::TEXT, ROW(u.*)::TEXT, u::TEXT, (k).name FROM k LEFT JOIN u USING (a) WHERE a > 2 ORDER BY a",
+     [("(3,right,1)", "(3,7)", "(3,7)", "right"), ("(6,leaf,2)", "(,)", None, "leaf")]),
+    ("SELECT count(*) FILTER (WHERE x = y), count(*) FILTER (WHERE x.* IS NOT DISTINCT FROM y.*),"
+     " count(*) FILTER (WHERE ROW(x.*) = ROW(y.*)) FROM u x, u y", [(8, 8, 5)]),
+    ("SELECT name LIKE ANY (SELECT s || '%' FROM t WHERE a = 1 UNION SELECT 'l%'), name NOT LIKE ALL (SELECT s FROM t),"
+     " 'leaf' LIKE ANY (ARRAY[name] || 'r%'::TEXT) FROM k ORDER BY a",
+     [(False, None, False), (True, None, False), (False, None, False), (True, None, True)]),
+    ("SELECT (WITH w AS (SELECT k.a) SELECT max((SELECT * FROM w)) FROM u) FROM k ORDER BY 1", [(1,), (2,), (3,), (6,)]),
+    ("SELECT 1 / (a - 1) * NULL, NULL IN (1 / (a - 1), 2) FROM k WHERE a = 1", [(None, None)]),
     ("SELECT j.*, j.a, * FROM k FULL JOIN u USING (a) AS j WHERE j.a = 5", [(5, 5, 5, None, None, 50)]),
 ])
 def test_where_duckdb_differs_the_answer_is_postgresqls(engines, sql, expected):
@@ -94,7 +103,9 @@ def test_where_duckdb_differs_the_answer_is_postgresqls(engines, sql, expected):
     ("SELECT to_char(a, 'RN') FROM k", "RN"),
     ("SELECT to_date(name, 'YYYY BC') FROM k", "BC"),
     ("SELECT INTERVAL(0) '1.5 seconds'", "precision"),
-    ("SELECT k FROM k", "table's name"),
+    ("SELECT substring(name FROM '(l*?e*)f') FROM k", "greedy and lazy"),
+    ("SELECT EXISTS (SELECT)", "empty select list"),
+    ("SELECT now() AT TIME ZONE 'FOO8BAR'", "FOO8BAR"),
     ("SELECT pair IS NULL FROM (SELECT (a, parent) AS pair FROM k) x", "row"),
     ("SELECT rank(a) WITHIN GROUP (ORDER BY parent) FROM k GROUP BY ROLLUP (a)", "hypothetical"),
     ("SELECT DISTINCT ON (parent) generate_series(1, a) FROM k", "DISTINCT ON"),

@@ -27,6 +27,7 @@ const BOUND_ENDS: &[&str] = &["row", "preceding", "following"];
 const BEFORE_A_VALUE: &[&str] =
     &["", "*", "&", "(", ",", "any", "some", "select", "where", "and", "or", "when", "then", "else"];
 const SET_OPERATORS: &[&str] = &["union", "intersect", "except"];
+const EMPTY_SELECT: &str = "an empty select list without FROM";
 const REFUSED: [(Pattern, &str); 14] = [
     (&[&["search"], &["depth", "breadth"], &["first"]], "SEARCH in a recursive query"),
     (&[&[")"], &["cycle"], &[], &["set", ","]], "CYCLE in a recursive query"),
@@ -36,7 +37,7 @@ const REFUSED: [(Pattern, &str); 14] = [
     (&[&["fetch"], &["first", "next"], &["("]], "an expression in FETCH"),
     (&[&["interval"], &["("], &["0"], &[")"], &["'"]], "a precision before an interval's text"),
     (&[&["for"], &["no", "key"], &["key", "share"]], "locking rows"),
-    (&[&["select"], SET_OPERATORS], "an empty select list without FROM"),
+    (&[&["select"], &["union", "intersect", "except", ")", ";"]], EMPTY_SELECT),
     (&[&[")"], &["."], &["*"]], "expanding a value with .*"),
     (&[&["u"], &["&"], &["\""]], "a name with Unicode escapes"),
     (&[&["select", "("], &["@"]], "this prefix operator"),
@@ -95,6 +96,9 @@ pub fn rewrite(text: &str, tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSp
         }
         rewriting.rewrite_last();
         rewriting.respell_last();
+    }
+    if rewriting.ends_with(&[&[";"], &["select"]]) {
+        return Err(ErrorKind::Unsupported.with(format!("{EMPTY_SELECT} is not supported")));
     }
     Ok(rewriting.finish())
 }
@@ -217,6 +221,10 @@ impl Rewriting {
         } else if self.ends_with(&[BEFORE_A_VALUE, &["("], &["values"]]) {
             self.bracket().closing = Closing::Doubled;
             self.insertions.push((self.tokens.len() - 1, [select_from(), vec![Token::LParen]].concat()));
+        } else if self.ends_with(&[&["like", "ilike"], &["all"], &["("], &["select", "with"]]) {
+            // The parser takes it for a call, whose argument needs brackets of its own.
+            self.bracket().closing = Closing::Doubled;
+            self.insertions.push((self.tokens.len() - 1, vec![Token::LParen]));
         } else if self.ends_with(&[&["grouping"], &["sets"], &["("]]) {
             self.open_grouping_sets();
         } else if self.ends_with(&[&["'"], &["::"], &[], &["preceding", "following"]]) {

@@ -174,6 +174,7 @@ impl<'a> Scanner<'a> {
         let seconds = match self.number()? {
             packed @ 100.. => packed / 100 * 3600 + packed % 100 * 60,
             hours if self.0.is_empty() => hours * 3600,
+            _ if self.0.ends_with(':') => return Err(Unsupported),
             hours => hours * 3600 + self.within_the_hour()? / SECOND,
         };
         if self.0.is_empty() && seconds < 16 * 3600 { Ok(sign * seconds) } else { Err(Malformed) }

@@ -68,8 +68,14 @@ impl Zone {
         Some(Self::Fixed(minutes * if hours.starts_with('-') { 60 } else { -60 }))
     }
 
+    /// Whether it is a rare abbreviation, or a POSIX rule for summer time such as `FOO8BAR`.
     pub fn is_refused(name: &str) -> bool {
-        REFUSED_ABBREVIATIONS.split(' ').any(|known| known.eq_ignore_ascii_case(name))
+        let is_word = |part: &str| part.starts_with(|first: char| first.is_ascii_alphabetic());
+        let offset = name.trim_start_matches(|letter: char| letter.is_ascii_alphabetic());
+        let summer =
+            offset.trim_start_matches(|letter: char| letter.is_ascii_digit() || "+-:".contains(letter));
+        is_word(name) && is_word(summer)
+            || REFUSED_ABBREVIATIONS.split(' ').any(|known| known.eq_ignore_ascii_case(name))
     }
 
     /// In seconds, at a moment in UTC.

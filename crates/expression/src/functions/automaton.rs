@@ -108,8 +108,13 @@ impl Automaton {
             self.library.search_captures(&input, groups);
             return Ok(());
         }
+        self.step_through(&input, groups)
+    }
+
+    /// A search without the library. Only this is sure to give the shortest match if asked for the earliest.
+    pub fn step_through(&mut self, input: &Input, groups: &mut Captures) -> Result<()> {
         let kind = self.kind;
-        let slots = follow_paths(&self.stepped()?.nfa, &input, kind)?;
+        let slots = follow_paths(&self.stepped()?.nfa, input, kind)?;
         groups.set_pattern(slots.as_ref().map(|_| PatternID::ZERO));
         groups
             .slots_mut()

@@ -227,7 +227,7 @@ fn timezone(arguments: &Arguments) -> Result<ArrayRef> {
     let (value, mut zones) = (arguments.read::<TimestampMicrosecondType>(1), Compiled::new());
     let unknown = |name| match Zone::is_refused(name) {
         true => ErrorKind::Unsupported
-            .with(format!("the time zone abbreviation \"{name}\" is not supported"))
+            .with(format!("the time zone \"{name}\" is not supported"))
             .with_hint("Give the zone's full name, such as Europe/Moscow."),
         false => ErrorKind::InvalidArgument.with(format!("time zone \"{name}\" not recognized")),
     };

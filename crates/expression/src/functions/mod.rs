@@ -10,6 +10,7 @@ mod call;
 mod date_format;
 mod effort;
 mod fields;
+mod greed;
 mod growth;
 mod matching;
 mod math;

@@ -7,15 +7,26 @@ use std::str::Chars;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use regex_automata::util::{captures::Captures, syntax};
 use regex_automata::{Anchored, Input, MatchKind, PatternID};
+use regex_syntax::ast::parse::ParserBuilder;
 
 use super::automaton::{Automaton, invalid};
+use super::greed::{self, Greed};
 
 /// A regular expression, and the groups of its last match.
 pub(crate) struct Pattern {
     first: Automaton,
-    /// Of the matches that start first, POSIX wants the longest, and not the first alternative's.
-    longest: Option<Automaton>,
+    ending: Ending,
     groups: Captures,
+}
+
+/// Which of the matches that start first is wanted.
+enum Ending {
+    /// Perl's, which for most patterns is PostgreSQL's too.
+    First,
+    Longest(Box<Automaton>),
+    Shortest,
+    /// We can tell only whether there is a match.
+    Unknown,
 }
 
 impl Pattern {
@@ -33,11 +44,19 @@ impl Pattern {
             .multi_line(flags.contains(['m', 'n', 'w']))
             .dot_matches_new_line(!flags.contains(['m', 'n', 'p']));
         let build = |kind| Automaton::new(&text, syntax, kind);
-        let is_greedy = !["*?", "+?", "??", "}?"].iter().any(|lazy| source.contains(lazy));
         let first = build(MatchKind::LeftmostFirst)?;
-        let longest =
-            (is_greedy && source.contains(['|', '?'])).then(|| build(MatchKind::All)).transpose()?;
-        Ok(Self { groups: longest.as_ref().unwrap_or(&first).create_captures(), first, longest })
+        let longest = || build(MatchKind::All).map(Box::new).map(Ending::Longest);
+        let mut parser = ParserBuilder::new().ignore_whitespace(flags.contains('x')).build();
+        let has_choices = ["|", "?", ")*", ")+", "){"].iter().any(|choice| text.contains(choice));
+        let ending = match has_choices.then(|| parser.parse(&text).ok()).flatten() {
+            Some(tree) if greed::has_mixed_group(&tree) => Ending::Unknown,
+            Some(tree) if greed::of(&tree) == Some(Greed::Longest) => longest()?,
+            // All its matches end in one place.
+            Some(_) if text.ends_with('$') && !syntax.get_multi_line() => Ending::First,
+            Some(tree) if greed::is_mixed(&tree) || text.contains('|') => Ending::Shortest,
+            _ => Ending::First,
+        };
+        Ok(Self { groups: first.create_captures(), first, ending })
     }
 
     /// A `LIKE` pattern whose escape character is the backslash.
@@ -53,7 +72,7 @@ impl Pattern {
         }
         let syntax = syntax::Config::new().case_insensitive(ignore_case).dot_matches_new_line(true);
         let first = Automaton::new(&(text + "$"), syntax, MatchKind::LeftmostFirst)?;
-        Ok(Self { groups: first.create_captures(), first, longest: None })
+        Ok(Self { groups: first.create_captures(), first, ending: Ending::First })
     }
 
     pub fn is_match(&mut self, text: &str) -> Result<bool> {
@@ -66,12 +85,18 @@ impl Pattern {
             return Ok(None);
         }
         let input = Input::new(text).range(start..);
-        match &mut self.longest {
-            Some(longest) => {
+        let from = |start| input.clone().range(start..).anchored(Anchored::Yes);
+        match &mut self.ending {
+            Ending::First => self.first.search(&input, &mut self.groups)?,
+            Ending::Longest(longest) => {
                 let Some(start) = self.first.start(&input)? else { return Ok(None) };
-                longest.search(&input.range(start..).anchored(Anchored::Yes), &mut self.groups)?
+                longest.search(&from(start), &mut self.groups)?
             }
-            None => self.first.search(&input, &mut self.groups)?,
+            Ending::Shortest => {
+                let Some(start) = self.first.start(&input)? else { return Ok(None) };
+                self.first.step_through(&from(start).earliest(true), &mut self.groups)?
+            }
+            Ending::Unknown => return Err(unsupported("a group with both greedy and lazy quantifiers")),
         }
         Ok(self.group(0))
     }

@@ -98,7 +98,10 @@ impl Aggregate {
         let mut frames = self.frames.of(current, tape)?;
         if let Some((exclusion, peers)) = &mut self.exclusion {
             let parts = remaining_parts(&frames, *exclusion, &peers.of(current, tape)?, current.first_row);
-            return self.results_of_parts(&parts, current, tape);
+            return match self.keeps_rows {
+                true => self.results_separately(&parts, tape),
+                false => self.results_of_parts(&parts, current, tape),
+            };
         }
         let mut choices = vec![0; frames.len()];
         let mut distinct = 0;
@@ -110,7 +113,7 @@ impl Aggregate {
         frames.truncate(distinct + 1);
         let results = match &self.last {
             Some((frame, result)) if distinct == 0 && *frame == frames[0] => result.clone(),
-            _ if self.keeps_rows => self.results_separately(&frames, tape)?,
+            _ if self.keeps_rows => self.results_separately(std::slice::from_ref(&frames), tape)?,
             _ => self.results_shared(&frames, current, tape)?,
         };
         self.last = Some((frames[distinct].clone(), results.slice(distinct, 1)));
@@ -121,24 +124,25 @@ impl Aggregate {
         })
     }
 
-    fn results_separately(&mut self, mut frames: &[Range<usize>], tape: &mut Tape) -> Result<ArrayRef> {
-        let mut parts = Vec::new();
+    /// Each of `parts` has a stretch of every frame.
+    fn results_separately(&mut self, parts: &[Vec<Range<usize>>], tape: &mut Tape) -> Result<ArrayRef> {
+        let stretches = |frame: usize| parts.iter().map(move |stretches| stretches[frame].clone());
+        let (mut frames, mut results) = (0..parts[0].len(), Vec::new());
         while !frames.is_empty() {
             let mut bytes = 0;
-            let fitting = frames.iter().take_while(|frame| {
-                bytes += frame.len() * BYTES_PER_KEPT_ROW;
+            let fitting = frames.clone().take_while(|&frame| {
+                bytes += stretches(frame).map(|rows| rows.len()).sum::<usize>() * BYTES_PER_KEPT_ROW;
                 bytes <= self.batch_bytes
             });
-            let (now, later) = frames.split_at(fitting.count().max(1));
-            self.reader.start(now.len());
-            for (frame, group) in now.iter().zip(0..) {
-                self.reader.add(frame.clone(), group, tape)?;
+            let count = fitting.count().max(1);
+            self.reader.start(count);
+            for (frame, group) in frames.by_ref().take(count).zip(0..) {
+                stretches(frame).try_for_each(|rows| self.reader.add(rows, group, tape))?;
             }
-            parts.push(self.reader.finish()?.results(0, 0..now.len())?);
-            frames = later;
+            results.push(self.reader.finish()?.results(0, 0..count)?);
         }
         self.reader.release();
-        Ok(concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
+        Ok(concat(&results.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
     }
 
     fn results_shared(

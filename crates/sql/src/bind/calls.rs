@@ -12,6 +12,7 @@ use super::column_names::trim_function;
 use super::scope::Clause;
 use super::select::Direction;
 use super::table_functions::lists_of;
+use super::whole_rows::starred_table;
 use super::{Binder, hypothetical, refuse, unsupported};
 use crate::identifier;
 use crate::references::{DATABASE_NAME, name_parts};
@@ -23,8 +24,8 @@ use crate::typing::{self, arrays::element_type, calls, calls::scalar_call, opera
 pub struct Call<'a> {
     pub name: String,
     pub arguments: Vec<&'a Expr>,
-    /// The table in `count(t.*)`.
-    pub counted: Option<String>,
+    /// The table in `count(t.*)` or `ROW(t.*)`.
+    pub starred: Option<String>,
     pub distinct: bool,
     pub order: &'a [ast::OrderByExpr],
     pub within_group: &'a [ast::OrderByExpr],
@@ -41,7 +42,7 @@ impl<'a> Call<'a> {
                 name => name,
             },
             arguments: Vec::new(),
-            counted: None,
+            starred: None,
             distinct: false,
             order: &[],
             within_group: &syntax.within_group,
@@ -52,8 +53,8 @@ impl<'a> Call<'a> {
         call.distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
         match (call.name.as_str(), list.args.as_slice()) {
             ("count", [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]) if !call.distinct => {}
-            ("count", [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table))]) => {
-                call.counted = name_parts(table).pop()
+            ("count" | "struct", arguments) if let Some(table) = starred_table(arguments) => {
+                call.starred = Some(table)
             }
             ("count", []) => return Err(calls::undefined("count", &[])),
             ("make_interval", arguments) => call.arguments = interval_parts(arguments)?,
@@ -152,7 +153,7 @@ impl Binder<'_> {
         {
             return Err(unsupported(format!("pg_typeof of {data_type}")).with_hint("Such a value is text."));
         }
-        let mut arguments = Vec::new();
+        let mut arguments = call.starred.map_or(Ok(Vec::new()), |table| self.values_of(&table))?;
         let mut found = Vec::new();
         for argument in call.arguments {
             arguments.push(self.guarded(&found, None, |binder| binder.value(argument))?);
@@ -306,12 +307,16 @@ impl Binder<'_> {
     ) -> Result<Expression> {
         const ARGUMENTS: Clause = Clause::Plain("the arguments of an aggregate");
         let first_step = self.level().pending.count();
+        let named_before = std::mem::take(&mut self.named_columns);
         let call = self.in_clause(ARGUMENTS, bind)?;
         // The subqueries in its arguments go with it to whichever query it belongs to.
         let steps = self.level().pending.split_off(first_step);
         let mut read: ColumnSet =
             call.order.iter().map(|key| Column(key.column)).chain(steps.read()).collect();
         call.arguments.iter().chain(&call.filter).for_each(|argument| argument.add_reads(&mut read));
+        // To name a common table expression is not to name the columns that it reads.
+        read = &read - &(&self.read_by_common_tables() - &self.named_columns);
+        self.named_columns.extend(named_before);
         let level = self.owning_level(&read)?;
         if self.levels[level].aggregates.iter().any(|(column, _)| read.contains(column)) {
             return Err(not_allowed("aggregate functions", ARGUMENTS));

@@ -109,7 +109,7 @@ impl Binder<'_> {
                 }
                 _ => return Err(unsupported(format!("{factor} in FROM"))),
             };
-            Ok(binder.marked_if_counted(aliased(item, alias)?))
+            Ok(binder.with_presence(aliased(item, alias)?))
         })
     }
 
@@ -180,7 +180,7 @@ impl Binder<'_> {
             .first()
             .and_then(crate::Statement::query)
             .ok_or_else(|| ErrorKind::Corrupt.with("a view's text is not a query"))?;
-        self.note_counted_names(query);
+        self.note_row_names(query);
         use std::mem::take;
         let outer = (
             take(&mut self.source),

@@ -6,7 +6,6 @@
 mod calls;
 mod casts;
 mod column_names;
-mod counted_rows;
 mod from;
 mod grouping;
 mod hypothetical;
@@ -18,6 +17,7 @@ mod scope;
 mod select;
 mod table_functions;
 mod value;
+mod whole_rows;
 mod windows;
 mod with;
 
@@ -32,7 +32,7 @@ use sqlparser::ast::Spanned;
 use sqlparser::tokenizer::Span;
 
 use crate::sugar::sets::literal_behind;
-use crate::tree::{Column, Output, Scalar, Tree, scalar};
+use crate::tree::{Column, ColumnSet, Output, Scalar, Tree, scalar};
 use crate::typing::{self, TEXT};
 use crate::{Context, Description, Statement, limits, parse};
 use scope::Level;
@@ -79,7 +79,11 @@ struct Binder<'a> {
     levels: Vec<Level>,
     /// The common table expressions in scope, innermost last.
     common_tables: Vec<with::CommonTable>,
-    counted_names: BTreeSet<String>,
+    /// The names that stand alone as values, and those that come before `.*` in one.
+    bare_names: BTreeSet<String>,
+    starred_names: BTreeSet<String>,
+    /// The columns that names have stood for, since the innermost aggregate's arguments began.
+    named_columns: ColumnSet,
     parameters: Vec<Expression>,
     /// While describing: a made-up column for each parameter whose type is to be found.
     untyped: Option<BTreeMap<usize, Column>>,
@@ -120,7 +124,9 @@ impl<'a> Binder<'a> {
             tree: Tree::new(),
             levels: Vec::new(),
             common_tables: Vec::new(),
-            counted_names: BTreeSet::new(),
+            bare_names: BTreeSet::new(),
+            starred_names: BTreeSet::new(),
+            named_columns: ColumnSet::new(),
             parameters: parameters.iter().map(canonical).collect(),
             untyped: None,
             consumed: Vec::new(),
@@ -131,7 +137,7 @@ impl<'a> Binder<'a> {
 
     fn statement(&mut self, statement: &Statement) -> Result<Vec<String>> {
         let query = statement.query().ok_or_else(|| unsupported("planning a statement that has no query"))?;
-        self.note_counted_names(query);
+        self.note_row_names(query);
         let wanted = self.context.result_types.as_deref();
         let Named { output, names } = match (&*query.body, wanted) {
             (sqlparser::ast::SetExpr::Values(rows), Some(_)) if query::is_bare(query) => {

@@ -1,14 +1,16 @@
 //! `LIKE`, `SIMILAR TO` and `~`, against one pattern or against `ANY` or `ALL` of several.
 
-use crossdock_plan::Expression;
-use crossdock_protocol::Result;
+use arrow::datatypes::DataType;
+use crossdock_plan::{BinaryOperator, Expression};
+use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::ast::{self, Expr};
 
 use super::calls::plain_arguments;
 use super::predicates::negated_if;
 use super::{Binder, unsupported};
 use crate::references::name_parts;
-use crate::tree::scalar;
+use crate::sugar::subqueries;
+use crate::tree::{Node, Operator, Output, scalar};
 use crate::typing::{self, TEXT, calls::scalar_call, operators};
 
 #[derive(Clone, Copy)]
@@ -52,34 +54,74 @@ impl Binder<'_> {
         {
             return match args {
                 ast::FunctionArguments::List(list) if let [patterns] = plain_arguments(&list.args)?[..] => {
-                    self.matches_each(text, matching, patterns).map(scalar::all)
+                    self.matches_all(text, matching, patterns)
                 }
-                _ => Err(unsupported("matching ALL the patterns of a subquery")),
+                _ => Err(unsupported(pattern)),
             };
         }
         let (text, pattern) = (self.value(text)?, self.value(pattern)?);
         self.matches_value(text, matching, pattern)
     }
 
-    pub(super) fn matches_each(
+    pub(super) fn matches_all(&mut self, text: &Expr, matching: Matching, list: &Expr) -> Result<Expression> {
+        self.matches_any(text, Matching { negated: !matching.negated, ..matching }, list).map(scalar::not)
+    }
+
+    pub(super) fn matches_any(
         &mut self,
         text: &Expr,
         matching: Matching,
         mut list: &Expr,
-    ) -> Result<Vec<Expression>> {
+    ) -> Result<Expression> {
         while let Expr::Nested(inner) = list {
             list = inner;
         }
+        let text = self.repeatable_row(text)?.remove(0);
         let patterns = match list {
             Expr::Array(array) => self.values(&array.elem)?,
+            Expr::Subquery(query) => {
+                let patterns = self.query(query)?.output;
+                return self.matches_any_row(text, matching, patterns);
+            }
             _ => {
                 let list = typing::convert(self.value(list)?, &typing::list_of(TEXT))?;
-                let patterns = typing::arrays::constant_elements(&list)?;
-                patterns.ok_or_else(|| unsupported("ANY or ALL of patterns that are not listed"))?
+                let Some(patterns) = typing::arrays::constant_elements(&list)? else {
+                    return self.matches_any_element(text, matching, list);
+                };
+                patterns
             }
         };
-        let text = self.repeatable_row(text)?.remove(0);
-        patterns.into_iter().map(|pattern| self.matches_value(text.clone(), matching, pattern)).collect()
+        let found = patterns.into_iter().map(|pattern| self.matches_value(text.clone(), matching, pattern));
+        found.collect::<Result<Vec<_>>>().map(scalar::any)
+    }
+
+    fn matches_any_element(
+        &mut self,
+        text: Expression,
+        matching: Matching,
+        list: Expression,
+    ) -> Result<Expression> {
+        let (tree, pending) = self.tree_and_pending();
+        let (pattern, list) = (tree.columns.add(TEXT), pending.once(&mut tree.columns, list));
+        let node = Node::default().under(Operator::Unnest(vec![(pattern, list.clone())]));
+        let found = self.matches_any_row(text, matching, Output { node, columns: vec![pattern] })?;
+        Ok(scalar::when(scalar::is_null(list), scalar::null(&DataType::Boolean), found))
+    }
+
+    /// `true = ANY (SELECT text LIKE pattern FROM patterns)`.
+    fn matches_any_row(
+        &mut self,
+        text: Expression,
+        matching: Matching,
+        patterns: Output,
+    ) -> Result<Expression> {
+        let [pattern] = patterns.columns[..] else {
+            return Err(ErrorKind::Syntax.with("subquery has too many columns"));
+        };
+        let found = self.matches_value(text, matching, self.tree.columns.value(pattern))?;
+        let (tree, pending) = self.tree_and_pending();
+        let outcomes = tree.columns.project(patterns.node, [found]);
+        subqueries::any(tree, pending, vec![scalar::boolean(true)], BinaryOperator::Equal, outcomes)
     }
 
     fn matches_value(

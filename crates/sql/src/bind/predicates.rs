@@ -8,6 +8,7 @@ use sqlparser::ast::{self, Expr};
 
 use super::calls::plain_arguments;
 use super::patterns::{Language, Matching};
+use super::whole_rows::starred_table;
 use super::{Binder, unsupported};
 use crate::references::name_parts;
 use crate::sugar::subqueries;
@@ -54,10 +55,10 @@ impl Binder<'_> {
                 Ok(negated_if(*negated, exists))
             }
             Expr::AnyOp { left, compare_op, right, .. } if let Some(matching) = Matching::of(compare_op) => {
-                self.matches_each(left, matching, right).map(scalar::any)
+                self.matches_any(left, matching, right)
             }
             Expr::AllOp { left, compare_op, right } if let Some(matching) = Matching::of(compare_op) => {
-                self.matches_each(left, matching, right).map(scalar::all)
+                self.matches_all(left, matching, right)
             }
             Expr::AnyOp { left, compare_op, right, .. } => {
                 self.quantified(left, comparison(compare_op)?, right)
@@ -77,7 +78,7 @@ impl Binder<'_> {
                 let (ignore_case, escape) = (matches!(syntax, Expr::ILike { .. }), escape_char.as_deref());
                 let matching = Matching { language: Language::Like, ignore_case, negated: *negated, escape };
                 if *any {
-                    self.matches_each(expr, matching, pattern).map(scalar::any)
+                    self.matches_any(expr, matching, pattern)
                 } else {
                     self.matches(expr, matching, pattern)
                 }
@@ -102,7 +103,10 @@ impl Binder<'_> {
             Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
                 if name_parts(name) == ["row"] =>
             {
-                self.values(plain_arguments(&list.args)?)
+                match starred_table(&list.args) {
+                    Some(table) => self.values_of(&table),
+                    None => self.values(plain_arguments(&list.args)?),
+                }
             }
             _ => Ok(vec![self.value(syntax)?]),
         }
@@ -111,7 +115,7 @@ impl Binder<'_> {
     /// What `IS NULL` looks at.
     fn tested_fields(&mut self, syntax: &Expr) -> Result<Vec<Expression>> {
         match syntax {
-            Expr::Identifier(name) if let Some(fields) = self.whole_row(name) => Ok(fields),
+            _ if let Some(table) = self.table_named_by(syntax) => self.values_of(&table),
             _ => match self.row(syntax)? {
                 fields if matches!(&fields[..], [value] if typing::is_row(&value.data_type)) => {
                     Err(unsupported("IS NULL of a row that is not written out"))

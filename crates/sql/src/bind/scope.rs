@@ -8,7 +8,7 @@ use super::windows::PendingWindow;
 use super::{Binder, Named, unsupported};
 use crate::identifier;
 use crate::sugar::pending::Pending;
-use crate::tree::{Column, Node};
+use crate::tree::{Column, Node, Scalar};
 
 #[derive(Clone, PartialEq)]
 pub struct Field {
@@ -17,7 +17,7 @@ pub struct Field {
     pub value: Expression,
     /// `USING` has merged it with another, so only its qualified name reaches it.
     pub is_merged: bool,
-    /// Null only where an outer join found no row of the field's table. Only a table that is counted has it.
+    /// Null only where an outer join found no row of the field's table. See `whole_rows`.
     pub presence: Option<Column>,
 }
 
@@ -112,11 +112,12 @@ impl Binder<'_> {
         result
     }
 
-    pub(super) fn column(&self, parts: &[ast::Ident]) -> Result<Expression> {
+    pub(super) fn column(&mut self, parts: &[ast::Ident]) -> Result<Expression> {
         let mut names = parts.iter().rev().map(identifier);
         let (name, table) = (names.next().unwrap_or_default(), names.next());
         for level in self.levels.iter().rev() {
             if let Some(field) = find(&level.fields, table.as_deref(), &name)? {
+                field.value.add_reads(&mut self.named_columns);
                 return Ok(field.value.clone());
             }
             if let Some(table) = table.as_ref().filter(|table| has_table(&level.fields, table)) {
@@ -140,15 +141,6 @@ impl Binder<'_> {
             }
             None => error,
         }
-    }
-
-    /// The fields of the table that has this name, if no column has it.
-    pub(super) fn whole_row(&self, name: &ast::Ident) -> Option<Vec<Expression>> {
-        let table = identifier(name);
-        if self.levels.iter().flat_map(|level| &level.fields).any(|field| field.name == table) {
-            return None;
-        }
-        Some(self.fields_of(&table).ok()?.map(|field| field.value.clone()).collect())
     }
 
     /// The fields of the nearest table that has this name.

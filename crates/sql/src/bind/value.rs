@@ -37,12 +37,13 @@ impl Binder<'_> {
         match syntax {
             Expr::Identifier(name) => {
                 self.column(std::slice::from_ref(name)).or_else(|error| match name.quote_style {
-                    _ if self.whole_row(name).is_some() => Err(unsupported("a table's name as a value")),
+                    _ if let Some(table) = self.table_named_by(syntax) => self.whole_row(&table),
                     None => self.session_value(&identifier(name)).ok_or(error),
                     Some(_) => Err(error),
                 })
             }
             Expr::CompoundIdentifier(parts) => self.column(parts),
+            Expr::QualifiedWildcard(table, _) => self.whole_row(&name_parts(table).pop().unwrap_or_default()),
             Expr::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
             Expr::Nested(inner) => self.value(inner),
             Expr::Value(value) => self.literal(&value.value),
@@ -101,13 +102,16 @@ impl Binder<'_> {
 
     /// `table.column[index]`, which the parser gives as one chain.
     fn access(&mut self, root: &Expr, chain: &[ast::AccessExpr]) -> Result<Expression> {
-        let names = chain.iter().map_while(|access| {
+        let mut names = chain.iter().map_while(|access| {
             if let ast::AccessExpr::Dot(Expr::Identifier(name)) = access { Some(name) } else { None }
         });
         let (mut value, rest) = match root {
             Expr::Identifier(first) => {
                 let parts = [first].into_iter().chain(names).cloned().collect_vec();
                 (self.column(&parts)?, &chain[parts.len() - 1..])
+            }
+            _ if let (Some(table), Some(name)) = (self.table_named_by(root), names.next()) => {
+                (self.column(&[ast::Ident::with_quote('"', table), name.clone()])?, &chain[1..])
             }
             _ => (self.value(root)?, chain),
         };

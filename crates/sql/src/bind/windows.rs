@@ -1,7 +1,6 @@
 //! Window functions. Calls over the same window share an operator.
 
 use arrow::datatypes::DataType;
-use crossdock_expression::aggregate::state_types;
 use crossdock_plan::{
     Exclusion, Expression, Frame, FrameBound, FrameUnits, Literal, WindowCall, WindowFunction,
 };
@@ -93,9 +92,6 @@ impl Binder<'_> {
         };
         let partition = self.values(&specification.partition_by)?;
         let exclusion = exclusion_of(specification);
-        let can_exclude =
-            !matches!(&function, WindowFunction::Aggregate(call) if state_types(call).is_none());
-        refuse([(exclusion.is_some() && !can_exclude, &format!("EXCLUDE with {}", call.name))])?;
         let order =
             sort_keys(specification).iter().map(|key| Ok((self.value(&key.expr)?, Direction::of(key)?)));
         let mut order = order.collect::<Result<Vec<_>>>()?;
@@ -129,11 +125,7 @@ impl Binder<'_> {
         });
         // The parser takes any quoted offset for an interval.
         let written = written.map(|offset| match offset {
-            ast::Expr::Interval(ast::Interval { value, leading_field: None, .. })
-                if units != FrameUnits::Range =>
-            {
-                value
-            }
+            ast::Expr::Interval(ast::Interval { value, leading_field: None, .. }) => value,
             _ => offset,
         });
         let offsets = match units {

@@ -13,7 +13,7 @@ use super::scope::rename_columns;
 use super::{Binder, Named, unsupported};
 use crate::identifier;
 use crate::references::names_read;
-use crate::tree::{Node, Operator, Output, Source};
+use crate::tree::{ColumnSet, Node, Operator, Output, Source};
 use crate::typing::{self, names::NUMERIC};
 
 pub struct CommonTable {
@@ -88,6 +88,15 @@ impl Binder<'_> {
     /// Whether the step of a recursion is being read.
     pub(super) fn is_in_step(&self) -> bool {
         self.common_tables.iter().any(|table| matches!(table.rows, Rows::PreviousRound { .. }))
+    }
+
+    /// The columns of enclosing queries that the common table expressions in scope read.
+    pub(super) fn read_by_common_tables(&self) -> ColumnSet {
+        let outputs = self.common_tables.iter().filter_map(|table| match &table.rows {
+            Rows::Correlated { output, .. } => Some(output),
+            _ => None,
+        });
+        outputs.flat_map(|output| output.node.free()).collect()
     }
 
     pub(super) fn common_table(&mut self, name: &str) -> Result<Option<Named>> {

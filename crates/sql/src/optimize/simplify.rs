@@ -6,7 +6,8 @@
 use arrow::datatypes::DataType;
 use crossdock_expression::fold;
 use crossdock_plan::BinaryOperator::{
-    self, And, Equal, Greater, GreaterOrEqual, Less, LessOrEqual, NotEqual, Or,
+    self, Add, And, Divide, Equal, Greater, GreaterOrEqual, Less, LessOrEqual, Multiply, NotEqual, Or,
+    Remainder, Subtract,
 };
 use crossdock_plan::{Expression, ExpressionKind, UnaryOperator};
 use datafusion_common::ScalarValue;
@@ -72,6 +73,15 @@ fn simplified(mut expression: Expression) -> Expression {
         ExpressionKind::Binary(operator) if scalar::mirrored(operator).is_some() => {
             let right = expression.operands.remove(1);
             compare(expression.operands.remove(0), operator, right)
+        }
+        // As in PostgreSQL, the other operands are not computed, so they cannot fail.
+        ExpressionKind::Binary(Add | Subtract | Multiply | Divide | Remainder)
+            if expression.operands.iter().any(Expression::is_null_literal) =>
+        {
+            scalar::null(&expression.data_type)
+        }
+        ExpressionKind::InList if expression.operands[0].is_null_literal() => {
+            scalar::null(&expression.data_type)
         }
         ExpressionKind::InList => narrow_list(expression),
         ExpressionKind::Case => decide_case(expression),

@@ -1,0 +1,98 @@
+//! A table's row as one value: `t` or `t.*`, as in `count(t.*)`, `md5(t::text)` or `old IS DISTINCT FROM new`.
+//!
+//! It is null where an outer join found no row. All the columns of a real row may be null too, so a
+//! table that is used in this way gets one more column, which is true.
+
+use std::ops::ControlFlow;
+
+use arrow::datatypes::DataType;
+use crossdock_plan::Expression;
+use crossdock_protocol::Result;
+use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
+
+use super::calls::Call;
+use super::scope::FromItem;
+use super::{Binder, unsupported};
+use crate::identifier;
+use crate::references::name_parts;
+use crate::tree::scalar;
+use crate::typing::calls::scalar_call;
+
+impl Binder<'_> {
+    /// Notes every name that may stand for a whole row, since tables are bound before the values that name them.
+    pub(super) fn note_row_names(&mut self, query: &ast::Query) {
+        let _ = ast::visit_expressions(query, |value| {
+            match value {
+                Expr::Identifier(name) => _ = self.bare_names.insert(identifier(name)),
+                Expr::QualifiedWildcard(table, _) => self.starred_names.extend(name_parts(table).pop()),
+                Expr::Function(ast::Function { args: FunctionArguments::List(list), .. }) => {
+                    self.starred_names.extend(starred_table(&list.args))
+                }
+                _ => {}
+            }
+            ControlFlow::<()>::Continue(())
+        });
+    }
+
+    /// `item` must be one table, subquery or function, or a join that has an alias.
+    pub(super) fn with_presence(&mut self, mut item: FromItem) -> FromItem {
+        let is_column = |name: &String| item.fields.iter().any(|field| field.name == *name);
+        let is_used =
+            |name| self.starred_names.contains(name) || self.bare_names.contains(name) && !is_column(name);
+        if item.fields.first().and_then(|field| field.table.as_ref()).is_some_and(is_used) {
+            let presence = self.tree.columns.add(DataType::Boolean);
+            item.node = item.node.map(vec![(presence, scalar::boolean(true))]);
+            item.fields.iter_mut().for_each(|field| field.presence = Some(presence));
+        }
+        item
+    }
+
+    /// The table whose row `syntax` stands for, if any. A column of the same name comes first.
+    pub(super) fn table_named_by(&self, syntax: &Expr) -> Option<String> {
+        let is_column = |name: &String| {
+            self.levels.iter().flat_map(|level| &level.fields).any(|field| field.name == *name)
+        };
+        match syntax {
+            Expr::Nested(inner) => self.table_named_by(inner),
+            Expr::QualifiedWildcard(table, _) => name_parts(table).pop(),
+            Expr::Identifier(name) => {
+                Some(identifier(name)).filter(|name| self.fields_of(name).is_ok() && !is_column(name))
+            }
+            _ => None,
+        }
+    }
+
+    pub(super) fn values_of(&self, table: &str) -> Result<Vec<Expression>> {
+        Ok(self.fields_of(table)?.map(|field| field.value.clone()).collect())
+    }
+
+    pub(super) fn whole_row(&self, table: &str) -> Result<Expression> {
+        let row = scalar_call("struct", self.values_of(table)?)?;
+        let absent = scalar::null(&row.data_type);
+        Ok(scalar::when(self.presence(table)?, row, absent))
+    }
+
+    fn presence(&self, table: &str) -> Result<Expression> {
+        let presence = self.fields_of(table)?.find_map(|field| field.presence);
+        Ok(self.tree.columns.value(presence.ok_or_else(|| unsupported("the alias of USING as a value"))?))
+    }
+
+    /// The value that `call` counts, if it counts a table's rows. Only `DISTINCT` needs their columns.
+    pub(super) fn counted_row(&self, call: &Call) -> Result<Option<Expression>> {
+        let table = match (call.name.as_str(), &call.arguments[..]) {
+            ("count", [argument]) => self.table_named_by(argument),
+            _ => call.starred.clone(),
+        };
+        table
+            .map(|table| if call.distinct { self.whole_row(&table) } else { self.presence(&table) })
+            .transpose()
+    }
+}
+
+/// The table, if the only argument is `t.*`.
+pub fn starred_table(arguments: &[FunctionArg]) -> Option<String> {
+    match arguments {
+        [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table))] => name_parts(table).pop(),
+        _ => None,
+    }
+}
