@@ -59,6 +59,8 @@ def test_answers_equal_duckdbs(engines, topic):
     ("SELECT ntile(a + 1) OVER (ORDER BY a) FROM k ORDER BY a", [(1,), (1,), (2,), (2,)]),
     ("SELECT (SELECT max(x::TEXT || a) FROM k WHERE x = a - 1) FROM (VALUES (0::FLOAT8), ('-0')) v(x) ORDER BY 1", [("-01",), ("01",)]),
     ("SELECT round(1e308::FLOAT8, -308), round(1.5e-300::FLOAT8, 300), round(1.25::FLOAT8, 400)", [(1e308, 2e-300, 1.25)]),
+    ("SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY x)::TEXT FROM (VALUES ('inf'::FLOAT8), ('inf')) v(x)", [("NaN",)]),
+    ("SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY a * INTERVAL '1 month')::TEXT FROM k", [("2 mons",)]),
     ("SELECT every(a > 0) FROM k", [(True,)]),
     ("SELECT count(DISTINCT (SELECT max(day + i) FROM t)) FROM (VALUES (INTERVAL '1 month'), ('30 days')) v(i)", [(2,)]),
     ("SELECT CASE WHEN a <> 1 THEN (SELECT max(c / (k.a - 1)) FROM u) END, CASE WHEN a <> 2 THEN 10 / (a - 2) IN (SELECT c FROM u) END"

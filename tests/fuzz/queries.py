@@ -49,12 +49,29 @@ class Queries(Expressions):
         return ["int"] * self.chance(0.7) + [self.pick(KINDS) for _ in range(self.random.randint(1, 3))]
 
     def statement(self):
+        if self.chance(0.06):
+            return self.scouted()
         if self.chance(0.12):
             return self.select(self.kinds(), [], ROW_BUDGET, ends_inexactly=True)
         query = self.query(self.kinds(), [], ROW_BUDGET)
         if self.chance(0.3) and not query.is_ordered:
             return replace(query, text=f"SELECT * FROM ({query.text}) sorted{self.order_by(query.kinds)}", is_ordered=True)
         return query
+
+    def scouted(self):
+        """The largest table, in a query that may leave some of its files unread. Only some columns give them an order."""
+        big, (table, small, _) = [(f"big.{column}", about[0]) for column, about in COLUMNS.items()], self.table(150)
+        (key, kind), (other, other_kind) = self.pick(big), self.pick(small)
+        join = piece(f" {self.pick(JOINS[:-1])} {table} ON big.{self.pick(['id', 'j'])} = {small[0][0]}")
+        select = f"SELECT {self.pick(['', '', 'DISTINCT '])}{key} AS c0, {other} AS c1 FROM most big{join}"
+        kinds, fetch = [kind, other_kind], self.pick([1, 2, 5, 30])
+        if self.chance(0.4):
+            return Query(f"{select}{self.order_by(kinds, [0])} LIMIT {fetch}", kinds, fetch, is_ordered=True)
+        if self.chance(0.2):
+            return Query(f"SELECT count(*) AS c0 FROM ({select} LIMIT {fetch}) counted", ["int"], 1)
+        tests = [f"{column} {self.pick(['=', '<', '>=', '<>', 'IS DISTINCT FROM'])} {self.subquery_value(its, Scope([], [], 1, 150))}"
+                 for column, its in [(key, kind), *self.random.sample(big + small, self.pick([0, 1, 2]))]]
+        return Query(f"{select} WHERE {self.pick([' AND ', ' AND ', ' OR ']).join(tests)}", kinds, 1200)
 
     def vast_statement(self):
         """The first table that has room is `vast`."""

@@ -56,3 +56,7 @@ SELECT a, first_value(a) OVER w, last_value(a) OVER w, nth_value(a, 3) OVER w FR
 SELECT a, first_value(a) OVER w, last_value(a) OVER w, nth_value(a, 4) OVER w FROM t WINDOW w AS (ORDER BY a RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING EXCLUDE TIES)
 SELECT a, string_agg(name, ' ') OVER w, array_agg(a) OVER w, count(DISTINCT parent) OVER w FROM k WINDOW w AS (ORDER BY a ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING EXCLUDE CURRENT ROW)
 SELECT a, array_agg(a) OVER (ORDER BY a GROUPS BETWEEN 1 PRECEDING AND 1 FOLLOWING EXCLUDE TIES) FROM t
+SELECT a, percentile_cont(0.3) WITHIN GROUP (ORDER BY id / 20), percentile_disc(0.6) WITHIN GROUP (ORDER BY id / 20 DESC), count(*), sum(d), min(s) FROM m GROUP BY a
+SELECT percentile_cont(ARRAY[0, 0.2, 0.25, 0.5, 0.999, 1]) WITHIN GROUP (ORDER BY b), percentile_disc(0) WITHIN GROUP (ORDER BY b), count(b) FROM m
+SELECT a, percentile_disc(0.5) WITHIN GROUP (ORDER BY a) FILTER (WHERE b > 7), count(*) FROM m GROUP BY ROLLUP (a)
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY c), count(*), sum(a) FROM e

@@ -28,3 +28,9 @@ SELECT id, EXISTS (SELECT 1 FROM m y WHERE x.b IN (y.a, y.id - 50)) FROM m x
 SELECT x.id, y.id FROM m x JOIN m y ON x.a = y.b OR (y.b IS NULL AND x.a IS NULL)
 SELECT id, a = b OR (a IS NULL AND b IS NULL) FROM m
 WITH RECURSIVE r(n) AS (SELECT 59 UNION SELECT CASE WHEN m.id = r.n THEN m.b ELSE m.id END FROM r JOIN m ON r.n IN (m.id, m.b)) SELECT n FROM r
+WITH p AS (SELECT 2 AS low, NULL::INTEGER high) SELECT id, low FROM p LEFT JOIN m ON a = low AND (b < high OR b > low + 5)
+WITH p(n) AS (VALUES (2)) SELECT x.id, n, y.id FROM m x LEFT JOIN p ON x.a = n FULL JOIN m y ON y.id = n
+SELECT x.id, y.id FROM m x LEFT JOIN m y ON x.b = y.id - 50 AND y.a > 2 ORDER BY x.id DESC LIMIT 4 OFFSET 2
+SELECT x.id FROM m x LEFT JOIN m y ON x.a = y.a ORDER BY x.id LIMIT 12
+SELECT n FROM (SELECT a n FROM m UNION ALL SELECT c FROM u UNION ALL SELECT c FROM e) x ORDER BY n DESC LIMIT 14
+SELECT id FROM m WHERE TIMESTAMP '2024-03-01 18:00' - ts <= INTERVAL '1 month' AND ts - TIMESTAMP '2024-03-01' <> INTERVAL '-1 day'

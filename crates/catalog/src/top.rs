@@ -6,6 +6,7 @@
 
 use std::cmp::Ordering;
 
+use arrow::datatypes::DataType;
 use crossdock_datafile::prune::{Bounds, BoundsOf, Outcomes};
 use crossdock_plan::{
     AggregateCall, BinaryOperator, Expression, ExpressionKind, Query, Relation, Scan, SortKey, UnaryOperator,
@@ -110,11 +111,33 @@ pub(crate) fn narrowed(scan: &Scan, tops: &[Top]) -> Scan {
     Scan { filter: Expression::all_of(scan.filter.clone().into_iter().chain(wanted)), ..scan.clone() }
 }
 
+/// The latest day is that of the latest moment.
+fn unrounded(value: &Expression) -> &Expression {
+    let is_moment = |value: &Expression| matches!(value.data_type, DataType::Timestamp(..));
+    match (&value.kind, value.operands.as_slice()) {
+        (ExpressionKind::Cast { null_on_failure: false }, [moment])
+            if is_moment(moment) && value.data_type == DataType::Date32 =>
+        {
+            moment
+        }
+        (ExpressionKind::Call { function, .. }, [unit, moment])
+            if function == "date_trunc" && unit.as_literal().is_some() && is_moment(moment) =>
+        {
+            moment
+        }
+        _ => value,
+    }
+}
+
 /// The order whose first row is all that `call` needs.
 fn order_of(call: &AggregateCall) -> Option<SortKey> {
     let ("min" | "max", [argument], None) = (call.function.as_str(), &call.arguments[..], &call.filter)
     else {
         return None;
     };
-    Some(SortKey { column: argument.as_column()?, descending: call.function == "max", nulls_first: false })
+    Some(SortKey {
+        column: unrounded(argument).as_column()?,
+        descending: call.function == "max",
+        nulls_first: false,
+    })
 }

@@ -52,8 +52,8 @@ pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> R
         handle.tuning.first_attempt_bytes.unwrap_or(u64::MAX),
     );
     let driver = Driver::admit(handle, run, shape.cores)?;
-    let graph = scouting::plan(&driver, query, files, &tables, shape).await?;
-    let result = driver.run_until_result(graph).await?;
+    let mut graph = scouting::plan(&driver, query, files, &tables, shape).await?;
+    let result = driver.run_until_result(&mut graph).await?;
     let (stage, types) = (result.id, result.fragment.types());
     Ok(Delivering { driver, stage, types, next_task: 0, read_bytes: 0, reading: None, _tables: tables })
 }
@@ -108,7 +108,7 @@ struct Reading {
     rows: Rows,
 }
 
-fn read(Coordinator(parts): &Coordinator, outputs: &[Arc<Manifest>], types: &[DataType]) -> Rows {
+pub(crate) fn read(Coordinator(parts): &Coordinator, outputs: &[Arc<Manifest>], types: &[DataType]) -> Rows {
     let resources = Resources::new(READER_MEMORY_BYTES, parts.scratch.clone(), Handle::current());
     let pieces = outputs.iter().flat_map(|manifest| manifest.pieces()).collect();
     let batches = crossdock_exchange::read(pieces, None, types, parts.storage.clone(), resources.clone());

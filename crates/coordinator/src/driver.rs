@@ -7,11 +7,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
 use crossdock_planner::{Stage, StageGraph};
-use crossdock_protocol::{Manifest, QueryId, Result};
+use crossdock_protocol::{Manifest, QueryId, Result, StageId};
 use tokio::sync::Notify;
 
 use crate::control::Control;
+use crate::distributed::read;
 use crate::record::Record;
 use crate::run::Run;
 use crate::{Coordinator, QueryHandle};
@@ -41,13 +44,14 @@ impl Driver {
     }
 
     /// Returns the result stage, as soon as it has been started.
-    pub(crate) async fn run_until_result(&self, mut graph: StageGraph) -> Result<Arc<Stage>> {
+    pub(crate) async fn run_until_result(&self, graph: &mut StageGraph) -> Result<Arc<Stage>> {
         let mut unreleased = BTreeSet::new();
         loop {
             let stages = graph.advance()?;
             self.start(&stages);
-            unreleased.extend(stages.iter().filter(|stage| !stage.is_result).map(|stage| stage.id));
-            if let Some(result) = stages.into_iter().find(|stage| stage.is_result) {
+            unreleased.extend(stages.iter().map(|stage| stage.id));
+            if let Some(result) = stages.last().filter(|_| graph.is_planned()).cloned() {
+                unreleased.remove(&result.id);
                 // No more will be planned. The scheduler keeps what the result stage still reads.
                 unreleased.into_iter().for_each(|stage| self.control().release(stage));
                 return Ok(result);
@@ -65,9 +69,26 @@ impl Driver {
     /// Runs a stage that no other will read, while no other runs. Returns its winners' manifests.
     pub(crate) async fn run_aside(&self, stage: &Arc<Stage>) -> Result<Vec<Arc<Manifest>>> {
         self.start(std::slice::from_ref(stage));
-        let completed = self.until(Run::take_completed).await?;
+        let manifests = self.winners(stage.id).await?;
         self.control().release(stage.id);
-        Ok(completed.into_iter().flat_map(|(_, manifests)| manifests).collect())
+        Ok(manifests)
+    }
+
+    /// Runs a plan that has no client, while no other runs. Its rows must be few.
+    pub(crate) async fn run_for_rows(&self, graph: &mut StageGraph) -> Result<RecordBatch> {
+        let last = self.run_until_result(graph).await?;
+        let mut rows = read(&self.coordinator, &self.winners(last.id).await?, &last.fragment.types());
+        let mut batches = Vec::new();
+        while let Some(batch) = rows.next().await? {
+            batches.push(batch);
+        }
+        self.control().release(last.id);
+        Ok(concat_batches(&last.fragment.schema(), &batches)?)
+    }
+
+    async fn winners(&self, stage: StageId) -> Result<Vec<Arc<Manifest>>> {
+        let take = |run: &mut Run| run.take_completed()?.into_iter().find(|(id, _)| *id == stage);
+        Ok(self.until(take).await?.1)
     }
 
     /// Waits until `take` finds something.

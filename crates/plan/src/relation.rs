@@ -163,6 +163,13 @@ impl Relation {
         })
     }
 
+    pub fn scans(&self) -> impl Iterator<Item = &Scan> {
+        self.nodes().filter_map(|node| match node {
+            Self::Scan(scan) => Some(scan),
+            _ => None,
+        })
+    }
+
     pub fn schema(&self) -> SchemaRef {
         schema_of(self.types())
     }
@@ -215,10 +222,7 @@ impl Query {
     }
 
     pub fn scans(&self) -> impl Iterator<Item = &Scan> {
-        self.nodes().filter_map(|node| match node {
-            Relation::Scan(scan) => Some(scan),
-            _ => None,
-        })
+        self.shared.iter().chain([&self.root]).flat_map(Relation::scans)
     }
 }
 

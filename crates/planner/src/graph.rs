@@ -33,6 +33,7 @@ pub struct StageGraph {
     pub(crate) reducers: BTreeSet<SourceId>,
     pub(crate) shared_sizes: Vec<Estimate>,
     newly_started: Vec<Arc<Stage>>,
+    has_client: bool,
     stage_count: u32,
     source_count: u32,
 }
@@ -65,6 +66,7 @@ impl StageGraph {
             newly_started: Vec::new(),
             reducers: BTreeSet::new(),
             shared_sizes: Vec::new(),
+            has_client: true,
             stage_count: 0,
         };
         for shared in 0..graph.shared.len() {
@@ -78,6 +80,21 @@ impl StageGraph {
         Self { stage_count: count, ..self }
     }
 
+    /// For a plan whose last stage is not the query's result.
+    pub fn without_client(self) -> Self {
+        Self { has_client: false, ..self }
+    }
+
+    /// Counting those before this plan.
+    pub fn stage_count(&self) -> u32 {
+        self.stage_count
+    }
+
+    /// Whether the last stage has started. It is the last that [`Self::advance`] returned.
+    pub fn is_planned(&self) -> bool {
+        self.root.is_none()
+    }
+
     /// The stages that can start now. Call it first, and again after each [`Self::finish`].
     pub fn advance(&mut self) -> Result<Vec<Arc<Stage>>> {
         let Some(mut root) = self.root.take() else { return Ok(Vec::new()) };
@@ -86,7 +103,8 @@ impl StageGraph {
         }
         match self.place(&mut root) {
             Some(flow) => {
-                let stage = Stage { is_result: true, ..self.stage(root, flow, Partitioning::Whole) };
+                let stage =
+                    Stage { is_result: self.has_client, ..self.stage(root, flow, Partitioning::Whole) };
                 self.start(stage);
             }
             None if self.running.is_empty() => {

@@ -23,5 +23,6 @@ mod shape;
 mod stage;
 
 pub use graph::StageGraph;
+pub use placement::is_repeatable;
 pub use shape::ClusterShape;
 pub use stage::Stage;

@@ -120,7 +120,7 @@ fn side_by_side(flows: &[Flow]) -> Flow {
 }
 
 /// Whether several tasks that each compute `relation` from the same input get the same rows.
-fn is_repeatable(relation: &Relation) -> bool {
+pub fn is_repeatable(relation: &Relation) -> bool {
     let steady = |expression: &Expression| !expression.is_volatile();
     relation.nodes().all(|node| match node {
         Relation::Values(_) | Relation::Exchange { .. } | Relation::Union(_) | Relation::Unnest { .. } => {

@@ -3,7 +3,9 @@
 
 use std::collections::HashMap;
 
+use crossdock_expression::fold;
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind, SharedId, UnaryOperator};
+use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
 use super::simplify::conditions_of;
@@ -159,6 +161,12 @@ fn push_into_join(node: Node, mut above: Vec<Expression>, columns: &Columns) -> 
         JoinKind::Inner => conditions.append(&mut above),
         _ => {}
     }
+    let constants: HashMap<_, _> = [&left, &right].into_iter().flat_map(constants).collect();
+    if !constants.is_empty() {
+        let with_constants =
+            |condition: Expression| condition.substituted(&|column| constants.get(&column).cloned());
+        conditions = conditions.into_iter().map(with_constants).flat_map(conditions_of).collect();
+    }
     let (mut for_left, mut for_right) = (Vec::new(), Vec::new());
     let may_filter_left = matches!(kind, JoinKind::Inner | JoinKind::Semi);
     if may_filter_left {
@@ -190,6 +198,31 @@ fn push_into_join(node: Node, mut above: Vec<Expression>, columns: &Columns) -> 
     conditions.iter_mut().for_each(|condition| prefer_equality(condition, &right));
     Node { operator: Operator::Join { kind, conditions, mark, build }, inputs: vec![left, right] }
         .filter(above)
+}
+
+/// The columns that come from a row of constants, such as a report's parameters in a `WITH`.
+fn constants(node: &Node) -> HashMap<Column, Expression> {
+    match &node.operator {
+        Operator::Read { source: Source::Rows(rows), columns } if rows.num_rows() == 1 => {
+            let value = |position| {
+                ScalarValue::try_from_array(rows.column(position), 0).ok().map(Expression::literal)
+            };
+            columns.iter().filter_map(|&(column, position)| Some((column, value(position)?))).collect()
+        }
+        Operator::Map(added) => {
+            let mut known = constants(&node.inputs[0]);
+            for (column, value) in added.iter().filter(|_| node.has_exactly_one_row()) {
+                let value = fold(&value.substituted(&|column| known.get(&column).cloned()));
+                known.extend(value.as_literal().is_some().then_some((*column, value)));
+            }
+            known
+        }
+        Operator::Filter(_) | Operator::Join { kind: JoinKind::Inner, .. } => {
+            node.inputs.iter().flat_map(constants).collect()
+        }
+        Operator::Join { kind, .. } if *kind != JoinKind::Full => constants(&node.inputs[0]),
+        _ => HashMap::new(),
+    }
 }
 
 /// Whether `right` has one row for each value of its join keys.

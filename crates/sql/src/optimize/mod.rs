@@ -6,6 +6,7 @@ mod distinct;
 mod estimate;
 mod existence;
 mod filters;
+mod first_rows;
 mod join_order;
 mod ordered_sets;
 mod outer_rows;
@@ -33,6 +34,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     each_output(tree, distinct::count_first_appearances);
     each_output(tree, distinct::split_distinct_calls);
     prune::prune(tree, Definitions::Final);
+    each_output(tree, |node, _| first_rows::limit_inputs(node));
     join_order::order_joins(tree);
     if alternatives::split_joins(tree) {
         prune::prune(tree, Definitions::Final);

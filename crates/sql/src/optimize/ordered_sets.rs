@@ -1,17 +1,20 @@
 //! Lets percentiles and `mode` work on groups of any size.
 //!
 //! As aggregates they keep every row of a group in memory. A window, which can spill, finds the
-//! one or two rows that decide the result, and the aggregate then sees only those.
+//! one or two rows that decide the result, and the aggregate then sees only those. Equal values are
+//! counted first, so the window sorts each only once.
 
 use arrow::datatypes::DataType::{self, Float64, Int64};
 use crossdock_expression::fold;
-use crossdock_plan::BinaryOperator::{self, GreaterOrEqual, Less, Multiply, Subtract};
+use crossdock_plan::BinaryOperator::{self, Greater, GreaterOrEqual, LessOrEqual, Multiply, Subtract};
 use crossdock_plan::{
     AggregateCall, Expression, ExpressionKind, Frame, FrameBound, FrameUnits, SortKey, WindowCall,
     WindowFunction,
 };
 use datafusion_common::ScalarValue;
+use itertools::Itertools;
 
+use crate::sugar::partial::{Calls, Levels, can_combine};
 use crate::tree::{Column, Columns, Node, Operator, scalar};
 
 /// Each fraction costs a test of every row.
@@ -19,11 +22,12 @@ const MAX_FRACTIONS: usize = 128;
 
 pub fn find_deciding_rows(node: Node, columns: &mut Columns) -> Node {
     node.rewrite(&mut |mut node| {
-        let mut lists = Vec::new();
+        let mut results = Vec::new();
         match &mut node.operator {
             Operator::Aggregate { keys, calls } => {
-                lists = split_lists(calls, columns);
-                let mut rows = Input { input: &mut node.inputs[0], keys, columns, ranked: Vec::new() };
+                results = split_lists(calls, columns);
+                let mut rows = Input::new(&mut node.inputs[0], keys, columns);
+                results.extend(rows.merge_equal_values(calls).into_iter().flatten());
                 for (_, call) in calls.iter_mut().filter(|(_, call)| !call.distinct) {
                     match fraction(call) {
                         Some(fraction) => rows.narrow_percentile(call, fraction),
@@ -33,7 +37,7 @@ pub fn find_deciding_rows(node: Node, columns: &mut Columns) -> Node {
                 }
             }
             Operator::Window { partition: keys, calls, .. } => {
-                let mut rows = Input { input: &mut node.inputs[0], keys, columns, ranked: Vec::new() };
+                let mut rows = Input::new(&mut node.inputs[0], keys, columns);
                 for call in calls.iter_mut().filter_map(|(_, window)| of_whole_partition(window)) {
                     if let Some(fraction) = fraction(call) {
                         rows.narrow_percentile(call, fraction);
@@ -44,7 +48,7 @@ pub fn find_deciding_rows(node: Node, columns: &mut Columns) -> Node {
             }
             _ => {}
         }
-        node.map(lists)
+        node.map(results)
     })
 }
 
@@ -117,11 +121,14 @@ struct Input<'a> {
     columns: &'a mut Columns,
     /// The values and directions that rows have been numbered by.
     ranked: Vec<((Expression, bool), Ranking)>,
+    /// How many values a row stands for, once equal ones are merged.
+    weight: Option<Column>,
 }
 
 #[derive(Clone, Copy)]
 struct Ranking {
     order: SortKey,
+    /// Of the last value that the row stands for, from 1.
     number: Column,
     count: Column,
 }
@@ -140,27 +147,56 @@ fn take_value(call: &mut AggregateCall) -> (Expression, bool) {
     )
 }
 
-impl Input<'_> {
+impl<'a> Input<'a> {
+    fn new(input: &'a mut Node, keys: &'a [Column], columns: &'a mut Columns) -> Self {
+        Self { input, keys, columns, ranked: Vec::new(), weight: None }
+    }
+
+    /// Groups the input by the percentiles' value too, if they have just one and the other calls can be
+    /// combined from parts. Returns how to compute the results of those others.
+    fn merge_equal_values(&mut self, calls: &mut Calls) -> Option<Vec<(Column, Expression)>> {
+        let is_percentile = |call: &AggregateCall| !call.distinct && fraction(call).is_some();
+        let others = calls.iter().filter(|(_, call)| !can_combine(call));
+        let values = others.map(|(_, call)| is_percentile(call).then(|| take_value(&mut call.clone()).0));
+        let value = values.dedup().exactly_one().ok()??;
+        if value.is_volatile() || value.data_type.is_nested() {
+            return None;
+        }
+        let mut levels =
+            Levels::of(calls.extract_if(.., |(_, call)| can_combine(call)).collect(), self.columns);
+        let (value, weight) = (self.columns.compute(self.input, [value])[0], self.columns.add(Int64));
+        levels.parts.push((weight, scalar::aggregate("count", vec![self.columns.value(value)], Int64)));
+        *self.input = self.input.take().aggregate(&[self.keys, &[value]].concat(), levels.parts);
+        for (_, call) in calls.iter_mut() {
+            (call.arguments[0], call.filter) = (self.columns.value(value), None);
+        }
+        calls.extend(levels.totals);
+        self.weight = Some(weight);
+        Some(levels.results)
+    }
+
     fn order_by(&mut self, (value, descending): (Expression, bool)) -> SortKey {
         SortKey { column: self.columns.compute(self.input, [value])[0].0, descending, nulls_first: false }
     }
 
-    fn count_values(&mut self, partition: Vec<Column>, order: Vec<SortKey>, value: Column) -> Column {
-        let count = self.columns.add(Int64);
+    /// Counts the values from the start of the partition to each of `ends`.
+    fn count_values<const ENDS: usize>(
+        &mut self,
+        partition: Vec<Column>,
+        order: Vec<SortKey>,
+        value: Column,
+        ends: [FrameBound; ENDS],
+    ) -> [Column; ENDS] {
+        let (function, counted) = self.weight.map_or(("count", value), |weight| ("sum", weight));
         let function =
-            WindowFunction::Aggregate(scalar::aggregate("count", vec![self.columns.value(value)], Int64));
-        let frame = Frame {
-            units: FrameUnits::Rows,
-            start: FrameBound::Unbounded,
-            end: FrameBound::Unbounded,
-            exclusion: None,
-        };
-        *self.input = self.input.take().under(Operator::Window {
-            partition,
-            order,
-            calls: vec![(count, WindowCall { function, frame })],
+            WindowFunction::Aggregate(scalar::aggregate(function, vec![self.columns.value(counted)], Int64));
+        let calls = ends.map(|end| {
+            let frame = Frame { units: FrameUnits::Rows, start: FrameBound::Unbounded, end, exclusion: None };
+            (self.columns.add(Int64), WindowCall { function: function.clone(), frame })
         });
-        count
+        let counts = calls.each_ref().map(|(count, _)| *count);
+        *self.input = self.input.take().under(Operator::Window { partition, order, calls: calls.into() });
+        counts
     }
 
     fn rank(&mut self, by: (Expression, bool)) -> Ranking {
@@ -169,12 +205,9 @@ impl Input<'_> {
             return *ranking;
         }
         let order = self.order_by(by.clone());
-        let number = self.columns.number_rows(self.input, self.keys.to_vec(), vec![order]);
-        let ranking = Ranking {
-            order,
-            number,
-            count: self.count_values(self.keys.to_vec(), vec![order], Column(order.column)),
-        };
+        let ends = [FrameBound::CurrentRow, FrameBound::Unbounded];
+        let [number, count] = self.count_values(self.keys.to_vec(), vec![order], Column(order.column), ends);
+        let ranking = Ranking { order, number, count };
         self.ranked.push((by, ranking));
         ranking
     }
@@ -194,12 +227,26 @@ impl Input<'_> {
             let first = scalar::call("floor", vec![position.clone()], Float64);
             (first.clone(), arithmetic(position, Subtract, first))
         };
-        let distance = arithmetic(index, Subtract, first);
-        let bounds = [(GreaterOrEqual, 0.0), (Less, 2.0)];
-        call.filter = Some(scalar::all(
-            bounds.map(|(test, bound)| Expression::predicate(distance.clone(), test, float(bound))),
-        ));
-        (call.arguments, call.order) = (vec![self.columns.value(Column(order.column)), share], vec![order]);
+        // How far past that index the last and the first of the row's values are.
+        let weight =
+            self.weight.map_or(float(1.0), |weight| scalar::cast(self.columns.value(weight), &Float64));
+        let end = arithmetic(index, Subtract, first);
+        let start = arithmetic(end.clone(), Subtract, arithmetic(weight, Subtract, float(1.0)));
+        let holds = |least_end, most_start| {
+            let end = Expression::predicate(end.clone(), GreaterOrEqual, float(least_end));
+            scalar::all([end, Expression::predicate(start.clone(), LessOrEqual, float(most_start))])
+        };
+        let mut value = self.columns.value(Column(order.column));
+        if self.weight.is_some() && value.data_type.is_floating() && call.function == "percentile_cont" {
+            // Between two equal values lies that value, but between two infinities lies NaN.
+            let is_between =
+                scalar::all([holds(1.0, 0.0), Expression::predicate(share.clone(), Greater, float(0.0))]);
+            value = scalar::cast(value, &Float64);
+            let between =
+                arithmetic(value.clone(), Subtract, arithmetic(value.clone(), Subtract, value.clone()));
+            value = scalar::when(is_between, between, value);
+        }
+        (call.arguments, call.order, call.filter) = (vec![value, share], vec![order], Some(holds(0.0, 1.0)));
     }
 
     /// Nulls count for nothing, so one comes first only if there is nothing else.
@@ -207,7 +254,7 @@ impl Input<'_> {
         let order = self.order_by(take_value(call));
         let value = Column(order.column);
         let partition = self.keys.iter().copied().filter(|&key| key != value).chain([value]).collect();
-        let count = self.count_values(partition, Vec::new(), value);
+        let [count] = self.count_values(partition, Vec::new(), value, [FrameBound::Unbounded]);
         *call = AggregateCall {
             order: vec![SortKey { column: count.0, descending: true, nulls_first: false }, order],
             ..scalar::aggregate("first_value", vec![self.columns.value(value)], call.data_type.clone())

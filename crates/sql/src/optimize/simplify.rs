@@ -4,7 +4,7 @@
 //! leaves an overflow to be reported if and when a row reaches it.
 
 use arrow::datatypes::DataType;
-use crossdock_expression::fold;
+use crossdock_expression::{fold, interval_nanoseconds};
 use crossdock_plan::BinaryOperator::{
     self, Add, And, Divide, Equal, Greater, GreaterOrEqual, Less, LessOrEqual, Multiply, NotEqual, Or,
     Remainder, Subtract,
@@ -149,7 +149,8 @@ fn compare(left: Expression, operator: BinaryOperator, right: Expression) -> Exp
     {
         return compare(narrow.clone(), operator, constant);
     }
-    compare_day(&left, operator, &right).unwrap_or_else(|| Expression::predicate(left, operator, right))
+    let rewritten = compare_day(&left, operator, &right).or_else(|| compare_age(&left, operator, &right));
+    rewritten.unwrap_or_else(|| Expression::predicate(left, operator, right))
 }
 
 /// The operand of a cast that keeps every value and their order.
@@ -217,6 +218,28 @@ fn compare_day(left: &Expression, operator: BinaryOperator, right: &Expression) 
         NotEqual => Some(scalar::any([bound(Less, 0)?, bound(GreaterOrEqual, 1)?])),
         _ => None,
     }
+}
+
+/// `now - moment < interval` becomes `moment > constant`.
+fn compare_age(left: &Expression, operator: BinaryOperator, right: &Expression) -> Option<Expression> {
+    let (ExpressionKind::Binary(Subtract), ScalarValue::IntervalMonthDayNano(Some(age))) =
+        (&left.kind, right.as_literal()?)
+    else {
+        return None;
+    };
+    let (nanoseconds, [later, earlier]) = (interval_nanoseconds(*age), left.operands.as_slice()) else {
+        return None;
+    };
+    let (moment, operator, fixed, step) = match (later.as_literal(), earlier.as_literal()) {
+        (Some(fixed), None) => (earlier, scalar::mirrored(operator)?, fixed, -nanoseconds / 1000),
+        (None, Some(fixed)) => (later, operator, fixed, nanoseconds / 1000),
+        _ => return None,
+    };
+    let ScalarValue::TimestampMicrosecond(Some(fixed), zone) = fixed else { return None };
+    let bound =
+        ScalarValue::TimestampMicrosecond(Some(i64::try_from(i128::from(*fixed) + step).ok()?), zone.clone());
+    (later.data_type == earlier.data_type && nanoseconds % 1000 == 0)
+        .then(|| compare(moment.clone(), operator, Expression::literal(bound)))
 }
 
 /// Drops the branches that cannot be reached.

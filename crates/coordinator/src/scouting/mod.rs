@@ -1,0 +1,84 @@
+//! Chooses the files of each scan: first by statistics, and then by what scouts find.
+//!
+//! A scout is a small query that runs ahead of the plan, under the same id and on the same versions.
+//! Its stages are as fault-tolerant as any. The plan that follows is an ordinary one over fewer files.
+//!
+//! - `first_rows`: how far does a filtered scan have to read for `ORDER BY ... LIMIT`?
+//! - `values`: what is the value of a subquery that a scan's column is compared with?
+//! - `trial`: do a few row groups give all the rows that a `LIMIT` wants of a join or a `DISTINCT`?
+
+mod first_rows;
+mod trial;
+mod values;
+
+use std::collections::HashMap;
+
+use arrow::array::RecordBatch;
+use crossdock_catalog::{Table, Top};
+use crossdock_plan::{FileSplit, Query, Relation, Scan, SourceId};
+use crossdock_planner::{ClusterShape, StageGraph};
+use crossdock_protocol::{ErrorKind, Result};
+use futures::future::try_join_all;
+
+use crate::Pinned;
+use crate::driver::Driver;
+
+pub(crate) type Files = HashMap<SourceId, Vec<FileSplit>>;
+
+/// What statistics alone leave to be read.
+pub(crate) async fn files(query: &Query, tables: &Pinned) -> Result<Files> {
+    let scans = query.scans().map(|scan| async move {
+        Ok((scan.source, table_of(scan, tables)?.splits(scan, Top::of(scan, query)).await?))
+    });
+    try_join_all(scans.collect::<Vec<_>>()).await.map(Files::from_iter)
+}
+
+fn table_of<'a>(scan: &Scan, tables: &'a Pinned) -> Result<&'a Table> {
+    let unpinned = || ErrorKind::Internal.with(format!("table {} was not pinned", scan.table.name));
+    Ok(tables.get(&scan.table).ok_or_else(unpinned)?)
+}
+
+/// The plan of `query`, over what is left of `files` once the scouts are back.
+pub(crate) async fn plan(
+    driver: &Driver,
+    mut query: Query,
+    files: Files,
+    tables: &Pinned,
+    shape: ClusterShape,
+) -> Result<StageGraph> {
+    let mut scouts = Scouts { driver, tables, shape, files, narrowed: HashMap::new(), stages: 0 };
+    scouts.find_first_rows(&query).await?;
+    scouts.find_values(&mut query).await?;
+    scouts.try_few_splits(&query).await?;
+    Ok(StageGraph::new(driver.query(), query, scouts.files, shape).after_stages(scouts.stages))
+}
+
+struct Scouts<'a> {
+    driver: &'a Driver,
+    tables: &'a Pinned,
+    shape: ClusterShape,
+    files: Files,
+    /// Scans with what the values of subqueries add to their filters. These serve only for pruning.
+    narrowed: HashMap<SourceId, Scan>,
+    /// How many the scouts have run.
+    stages: u32,
+}
+
+impl Scouts<'_> {
+    /// The plan of `root`. The scans that are not in `files` read all that is left of theirs.
+    fn graph(&self, root: Relation, mut files: Files) -> StageGraph {
+        let query = Query { shared: Vec::new(), root };
+        for scan in query.scans() {
+            files.entry(scan.source).or_insert_with(|| self.files[&scan.source].clone());
+        }
+        StageGraph::new(self.driver.query(), query, files, self.shape).after_stages(self.stages)
+    }
+
+    /// The rows of `root`, which must be few.
+    async fn ask(&mut self, root: Relation, files: Files) -> Result<RecordBatch> {
+        let mut graph = self.graph(root, files).without_client();
+        let rows = self.driver.run_for_rows(&mut graph).await?;
+        self.stages = graph.stage_count();
+        Ok(rows)
+    }
+}

@@ -1,0 +1,50 @@
+//! Repeats an `ORDER BY ... LIMIT` below a left join or a union, where a scan may then read very little.
+//!
+//! Each left row of a left join makes at least one row, so the first N left rows make the first N.
+
+use crossdock_plan::{JoinKind, SortKey};
+
+use crate::tree::{Column, Node, Operator};
+
+/// More than this would be a second large sort, and on one machine.
+const MAX_ROWS: u64 = 100_000;
+
+pub fn limit_inputs(mut node: Node) -> Node {
+    if let Operator::Limit { skip, fetch: Some(fetch) } = node.operator
+        && let rows @ ..=MAX_ROWS = skip.saturating_add(fetch)
+        && let Node { operator: Operator::Sort(keys), inputs } = below_maps(&mut node.inputs[0])
+    {
+        limit_below(&mut inputs[0], keys, rows);
+    }
+    node.map_inputs(limit_inputs)
+}
+
+fn below_maps(node: &mut Node) -> &mut Node {
+    match node.operator {
+        Operator::Map(_) => below_maps(&mut node.inputs[0]),
+        _ => node,
+    }
+}
+
+/// Only the first `rows` of `node` are wanted. The limits that this adds are in turn moved further.
+fn limit_below(node: &mut Node, keys: &[SortKey], rows: u64) {
+    let first = |input: &mut Node, keys| *input = input.take().sort(keys).limit(0, Some(rows));
+    let Node { operator, inputs } = below_maps(node);
+    let has_keys = |columns: Vec<Column>| keys.iter().all(|key| columns.contains(&Column(key.column)));
+    match operator {
+        Operator::Join { kind: JoinKind::Left | JoinKind::Mark | JoinKind::Single, .. }
+            if has_keys(inputs[0].visible()) =>
+        {
+            first(&mut inputs[0], keys.to_vec())
+        }
+        Operator::Union(columns) if has_keys(columns.iter().map(|(column, _)| *column).collect()) => {
+            for (index, input) in inputs.iter_mut().enumerate() {
+                let source = |key: &SortKey| columns.iter().find(|(column, _)| column.0 == key.column);
+                let moved =
+                    keys.iter().filter_map(|key| Some(SortKey { column: source(key)?.1[index].0, ..*key }));
+                first(input, moved.collect());
+            }
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,66 @@
+"""Queries that need a few row groups of a large table read only those, and still give DuckDB's answer."""
+import pytest
+
+from harness import Reference
+
+ROWS, FILES = 80_000, 40
+LAST_DAY = "seen > (SELECT max(seen) FROM log) - INTERVAL '1 day'"
+
+
+@pytest.fixture(scope="module")
+def log(cluster, tmp_path_factory):
+    """`log` has a row a minute, in order. Only its first half has `early` kinds, and one row has no time."""
+    reference, folder = Reference(), tmp_path_factory.mktemp("log")
+    reference.db.execute(f"""
+        CREATE TABLE log AS SELECT n AS id, TIMESTAMP '2026-01-01' + to_minutes(nullif(n, 5)) AS seen, n * 7 % 100 AS kind,
+            CASE WHEN n < {ROWS // 2} THEN n % 100 END AS early FROM range({ROWS}) r(n);
+        CREATE TABLE kinds AS SELECT n AS kind, 'kind ' || n AS name FROM range(90) r(n)""")
+    for number in range(FILES):
+        reference.db.execute(f"COPY (FROM log WHERE id * {FILES} // {ROWS} = {number}) TO '{folder}/{number:02}.parquet'")
+    cluster.load("log", folder)
+    cluster.load_from(reference, "kinds")
+
+    def share_read(sql):
+        reference.check(sql, cluster.query(sql), ordered="ORDER BY" in sql.rpartition(")")[2])
+        return cluster.value("SELECT input_rows FROM system.queries WHERE sql = %s", [sql]) / ROWS
+
+    return share_read
+
+
+@pytest.mark.parametrize("sql", [
+    f"SELECT kind, count(*) FROM log WHERE {LAST_DAY} GROUP BY kind",
+    f"SELECT name, count(*) FROM log LEFT JOIN kinds USING (kind) WHERE {LAST_DAY} GROUP BY name",
+    "SELECT count(*) FROM log WHERE seen::DATE = (SELECT max(seen::DATE) FROM log)",
+    "SELECT sum(id) FROM log WHERE id = (SELECT min(id) FROM log) OR id = 70000",
+    "SELECT sum(id) FROM log WHERE seen <= (SELECT seen FROM log WHERE id = 100)",
+    "SELECT sum(id) FROM log WHERE id > (SELECT max(kind) FROM kinds WHERE name = 'none')",
+    "SELECT sum(id) FROM log WHERE seen >= (SELECT max(seen) FROM log WHERE id < (SELECT max(id) - 9 FROM log) AND id > 77000)",
+    "WITH m AS (SELECT max(id) n FROM log) SELECT count(*) FROM log WHERE id BETWEEN (SELECT n - 9 FROM m) AND (SELECT n FROM m)",
+    "WITH p AS (SELECT TIMESTAMP '2026-01-09' a, 2 AS days) SELECT count(*) FROM p, kinds JOIN log USING (kind)"
+    " WHERE seen >= a AND seen < a + days * INTERVAL '1 day'",
+    "SELECT count(*) FROM log WHERE TIMESTAMP '2026-03-25' - seen < INTERVAL '1 month'",
+    "SELECT count(*) FROM log WHERE seen - TIMESTAMP '2026-01-01' BETWEEN INTERVAL '1 hour' AND INTERVAL '2 hours'",
+    "SELECT id, name FROM log JOIN kinds USING (kind) ORDER BY id DESC LIMIT 10 OFFSET 5",
+    "SELECT id, name FROM log JOIN kinds USING (kind) ORDER BY seen NULLS FIRST, id LIMIT 10",
+    "SELECT a.id, b.id FROM log a LEFT JOIN log b ON b.id = a.id + 2 AND b.id > 79000 ORDER BY a.id DESC LIMIT 5",
+    "SELECT id FROM (SELECT id FROM log UNION ALL SELECT kind FROM kinds) both_ ORDER BY id LIMIT 7",
+    "SELECT count(*) FROM (SELECT DISTINCT id % 1000, kind FROM log LIMIT 900) some_",
+    "SELECT EXISTS (SELECT 1 FROM log WHERE kind = 7)",
+])
+def test_few_rows_are_read(log, sql):
+    assert log(sql) < 0.25
+
+
+@pytest.mark.parametrize("sql", [
+    # The latest rows have no partner, so the trial fails.
+    "SELECT id, name FROM log JOIN kinds ON early = kinds.kind ORDER BY id DESC LIMIT 10",
+    "SELECT count(*) FROM (SELECT DISTINCT id / 10000 FROM log LIMIT 8) some_",
+    # Without the other files, these would make rows that are not in the answer.
+    "SELECT id, name FROM log RIGHT JOIN kinds ON id = kinds.kind * 800 ORDER BY id DESC NULLS LAST LIMIT 3",
+    "SELECT count(*) FROM (SELECT 1 FROM kinds WHERE NOT EXISTS (SELECT 1 FROM log WHERE id = kinds.kind * 900) LIMIT 5) some_",
+    "SELECT count(*) FROM kinds LEFT JOIN log ON id = kinds.kind * 800 WHERE id IS NULL OR id >= (SELECT max(id) FROM log)",
+    f"SELECT count(*) FROM log WHERE {LAST_DAY} OR kind = 3",
+    "SELECT count(*) FROM log WHERE NOT EXISTS (SELECT 1 FROM (SELECT max(id) n FROM log) m WHERE n - 5 < id AND n + 1 > id)",
+])
+def test_all_is_read_where_any_row_may_count(log, sql):
+    assert log(sql) > 0.8
