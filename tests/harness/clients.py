@@ -89,9 +89,9 @@ def refuses_a_wrong_proof(address):
     """Over the bulk protocol of stores and of workers' copies. The connection must then be closed."""
     with socket.create_connection(address, 60) as link, link.makefile("rb") as answers:
         frame = lambda: answers.read(struct.unpack("<I", answers.read(4))[0])
-        link.sendall(b"\xc7bulk/1\n")
+        link.sendall(b"\xc7bulk/2\n")
         frame()
-        link.sendall(bytes(32))
+        link.sendall(bytes(16 + 32))
         return b"the secret is wrong" in frame() and answers.read() == b""
 
 

@@ -9,7 +9,9 @@ use std::time::Duration;
 use crossdock_catalog::Catalog;
 use crossdock_link::{Listener, MAX_MESSAGE_BYTES, Receiver, Sender};
 use crossdock_planner::Stage;
-use crossdock_protocol::messages::{Assignment, Registration, ToCoordinator, ToWorker, Usage, Welcome};
+use crossdock_protocol::messages::{
+    Assignment, Registration, Stores, ToCoordinator, ToWorker, Usage, Welcome,
+};
 use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, Result, Secret, WorkerId};
 use crossdock_scheduler::TICK;
 use tokio::runtime::Runtime;
@@ -76,7 +78,7 @@ impl ControlThreads {
         reception: Reception,
         control: Arc<Control>,
         catalog: Catalog,
-        stores: Vec<String>,
+        stores: Stores,
         identity: Identity,
     ) {
         self.runtime().spawn(keep_time(control.clone()));
@@ -156,7 +158,7 @@ async fn registration(mut connection: Connection) -> Option<(Connection, Registr
 struct Host {
     control: Arc<Control>,
     catalog: Catalog,
-    stores: Vec<String>,
+    stores: Stores,
     identity: Identity,
 }
 

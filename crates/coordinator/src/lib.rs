@@ -40,6 +40,7 @@ use connections::{ControlThreads, Reception};
 use control::Control;
 use crossdock_catalog::{Catalog, Table};
 use crossdock_plan::TableRef;
+use crossdock_protocol::messages::Stores;
 use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, QueryId, Result, Secret, UserId};
 use crossdock_resources::{AbortOnDropHandle, Scratch};
 pub use crossdock_scheduler::{AttemptCause, AttemptState, WorkerState};
@@ -118,6 +119,7 @@ impl Coordinator {
 
         let (chores, to_do) = janitor::chores();
         let control = Arc::new(Control::new(catalog.epoch(), chores));
+        let stores = Stores { urls: stores, identities: storage.identities() };
         threads.serve(reception, control.clone(), catalog.clone(), stores, identity);
         let tenure = Arc::new(Tenure::new(catalog.clone(), control.clone()));
         let janitor = Janitor {

@@ -66,7 +66,14 @@ pub struct Welcome {
     pub worker: WorkerId,
     pub cluster: ClusterId,
     pub epoch: Epoch,
-    pub stores: Vec<String>,
+    pub stores: Stores,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stores {
+    pub urls: Vec<String>,
+    /// Who must answer at each, unless it is another's S3 service.
+    pub identities: Vec<Option<u64>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

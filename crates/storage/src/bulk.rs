@@ -26,7 +26,7 @@ use crate::transport::{
     CONNECT_TIMEOUT, IDLE_LIMIT, Identity, KEEP_ALIVE_INTERVAL, MAX_IDLE_CONNECTIONS, SILENCE_LIMIT,
 };
 use crate::watch::Contact;
-use crate::wire::{self, BULK_GREETING, BULK_PROTOCOL, BulkRequest, Challenge, Verdict};
+use crate::wire::{self, Admission, BULK_GREETING, BULK_PROTOCOL, BulkRequest, Challenge, Sealer, Verdict};
 
 /// Smaller ranges share a system call. Larger ones bypass this buffer.
 const READ_BUFFER_BYTES: usize = 16 << 10;
@@ -37,6 +37,11 @@ const TROUBLED_SLACK: u32 = 3;
 
 type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
+struct Connection {
+    socket: Socket,
+    sealer: Sealer,
+}
+
 pub(crate) struct Bulk {
     address: String,
     proof_key: hmac::Key,
@@ -45,7 +50,7 @@ pub(crate) struct Bulk {
     tls: Option<TlsConnector>,
     last_break: Mutex<Option<Instant>>,
     /// The most recently used is last.
-    idle: Mutex<Vec<(Socket, Instant)>>,
+    idle: Mutex<Vec<(Connection, Instant)>>,
     most_idle: usize,
 }
 
@@ -80,64 +85,76 @@ impl Bulk {
         }
     }
 
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
     pub fn with_most_idle(self, most_idle: usize) -> Self {
         Self { most_idle, ..self }
     }
 
     pub async fn read(&self, ranges: &[(String, Range<u64>)]) -> Result<Vec<Bytes>> {
         let exchange = async {
-            let mut socket = self.connection().await?;
-            send(&mut socket, &BulkRequest::Read(ranges.to_vec()), &[]).await?;
+            let mut connection = self.connection().await?;
+            send(&mut connection, &BulkRequest::Read(ranges.to_vec()), &[]).await?;
             let (mut reader, mut found) =
-                (BufReader::with_capacity(READ_BUFFER_BYTES, &mut socket), Vec::new());
+                (BufReader::with_capacity(READ_BUFFER_BYTES, &mut connection.socket), Vec::new());
             for (_, range) in ranges {
                 found.push(receive_bytes(&mut reader, (range.end - range.start) as usize).await?);
                 self.contact.hear();
             }
             let verdict = receive(&mut reader).await?;
-            self.conclude(socket, verdict).map(|()| found)
+            self.conclude(connection, verdict).map(|()| found)
         };
         exchange.await.map_err(|failure| self.explain(failure))
     }
 
     pub async fn write(&self, path: &str, chunks: &[Bytes]) -> Result<()> {
         let exchange = async {
-            let mut socket = self.connection().await?;
+            let mut connection = self.connection().await?;
             let bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
-            send(&mut socket, &BulkRequest::Write { path: path.to_owned(), bytes }, chunks).await?;
-            let verdict = receive(&mut socket).await?;
-            self.conclude(socket, verdict)
+            send(&mut connection, &BulkRequest::Write { path: path.to_owned(), bytes }, chunks).await?;
+            let verdict = receive(&mut connection.socket).await?;
+            self.conclude(connection, verdict)
         };
         exchange.await.map_err(|failure| self.explain(failure))
     }
 
-    async fn connection(&self) -> Result<Socket, Failure> {
-        if let Some(socket) = self.take_idle() {
-            self.guard(tcp_of(&socket))?;
-            return Ok(socket);
+    async fn connection(&self) -> Result<Connection, Failure> {
+        if let Some(connection) = self.take_idle() {
+            self.guard(tcp_of(&connection.socket))?;
+            return Ok(connection);
         }
         let socket = timeout(CONNECT_TIMEOUT, connect(&self.address)).await.map_err(io::Error::from)??;
         socket.set_nodelay(true)?;
         let keepalive = TcpKeepalive::new().with_time(KEEP_ALIVE_INTERVAL).with_interval(KEEP_ALIVE_INTERVAL);
         SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
         self.guard(&socket)?;
-        let mut socket = match &self.tls {
+        let socket = match &self.tls {
             None => Either::Left(socket),
             Some(tls) => {
                 let handshake = tls.connect(ServerName::from(socket.peer_addr()?.ip()), socket);
                 Either::Right(Box::new(timeout(SILENCE_LIMIT, handshake).await.map_err(io::Error::from)??))
             }
         };
+        self.log_in(socket).await
+    }
+
+    /// Nothing that the other end says is believed until it has proved the secret.
+    async fn log_in(&self, mut socket: Socket) -> Result<Connection, Failure> {
         socket.write_all(&BULK_GREETING).await?;
         socket.flush().await?;
-        let Challenge { identity, nonce } = receive(&mut socket).await?;
-        if *self.identity.get_or_init(|| identity) != identity {
+        let (challenge, nonce): (Challenge, _) = (receive(&mut socket).await?, wire::nonce());
+        let mut sealer = Sealer::new(&self.proof_key, &challenge, &nonce);
+        socket.write_all(&[&nonce[..], &sealer.seal(&[])].concat()).await?;
+        socket.flush().await?;
+        if !receive::<Admission>(&mut socket).await?.is_ok_and(|seal| sealer.accepts(&[], &seal)) {
+            return Err(Failure::Refused(wire::unproven(self.identity.get().is_some())));
+        }
+        if *self.identity.get_or_init(|| challenge.identity) != challenge.identity {
             return Err(Failure::Refused(wire::wrong_identity()));
         }
-        socket.write_all(hmac::sign(&self.proof_key, &nonce).as_ref()).await?;
-        socket.flush().await?;
-        receive::<Verdict>(&mut socket).await?.map_err(Failure::Refused)?;
-        Ok(socket)
+        Ok(Connection { socket, sealer })
     }
 
     /// Has the kernel close the connection if its path dies during the coming exchange.
@@ -152,19 +169,19 @@ impl Bulk {
         socket.set_keepalive(true)
     }
 
-    fn take_idle(&self) -> Option<Socket> {
+    fn take_idle(&self) -> Option<Connection> {
         let mut idle = self.idle.lock();
         idle.retain(|(_, since)| since.elapsed() < IDLE_LIMIT);
-        idle.pop().map(|(socket, _)| socket)
+        idle.pop().map(|(connection, _)| connection)
     }
 
-    fn conclude(&self, socket: Socket, verdict: Verdict) -> Result<(), Failure> {
+    fn conclude(&self, connection: Connection, verdict: Verdict) -> Result<(), Failure> {
         self.contact.hear();
         // A large cluster has a hundred thousand idle connections, which should stay silent.
-        SockRef::from(tcp_of(&socket)).set_keepalive(false)?;
+        SockRef::from(tcp_of(&connection.socket)).set_keepalive(false)?;
         let mut idle = self.idle.lock();
         if idle.len() < self.most_idle {
-            idle.push((socket, Instant::now()));
+            idle.push((connection, Instant::now()));
         }
         verdict.map_err(Failure::Refused)
     }
@@ -213,8 +230,9 @@ fn tcp_of(socket: &Socket) -> &TcpStream {
     }
 }
 
-async fn send(socket: &mut Socket, request: &BulkRequest, chunks: &[Bytes]) -> io::Result<()> {
-    let head = wire::encode(request)?;
+async fn send(connection: &mut Connection, request: &BulkRequest, chunks: &[Bytes]) -> io::Result<()> {
+    let (Connection { socket, sealer }, mut head) = (connection, wire::encode(request)?);
+    head.extend(sealer.seal(&head[4..]));
     let slices = std::iter::once(&head[..]).chain(chunks.iter().map(|chunk| &chunk[..]));
     let mut slices: Vec<_> = slices.filter(|slice| !slice.is_empty()).map(IoSlice::new).collect();
     let mut unsent = slices.as_mut_slice();

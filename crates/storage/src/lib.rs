@@ -84,6 +84,21 @@ impl Storage {
         self.shards.len()
     }
 
+    /// Of each store that is one of ours and has answered.
+    pub fn identities(&self) -> Vec<Option<u64>> {
+        self.shards.iter().map(|shard| shard.bulk.as_ref()?.identity().get().copied()).collect()
+    }
+
+    /// Takes another node's [`Self::identities`], rather than believing the first store to answer at each address.
+    pub fn expecting(self, identities: &[Option<u64>]) -> Self {
+        for (shard, identity) in self.shards.iter().zip(identities) {
+            if let (Some(bulk), &Some(identity)) = (&shard.bulk, identity) {
+                bulk.identity().get_or_init(|| identity);
+            }
+        }
+        self
+    }
+
     /// One handle for each store alone, in order, for what must be written to every one of them.
     pub fn each_store(&self) -> impl Iterator<Item = Storage> {
         self.shards.iter().map(|shard| Self { shards: Arc::new([shard.clone()]), ..self.clone() })

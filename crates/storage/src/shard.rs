@@ -51,7 +51,7 @@ impl Shard {
                 );
                 (
                     BUCKET,
-                    our_store(url, secret, identity.clone())?,
+                    our_store(&address, secret, identity.clone())?,
                     Some(Bulk::new(address, secret, identity, contact.clone(), scheme == "https")),
                 )
             }
@@ -84,10 +84,11 @@ impl Shard {
     }
 }
 
-/// Payloads go unsigned: hashing them would cost more than moving them, and blocks have checksums.
-fn our_store(url: &str, secret: &Secret, identity: Identity) -> Result<AmazonS3Builder> {
+/// Always over TLS, whatever the URL says of bulk connections. The catalog and the users travel this way,
+/// S3 does not sign answers, and whoever got hold of a signed request could send it again with another body.
+fn our_store(address: &str, secret: &Secret, identity: Identity) -> Result<AmazonS3Builder> {
     Ok(AmazonS3Builder::new()
-        .with_endpoint(url.trim_end_matches('/'))
+        .with_endpoint(format!("https://{address}"))
         .with_access_key_id(BUCKET)
         .with_secret_access_key(secret_key(secret).reveal())
         .with_unsigned_payload(true)

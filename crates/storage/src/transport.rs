@@ -14,8 +14,9 @@ use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
+use tokio_rustls::rustls;
 
-use crate::wire::{IDENTITY_HEADER, wrong_credentials, wrong_identity};
+use crate::wire::{IDENTITY_HEADER, unproven, wrong_credentials, wrong_identity};
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long sent data or a keep-alive may go unacknowledged.
@@ -34,20 +35,21 @@ pub(crate) type Identity = Arc<OnceLock<u64>>;
 pub(crate) struct Transport {
     client: reqwest::Client,
     identity: Identity,
+    is_ours: bool,
 }
 
 impl Transport {
     /// For our own stores, which need neither a proxy nor the system's certificates.
     pub fn direct(secret: &Secret, identity: Identity) -> Result<Self> {
         let tls = Arc::unwrap_or_clone(crossdock_link::tls::client_config(secret));
-        Self::new(reqwest::Client::builder().no_proxy().tls_backend_preconfigured(tls), identity)
+        Self::new(reqwest::Client::builder().no_proxy().tls_backend_preconfigured(tls), identity, true)
     }
 
     pub fn public() -> Result<Self> {
-        Self::new(reqwest::Client::builder(), Identity::default())
+        Self::new(reqwest::Client::builder(), Identity::default(), false)
     }
 
-    fn new(builder: reqwest::ClientBuilder, identity: Identity) -> Result<Self> {
+    fn new(builder: reqwest::ClientBuilder, identity: Identity, is_ours: bool) -> Result<Self> {
         let builder = builder
             .http1_only()
             .connect_timeout(CONNECT_TIMEOUT)
@@ -59,7 +61,7 @@ impl Transport {
         #[cfg(target_os = "linux")]
         let builder = builder.tcp_user_timeout(UNACKNOWLEDGED_LIMIT);
         let failed = |error| ErrorKind::Configuration.with(format!("cannot make an HTTP client: {error}"));
-        Ok(Self { client: builder.build().map_err(failed)?, identity })
+        Ok(Self { client: builder.build().map_err(failed)?, identity, is_ours })
     }
 }
 
@@ -75,7 +77,11 @@ impl HttpService for Transport {
         if let Some(identity) = self.identity.get() {
             request.headers_mut().insert(IDENTITY_HEADER, HeaderValue::from(*identity));
         }
-        let response = self.client.call(request).await?;
+        let response =
+            self.client.call(request).await.map_err(|error| match self.is_ours && has_wrong_key(&error) {
+                true => HttpError::new(HttpErrorKind::Unknown, unproven(self.identity.get().is_some())),
+                false => error,
+            })?;
         let identity =
             response.headers().get(IDENTITY_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
         if let Some(identity) = identity {
@@ -92,6 +98,16 @@ impl HttpService for Transport {
             None => Ok(HttpResponse::from_parts(head, body.into())),
         }
     }
+}
+
+fn has_wrong_key(error: &(dyn std::error::Error + 'static)) -> bool {
+    // An I/O error's `source` skips the error that it wraps.
+    let cause = match error.downcast_ref::<std::io::Error>() {
+        Some(wrapper) => wrapper.get_ref().map(|inner| inner as _),
+        None => error.source(),
+    };
+    matches!(error.downcast_ref(), Some(rustls::Error::InvalidCertificate(_)))
+        || cause.is_some_and(has_wrong_key)
 }
 
 /// `None` for the answers that `object_store` has a type for: no such object, and a failed condition.

@@ -8,11 +8,14 @@
 //!
 //! ```text
 //! client: BULK_GREETING       store: Challenge
-//! client: proof               store: Verdict
+//! client: a nonce, a seal     store: Admission
 //! and then, any number of times, one of
-//! client: Read                store: the bytes of every range, back to back, and a Verdict
-//! client: Write, its bytes    store: Verdict
+//! client: Read, a seal        store: the bytes of every range, back to back, and a Verdict
+//! client: Write, a seal, data store: Verdict
 //! ```
+//!
+//! The first seal of each end proves the secret. The later ones keep whoever has passed those proofs
+//! along from making requests of their own: see [`Sealer`].
 //!
 //! Each message is a 32-bit length and then postcard. The bytes of a transfer always have the
 //! length that was asked for: after a failure they are zeros, and the verdict says why.
@@ -21,7 +24,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::AsFd;
 
-use aws_lc_rs::hmac;
+use aws_lc_rs::{constant_time, hmac};
 use crossdock_protocol::{Error, ErrorKind, Secret};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -43,7 +46,7 @@ pub fn secret_key(secret: &Secret) -> Secret {
 }
 
 /// No HTTP request begins with this byte. The rest is the protocol's version.
-pub const BULK_GREETING: [u8; 8] = *b"\xc7bulk/1\n";
+pub const BULK_GREETING: [u8; 8] = *b"\xc7bulk/2\n";
 
 /// Inside TLS, a bulk connection is told from HTTP by naming this as its protocol.
 pub const BULK_PROTOCOL: &[u8] = b"crossdock-bulk";
@@ -57,8 +60,14 @@ const MAX_MESSAGE_BYTES: usize = 2 << 20;
 pub struct Challenge {
     /// As in [`IDENTITY_HEADER`]. Here it is for the client to compare.
     pub identity: u64,
-    pub nonce: [u8; 16],
+    pub nonce: Nonce,
 }
+
+pub type Nonce = [u8; 16];
+pub type Seal = [u8; 32];
+
+/// The store's first seal, unless the client's was wrong.
+pub type Admission = Result<Seal, Error>;
 
 #[derive(Serialize, Deserialize)]
 pub enum BulkRequest {
@@ -68,10 +77,42 @@ pub enum BulkRequest {
 
 pub type Verdict = Result<(), Error>;
 
-/// What a client signs a challenge's nonce with.
+/// What each connection's own key is derived from.
 pub fn proof_key(secret: &Secret) -> hmac::Key {
     let key = hmac::Key::new(hmac::HMAC_SHA256, secret.reveal().as_bytes());
     hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&key, b"crossdock bulk connections").as_ref())
+}
+
+/// HMAC-SHA256 under a key that belongs to one connection to one store, over a message and its number.
+/// So a seal is of no use at another store, on another connection, for another request or a second time.
+pub struct Sealer {
+    key: hmac::Key,
+    count: u64,
+}
+
+impl Sealer {
+    pub fn new(proof_key: &hmac::Key, challenge: &Challenge, client_nonce: &Nonce) -> Self {
+        let connection = [&challenge.identity.to_le_bytes()[..], &challenge.nonce, client_nonce].concat();
+        Self { key: hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(proof_key, &connection).as_ref()), count: 0 }
+    }
+
+    pub fn seal(&mut self, message: &[u8]) -> Seal {
+        let mut context = hmac::Context::with_key(&self.key);
+        context.update(&self.count.to_le_bytes());
+        context.update(message);
+        self.count += 1;
+        context.sign().as_ref().try_into().expect("SHA-256 gives 32 bytes")
+    }
+
+    pub fn accepts(&mut self, message: &[u8], seal: &Seal) -> bool {
+        constant_time::verify_slices_are_equal(&self.seal(message), seal).is_ok()
+    }
+}
+
+pub fn nonce() -> Nonce {
+    let mut nonce = Nonce::default();
+    aws_lc_rs::rand::fill(&mut nonce).expect("the system has random numbers");
+    nonce
 }
 
 /// Asks for Linux's usual congestion control, on a socket that is yet to connect or accept. Where BBR
@@ -105,6 +146,16 @@ pub fn wrong_credentials(detail: &str) -> Error {
     ErrorKind::Configuration
         .with(format!("the credentials were refused: {detail}"))
         .with_hint("All nodes need the same CROSSDOCK_SECRET, and clocks within 15 minutes of each other.")
+}
+
+/// Where one of our stores `has_answered` before, the secret is right, and the store is away.
+pub(crate) fn unproven(has_answered: bool) -> Error {
+    match has_answered {
+        true => {
+            ErrorKind::StoreUnavailable.with("whoever answers at its address does not hold CROSSDOCK_SECRET")
+        }
+        false => wrong_credentials("the secret is wrong"),
+    }
 }
 
 pub(crate) fn wrong_identity() -> Error {

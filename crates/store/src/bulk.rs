@@ -12,7 +12,9 @@ use std::sync::Arc;
 
 use aws_lc_rs::hmac;
 use crossdock_protocol::Secret;
-use crossdock_storage::wire::{self, BULK_GREETING, BulkRequest, Challenge, MAX_READ_BYTES, Verdict};
+use crossdock_storage::wire::{
+    self, Admission, BULK_GREETING, BulkRequest, Challenge, MAX_READ_BYTES, Nonce, Seal, Sealer, Verdict,
+};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::rustls::ServerConnection;
 use tokio_rustls::server::TlsStream;
@@ -64,14 +66,14 @@ impl BulkService {
     }
 
     pub async fn serve(&self, mut socket: tokio::net::TcpStream) -> io::Result<()> {
-        tokio::time::timeout(CLIENT_PATIENCE, self.admit(&mut socket)).await??;
-        self.hand_to_thread(socket, None).await
+        let sealer = tokio::time::timeout(CLIENT_PATIENCE, self.admit(&mut socket)).await??;
+        self.hand_to_thread(socket, None, sealer).await
     }
 
     pub async fn serve_encrypted(&self, mut stream: TlsStream<tokio::net::TcpStream>) -> io::Result<()> {
-        tokio::time::timeout(CLIENT_PATIENCE, self.admit(&mut stream)).await??;
+        let sealer = tokio::time::timeout(CLIENT_PATIENCE, self.admit(&mut stream)).await??;
         let (socket, tls) = stream.into_inner();
-        self.hand_to_thread(socket, Some(tls)).await
+        self.hand_to_thread(socket, Some(tls), sealer).await
     }
 
     /// Dropping the future closes the connection, which ends its thread.
@@ -79,6 +81,7 @@ impl BulkService {
         &self,
         socket: tokio::net::TcpStream,
         tls: Option<ServerConnection>,
+        sealer: Sealer,
     ) -> io::Result<()> {
         let socket = HangUp(Arc::new(socket.into_std()?));
         socket.0.set_nonblocking(false)?;
@@ -88,26 +91,31 @@ impl BulkService {
         let (objects, traffic, own_socket) = (self.objects.clone(), self.traffic.clone(), socket.0.clone());
         let thread = std::thread::Builder::new().name("bulk".into()).stack_size(STACK_BYTES);
         thread.spawn(move || {
-            ended.send(converse(&*objects, &traffic, &mut Channel { socket: &own_socket, tls }))
+            ended.send(converse(&*objects, &traffic, &mut Channel { socket: &own_socket, tls }, sealer))
         })?;
         end.await.map_err(io::Error::other)?
     }
 
-    async fn admit(&self, socket: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<()> {
-        let (mut greeting, mut proof) = ([0; BULK_GREETING.len()], [0; 32]);
+    async fn admit(&self, socket: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<Sealer> {
+        let (mut greeting, mut nonce, mut seal) =
+            ([0; BULK_GREETING.len()], Nonce::default(), Seal::default());
         socket.read_exact(&mut greeting).await?;
         if greeting != BULK_GREETING {
             return Err(io::Error::other("the client speaks another version"));
         }
-        let nonce = uuid::Uuid::new_v4().into_bytes();
-        socket.write_all(&wire::encode(&Challenge { identity: self.objects.identity(), nonce })?).await?;
+        let challenge = Challenge { identity: self.objects.identity(), nonce: wire::nonce() };
+        socket.write_all(&wire::encode(&challenge)?).await?;
         socket.flush().await?;
-        socket.read_exact(&mut proof).await?;
-        let verdict: Verdict = hmac::verify(&self.proof_key, &nonce, &proof)
-            .map_err(|_| wire::wrong_credentials("the secret is wrong"));
-        socket.write_all(&wire::encode(&verdict)?).await?;
+        socket.read_exact(&mut nonce).await?;
+        socket.read_exact(&mut seal).await?;
+        let mut sealer = Sealer::new(&self.proof_key, &challenge, &nonce);
+        let admission: Admission = match sealer.accepts(&[], &seal) {
+            true => Ok(sealer.seal(&[])),
+            false => Err(wire::wrong_credentials("the secret is wrong")),
+        };
+        socket.write_all(&wire::encode(&admission)?).await?;
         socket.flush().await?;
-        verdict.map_err(io::Error::other)
+        admission.map(|_| sealer).map_err(io::Error::other)
     }
 }
 
@@ -121,13 +129,21 @@ impl Drop for HangUp {
 }
 
 /// Errors of the socket end the connection. Those of the disk go to the client, as verdicts.
-fn converse(objects: &dyn Objects, traffic: &Traffic, channel: &mut Channel) -> io::Result<()> {
+fn converse(
+    objects: &dyn Objects,
+    traffic: &Traffic,
+    channel: &mut Channel,
+    mut sealer: Sealer,
+) -> io::Result<()> {
     loop {
         let mut header = [0; 4];
         channel.receive(&mut header)?;
         let mut message = wire::buffer_for(header)?;
+        message.extend(Seal::default());
         channel.receive(&mut message)?;
-        match wire::decode(&message)? {
+        let sealed = message.split_last_chunk().filter(|(request, seal)| sealer.accepts(request, seal));
+        let (request, _) = sealed.ok_or_else(|| io::Error::other("a request has a wrong seal"))?;
+        match wire::decode(request)? {
             BulkRequest::Read(ranges) => read(objects, traffic, channel, ranges)?,
             BulkRequest::Write { path, bytes } => {
                 let disk = objects.writable().ok_or(io::ErrorKind::ReadOnlyFilesystem)?;

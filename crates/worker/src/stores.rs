@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crossdock_datafile::Reader;
-use crossdock_protocol::Result;
+use crossdock_protocol::{Result, messages};
 use crossdock_resources::{AbortOnDropHandle, spawn};
 use crossdock_storage::Storage;
 
@@ -26,9 +26,10 @@ pub(crate) struct Clients {
 }
 
 impl Stores {
-    pub(crate) fn connect(worker: &Worker, urls: &[String]) -> Result<Self> {
+    pub(crate) fn connect(worker: &Worker, stores: &messages::Stores) -> Result<Self> {
+        let messages::Stores { urls, identities } = stores;
         let _on_io_runtime = worker.io.enter();
-        let storage = Storage::connect(urls, &worker.config.secret)?;
+        let storage = Storage::connect(urls, &worker.config.secret)?.expecting(identities);
         let reader = Reader::new(storage.clone(), worker.budget.cache_bytes as usize);
         let foreground_reader = reader.with_page_cache(worker.pages.clone());
         let watch = spawn(storage.clone().watch());

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crossdock_link::{Connection, Listener};
 use crossdock_plan::{Aggregate, AggregatePhase, Partitioning, Relation, Task};
 use crossdock_protocol::messages::{
-    Assignment, Heartbeat, Priority, Registration, ToCoordinator, ToWorker, Welcome,
+    Assignment, Heartbeat, Priority, Registration, Stores, ToCoordinator, ToWorker, Welcome,
 };
 use crossdock_protocol::{
     AttemptId, ClusterId, Epoch, ErrorKind, Manifest, QueryId, Result, Secret, WorkerId,
@@ -50,7 +50,7 @@ impl Rig {
     async fn welcome(&mut self) -> (Link, Registration) {
         let mut link = Link(self.listener.accept().await);
         let Ok(ToCoordinator::Register(registration)) = link.0.receiver.receive().await else { panic!() };
-        let stores = vec!["http://127.0.0.1:1".into()];
+        let stores = Stores { urls: vec!["http://127.0.0.1:1".into()], identities: vec![None] };
         link.send(ToWorker::Welcome(Welcome {
             worker: WorkerId(1),
             cluster: CLUSTER,

@@ -4,6 +4,7 @@ mod conditions;
 mod copies;
 mod encryption;
 mod faults;
+mod impostors;
 mod objects;
 mod proxy;
 mod refusals;

@@ -65,9 +65,21 @@ impl Proxy {
     }
 }
 
+const TLS_HANDSHAKE_BYTE: u8 = 0x16;
+
+/// Faults spare TLS's handshake, so that a lost answer is the answer to a request.
+#[derive(Clone, Copy, PartialEq)]
+enum Handshake {
+    Unknown,
+    Greeted,
+    Answered,
+    Over,
+}
+
 async fn relay(mut client: TcpStream, target: SocketAddr, state: Arc<State>) -> std::io::Result<()> {
     let mut store = TcpStream::connect(target).await?;
     let (mut request, mut answer) = (vec![0; 1 << 16], vec![0; 1 << 16]);
+    let mut handshake = Handshake::Unknown;
     loop {
         let (is_request, length) = tokio::select! {
             length = client.read(&mut request) => (true, length?),
@@ -77,7 +89,13 @@ async fn relay(mut client: TcpStream, target: SocketAddr, state: Arc<State>) -> 
             return Ok(());
         }
         let (bytes, peer) = if is_request { (&request, &mut store) } else { (&answer, &mut client) };
-        match state.strike(is_request, length) {
+        handshake = match (handshake, is_request) {
+            (Handshake::Unknown, true) if bytes[0] == TLS_HANDSHAKE_BYTE => Handshake::Greeted,
+            (Handshake::Greeted, false) => Handshake::Answered,
+            (Handshake::Unknown | Handshake::Answered, true) => Handshake::Over,
+            (unchanged, _) => unchanged,
+        };
+        match (handshake == Handshake::Over).then(|| state.strike(is_request, length)).flatten() {
             None => peer.write_all(&bytes[..length]).await?,
             Some(Fault::CutRequest(last) | Fault::CutAnswer(last)) => {
                 return peer.write_all(&bytes[..last]).await;
