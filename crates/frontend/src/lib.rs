@@ -6,6 +6,7 @@
 mod flight;
 mod http;
 mod postgres;
+mod presence;
 mod sockets;
 
 use std::net::{IpAddr, SocketAddr};

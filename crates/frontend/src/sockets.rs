@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
-use socket2::{SockRef, TcpKeepalive};
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -16,11 +16,7 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
-/// A client whose machine vanishes is given up, and its query cancelled, after half a minute.
-const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
-    .with_time(Duration::from_secs(15))
-    .with_interval(Duration::from_secs(5))
-    .with_retries(3);
+use crate::presence::{keep_asking, while_present};
 
 /// The answer to a cancel cannot pass rows that are queued for the client, so few are. With the
 /// kernel's usual megabytes, a slow client would wait many seconds for it.
@@ -49,13 +45,13 @@ pub(crate) async fn serve_each<Attending: Future<Output = Result<()>> + Send>(
         let (socket, peer) = accept(&listener).await;
         while connections.try_join_next().is_some() {}
         let (tls, attend) = (tls.clone(), attend.clone());
-        let attending = async move {
+        let attending = while_present(socket, move |socket| async move {
             let socket: Socket = match tls {
                 Some(tls) => tls.encrypt(Box::new(socket), protocol).await?,
                 None => Box::new(socket),
             };
             attend(socket).await
-        };
+        });
         connections.spawn(async move {
             if let Err(error) = attending.await {
                 tracing::debug!(%peer, %error, "a connection ended");
@@ -79,7 +75,7 @@ pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
         let accepted = listener.accept().await.and_then(|(socket, peer)| {
             socket.set_nodelay(true)?;
             SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES as u32)?;
-            SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+            keep_asking(&socket)?;
             Ok((socket, peer))
         });
         match accepted {

@@ -30,6 +30,7 @@ use tokio::task::JoinSet;
 use self::cancel::CancelKeys;
 use self::connection::Connection;
 use self::login::Greeting;
+use crate::presence::while_present;
 use crate::sockets::{Tls, accept, too_late_to_log_in};
 
 const MAX_SESSIONS: usize = 4096;
@@ -55,7 +56,7 @@ pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>) 
         while connections.try_join_next().is_some() {}
         let server = server.clone();
         connections.spawn(async move {
-            match server.attend(socket, login).await {
+            match while_present(socket, |socket| server.attend(socket, login)).await {
                 Err(error) if error.kind == ErrorKind::Authentication => {
                     tracing::warn!(%peer, error = ?error.message, "refused a login")
                 }
