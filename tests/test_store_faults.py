@@ -184,3 +184,22 @@ def test_a_write_waits_for_a_store_as_long_as_a_query_does(start_cluster):
     cluster.stores[0].start()
     wait_until(insert.is_done, "the write")
     assert cluster.query("SELECT n FROM notes") == [(1,)]
+
+
+def test_a_copy_of_the_stores_folders_is_a_backup(start_cluster):
+    original = start_cluster(workers=1, stores=2)
+    for number in range(4):
+        original.query(f"{'INSERT INTO kept' if number else 'CREATE TABLE kept AS'} SELECT {number} AS n")
+    original.query("CREATE VIEW total AS SELECT sum(n) FROM kept; CREATE USER ana PASSWORD 'her own'")
+    original.coordinator.terminate()
+    original.coordinator.wait()
+
+    # Other addresses, another secret, and nothing but those folders.
+    restored = start_cluster(start=False, workers=1, stores=2)
+    for old, new in zip(original.stores, restored.stores):
+        shutil.copytree(old.dir, new.dir)
+        old.kill(wipe_disk=True)
+    restored.password = original.password
+    restored.restore().query("INSERT INTO kept VALUES (4)")
+    with restored.connect("ana", "her%20own") as connection:
+        assert connection.execute("SELECT * FROM total").fetchone() == (10,)

@@ -6,7 +6,7 @@ from collections import defaultdict
 import psycopg
 import pytest
 
-from harness import Reference, Relay, Running, harrowgate_query, wait_until
+from harness import Reading, Reference, Relay, Running, harrowgate_query, wait_until
 
 MAIN_JOB = harrowgate_query("reconciliation")
 # Many more tasks than cores, so that a worker has finished some while it runs others.
@@ -189,3 +189,15 @@ def test_a_worker_without_work_is_idle(start_cluster):
     before = worker.cpu_seconds()
     time.sleep(2)
     assert worker.cpu_seconds() - before <= 0.1
+
+
+def test_a_second_signal_does_not_wait_for_the_drain(start_cluster):
+    cluster = start_cluster(workers=1, cores=1)
+    [worker], query = cluster.workers, Reading(cluster, ONE_ENDLESS_TASK)
+    wait_until(worker.attempt_threads, "an attempt to start")
+    worker.terminate()
+    wait_until(lambda: cluster.value("SELECT state FROM system.workers") == "draining", "the worker to drain")
+    worker.terminate()
+    # A drain would end with 0.
+    assert worker.wait() == 1
+    query.connection.close()

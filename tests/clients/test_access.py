@@ -5,6 +5,7 @@ import ssl
 import subprocess
 
 import adbc_driver_manager as adbc
+import boto3
 import psycopg
 import pytest
 from harness import require, wait_until
@@ -175,3 +176,39 @@ def test_a_store_that_requires_tls(start_cluster, harrowgate, reference):
     with pytest.raises(OSError):
         http(cluster.store_urls[0])
     assert "refused a client without TLS" in cluster.stores[0].log()
+
+
+# Moves the time of day on by as many hours as a file has bytes.
+SHIFTED_CLOCK = """
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    struct stat file;
+    int outcome = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME && stat(getenv("HOURS"), &file) == 0) time->tv_sec += 3600 * file.st_size;
+    return outcome;
+}
+"""
+
+
+def test_a_token_ends_after_a_day_or_with_its_coordinator(start_cluster, moto, tmp_path):
+    """Our own stores would refuse a coordinator whose clock is a day ahead."""
+    clock, hours = tmp_path / "clock.so", tmp_path / "hours"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", clock, "-"], input=SHIFTED_CLOCK, text=True, check=True)
+    boto3.client("s3", "us-east-1", endpoint_url=moto, aws_access_key_id="key", aws_secret_access_key="secret").create_bucket(Bucket="tokens")
+    cluster = start_cluster(workers=0, store_urls=["s3://tokens"], environment={
+        "AWS_ENDPOINT_URL": moto, "AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret",
+        "LD_PRELOAD": str(clock), "HOURS": str(hours)})
+    new_token = lambda: http(f"{cluster.http_url}/api/login", ("admin", cluster.password), "")[1]["token"]
+    status_with = lambda token: http(f"{cluster.http_url}/api/workers", headers={"Authorization": f"Bearer {token}"})[0]
+    token = new_token()
+    for passed, status in (23, 200), (24, 401):
+        hours.write_bytes(bytes(passed))
+        assert status_with(token) == status
+    assert status_with(token := new_token()) == 200
+    cluster.coordinator.restart()
+    cluster.restore()
+    assert status_with(token) == 401

@@ -36,6 +36,7 @@ class Route:
                     self.on_stalling()
                     self.has_stalled.set()
                     self.may_go_on.wait()
+            client.shutdown(socket.SHUT_RDWR)
 
     def _pass_requests(self, client):
         with suppress(OSError):

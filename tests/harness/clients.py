@@ -104,8 +104,8 @@ def message(tag, *parts):
 class Wire:
     """A logged-in PostgreSQL connection with no client library in the way."""
 
-    def __init__(self, cluster):
-        self.connection = cluster.connect()
+    def __init__(self, cluster, *login):
+        self.connection = cluster.connect(*login)
         self.socket = socket.socket(fileno=os.dup(self.connection.fileno()))
         self.socket.settimeout(120)
         self.reader = self.socket.makefile("rb")

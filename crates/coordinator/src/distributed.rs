@@ -18,7 +18,7 @@ use crate::driver::Driver;
 use crate::rows::Rows;
 use crate::run::{Delivery, Run};
 use crate::scouting;
-use crate::{Coordinator, Pinned, QueryHandle};
+use crate::{Allowance, Charge, Coordinator, Pinned, QueryHandle};
 
 /// What to plan for while no worker is connected.
 const ASSUMED_CAPACITY: Capacity = Capacity { workers: 1, cores: 8, share_bytes: 48 << 20 };
@@ -29,6 +29,8 @@ const MIN_SPOOL_BYTES: u64 = 64 << 30;
 
 /// For reading one client's result. It sizes the reader's buffers, and only a huge row needs it all.
 const READER_MEMORY_BYTES: usize = 48 << 20;
+/// What such a reader fetches and decodes ahead.
+const FETCHED_BYTES: usize = 6 << 20;
 
 /// Result tasks that are read together, so that the reads overlap.
 const TASKS_AT_ONCE: u32 = 8;
@@ -55,7 +57,17 @@ pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> R
     let mut graph = scouting::plan(&driver, query, files, &tables, shape).await?;
     let result = driver.run_until_result(&mut graph).await?;
     let (stage, types) = (result.id, result.fragment.types());
-    Ok(Delivering { driver, stage, types, next_task: 0, read_bytes: 0, reading: None, _tables: tables })
+    let allowance = handle.allowance.clone();
+    Ok(Delivering {
+        driver,
+        stage,
+        types,
+        allowance,
+        next_task: 0,
+        read_bytes: 0,
+        reading: None,
+        _tables: tables,
+    })
 }
 
 fn shape(handle: &QueryHandle) -> ClusterShape {
@@ -72,6 +84,7 @@ pub(crate) struct Delivering {
     driver: Driver,
     stage: StageId,
     types: Vec<DataType>,
+    allowance: Allowance,
     next_task: u32,
     read_bytes: u64,
     reading: Option<Reading>,
@@ -96,8 +109,10 @@ impl Delivering {
                 self.driver.until(|run| run.take_results(self.stage, self.next_task, TASKS_AT_ONCE));
             let Delivery::Outputs(outputs) = delivery.await? else { return Ok(None) };
             self.next_task += outputs.len() as u32;
-            let rows = read(coordinator, &outputs, &self.types);
-            self.reading = Some(Reading { outputs, rows });
+            let bytes: u64 = outputs.iter().map(|output| output.decoded_bytes).sum();
+            let _fetched = self.allowance.charge(FETCHED_BYTES.min(bytes as usize))?;
+            let rows = read(&self.driver, &outputs, &self.types);
+            self.reading = Some(Reading { outputs, rows, _fetched });
         }
     }
 }
@@ -106,11 +121,13 @@ impl Delivering {
 struct Reading {
     outputs: Vec<Arc<Manifest>>,
     rows: Rows,
+    _fetched: Charge,
 }
 
-pub(crate) fn read(Coordinator(parts): &Coordinator, outputs: &[Arc<Manifest>], types: &[DataType]) -> Rows {
+pub(crate) fn read(driver: &Driver, outputs: &[Arc<Manifest>], types: &[DataType]) -> Rows {
+    let Coordinator(parts) = &driver.coordinator;
     let resources = Resources::new(READER_MEMORY_BYTES, parts.scratch.clone(), Handle::current());
     let pieces = outputs.iter().flat_map(|manifest| manifest.pieces()).collect();
     let batches = crossdock_exchange::read(pieces, None, types, parts.storage.clone(), resources.clone());
-    Rows::new(resources, || Ok(batches))
+    Rows::new(resources, &driver.backlog, || Ok(batches))
 }

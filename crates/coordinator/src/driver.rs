@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 use crate::control::Control;
 use crate::distributed::read;
 use crate::record::Record;
+use crate::rows::Backlog;
 use crate::run::Run;
 use crate::{Coordinator, QueryHandle};
 
@@ -24,6 +25,7 @@ const AHEAD_BYTES: u64 = 2 << 30;
 
 pub(crate) struct Driver {
     pub(crate) coordinator: Coordinator,
+    pub(crate) backlog: Backlog,
     record: Arc<Record>,
     news: Arc<Notify>,
     cores: u32,
@@ -33,7 +35,8 @@ impl Driver {
     /// Lets a query in, or refuses it. `cores` are those of all workers together.
     pub(crate) fn admit(handle: &QueryHandle, run: Run, cores: u32) -> Result<Self> {
         let (coordinator, record) = (handle.coordinator.clone(), handle.record.clone());
-        let driver = Self { coordinator, record, news: run.news.clone(), cores };
+        let driver =
+            Self { coordinator, backlog: handle.backlog.clone(), record, news: run.news.clone(), cores };
         driver.control().admit(run)?;
         driver.record.set_queued(true);
         Ok(driver)
@@ -77,7 +80,7 @@ impl Driver {
     /// Runs a plan that has no client, while no other runs. Its rows must be few.
     pub(crate) async fn run_for_rows(&self, graph: &mut StageGraph) -> Result<RecordBatch> {
         let last = self.run_until_result(graph).await?;
-        let mut rows = read(&self.coordinator, &self.winners(last.id).await?, &last.fragment.types());
+        let mut rows = read(self, &self.winners(last.id).await?, &last.fragment.types());
         let mut batches = Vec::new();
         while let Some(batch) = rows.next().await? {
             batches.push(batch);

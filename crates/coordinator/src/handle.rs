@@ -1,7 +1,7 @@
 //! A statement as its owner sees it: something to run, to read rows from, and to cancel.
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use arrow::array::RecordBatch;
@@ -13,19 +13,23 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use crate::control::Control;
 use crate::distributed::{self, Delivering};
 use crate::record::Record;
-use crate::rows::Rows;
-use crate::{Coordinator, Pinned, Tuning, explain, local};
+use crate::rows::{Backlog, Rows};
+use crate::{Allowance, Charge, Coordinator, Pinned, Tuning, explain, local};
 
 /// One statement. Dropping it before it has ended cancels it.
 pub struct QueryHandle {
     pub(crate) coordinator: Coordinator,
     pub(crate) record: Arc<Record>,
     pub(crate) tuning: Tuning,
+    pub(crate) allowance: Allowance,
+    pub(crate) backlog: Backlog,
+    plan_charge: Arc<OnceLock<Charge>>,
 }
 
 impl QueryHandle {
-    pub(crate) fn new(coordinator: Coordinator, record: Arc<Record>) -> Self {
-        Self { coordinator, record, tuning: Tuning::default() }
+    pub(crate) fn new(coordinator: Coordinator, record: Arc<Record>, allowance: Allowance) -> Self {
+        let (backlog, plan_charge) = (Backlog::new(allowance.nothing()), Arc::default());
+        Self { coordinator, record, tuning: Tuning::default(), allowance, backlog, plan_charge }
     }
 
     pub fn id(&self) -> QueryId {
@@ -42,6 +46,11 @@ impl QueryHandle {
 
     pub fn tune(&mut self, tuning: Tuning) {
         self.tuning = tuning;
+    }
+
+    /// Keeps the charge for its plan until the statement ends.
+    pub fn hold(&self, plan_charge: Charge) {
+        self.plan_charge.get_or_init(|| plan_charge);
     }
 
     /// Awaits a step of the statement, such as pinning or binding, unless it is cancelled first.
@@ -73,12 +82,12 @@ impl QueryHandle {
 
     /// The query starts when its results are first polled, and ends when they do.
     pub fn run(self, query: Query, tables: Pinned) -> Results {
-        let control = self.control();
+        let (control, _charges) = (self.control(), (self.backlog.clone(), self.plan_charge.clone()));
         let opened = async move {
             let source = self.attend(Source::open(&self, query, tables)).await?;
             Ok::<_, Error>(stream::try_unfold((self, source), Self::next_batch))
         };
-        Results { control, batches: stream::once(opened).try_flatten().fuse().boxed() }
+        Results { control, _charges, batches: stream::once(opened).try_flatten().fuse().boxed() }
     }
 
     async fn next_batch(
@@ -169,6 +178,8 @@ impl QueryControl {
 /// Dropping it early cancels the query.
 pub struct Results {
     control: QueryControl,
+    /// Rows and their columns' names may still be waiting for the client when the query has ended.
+    _charges: (Backlog, Arc<OnceLock<Charge>>),
     batches: BoxStream<'static, Result<RecordBatch>>,
 }
 

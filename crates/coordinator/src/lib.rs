@@ -12,6 +12,7 @@
 //! `identity` and `tenure` make sure that these are our stores, and that we are their coordinator.
 //! Nothing that must last is kept on this node's disk. This crate never knows a client protocol.
 
+mod allowance;
 mod connections;
 mod control;
 mod distributed;
@@ -36,6 +37,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use allowance::{Allowance, Charge};
 use connections::{ControlThreads, Reception};
 use control::Control;
 use crossdock_catalog::{Catalog, Table};
@@ -64,6 +66,8 @@ pub struct CoordinatorConfig {
     pub secret: Secret,
     /// What one query may have in the spool at a time. By default it grows with the cluster.
     pub spool_limit_bytes: Option<u64>,
+    /// What all clients' messages, statements, plans and unread rows may take together.
+    pub client_memory_bytes: usize,
 }
 
 /// The version of each table that a query reads.
@@ -87,6 +91,7 @@ struct Parts {
     storage: Storage,
     address: SocketAddr,
     spool_limit_bytes: Option<u64>,
+    client_memory: Arc<allowance::Pool>,
     control: Arc<Control>,
     scratch: Arc<Scratch>,
     local_slots: Arc<Semaphore>,
@@ -100,7 +105,8 @@ struct Parts {
 impl Coordinator {
     /// Waits for the stores, takes the next epoch, and starts listening for workers.
     pub async fn start(config: CoordinatorConfig) -> Result<Self> {
-        let CoordinatorConfig { address, folder, stores, secret, spool_limit_bytes } = config;
+        let CoordinatorConfig { address, folder, stores, secret, spool_limit_bytes, client_memory_bytes } =
+            config;
         // Nobody else can take over what is done here, so it waits for a store as long as a task may.
         let storage = Storage::connect_with_patience(&stores, &secret, crossdock_scheduler::STORE_PATIENCE)?;
         let identity = Identity::in_folder(&folder)?;
@@ -133,6 +139,7 @@ impl Coordinator {
             storage,
             address,
             spool_limit_bytes,
+            client_memory: allowance::Pool::new(client_memory_bytes),
             control,
             scratch: Scratch::new(folder, local::SPILL_BYTES),
             local_slots: Arc::new(Semaphore::new(local::SLOTS)),
@@ -162,6 +169,10 @@ impl Coordinator {
         }
     }
 
+    pub fn allowance(&self, user: UserId) -> Allowance {
+        self.0.client_memory.allowance(user)
+    }
+
     pub fn storage(&self) -> &Storage {
         &self.0.storage
     }
@@ -181,7 +192,11 @@ impl Coordinator {
 
     /// Makes a statement visible and cancellable.
     pub fn begin(&self, user: &str, user_id: UserId, sql: &str) -> Result<QueryHandle> {
-        Ok(QueryHandle::new(self.clone(), self.0.control.registry.begin(user, user_id, sql)?))
+        Ok(QueryHandle::new(
+            self.clone(),
+            self.0.control.registry.begin(user, user_id, sql)?,
+            self.allowance(user_id),
+        ))
     }
 
     /// Ends a query with `reason`. Returns whether it was still in flight.

@@ -35,7 +35,7 @@ pub(crate) async fn slot(coordinator: &Coordinator) -> Option<OwnedSemaphorePerm
 
 pub(crate) fn run(handle: &QueryHandle, query: Query, slot: OwnedSemaphorePermit) -> Rows {
     let resources = Resources::new(MEMORY_BYTES, handle.coordinator.0.scratch.clone(), Handle::current());
-    Rows::new(resources.clone(), move || {
+    Rows::new(resources.clone(), &handle.backlog, move || {
         let mut reservation = resources.reservation("common table expressions");
         let mut shared = Vec::new();
         for mut relation in query.shared {

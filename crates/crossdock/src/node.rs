@@ -81,6 +81,9 @@ pub struct CoordinatorOptions {
     /// What one query may have in the spool at a time [default: 4GiB for each core, and at least 64GiB]
     #[arg(long, env = "CROSSDOCK_SPOOL_LIMIT", value_name = "SIZE", value_parser = parse_bytes)]
     spool_limit: Option<u64>,
+    /// What clients' statements and unread rows may take together, and one user half of [default: half of the machine's]
+    #[arg(long, env = "CROSSDOCK_CLIENT_MEMORY", value_name = "SIZE", value_parser = parse_bytes)]
+    client_memory: Option<u64>,
 }
 
 #[derive(Args)]
@@ -132,6 +135,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         stores: options.store,
         secret: node.secret.clone(),
         spool_limit_bytes: options.spool_limit,
+        client_memory_bytes: options.client_memory.unwrap_or_else(|| process::memory_bytes() / 2) as usize,
     };
     let tls_files = options.tls_certificate.zip(options.tls_key);
     let tls = tls_files.map(|(certificate, key)| Tls::load(&certificate, &key)).transpose()?;

@@ -75,3 +75,11 @@ pub fn raise_open_file_limit() -> Result<()> {
 pub fn cores() -> u32 {
     std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32)
 }
+
+/// The machine's, or its container's if that is less.
+pub fn memory_bytes() -> u64 {
+    let machine = rustix::system::sysinfo();
+    let container =
+        std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok().and_then(|text| text.trim().parse().ok());
+    (machine.totalram * u64::from(machine.mem_unit)).min(container.unwrap_or(u64::MAX))
+}

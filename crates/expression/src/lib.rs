@@ -22,4 +22,4 @@ pub use evaluator::{Evaluator, Projection, fold};
 pub use functions::{Functions, functions};
 pub use kernels::membership::pack_long_list;
 pub use kernels::temporal::interval_nanoseconds;
-pub use stop::{StopCheck, stoppable};
+pub use stop::{StopCheck, check as check_for_stop, stoppable};

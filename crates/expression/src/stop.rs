@@ -34,7 +34,7 @@ pub fn stoppable<T>(check: &StopCheck, work: impl FnOnce() -> T) -> T {
 }
 
 /// It takes a few nanoseconds.
-pub(crate) fn check() -> Result<()> {
+pub fn check() -> Result<()> {
     CURRENT.with_borrow(|check| check.as_ref().map_or(Ok(()), |check| check()))
 }
 

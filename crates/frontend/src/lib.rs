@@ -3,6 +3,7 @@
 //! Each finds out who is asking, opens a `crossdock_session::Session` for them, and translates.
 //! What a statement means, and who may run it, is decided there and not here.
 
+mod bodies;
 mod flight;
 mod http;
 mod postgres;

@@ -28,7 +28,7 @@ pub(crate) fn bytes_of(batch: &RecordBatch) -> usize {
     batch.columns().iter().map(|column| column_bytes(column)).sum()
 }
 
-pub(crate) fn column_bytes(column: &dyn Array) -> usize {
+pub fn column_bytes(column: &dyn Array) -> usize {
     let rows = column.len();
     let values = match column.data_type() {
         DataType::Utf8View => view_bytes(column.as_string_view()),

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use crossdock_coordinator::Charge;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::{self, FetchDirection};
 use crossdock_sql::identifier;
@@ -23,6 +24,8 @@ pub(crate) struct Cursors(HashMap<String, Cursor>);
 struct Cursor {
     columns: Vec<Column>,
     outlasts_block: bool,
+    /// Its statement's, which covers its name.
+    _charge: Arc<Charge>,
     /// A `FETCH` takes this, and puts it back only if it succeeds. So cancelling one cancels the query.
     remainder: Arc<Mutex<Option<Remainder>>>,
 }
@@ -120,7 +123,10 @@ impl Session {
         let rows = self.select(statement, parameters).await?;
         let columns = rows.columns.clone();
         let remainder = Arc::new(Mutex::new(Some(Remainder { first: None, rest: rows.fuse() })));
-        self.cursors.0.insert(identifier(name), Cursor { columns, outlasts_block, remainder });
+        self.cursors.0.insert(
+            identifier(name),
+            Cursor { columns, outlasts_block, _charge: statement.charge.clone(), remainder },
+        );
         Outcome::done("DECLARE CURSOR")
     }
 }

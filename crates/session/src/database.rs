@@ -1,6 +1,6 @@
 //! What all sessions share, and the one place that decides whose queries a user may see.
 
-use crossdock_coordinator::{Coordinator, QueryDetail, QueryStatus};
+use crossdock_coordinator::{Allowance, Coordinator, QueryDetail, QueryStatus};
 use crossdock_protocol::{ErrorKind, QueryId, Result, Secret};
 
 use crate::{Role, Session, User, Users};
@@ -25,6 +25,10 @@ impl Database {
 
     pub fn users(&self) -> &Users {
         &self.users
+    }
+
+    pub fn allowance(&self, user: &User) -> Allowance {
+        self.coordinator.allowance(user.id)
     }
 
     pub fn session(&self, user: User) -> Session {

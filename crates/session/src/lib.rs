@@ -5,6 +5,7 @@
 //! This crate knows nothing of sockets or message formats, nor of tasks beyond showing them.
 
 mod canceller;
+mod computing;
 mod copy;
 mod cursors;
 mod database;
@@ -24,12 +25,9 @@ mod types;
 mod users;
 mod verifier;
 
-use std::sync::Arc;
-
 pub use canceller::Canceller;
+pub use computing::blocking;
 pub use copy::{CopyFormat, LineFormat};
-use crossdock_expression::{StopCheck, stoppable};
-use crossdock_protocol::{ErrorKind, Result};
 pub use crossdock_sql::DATABASE_NAME;
 pub use database::Database;
 pub use query::Description;
@@ -41,17 +39,3 @@ pub use transaction::TransactionState;
 pub use types::{PostgresType, ScalarType};
 pub use users::{Role, User, Users, wrong_password};
 pub use verifier::Verifier;
-
-/// Runs a computation off the I/O threads. If it panics, only its statement fails.
-/// Dropping the future stops any expression that it is evaluating, such as a constant of a plan.
-pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    let awaited = Arc::new(());
-    let waiter = Arc::downgrade(&awaited);
-    let check: StopCheck = Arc::new(move || match waiter.strong_count() {
-        0 => Err(ErrorKind::Cancelled.with("the statement has ended")),
-        _ => Ok(()),
-    });
-    let work = move || stoppable(&check, work);
-    let work = crossdock_resources::AbortOnDropHandle::new(tokio::task::spawn_blocking(work));
-    work.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))?
-}

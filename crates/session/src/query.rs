@@ -3,20 +3,25 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_coordinator::{Pinned, QueryHandle};
+use crossdock_coordinator::{Charge, Pinned, QueryHandle};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
 use crossdock_sql::{Bound, ColumnStatistics, Context, Table, TableStatistics, ast, identifier};
 use datafusion_common::ScalarValue;
 use futures::StreamExt;
+use tokio::sync::Semaphore;
 
+use crate::computing::planning;
 use crate::pg_catalog::{self, Facts};
 use crate::table_builder::TableBuilder;
 use crate::{Column, Rows, Session, Statement, blocking, system};
 
 /// Counting those that views read.
 const MAX_TABLES: usize = 1000;
+
+/// One can be as large as the history of queries, and is charged to its reader only once it is made.
+static SYSTEM_TABLES_AT_ONCE: Semaphore = Semaphore::const_new(4);
 
 const PLAN_COLUMN: &str = "QUERY PLAN";
 
@@ -53,11 +58,12 @@ impl Session {
         let nulls = declared
             .iter()
             .map(|declared| ScalarValue::try_new_null(declared.as_ref().unwrap_or(&DataType::Null)));
-        let (mut context, _) =
+        let (mut context, _, _rows_charge) =
             self.pin_tables(statement, nulls.collect::<Result<_, _>>()?, Facts::without_relations()).await?;
         context.result_types = self.inserted_types(statement).await?;
         let parsed = statement.parsed.clone();
-        let found = blocking(move || crossdock_sql::describe(&parsed, &context)).await?;
+        let (found, _) =
+            planning(&self.allowance(), move || crossdock_sql::describe(&parsed, &context)).await?;
         let columns = match statement.syntax() {
             Some(ast::Statement::Query(_)) => Some(Column::zip(found.column_names, found.column_types)),
             Some(ast::Statement::Explain { .. }) => {
@@ -70,7 +76,7 @@ impl Session {
 
     pub(crate) async fn select(&self, statement: &Statement, parameters: Vec<ScalarValue>) -> Result<Rows> {
         let (handle, deadline) = self.begin_query(statement)?;
-        let (bound, pinned) = handle.attend(self.bind(statement, parameters, None)).await?;
+        let (bound, pinned) = handle.attend(self.bind(&handle, statement, parameters, None)).await?;
         let (query, columns) = (Some(handle.id()), Column::zip(bound.column_names, bound.query.root.types()));
         let batches = handle.run(bound.query, pinned).inspect(move |_| {
             let _held_until_the_last_row = &deadline;
@@ -85,7 +91,7 @@ impl Session {
         analyze: bool,
     ) -> Result<Rows> {
         let (handle, _deadline) = self.begin_query(statement)?;
-        let (bound, pinned) = handle.attend(self.bind(statement, parameters, None)).await?;
+        let (bound, pinned) = handle.attend(self.bind(&handle, statement, parameters, None)).await?;
         let lines = match analyze {
             true => handle.explain_analyze(bound.query, pinned).await?,
             false => handle.explain(bound.query, pinned).await?,
@@ -112,27 +118,34 @@ impl Session {
     /// With `result_types`, the query's columns are converted to them, as an `INSERT` needs.
     pub(crate) async fn bind(
         &self,
+        handle: &QueryHandle,
         statement: &Statement,
         parameters: Vec<ScalarValue>,
         result_types: Option<Vec<DataType>>,
     ) -> Result<(Bound, Pinned)> {
-        let (mut context, pinned) = self.pin_tables(statement, parameters, Facts::default()).await?;
+        let (mut context, pinned, rows_charge) =
+            self.pin_tables(statement, parameters, Facts::default()).await?;
         context.result_types = result_types;
         let parsed = statement.parsed.clone();
-        Ok((blocking(move || crossdock_sql::bind(&parsed, &context)).await?, pinned))
+        // The context comes back too, since freeing it there would hide as much of the plan from the count.
+        let bind = move || Ok((crossdock_sql::bind(&parsed, &context)?, context));
+        let ((bound, _), mut charge) = planning(&self.allowance(), bind).await?;
+        charge.resize(charge.bytes() + rows_charge.bytes())?;
+        handle.hold(charge);
+        Ok((bound, pinned))
     }
 
     /// Gathers what binding needs. A table is pinned once, however often the statement and its
-    /// views name it.
+    /// views name it. The charge is for the rows of system tables.
     pub(crate) async fn pin_tables(
         &self,
         statement: &Statement,
         parameters: Vec<ScalarValue>,
         mut facts: Facts,
-    ) -> Result<(Context, Pinned)> {
+    ) -> Result<(Context, Pinned, Charge)> {
         let (now, user) = (chrono::Utc::now(), self.user.name.to_string());
         let mut context = Context { parameters, now, user, ..Context::default() };
-        let mut pinned = Pinned::new();
+        let (mut pinned, mut rows_charge) = (Pinned::new(), self.allowance().nothing());
         let mut pending = crossdock_sql::table_references(&statement.parsed);
         while let Some(name) = pending.pop() {
             if context.tables.contains_key(&name) {
@@ -145,11 +158,16 @@ impl Session {
             }
             let Some(table) = self.look_up(&name, &mut pinned, &mut facts).await? else { continue };
             if let Table::View(text) = &table {
-                pending.extend(crossdock_sql::parse(text)?.iter().flat_map(crossdock_sql::table_references));
+                let mut charge = self.allowance().nothing();
+                let view = crossdock_sql::parse_within(text, |bytes| charge.resize(bytes))?;
+                pending.extend(view.iter().flat_map(crossdock_sql::table_references));
+            }
+            if let Table::Rows(rows) = &table {
+                rows_charge.resize(rows_charge.bytes() + rows.get_array_memory_size())?;
             }
             context.tables.insert(name, table);
         }
-        Ok((context, pinned))
+        Ok((context, pinned, rows_charge))
     }
 
     async fn look_up(
@@ -174,7 +192,12 @@ impl Session {
                 return Ok(Some(Table::Rows(rows)));
             }
             let (database, user, name) = (self.database.clone(), self.user.clone(), name.name.clone());
-            return blocking(move || Ok(system::table(&name, &database, &user)?.map(Table::Rows))).await;
+            let turn = SYSTEM_TABLES_AT_ONCE.acquire().await;
+            return blocking(move || {
+                let _turn = turn;
+                Ok(system::table(&name, &database, &user)?.map(Table::Rows))
+            })
+            .await;
         }
         if let Some(text) = coordinator.catalog().view(name) {
             return Ok(Some(Table::View(pg_catalog::restate_view(text)?)));

@@ -1,5 +1,6 @@
 //! One client's state, and the dispatch of each kind of statement to the code that runs it.
 
+use crossdock_coordinator::Allowance;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, UserChange, ast, identifier};
 use datafusion_common::ScalarValue;
@@ -55,6 +56,10 @@ impl Session {
         }
     }
 
+    pub fn allowance(&self) -> Allowance {
+        self.database.allowance(&self.user)
+    }
+
     pub fn canceller(&self) -> Canceller {
         self.canceller.clone()
     }
@@ -66,9 +71,10 @@ impl Session {
 
     pub async fn parse(&self, text: String) -> Result<Vec<Statement>> {
         if text.len() <= INLINE_PARSE_BYTES {
-            return Statement::parse_all(&text);
+            return Statement::parse_all(&text, &self.allowance());
         }
-        blocking(move || Statement::parse_all(&text)).await
+        let (allowance, _text) = (self.allowance(), self.allowance().charge(text.len())?);
+        blocking(move || Statement::parse_all(&text, &allowance)).await
     }
 
     /// Dropping the future cancels the statement.
@@ -129,7 +135,7 @@ impl Session {
             Sql::Commit { chain: false, .. } => self.commit(),
             Sql::Rollback { chain: false, savepoint: None } => self.roll_back(),
             Sql::Rollback { chain: false, savepoint: Some(name) } => self.roll_back_to(&identifier(name)),
-            Sql::Savepoint { name } => self.savepoint(identifier(name)),
+            Sql::Savepoint { name } => self.savepoint(identifier(name), statement.charge.clone()),
             Sql::ReleaseSavepoint { name } => self.release(&identifier(name)),
 
             Sql::Deallocate { name, .. } if identifier(name) == "all" => {

@@ -3,9 +3,11 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use crossdock_coordinator::{Allowance, Charge};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast};
 
+use crate::computing::Meter;
 use crate::{copy, pg_catalog, shorthand};
 
 /// The wire protocol counts parameters in 16 bits.
@@ -16,20 +18,29 @@ const MAX_PARAMETERS: usize = u16::MAX as usize;
 pub struct Statement {
     pub(crate) parsed: crossdock_sql::Statement,
     parameter_count: usize,
+    /// For all the statements of one text.
+    pub(crate) charge: Arc<Charge>,
 }
 
 impl Statement {
-    pub(crate) fn parse_all(text: &str) -> Result<Vec<Self>> {
-        crossdock_sql::parse(text)?.into_iter().map(Self::new).collect()
+    pub(crate) fn parse_all(text: &str, allowance: &Allowance) -> Result<Vec<Self>> {
+        let (meter, mut charge) = (Meter::start(), allowance.nothing());
+        let mut parsed = crossdock_sql::parse_within(text, |bytes| charge.resize(bytes))?;
+        let parameter_counts: Vec<_> = parsed.iter_mut().map(Self::prepare).collect::<Result<_>>()?;
+        charge.resize(meter.held_bytes())?;
+        let charge = Arc::new(charge);
+        let statement = |(parsed, parameter_count)| Self { parsed, parameter_count, charge: charge.clone() };
+        Ok(parsed.into_iter().zip(parameter_counts).map(statement).collect())
     }
 
-    fn new(mut parsed: crossdock_sql::Statement) -> Result<Self> {
+    /// Rewrites what the binder does not know, and returns the number of parameters.
+    fn prepare(parsed: &mut crossdock_sql::Statement) -> Result<usize> {
         if let StatementKind::Sql(syntax) = &mut parsed.kind
             && let Some(ast::Statement::Copy { source, to: true, .. }) = Arc::get_mut(syntax)
         {
             copy::select_from_table(source)?;
         }
-        shorthand::expand(&mut parsed)?;
+        shorthand::expand(parsed)?;
         let mut parameter_count = 0;
         if let Some(query) = parsed.query() {
             let _: ControlFlow<()> = ast::visit_expressions(query, |expression| {
@@ -40,8 +51,8 @@ impl Statement {
         if parameter_count > MAX_PARAMETERS {
             return Err(ErrorKind::TooComplex.with(format!("there is no parameter ${parameter_count}")));
         }
-        pg_catalog::restate(&mut parsed)?;
-        Ok(Self { parsed, parameter_count })
+        pg_catalog::restate(parsed)?;
+        Ok(parameter_count)
     }
 
     /// The highest `$n` in it.

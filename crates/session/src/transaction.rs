@@ -4,6 +4,9 @@
 //! stricter is refused. Every change commits by itself. So inside a block a change comes with a
 //! warning, and a `ROLLBACK` that ought to undo one fails rather than pretend.
 
+use std::sync::Arc;
+
+use crossdock_coordinator::Charge;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::{self, TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
 
@@ -25,7 +28,7 @@ pub(crate) struct Block {
     pub read_only: bool,
     changes: u64,
     start: Mark,
-    savepoints: Vec<(String, Mark)>,
+    savepoints: Vec<(String, Mark, Arc<Charge>)>,
 }
 
 /// A moment that a rollback may return to.
@@ -133,14 +136,18 @@ impl Session {
         self.return_to(block.start, block.changes)
     }
 
-    pub(crate) fn savepoint(&mut self, name: String) -> Result<Outcome> {
+    pub(crate) fn savepoint(&mut self, name: String, charge: Arc<Charge>) -> Result<Outcome> {
         let block = self.block.as_mut().ok_or_else(|| no_block("SAVEPOINT"))?;
         if block.savepoints.len() >= MAX_SAVEPOINTS {
             return Err(
                 ErrorKind::TooComplex.with(format!("there may be at most {MAX_SAVEPOINTS} savepoints"))
             );
         }
-        block.savepoints.push((name, Mark { changes: block.changes, settings: self.settings.clone() }));
+        block.savepoints.push((
+            name,
+            Mark { changes: block.changes, settings: self.settings.clone() },
+            charge,
+        ));
         Outcome::done("SAVEPOINT")
     }
 
@@ -174,7 +181,7 @@ impl Session {
 
 impl Block {
     fn find(&self, name: &str) -> Result<usize> {
-        let index = self.savepoints.iter().rposition(|(savepoint, _)| savepoint == name);
+        let index = self.savepoints.iter().rposition(|(savepoint, ..)| savepoint == name);
         index.ok_or_else(|| ErrorKind::UndefinedObject.with(format!("savepoint \"{name}\" does not exist")))
     }
 }

@@ -25,7 +25,7 @@ use crossdock_protocol::Result;
 pub use sqlparser::ast;
 
 pub use context::{ColumnStatistics, Context, Table, TableStatistics};
-pub use parse::{Statement, StatementKind, parse};
+pub use parse::{Statement, StatementKind, parse, parse_within};
 pub use references::{DATABASE_NAME, identifier, table_name, table_references};
 pub use typing::names::data_type;
 pub use users::UserChange;

@@ -21,6 +21,8 @@ const MAX_NESTING: usize = 200;
 const MAX_HEIGHT: usize = 2000;
 const MAX_DIMENSIONS: usize = 32;
 const MAX_JOINS: usize = 1000;
+/// For each byte of text, since each may be a token.
+const TOKENIZING_BYTES: usize = 160;
 /// Enough to drop the tallest tree that a token can add to.
 const STACK_BYTES_PER_TOKEN: usize = 256;
 /// The parser grows its own stack for expressions, but not for nested statements or joins.
@@ -85,9 +87,15 @@ fn query_of(statement: &ast::Statement) -> Option<&ast::Query> {
 
 /// Parses any number of statements, separated by semicolons.
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
+    parse_within(text, |_| Ok(()))
+}
+
+/// Tells `make_room`, before each step, the most bytes that it may then hold.
+pub fn parse_within(text: &str, mut make_room: impl FnMut(usize) -> Result<()>) -> Result<Vec<Statement>> {
     if text.len() > MAX_TEXT_BYTES {
         return Err(ErrorKind::TooComplex.with(format!("statement is longer than {MAX_TEXT_BYTES} bytes")));
     }
+    make_room(text.len() * TOKENIZING_BYTES)?;
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(|error| {
         // The tokenizer reads a string's escapes before it has seen what their mark is.
         let failure = match error.message.contains("unicode") && text.to_ascii_lowercase().contains("uescape")
@@ -97,6 +105,7 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
         };
         Error { position: position(text, error.location), ..failure }
     })?;
+    make_room(4 * text.len() + tokens.iter().map(|token| most_tree_bytes(&token.token)).sum::<usize>())?;
     let tokens = tokens::rewrite(text, tokens)?;
     // `a JOIN b JOIN c ON .. ON ..` nests without brackets, and the parser does not count it.
     let joins = tokens.iter().filter(|token| is_word(&token.token, "join")).count();
@@ -106,6 +115,18 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
     let nesting = tokens.len().min(MAX_NESTING) + joins;
     let stack_bytes = (256 << 10) + tokens.len() * STACK_BYTES_PER_TOKEN + nesting * STACK_BYTES_PER_NESTING;
     stacker::maybe_grow(stack_bytes, stack_bytes, || parse_tokens(text.into(), tokens))
+}
+
+/// As measured. The library's nodes are large, and a query's or a statement's much larger.
+fn most_tree_bytes(token: &Token) -> usize {
+    use Keyword::{JOIN, SELECT, TABLE, VALUES, WITH};
+    match token {
+        Token::Whitespace(_) => TOKENIZING_BYTES,
+        Token::SemiColon => 8 << 10,
+        Token::Word(word) if matches!(word.keyword, SELECT | VALUES | TABLE | WITH | JOIN) => 16 << 10,
+        Token::Word(_) | Token::LParen => 2 << 10,
+        _ => 512,
+    }
 }
 
 /// `integer[][]` is parsed in a loop and is no expression, so neither other bound sees its depth.

@@ -34,6 +34,7 @@ pub fn config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig {
         address: (store.address().ip(), 0).into(),
         folder: folder.path().into(),
         stores: vec![store.url()],
+        client_memory_bytes: 8 << 30,
         secret: TestStore::secret(),
         spool_limit_bytes: Some(1 << 30),
     }

@@ -36,8 +36,7 @@ pub struct Shape {
 
 impl ShapeOptions {
     pub fn resolve(self) -> Shape {
-        let machine = rustix::system::sysinfo();
-        let spare_bytes = machine.totalram * u64::from(machine.mem_unit) / 2;
+        let spare_bytes = process::memory_bytes() / 2;
         let workers = self.workers.unwrap_or((process::cores() / 4).clamp(2, 64) as u8);
         let cores = self.cores.unwrap_or((process::cores() / u32::from(workers)).max(1));
         let memory_bytes =

@@ -7,10 +7,12 @@ use super::growth::{length, total};
 use crate::kernels::text::variable_bytes;
 use crate::value::Value;
 
-/// For one row of a borrowed function that compares each character with each of another string.
+/// For one row of a function that compares each character with many others, and cannot stop meanwhile.
 const MAX_COMPARISONS: usize = 1 << 28;
 /// Trimming compares this many characters in the time of one step of an edit distance.
 const TRIMMED_AT_ONCE: i128 = 8;
+/// Each place in a format's template is tried against every keyword.
+const TEMPLATE_BYTE_STEPS: i128 = 2048;
 
 pub(super) fn steps(function: &str, arguments: &[Value], rows: usize) -> usize {
     // A constant counts for every row, since most functions go through it each time.
@@ -31,6 +33,10 @@ fn comparisons(function: &str, arguments: &[Value], rows: usize) -> usize {
     let count = match (function, arguments) {
         ("levenshtein", [left, right]) => pairs(left, right),
         ("btrim" | "ltrim" | "rtrim", [text, set]) => pairs(text, set) / TRIMMED_AT_ONCE,
+        ("to_char" | "to_date" | "to_timestamp" | "to_number", [_, template]) => {
+            total(if template.constant { 1 } else { rows }, &|row| length(template, row))
+                * TEMPLATE_BYTE_STEPS
+        }
         _ => 0,
     };
     usize::try_from(count).unwrap_or(usize::MAX)

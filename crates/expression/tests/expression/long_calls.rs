@@ -105,8 +105,9 @@ fn a_batch_that_is_cut_up_keeps_its_order() {
 
 #[test]
 fn what_could_not_be_stopped_is_refused() {
-    let (long, texts) = ("b".repeat(100_000), column([Some("a".repeat(100_000))]));
-    for (function, data_type) in [("levenshtein", Int32), ("btrim", Utf8View)] {
+    let (long, texts) = ("b".repeat(200_000), column([Some("a".repeat(100_000))]));
+    for (function, data_type) in [("levenshtein", Int32), ("btrim", Utf8View), ("to_date", DataType::Date32)]
+    {
         assert_eq!(on_column(function, &[&long], data_type, &texts).unwrap_err().kind, ErrorKind::TooComplex);
     }
     for pattern in [r"\w".repeat(100_000), format!("(?i){}", r"\p{Any}".repeat(1000)), "(a)".repeat(20_000)] {

@@ -25,6 +25,7 @@ use tokio::net::TcpListener;
 use tonic::{Code, Status};
 
 use self::service::Service;
+use crate::bodies;
 use crate::http::authenticate;
 use crate::sockets::{Socket, Tls, serve_each, too_late_to_log_in};
 
@@ -71,8 +72,11 @@ async fn admit(State(door): State<Arc<Door>>, mut request: Request, next: Next) 
     match authenticate(request.headers(), &door.database).await {
         Ok(user) => {
             door.has_logged_in.store(true, Relaxed);
+            let allowance = door.database.allowance(&user);
             request.extensions_mut().insert(user);
-            next.run(request).await
+            let (head, body) = request.into_parts();
+            let (body, _charge) = bodies::incoming(body, &allowance, status);
+            next.run(Request::from_parts(head, body)).await.map(|body| bodies::outgoing(body, allowance))
         }
         Err(error) => status(error).into_http(),
     }

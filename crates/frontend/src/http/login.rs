@@ -1,19 +1,44 @@
 //! Who is making an HTTP request, or a Flight one. There are no cookies: a request proves itself
 //! in its `Authorization` header, which another site's page has no way to fill in.
 
+use std::sync::{Arc, OnceLock};
+
 use axum::Json;
-use axum::extract::{FromRequestParts, State};
+use axum::body::HttpBody;
+use axum::extract::{FromRequestParts, Request, State};
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
+use axum::middleware::Next;
+use axum::response::Response;
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
+use crossdock_coordinator::Allowance;
 use crossdock_protocol::{ErrorKind, Result, Secret};
 use crossdock_session::{Database, User};
 use serde_json::{Value, json};
 
 use super::HttpError;
+use crate::bodies;
 
 pub(crate) struct LoggedIn(pub User);
+
+/// Who is charged for the answer to a request, once that is known.
+#[derive(Clone, Default)]
+struct Payer(Arc<OnceLock<Allowance>>);
+
+/// A smaller answer soon lies in the kernel's buffers.
+const FREE_ANSWER_BYTES: u64 = 64 << 10;
+
+pub(super) async fn charge_for_answer(mut request: Request, next: Next) -> Response {
+    let payer = Payer::default();
+    request.extensions_mut().insert(payer.clone());
+    next.run(request).await.map(|body| match payer.0.get() {
+        Some(allowance) if body.size_hint().lower() > FREE_ANSWER_BYTES => {
+            bodies::outgoing(body, allowance.clone())
+        }
+        _ => body,
+    })
+}
 
 impl FromRequestParts<Database> for LoggedIn {
     type Rejection = HttpError;
@@ -23,7 +48,12 @@ impl FromRequestParts<Database> for LoggedIn {
         if request.headers.get("sec-fetch-site").is_some_and(|site| site != "same-origin" && site != "none") {
             return Err(ErrorKind::Forbidden.with("requests from other sites are refused").into());
         }
-        Ok(Self(authenticate(&request.headers, database).await?))
+        let user = authenticate(&request.headers, database).await?;
+        if let Some(Payer(payer)) = request.extensions.get() {
+            // This fails for one who has left too many answers unread.
+            payer.get_or_init(|| database.allowance(&user)).charge(1)?;
+        }
+        Ok(Self(user))
     }
 }
 

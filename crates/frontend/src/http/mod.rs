@@ -15,7 +15,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::State;
 use axum::http::{HeaderValue, StatusCode, header};
-use axum::middleware::map_response;
+use axum::middleware::{from_fn, map_response};
 use axum::response::Response;
 use axum::routing::{get, post};
 use crossdock_coordinator::WorkerState;
@@ -50,6 +50,7 @@ fn router(database: Database, has_tls: bool) -> Router {
         .route("/api/sql", post(sql::run))
         .route("/api/tables", get(status::tables))
         .route("/api/workers", get(status::workers))
+        .layer(from_fn(login::charge_for_answer))
         .layer(map_response(harden))
         .with_state(database)
 }

@@ -3,7 +3,9 @@
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::DataType;
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{FromRequest, Request, State};
+use axum::response::{IntoResponse, Response};
+use crossdock_coordinator::Charge;
 use crossdock_expression::cast;
 use crossdock_plan::type_name;
 use crossdock_protocol::{ErrorKind, Result};
@@ -12,6 +14,7 @@ use futures::StreamExt;
 use serde_json::{Value, json};
 
 use super::{HttpError, LoggedIn};
+use crate::bodies;
 
 const SHOWN_ROWS: usize = 1000;
 const SHOWN_BYTES: usize = 8 << 20;
@@ -20,21 +23,28 @@ const SHOWN_BYTES: usize = 8 << 20;
 pub(super) async fn run(
     State(database): State<Database>,
     LoggedIn(user): LoggedIn,
-    text: String,
-) -> Result<Json<Value>, HttpError> {
-    let mut session = database.session(user);
+    request: Request,
+) -> Result<Response, HttpError> {
+    let (mut session, (head, body)) = (database.session(user), request.into_parts());
+    let (body, _charge) = bodies::incoming(body, &session.allowance(), |refusal| refusal);
+    let text = match String::from_request(Request::from_parts(head, body), &()).await {
+        Ok(text) => text,
+        Err(rejection) => return Ok(rejection.into_response()),
+    };
+    let mut kept = session.allowance().nothing();
     let mut answer = json!({"tag": ""});
     for statement in session.parse(text).await? {
         answer = match session.execute(&statement, Vec::new()).await? {
-            Outcome::Rows(rows) | Outcome::Copy(rows, _) => first_rows(&database, rows).await?,
+            Outcome::Rows(rows) | Outcome::Copy(rows, _) => first_rows(&database, rows, &mut kept).await?,
             Outcome::Done(tag) => json!({"tag": tag, "warnings": session.take_warnings()}),
             Outcome::Deallocate { tag, .. } => json!({ "tag": tag }),
         };
     }
-    Ok(Json(answer))
+    Ok(Json(answer).into_response())
 }
 
-async fn first_rows(database: &Database, mut result: Rows) -> Result<Value> {
+/// `kept` grows by the rows that are shown.
+async fn first_rows(database: &Database, mut result: Rows, kept: &mut Charge) -> Result<Value> {
     let (mut rows, mut bytes, mut complete) = (Vec::new(), 0, true);
     while complete && let Some(batch) = result.next().await.transpose()? {
         let wanted = batch.slice(0, batch.num_rows().min(SHOWN_ROWS + 1 - rows.len()));
@@ -43,6 +53,8 @@ async fn first_rows(database: &Database, mut result: Rows) -> Result<Value> {
             complete &= rows.len() < SHOWN_ROWS && bytes <= SHOWN_BYTES;
             rows.extend(complete.then_some(row));
         }
+        let values = rows.len() * result.columns().len();
+        kept.resize(kept.bytes().max(2 * (bytes + values * size_of::<Value>())))?;
     }
     if let Some(query) = result.query().filter(|_| !complete) {
         let reason = format!("stopped after the {} rows that the console shows", rows.len());

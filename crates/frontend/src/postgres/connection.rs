@@ -24,6 +24,7 @@ pub struct Connection {
 impl Connection {
     pub async fn run(wire: Wire, session: Session, mut cancels: Cancels<'_>) -> Result<()> {
         let Wire { mut input, output } = wire;
+        input.charge = Some(session.allowance().nothing());
         let mut this = Self { session, output, extended: Extended::default(), reported: HashMap::new() };
         this.output.send(BackendKeyData::new(cancels.key.process, SecretKey::I32(cancels.key.secret)))?;
         this.ready()?;

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use crossdock_coordinator::Charge;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_session::{Column, Outcome, PostgresType, Statement};
 use datafusion_common::ScalarValue;
@@ -27,7 +28,8 @@ const UNSPECIFIED: u32 = 0;
 #[derive(Default)]
 pub struct Extended {
     statements: HashMap<String, Prepared>,
-    portals: HashMap<String, Portal>,
+    /// Each with the charge for its name and its parameters.
+    portals: HashMap<String, (Portal, Charge)>,
 }
 
 struct Prepared {
@@ -37,6 +39,8 @@ struct Prepared {
     parameter_types: Vec<u32>,
     /// Once the client has been told these, every execution must keep to them.
     described: Option<Vec<Column>>,
+    /// For its name and its parameters' types. The statement has its own.
+    _charge: Charge,
 }
 
 enum Portal {
@@ -69,7 +73,7 @@ impl Extended {
         self.statements.get_mut(name).ok_or_else(|| no_statement(name))
     }
 
-    fn take_portal(&mut self, name: &str) -> Result<Portal> {
+    fn take_portal(&mut self, name: &str) -> Result<(Portal, Charge)> {
         let missing = || ErrorKind::UndefinedCursor.with(format!("portal \"{name}\" does not exist"));
         self.portals.remove(name).ok_or_else(missing)
     }
@@ -99,7 +103,11 @@ impl Connection {
         let (statement, mut parameter_types) = (parsed.pop(), parse.type_oids);
         let count = statement.as_ref().map_or(0, Statement::parameter_count).max(parameter_types.len());
         parameter_types.resize(count, UNSPECIFIED);
-        let prepared = Prepared { statement, text_bytes, parameter_types, described: None };
+        let _charge = self
+            .session
+            .allowance()
+            .charge(size_of::<Prepared>() + name.len() + size_of_val(&parameter_types[..]))?;
+        let prepared = Prepared { statement, text_bytes, parameter_types, described: None, _charge };
         self.extended.statements.insert(name, prepared);
         self.output.send(ParseComplete::new())
     }
@@ -122,7 +130,12 @@ impl Connection {
             parameters::decode(bytes, prepared.parameter_types[index], formats[index])
                 .map_err(|error| error.context(format_args!("parameter ${}", index + 1)))
         });
-        let values = values.collect::<Result<_>>()?;
+        let values: Vec<_> = values.collect::<Result<_>>()?;
+        let name = bind.portal_name.unwrap_or_default();
+        let bytes = name.len()
+            + size_of_val(&bind.result_column_format_codes[..])
+            + ScalarValue::size_of_vec(&values);
+        let charge = self.session.allowance().charge(bytes)?;
         let portal = prepared.statement.clone().map_or(Portal::Empty, |statement| Portal::Bound {
             statement,
             values,
@@ -132,7 +145,7 @@ impl Connection {
         if self.extended.portals.len() >= MAX_PORTALS {
             return Err(ErrorKind::TooComplex.with("this connection has too many open portals"));
         }
-        self.extended.portals.insert(bind.portal_name.unwrap_or_default(), portal);
+        self.extended.portals.insert(name, (portal, charge));
         self.output.send(BindComplete::new())
     }
 
@@ -153,19 +166,19 @@ impl Connection {
         }
         // Drivers describe every portal just before they execute it. Starting it now saves binding
         // it twice, and is harmless, since a statement that returns rows changes no table.
-        let portal = self.extended.take_portal(&name)?;
+        let (portal, charge) = self.extended.take_portal(&name)?;
         let portal = self.open(portal).await?;
         match &portal {
             Portal::Open(result) => self.output.send(describe_rows(result.columns()))?,
             _ => self.output.send(NoData::new())?,
         }
-        self.extended.portals.insert(name, portal);
+        self.extended.portals.insert(name, (portal, charge));
         Ok(())
     }
 
     pub async fn execute(&mut self, execute: Execute) -> Result<()> {
         let name = execute.name.unwrap_or_default();
-        let portal = self.extended.take_portal(&name)?;
+        let (portal, charge) = self.extended.take_portal(&name)?;
         match self.open(portal).await? {
             Portal::Empty => self.output.send(EmptyQueryResponse::new()),
             Portal::Bound { statement, values, .. } => {
@@ -175,7 +188,7 @@ impl Connection {
             Portal::Open(mut result) => {
                 let limit = usize::try_from(execute.max_rows).ok().filter(|&rows| rows > 0);
                 result.send(&mut self.output, limit).await?;
-                self.extended.portals.insert(name, Portal::Open(result));
+                self.extended.portals.insert(name, (Portal::Open(result), charge));
                 Ok(())
             }
         }

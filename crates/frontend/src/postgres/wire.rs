@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes, BytesMut};
+use crossdock_coordinator::Charge;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use pgwire::error::PgWireError;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
@@ -13,6 +14,7 @@ use crate::sockets::Socket;
 
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
 const READ_BYTES: usize = 8 << 10;
+const FREE_BUFFER_BYTES: usize = 16 * READ_BYTES;
 
 /// Less than this is copied beside the messages around it, to share their system call.
 const SHARED_WRITE_BYTES: usize = 64 << 10;
@@ -28,7 +30,7 @@ impl Wire {
         let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
         context.authentication_in_progress = true;
         Self {
-            input: Input { reader, buffer: BytesMut::new(), context },
+            input: Input { reader, buffer: BytesMut::new(), charge: None, context },
             output: Output { writer, queue: VecDeque::new(), tail: BytesMut::new() },
         }
     }
@@ -45,6 +47,8 @@ impl Wire {
 pub struct Input {
     reader: ReadHalf<Socket>,
     buffer: BytesMut,
+    /// For a buffer that has outgrown the usual size. Without a login it cannot.
+    pub charge: Option<Charge>,
     pub context: DecodeContext,
 }
 
@@ -76,10 +80,19 @@ impl Input {
     }
 
     async fn read(&mut self) -> Result<()> {
-        if self.buffer.is_empty() && self.buffer.capacity() > 16 * READ_BYTES {
-            self.buffer = BytesMut::new();
+        if let Some(charge) = &mut self.charge
+            && charge.bytes() > 0
+            && self.buffer.len() < READ_BYTES
+        {
+            self.buffer = BytesMut::from(&self.buffer[..]);
+            charge.resize(0)?;
         }
         self.buffer.reserve(READ_BYTES);
+        if self.buffer.capacity() > FREE_BUFFER_BYTES {
+            let too_early = || ErrorKind::Protocol.with("a login message is too long");
+            let charge = self.charge.as_mut().ok_or_else(too_early)?;
+            charge.resize(self.buffer.capacity().max(charge.bytes()))?;
+        }
         match self.reader.read_buf(&mut self.buffer).await? {
             0 => Err(ErrorKind::Io.with("the client closed the connection")),
             _ => Ok(()),
@@ -139,7 +152,10 @@ impl Output {
     }
 
     pub async fn flush(&mut self) -> Result<()> {
-        self.queue.push_back(self.tail.split().freeze());
+        // A buffer that has grown large goes with its contents.
+        let is_large = self.tail.len() > FREE_BUFFER_BYTES;
+        self.queue
+            .push_back(if is_large { std::mem::take(&mut self.tail) } else { self.tail.split() }.freeze());
         while let Some(bytes) = self.queue.front_mut() {
             while bytes.has_remaining() {
                 if self.writer.write_buf(bytes).await? == 0 {

@@ -9,8 +9,9 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier, table_name};
 use datafusion_common::ScalarValue;
 
+use crate::computing::planning;
 use crate::pg_catalog::Facts;
-use crate::{Outcome, Role, Session, Statement, blocking};
+use crate::{Outcome, Role, Session, Statement};
 
 pub(crate) fn handles(syntax: &ast::Statement) -> bool {
     use ast::Statement::*;
@@ -100,15 +101,15 @@ impl Session {
             query = format!("SELECT * FROM (\n{query}\n) AS renamed ({})", names.join(", "));
         }
         let stored = self.parse(query.clone()).await?.pop().ok_or_else(|| unsupported("an empty view"))?;
-        let (context, _pinned) = self.pin_tables(&stored, Vec::new(), Facts::default()).await?;
+        let (context, _pinned, _rows_charge) = self.pin_tables(&stored, Vec::new(), Facts::default()).await?;
         if context.tables.contains_key(&name) && create.or_replace {
             return Err(
                 ErrorKind::InvalidArgument.with(format!("view \"{}\" would depend on itself", name.name))
             );
         }
-        let bound = blocking(move || crossdock_sql::bind(&stored.parsed, &context)).await;
+        let bound = planning(&self.allowance(), move || crossdock_sql::bind(&stored.parsed, &context)).await;
         // A position would count from the start of the query, not of the statement.
-        let mut names = bound.map_err(|error| Error { position: None, ..error })?.column_names;
+        let mut names = bound.map_err(|error| Error { position: None, ..error })?.0.column_names;
         names.sort();
         if let Some([name, _]) = names.array_windows().find(|[left, right]| left == right) {
             return Err(ErrorKind::DuplicateColumn.with(format!("column \"{name}\" is named twice")));

@@ -40,7 +40,7 @@ impl Session {
             let target = append.target()?;
             let given = given_columns(insert, &target.columns)?;
             let types = given.iter().map(|&column| target.columns[column].data_type.clone()).collect();
-            let (bound, pinned) = self.bind(statement, parameters, Some(types)).await?;
+            let (bound, pinned) = self.bind(&handle, statement, parameters, Some(types)).await?;
             Ok(PlannedWrite { query: writing(bound.query, &given, target)?, append, pinned })
         });
         plan.await?.run(handle).await
@@ -61,7 +61,8 @@ impl Session {
         let plan = handle.attend(async {
             let declared = (!columns.is_empty())
                 .then(|| columns.iter().map(|column| column.data_type.clone()).collect());
-            let (Bound { query, column_names }, pinned) = self.bind(statement, parameters, declared).await?;
+            let (Bound { query, column_names }, pinned) =
+                self.bind(&handle, statement, parameters, declared).await?;
             if columns.is_empty() {
                 let found = column_names.into_iter().zip(query.root.types());
                 columns =

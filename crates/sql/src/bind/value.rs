@@ -30,6 +30,7 @@ impl Binder<'_> {
             return Ok(value.clone());
         }
         let value = self.within(syntax, |binder| binder.any_value(syntax))?;
+        crossdock_expression::check_for_stop()?;
         if value.size() > limits::MAX_EXPRESSION_SIZE { Err(limits::too_large()) } else { Ok(value) }
     }
 

@@ -1,0 +1,112 @@
+//! Bounds, in sum, the memory that clients can make the coordinator hold: their messages, statements,
+//! plans and unread rows.
+//!
+//! A user may hold as much as is left free. So one alone gets half, a second half of the rest, and
+//! there is always room for someone who asks for little. Nothing waits: what does not fit is refused.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use crossdock_protocol::{ErrorKind, Result, UserId};
+use parking_lot::Mutex;
+
+/// Larger charges leave a margin, so that a user who is at the limit can still look and cancel.
+const SMALL_BYTES: usize = 256 << 10;
+
+pub(crate) struct Pool {
+    limit_bytes: usize,
+    held: Mutex<Held>,
+}
+
+#[derive(Default)]
+struct Held {
+    by_all: usize,
+    by_user: HashMap<UserId, usize>,
+}
+
+/// One user's claim on the pool.
+#[derive(Clone)]
+pub struct Allowance {
+    pool: Arc<Pool>,
+    user: UserId,
+}
+
+/// Memory that is counted against a user until this is dropped.
+pub struct Charge {
+    allowance: Allowance,
+    bytes: usize,
+}
+
+impl Pool {
+    pub(crate) fn new(limit_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { limit_bytes, held: Mutex::default() })
+    }
+
+    pub(crate) fn allowance(self: &Arc<Self>, user: UserId) -> Allowance {
+        Allowance { pool: self.clone(), user }
+    }
+}
+
+impl Allowance {
+    pub fn charge(&self, bytes: usize) -> Result<Charge> {
+        let mut charge = self.nothing();
+        charge.resize(bytes).map(|()| charge)
+    }
+
+    pub fn nothing(&self) -> Charge {
+        Charge { allowance: self.clone(), bytes: 0 }
+    }
+
+    /// For what it is too late to refuse. The user's next charges fail instead.
+    pub fn overdraw(&self, bytes: usize) -> Charge {
+        let mut charge = self.nothing();
+        charge.set(bytes, &mut self.pool.held.lock());
+        charge
+    }
+}
+
+impl Charge {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Only growing can fail, and then nothing changes.
+    pub fn resize(&mut self, bytes: usize) -> Result<()> {
+        if bytes == self.bytes {
+            return Ok(());
+        }
+        let pool = self.allowance.pool.clone();
+        let held = &mut *pool.held.lock();
+        if let Some(more) = bytes.checked_sub(self.bytes) {
+            let before = held.by_user.get(&self.allowance.user).copied().unwrap_or(0);
+            let (own, free) = (before + more, pool.limit_bytes.saturating_sub(held.by_all + more));
+            if own + if bytes > SMALL_BYTES { own / 8 } else { 0 } > free {
+                let (before, more) = (before >> 20, more.div_ceil(1 << 20));
+                let message = format!(
+                    "this user's statements and results hold {before} MiB of the coordinator's memory, \
+                     and there is no room for {more} MiB more"
+                );
+                let hint =
+                    "Send less at once, close what is left open, or raise the coordinator's --client-memory.";
+                return Err(ErrorKind::Overloaded.with(message).with_hint(hint));
+            }
+        }
+        self.set(bytes, held);
+        Ok(())
+    }
+
+    fn set(&mut self, bytes: usize, held: &mut Held) {
+        let own = held.by_user.remove(&self.allowance.user).unwrap_or(0) + bytes - self.bytes;
+        if own > 0 {
+            held.by_user.insert(self.allowance.user, own);
+        }
+        held.by_all = held.by_all + bytes - self.bytes;
+        self.bytes = bytes;
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.resize(0).expect("shrinking cannot fail");
+    }
+}
