@@ -89,6 +89,7 @@ def test_answers_equal_duckdbs(engines, topic):
      [(False, None, False), (True, None, False), (False, None, False), (True, None, True)]),
     ("SELECT (WITH w AS (SELECT k.a) SELECT max((SELECT * FROM w)) FROM u) FROM k ORDER BY 1", [(1,), (2,), (3,), (6,)]),
     ("SELECT 1 / (a - 1) * NULL, NULL IN (1 / (a - 1), 2) FROM k WHERE a = 1", [(None, None)]),
+    ("SELECT substring(name FROM a * 2) FROM k* x WHERE 2 IS NOT DISTINCT FROM a * 2", [("oot",)]),
     ("SELECT j.*, j.a, * FROM k FULL JOIN u USING (a) AS j WHERE j.a = 5", [(5, 5, 5, None, None, 50)]),
 ])
 def test_where_duckdb_differs_the_answer_is_postgresqls(engines, sql, expected):

@@ -28,7 +28,7 @@ const BEFORE_A_VALUE: &[&str] =
     &["", "*", "&", "(", ",", "any", "some", "select", "where", "and", "or", "when", "then", "else"];
 const SET_OPERATORS: &[&str] = &["union", "intersect", "except"];
 const EMPTY_SELECT: &str = "an empty select list without FROM";
-const REFUSED: [(Pattern, &str); 14] = [
+const REFUSED: [(Pattern, &str); 15] = [
     (&[&["search"], &["depth", "breadth"], &["first"]], "SEARCH in a recursive query"),
     (&[&[")"], &["cycle"], &[], &["set", ","]], "CYCLE in a recursive query"),
     (&[&["from", "join"], &["rows"], &["from"]], "ROWS FROM"),
@@ -39,6 +39,7 @@ const REFUSED: [(Pattern, &str); 14] = [
     (&[&["for"], &["no", "key"], &["key", "share"]], "locking rows"),
     (&[&["select"], &["union", "intersect", "except", ")", ";"]], EMPTY_SELECT),
     (&[&[")"], &["."], &["*"]], "expanding a value with .*"),
+    (&[&["collation"], &["for"], &["("]], "COLLATION FOR"),
     (&[&["u"], &["&"], &["\""]], "a name with Unicode escapes"),
     (&[&["select", "("], &["@"]], "this prefix operator"),
     (&[&[")"], &["repeatable"], &["("]], "TABLESAMPLE with REPEATABLE"),
@@ -160,6 +161,13 @@ impl Rewriting {
                     && number.span.end == span.start)
     }
 
+    /// `FROM t*` asks for the tables that inherit from `t` too, and none does.
+    fn ends_with_descendants(&self) -> bool {
+        self.ends_with(&[&["from", "join"], &[], &["*"]])
+            && !self.ends_with(&[&["distinct", "as", "."], &[], &[], &[]])
+            && !["extract", "overlay", "substring", "trim"].iter().any(|function| self.is_in_call(function))
+    }
+
     /// Whether the innermost bracket holds the arguments of this function.
     fn is_in_call(&self, function: &str) -> bool {
         let name = self.open.last().and_then(|open| self.tokens.get(open.start.checked_sub(1)?));
@@ -238,7 +246,7 @@ impl Rewriting {
             let alias =
                 marker(&format!("{USING_ALIAS_MARKER}{}", identifier(&alias.to_ident(Span::empty()))));
             self.replace_last(3, [Token::Comma, alias, Token::RParen]);
-        } else if self.is_in_query && self.ends_with(&[&["select", "(", ","], &["name", "bpchar"], &["'"]]) {
+        } else if self.is_in_query && self.ends_with(&[&["name", "bpchar"], &["'"]]) {
             self.replace_last(2, [Token::make_keyword("TEXT"), last.clone()]);
         } else if self.follows_misleading_bracket() {
             // A plus sign changes no value, and shows the parser that one begins here.
@@ -250,6 +258,7 @@ impl Rewriting {
             self.replace_last(1, [marker(SYMMETRIC_MARKER), Token::LParen]);
         } else if self.ends_with(&[&["between"], &["asymmetric"]])
             || self.ends_with(&[&["from", "join"], &["only"]])
+            || self.ends_with_descendants()
         {
             self.replace_last(1, []);
         } else if self.ends_with(&[&["isnull"]]) && !self.ends_with(&[&["as"], &[]]) {

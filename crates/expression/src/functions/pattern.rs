@@ -47,16 +47,18 @@ impl Pattern {
         let first = build(MatchKind::LeftmostFirst)?;
         let longest = || build(MatchKind::All).map(Box::new).map(Ending::Longest);
         let mut parser = ParserBuilder::new().ignore_whitespace(flags.contains('x')).build();
+        let groups = first.create_captures();
+        let has_groups = groups.group_info().group_len(PatternID::ZERO) > 1;
         let has_choices = ["|", "?", ")*", ")+", "){"].iter().any(|choice| text.contains(choice));
         let ending = match has_choices.then(|| parser.parse(&text).ok()).flatten() {
-            Some(tree) if greed::has_mixed_group(&tree) => Ending::Unknown,
+            Some(tree) if has_groups && greed::has_mixed_group(&tree) => Ending::Unknown,
             Some(tree) if greed::of(&tree) == Some(Greed::Longest) => longest()?,
             // All its matches end in one place.
             Some(_) if text.ends_with('$') && !syntax.get_multi_line() => Ending::First,
             Some(tree) if greed::is_mixed(&tree) || text.contains('|') => Ending::Shortest,
             _ => Ending::First,
         };
-        Ok(Self { groups: first.create_captures(), first, ending })
+        Ok(Self { groups, first, ending })
     }
 
     /// A `LIKE` pattern whose escape character is the backslash.

@@ -148,10 +148,16 @@ impl Binder<'_> {
             );
         }
         call.check_is_plain()?;
-        if let ("pg_typeof", [Expr::Cast { data_type, .. }]) = (call.name.as_str(), &call.arguments[..])
-            && typing::names::is_alias_of_text(data_type)
-        {
-            return Err(unsupported(format!("pg_typeof of {data_type}")).with_hint("Such a value is text."));
+        match (call.name.as_str(), &call.arguments[..]) {
+            ("pg_typeof", [Expr::Cast { data_type, .. }]) if typing::names::is_alias_of_text(data_type) => {
+                return Err(
+                    unsupported(format!("pg_typeof of {data_type}")).with_hint("Such a value is text.")
+                );
+            }
+            ("pg_typeof", [Expr::Value(literal)]) if literal.clone().into_string().is_some() => {
+                return Ok(scalar::text("unknown"));
+            }
+            _ => {}
         }
         let mut arguments = call.starred.map_or(Ok(Vec::new()), |table| self.values_of(&table))?;
         let mut found = Vec::new();
@@ -188,7 +194,7 @@ impl Binder<'_> {
             (_, [value]) if let Some(data_type) = typing::names::by_internal_name(name) => {
                 typing::convert(value.clone(), &data_type)
             }
-            ("timestamptz", [day, time]) => typing::convert(
+            ("timestamptz", [day, time]) if day.data_type == DataType::Date32 => typing::convert(
                 operators::binary(day.clone(), BinaryOperator::Add, time.clone())?,
                 &typing::timestamp_with_zone(),
             ),

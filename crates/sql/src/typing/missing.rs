@@ -22,7 +22,9 @@ pub fn is_missing_form(name: &str, arguments: &[Expression]) -> bool {
         | "like_escape" => has(|data_type| *data_type == DataType::BinaryView),
         "generate_series" => has(DataType::is_floating),
         "gcd" | "lcm" => has(DataType::is_decimal),
-        "array_fill" => arguments.len() == 3,
+        "array_fill" | "generate_subscripts" | "bpchar" | "varchar" => arguments.len() == 3,
+        "similar_to_escape" => arguments.len() == 1,
+        "timestamptz" => arguments.len() == 2,
         "struct" => arguments.is_empty(),
         _ => false,
     }
