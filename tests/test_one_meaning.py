@@ -48,6 +48,13 @@ def test_every_reader_sees_the_same_draws_and_the_same_unordered_limit(connectio
         assert connection.execute(sql).fetchall() == [(expected,)], sql
 
 
+def test_every_reader_of_a_sorted_query_finds_it_sorted(connection):
+    query = f"SELECT n FROM {NUMBERS} ORDER BY -n"
+    assert connection.execute(f"WITH w AS MATERIALIZED ({query}) SELECT n FROM w LIMIT 2").fetchall() == [(ROWS,), (ROWS - 1,)]
+    assert connection.execute(f"WITH w AS ({query}) SELECT (TABLE w LIMIT 1), (SELECT array_agg(n) FROM w WHERE n < 4)"
+                              ).fetchall() == [(ROWS, [3, 2, 1])]
+
+
 def test_a_value_that_is_used_twice_is_drawn_once(connection):
     for sql, expected in [
         (f"SELECT count(*) FROM {NUMBERS} WHERE (floor(random() * 2), 1) <= (1, 1)", ROWS),

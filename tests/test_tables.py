@@ -65,6 +65,13 @@ def test_a_refused_statement_changes_nothing(cluster, sql, expected):
     assert history(cluster, "refused") == [] and history(cluster, "depots") == [(1, 400, 400)]
 
 
+def test_the_least_integers_are_found_in_a_truncated_partition(cluster):
+    cluster.query("CREATE TABLE truncated (big bigint, small integer) PARTITION BY (truncate(10, big), truncate(10, small))")
+    cluster.query(f"INSERT INTO truncated VALUES ({-2**63}, 1), (5, {-2**31}), (7, 7)")
+    for condition, count in [("big < 0", 1), ("small <= -1", 1), (f"big >= {-2**63}", 3), (f"small = {-2**31}", 1)]:
+        assert cluster.value(f"SELECT count(*) FROM truncated WHERE {condition}") == count, condition
+
+
 def test_a_partitioned_copy_is_exact_and_is_pruned(cluster, reference):
     cluster.query("CREATE TABLE by_month PARTITION BY (month(ordered_at), bucket(4, customer_id)) AS SELECT * FROM orders")
     reference.check("SELECT * FROM orders ORDER BY order_id", cluster.query("SELECT * FROM by_month ORDER BY order_id"))

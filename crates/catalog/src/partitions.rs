@@ -54,21 +54,38 @@ impl PartitionValues {
                     _ => return None,
                 };
                 let partition_of = |value: &Expression| {
-                    let value = value
-                        .as_literal()
-                        .filter(|_| value.data_type == subject.data_type)?
-                        .to_array()
-                        .ok()?;
-                    ScalarValue::try_from_array(&transform(&value, self.transform).ok()?, 0)
-                        .ok()
-                        .map(Expression::literal)
+                    self.partition_of(value.as_literal().filter(|_| value.data_type == subject.data_type)?)
                 };
-                let partition = Some(Expression::column(column, self.values.data_type().clone()));
-                let operands =
-                    [partition].into_iter().chain(values.iter().map(partition_of)).collect::<Option<_>>()?;
-                Some(Expression { kind, operands, data_type: predicate.data_type.clone() })
+                let partition = Expression::column(column, self.values.data_type().clone());
+                let operands = [Some(partition.clone())].into_iter().chain(values.iter().map(partition_of));
+                let implied = Expression {
+                    kind,
+                    operands: operands.collect::<Option<_>>()?,
+                    data_type: predicate.data_type.clone(),
+                };
+                match self.wrapped_partition() {
+                    Some(wrapped) if implied.operands.contains(&wrapped) => None,
+                    Some(wrapped) => Some(Expression::predicate(
+                        implied,
+                        Or,
+                        Expression::predicate(partition, Equal, wrapped),
+                    )),
+                    None => Some(implied),
+                }
             }
             _ => None,
         }
+    }
+
+    fn partition_of(&self, value: &ScalarValue) -> Option<Expression> {
+        let partitions = transform(&value.to_array().ok()?, self.transform).ok()?;
+        ScalarValue::try_from_array(&partitions, 0).ok().map(Expression::literal)
+    }
+
+    /// Truncating the least integers wraps around, so their partition is out of order.
+    fn wrapped_partition(&self) -> Option<Expression> {
+        let data_type = self.values.data_type();
+        let may_wrap = matches!(self.transform, Transform::Truncate(_)) && data_type.is_integer();
+        self.partition_of(&ScalarValue::min(data_type).filter(|_| may_wrap)?)
     }
 }

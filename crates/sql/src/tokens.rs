@@ -174,6 +174,20 @@ impl Rewriting {
         name.is_some_and(|name| is_word(&name.token, function))
     }
 
+    /// If the innermost bracket stands directly in `ROLLUP`, `CUBE` or `GROUPING SETS`, the parser takes it
+    /// for a list of keys. It holds a query, so it gets a second one.
+    fn double_bracket_of_key(&mut self) {
+        let [.., list, own] = &mut self.open[..] else { return };
+        let is_before = |index: usize, words| index > 0 && is_any_of(&self.tokens[index - 1].token, words);
+        if is_before(list.start, &["rollup", "cube", "sets"])
+            && is_before(own.start, &["(", ","])
+            && matches!(own.closing, Closing::Kept)
+        {
+            own.closing = Closing::Doubled;
+            self.insertions.push((own.start + 1, vec![Token::LParen]));
+        }
+    }
+
     fn bracket(&mut self) -> &mut Bracket {
         self.open.last_mut().unwrap_or(&mut self.outside)
     }
@@ -215,6 +229,9 @@ impl Rewriting {
     }
 
     fn rewrite_last(&mut self) {
+        if self.ends_with(&[&["("], &["select", "with"]]) || self.ends_with(&[&[")"], &["union", "intersect", "except"]]) {
+            self.double_bracket_of_key();
+        }
         let last = &self.tokens[self.tokens.len() - 1].token;
         if self.ends_with(&[&["version"], &["as"], &["of"], &["0"]]) {
             let call = [Token::LParen, marker(VERSION_MARKER), Token::Comma, last.clone(), Token::RParen];

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use crossdock_plan::SharedId;
+use crossdock_plan::{SharedId, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator};
@@ -13,7 +13,7 @@ use super::scope::rename_columns;
 use super::{Binder, Named, unsupported};
 use crate::identifier;
 use crate::references::names_read;
-use crate::tree::{ColumnSet, Node, Operator, Output, Source};
+use crate::tree::{Column, ColumnSet, Node, Operator, Output, Source};
 use crate::typing::{self, names::NUMERIC};
 
 pub struct CommonTable {
@@ -23,7 +23,8 @@ pub struct CommonTable {
 }
 
 enum Rows {
-    Shared(SharedId),
+    /// Shared rows have no order, so each reader sorts them, by the columns after the named ones.
+    Shared { id: SharedId, order: Vec<SortKey> },
     /// It reads an enclosing query, so each reader gets a copy.
     Correlated {
         output: Output,
@@ -32,10 +33,7 @@ enum Rows {
         is_read: bool,
     },
     /// A recursive query, as its own step sees it.
-    PreviousRound {
-        types: Vec<DataType>,
-        is_read: bool,
-    },
+    PreviousRound { types: Vec<DataType>, is_read: bool },
 }
 
 impl Binder<'_> {
@@ -69,9 +67,10 @@ impl Binder<'_> {
             rename_columns(names.iter_mut(), &table.alias)?;
             // With a single reader, materialising changes nothing that can be seen.
             let rows = if output.node.can_be_shared() {
-                Rows::Shared(
-                    self.tree.share(output, table.materialized == Some(ast::CteAsMaterialized::Materialized)),
-                )
+                let order = output.node.order().to_vec();
+                output.columns.extend(order.iter().map(|key| Column(key.column)));
+                let materialized = table.materialized == Some(ast::CteAsMaterialized::Materialized);
+                Rows::Shared { id: self.tree.share(output, materialized), order }
             } else {
                 let is_repeatable = output.node.settle_ties(&output.columns);
                 Rows::Correlated { output, is_repeatable, is_read: false }
@@ -108,7 +107,14 @@ impl Binder<'_> {
             .any(|table| matches!(table.rows, Rows::PreviousRound { .. }));
         let table = &mut self.common_tables[index];
         let output = match &mut table.rows {
-            Rows::Shared(id) => self.tree.read_shared(*id),
+            Rows::Shared { id, order } => {
+                let Output { node, mut columns } = self.tree.read_shared(*id);
+                let keys = order.iter().zip(columns.split_off(table.column_names.len()));
+                Output {
+                    node: node.sort(keys.map(|(key, column)| SortKey { column: column.0, ..*key }).collect()),
+                    columns,
+                }
+            }
             Rows::Correlated { is_repeatable: false, is_read: true, .. } => {
                 return Err(unsupported(
                     "reading twice a correlated WITH query that is random, or picks among a window's peers,",
