@@ -22,6 +22,13 @@ from .tables import COLUMNS
 
 TIME_LIMIT_S = 20
 RELATIVE_ERROR = 1e-9
+# PostgreSQL has no DISTINCT over a window, so it is given an aggregate that does the same.
+WINDOWED_DISTINCT_COUNT = "/*over a window*/ count(DISTINCT "
+DISTINCT_COUNT = """
+    CREATE FUNCTION pg_temp.distinct_elements(list anycompatiblearray) RETURNS BIGINT LANGUAGE sql
+        AS 'SELECT count(DISTINCT element) FROM unnest(list) element';
+    CREATE AGGREGATE pg_temp.count_distinct(anycompatible)
+        (SFUNC = array_append, STYPE = anycompatiblearray, INITCOND = '{}', FINALFUNC = pg_temp.distinct_elements)"""
 
 
 class Failure(str):
@@ -101,6 +108,7 @@ class PostgreSQL:
 
     def __init__(self, tables, address):
         self.connection = psycopg.connect(address, autocommit=True, prepare_threshold=None)
+        self.connection.execute(DISTINCT_COUNT)
         columns = ", ".join(f"{name} {about[1]}" for name, about in COLUMNS.items())
         for name, table in tables.items():
             self.connection.execute(f"CREATE TEMPORARY TABLE {name} ({columns})")
@@ -111,6 +119,7 @@ class PostgreSQL:
             self.connection.execute(f"ANALYZE {name}")
 
     def answer(self, sql):
+        sql = sql.replace(WINDOWED_DISTINCT_COUNT, "pg_temp.count_distinct(")
         return answer(self.connection, re.sub(r"/\*PostgreSQL (.*?)\*/", r"\1", sql))
 
 

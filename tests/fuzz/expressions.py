@@ -5,8 +5,8 @@ from dataclasses import dataclass, field, replace
 from .pieces import piece
 from .tables import TYPE_NAMES, VALUES, VAST_ROWS
 
-KINDS = ["int"] * 6 + ["text"] * 3 + ["dec", "float"] * 2 + ["huge", "wide", "date", "moment", "bool"]
-COMPARABLE = [["int", "huge", "dec", "wide", "float"], ["date", "moment"], ["text"], ["bool"]]
+KINDS = ["int"] * 6 + ["text"] * 3 + ["dec", "float"] * 2 + ["huge", "wide", "date", "moment", "length", "bool"]
+COMPARABLE = [["int", "huge", "dec", "wide", "float"], ["date", "moment"], ["length"], ["text"], ["bool"]]
 
 # In a template, {kind} is any value of that kind, {same} one of the kind being made, and {word} one of WORDS.
 WORDS = {
@@ -47,7 +47,9 @@ TEMPLATES = {
     "date": ["({date} + ({int} % 400)::INTEGER)", "({date} - {count})", "{moment}::DATE", "({date} + {span})::DATE",
              "date_trunc('{unit}', {date})::DATE", "{date}::TEXT::DATE"],
     "moment": ["({moment} + {span})", "({moment} - {span})", "({date} + {span})", "{date}::TIMESTAMP",
-               "date_trunc('{unit}', {moment})", "({moment} + {int} % 100 * INTERVAL '1 hour')", "coalesce({moment}, {date})"],
+               "date_trunc('{unit}', {moment})", "({moment} + {int} % 100 * INTERVAL '1 hour')", "coalesce({moment}, {date})",
+               "({moment} + least(greatest({length}, INTERVAL '-9 days'), INTERVAL '9 days'))"],
+    "length": ["({moment} - {moment})", "({int} % 100 * INTERVAL '12 hours')", "({length} + {length})", "(- {length})"],
     "bool": ["({bool} AND {bool})", "({bool} OR {bool})"] * 5 + [
         "(NOT {bool})", "(NOT {bool})", "({bool} IS {not}TRUE)", "({bool} IS {not}FALSE)", "({text} {not}LIKE {pattern})",
         "({text} {not}ILIKE {pattern})", "starts_with({text}, {needle})", "(({int}, {text}) {compare} ({int}, {text}))",
@@ -57,14 +59,15 @@ TEMPLATES = {
 ANY_AGGREGATE = ["min({same}){filter}", "max({same}){filter}"]
 AGGREGATES = {
     "int": ["count(*){filter}"] * 3 + ["count({distinct}{any}){filter}", "(sum({distinct}{int}){filter})::BIGINT"] * 3
-           + ["bit_or({int}){filter}", "regr_count({int}, {int}){filter}"],
+           + ["bit_or({int}){filter}", "bit_and({int}){filter}", "regr_count({int}, {int}){filter}"],
     "dec": ["sum({distinct}{dec}){filter}"] * 2, "wide": ["sum({distinct}{wide}){filter}", "sum({distinct}{huge}){filter}"],
     "float": ["sum({distinct}{float}::FLOAT8){filter}"] * 2, "bool": ["bool_and({bool}){filter}", "bool_or({bool}){filter}"],
 }
 ANY_ORDERED_AGGREGATE = ["percentile_disc({fraction}) WITHIN GROUP (ORDER BY {same}){filter}",
                          "(array_agg({distinct}{same} ORDER BY {again}{direction}){filter})[{positive}]",
                          "mode() WITHIN GROUP (ORDER BY {same}){filter}"]
-ORDERED_AGGREGATES = {"text": ["md5(string_agg({distinct}{text}, ',' ORDER BY {again}{direction}){filter})"] * 2,
+ORDERED_AGGREGATES = {"int": ["rank({count}) WITHIN GROUP (ORDER BY {int}{direction})"],
+                      "text": ["md5(string_agg({distinct}{text}, ',' ORDER BY {again}{direction}){filter})"] * 2,
                       "float": ["percentile_cont({fraction}) WITHIN GROUP (ORDER BY {int}::FLOAT8){filter}"] * 2}
 # Engines round these differently, so nothing but the client may read them.
 INEXACT = ["({dec} / nullif({dec}, 0))", "sqrt(abs({int}))", "{wide}::FLOAT8", "ln(1 + abs({dec}))", "({float}::FLOAT8 / 3)"]

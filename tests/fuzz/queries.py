@@ -3,9 +3,11 @@ from dataclasses import dataclass, replace
 from itertools import count
 from random import Random
 
+from .engines import WINDOWED_DISTINCT_COUNT
 from .expressions import AGGREGATES, ANY_AGGREGATE, KINDS, Expressions, Scope, null
 from .pieces import piece
-from .tables import COLUMNS, FIRST_VAST_SEED, SIZES, TYPE_NAMES, VAST_ROWS
+from .reports import Reports
+from .tables import FIRST_VAST_SEED, SIZES, TYPE_NAMES, VAST_ROWS, sizes
 
 # Bounds the rows that any engine handles, even one that runs a subquery for each row.
 ROW_BUDGET = 40_000
@@ -25,7 +27,10 @@ class Query:
 
 
 def generate(seed):
-    return Queries(seed).statement() if seed < FIRST_VAST_SEED else Queries(seed).vast_statement()
+    queries, is_vast = Queries(seed), seed >= FIRST_VAST_SEED
+    if queries.chance(0.8 if is_vast else 0.2):
+        return queries.report()
+    return queries.vast_statement() if is_vast else queries.statement()
 
 
 def columns_of(alias, kinds):
@@ -36,10 +41,10 @@ def named(values):
     return ", ".join(f"{value} AS c{number}" for number, value in enumerate(values))
 
 
-class Queries(Expressions):
+class Queries(Expressions, Reports):
     def __init__(self, seed):
         self.random, self.numbers, self.common_tables = Random(seed), count(), []
-        self.wants_vast = False
+        self.seed, self.sizes, self.wants_vast = seed, sizes(seed), False
         self.queries_left = self.pick([1, 2, 2, 3, 3, 4, 5, 7])
 
     def may_nest(self):
@@ -75,8 +80,21 @@ class Queries(Expressions):
 
     def vast_statement(self):
         """The first table that has room is `vast`."""
-        self.wants_vast, kinds = True, self.kinds()
-        query = self.select(kinds, [], VAST_ROWS * 4, grouped_share=0.8)
+        self.wants_vast = True
+        return self.first_of(self.select(self.kinds(), [], VAST_ROWS * 4, grouped_share=0.8))
+
+    def report(self):
+        if self.chance(0.25):
+            text, kinds = self.first_rows()
+            return Query(text, kinds, 400, is_ordered=True)
+        return self.first_of(self.select(self.kinds(), [], 1, grouped_share=0.75, source=self.report_source()))
+
+    def first_of(self, query):
+        """With a count of all the rows, so that those past the limit are checked too."""
+        kinds = query.kinds
+        if self.chance(0.5):
+            text = f"SELECT *, count(*) OVER () AS c{len(kinds)} FROM ({query.text}) counted"
+            query, kinds = replace(query, text=text), [*kinds, "int"]
         return Query(f"SELECT * FROM ({query.text}) sorted{self.order_by(kinds)} LIMIT 500", kinds, 500, is_ordered=True)
 
     def query(self, kinds, outer, budget):
@@ -142,22 +160,25 @@ class Queries(Expressions):
         return Query(f"SELECT {first} FROM ({seed.text}) seed {self.pick(['UNION', 'UNION ALL'])}"
                      f" SELECT {step} FROM {text} WHERE {rounds} < 2{where}", [*kinds, "int"], scope.rows)
 
-    def select(self, kinds, outer, budget, ends_inexactly=False, is_total=False, grouped_share=0.3):
+    def select(self, kinds, outer, budget, ends_inexactly=False, is_total=False, grouped_share=0.3, source=None):
         if outer and not is_total and self.chance(0.04):
             scope = Scope([], outer, 1, budget)
             values = [self.value(kind, replace(scope, columns=outer), 1) for kind in kinds]
             return Query(f"SELECT {named(values)}" + piece(f" WHERE {self.value('bool', scope, 1)}"), kinds, 1)
-        text, scope = self.from_where(outer, budget)
+        text, scope = source or self.from_where(outer, budget)
         if is_total or self.chance(grouped_share):
             clauses, scope = self.grouping(scope, is_total)
             text += clauses
+        windows = Windows(self, scope)
         if self.chance(0.2):
-            scope = replace(scope, window=Windows(self, scope).call)
+            scope = replace(scope, window=windows.call)
         values = [self.value(kind, scope, self.pick([0, 1, 1, 2])) for kind in kinds]
         if scope.group and not scope.columns:
             values[0] = f"CASE WHEN count(*) >= 0 THEN {values[0]} END" if self.chance(0.3) else self.aggregate(kinds[0], scope.group)
         if ends_inexactly:
             values.append(piece(self.inexact(scope), "NULL::FLOAT8"))
+        text += windows.clause()
+        if ends_inexactly:
             return Query(f"SELECT {named(values)}{text}", kinds, scope.rows, ends_inexactly=True)
         if self.chance(0.05) and not is_total:
             keys = self.random.sample(range(len(kinds)), self.random.randint(1, len(kinds)))
@@ -175,7 +196,7 @@ class Queries(Expressions):
         connective = " OR " if self.chance(0.2) else " AND "
         return f" FROM {text}" + piece(f" WHERE {connective.join(conditions)}" if conditions else ""), scope
 
-    def joins(self, outer, budget, items):
+    def joins(self, outer, budget, items, is_whole=True):
         text, columns, rows = self.from_item(outer, budget)
         for number in range(1, items):
             join = self.pick(JOINS)
@@ -184,7 +205,7 @@ class Queries(Expressions):
             if is_lateral:
                 right, added, more = self.derived(columns + outer, left, "LATERAL ")
             elif self.chance(0.1):
-                right, added, more = self.joins(outer, left, 2)
+                right, added, more = self.joins(outer, left, 2, is_whole=False)
                 right = f"({right})"
             else:
                 right, added, more = self.from_item(outer, left * 2)
@@ -194,6 +215,8 @@ class Queries(Expressions):
                 # PostgreSQL insists on an equality, so its copy gets one that always holds.
                 zeros = [f"({side[0][0]} IS NULL)::INTEGER * 0" for side in (columns, added)]
                 condition = f" ON ({condition.removeprefix(' ON ')}){POSTGRES_ONLY.format(f'AND {zeros[0]} = {zeros[1]}')}"
+            if join == "CROSS JOIN" and number == items - 1 and is_whole and self.chance(0.5):
+                join = ","
             if condition and number == 1 and (shared := self.shared_columns(columns, added)) and self.chance(0.15):
                 condition, added = f" USING ({shared[0]})", added + [shared] * (items == 2 and not outer and budget == ROW_BUDGET)
             text += piece(f" {join} {right}{condition}")
@@ -261,11 +284,10 @@ class Queries(Expressions):
 
     def table(self, budget):
         fitting = [name for name, rows in SIZES.items() if rows <= max(budget, 7)]
-        name, alias = self.pick(fitting + fitting[2:] * 7), f"t{next(self.numbers)}"
+        name = self.pick(fitting + fitting[2:] * 7)
         if self.wants_vast and budget >= VAST_ROWS:
             name, self.wants_vast = "vast", False
-        columns = [(f"{alias}.{column}", about[0]) for column, about in COLUMNS.items()]
-        return f"{piece(name, 'few')} {alias}", columns, SIZES.get(name, VAST_ROWS)
+        return *self.named_table(name), self.sizes[name]
 
     def derived(self, outer, budget, prefix=""):
         query, alias = self.query(self.kinds(), outer, budget), f"t{next(self.numbers)}"
@@ -289,6 +311,8 @@ class Queries(Expressions):
         column, kind = self.pick(rows.columns)
         if self.chance(0.7):
             return column, kind
+        if self.chance(0.15) and rows.subqueries and self.may_nest():
+            return piece(self.subquery_value(kind, replace(rows, outer=[])), null(kind)), kind
         return self.pick([(f"({column} IS NULL)", "bool"), (f"coalesce({column}, {self.constant(kind)})", kind),
                           (f"({column} > {self.constant(kind)})", "bool"), (f"({column} IS NULL)::INTEGER", "int"),
                           *[(f"({column} / 2 + 1)", kind), (f"({column} % 3)", kind)] * (kind == "int")])
@@ -329,6 +353,10 @@ class Windows:
 
     def __init__(self, queries, scope):
         self.queries, self.scope, self.may_count_rows = queries, replace(scope, subqueries=False), True
+        self.definitions = []
+
+    def clause(self):
+        return f" WINDOW {', '.join(self.definitions)}" if self.definitions else ""
 
     def call(self, kind):
         make, scope = self.queries, self.scope
@@ -337,6 +365,9 @@ class Windows:
         order = [make.fill("{any}{direction}", scope, 0) for _ in range(make.pick([1, 1, 2]))]
         aggregate = make.pick(AGGREGATES.get(kind, []) + ANY_AGGREGATE * (kind != "bool"))
         template = aggregate.replace("{distinct}", "").replace("{filter}", "{filter} <over>")
+        # This takes the square of a partition's rows if its frame moves.
+        if kind == "int" and scope.rows < ROW_BUDGET / 10 and make.chance(0.15):
+            template = WINDOWED_DISTINCT_COUNT + "{any}){filter} <over>"
         if self.may_count_rows and make.chance(0.45):
             self.may_count_rows = False
             ids = [text for text, _ in scope.columns if text.endswith(".id")] if not scope.group else []
@@ -350,12 +381,17 @@ class Windows:
                                       (make.pick(["date", "moment"]), ["INTERVAL '1 day'", "INTERVAL '1 month'"])])
             order, frame = [make.fill(f"{{{key}}}{{direction}}", scope, 0)], self.frame("RANGE", offsets)
         elif kind == "int" and make.chance(0.4):
-            template, frame = make.pick(["rank() <over>", "dense_rank() <over>", "floor(cume_dist() <over> * 64)::BIGINT"]), ""
+            template, frame = make.pick(["rank() <over>", "dense_rank() <over>", "floor(cume_dist() <over> * 64)::BIGINT",
+                                         "floor(percent_rank() <over> * 64)::BIGINT"]), ""
         else:
             order, frame = make.pick([([], ""), (order, ""), (order, self.frame("GROUPS", "012"))])
         if frame and "{filter}" in template and make.chance(0.2):
             frame += piece(f" EXCLUDE {make.pick(['CURRENT ROW', 'GROUP', 'TIES'])}")
         over = f"OVER ({partition}{'ORDER BY ' * bool(order)}{', '.join(order)}{piece(frame)})"
+        if make.chance(0.15):
+            name = f"v{next(make.numbers)}"
+            self.definitions.append(over.replace("OVER", f"{name} AS", 1))
+            over = f"OVER {name}"
         return make.fill(template, scope, 0, kind).replace("<over>", over)
 
     def frame(self, units, offsets):

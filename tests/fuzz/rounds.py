@@ -12,9 +12,8 @@ from . import tables
 from .engines import TIME_LIMIT_S, DuckDB, Failure, PostgreSQL, answer, describe, same_answer
 from .pieces import plain, shrink
 from .queries import generate
+from .tables import SEEDS_PER_ROUND
 
-# Seeds that share their tables. The coordinator must still remember all of their queries at the end.
-SEEDS_PER_ROUND = 500
 SHRUNK_PER_ROUND = 3
 # In bytes. `None` leaves the choice to the cluster.
 SETTINGS = {
@@ -34,6 +33,11 @@ EVIDENCE = {
     "spilled": ("tasks", "state = 'committed' AND spilled_bytes > 0"),
     "retried with more memory": ("tasks", "cause = 'out of memory'"),
     "retried after a worker was killed": ("tasks", "cause = 'worker lost'"),
+}
+# These are counted too, but need the large tables, or are too rare for every round to have them.
+RARER_EVIDENCE = {
+    "sent a scout": ("stages", "plan LIKE 'Limit:%Scan %' AND query_id IN (SELECT query_id FROM system.queries WHERE sql NOT LIKE '%(SELECT%')"),
+    "aggregated below a join": ("stages", "plan LIKE '%sum_carry%' AND plan NOT LIKE '%Expand%'"),
 }
 UNJUDGED, WRONG = "no judge could answer", "WRONG"
 TIMED_OUT = "57014"
@@ -93,7 +97,17 @@ class Round:
 
     def evidence(self):
         return {f"queries that {what}": self.cluster.value(f"SELECT count(DISTINCT query_id) FROM system.{table} WHERE {test}")
-                for what, (table, test) in EVIDENCE.items()}
+                for what, (table, test) in (EVIDENCE | RARER_EVIDENCE).items()}
+
+
+def load(cluster, name, files, partition_key):
+    if not partition_key:
+        return cluster.load(name, files)
+    cluster.load(f"loaded_{name}", files)
+    columns = ", ".join(f"{column} {about[1]}" for column, about in tables.COLUMNS.items())
+    cluster.query(f"CREATE TABLE {name} ({columns}) PARTITION BY ({partition_key})")
+    for half in range(2):
+        cluster.query(f"INSERT INTO {name} SELECT * FROM loaded_{name} WHERE id % 2 = {half}")
 
 
 @contextmanager
@@ -105,8 +119,10 @@ def started(seed, postgres_address, postgres_first=False):
         cluster = Cluster(folder, workers=3)
         try:
             for name, table in data.items():
-                tables.write_files(first_seed, table, Path(folder, "data", name))
-            cluster.restore().load_folders(Path(folder, "data"))
+                tables.write_files(first_seed, name, table, Path(folder, "data", name))
+            cluster.restore()
+            for name in data:
+                load(cluster, name, Path(folder, "data", name), tables.layout(first_seed, name)[1])
             postgres = PostgreSQL(data, postgres_address)
             with cluster.connect(prepare_threshold=None) as connection, closing(postgres.connection):
                 connection.execute(f"SET statement_timeout = '{TIME_LIMIT_S}s'")
