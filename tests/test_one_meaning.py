@@ -55,6 +55,18 @@ def test_every_reader_of_a_sorted_query_finds_it_sorted(connection):
                               ).fetchall() == [(ROWS, [3, 2, 1])]
 
 
+def test_a_subquery_in_an_expression_keeps_the_order_of_the_rows(connection):
+    rows = f"(SELECT n FROM {NUMBERS} ORDER BY -n) sorted"
+    for sql, expected in [
+        (f"SELECT n + (SELECT min(n) FROM {NUMBERS}) FROM {rows} LIMIT 1", [(ROWS + 1,)]),
+        (f"SELECT n FROM {rows} WHERE n IN (SELECT n / 2 FROM {NUMBERS}) LIMIT 1", [(ROWS // 2,)]),
+        (f"SELECT array_agg(n) FROM {rows} WHERE n < (SELECT 4) GROUP BY ROLLUP (n > 0)", [([3, 2, 1],)] * 2),
+        (f"SELECT (SELECT max(n * place) FROM (SELECT n, row_number() OVER () AS place FROM"
+         f" (SELECT n FROM {NUMBERS} WHERE n <= m ORDER BY -n) sorted) numbered) FROM (VALUES (3)) v(m)", [(4,)]),
+    ]:
+        assert connection.execute(sql).fetchall() == expected, sql
+
+
 def test_a_value_that_is_used_twice_is_drawn_once(connection):
     for sql, expected in [
         (f"SELECT count(*) FROM {NUMBERS} WHERE (floor(random() * 2), 1) <= (1, 1)", ROWS),

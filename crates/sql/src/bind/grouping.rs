@@ -17,8 +17,9 @@ use crate::identifier;
 use crate::limits::MAX_GROUPING_SETS;
 use crate::references::name_parts;
 use crate::sugar::grouping_sets::GroupingSets;
+use crate::sugar::partial::Calls;
 use crate::tokens::DISTINCT_MARKER;
-use crate::tree::{Column, ColumnSet, Node, Operator, Scalar, scalar};
+use crate::tree::{Column, ColumnSet, Node, Operator, Scalar, depends_on_order, scalar};
 
 type Set = BTreeSet<usize>;
 
@@ -154,7 +155,8 @@ impl Binder<'_> {
         level: &mut Level,
         items: impl Iterator<Item = &'a mut Item<'b>>,
     ) -> Result<Node> {
-        let calls = std::mem::take(&mut level.aggregates);
+        let mut calls = std::mem::take(&mut level.aggregates);
+        inherit_order(&mut calls, &input);
         let mut needed: ColumnSet = group_by.keys.iter().flat_map(Scalar::reads).collect();
         needed.extend(Operator::Aggregate { keys: Vec::new(), calls: calls.clone() }.reads());
         let lists = level.lists.extract_if(.., |(element, _)| needed.contains(element)).collect();
@@ -212,6 +214,13 @@ impl Binder<'_> {
         });
         outcome.map(|()| node.map(groupings))
     }
+}
+
+/// PostgreSQL's users sort a subquery to order a `string_agg` over it. Here the rows are split
+/// among tasks, so the call must ask for that order itself.
+fn inherit_order(calls: &mut Calls, input: &Node) {
+    let unordered = calls.iter_mut().filter(|(_, call)| depends_on_order(call) && call.order.is_empty() && !call.distinct);
+    unordered.for_each(|(_, call)| call.order = input.order().to_vec());
 }
 
 fn written_keys(element: &ast::Expr) -> Vec<&ast::Expr> {

@@ -14,7 +14,7 @@ use itertools::Itertools;
 
 use super::outer_rows;
 use crate::limits;
-use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Tree, scalar};
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Tree, counts_rows, scalar};
 
 pub fn decorrelate(tree: &mut Tree) -> Result<()> {
     for id in super::sharing::readers_first(tree) {
@@ -245,6 +245,13 @@ impl<'a> Domain<'a> {
 
     fn carry_unary(&mut self, node: Node) -> Result<Output> {
         let (mut operator, [input]) = node.into_parts();
+        // `row_number() OVER ()` follows a sort below it, which carrying drops.
+        if let Operator::Window { order, calls, .. } = &mut operator
+            && order.is_empty()
+            && calls.iter().all(|(_, call)| counts_rows(call))
+        {
+            *order = input.order().to_vec();
+        }
         let Output { node, columns } = self.carry(input)?;
         self.redirect(&mut operator, &columns);
         if let Operator::Aggregate { keys, .. } | Operator::Window { partition: keys, .. } = &mut operator {

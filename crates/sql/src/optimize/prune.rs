@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crossdock_plan::JoinKind;
 
-use crate::tree::{Column, ColumnSet, Node, Operator, Output, Source, Tree, depends_on_order};
+use crate::tree::{Column, ColumnSet, Node, Operator, Output, Source, Tree};
 
 /// A shared definition has no order, but one that is copied into its reader keeps it.
 #[derive(Clone, Copy, PartialEq)]
@@ -50,7 +50,6 @@ impl Pruning {
         if let Some(survivor) = self.survivor(&mut node, ordered) {
             return self.node(survivor, ordered);
         }
-        inherit_order(&mut node);
         self.needed.extend(node.operator.reads());
         let ordered = match node.operator {
             Operator::Limit { .. } => true,
@@ -107,14 +106,4 @@ impl Pruning {
         };
         Some(node.inputs[survivor].take())
     }
-}
-
-/// PostgreSQL's users sort a subquery to order a `string_agg` over it. Here the rows are split
-/// among tasks, so the call must ask for that order itself.
-fn inherit_order(node: &mut Node) {
-    let Operator::Aggregate { calls, .. } = &mut node.operator else { return };
-    let unordered = calls
-        .iter_mut()
-        .filter(|(_, call)| depends_on_order(call) && call.order.is_empty() && !call.distinct);
-    unordered.for_each(|(_, call)| call.order = node.inputs[0].order().to_vec());
 }

@@ -155,7 +155,10 @@ fn spare(value: &mut Expression, outer: &ColumnSet, is_reached: &Expression) {
     }
 }
 
+/// A join loses the order of its input, which a subquery in an expression must not. If nothing can
+/// tell the order, the sort is pruned.
 fn stack(input: Node, mut step: Node) -> Node {
+    let order = if step.inputs.is_empty() { Vec::new() } else { input.order().to_vec() };
     step.inputs.insert(0, input);
-    step
+    step.sort(order)
 }

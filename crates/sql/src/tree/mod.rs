@@ -24,6 +24,7 @@ use crossdock_plan::{
 use crate::TableStatistics;
 pub use columns::{Column, ColumnSet, Columns};
 pub use scalar::Scalar;
+pub use ties::counts_rows;
 
 /// A whole statement.
 pub struct Tree {

@@ -23,6 +23,11 @@ impl Node {
     }
 }
 
+/// Whether a call goes by the places of rows alone, so that it can be given any order that they are in.
+pub fn counts_rows(call: &WindowCall) -> bool {
+    picks_among_ties(call) && !needs_peers(call)
+}
+
 fn is_left_to_chance(operator: &Operator) -> bool {
     let is_beyond_help = |(_, call): &(Column, WindowCall)| picks_among_ties(call) && needs_peers(call);
     matches!(operator, Operator::Window { calls, .. } if calls.iter().any(is_beyond_help))
@@ -72,7 +77,7 @@ fn settled(mut node: Node, read: &ColumnSet) -> Node {
         }
         Operator::Aggregate { calls, .. } => {
             for (_, call) in calls.iter_mut().filter(|(_, call)| depends_on_order(call) && !call.distinct) {
-                call.order = total(if call.order.is_empty() { input.order() } else { &call.order }, input);
+                call.order = total(&call.order, input);
             }
         }
         Operator::Window { partition, order, calls } => {
