@@ -229,7 +229,9 @@ impl Rewriting {
     }
 
     fn rewrite_last(&mut self) {
-        if self.ends_with(&[&["("], &["select", "with"]]) || self.ends_with(&[&[")"], &["union", "intersect", "except"]]) {
+        if self.ends_with(&[&["("], &["select", "with"]])
+            || self.ends_with(&[&[")"], &["union", "intersect", "except"]])
+        {
             self.double_bracket_of_key();
         }
         let last = &self.tokens[self.tokens.len() - 1].token;

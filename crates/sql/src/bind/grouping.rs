@@ -219,7 +219,9 @@ impl Binder<'_> {
 /// PostgreSQL's users sort a subquery to order a `string_agg` over it. Here the rows are split
 /// among tasks, so the call must ask for that order itself.
 fn inherit_order(calls: &mut Calls, input: &Node) {
-    let unordered = calls.iter_mut().filter(|(_, call)| depends_on_order(call) && call.order.is_empty() && !call.distinct);
+    let unordered = calls
+        .iter_mut()
+        .filter(|(_, call)| depends_on_order(call) && call.order.is_empty() && !call.distinct);
     unordered.for_each(|(_, call)| call.order = input.order().to_vec());
 }
 

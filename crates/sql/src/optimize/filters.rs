@@ -171,10 +171,12 @@ fn push_into_join(node: Node, mut above: Vec<Expression>, columns: &Columns) -> 
     let may_filter_left = matches!(kind, JoinKind::Inner | JoinKind::Semi);
     if may_filter_left {
         for_left = take_conditions_on(&left, &left_columns, &mut conditions);
+        for_left.extend(without_padding(&left, &conditions, columns));
     }
     if kind != JoinKind::Full {
         for_left.extend(take_conditions_on(&left, &left_columns, &mut above));
         for_right = take_conditions_on(&right, &right_columns, &mut conditions);
+        for_right.extend(without_padding(&right, &conditions, columns));
     }
     let pairs = conditions.iter().filter_map(|condition| {
         let (left, right, _) = condition.as_join_key(&left_columns)?;
@@ -223,6 +225,23 @@ fn constants(node: &Node) -> HashMap<Column, Expression> {
         Operator::Join { kind, .. } if *kind != JoinKind::Full => constants(&node.inputs[0]),
         _ => HashMap::new(),
     }
+}
+
+/// Rejects the rows that an outer join in `side` pads with nulls, if `conditions` cannot match them.
+/// That join then becomes an inner one, which may be reordered freely.
+fn without_padding(side: &Node, conditions: &[Expression], columns: &Columns) -> Vec<Expression> {
+    let padded_inputs = side.nodes().flat_map(|node| match node.operator {
+        Operator::Join { kind: JoinKind::Left, .. } => &node.inputs[1..],
+        Operator::Join { kind: JoinKind::Full, .. } => node.inputs.as_slice(),
+        _ => &[],
+    });
+    let padded: ColumnSet = padded_inputs.flat_map(Node::defined).collect();
+    let is_rejected = |column: &Column| {
+        padded.contains(column)
+            && conditions.iter().any(|condition| rejects_nulls(condition, &[*column].into()))
+    };
+    let read = conditions.iter().flat_map(Scalar::reads).unique();
+    read.filter(is_rejected).map(|column| scalar::is_not_null(columns.value(column))).collect()
 }
 
 /// Whether `right` has one row for each value of its join keys.

@@ -95,6 +95,17 @@ fn every_from_order_gives_one_plan_that_starts_with_the_selective_join() {
 }
 
 #[test]
+fn a_later_join_on_its_padded_side_makes_an_outer_join_inner() {
+    let kinds = |key: &str| {
+        let sql = format!(
+            "SELECT 1 FROM sales s LEFT JOIN items i ON s.item = i.id JOIN regions r ON {key} = r.id"
+        );
+        joins(&plan(&sql)).iter().filter(|join| join.kind == JoinKind::Inner).count()
+    };
+    assert_eq!([kinds("i.region"), kinds("coalesce(i.region, 1)")], [2, 1]);
+}
+
+#[test]
 fn a_semi_join_goes_to_the_table_that_it_filters() {
     let query = plan(
         "SELECT 1 FROM sales s JOIN items i ON s.item = i.id WHERE i.region IN (SELECT id FROM regions WHERE name = 'x')",
