@@ -1,7 +1,7 @@
 # Fair sharing and admission
 
 **Decision.** Queries are sorted into two lanes by the CPU that they turn out to need. Every worker keeps slots and memory
-for both, and the kernel prefers the short lane. Within a lane, users share evenly. Only queries that have proved large
+for both, and the kernel prefers the short lane. Within a lane, users share evenly, and a user's oldest queries go first. Only queries that have proved large
 wait for admission. There is nothing to configure.
 
 ## The problem
@@ -26,7 +26,8 @@ A query leaves the express lane once its CPU, used or expected of its planned st
 2 GiB, bulk attempts have five slots of 228 MiB. They can never take the last 285 MiB, which is four express attempts, and
 express attempts always leave one bulk share. So the worker runs more threads than it has cores, and the kernel decides.
 
-Within a lane, the user who has had the least CPU goes next, and then that user's query that has had least. A task is
+Within a lane, the user who has had the least CPU goes next, and then that user's query that has had least, unless an
+[older one is short of its part](#starvation). A task is
 billed when it starts, at its stage's average, and corrected when it ends. Otherwise one query would take every free slot
 before its first bill. `crates/scheduler/tests/scheduler/sharing.rs` holds the shares to within a tenth.
 
@@ -77,15 +78,47 @@ Clients of one user that ask again as soon as they are answered, on a busy machi
 | 300 | 1,082 | 277 ms | 46 ms |
 | 900 | 1,027 | 876 ms | 55 ms |
 
-Among the 300 the main job took 28 s, against 7.5 s before them.
-
-It fares worse among 300 queries of its own user that are cancelled and sent again without pause, a twentieth of them heavy. It
-took 35 s in a storm of 30 s, so it made little progress until that ended. In a model of the storm the job got 2% of the slots where
-its share was 10%. Letting the queue's clock advance with all service raised that only to 2.4%, so we dropped the change. Our next
-suspect is that a cancelled newcomer leaves before it has paid for the tasks that it started. This is not solved.
-
 Our own benchmark first gave a p99 of 0.35 to 0.57 s beside the job, where an outside driver gave 0.12 s. Its analysts shared a task
 with the check of the job's answer, and stood still meanwhile. On a task of their own they see 0.09 to 0.14 s.
+
+## Starvation
+
+We had said that a heavy query is never starved, and had a test of slots to show it. Two kinds of traffic proved that false.
+
+- **A storm:** for 30 s, 300 queries of the job's own user, a twentieth of them heavy, are cancelled and sent again. The job
+  ended only after the storm did.
+- **A flood:** 300 `pgbench` clients ask short queries without pause. The job took five times as long.
+
+There were three causes.
+
+1. **Newcomers took every turn.** A new query has been served least, so it goes next. With enough of them the queue's clock
+   stands still, and an old query is never the least served again. In a model the job got 2% of the slots. Letting the clock
+   advance with all service raised that to 2.4%, and we dropped it: whatever the clock does, each newcomer is owed one turn,
+   and they can arrive faster than turns do. Only age can settle it. A user's oldest waiting query is now made up to half of
+   that user's slots, the next to a quarter and the third to an eighth. The rest go by service, as before. The model gives 51%.
+2. **A user's bill went with their last query,** so cancelling wiped it. Among 19 users who did, the job got 2% where its share was 5%.
+   Bills now last until the lane is empty, and it gets 5.5%.
+3. **The job had its slots and no cores.** Five threads at nice 10 get 6% against eight ordinary ones. So yielding is now for
+   bursts only. Once short queries have held all of a worker's cores for 2 s, heavy attempts start there at ordinary priority, which is 38%.
+
+The main job's seconds, on a busy machine where it took 3.1 to 5.1 s alone. Each figure is one run:
+
+| | In the storm | In the flood | The flood's queries a second |
+|---|---|---|---|
+| Before | 35.1, 35.8 | 16.2 | 1,851 |
+| Bills, and no yielding to a flood | 34.8 | | |
+| Bills, and the oldest first | 16.5 | 16.7, 13.9 | 1,568, 1,799 |
+| **All three** | 16.1, 9.5 | 7.0, 6.5 | 1,738, 1,627 |
+
+The storm's short queries had a median of 0.12 to 0.13 s and a p99 of 1.1 to 1.2 s in every row. The middle rows are the last with one
+constant changed, so they have no commits.
+
+We weighed giving the oldest query of all a part of the cluster, whoever its user. That is one rule where we have two, but then one
+user's runaway join takes from everybody else for hours. Within a user, age costs no other user anything. It does cost that user: of
+four heavy queries the youngest gets an eighth, not a quarter, while the first ends sooner.
+
+The fix first seemed to do nothing: the job still took 31 s. `system.stages` showed that its last stage had ended at 17 s. The driver
+was reading the result on one of 300 Python threads. The table is from a client in a process of its own.
 
 ## Half an hour of it
 
