@@ -44,6 +44,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [The spilling hash join](the-spilling-hash-join.md): one operator for every kind of join.
 - [Hash aggregation](hash-aggregation.md): packed keys, and states side by side.
 - [Exact arithmetic](exact-arithmetic.md): sums that do not depend on the order of rows, and what they cost.
+- [One meaning for a query](one-meaning.md): what is computed once, and how copies are made to agree.
 - [Sorting and merging](sorting-and-merging.md): a radix sort that also merges spilled runs.
 - [Bounded windows](bounded-windows.md): partitions on a tape that overflows to disk.
 

@@ -56,6 +56,38 @@ if every value in the batch fits 64 bits, the results are checked together after
 used. Arrow's kernels were not used for decimals because they truncate quotients, and check that a result fits 128
 bits rather than its precision.
 
+## Sums in parts
+
+The optimiser also splits sums: below a join, under grouping sets, and beside a `count(DISTINCT ..)`. A part is then an
+ordinary column, and could overflow where the total does not. At first only sums of 38 digits were left whole, so two
+thousand values of 35 digits failed under one plan and not under another.
+
+| Option | |
+|---|---|
+| Split only what has at most 25 digits | Right, but a price times a discount already has 31, and would lose these rewrites. Not built |
+| Parts of 256 bits | Every operator and the block format would need a new type. Not built |
+| Two columns: the low 128 bits, and what they carry | Chosen. It is the partial state that the sum already had, so the total is a merge |
+
+A part of up to 25 digits has room for ten trillion rows, and stays one column. So does a part of a sum of `integer`,
+which is now a decimal. A `ROLLUP` of 50 million values took 0.65 CPU s at 20 digits, and 0.74 at 31 or 38, three times
+each on a busy machine: about 2 ns a row. Sums of floats and intervals, and averages of over 25 digits, are never split
+in this way. Windows and spills merge states, and needed no change.
+
+## Room before the point
+
+A column has one scale, so digits after the point are taken from those before it. We tried what analysts write.
+
+| Query | Before | Now |
+|---|---|---|
+| `avg(x * x) - avg(x) * avg(x)`, of seconds since 1970 | Overflow: the product had 20 digits after the point | A product that must be rounded anyway gives up to 4 of them, and has 22 before |
+| `sum` of a million durations of 23 hours | Overflow: an interval's time part holds 292 years | Whole days move to the days, and the value is equal |
+| An average or a quotient over 10²², or such a value compared with one | Overflow | The same, with a hint |
+| `1.0 / 3e15 * 3e15` | 0.9 | The same. PostgreSQL gives 1 |
+
+The last two pull in opposite directions, and only a scale for each value would mend both. Choosing a quotient's scale
+from its operands' types was rejected: a sum always has the type of 38 digits, so every ratio of sums would lose its
+fraction.
+
 ## Branches
 
 `CASE WHEN x <> 0 THEN 1 / x END` must not fail, but gathering a branch's rows costs more than most branches. A cheap

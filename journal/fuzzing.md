@@ -77,6 +77,23 @@ A later build, `1e1d721`, ran 9,000 more and 200 over the large table, with two 
 written a cast that does overflow, on a row that the judges never computed; the generator is mended. Seed 1000001562
 timed out on a busy machine, and equalled PostgreSQL's answer in 10 s when replayed.
 
+## Widening it
+
+The first generator sized every join as if it were a cross product, so its large table met only tiny ones, and its
+filters seldom let a scan skip anything. `reports.py` adds what analysts write: joins on keys, conditions on the column
+that the files are sorted by, first rows and extremes. A fifth of the small seeds are such reports, and four fifths of
+the large ones. About a third of the tables are now partitioned, and written by the cluster. Intervals, named windows
+and subqueries as grouping keys are new too. Seeds named above belong to the earlier generator.
+
+| Found | By |
+|---|---|
+| **Lost rows.** Truncating the least integer wraps around, so its partition was pruned from `x < 0` | Reading, while choosing partition keys |
+| **Other rows.** A sorted `WITH` that was shared lost its order, as did a sorted subquery beside a scalar one. SQL allows it, but neither judge does it | By hand |
+| `a LEFT JOIN b JOIN c ON b.x = c.x` stayed an outer join, and once led to a cross product that took over 40 s | The large tables |
+| A subquery as a key of `ROLLUP`, and a set operation leading an `IN` list, were syntax errors | The small tables |
+
+[One meaning for a query](one-meaning.md) has those that need `random()` or ties, which the generator cannot judge.
+
 ## Can it fail?
 
 We planted five defects, one at a time, and ran from seed 0.

@@ -38,19 +38,23 @@ class Reports:
         scope = Scope(columns, rows=self.sizes[name], budget=self.sizes[name] * 8, subqueries=self.chance(0.2))
         tests = [self.keyed_subquery(columns) if self.chance(0.25) else self.skipping_test(self.pick([columns, [sorted_by]]))
                  for _ in range(self.pick([0, 1, 1, 1, 1, 2, 2, 3]))]
+        if self.chance(0.2):
+            tests.append(self.computed_bound(self.pick([sorted_by, self.pick(columns)])))
         return f" FROM {text}" + piece(f" WHERE {' AND '.join(tests)}" if tests else ""), scope
 
     def first_rows(self):
         """The extremes of a table's columns, or its first rows by one: statistics and scouts narrow those scans."""
         name = self.pick(list(self.sizes)[-2:])
         text, columns = self.named_table(name)
-        where = piece(f" WHERE {self.skipping_test(self.pick([columns] * 2 + [[self.sorted_column(name, columns)]]))}" * self.chance(0.8))
+        sorted_by = self.sorted_column(name, columns)
+        where = piece(f" WHERE {self.skipping_test(self.pick([columns] * 3 + [[sorted_by]]))}" * self.chance(0.8))
         chosen = self.random.sample([column for column in columns if column[1] != "bool"], self.pick([1, 1, 2, 3]))
-        if self.chance(0.6) and (sorted_by := self.sorted_column(name, columns))[1] != "bool":
+        if self.chance(0.6) and sorted_by[1] != "bool":
             chosen[0] = sorted_by
         kinds = [kind for _, kind in chosen]
         if self.chance(0.3):
-            return f"SELECT {', '.join(self.pick(['min', 'max']) + f'({column})' for column, _ in chosen)} FROM {text}{where}", kinds
+            calls = [f"{self.pick(['min', 'max'])}({self.rising(*column)[0]})" for column in chosen]
+            return f"SELECT {', '.join(calls)} FROM {text}{where}", kinds
         values = ", ".join(f"{column} AS c{number}" for number, (column, _) in enumerate(chosen))
         limit = f"LIMIT {self.pick([1, 3, 10, 100, 400])}{self.pick(['', '', ' OFFSET 7', ' OFFSET 300'])}"
         return f"SELECT {values} FROM {text}{where}{self.order_by(kinds, [0])} {limit}", kinds
@@ -106,15 +110,28 @@ class Reports:
         value, kind = self.pick(columns)
         if kind == "bool":
             return piece(self.pick([value, f"(NOT {value})", f"({value} IS NOT TRUE)"]), "TRUE")
-        while kind in RISING and self.chance(0.3):
-            template, kind = self.pick(RISING[kind])
-            value = self.fill(template, Scope([]), 0).replace("{}", value)
+        value, kind = self.rising(value, kind)
         other = self.comparable(kind)
         low, high = (literal(other, constant) for constant in sorted(self.near_data(other) for _ in range(2)))
         listed = ", ".join(literal(other, self.near_data(other)) for _ in range(self.pick([2, 5, 120])))
         forms = [f"{{compare}} {low}", f"{{compare}} {high}"] * 3 + [f"{{not}}BETWEEN {low} AND {high}", f"{{not}}IN ({listed})"] * 2
         forms += ["IS {not}NULL", f"IS {{not}}DISTINCT FROM {low}"] + ["{not}LIKE {pattern}"] * 3 * (kind == "text")
         return piece(f"({value} {self.fill(self.pick(forms), Scope([]), 0)})", "TRUE")
+
+    def computed_bound(self, column):
+        """A comparison with a value that the scan cannot know until a subquery has run."""
+        value, kind = self.rising(*column)
+        text, columns = self.other_table()
+        theirs = self.pick([name for name, its in columns if its == kind])
+        call = f"{self.pick(['bool_or', 'bool_and'] if kind == 'bool' else ['min', 'max'])}({theirs})"
+        where = piece(f" WHERE {self.skipping_test(columns)}" * self.chance(0.6))
+        return piece(f"({value} {self.fill('{compare}', Scope([]), 0)} (SELECT {call} FROM {text}{where}))", "TRUE")
+
+    def rising(self, value, kind):
+        while kind in RISING and self.chance(0.3):
+            template, kind = self.pick(RISING[kind])
+            value = self.fill(template, Scope([]), 0).replace("{}", value)
+        return value, kind
 
     def near_data(self, kind):
         if kind == "int" and self.chance(0.5):

@@ -36,7 +36,8 @@ EVIDENCE = {
 }
 # These are counted too, but need the large tables, or are too rare for every round to have them.
 RARER_EVIDENCE = {
-    "sent a scout": ("stages", "plan LIKE 'Limit:%Scan %' AND query_id IN (SELECT query_id FROM system.queries WHERE sql NOT LIKE '%(SELECT%')"),
+    "sent a scout": ("stages", "plan LIKE '%Limit:%Scan %' AND plan NOT LIKE '%Sort:%'"
+                               " AND query_id IN (SELECT query_id FROM system.queries WHERE sql NOT LIKE '%(SELECT%')"),
     "aggregated below a join": ("stages", "plan LIKE '%sum_carry%' AND plan NOT LIKE '%Expand%'"),
 }
 UNJUDGED, WRONG = "no judge could answer", "WRONG"

@@ -1,0 +1,47 @@
+# One meaning for a query
+
+**Decision.** Rows that could differ between two runs are computed once, and every reader reads that one output. Where
+they cannot be, the copies are made to agree. What is left is refused by name. `tests/test_one_meaning.py` checks it.
+
+## The problem
+
+Several rewrites read a subquery twice. `x IN (..)` asks whether some row matches, and separately whether some row is
+null. A correlated subquery takes its outer values from a copy of the outer rows. With `random()`, or a `LIMIT` among
+ties, two copies can give different rows, and the answer is then one that no single run could give.
+
+Sharing mends that, since a stage's winners never change. But a subquery that reads an enclosing query, or the previous
+round of a recursion, has no one output to share.
+
+## Copies that cannot be shared
+
+| Option | |
+|---|---|
+| Refuse every second reader of a `LIMIT` or a window | Would refuse the first three rows of each group in an `IN`, which is common. Not built |
+| Decorrelate the subquery once, and share the result | Its readers stand at different depths, with different outer values. Not built |
+| Extend each order by every column that is read | Chosen. Only rows that no reader can tell apart still tie |
+
+That does not help `random()`, nor a `last_value` whose frame ends with its peers, since a longer order would move the
+frame. An `IN` over such rows reads them once, and compares every row with the value. A second reader of such a `WITH`
+is refused.
+
+## Draws for each row
+
+Decorrelation runs a subquery once for each distinct outer value. So `ORDER BY random() LIMIT 1`, the usual way to
+pick a partner for each row, gave all rows of a group the same one. Now each outer row gets a random number, and the
+subquery's volatile calls read it. Decorrelation itself did not change: it sees one more outer column. Two equal rows
+that drew the same number would merely share their draws.
+
+It costs what it does in PostgreSQL, a row for every pair. Picking from 100 candidates for each of 100,000 rows took
+1.9 to 2.0 CPU s on a busy machine.
+
+Equal values that can be told apart, 0 and -0 or a month and 30 days, go into the subquery as text, unless it only
+compares them.
+
+## What we had missed
+
+Trying `random()` in every construct that we spell out with others found four more:
+
+- `(a, b) <= (c, d)` drew `a` twice, and lost a quarter of the rows that it should have kept.
+- `avg(..) FILTER (WHERE random() < 0.5)` could be split into a sum and a count, each with its own draws.
+- `(SELECT random())` in the step of a recursion was drawn again in each round.
+- `nullif(random(), ..)` was said not to exist.
