@@ -7,7 +7,7 @@ from .engines import WINDOWED_DISTINCT_COUNT
 from .expressions import AGGREGATES, ANY_AGGREGATE, KINDS, Expressions, Scope, null
 from .pieces import piece
 from .reports import Reports
-from .tables import FIRST_VAST_SEED, SIZES, TYPE_NAMES, VAST_ROWS, sizes
+from .tables import COLUMNS, FIRST_VAST_SEED, SIZES, TYPE_NAMES, VAST_ROWS, sizes
 
 # Bounds the rows that any engine handles, even one that runs a subquery for each row.
 ROW_BUDGET = 40_000

@@ -122,7 +122,7 @@ class Reports:
         """A comparison with a value that the scan cannot know until a subquery has run."""
         value, kind = self.rising(*column)
         text, columns = self.other_table()
-        theirs = self.pick([name for name, its in columns if its == kind])
+        theirs = self.leaf(kind, Scope(columns))
         call = f"{self.pick(['bool_or', 'bool_and'] if kind == 'bool' else ['min', 'max'])}({theirs})"
         where = piece(f" WHERE {self.skipping_test(columns)}" * self.chance(0.6))
         return piece(f"({value} {self.fill('{compare}', Scope([]), 0)} (SELECT {call} FROM {text}{where}))", "TRUE")
