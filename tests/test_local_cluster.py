@@ -70,7 +70,7 @@ def test_no_node_outlives_up(home, ending):
 def test_the_demo_survives_its_kill(home):
     output = succeed("demo", "--home", home, "--orders", 300_000, "--exit", *SMALL)
     assert "was killed" in output and "Both answers are exact" in output
-    assert re.search(r"done again: \d+ of [1-9]", output)
+    assert re.search(r"done again: [1-9]\d* of [1-9]", output)
     assert node_ids(home) == [] and not any(path.is_dir() for path in (home / "demo").iterdir())
 
 

@@ -84,3 +84,28 @@ def test_lost_attempts_change_nothing(harmed, case):
     wait_until(has_lost_an_attempt, "a kill to hit an attempt")
     plans = harmed.query("SELECT plan FROM system.stages JOIN system.queries q USING (query_id) WHERE q.sql = %s", [sql])
     assert strategy in str(plans)
+
+
+def test_an_attempt_lost_between_two_exchanges_changes_nothing(harmed):
+    """The kills above land mostly in a first stage. Here the lost attempt was reading stage 1's output, and scattering
+    it at random for stage 3. The digests make its stage the longest."""
+    sql = ("SELECT sum(rows), sum(total), sum(digits) FROM ("
+           "SELECT count(*) AS rows, sum(n) AS total, sum(length(md5(repeat(n::text, 50 * copies::int)))) AS digits"
+           f" FROM (SELECT n, count(*) AS copies FROM {NUMBERS} GROUP BY n) once GROUP BY floor(random() * 100000)) groups")
+
+    def second_stage(condition):
+        return harmed.value("SELECT count(*) FROM system.tasks t JOIN system.queries q USING (query_id)"
+                            f" WHERE q.sql = %s AND stage = 2 AND {condition}", [sql])
+
+    def has_lost_an_attempt():
+        job = Running(harmed.restore(), sql, {"crossdock.task_bytes": TASK_BYTES})
+        wait_until(lambda: second_stage("q.state = 'running' AND t.state = 'committed'") or job.is_done(), "stage 2")
+        for victim in random.sample(harmed.workers, 2):
+            victim.kill(wipe_disk=True)
+        assert job.rows() == [(ROWS, TOTAL, 32 * ROWS)]
+        return second_stage("cause = 'worker lost'")
+
+    wait_until(has_lost_an_attempt, "a kill to hit an attempt of stage 2")
+    plan = harmed.value("SELECT DISTINCT ON (stage) plan FROM system.stages JOIN system.queries q USING (query_id)"
+                        " WHERE q.sql = %s AND stage = 2", [sql])
+    assert "hashed into" in plan and "Stage 1" in plan

@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 from harness import Reading, Running, require, wait_until
+from harness.cluster import Node
 
 ROWS = 4_000_000
 # Every row passes through the spool, in many small tasks, and any that is lost or repeated shows.
@@ -37,24 +38,15 @@ def resume(cluster):
         worker.resume()
 
 
-def test_a_restart_costs_time_and_not_the_query(start_cluster):
-    cluster = start_cluster(stores=2)
+@pytest.mark.parametrize("stores, harm, heal", [(2, Node.kill, Node.start), (1, Node.pause, Node.resume)],
+                         ids=["a restart", "a pause"])
+def test_an_outage_costs_time_and_not_the_query(start_cluster, stores, harm, heal):
+    cluster = start_cluster(stores=stores)
     job, _ = paused_with_committed_output(cluster)
-    cluster.stores[1].kill()
+    harm(cluster.stores[-1])
     resume(cluster)
     job.wait_until(lambda: cluster.value("SELECT count(*) FROM system.workers WHERE state = 'cut off'"), "it was missed")
-    cluster.stores[1].start()
-    assert job.rows() == ANSWER
-    wait_until(lambda: not cluster.spool_files(), "an empty spool")
-
-
-def test_a_pause_costs_time_and_not_the_query(start_cluster):
-    cluster = start_cluster()
-    job, _ = paused_with_committed_output(cluster)
-    cluster.stores[0].pause()
-    resume(cluster)
-    job.wait_until(lambda: cluster.value("SELECT count(*) FROM system.workers WHERE state = 'cut off'"), "it was missed")
-    cluster.stores[0].resume()
+    heal(cluster.stores[-1])
     assert job.rows() == ANSWER
     wait_until(lambda: not cluster.spool_files(), "an empty spool")
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crossdock_plan::Query;
 use crossdock_planner::Stage;
+use crossdock_protocol::describe_bytes;
 
 use crate::{AttemptCause, QueryDetail, StageStatus};
 
@@ -37,8 +38,8 @@ pub(crate) fn analysis(QueryDetail { status, stages }: &QueryDetail) -> Vec<Stri
         time(status.elapsed),
         time(status.queued),
         time(status.usage.cpu),
-        size(status.spooled_bytes),
-        size(status.usage.spilled_bytes),
+        describe_bytes(status.spooled_bytes),
+        describe_bytes(status.usage.spilled_bytes),
     ));
     lines
 }
@@ -61,10 +62,10 @@ fn measures(stage: &StageStatus) -> [String; 3] {
         format!(
             "  | read {} rows, {}; wrote {output_rows} rows, {}",
             usage.input_rows,
-            size(usage.input_bytes),
-            size(stage.output_bytes),
+            describe_bytes(usage.input_bytes),
+            describe_bytes(stage.output_bytes),
         ),
-        format!("  | peak memory {}, spilled {}", size(usage.peak_memory_bytes), size(usage.spilled_bytes)),
+        format!("  | peak memory {}, spilled {}", describe_bytes(usage.peak_memory_bytes), describe_bytes(usage.spilled_bytes)),
     ]
 }
 
@@ -72,13 +73,5 @@ fn time(duration: Duration) -> String {
     match duration.as_secs_f64() {
         seconds @ 1.0.. => format!("{seconds:.2} s"),
         seconds => format!("{:.1} ms", seconds * 1e3),
-    }
-}
-
-fn size(bytes: u64) -> String {
-    let units = [(30, "GiB"), (20, "MiB"), (10, "KiB")];
-    match units.into_iter().find(|(bits, _)| bytes >> bits > 0) {
-        Some((bits, unit)) => format!("{:.1} {unit}", bytes as f64 / (1u64 << bits) as f64),
-        None => format!("{bytes} B"),
     }
 }

@@ -1,17 +1,19 @@
 //! `crossdock demo`: runs the main job twice, kills a worker the second time, and stays up.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, value_parser};
 use console::style;
 use crossdock_harrowgate::{DataSet, MAX_ORDERS, RECONCILIATION};
 use indicatif::HumanCount;
 use tokio_postgres::SimpleQueryRow;
 
-use crate::bench::MainJob;
+use crate::bench::{MainJob, Run};
 use crate::local::{self, Home, LocalCluster, Purpose, ShapeOptions};
 use crate::process;
+
+const MAX_KILLS: u32 = 8;
 
 #[derive(Args)]
 pub struct Options {
@@ -53,13 +55,7 @@ pub fn run(options: Options) -> Result<()> {
         println!("   {rows} rows in {:.2} s.", calm.elapsed.as_secs_f64());
 
         step(4, "Again, while a worker is killed and its disk wiped");
-        let (run, kill) = job.run_with_kill(calm.elapsed.mul_f64(0.4)).await?;
-        let (query, lost, tasks) = last_run(&job.cluster).await?;
-        let killed = format!("Worker {} was killed after {:.2} s.", kill.worker, kill.after.as_secs_f64());
-        println!(
-            "   {} Only what it was running was done again: {lost} of {tasks} tasks.",
-            style(killed).red()
-        );
+        let (run, query) = kill_a_busy_worker(&mut job, calm.elapsed).await?;
         println!("   {} rows in {:.2} s.", HumanCount(run.rows.len() as u64), run.elapsed.as_secs_f64());
         let verdict = "Both answers are exact: every row equals one worked out without the engine.";
         println!("   {}", style(verdict).green().bold());
@@ -72,6 +68,24 @@ pub fn run(options: Options) -> Result<()> {
         println!("   Or try SELECT event_type, count(*) FROM events GROUP BY 1;");
         local::serve(&mut job.cluster, &options.home).await
     })
+}
+
+/// The victim is chosen at random, and may have no task just then. That shows nothing, so it is
+/// tried again. Returns the last run, and its query's id.
+async fn kill_a_busy_worker(job: &mut MainJob, mut expected: Duration) -> Result<(Run, String)> {
+    for _ in 0..MAX_KILLS {
+        let (run, kill) = job.run_with_kill(expected.mul_f64(0.4)).await?;
+        let (query, lost, tasks) = last_run(&job.cluster).await?;
+        let killed = format!("Worker {} was killed after {:.2} s.", kill.worker, kill.after.as_secs_f64());
+        let killed = style(killed).red();
+        if lost > 0 {
+            println!("   {killed} Only what it was running was done again: {lost} of {tasks} tasks.");
+            return Ok((run, query));
+        }
+        println!("   {killed} It had no task just then, so nothing was lost. Once more.");
+        expected = run.elapsed.min(expected).mul_f64(rand::random_range(0.6..1.0));
+    }
+    bail!("no kill hit a task: use more orders, or fewer workers")
 }
 
 fn step(number: u32, title: &str) {

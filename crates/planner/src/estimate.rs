@@ -145,11 +145,3 @@ fn selectivity(predicate: &Expression) -> f64 {
         _ => 0.5,
     }
 }
-
-pub(crate) fn describe_bytes(bytes: u64) -> String {
-    match bytes {
-        0..1_000_000 => format!("{} kB", bytes.div_ceil(1000)),
-        1_000_000..10_000_000_000 => format!("{} MB", bytes / 1_000_000),
-        _ => format!("{} GB", bytes / 1_000_000_000),
-    }
-}

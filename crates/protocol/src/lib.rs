@@ -9,8 +9,10 @@ mod ids;
 mod manifest;
 pub mod messages;
 mod secret;
+mod size;
 
 pub use error::{Error, ErrorKind, Result};
 pub use ids::{AttemptId, ClusterId, Epoch, QueryId, SegmentId, StageId, TaskId, UserId, WorkerId};
 pub use manifest::{Extent, Holder, Manifest, Piece, Segment};
 pub use secret::Secret;
+pub use size::describe_bytes;

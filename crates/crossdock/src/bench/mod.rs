@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::{Args, Subcommand, value_parser};
 use crossdock_harrowgate::{DataSet, MAX_ORDERS};
-pub use job::MainJob;
+pub use job::{MainJob, Run};
 use serde_json::json;
 
 use crate::local::{Home, LocalCluster, Purpose, ShapeOptions};

@@ -4,6 +4,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
+use crossdock_protocol::describe_bytes;
 use itertools::Itertools;
 
 use super::{Portion, even_runs};
@@ -66,7 +67,7 @@ fn split(hashed: &Hashed, partition: usize, target: u64, most_parts: u64) -> Vec
 }
 
 fn hot_note(partition: usize, bytes: u64, parts: usize) -> String {
-    let size = crate::estimate::describe_bytes(bytes);
+    let size = describe_bytes(bytes);
     match parts {
         1 => format!("hot partition {partition}, {size}, must stay whole"),
         _ => format!("split hot partition {partition}, {size}, into {parts} tasks"),

@@ -4,10 +4,10 @@
 //! real size then decides whether the larger side is partitioned too, or never moves at all.
 
 use crossdock_plan::{Join, JoinKind, Partitioning, Relation, Scan, Side};
+use crossdock_protocol::describe_bytes;
 
 use super::{is_repeatable, side_by_side};
 use crate::StageGraph;
-use crate::estimate::describe_bytes;
 use crate::flow::{Flow, Hashed, Spread};
 
 /// One input of a join.
