@@ -8,6 +8,7 @@ import os
 import random
 import socket
 import struct
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import psycopg
@@ -211,17 +212,22 @@ def test_damaged_files_given_to_the_loader(target, tmp_path):
 
 def test_damaged_files_from_a_loader_that_checks_nothing(target):
     """The coordinator reads only their footers, so some get as far as a worker."""
-    login, outcomes = ("admin", target.password), set()
-    for number, content in enumerate(damaged_files(random.Random(7), 150 * ROUNDS)):
+    login, count = ("admin", target.password), 150 * ROUNDS
+    for number, content in enumerate(damaged_files(random.Random(7), count)):
         with open_http(f"{target.http_url}/api/loads?table=t{number}", login, b"") as lease:
             load = f"{target.http_url}/api/loads/{json.loads(lease.readline())['id']}"
             with open_http(f"{load}/files/0", login, content, method="PUT") as upload:
                 status = upload.status if upload.status >= 400 else http(f"{load}/commit?files=1", login, "")[0]
         assert status < 500, number
+
+    def outcome(number):
         try:
             target.query(f"SELECT * FROM t{number}")
-            outcomes.add("read")
+            return "read"
         except psycopg.Error as error:
             assert error.sqlstate not in (None, "XX000"), (number, error)
-            outcomes.add(error.sqlstate)
-    assert {"read", "42P01", "XX001"} <= outcomes
+            return error.sqlstate
+
+    # A query of a damaged file spends three seconds waiting between its attempts.
+    with ThreadPoolExecutor(16) as pool:
+        assert {"read", "42P01", "XX001"} <= set(pool.map(outcome, range(count)))
