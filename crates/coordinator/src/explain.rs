@@ -65,7 +65,11 @@ fn measures(stage: &StageStatus) -> [String; 3] {
             describe_bytes(usage.input_bytes),
             describe_bytes(stage.output_bytes),
         ),
-        format!("  | peak memory {}, spilled {}", describe_bytes(usage.peak_memory_bytes), describe_bytes(usage.spilled_bytes)),
+        format!(
+            "  | peak memory {}, spilled {}",
+            describe_bytes(usage.peak_memory_bytes),
+            describe_bytes(usage.spilled_bytes)
+        ),
     ]
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use clap::{Args, value_parser};
 use console::style;
 use crossdock_harrowgate::{DataSet, MAX_ORDERS, RECONCILIATION};
@@ -70,22 +70,24 @@ pub fn run(options: Options) -> Result<()> {
     })
 }
 
-/// The victim is chosen at random, and may have no task just then. That shows nothing, so it is
-/// tried again. Returns the last run, and its query's id.
-async fn kill_a_busy_worker(job: &mut MainJob, mut expected: Duration) -> Result<(Run, String)> {
-    for _ in 0..MAX_KILLS {
-        let (run, kill) = job.run_with_kill(expected.mul_f64(0.4)).await?;
+/// The victim is chosen at random, and may have no task just then. That shows little, so it is
+/// tried again, a little earlier. Returns the last run, and its query's id.
+async fn kill_a_busy_worker(job: &mut MainJob, calm: Duration) -> Result<(Run, String)> {
+    let (mut after, mut kills) = (calm.mul_f64(0.4), 0);
+    loop {
+        let (run, kill) = job.run_with_kill(after).await?;
         let (query, lost, tasks) = last_run(&job.cluster).await?;
         let killed = format!("Worker {} was killed after {:.2} s.", kill.worker, kill.after.as_secs_f64());
-        let killed = style(killed).red();
-        if lost > 0 {
-            println!("   {killed} Only what it was running was done again: {lost} of {tasks} tasks.");
+        let cost = match lost {
+            0 => "It had no task just then, so nothing was done again.".to_owned(),
+            _ => format!("Only what it was running was done again: {lost} of {tasks} tasks."),
+        };
+        println!("   {} {cost}", style(killed).red());
+        (after, kills) = (kill.after.mul_f64(0.8), kills + 1);
+        if lost > 0 || kills == MAX_KILLS {
             return Ok((run, query));
         }
-        println!("   {killed} It had no task just then, so nothing was lost. Once more.");
-        expected = run.elapsed.min(expected).mul_f64(rand::random_range(0.6..1.0));
     }
-    bail!("no kill hit a task: use more orders, or fewer workers")
 }
 
 fn step(number: u32, title: &str) {
