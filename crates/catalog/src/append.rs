@@ -9,6 +9,7 @@ use std::sync::Arc;
 use crossdock_datafile::{Footer, WrittenFile};
 use crossdock_plan::{TableColumn, TableRef, WriteTarget};
 use crossdock_protocol::{Error, ErrorKind, Result};
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{
     DataFile, FormatVersion, Literal, PartitionSpec, Struct, TableMetadata, UnboundPartitionSpec,
@@ -171,15 +172,17 @@ impl Append {
     }
 
     /// Returns the number of rows added, once they are durable.
-    pub async fn commit(self) -> Result<u64> {
-        let shared = self.catalog.shared.clone();
-        let outcome = self.write_and_commit().await;
-        if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
-            // A successor deletes its predecessor's unfinished writes. Then nothing is damaged:
-            // we were replaced.
-            shared.ledger.confirm_current().await?;
-        }
-        outcome
+    pub fn commit(self) -> BoxFuture<'static, Result<u64>> {
+        Box::pin(async move {
+            let shared = self.catalog.shared.clone();
+            let outcome = self.write_and_commit().await;
+            if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
+                // A successor deletes its predecessor's unfinished writes. Then nothing is damaged:
+                // we were replaced.
+                shared.ledger.confirm_current().await?;
+            }
+            outcome
+        })
     }
 
     async fn write_and_commit(mut self) -> Result<u64> {

@@ -42,6 +42,7 @@ use crossdock_storage::Storage;
 pub use definitions::{ColumnChange, Kind};
 use files::Files;
 pub use foreign::{ForeignCommit, ForeignCreation, ForeignTable};
+use futures::future::BoxFuture;
 pub use history::PastVersion;
 pub use layout::{NewColumn, TableDefinition};
 pub use root::EPOCH_TRUSTED_FOR;
@@ -153,16 +154,20 @@ impl Catalog {
 
     /// One version of a table, whose files last for as long as the result is held. It is never
     /// older than a commit that has returned.
-    pub async fn pin(&self, name: &TableRef) -> Result<Option<Arc<Table>>> {
-        let Some(pointer) = self.shared.ledger.root().table(name).cloned() else {
-            return Ok(None);
-        };
-        let load =
-            async { Version::load(&self.shared.files, &pointer.metadata, name.version).await.map(Arc::new) };
-        let version = self.shared.versions.get_or_load((pointer.metadata.clone(), name.version), load).await;
-        let version =
-            version.map_err(|error| error.context(format_args!("table {}", names::quoted(name))))?;
-        Ok(Some(Arc::new(Table { version, files: self.shared.files.clone(), _pointer: pointer })))
+    pub fn pin<'a>(&'a self, name: &'a TableRef) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
+        Box::pin(async move {
+            let Some(pointer) = self.shared.ledger.root().table(name).cloned() else {
+                return Ok(None);
+            };
+            let load = async {
+                Version::load(&self.shared.files, &pointer.metadata, name.version).await.map(Arc::new)
+            };
+            let version =
+                self.shared.versions.get_or_load((pointer.metadata.clone(), name.version), load).await;
+            let version =
+                version.map_err(|error| error.context(format_args!("table {}", names::quoted(name))))?;
+            Ok(Some(Arc::new(Table { version, files: self.shared.files.clone(), _pointer: pointer })))
+        })
     }
 
     fn names(&self, wanted: impl Fn(&Entry) -> bool) -> Vec<TableRef> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
+use futures::future::BoxFuture;
 use rustls_platform_verifier::BuilderVerifierExt;
 use tokio_postgres::config::Host;
 use tokio_postgres::types::Type;
@@ -40,12 +41,14 @@ pub struct Client {
 }
 
 impl Client {
-    pub async fn connect(mut config: Config) -> Result<Self> {
-        config.application_name("crossdock").connect_timeout(CONNECT_TIMEOUT);
-        config.keepalives_idle(KEEPALIVE).keepalives_interval(KEEPALIVE).keepalives_retries(3);
-        let (postgres, connection) =
-            config.connect(tls()).await.map_err(|error| cannot_connect(&config, error))?;
-        Ok(Self { postgres, config, _connection: spawn(connection) })
+    pub fn connect(mut config: Config) -> BoxFuture<'static, Result<Self>> {
+        Box::pin(async move {
+            config.application_name("crossdock").connect_timeout(CONNECT_TIMEOUT);
+            config.keepalives_idle(KEEPALIVE).keepalives_interval(KEEPALIVE).keepalives_retries(3);
+            let (postgres, connection) =
+                config.connect(tls()).await.map_err(|error| cannot_connect(&config, error))?;
+            Ok(Self { postgres, config, _connection: spawn(connection) })
+        })
     }
 
     /// Another connection like this one.

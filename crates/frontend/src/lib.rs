@@ -15,6 +15,7 @@ use std::net::{IpAddr, SocketAddr};
 use crossdock_coordinator::Coordinator;
 use crossdock_protocol::{Result, Secret};
 use crossdock_session::Database;
+use futures::future::BoxFuture;
 pub use sockets::Tls;
 
 pub struct FrontendConfig {
@@ -29,17 +30,22 @@ pub struct FrontendConfig {
 }
 
 /// Serves until it is dropped, which closes every connection and so cancels their queries.
-pub async fn serve(config: FrontendConfig, coordinator: Coordinator) -> Result<()> {
-    let database = Database::open(coordinator, config.admin_password.as_ref()).await?;
-    let listen = |port| crossdock_link::listen(SocketAddr::new(config.host, port));
-    let (postgres, http) = (listen(config.postgres_port).await?, listen(config.http_port).await?);
-    let flight = listen(config.flight_port).await?;
-    let FrontendConfig { host, postgres_port, http_port, flight_port, tls, .. } = config;
-    tracing::info!(%host, postgres_port, http_port, flight_port, tls = tls.is_some(), "serving clients");
-    tokio::join!(
-        postgres::serve(postgres, database.clone(), tls.clone()),
-        flight::serve(flight, database.clone(), tls.clone()),
-        http::serve(http, database, tls),
-    );
-    Ok(())
+///
+/// Boxed, as at a few other doors between crates: an `async fn` is compiled again, with all that it
+/// awaits, in each crate that awaits it.
+pub fn serve(config: FrontendConfig, coordinator: Coordinator) -> BoxFuture<'static, Result<()>> {
+    Box::pin(async move {
+        let database = Database::open(coordinator, config.admin_password.as_ref()).await?;
+        let listen = |port| crossdock_link::listen(SocketAddr::new(config.host, port));
+        let (postgres, http) = (listen(config.postgres_port).await?, listen(config.http_port).await?);
+        let flight = listen(config.flight_port).await?;
+        let FrontendConfig { host, postgres_port, http_port, flight_port, tls, .. } = config;
+        tracing::info!(%host, postgres_port, http_port, flight_port, tls = tls.is_some(), "serving clients");
+        tokio::join!(
+            postgres::serve(postgres, database.clone(), tls.clone()),
+            flight::serve(flight, database.clone(), tls.clone()),
+            http::serve(http, database, tls),
+        );
+        Ok(())
+    })
 }

@@ -4,6 +4,7 @@ use crossdock_coordinator::Allowance;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, UserChange, ast, identifier};
 use datafusion_common::ScalarValue;
+use futures::future::BoxFuture;
 
 use crate::cursors::Cursors;
 use crate::settings::Settings;
@@ -78,21 +79,27 @@ impl Session {
     }
 
     /// Dropping the future cancels the statement.
-    pub async fn execute(&mut self, statement: &Statement, parameters: Vec<ScalarValue>) -> Result<Outcome> {
-        let _executing = self.canceller.executing();
-        self.warnings.clear();
-        self.user = self.database.users().refresh(&self.user)?;
-        self.check_transaction(statement)?;
-        match &statement.parsed.kind {
-            StatementKind::Sql(syntax) => self.execute_standard(statement, syntax, parameters).await,
-            StatementKind::CancelQuery(id) => {
-                if !self.database.cancel(&self.user, id.parse()?)? {
-                    self.warnings.push(format!("query {id} had already ended"));
+    pub fn execute<'a>(
+        &'a mut self,
+        statement: &'a Statement,
+        parameters: Vec<ScalarValue>,
+    ) -> BoxFuture<'a, Result<Outcome>> {
+        Box::pin(async move {
+            let _executing = self.canceller.executing();
+            self.warnings.clear();
+            self.user = self.database.users().refresh(&self.user)?;
+            self.check_transaction(statement)?;
+            match &statement.parsed.kind {
+                StatementKind::Sql(syntax) => self.execute_standard(statement, syntax, parameters).await,
+                StatementKind::CancelQuery(id) => {
+                    if !self.database.cancel(&self.user, id.parse()?)? {
+                        self.warnings.push(format!("query {id} had already ended"));
+                    }
+                    Outcome::done("CANCEL QUERY")
                 }
-                Outcome::done("CANCEL QUERY")
+                StatementKind::User { name, change } => self.change_user(name, change).await,
             }
-            StatementKind::User { name, change } => self.change_user(name, change).await,
-        }
+        })
     }
 
     async fn execute_standard(

@@ -23,7 +23,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 pub use conditional::Version;
 use crossdock_protocol::{Error, ErrorKind, Result, Secret};
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
@@ -142,14 +142,17 @@ impl Storage {
     }
 
     /// Like [`Self::put`] of the chunks joined together, without the copy.
-    pub async fn put_chunks(&self, path: &str, chunks: Vec<Bytes>) -> Result<()> {
-        let (shard, location) = self.locate(path)?;
-        if let Some(bulk) = &shard.bulk {
-            let explain = |error: Error| error.context(format_args!("store {} failed on {path}", shard.url));
-            return shard.persist(|| bulk.write(path, &chunks)).await.map_err(explain);
-        }
-        let payload = PutPayload::from_iter(chunks);
-        shard.retry(path, || shard.objects.put(&location, payload.clone())).await.map(drop)
+    pub fn put_chunks<'a>(&'a self, path: &'a str, chunks: Vec<Bytes>) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let (shard, location) = self.locate(path)?;
+            if let Some(bulk) = &shard.bulk {
+                let explain =
+                    |error: Error| error.context(format_args!("store {} failed on {path}", shard.url));
+                return shard.persist(|| bulk.write(path, &chunks)).await.map_err(explain);
+            }
+            let payload = PutPayload::from_iter(chunks);
+            shard.retry(path, || shard.objects.put(&location, payload.clone())).await.map(drop)
+        })
     }
 
     /// Every object under `prefix`, ordered by path.

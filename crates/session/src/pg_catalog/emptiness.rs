@@ -81,7 +81,7 @@ impl VisitorMut for Pruner {
 fn is_pruned(body: &SetExpr) -> bool {
     body.as_select().is_some_and(|select| {
         select.from.is_empty()
-            && select.selection == Some(Expr::value(Value::Boolean(false)))
+            && matches!(&select.selection, Some(Expr::Value(literal)) if literal.value == Value::Boolean(false))
             && !aggregates_all_rows(select)
     })
 }
