@@ -42,6 +42,8 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 
 - [Reading Parquet](parquet-decoder.md): our own decoder for flat columns, and three caches.
 - [The spilling hash join](the-spilling-hash-join.md): one operator for every kind of join.
+- [Joins without equal keys](joins-without-equal-keys.md): ranges are searched in the hash join, and an `OR` is split.
+- [The first rows of each group](first-rows-of-each-group.md): a shortlist before the exchange, and percentiles over counted values.
 - [Hash aggregation](hash-aggregation.md): packed keys, and states side by side.
 - [Exact arithmetic](exact-arithmetic.md): sums that do not depend on the order of rows, and what they cost.
 - [One meaning for a query](one-meaning.md): what is computed once, and how copies are made to agree.

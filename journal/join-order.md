@@ -40,6 +40,10 @@ since a test checks that all 121 TPC queries scan their tables in the same order
   inputs that its conditions read. Full joins and scalar subqueries stay where they are.
 - **Equal columns form a class,** so any two of its tables can be joined directly.
 - **The cost knows about the network.** A join whose smaller side can be broadcast moves only that side.
+- **Strings make a row dearer.** Counting only rows, TPC-H's query 10 joined its customers first, and carried five strings through
+  two exchanges. Each string now adds half to the cost of holding or moving a row. At scale 10 that took the query from 6.23 CPU s to
+  4.57, where DuckDB takes 3.13 (best of several, on a busy machine). It also changed query 15, from 1.87 to 1.90, and 19 queries
+  of TPC-DS at scale 1, from 3.15 to 3.17 together.
 - **Inputs are sorted by size and name first,** so not even a tie in cost depends on the text.
 - **No `ANALYZE`.** Estimates come from what Iceberg keeps anyway: rows, bounds, nulls and stored bytes. An integer's
   range bounds its distinct values. A column stored in a few bits a row can only be codes from a dictionary.
@@ -47,5 +51,5 @@ since a test checks that all 121 TPC queries scan their tables in the same order
 ## Where it is weak
 
 Conditions are taken to be independent and values to be evenly spread, so a hot key is unseen until its stage ends.
-A join on a range or an `OR` alone compares every pair of rows. Half a million orders joined to themselves by
-`BETWEEN` had not finished after 8 s, where DuckDB took 0.5 s.
+A join on a range or an `OR` alone is costed as if it compared every pair of rows, though it
+[no longer does](joins-without-equal-keys.md).

@@ -73,9 +73,37 @@ A scout can find nothing, and then its work is lost. So it reads only the filter
 files, and is not sent if even the best news would leave half of the scan. It is not sent for a filter with `random()`,
 which would pass other rows the second time.
 
+### Subqueries, joins and `DISTINCT`
+
+A second survey found more whole scans. These are CPU seconds of all nodes at 3 million orders, one run each on a busy machine.
+
+| | Before | After | DuckDB | How |
+|---|--:|--:|--:|---|
+| `occurred_at > (SELECT max(occurred_at) ...) - INTERVAL '1 day'` | 1.06 | 0.05 | 0.42 | A scout for the value |
+| `ordered_at::date = (SELECT max(ordered_at::date) ...)` | 0.29 | 0.02 | 0.18 | The same. The latest day is that of the latest moment |
+| A report's dates in a one-row `WITH` | 0.77 | 0.01 | 0.02 | The optimiser puts the constants in |
+| `timestamp '...' - occurred_at < interval '...'` | 0.45 | under 0.01 | 0.72 | Solved for the column |
+| The ten latest events with their depots | 4.22 | 0.11 | 2.95 | A trial |
+| The ten latest events with their orders | 5.26 | 0.48 | 3.33 | A trial |
+| The same by a left join | 4.96 | 0.10 | 3.44 | The limit is repeated below the join |
+| The twenty latest of a `UNION ALL` | 1.37 | 0.05 | 0.50 | The same |
+| `SELECT DISTINCT scanned_ref ... LIMIT 10` | 4.51 | 0.05 | 0.07 | A trial |
+
+An uncorrelated `EXISTS` was on our list too, but it already stopped at its first row.
+
+**A subquery's value.** The join could have handed the value to its scan as a bound, as it does with keys. That was not built: every
+file would still get a task and have its footer read, 700,000 of them at full size. Instead the subquery runs first, its row
+takes its place in the plan, and the files are chosen again. What is derived from it only prunes, and is never evaluated on a row.
+The price is that up to four such subqueries run one after another, before anything else starts.
+
+**A trial.** An inner join may drop any row, so no count of one table's rows is enough. A trial runs the join itself over the
+first row group in the order, then over 16, then 256, until it has the rows. All trials for one limit may read a quarter as many
+rows as the scan has, counting the other tables each time. So a failed one costs about that much, and none is made if the
+order comes from the smaller table.
+
 ## What is left
 
-- `WHERE occurred_at > (SELECT max(occurred_at) ...)` still reads the column once, 2 CPU s. Files are chosen before any stage runs.
-- The first rows of a join's result are found by doing the whole join: 3 to 5 CPU s for the ten latest orders with their customers.
-- `timestamp '...' - occurred_at < interval '...'` is not pruned. We have no bounds for intervals.
+- `ORDER BY ... LIMIT` over a `GROUP BY`, or by a column of a join's smaller side, still does all the work.
+- A scan is not pruned by a subquery of several rows, such as a calendar joined on a range.
+- `EXPLAIN` sends no scouts, so it shows the plan over all files. `EXPLAIN ANALYZE` shows what ran.
 - A row group is never shared among tasks, so a cold query takes as long as one row group does on one core.

@@ -56,6 +56,8 @@ class Queries(Expressions, Reports):
     def statement(self):
         if self.chance(0.06):
             return self.scouted()
+        if self.chance(0.03):
+            return self.ranked()
         if self.chance(0.12):
             return self.select(self.kinds(), [], ROW_BUDGET, ends_inexactly=True)
         query = self.query(self.kinds(), [], ROW_BUDGET)
@@ -77,6 +79,15 @@ class Queries(Expressions, Reports):
         tests = [f"{column} {self.pick(['=', '<', '>=', '<>', 'IS DISTINCT FROM'])} {self.subquery_value(its, Scope([], [], 1, 150))}"
                  for column, its in [(key, kind), *self.random.sample(big + small, self.pick([0, 1, 2]))]]
         return Query(f"{select} WHERE {self.pick([' AND ', ' AND ', ' OR ']).join(tests)}", kinds, 1200)
+
+    def ranked(self):
+        """The first rows of each group. Every column is a key of the window, so rows that tie are the same."""
+        kinds = self.kinds() + [self.pick(KINDS)]
+        query, groups = self.query(kinds, [], ROW_BUDGET), self.random.randint(0, len(kinds) - 1)
+        partition = f"PARTITION BY {', '.join(f'c{number}' for number in range(groups))}" * (groups > 0)
+        window = f"{self.pick(['row_number', 'rank', 'dense_rank'])}() OVER ({partition}{self.order_by(kinds, [groups])})"
+        return Query(f"SELECT * FROM (SELECT *, {window} AS c{len(kinds)} FROM ({query.text}) unranked) ranked"
+                     f" WHERE c{len(kinds)} {self.pick(['<', '<=', '='])} {self.pick('112359')}", [*kinds, "int"], query.rows)
 
     def vast_statement(self):
         """The first table that has room is `vast`."""

@@ -30,6 +30,8 @@ EVIDENCE = {
     "split a hot partition": ("stages", "plan LIKE '%(split hot partition%'"),
     "aggregated in two phases": ("stages", "plan ILIKE '%partial%'"),
     "sorted by ranges": ("stages", "plan LIKE '%in sorted runs%'"),
+    "sent a scout": ("stages", "plan LIKE '%(the answer of a scout%'"),
+    "made a shortlist": ("stages", "plan LIKE '%Shortlist%'"),
     "spilled": ("tasks", "state = 'committed' AND spilled_bytes > 0"),
     "retried with more memory": ("tasks", "cause = 'out of memory'"),
     "retried after a worker was killed": ("tasks", "cause = 'worker lost'"),

@@ -60,3 +60,8 @@ SELECT a, percentile_cont(0.3) WITHIN GROUP (ORDER BY id / 20), percentile_disc(
 SELECT percentile_cont(ARRAY[0, 0.2, 0.25, 0.5, 0.999, 1]) WITHIN GROUP (ORDER BY b), percentile_disc(0) WITHIN GROUP (ORDER BY b), count(b) FROM m
 SELECT a, percentile_disc(0.5) WITHIN GROUP (ORDER BY a) FILTER (WHERE b > 7), count(*) FROM m GROUP BY ROLLUP (a)
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY c), count(*), sum(a) FROM e
+SELECT a, id, n FROM (SELECT a, id, row_number() OVER (PARTITION BY a ORDER BY d DESC, id) n FROM m) x WHERE n <= 2
+SELECT a, id, n FROM (SELECT a, id, rank() OVER (PARTITION BY a % 2, s ORDER BY f NULLS FIRST) n FROM m) x WHERE n = 2
+SELECT id, n, total FROM (SELECT id, rank() OVER w n, count(*) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) total FROM m WINDOW w AS (PARTITION BY a ORDER BY id)) x WHERE n < 3
+SELECT id, n FROM (SELECT id, row_number() OVER (ORDER BY h DESC, id) n FROM m) x WHERE n <= 9 AND id < 30
+SELECT DISTINCT ON (f) id FROM m ORDER BY f, ts DESC NULLS LAST, id

@@ -17,6 +17,7 @@ mod pipeline;
 mod project;
 mod recursion;
 mod series;
+mod shortlist;
 mod sort;
 mod spill;
 mod union;

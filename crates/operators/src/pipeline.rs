@@ -13,8 +13,8 @@ use crossdock_resources::Resources;
 
 use crate::spill::RowStore;
 use crate::{
-    Leaves, aggregate, expand, filter, join, limit, project, recursion, series, sort, union, unnest, values,
-    window,
+    Leaves, aggregate, expand, filter, join, limit, project, recursion, series, shortlist, sort, union,
+    unnest, values, window,
 };
 
 /// A key filter for one column, which a join above will fill in before it first pulls, or never.
@@ -82,6 +82,7 @@ impl Pipeline {
                 aggregate::open(input, plan, schema, resources)
             }
             Relation::Window(plan) => window::open(self.open(&plan.input)?, plan, schema, resources),
+            Relation::Shortlist(plan) => shortlist::open(self.open(&plan.input)?, plan, resources),
             Relation::Sort { input, keys, limit } => {
                 sort::open(self.open(input)?, keys, *limit, schema, resources)
             }
@@ -128,7 +129,7 @@ fn name_of(relation: &Relation) -> &'static str {
         Relation::Unnest { .. } => "unnest",
         Relation::Join(_) => "a join",
         Relation::Aggregate(_) => "an aggregation",
-        Relation::Window(_) => "a window",
+        Relation::Window(_) | Relation::Shortlist(_) => "a window",
         Relation::Sort { .. } => "a sort",
         Relation::Limit { .. } => "a limit",
         Relation::Union(_) => "a union",

@@ -58,6 +58,10 @@ fn describe(relation: &Relation, depth: usize, lines: &mut Vec<String>) -> Names
             (describe_aggregate(aggregate, &names), names.picked(&aggregate.keys))
         }
         Relation::Window(window) => (describe_window(window, &names), names),
+        Relation::Shortlist(list) => {
+            let partition = clause(" by ", Some(names.columns(&list.partition)));
+            (format!("Shortlist{partition}: {} first {}", names.order(&[list.key]), list.rows), names)
+        }
         Relation::Sort { keys, limit, .. } => {
             (format!("Sort: {}{}", names.order(keys), clause(" limit ", *limit)), names)
         }

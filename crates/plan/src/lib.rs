@@ -25,7 +25,9 @@ pub use expression::{
 };
 pub use inequality::{Inequality, Margin};
 pub use join::{Join, JoinKey, JoinKind, Side};
-pub use relation::{Aggregate, AggregatePhase, Query, Recursion, Relation, SharedId, SourceId, Window};
+pub use relation::{
+    Aggregate, AggregatePhase, Query, Recursion, Relation, SharedId, Shortlist, SourceId, Window,
+};
 pub use table::{FileSplit, KeyFilter, PartitionKey, Scan, TableColumn, TableRef, Transform, WriteTarget};
 pub use task::{KeyRange, Partitioning, Source, Task};
 pub use values::{Literal, Rows};

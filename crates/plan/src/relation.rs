@@ -69,6 +69,7 @@ pub enum Relation {
     Join(Box<Join>),
     Aggregate(Box<Aggregate>),
     Window(Box<Window>),
+    Shortlist(Box<Shortlist>),
     Sort {
         input: Box<Relation>,
         keys: Vec<SortKey>,
@@ -118,6 +119,15 @@ pub struct Window {
     pub calls: Vec<WindowCall>,
 }
 
+/// May drop any row that at least `rows` others of its partition come strictly before, by `key`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shortlist {
+    pub input: Relation,
+    pub partition: Vec<usize>,
+    pub key: SortKey,
+    pub rows: u64,
+}
+
 /// `WITH RECURSIVE`: emits `seed`, then runs `step` until a round adds no rows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Recursion {
@@ -138,6 +148,7 @@ macro_rules! inputs {
             Self::Join(join) => vec![& $($mutable)? join.left, & $($mutable)? join.right],
             Self::Aggregate(aggregate) => vec![& $($mutable)? aggregate.input],
             Self::Window(window) => vec![& $($mutable)? window.input],
+            Self::Shortlist(shortlist) => vec![& $($mutable)? shortlist.input],
             Self::Union(inputs) => inputs.$iterate().collect(),
             Self::Recursion(recursion) => vec![& $($mutable)? recursion.seed, & $($mutable)? recursion.step],
         }
@@ -198,6 +209,7 @@ impl Relation {
                 let calls = window.calls.iter().map(|call| call.data_type().clone());
                 window.input.types().into_iter().chain(calls).collect()
             }
+            Self::Shortlist(shortlist) => shortlist.input.types(),
             Self::Union(inputs) => inputs[0].types(),
             Self::Recursion(recursion) => recursion.seed.types(),
             Self::Write { .. } => vec![DataType::BinaryView],

@@ -11,6 +11,7 @@ use crate::estimate::{Estimate, row_bytes};
 use crate::flow::Flow;
 use crate::leaf::{Leaf, Series, StageOutput};
 use crate::narrowing::narrow;
+use crate::shortlisting::add_shortlists;
 use crate::{ClusterShape, Stage};
 
 const MAX_STAGES: u32 = 2000;
@@ -46,7 +47,10 @@ impl StageGraph {
         mut files: HashMap<SourceId, Vec<FileSplit>>,
         shape: ClusterShape,
     ) -> Self {
-        query.shared.iter_mut().chain([&mut query.root]).for_each(narrow);
+        query.shared.iter_mut().chain([&mut query.root]).for_each(|relation| {
+            narrow(relation);
+            add_shortlists(relation);
+        });
         let leaves = query.scans().filter_map(|scan| {
             let types: Vec<_> = scan.columns.iter().map(|column| column.data_type.clone()).collect();
             let splits: Arc<[_]> = files.remove(&scan.source)?.into();
@@ -102,7 +106,8 @@ impl StageGraph {
             return Err(ErrorKind::TooComplex.with(format!("the query needs more than {MAX_STAGES} stages")));
         }
         match self.place(&mut root) {
-            Some(flow) => {
+            Some(mut flow) => {
+                flow.notes.extend((!self.has_client).then(|| "the answer of a scout".to_owned()));
                 let stage =
                     Stage { is_result: self.has_client, ..self.stage(root, flow, Partitioning::Whole) };
                 self.start(stage);

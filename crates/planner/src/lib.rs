@@ -20,6 +20,7 @@ mod leaf;
 mod narrowing;
 mod placement;
 mod shape;
+mod shortlisting;
 mod stage;
 
 pub use graph::StageGraph;

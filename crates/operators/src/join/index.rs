@@ -24,10 +24,10 @@ const SMALL_TABLE_WORDS: u64 = 1 << 14;
 
 const TABLE_BYTES_PER_ROW: usize = Slots::BYTES_PER_ROW + size_of::<u64>();
 
-pub(super) struct Index {
+pub(crate) struct Index {
     table: Table,
     /// `None` if no key repeats.
-    pub groups: Option<Groups>,
+    pub(super) groups: Option<Groups>,
     // Buffers for a lookup.
     words: Vec<u64>,
     hashes: Vec<u64>,
@@ -83,6 +83,11 @@ impl Index {
         let groups =
             self.groups.as_ref().map(|groups| size_of_val(&*groups.spans) + size_of_val(&*groups.members));
         table + groups.unwrap_or(0)
+    }
+
+    /// The rows of each key, for at least those keys that have several.
+    pub fn repeated_keys(&self) -> impl Iterator<Item = &[u32]> {
+        self.groups.iter().flat_map(|groups| (0..groups.spans.len() as u32).map(|first| groups.of(first)))
     }
 
     /// The first build row with each row's key, or `NO_ROW`.

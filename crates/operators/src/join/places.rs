@@ -77,7 +77,7 @@ impl Line {
 }
 
 /// Numbers stand for themselves, dates for days, and timestamps and intervals for microseconds.
-fn places(values: &ArrayRef) -> Option<Vec<f64>> {
+pub(crate) fn places(values: &ArrayRef) -> Option<Vec<f64>> {
     fn each<T: ArrowPrimitiveType>(values: &ArrayRef, place: impl Fn(T::Native) -> f64) -> Vec<f64> {
         values.as_primitive::<T>().values().iter().map(|&value| place(value)).collect()
     }

@@ -5,6 +5,7 @@ mod bounds;
 mod inputs;
 mod join;
 mod recursion;
+mod shortlist;
 mod sort;
 mod streaming;
 mod table;

@@ -34,6 +34,7 @@ impl StageGraph {
                 self.place(relation)
             }
             Relation::Filter { input, .. } => self.place(input),
+            Relation::Shortlist(shortlist) => self.place(&mut shortlist.input),
             Relation::Project { input, columns } => {
                 Some(self.place(input)?.with_columns(columns.iter().map(Expression::as_column)))
             }

@@ -101,6 +101,9 @@ fn follow(relation: &Relation, columns: &[usize]) -> Option<(usize, Vec<usize>)>
         Relation::Window(window) => {
             Some((0, each(&|column| window.partition.contains(&column).then_some(column))?))
         }
+        Relation::Shortlist(shortlist) => {
+            Some((0, each(&|column| shortlist.partition.contains(&column).then_some(column))?))
+        }
         Relation::Join(join) => {
             let left_width = join.left.types().len();
             let left = each(&|column| Some(join.output[column]).filter(|&joined| joined < left_width));

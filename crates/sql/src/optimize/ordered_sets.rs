@@ -15,7 +15,7 @@ use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
 use crate::sugar::partial::{Calls, Levels, can_combine};
-use crate::tree::{Column, Columns, Node, Operator, scalar};
+use crate::tree::{Column, Columns, Node, Operator, ranking, scalar};
 
 /// Each fraction costs a test of every row.
 const MAX_FRACTIONS: usize = 128;
@@ -191,8 +191,11 @@ impl<'a> Input<'a> {
         let function =
             WindowFunction::Aggregate(scalar::aggregate(function, vec![self.columns.value(counted)], Int64));
         let calls = ends.map(|end| {
+            // Nulls come last, so the row's number is the count, and far cheaper.
+            let is_number = end == FrameBound::CurrentRow && self.weight.is_none();
+            let function = if is_number { ranking("row_number") } else { function.clone() };
             let frame = Frame { units: FrameUnits::Rows, start: FrameBound::Unbounded, end, exclusion: None };
-            (self.columns.add(Int64), WindowCall { function: function.clone(), frame })
+            (self.columns.add(Int64), WindowCall { function, frame })
         });
         let counts = calls.each_ref().map(|(count, _)| *count);
         *self.input = self.input.take().under(Operator::Window { partition, order, calls: calls.into() });

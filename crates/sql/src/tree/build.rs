@@ -70,6 +70,16 @@ impl Node {
     }
 }
 
+/// A window function that numbers rows, such as `rank`.
+pub fn ranking(function: &str) -> WindowFunction {
+    WindowFunction::Positional {
+        function: function.to_owned(),
+        arguments: Vec::new(),
+        ignore_nulls: false,
+        data_type: DataType::Int64,
+    }
+}
+
 impl Columns {
     pub fn no_rows(&self, columns: Vec<Column>) -> Node {
         let source = Source::Rows(RecordBatch::new_empty(schema_of(self.types_of(&columns))));
@@ -135,12 +145,7 @@ impl Columns {
         partition: Vec<Column>,
         order: Vec<SortKey>,
     ) -> Column {
-        let function = WindowFunction::Positional {
-            function: function.to_owned(),
-            arguments: Vec::new(),
-            ignore_nulls: false,
-            data_type: DataType::Int64,
-        };
+        let function = ranking(function);
         let frame = Frame {
             units: FrameUnits::Rows,
             start: FrameBound::Unbounded,

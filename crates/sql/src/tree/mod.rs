@@ -22,6 +22,7 @@ use crossdock_plan::{
 };
 
 use crate::TableStatistics;
+pub use build::ranking;
 pub use columns::{Column, ColumnSet, Columns};
 pub use scalar::Scalar;
 pub use ties::counts_rows;

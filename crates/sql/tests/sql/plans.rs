@@ -77,6 +77,33 @@ fn conditions_cross_join_keys_and_leave_an_or() {
 }
 
 #[test]
+fn a_join_on_alternatives_has_only_joins_with_keys() {
+    for kind in ["JOIN", "LEFT JOIN", "FULL JOIN"] {
+        let query =
+            plan(&format!("SELECT s.id, i.name FROM sales s {kind} items i ON i.id IN (s.item, s.store)"));
+        assert!(joins(&query).len() > 1 && joins(&query).iter().all(|join| !join.keys.is_empty()), "{kind}");
+    }
+    let query =
+        plan("SELECT 1 FROM sales s JOIN items i ON s.item = i.id OR (s.item IS NULL AND i.id IS NULL)");
+    assert!(matches!(joins(&query)[..], [join] if join.keys[0].nulls_match));
+}
+
+#[test]
+fn bands_are_recognised_however_they_are_written() {
+    for band in [
+        "s.at BETWEEN i.at AND i.at + INTERVAL '1 hour'",
+        "s.id > i.id AND s.at - i.at BETWEEN INTERVAL '1 minute' AND INTERVAL '1 hour'",
+        "abs(s.price - i.price) < 0.5",
+        "s.at::DATE - i.at::DATE BETWEEN 0 AND 3",
+    ] {
+        assert!(
+            joins(&plan(&format!("SELECT 1 FROM sales s JOIN items i ON {band}")))[0].is_band(),
+            "{band}"
+        );
+    }
+}
+
+#[test]
 fn every_from_order_gives_one_plan_that_starts_with_the_selective_join() {
     let plan_of = |from: Vec<&str>| {
         plan(&format!(

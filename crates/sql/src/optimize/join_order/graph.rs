@@ -1,12 +1,13 @@
 //! The inputs of a region of joins, and the conditions between them.
 
+use arrow::datatypes::DataType;
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind};
 use itertools::Itertools;
 
 use super::search::{Plan, Shape};
 use super::smaller_side;
 use crate::optimize::estimate::{Estimator, KeySide};
-use crate::tree::{Column, ColumnSet, Node, Operator, Scalar, Source, scalar};
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, Source, scalar};
 
 /// A set of inputs, one bit for each.
 pub type Inputs = u64;
@@ -19,6 +20,8 @@ pub fn contains(set: Inputs, subset: Inputs) -> bool {
 pub struct Input {
     pub node: Node,
     pub rows: f64,
+    /// How many its rows carry into the joins. One that a filter tests is taken to be wanted for that alone.
+    pub strings: usize,
     pub columns: ColumnSet,
     /// `None` for an input of an inner join.
     pub attachment: Option<Attachment>,
@@ -34,10 +37,15 @@ pub struct Attachment {
 }
 
 impl Input {
-    pub fn new(node: Node, rows: f64, attachment: Option<Attachment>) -> Self {
+    pub fn new(node: Node, rows: f64, attachment: Option<Attachment>, all: &Columns) -> Self {
+        let filters = node.nodes().filter(|node| matches!(node.operator, Operator::Filter(_)));
+        let tested: ColumnSet = filters.flat_map(|filter| filter.operator.reads()).collect();
+        let is_carried =
+            |column: &Column| *all.type_of(*column) == DataType::Utf8View && !tested.contains(column);
+        let strings = node.visible().into_iter().filter(is_carried).count();
         let mut columns = node.defined();
         columns.extend(attachment.as_ref().and_then(|attachment| attachment.mark));
-        Self { node, rows, columns, attachment, requires: 0 }
+        Self { node, rows, strings, columns, attachment, requires: 0 }
     }
 }
 

@@ -77,7 +77,7 @@ impl JoinOrderer<'_> {
     ) {
         if !is_movable(&node) || inputs.len() + 2 > limit {
             let (node, rows) = self.node(node);
-            return inputs.push(Input::new(node, rows, None));
+            return inputs.push(Input::new(node, rows, None, self.columns));
         }
         let Node { operator, inputs: mut below } = node;
         match operator {
@@ -88,7 +88,12 @@ impl JoinOrderer<'_> {
                     return self.take_apart(below.remove(0), inputs, all_conditions, limit);
                 }
                 let (node, rows) = self.node(below.remove(0));
-                inputs.push(Input::new(node, rows, Some(Attachment { kind, conditions, mark })));
+                inputs.push(Input::new(
+                    node,
+                    rows,
+                    Some(Attachment { kind, conditions, mark }),
+                    self.columns,
+                ));
             }
             filter => {
                 all_conditions.extend(filter.expressions().into_iter().cloned());

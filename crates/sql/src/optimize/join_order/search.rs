@@ -20,11 +20,14 @@ const BROADCAST_ROWS: f64 = 500_000.0;
 const BUILD_COST: f64 = 3.0;
 const PROBE_COST: f64 = 0.5;
 const EXCHANGE_COST: f64 = 3.0;
+/// What each string adds to the cost of holding, moving or emitting a row, as a share of it.
+const STRING_COST: f64 = 0.5;
 
 pub struct Plan {
     pub shape: Shape,
     pub inputs: Inputs,
     pub rows: f64,
+    strings: usize,
     cost: f64,
     /// The other inputs that share a class with these.
     neighbours: Inputs,
@@ -86,6 +89,7 @@ impl<'a> Search<'a> {
             shape: Shape::Input(index),
             inputs,
             rows: self.graph.inputs[index].rows,
+            strings: self.graph.inputs[index].strings,
             cost: 0.0,
             neighbours,
         }
@@ -114,11 +118,14 @@ impl<'a> Search<'a> {
         let (left, right) =
             if attached.is_none() && left.rows < right.rows { (right, left) } else { (left, right) };
         let inputs = left.inputs | right.inputs;
+        let emits_right = attached.is_none_or(|(_, attachment)| attachment.kind == JoinKind::Left);
+        let strings = left.strings + if emits_right { right.strings } else { 0 };
         Some(Plan {
             shape: Shape::Join(left.clone(), right.clone()),
             inputs,
             rows,
-            cost: left.cost + right.cost + hash_cost(left.rows, right.rows) + work + rows,
+            strings,
+            cost: left.cost + right.cost + hash_cost(left, right) + work + bulk(rows, strings),
             neighbours: (left.neighbours | right.neighbours) & !inputs,
         })
     }
@@ -158,8 +165,15 @@ struct Step {
     work: f64,
 }
 
-fn hash_cost(left_rows: f64, right_rows: f64) -> f64 {
-    let (build, probe) = (left_rows.min(right_rows), left_rows.max(right_rows));
-    let exchanged = if build <= BROADCAST_ROWS { build } else { build + probe };
-    build * BUILD_COST + probe * PROBE_COST + exchanged * EXCHANGE_COST
+/// As many rows without strings would cost the same.
+fn bulk(rows: f64, strings: usize) -> f64 {
+    rows * (1.0 + strings as f64 * STRING_COST)
+}
+
+fn hash_cost(left: &Plan, right: &Plan) -> f64 {
+    let (build, probe) = if left.rows < right.rows { (left, right) } else { (right, left) };
+    let built = bulk(build.rows, build.strings);
+    let exchanged =
+        if build.rows <= BROADCAST_ROWS { built } else { built + bulk(probe.rows, probe.strings) };
+    built * BUILD_COST + probe.rows * PROBE_COST + exchanged * EXCHANGE_COST
 }
