@@ -92,6 +92,7 @@ def test_answers_equal_duckdbs(engines, topic):
     ("SELECT (WITH w AS (SELECT k.a) SELECT max((SELECT * FROM w)) FROM u) FROM k ORDER BY 1", [(1,), (2,), (3,), (6,)]),
     ("SELECT 1 / (a - 1) * NULL, NULL IN (1 / (a - 1), 2) FROM k WHERE a = 1", [(None, None)]),
     ("SELECT substring(name FROM a * 2) FROM k* x WHERE 2 IS NOT DISTINCT FROM a * 2", [("oot",)]),
+    ("SELECT (k.*)::TEXT FROM k WHERE k = (1, 'root'::TEXT, NULL::INTEGER)", [("(1,root,)",)]),
     ("SELECT j.*, j.a, * FROM k FULL JOIN u USING (a) AS j WHERE j.a = 5", [(5, 5, 5, None, None, 50)]),
 ])
 def test_where_duckdb_differs_the_answer_is_postgresqls(engines, sql, expected):
@@ -125,6 +126,9 @@ def test_where_duckdb_differs_the_answer_is_postgresqls(engines, sql, expected):
     ("SELECT INTERVAL 'P0002-10-15'", "P0002"),
     ("SELECT (f / 0.5 + 'Infinity')::NUMERIC FROM t", "inf"),
     ("SELECT name::BYTEA LIKE 'r%' FROM k", "bytea"),
+    ("SELECT (k.*, 1) FROM k", "k.*"),
+    ("SELECT (array_agg(k))[1].name FROM k", "name"),
+    ("SELECT parent(k) FROM k", "parent"),
     ("SELECT ctid FROM k", "ctid"),
     ("SELECT (ROW(1, 2)).*", ".*"),
     ("SELECT * FROM unnest(ARRAY[ROW(1, 2)])", "unnest"),

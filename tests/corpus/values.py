@@ -8,8 +8,8 @@ NUMBER = re.compile(r"-?\d+(\.\d+)?(e[-+]?\d{1,4})?")
 def same_value(left, right, absolute=1e-16):
     if left == right or left is None or right is None:
         return left == right
-    if left.startswith("{") and left.count(",") == right.count(","):
-        elements = [re.split("[{},]", array) for array in (left, right)]
+    if left.startswith(("{", "(")) and left.count(",") == right.count(","):
+        elements = [re.split("[{}(),]", array) for array in (left, right)]
         return len(elements[0]) == len(elements[1]) and all(map(same_value, *elements))
     if not (NUMBER.fullmatch(left) and NUMBER.fullmatch(right)):
         return False

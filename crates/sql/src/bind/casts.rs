@@ -61,7 +61,7 @@ impl Binder<'_> {
                 };
                 scalar_call("make_array", elements.into_iter().map(cast_element).collect::<Result<_>>()?)?
             }
-            _ => self.value(value)?,
+            _ => self.value_or_whole_row(value)?,
         };
         self.cast(value, name)
     }

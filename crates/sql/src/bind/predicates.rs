@@ -14,7 +14,7 @@ use crate::references::name_parts;
 use crate::sugar::subqueries;
 use crate::tokens::SYMMETRIC_MARKER;
 use crate::tree::scalar;
-use crate::typing::{self, operators};
+use crate::typing::{self, calls::scalar_call, operators};
 
 impl Binder<'_> {
     /// The expressions that give a boolean.
@@ -108,7 +108,7 @@ impl Binder<'_> {
                     None => self.values(plain_arguments(&list.args)?),
                 }
             }
-            _ => Ok(vec![self.value(syntax)?]),
+            _ => Ok(vec![self.value_or_whole_row(syntax)?]),
         }
     }
 
@@ -150,7 +150,13 @@ impl Binder<'_> {
         };
         // Comparing rows by their order reads a field twice.
         let [left, right] = [left, right].map(|row| if row.len() > 1 { self.repeatable(row) } else { row });
-        subqueries::compare_rows(left, operator, right)
+        let is_one_row = |side: &[Expression]| matches!(side, [value] if typing::is_row(&value.data_type));
+        let as_one = |fields| scalar_call("struct", fields).map(|row| vec![row]);
+        match (left.len(), right.len()) {
+            (2.., _) if is_one_row(&right) => subqueries::compare_rows(as_one(left)?, operator, right),
+            (_, 2..) if is_one_row(&left) => subqueries::compare_rows(left, operator, as_one(right)?),
+            _ => subqueries::compare_rows(left, operator, right),
+        }
     }
 
     fn between(&mut self, value: &Expr, low: &Expr, high: &Expr) -> Result<Expression> {

@@ -44,7 +44,6 @@ impl Binder<'_> {
                 })
             }
             Expr::CompoundIdentifier(parts) => self.column(parts),
-            Expr::QualifiedWildcard(table, _) => self.whole_row(&name_parts(table).pop().unwrap_or_default()),
             Expr::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
             Expr::Nested(inner) => self.value(inner),
             Expr::Value(value) => self.literal(&value.value),
@@ -122,7 +121,7 @@ impl Binder<'_> {
                     scalar_call("array_element", vec![value, self.subscript(index)?])?
                 }
                 ast::AccessExpr::Dot(Expr::Identifier(field)) => {
-                    let name = typing::member_name(&value.data_type, identifier(field));
+                    let name = typing::member_name(&value.data_type, identifier(field))?;
                     scalar_call("get_field", vec![value, scalar::text(name)])?
                 }
                 ast::AccessExpr::Subscript(ast::Subscript::Slice {

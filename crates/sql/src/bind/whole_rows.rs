@@ -72,6 +72,14 @@ impl Binder<'_> {
         Ok(scalar::when(self.presence(table)?, row, absent))
     }
 
+    /// `t.*` is one value only where PostgreSQL would not spread it into a list.
+    pub(super) fn value_or_whole_row(&mut self, syntax: &Expr) -> Result<Expression> {
+        match self.table_named_by(syntax) {
+            Some(table) => self.whole_row(&table),
+            None => self.value(syntax),
+        }
+    }
+
     fn presence(&self, table: &str) -> Result<Expression> {
         let presence = self.fields_of(table)?.find_map(|field| field.presence);
         Ok(self.tree.columns.value(presence.ok_or_else(|| unsupported("the alias of USING as a value"))?))

@@ -12,7 +12,7 @@ use itertools::Itertools;
 
 use super::missing::{is_missing, is_missing_form};
 use super::{
-    INTERVAL, TEXT, TIME, arrays, convert, digits, is_untyped, operators, timestamp_with_zone, unify,
+    INTERVAL, TEXT, TIME, arrays, convert, digits, is_row, is_untyped, operators, timestamp_with_zone, unify,
 };
 use crate::tree::scalar;
 
@@ -181,7 +181,9 @@ fn coerce(name: &str, function: &impl UDFCoercionExt, arguments: Vec<Expression>
 
 pub fn undefined(name: &str, arguments: &[Expression]) -> Error {
     let types = arguments.iter().map(|argument| type_name(&argument.data_type)).join(", ");
-    match is_missing(name) || is_missing_form(name, arguments) {
+    // PostgreSQL reads `name(row)` as `row.name`.
+    let may_be_field = matches!(arguments, [value] if is_row(&value.data_type));
+    match is_missing(name) || is_missing_form(name, arguments) || may_be_field {
         true => ErrorKind::Unsupported.with(format!("function {name}({types}) is not supported")),
         false => ErrorKind::UndefinedFunction.with(format!("function {name}({types}) does not exist")),
     }

@@ -37,10 +37,16 @@ pub fn is_row(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Struct(members) if members.first().is_some_and(|first| first.name() == "c0"))
 }
 
-/// SQL calls a row's first member `f1`.
-pub fn member_name(data_type: &DataType, written: String) -> String {
-    let place = written.strip_prefix('f').and_then(|number| number.parse::<usize>().ok()?.checked_sub(1));
-    place.filter(|_| is_row(data_type)).map_or(written, |place| format!("c{place}"))
+/// SQL calls a row's first member `f1`. A table's row has lost the names of its columns.
+pub fn member_name(data_type: &DataType, written: String) -> Result<String> {
+    match written.strip_prefix('f').and_then(|number| number.parse::<usize>().ok()?.checked_sub(1)) {
+        _ if !is_row(data_type) => Ok(written),
+        Some(place) => Ok(format!("c{place}")),
+        None => {
+            Err(ErrorKind::Unsupported
+                .with(format!("the field \"{written}\" of a row value is not supported")))
+        }
+    }
 }
 
 /// The precision and scale that hold every value of an exact numeric type.
