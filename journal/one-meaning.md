@@ -42,6 +42,7 @@ compares them.
 Trying `random()` in every construct that we spell out with others found four more:
 
 - `(a, b) <= (c, d)` drew `a` twice, and lost a quarter of the rows that it should have kept.
-- `avg(..) FILTER (WHERE random() < 0.5)` could be split into a sum and a count, each with its own draws.
+- `avg(..) FILTER (WHERE random() < 0.5)` could be split into a sum and a count, each with its own draws. And each
+  grouping set drew a row's `sum(random())` anew, so the subtotals did not add up.
 - `(SELECT random())` in the step of a recursion was drawn again in each round.
 - `nullif(random(), ..)` was said not to exist.

@@ -73,6 +73,8 @@ def test_a_value_that_is_used_twice_is_drawn_once(connection):
         (f"SELECT count(*) FROM {NUMBERS} WHERE nullif(floor(random() * 2), 1) = 1", 0),
         (f"SELECT count(*) FROM (SELECT avg(7) FILTER (WHERE random() < 0.5) AS a FROM {NUMBERS} GROUP BY ROLLUP (n % 3)) x"
          " WHERE a = 7", 4),
+        (f"SELECT count(*) FROM (SELECT DISTINCT sum(random()), count(*) FILTER (WHERE random() < 0.5) FROM {NUMBERS}"
+         " GROUP BY ROLLUP (n > 0)) x", 1),
         ("WITH RECURSIVE r AS (SELECT 1 AS n, NULL::FLOAT8 AS x UNION ALL SELECT n + 1, (SELECT random()) FROM r WHERE n < 5)"
          " SELECT count(DISTINCT x) FROM r", 1),
     ]:

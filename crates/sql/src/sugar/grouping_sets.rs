@@ -41,7 +41,14 @@ impl GroupingSets {
     }
 
     /// `sources` are the columns of `input` that hold the keys.
-    pub fn aggregate(&self, columns: &mut Columns, input: Node, sources: &[Column], calls: Calls) -> Node {
+    pub fn aggregate(
+        &self,
+        columns: &mut Columns,
+        mut input: Node,
+        sources: &[Column],
+        mut calls: Calls,
+    ) -> Node {
+        calls.iter_mut().for_each(|(_, call)| draw_beforehand(columns, &mut input, call));
         if sources.is_empty() || !calls.iter().all(|(_, call)| can_combine(call)) {
             return self.expand_and_aggregate(columns, input, sources, calls);
         }
@@ -81,6 +88,20 @@ impl GroupingSets {
             conditions.push(scalar::any([is_real].into_iter().chain(is_total)));
         }
         input.under(Operator::Expand(added)).filter(conditions).aggregate(&keys, calls)
+    }
+}
+
+/// Every set must see the same draws for a row.
+fn draw_beforehand(columns: &mut Columns, input: &mut Node, call: &mut AggregateCall) {
+    let mut draw = |value| {
+        let column = columns.compute(input, [value])[0];
+        columns.value(column)
+    };
+    call.filter = call.filter.take().map(|filter| if filter.is_volatile() { draw(filter) } else { filter });
+    for argument in call.arguments.iter_mut().filter(|argument| argument.is_volatile()) {
+        let null = scalar::null(&argument.data_type);
+        let only_if = |value, filter: &Expression| scalar::when(filter.clone(), value, null.clone());
+        *argument = draw(call.filter.iter().fold(argument.clone(), only_if));
     }
 }
 
