@@ -95,6 +95,8 @@ An uncorrelated `EXISTS` was on our list too, but it already stopped at its firs
 file would still get a task and have its footer read, 700,000 of them at full size. Instead the subquery runs first, its row
 takes its place in the plan, and the files are chosen again. What is derived from it only prunes, and is never evaluated on a row.
 The price is that up to four such subqueries run one after another, before anything else starts.
+The first version also put two rows into the plan, since a second is an error anyway. But it is not if no row comes to meet it, and
+then another reader of the same `WITH` saw two rows of ninety. We found that by reading, and the fuzzer had not.
 
 **A trial.** An inner join may drop any row, so no count of one table's rows is enough. A trial runs the join itself over the
 first row group in the order, then over 16, then 256, until it has the rows. All trials for one limit may read a quarter as many

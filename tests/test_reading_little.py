@@ -59,8 +59,15 @@ def test_few_rows_are_read(log, sql):
     "SELECT id, name FROM log RIGHT JOIN kinds ON id = kinds.kind * 800 ORDER BY id DESC NULLS LAST LIMIT 3",
     "SELECT count(*) FROM (SELECT 1 FROM kinds WHERE NOT EXISTS (SELECT 1 FROM log WHERE id = kinds.kind * 900) LIMIT 5) some_",
     "SELECT count(*) FROM kinds LEFT JOIN log ON id = kinds.kind * 800 WHERE id IS NULL OR id >= (SELECT max(id) FROM log)",
+    # The value is too large to go into the plan.
+    "SELECT count(*) FROM log WHERE id::TEXT < (SELECT max(repeat(name, 50000)) FROM kinds)",
     f"SELECT count(*) FROM log WHERE {LAST_DAY} OR kind = 3",
     "SELECT count(*) FROM log WHERE NOT EXISTS (SELECT 1 FROM (SELECT max(id) n FROM log) m WHERE n - 5 < id AND n + 1 > id)",
 ])
 def test_all_is_read_where_any_row_may_count(log, sql):
     assert log(sql) > 0.8
+
+
+def test_a_scalar_subquery_that_no_row_meets_leaves_all_its_rows_to_another_reader(log, cluster):
+    assert sorted(cluster.query("WITH c AS MATERIALIZED (SELECT kind FROM kinds) SELECT count(kind) FROM c UNION ALL"
+                                " SELECT count(*) FROM log WHERE id % 2 = 5 AND id > (SELECT kind FROM c)")) == [(0,), (90,)]

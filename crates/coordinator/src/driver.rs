@@ -23,6 +23,9 @@ use crate::{Coordinator, QueryHandle};
 /// About how much of a result waits in the spool for its client. It is seconds' worth for the fastest.
 const AHEAD_BYTES: u64 = 2 << 30;
 
+/// What a scout brings back may become part of the plan, and so be sent with every task.
+const MAX_SCOUTED_BYTES: u64 = 256 << 10;
+
 pub(crate) struct Driver {
     pub(crate) coordinator: Coordinator,
     pub(crate) backlog: Backlog,
@@ -77,16 +80,21 @@ impl Driver {
         Ok(manifests)
     }
 
-    /// Runs a plan that has no client, while no other runs. Its rows must be few.
-    pub(crate) async fn run_for_rows(&self, graph: &mut StageGraph) -> Result<RecordBatch> {
+    /// Runs a plan that has no client, while no other runs. `None` if its rows are too large.
+    pub(crate) async fn run_for_rows(&self, graph: &mut StageGraph) -> Result<Option<RecordBatch>> {
         let last = self.run_until_result(graph).await?;
-        let mut rows = read(self, &self.winners(last.id).await?, &last.fragment.types());
+        let outputs = self.winners(last.id).await?;
+        if outputs.iter().map(|output| output.decoded_bytes).sum::<u64>() > MAX_SCOUTED_BYTES {
+            self.control().release(last.id);
+            return Ok(None);
+        }
+        let mut rows = read(self, &outputs, &last.fragment.types());
         let mut batches = Vec::new();
         while let Some(batch) = rows.next().await? {
             batches.push(batch);
         }
         self.control().release(last.id);
-        Ok(concat_batches(&last.fragment.schema(), &batches)?)
+        Ok(Some(concat_batches(&last.fragment.schema(), &batches)?))
     }
 
     async fn winners(&self, stage: StageId) -> Result<Vec<Arc<Manifest>>> {

@@ -74,8 +74,8 @@ impl Scouts<'_> {
         StageGraph::new(self.driver.query(), query, files, self.shape).after_stages(self.stages)
     }
 
-    /// The rows of `root`, which must be few.
-    async fn ask(&mut self, root: Relation, files: Files) -> Result<RecordBatch> {
+    /// The rows of `root`, unless they are large.
+    async fn ask(&mut self, root: Relation, files: Files) -> Result<Option<RecordBatch>> {
         let mut graph = self.graph(root, files).without_client();
         let rows = self.driver.run_for_rows(&mut graph).await?;
         self.stages = graph.stage_count();

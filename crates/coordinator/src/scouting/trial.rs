@@ -103,7 +103,7 @@ impl Scouts<'_> {
             let blank = Relation::Project { input: Box::new(wanted.input.clone()), columns: Vec::new() };
             let root = Relation::Limit { input: Box::new(blank), skip: 0, fetch: Some(wanted.rows) };
             let found = self.ask(root, Files::from([(wanted.scan.source, leading.to_vec())])).await?;
-            if found.num_rows() as u64 == wanted.rows {
+            if found.is_some_and(|found| found.num_rows() as u64 == wanted.rows) {
                 return Ok(Some(count));
             }
             count *= GROWTH;

@@ -24,9 +24,12 @@ impl Scouts<'_> {
     pub(super) async fn find_values(&mut self, query: &mut Query) -> Result<()> {
         for _ in 0..MAX_SUBQUERIES {
             let Some((place, subquery)) = self.next_subquery(query) else { break };
-            // A second row is an error, but only if a row of the join's other side comes to meet it.
             let root = Relation::Limit { input: Box::new(subquery.clone()), skip: 0, fetch: Some(2) };
-            let rows = self.ask(root, Files::new()).await?;
+            // A second row is an error only if a row of the join's other side comes to meet it, and
+            // other readers of a shared relation may want all the rest. So that is left to the plan.
+            let Some(rows) = self.ask(root, Files::new()).await?.filter(|rows| rows.num_rows() < 2) else {
+                break;
+            };
             replace(query, place, Relation::Values(Rows(rows)));
             for scan in narrowed_scans(query, &row_of) {
                 if self.narrowed.get(&scan.source) != Some(&scan) {
@@ -54,7 +57,8 @@ impl Scouts<'_> {
         let stands_alone = |subquery: &&Relation| {
             let is_borrowed =
                 |node: &Relation| matches!(node, Relation::Shared { .. } | Relation::PreviousRound { .. });
-            subquery.scans().next().is_some() && !subquery.nodes().any(is_borrowed)
+            let is_flat = !subquery.types().iter().any(DataType::is_nested);
+            is_flat && subquery.scans().next().is_some() && !subquery.nodes().any(is_borrowed)
         };
         let subquery = sides.filter(stands_alone).collect::<Vec<_>>().into_iter().rfind(|&subquery| {
             let any_row = |node: &Relation| {
