@@ -31,6 +31,8 @@ pub(super) struct Automaton {
     library: meta::Regex,
     /// The longest text that the library searches.
     short_bytes: usize,
+    /// Searched since the last check for a stop, which would add a sixth to a search of 50 bytes.
+    unchecked_bytes: usize,
     source: (String, syntax::Config),
     kind: MatchKind,
     stepped: Option<Box<Stepped>>,
@@ -63,15 +65,43 @@ impl Automaton {
             return Err(too_complex(()));
         }
         let short_bytes = MAX_UNCHECKED_STEPS / positions(&tree) / (2 + library.captures_len() / 4);
-        Ok(Self { library, short_bytes, source: (source.to_owned(), syntax), kind, stepped: None })
+        Ok(Self {
+            library,
+            short_bytes,
+            unchecked_bytes: 0,
+            source: (source.to_owned(), syntax),
+            kind,
+            stepped: None,
+        })
     }
 
     pub fn create_captures(&self) -> Captures {
         self.library.create_captures()
     }
 
+    /// Whether the library may search that many more bytes with no check in between.
+    #[inline]
+    fn has_time_for(&mut self, bytes: usize) -> bool {
+        self.unchecked_bytes += bytes + 1;
+        self.unchecked_bytes <= self.short_bytes
+    }
+
+    fn check_for_stop(&mut self) -> Result<()> {
+        self.unchecked_bytes = 0;
+        stop::check()
+    }
+
+    #[inline]
     pub fn is_match(&mut self, text: &str) -> Result<bool> {
-        stop::check()?;
+        if self.has_time_for(text.len()) {
+            Ok(self.library.is_match(text))
+        } else {
+            self.is_match_with_checks(text)
+        }
+    }
+
+    fn is_match_with_checks(&mut self, text: &str) -> Result<bool> {
+        self.check_for_stop()?;
         if text.len() <= self.short_bytes {
             return Ok(self.library.is_match(text));
         }
@@ -84,7 +114,9 @@ impl Automaton {
 
     /// Where the first match begins.
     pub fn start(&mut self, input: &Input) -> Result<Option<usize>> {
-        stop::check()?;
+        if !self.has_time_for(input.get_span().len()) {
+            self.check_for_stop()?;
+        }
         if input.get_span().len() <= self.short_bytes {
             return Ok(self.library.search(input).map(|found| found.start()));
         }
@@ -94,8 +126,17 @@ impl Automaton {
     }
 
     /// The `input` must reach to the end of its text.
+    #[inline]
     pub fn search(&mut self, input: &Input, groups: &mut Captures) -> Result<()> {
-        stop::check()?;
+        if !self.has_time_for(input.get_span().len()) {
+            return self.search_with_checks(input, groups);
+        }
+        self.library.search_captures(input, groups);
+        Ok(())
+    }
+
+    fn search_with_checks(&mut self, input: &Input, groups: &mut Captures) -> Result<()> {
+        self.check_for_stop()?;
         let mut input = input.clone();
         if input.get_span().len() > self.short_bytes {
             match self.stepped()?.locate(&input)? {

@@ -77,11 +77,13 @@ impl Pattern {
         Ok(Self { groups: first.create_captures(), first, ending: Ending::First })
     }
 
+    #[inline]
     pub fn is_match(&mut self, text: &str) -> Result<bool> {
         self.first.is_match(text)
     }
 
     /// The first match that begins at or after the byte `start`.
+    #[inline]
     pub fn find(&mut self, text: &str, start: usize) -> Result<Option<Range<usize>>> {
         if start > text.len() {
             return Ok(None);
@@ -104,6 +106,7 @@ impl Pattern {
     }
 
     /// Like `find`, but moves `start` to where the next search must begin.
+    #[inline]
     pub fn next(&mut self, text: &str, start: &mut usize) -> Result<Option<Range<usize>>> {
         let Some(found) = self.find(text, *start)? else { return Ok(None) };
         let next_letter = || text[found.end..].chars().next().map_or(1, char::len_utf8);
