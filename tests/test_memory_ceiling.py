@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 from harness import Reference, Running, harrowgate_query, wait_until
+from harness.cluster import preloading
 
 HEAVY = [harrowgate_query(name) for name in (
     "reconciliation", "heavy/a_group_for_every_order", "heavy/hot_key_in_a_window", "heavy/hot_key_on_the_build_side",
@@ -16,10 +17,21 @@ IMPOSSIBLE = [
     "SELECT length(string_agg(scanned_ref || scanned_ref || scanned_ref, ',')) FROM events",
     "SELECT cardinality(array_agg(repeat(scanned_ref, 5))) FROM events",
     "SELECT max(length(repeat(tracking_ref, 100000000))) FROM orders",
-    # Each value is allowed, but one call holds all of them, and nothing is reserved or checked inside a call.
+    # Each value is allowed, but one call holds all of them, and nothing is reserved for them.
     "SELECT length(greatest({})) FROM (SELECT repeat(name, 900000) AS text FROM depots WHERE depot_id = 1) t".format(
         ", ".join(f"reverse(substr(text, {start}))" for start in range(1, 60))),
 ]
+# A call copies each constant, and nothing is reserved or checked meanwhile.
+UNSTOPPABLE = "SELECT num_nonnulls(name{}) FROM depots WHERE depot_id = 1".format(", repeat('x', 9000000)" * 28)
+# Stands for a library's call that never returns.
+ENDLESS_COMPARISON = """
+#include <stddef.h>
+int memcmp(const unsigned char *left, const unsigned char *right, size_t length) {
+    while (length / 100 == 7777) {}
+    for (size_t at = 0; at < length; at++) if (left[at] != right[at]) return left[at] - right[at];
+    return 0;
+}
+"""
 
 
 @pytest.fixture
@@ -106,7 +118,7 @@ def test_memory_that_no_operator_counts_cannot_break_the_ceiling(start_cluster, 
     cluster = start_cluster(workers=1, memory_mib=256)
     cluster.load("depots", harrowgate / "depots")
     [worker] = cluster.workers
-    refused = Running(cluster, IMPOSSIBLE[-1])
+    refused = Running(cluster, UNSTOPPABLE)
     while not refused.is_done():  # the kernel forgets the peak when the worker restarts
         worker.peak_memory()
     with pytest.raises(psycopg.errors.OutOfMemory, match=r"stage 1: out of memory in an expression: .* needs \d+ MiB"):
@@ -116,13 +128,11 @@ def test_memory_that_no_operator_counts_cannot_break_the_ceiling(start_cluster, 
     assert cluster.value("SELECT count(name) FROM depots") == 400
 
 
-def test_an_attempt_that_ignores_its_stop_is_gone_within_five_seconds_of_cpu(start_cluster, harrowgate):
-    cluster = start_cluster(workers=1)
+def test_an_attempt_that_ignores_its_stop_is_gone_within_five_seconds_of_cpu(start_cluster, harrowgate, tmp_path):
+    cluster = start_cluster(workers=1, environment=preloading(tmp_path, ENDLESS_COMPARISON))
     cluster.load("depots", harrowgate / "depots")
     [worker] = cluster.workers
-    # One call of the regular expression library, which follows thousands of partial matches for minutes.
-    query = Running(cluster, "SELECT string_agg(md5(n::text), '') ~ '[0-7][0-9a-f]{5000}[g-z]'"
-                             " FROM generate_series(1, 200000) t(n)")
+    query = Running(cluster, "SELECT rpad(name, 777750, 'a') < rpad(name, 777750, 'b') FROM depots WHERE depot_id = 1")
     query.wait_until(lambda: worker.cpu_seconds() > 1, "the call began")
     query.cancel()
     cancelled_at = worker.cpu_seconds()

@@ -10,6 +10,7 @@ import psycopg
 import pytest
 from harness import require, wait_until
 from harness.clients import Wire, flight, http, message, new_user, silent_query, state_of, wait_for_state
+from harness.cluster import preloading
 from psycopg import errors
 
 
@@ -196,12 +197,11 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 
 def test_a_token_ends_after_a_day_or_with_its_coordinator(start_cluster, moto, tmp_path):
     """Our own stores would refuse a coordinator whose clock is a day ahead."""
-    clock, hours = tmp_path / "clock.so", tmp_path / "hours"
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", clock, "-"], input=SHIFTED_CLOCK, text=True, check=True)
+    hours = tmp_path / "hours"
     boto3.client("s3", "us-east-1", endpoint_url=moto, aws_access_key_id="key", aws_secret_access_key="secret").create_bucket(Bucket="tokens")
     cluster = start_cluster(workers=0, store_urls=["s3://tokens"], environment={
         "AWS_ENDPOINT_URL": moto, "AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret",
-        "LD_PRELOAD": str(clock), "HOURS": str(hours)})
+        "HOURS": str(hours), **preloading(tmp_path, SHIFTED_CLOCK)})
     new_token = lambda: http(f"{cluster.http_url}/api/login", ("admin", cluster.password), "")[1]["token"]
     status_with = lambda token: http(f"{cluster.http_url}/api/workers", headers={"Authorization": f"Bearer {token}"})[0]
     token = new_token()

@@ -31,6 +31,13 @@ def crossdock(*arguments, environment=None, **options):
                           capture_output=True, text=True, **options)
 
 
+def preloading(folder, source):
+    """An environment in which the functions of this C `source` take the place of the system's."""
+    library = folder / "preloaded.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-fno-builtin", "-xc", "-o", library, "-"], input=source, text=True, check=True)
+    return {"LD_PRELOAD": str(library)}
+
+
 def free_ports(host, count):
     """From below the ephemeral range, so that no client takes one while its node restarts."""
     ports = set()
