@@ -60,6 +60,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 
 - [Client protocols](client-protocols.md): PostgreSQL's for every tool, and Flight SQL for large results.
 - [Locks on the doors](locks-on-the-doors.md): one secret for a cluster, and no cookies.
+- [What one user can do to the others](one-user-too-many.md): calls that would not stop, the coordinator's memory, and clients that vanish.
 
 **How we know that it works**
 

@@ -44,6 +44,10 @@ queries of the catalog alone never asked.
 - **Make the 1.5 s a lease.** Everything that reads the catalog checks it, and a successor waits it out before its first
   commit. Queries pay nothing. Only a write in the first 1.5 s after a restart waits. Chosen.
 
+It still lets its users in to the system tables while it cannot reach the first store. It cannot tell that from a store's outage, which is
+when an operator needs those tables most. A store that was put back to an earlier state stays unnoticed too. Writing each epoch to every
+store would catch only copies from before the last restart, and a mark for each commit would make every write wait for every store.
+
 ## Can it fail?
 
 Four defects were planted in the engine, one at a time, and one round was run with each.

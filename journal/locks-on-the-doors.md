@@ -31,6 +31,25 @@ each in turn after a first. The machine was busy, so only CPU time means anythin
 That is 9% in all, but 55% on the store, and the stores are what limits a large cluster. So the store's URL decides. Requests
 are signed either way. Plain stores can also be read by any S3 client, which a bare public key rules out.
 
+### Whoever answers
+
+At first only the client of a plain connection proved the secret, once. So whoever listened at the address of a node that was down could
+pass a store's challenge on, and keep the connection. Looking into that, we found the S3 requests worse. Their bodies are unsigned, so a
+write of the catalog could be sent again with any content, and their answers are not signed at all.
+
+| Option | Verdict |
+|---|---|
+| Bind the proof to the address that was dialled | Not built. Behind address translation a store does not know its own |
+| Bind it to the store's identity | Not enough. Whoever forwards to the store that was meant still keeps the connection |
+| Always use TLS | It costs the stores 55%, as above |
+| Both ends prove the secret, and each request carries an HMAC under a key of that connection. S3 requests always use TLS | Chosen |
+
+It adds no round trip, and the data itself is not hashed. The main job at 3 million orders took 5.7 CPU s before (5.3 to 6.1) and 5.5 after
+(5.2 to 6.6), in five runs of each in turn on a busy machine. Uploads in parts are now encrypted, which we did not time.
+
+A worker used to trust the first store that answered at each address, so one store could be passed off as another, even over TLS. Now the
+coordinator tells it their identities. And a stranger at a store's address counts as an outage, where before its refusal stopped the coordinator.
+
 ## Users
 
 Passwords are kept as SCRAM verifiers, since PostgreSQL's login needs exactly that. A slower hash such as Argon2 would resist

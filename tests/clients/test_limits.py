@@ -87,6 +87,7 @@ def copies_of_the_history(cluster, login, stack):
 
 
 WIDE_ROWS = "SELECT repeat(n::text, 10000000) FROM generate_series(1, 4) s(n)"
+UNION = " UNION ALL ".join(f"SELECT n::text AS s FROM generate_series(1, {last}) g(n)" for last in range(1, 600))
 ATTACKS = {
     "half a message": over_postgres(b"Q" + struct.pack("!I", 16 << 20) + bytes(15 << 20)),
     "a long list": over_postgres(prepare("list", f"SELECT 1 IN ({'1,' * 100_000}1)"), SYNC),
@@ -95,6 +96,8 @@ ATTACKS = {
     "a parameter used often": over_postgres(prepare("", f"SELECT ARRAY[{'$1::text,' * 200}'']"), bind("", b"a" * (1 << 20)),
                                             message(b"E", "", bytes(4)), SYNC),
     "folded constants": over_postgres(message(b"Q", "SELECT ARRAY[" + ",".join(f"repeat('a', {60000 + n})" for n in range(2000)) + "]")),
+    "a condition on many inputs": over_postgres(prepare("", f"SELECT * FROM ({UNION}) u WHERE s = $1"), bind("", b"a" * (2 << 20)),
+                                                message(b"E", "", bytes(4)), SYNC),
     "unread rows": over_postgres(message(b"Q", WIDE_ROWS)),
     "unread answers": unread_over_http,
     "system tables": copies_of_the_history,
@@ -124,6 +127,16 @@ def test_one_user_cannot_fill_the_coordinator(start_cluster, attack):
         assert coordinator.peak_memory() - before < 640 << 20
     # This needs nearly all that one user may have.
     wait_until(lambda: is_answered(cluster, f"SELECT length('{'a' * 700_000}')", login), "everything to be given back")
+
+
+def test_a_query_that_runs_on_the_coordinator_cannot_fill_it(start_cluster):
+    cluster = start_cluster(workers=0)
+    values = ", ".join(f"substr(text, {start})" for start in range(1, 200))
+    with pytest.raises(errors.OutOfMemory):
+        cluster.query(f"SELECT length(greatest({values})) FROM (SELECT repeat(n, 9000000) AS text FROM (VALUES ('a'), ('b')) v(n)) t")
+    with pytest.raises(errors.StatementTooComplex):
+        cluster.query("SELECT num_nonnulls(1{})".format(", repeat('x', 9000000)" * 200))
+    assert cluster.coordinator.peak_memory() < 640 << 20
 
 
 def test_what_does_not_fit_is_refused_over_each_protocol(start_cluster):

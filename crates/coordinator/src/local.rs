@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use arrow::compute::concat_batches;
 use arrow::datatypes::DataType;
+use crossdock_expression::{StopCheck, stoppable};
 use crossdock_operators::{KeyFilters, Leaves, execute};
 use crossdock_plan::{Batches, Query, Relation, Scan, SharedId, SourceId, WriteTarget};
 use crossdock_protocol::{ErrorKind, Result};
@@ -14,11 +15,13 @@ use tokio::runtime::Handle;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::rows::Rows;
-use crate::{Coordinator, QueryHandle};
+use crate::{Coordinator, Meter, QueryHandle};
 
 pub(crate) const SLOTS: usize = 8;
 pub(crate) const SPILL_BYTES: u64 = 4 << 30;
 const MEMORY_BYTES: usize = 128 << 20;
+/// While it makes one batch, reserved or not.
+const MAX_GROWTH_BYTES: usize = 2 * MEMORY_BYTES;
 
 /// If slow queries hold every slot for this long, the next is run by workers like any other.
 const SLOT_WAIT: Duration = Duration::from_millis(500);
@@ -41,7 +44,7 @@ pub(crate) fn run(handle: &QueryHandle, query: Query, slot: OwnedSemaphorePermit
         for mut relation in query.shared {
             substitute(&mut relation, &shared);
             let mut batches = Vec::new();
-            for batch in execute(&relation, Arc::new(NoLeaves), &resources)? {
+            for batch in watched(&relation, &resources)? {
                 let batch = batch?;
                 // Once as batches, and once more when they are joined into one.
                 reservation.resize(reservation.bytes() + 2 * batch.get_array_memory_size())?;
@@ -52,10 +55,28 @@ pub(crate) fn run(handle: &QueryHandle, query: Query, slot: OwnedSemaphorePermit
         }
         let mut root = query.root;
         substitute(&mut root, &shared);
-        let (batches, held) = (execute(&root, Arc::new(NoLeaves), &resources)?, (slot, reservation));
+        let (batches, held) = (watched(&root, &resources)?, (slot, reservation));
         // The slot and the memory are given back with the last batch.
         Ok(Box::new(batches.inspect(move |_| _ = &held)))
     })
+}
+
+/// A worker's allocator holds back what operators do not reserve, such as an expression's many
+/// intermediate values. Here that is measured instead.
+fn watched(relation: &Relation, resources: &Resources) -> Result<Batches> {
+    let (mut batches, resources) = (execute(relation, Arc::new(NoLeaves), resources)?, resources.clone());
+    Ok(Box::new(std::iter::from_fn(move || {
+        let (meter, resources) = (Meter::start(), resources.clone());
+        let check: StopCheck = Arc::new(move || {
+            if meter.held_bytes() > MAX_GROWTH_BYTES {
+                let limit = MAX_GROWTH_BYTES >> 20;
+                let message = format!("out of memory: a query that reads no table can have {limit} MiB");
+                resources.stop(ErrorKind::OutOfMemory.with(message));
+            }
+            resources.check()
+        });
+        stoppable(&check, || batches.next())
+    })))
 }
 
 fn substitute(relation: &mut Relation, shared: &[Relation]) {

@@ -100,6 +100,7 @@ impl<'a> Evaluation<'a> {
             }
             (Operation::Extreme(relation), [first, others @ ..]) => {
                 others.iter().try_fold(first.clone(), |best, other| {
+                    stop::check()?;
                     let beaten = kernels::binary(*relation, other, &best, &DataType::Boolean, self.room)?;
                     let replaced = &beaten.rows_that_are(true, self.rows) | &!&best.valid(self.rows);
                     overlay(Some(best.map(|array| cast(array, data_type))?), &replaced, other.clone(), node)

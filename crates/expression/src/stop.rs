@@ -19,17 +19,22 @@ pub type StopCheck = Arc<dyn Fn() -> Result<()> + Send + Sync>;
 
 thread_local!(static CURRENT: RefCell<Option<StopCheck>> = const { RefCell::new(None) });
 
-/// Whatever `work` evaluates or aggregates on this thread fails soon after `check` does.
+/// Whatever `work` evaluates or aggregates on this thread fails soon after `check` does. Inside another
+/// such call, that one's check stands.
 pub fn stoppable<T>(check: &StopCheck, work: impl FnOnce() -> T) -> T {
-    struct Restore(Option<StopCheck>);
+    struct Clear;
 
-    impl Drop for Restore {
+    impl Drop for Clear {
         fn drop(&mut self) {
-            CURRENT.set(self.0.take());
+            CURRENT.set(None);
         }
     }
 
-    let _outer = Restore(CURRENT.replace(Some(check.clone())));
+    if CURRENT.with_borrow(Option::is_some) {
+        return work();
+    }
+    CURRENT.set(Some(check.clone()));
+    let _clear = Clear;
     work()
 }
 

@@ -1,13 +1,12 @@
 //! Runs computations off the I/O threads, so that they can be stopped and their memory counted.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use crossdock_coordinator::{Allowance, Charge};
+use crossdock_coordinator::{Allowance, Charge, Meter};
 use crossdock_expression::{StopCheck, stoppable};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::AbortOnDropHandle;
 use parking_lot::Mutex;
-use tikv_jemalloc_ctl::thread::{ThreadLocal, allocatedp, deallocatedp};
 
 /// A plan is copied as it is optimised, cut into stages and sent.
 const COPIES_OF_A_PLAN: usize = 4;
@@ -29,37 +28,20 @@ pub(crate) async fn planning<T: Send + 'static>(
     let charge = Arc::new(Mutex::new(allowance.nothing()));
     let awaited = Arc::downgrade(&charge);
     let plan = blocking(move || {
-        let meter = Meter::start();
+        let (meter, refusal) = (Meter::start(), OnceLock::new());
         let check: StopCheck = Arc::new(move || {
             let charge =
                 awaited.upgrade().ok_or_else(|| ErrorKind::Cancelled.with("the statement has ended"))?;
-            charge.lock().resize((meter.held_bytes() * COPIES_OF_A_PLAN).next_multiple_of(STEP_BYTES))
+            let bytes = (meter.held_bytes() * COPIES_OF_A_PLAN).next_multiple_of(STEP_BYTES);
+            if let Err(error) = charge.lock().resize(bytes) {
+                refusal.get_or_init(|| error);
+            }
+            // It must stand even if room comes free, since steps may have been cut short meanwhile.
+            refusal.get().cloned().map_or(Ok(()), Err)
         });
-        let plan = stoppable(&check, work)?;
-        check().map(|()| plan)
+        let plan = stoppable(&check, work);
+        check().and(plan)
     });
     let plan = plan.await?;
     Ok((plan, std::mem::replace(&mut charge.lock(), allowance.nothing())))
-}
-
-/// What one thread has allocated and not freed since some moment, by the allocator's own count.
-pub(crate) struct Meter(i64);
-
-impl Meter {
-    pub fn start() -> Self {
-        Self(balance())
-    }
-
-    pub fn held_bytes(&self) -> usize {
-        usize::try_from(balance() - self.0).unwrap_or(0)
-    }
-}
-
-fn balance() -> i64 {
-    thread_local! {
-        static COUNTS: [ThreadLocal<u64>; 2] =
-            [allocatedp::read(), deallocatedp::read()].map(|count| count.expect("jemalloc keeps statistics"));
-    }
-    // SAFETY: the counters are this thread's own, and it is still running.
-    COUNTS.with(|[allocated, freed]| unsafe { allocated.get().wrapping_sub(freed.get()) } as i64)
 }

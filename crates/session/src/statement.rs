@@ -3,11 +3,10 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use crossdock_coordinator::{Allowance, Charge};
+use crossdock_coordinator::{Allowance, Charge, Meter};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast};
 
-use crate::computing::Meter;
 use crate::{copy, pg_catalog, shorthand};
 
 /// The wire protocol counts parameters in 16 bits.

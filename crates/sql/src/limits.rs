@@ -34,7 +34,9 @@ pub fn too_large() -> Error {
     ErrorKind::TooComplex.with("statement is too large once its views and subqueries are expanded")
 }
 
+/// Whatever copies parts of a plan asks this, so it is also where a stop is noticed.
 pub fn check_width(columns: &Columns) -> Result<()> {
+    crossdock_expression::check_for_stop()?;
     if columns.count() > MAX_COLUMNS { Err(too_large()) } else { Ok(()) }
 }
 

@@ -28,6 +28,9 @@ const TEXT: Returns = Returns::Always(DataType::Utf8View);
 const LIST_OF_FIRST: Returns =
     Returns::Computed(|types, _| DataType::new_list(types.first().cloned().unwrap_or(DataType::Null), true));
 
+/// Between checks for a stop.
+const SORTED_AT_ONCE: usize = 1 << 16;
+
 pub(super) fn all() -> Vec<ScalarUDF> {
     let positions = Returns::Always(DataType::new_list(DataType::Int32, true));
     vec![
@@ -159,7 +162,21 @@ fn trim(arguments: &Arguments) -> Result<ArrayRef> {
 fn sort(arguments: &Arguments) -> Result<ArrayRef> {
     let lists = &arguments.values[0];
     let order = order(elements(lists), elements(lists))?;
-    assemble_own(arguments, |row| Ok(span(lists, row).sorted_by(|&left, &right| order(left, right))))
+    let order = |left: &usize, right: &usize| order(*left, *right).then(left.cmp(right));
+    assemble(arguments, &[elements(lists)], |row, picked| {
+        let (all, mut runs) = (span(lists, row), Vec::new());
+        for first in all.clone().step_by(SORTED_AT_ONCE) {
+            stop::check()?;
+            runs.push((first..all.end).take(SORTED_AT_ONCE).sorted_unstable_by(order));
+        }
+        for index in runs.into_iter().kmerge_by(|left, right| order(left, right).is_lt()) {
+            picked.push((0, index));
+            if picked.len() % SORTED_AT_ONCE == 0 {
+                stop::check()?;
+            }
+        }
+        Ok(true)
+    })
 }
 
 fn reverse(arguments: &Arguments) -> Result<ArrayRef> {

@@ -9,6 +9,8 @@ use crate::value::Value;
 
 /// For one row of a function that compares each character with many others, and cannot stop meanwhile.
 const MAX_COMPARISONS: usize = 1 << 28;
+/// A call copies each constant, however often it is given the same one. This is for all but the largest.
+const MAX_COPIED_BYTES: usize = 256 << 20;
 /// Trimming compares this many characters in the time of one step of an edit distance.
 const TRIMMED_AT_ONCE: i128 = 8;
 /// Each place in a format's template is tried against every keyword.
@@ -22,7 +24,12 @@ pub(super) fn steps(function: &str, arguments: &[Value], rows: usize) -> usize {
 
 /// Refuses a row that could not be stopped in time.
 pub(super) fn check(function: &str, arguments: &[Value], rows: usize) -> Result<()> {
-    if rows == 1 && comparisons(function, arguments, rows) > MAX_COMPARISONS {
+    let constants =
+        || arguments.iter().filter(|argument| argument.constant).map(|value| variable_bytes(value, 1));
+    let copied_bytes = constants().sum::<usize>() - constants().max().unwrap_or(0);
+    if copied_bytes > MAX_COPIED_BYTES
+        || (rows == 1 && comparisons(function, arguments, rows) > MAX_COMPARISONS)
+    {
         return Err(ErrorKind::TooComplex.with(format!("the arguments of {function} are too long")));
     }
     Ok(())

@@ -1,10 +1,12 @@
 //! Calls that are long enough to be cut up, or stepped by hand, give the answers that short ones do.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use arrow::array::{ArrayRef, AsArray, StringViewArray};
+use arrow::array::{ArrayRef, AsArray, ListArray, StringViewArray};
 use arrow::datatypes::DataType::{self, Boolean, Int32, Utf8View};
 use arrow::datatypes::Int32Type;
+use crossdock_expression::{StopCheck, stoppable};
 use crossdock_plan::{Expression, ExpressionKind};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
@@ -114,4 +116,28 @@ fn what_could_not_be_stopped_is_refused() {
         let error = on_column("regexp_like", &[&pattern], Boolean, &texts).unwrap_err();
         assert!(error.message.contains("too complex"), "{error}");
     }
+}
+
+#[test]
+fn a_long_array_is_sorted_in_runs_that_can_be_stopped() {
+    let numbers = |step: i64| [Some((0..200_003).map(move |at| Some((at * step % 200_003) as i32)))];
+    let [shuffled, sorted] = [7919, 1]
+        .map(|step| Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>(numbers(step))) as ArrayRef);
+    let sort = call(
+        "array_sort",
+        vec![Expression::column(0, sorted.data_type().clone())],
+        sorted.data_type().clone(),
+    );
+    let shuffled = [shuffled];
+    assert_eq!(&evaluate(&sort, &shuffled).unwrap(), &sorted);
+
+    let checks = AtomicUsize::new(0);
+    let stop_midway: StopCheck = Arc::new(move || match checks.fetch_add(1, Relaxed) {
+        ..5 => Ok(()),
+        _ => Err(ErrorKind::Cancelled.with("stopped")),
+    });
+    assert_eq!(
+        stoppable(&stop_midway, || evaluate(&sort, &shuffled)).unwrap_err().kind,
+        ErrorKind::Cancelled
+    );
 }

@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 
-use crossdock_expression::fold;
+use crossdock_expression::{check_for_stop, fold};
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind, SharedId, UnaryOperator};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -65,6 +65,11 @@ fn for_every_reader(wanted: Vec<Expression>) -> Vec<Expression> {
 }
 
 fn push(mut node: Node, mut conditions: Vec<Expression>, columns: &Columns) -> Node {
+    // Each input of a union gets a copy of the conditions, which may hold large constants.
+    // After a stop they can be dropped, since `optimize` then fails.
+    if check_for_stop().is_err() {
+        return node;
+    }
     if matches!(node.operator, Operator::Limit { fetch: Some(0), .. })
         || conditions.iter().any(|condition| condition.as_boolean() == Some(false))
     {

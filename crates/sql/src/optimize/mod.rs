@@ -29,6 +29,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     sharing::inline(tree)?;
     limits::check_height(tree)?;
     filters::push_down(tree);
+    crossdock_expression::check_for_stop()?;
     each_output(tree, existence::keep_deciding_rows);
     each_output(tree, ordered_sets::find_deciding_rows);
     each_output(tree, distinct::count_first_appearances);
@@ -40,7 +41,8 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
         prune::prune(tree, Definitions::Final);
     }
     sharing::compact(tree);
-    Ok(())
+    // A pass that met a stop has left the plan incomplete.
+    crossdock_expression::check_for_stop()
 }
 
 /// Runs `pass` on the top node of every shared definition, and of the root.

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
+use crossdock_expression::check_for_stop;
 use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, UnaryOperator};
 use datafusion_common::ScalarValue;
 
@@ -72,7 +73,9 @@ impl Scalar for Expression {
 
     fn substituted(&self, value_of: &impl Fn(Column) -> Option<Self>) -> Self {
         self.with_columns_replaced(&|index, data_type| {
-            value_of(Column(index)).unwrap_or_else(|| Self::column(index, data_type.clone()))
+            // Each value may be large. A statement that has been stopped never uses its plan.
+            let value = check_for_stop().ok().and_then(|()| value_of(Column(index)));
+            value.unwrap_or_else(|| Self::column(index, data_type.clone()))
         })
     }
 

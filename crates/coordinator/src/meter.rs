@@ -1,0 +1,25 @@
+//! Measures the memory of work that does not reserve it, by the allocator's own count.
+
+use tikv_jemalloc_ctl::thread::{ThreadLocal, allocatedp, deallocatedp};
+
+/// What one thread has allocated and not freed since some moment.
+pub struct Meter(i64);
+
+impl Meter {
+    pub fn start() -> Self {
+        Self(balance())
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        usize::try_from(balance() - self.0).unwrap_or(0)
+    }
+}
+
+fn balance() -> i64 {
+    thread_local! {
+        static COUNTS: [ThreadLocal<u64>; 2] =
+            [allocatedp::read(), deallocatedp::read()].map(|count| count.expect("jemalloc keeps statistics"));
+    }
+    // SAFETY: the counters are this thread's own, and it is still running.
+    COUNTS.with(|[allocated, freed]| unsafe { allocated.get().wrapping_sub(freed.get()) } as i64)
+}
