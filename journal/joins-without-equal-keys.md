@@ -54,6 +54,12 @@ So the optimiser makes a union of keyed joins, in which each drops the pairs tha
 mark for each term. An outer join adds the rows that anti joins leave. A side is scanned again if it is a plain scan, and is
 otherwise computed once and shared. `a = b OR (a IS NULL AND b IS NULL)` is simply `IS NOT DISTINCT FROM`.
 
+## In little memory
+
+On two workers of two cores and 256 MiB, all 20 million events joined to 6 million readings on a two-second band alone took 17.1 CPU s, and
+left-joined to all orders on the `OR` 7.9. Both spilled, and both gave the answer that DuckDB gives to a rewritten query. A band of 300 days, which
+cannot finish, had no attempt running 12 ms after the client heard of its cancel. The workers' peak was 224 MiB.
+
 ## What it costs elsewhere
 
 With this and the scouts of [the short path](the-short-path.md), at scale factor 1, the best of three for each query, run
