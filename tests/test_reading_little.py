@@ -30,6 +30,7 @@ def log(cluster, tmp_path_factory):
 @pytest.mark.parametrize("sql", [
     f"SELECT kind, count(*) FROM log WHERE {LAST_DAY} GROUP BY kind",
     f"SELECT name, count(*) FROM log LEFT JOIN kinds USING (kind) WHERE {LAST_DAY} GROUP BY name",
+    f"SELECT name, count(*) FROM log JOIN kinds USING (kind) WHERE {LAST_DAY} GROUP BY name",
     "SELECT count(*) FROM log WHERE seen::DATE = (SELECT max(seen::DATE) FROM log)",
     "SELECT sum(id) FROM log WHERE id = (SELECT min(id) FROM log) OR id = 70000",
     "SELECT sum(id) FROM log WHERE seen <= (SELECT seen FROM log WHERE id = 100)",

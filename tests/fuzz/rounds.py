@@ -30,7 +30,7 @@ EVIDENCE = {
     "split a hot partition": ("stages", "plan LIKE '%(split hot partition%'"),
     "aggregated in two phases": ("stages", "plan ILIKE '%partial%'"),
     "sorted by ranges": ("stages", "plan LIKE '%in sorted runs%'"),
-    "sent a scout": ("stages", "plan LIKE '%(the answer of a scout%'"),
+    "sent a scout": ("stages", "plan LIKE '%the answer of a scout%'"),
     "made a shortlist": ("stages", "plan LIKE '%Shortlist%'"),
     "spilled": ("tasks", "state = 'committed' AND spilled_bytes > 0"),
     "retried with more memory": ("tasks", "cause = 'out of memory'"),
@@ -38,8 +38,8 @@ EVIDENCE = {
 }
 # These are counted too, but need the large tables, or are too rare for every round to have them.
 RARER_EVIDENCE = {
-    "sent a scout": ("stages", "plan LIKE '%Limit:%Scan %' AND plan NOT LIKE '%Sort:%'"
-                               " AND query_id IN (SELECT query_id FROM system.queries WHERE sql NOT LIKE '%(SELECT%')"),
+    "scouted a filtered scan": ("stages", "plan LIKE '%Limit:%Scan %' AND plan NOT LIKE '%Sort:%'"
+                                          " AND query_id IN (SELECT query_id FROM system.queries WHERE sql NOT LIKE '%(SELECT%')"),
     "aggregated below a join": ("stages", "plan LIKE '%sum_carry%' AND plan NOT LIKE '%Expand%'"),
 }
 UNJUDGED, WRONG = "no judge could answer", "WRONG"

@@ -3,6 +3,8 @@
 //! The subquery runs first, and its row takes its place in the plan, so it still runs just once. The
 //! conditions that read it are then followed down to the scans, where they rule out files.
 
+use std::collections::BTreeMap;
+
 use arrow::datatypes::DataType;
 use crossdock_expression::fold;
 use crossdock_plan::{BinaryOperator, Expression, Join, JoinKind, Query, Relation, Rows, Scan, Side};
@@ -16,6 +18,9 @@ const MIN_SPLITS: usize = 4;
 
 /// They run one after another.
 const MAX_SUBQUERIES: usize = 4;
+
+/// Each costs a walk of the whole plan.
+const MAX_CONSIDERED: usize = 12;
 
 /// A condition is followed no further once projections have made it this large.
 const MAX_CONDITION_SIZE: usize = 64;
@@ -60,13 +65,19 @@ impl Scouts<'_> {
             let is_flat = !subquery.types().iter().any(DataType::is_nested);
             is_flat && subquery.scans().next().is_some() && !subquery.nodes().any(is_borrowed)
         };
-        let subquery = sides.filter(stands_alone).collect::<Vec<_>>().into_iter().rfind(|&subquery| {
-            let any_row = |node: &Relation| {
-                let nulls = || node.types().iter().map(|of| ScalarValue::try_new_null(of).ok()).collect();
-                std::ptr::eq(node, subquery).then(nulls)?
-            };
-            narrowed_scans(query, &any_row).iter().any(|scan| self.files[&scan.source].len() >= MIN_SPLITS)
-        })?;
+        let subquery =
+            sides.filter(stands_alone).take(MAX_CONSIDERED).collect::<Vec<_>>().into_iter().rfind(
+                |&subquery| {
+                    let any_row = |node: &Relation| {
+                        let nulls =
+                            || node.types().iter().map(|of| ScalarValue::try_new_null(of).ok()).collect();
+                        std::ptr::eq(node, subquery).then(nulls)?
+                    };
+                    narrowed_scans(query, &any_row)
+                        .iter()
+                        .any(|scan| self.files[&scan.source].len() >= MIN_SPLITS)
+                },
+            )?;
         Some((query.nodes().position(|node| std::ptr::eq(node, subquery))?, subquery))
     }
 }
@@ -195,20 +206,45 @@ impl Descent<'_> {
         }
     }
 
-    /// The values of a relation's one row, if that is known.
-    fn row(&self, relation: &Relation) -> Option<Vec<Expression>> {
-        match relation {
-            Relation::Shared { id, .. } => self.row(&self.query.shared[id.0]),
-            Relation::Project { input, columns } => {
-                let below = self.row(input)?;
-                let value = |column: &Expression| {
-                    let value = fold(&column.with_columns_replaced(&|read, _| below[read].clone()));
-                    value.as_literal().is_some().then_some(value)
-                };
-                columns.iter().map(value).collect()
-            }
-            _ => Some((self.row_of)(relation)?.into_iter().map(Expression::literal).collect()),
+    /// The columns that have a known value in every row. The join order may well have attached a
+    /// subquery to some small table before it meets the large one.
+    fn constants(&self, relation: &Relation) -> BTreeMap<usize, Expression> {
+        if let Some(row) = (self.row_of)(relation) {
+            return row.into_iter().map(Expression::literal).enumerate().collect();
         }
+        match relation {
+            Relation::Shared { id, .. } => {
+                let shared = &self.query.shared[id.0];
+                if self.is_one_known_row(shared) { self.constants(shared) } else { BTreeMap::new() }
+            }
+            Relation::Filter { input, .. } => self.constants(input),
+            Relation::Project { input, columns } => {
+                let below = self.constants(input);
+                let value = |(position, column): (usize, &Expression)| {
+                    let known = |read, of: &DataType| {
+                        below.get(&read).cloned().unwrap_or(Expression::column(read, of.clone()))
+                    };
+                    let value = fold(&column.with_columns_replaced(&known));
+                    value.as_literal().is_some().then_some((position, value))
+                };
+                columns.iter().enumerate().filter(|_| !below.is_empty()).filter_map(value).collect()
+            }
+            Relation::Join(join) if join.kind == JoinKind::Inner => {
+                let (mut joined, right) = (self.constants(&join.left), self.constants(&join.right));
+                joined.extend(
+                    right.into_iter().map(|(column, value)| (join.left.types().len() + column, value)),
+                );
+                let output = join.output.iter().enumerate();
+                output
+                    .filter_map(|(position, column)| Some((position, joined.get(column)?.clone())))
+                    .collect()
+            }
+            _ => BTreeMap::new(),
+        }
+    }
+
+    fn is_one_known_row(&self, relation: &Relation) -> bool {
+        (self.row_of)(defined(self.query, relation)).is_some()
     }
 
     /// `above` is over the joined columns.
@@ -218,17 +254,18 @@ impl Descent<'_> {
         let of_own = |column: usize| {
             own.contains(&column).then(|| Expression::column(column - own.start, types[column].clone()))
         };
-        let row = self.row(join.side(side.other()));
+        let constants = self.constants(join.side(side.other()));
         let of_either = |column: usize| {
             let other = if side == Side::Left { column.checked_sub(left_width) } else { Some(column) };
-            of_own(column).or_else(|| row.as_ref()?.get(other?).cloned())
+            of_own(column).or_else(|| constants.get(&other?).cloned())
         };
         let with_row = |condition: &Condition| {
             condition
                 .over(&of_own)
                 .or_else(|| Some(Condition { is_new: true, ..condition.over(&of_either)? }))
         };
-        let always_matches = join.keys.is_empty() && join.residual.is_none();
+        let always_matches =
+            join.keys.is_empty() && join.residual.is_none() && self.is_one_known_row(&join.right);
         let mut conditions = match (join.kind, side) {
             (JoinKind::Inner, _) => above.iter().filter_map(with_row).collect(),
             (JoinKind::Left | JoinKind::Single, Side::Left) if always_matches => {
