@@ -1,7 +1,7 @@
 # The block format
 
 **Decision.** Blocks use encodings that cost a few instructions a value: bit-packed offsets, distances, runs, small
-dictionaries, shared prefixes and packed hexadecimal. Arrow IPC serves only nested types. There is no general
+dictionaries, shared prefixes, packed hexadecimal and [serial numbers](the-exchange.md#encoding). Arrow IPC serves only nested types. There is no general
 compressor.
 
 ## The problem

@@ -67,10 +67,55 @@ The machine had 115 core seconds in that time, so 18 were idle:
 
 We had expected page faults to be a large part of the kernel's time. After the first run they are under 1%.
 
-## What is left
+## Encoding
 
 Encoding is the largest item. A chunk must hold several hundred rows for each of 214 partitions, which is megabytes, so
 each value is written to a buffer beyond the core's own caches and read back. After this profile, numbers that fit were
 staged in 32 bits. That took the writing of 20 million events from a median of 1.26 CPU s (1.15 to 1.42) to 1.11 (1.01
 to 1.46), in six alternating runs of `examples/shuffle.rs` on a busy Intel machine. The rest is spread over a
-dozen small loops. Strings are still staged whole, and are what we would try next.
+dozen small loops.
+
+**Serial numbers** were the dearest column. Each was copied whole into the chunk, read again to find the common prefix, and
+a third time to pack its digits: 22 bytes a row, each time from beyond the cache. Now a string of 16 to 32 bytes that differs from its
+neighbours only in digits near its end becomes one integer as it arrives (aa17a82). Any other string turns the chunk back into a list, and so do many
+nulls, which cost a list nothing. A longer hash, a UUID or free text gains nothing.
+
+| 24 million events, three runs side by side on a busy machine | Write, CPU s | Read, CPU s | Bytes a row |
+|---|---|---|---|
+| Before | 1.20, 1.21, 1.43 | 0.35, 0.32, 0.39 | 17.4 |
+| After, with the two small changes to routing below | 0.92, 0.97, 1.04 | 0.39, 0.34, 0.45 | 17.5 |
+
+Reading got a little slower, and a block carries an example of its strings. Writing gains several times as much.
+
+## A third look
+
+The profile is flat: after zstd, no function has 3%, but for copies with a dozen callers. Gains of that size are smaller than
+the drift of a virtual machine from one minute to the next. So we put different builds on the workers of *one* cluster, unpinned, and compared their CPU time for each
+byte received during the same runs. Two such measurements agree to about 1.5%.
+
+| Change | Workers' CPU, busy Intel | Quiet AMD, twice | Kept |
+|---|---|---|---|
+| The reader leaves no spare room in its buffers, so that a join need not copy them before it holds them. With that, the router prefetches its lists, and nulls are hashed after the loop | -2.2% | | Yes |
+| One unit of code generation for the five crates that touch every row | | -4.4%, -2.6% | Yes |
+| Blocks of 256 rows, for a chunk of half the size | -1.6% | +1.7%, +0.2% | No |
+| Blocks of 128 rows | | +2.6%, +1.2% | No |
+| Scans in batches of 2,048 rows, to stay in the second-level cache | +0.2% | +2.5%, -0.1% | No |
+| … and the reader's batches too | | +5.4%, +4.5% | No |
+| jemalloc's thread caches for blocks of up to 256 KiB, so that a buffer is reused while warm | +0.5% | -0.7%, -1.2% | No |
+| Huge pages, `thp:always` | -1.0%; the first run +21% | -1.5%, -2.5% | No |
+| Huge pages made afterwards, only of memory that is all resident, which the ceiling could allow | +0.5% | | No |
+
+Whole runs taken in turn had shown huge pages saving 7%, and we had begun to design a safe way to have them. Tasks of 48 MiB instead of 96 likewise seemed to save 5% of the time.
+Alternating run by run, six times, they took 3.94 s against 3.87, and behind 10 Gbit/s 7.14 against 7.13.
+
+**The idle cores are mostly the client's.** In a run of 3.5 s, the ends of the scan and of the join each leave 2 to 3 core seconds idle, and
+the 0.5 s from the first row to the last leave 15. Meanwhile the client, libpq, slept only a few times for 1.1 million rows. Nearly half of
+its time is the kernel's, much of that the 58,000 page faults for the rows that it keeps. No server can send it rows faster, only sooner.
+
+So we cut a sort's first range into two quarters and a half. The first row of `sorted_export.sql` then came after 0.37 s and not 0.43,
+but its last no sooner: 1.53 s against 1.43, medians of six that range from 1.3 to 1.9. That was not kept either.
+
+## What is left
+
+A join gathers a group's keys for every pair, though the aggregate above it looks them up once for each build row. We estimate 2% there.
+Decimals travel between operators in 128 bits, where most would fit 64.
