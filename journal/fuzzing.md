@@ -92,6 +92,11 @@ and subqueries as grouping keys are new too. Seeds named above belong to the ear
 | `a LEFT JOIN b JOIN c ON b.x = c.x` stayed an outer join, and once led to a cross product that took over 40 s | The large tables |
 | A subquery as a key of `ROLLUP`, and a set operation leading an `IN` list, were syntax errors | The small tables |
 
+After those fixes, 60,000 small and 5,500 large queries gave no wrong row, and four reports. Two were timeouts on a
+starved machine, and took 4.2 and 2.2 s when replayed. In one, DuckDB compared rows with nulls wrongly and PostgreSQL timed
+out. The last was a refusal to find a `ROLLUP`'s key in `GROUPING`, which is mended. The large tables are where
+aggregation below a join and scouts are likeliest: 7 and 57 of the last 2,500.
+
 [One meaning for a query](one-meaning.md) has those that need `random()` or ties, which the generator cannot judge.
 
 ## Can it fail?
@@ -120,5 +125,5 @@ CI runs seeds 0 to 1,499, so it catches the first three. A bug that needs three 
 
 ## What it does not try
 
-Queries that should fail, text made from floats, and most functions: `tests/expressions.txt` has those. Nearly half of
+Queries that should fail, text made from floats, and most functions: `tests/expressions.txt` has those. Two in five of
 its queries return no rows, which tests less than it seems to.

@@ -58,6 +58,7 @@ def test_answers_equal_duckdbs(engines, topic):
     ("SELECT (SELECT a % 2) AS odd FROM k GROUP BY odd HAVING (SELECT a % 2) > 0", [(1,)]),
     ("SELECT (SELECT a % 2), count(*) FROM k GROUP BY ROLLUP ((SELECT a % 2)) ORDER BY 1", [(0, 2), (1, 2), (None, 4)]),
     ("SELECT count(*) FROM k GROUP BY CUBE (((SELECT 1) INTERSECT (SELECT 1) LIMIT 1), (SELECT 2) + 1)", [(4,)] * 4),
+    ("SELECT grouping((SELECT a > 0)::INT + 1) FROM k GROUP BY ROLLUP ((SELECT a > 0)::INT + 1) ORDER BY 1", [(0,), (1,)]),
     ("SELECT ntile(a + 1) OVER (ORDER BY a) FROM k ORDER BY a", [(1,), (1,), (2,), (2,)]),
     ("SELECT (SELECT max(x::TEXT || a) FROM k WHERE x = a - 1) FROM (VALUES (0::FLOAT8), ('-0')) v(x) ORDER BY 1", [("-01",), ("01",)]),
     ("SELECT round(1e308::FLOAT8, -308), round(1.5e-300::FLOAT8, 300), round(1.25::FLOAT8, 400)", [(1e308, 2e-300, 1.25)]),

@@ -1,6 +1,7 @@
 //! `GROUP BY`, and the rule that everything above it reads only keys and aggregates.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use crossdock_expression::fold;
@@ -48,7 +49,9 @@ impl Binder<'_> {
             };
             if has_subquery(key) {
                 let value = self.in_clause(clause, |binder| binder.value(key))?;
-                self.level().bound_keys.push((unbracketed(key).clone(), value));
+                let spellings =
+                    [key, &without_additions(key)].map(|key| (unbracketed(key).clone(), value.clone()));
+                self.level().bound_keys.extend(spellings);
             }
         }
         Ok(())
@@ -268,6 +271,23 @@ fn has_subquery(key: &ast::Expr) -> bool {
         }
     }
     ast::Visit::visit(key, &mut Search).is_break()
+}
+
+/// A key in a `ROLLUP` may have been given a plus sign or brackets for the parser's sake, which it lacks
+/// where it is repeated.
+fn without_additions(key: &ast::Expr) -> ast::Expr {
+    let mut key = key.clone();
+    let ControlFlow::<Infallible>::Continue(()) = ast::visit_expressions_mut(&mut key, |part| {
+        match part {
+            ast::Expr::UnaryOp { op: ast::UnaryOperator::Plus, expr } => *part = (**expr).clone(),
+            ast::Expr::Nested(inner) if matches!(**inner, ast::Expr::Subquery(_)) => {
+                *part = (**inner).clone()
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    });
+    key
 }
 
 fn unbracketed(key: &ast::Expr) -> &ast::Expr {
