@@ -64,10 +64,54 @@ backtracking library would give that, and lookahead and back references too. But
 steps, and a cancelled query must stop within 5 s. So one automaton finds where the match starts, and a second,
 anchored there, finds its longest end. Both take linear time. Lookahead and back references are refused.
 
-## Differences that we kept
+PostgreSQL also lets a pattern's first quantifier decide whether the whole match is the longest or the shortest. So
+`id=(.*?)&.*` stops at the `&`. We had written down that only the groups of such a pattern follow Perl. That was wrong,
+and the suite could not show it, since its cases are anchored at both ends. Of 2,500 random patterns with both kinds of
+quantifier, each tried on six texts, 264 gave another match. Now the first quantifier decides here too, and none did. A
+group that mixes the two kinds is refused if the pattern captures. In 24 patterns a repeated group, or one with
+alternatives, still takes another share of the same match. To refuse those would be to refuse `(a|b)`.
 
-- `date_trunc` and `generate_series` of a `date` give a `timestamp`, as in DuckDB. PostgreSQL's has a zone. Every
-  session is in UTC, so it is the same moment, and a client's driver gets the type that the dates compare with.
-- `INTERVAL '5' DAYS` is five days. To PostgreSQL it is five seconds, in a column named `days`.
-- `char(n)` is not padded. Iceberg has no such type.
-- Groups in a pattern that mixes greedy and lazy quantifiers divide the text as in Perl.
+The library cannot promise the shortest match, so for that we step through the automaton ourselves. CPU seconds for a
+million rows, two runs each, on a busy machine:
+
+| Call | Before | After |
+|---|---|---|
+| `substring(s FROM 'id=(.*?)&')`, lazy only | 0.28, 0.47 | 0.29, 0.38 |
+| `substring(s FROM 'id=(.*?)&\w+')`, the shortest | 0.35, 0.36 | 1.52, 1.51 |
+| `substring(s FROM '\w+=(.*?)&')`, the longest | 0.50, 0.36 | 1.05, 1.05 |
+
+## Deciding each difference again
+
+After the first fixes 53 queries still gave other rows, and we had called 46 of them documented. But a user who gets
+another answer has not read the document. So each class had to be mended, refused, or shown to be the same value.
+
+| Class | Queries | Decision |
+|---|--:|---|
+| `char(n)` is not padded | 16 | Kept. PostgreSQL ignores the padding when it compares, joins or measures such text. Iceberg has no such type, so other readers would see the spaces as data. To refuse it would refuse TPC-H's own schema |
+| `date_trunc` and `generate_series` of a `date` have no zone | 15 | Kept. It is the same moment, and DuckDB's type, and a client's driver can compare it with dates. It shows in a cast to text and under `AT TIME ZONE`, and the document says so |
+| `INTERVAL '5' DAYS` | 9 | Refused at the end of a select item, the one place where PostgreSQL reads it: as five seconds, named `days`. To copy that would help no one |
+| Lazy quantifiers | 4 | Mended or refused, as above |
+| `1.000000000123 ^ n`, and a logarithm to such a base | 2 | Mended. Within a thousandth of 1 we subtract the 1 exactly, before the decimal becomes a double |
+| `to_char` of a double, a minus before `TZH`, names in `pg_typeof`, `"char"`, one key under two names | 7 | The first three mended, the last two refused |
+
+## Refusing by name
+
+230 queries got some other error where PostgreSQL answers. To a user, "function does not exist" says that the mistake
+is theirs. We had guessed at PostgreSQL's names with a few prefixes. Now we list every name in its catalog that we lack.
+Calling each signature, operator and cast over our types, 1,534 in all, then showed which forms were still missing.
+
+Fifty-four errors remain for values that our types cannot hold, such as `4.4e131071` and the year 294,276. They are
+overflows, not missing features, so they keep SQLSTATE 22003 or 22008. `GROUP BY` a primary key is an error in
+PostgreSQL too once the table has no key, as ours have none. The runner now asks it that.
+
+Of what was refused, we built what an analyst writes: a table's row as a value and `count(t.*)`, an alias for `USING`,
+`EXCLUDE` with every function, `LIKE ANY` of a subquery or a column, and years BC. A row of nulls is not a missing row,
+so a table that is used as a value gets a hidden column that is true until an outer join makes it null.
+
+The queries that only we answered hid a few wrong values. `2x` was 2 with an alias. `1e-1000` was 0. `INTERVAL '123 11' DAY`
+was 134 days. A series in one branch of `CASE` multiplied every row. And reading larger years showed that summer time
+ended in 2099, where the library's tables do. Later years now borrow the rules of one with the same calendar.
+
+SQLite's files gave no wrong answer in 3.3 million queries. Seventeen of the first 2 million were errors where PostgreSQL answers, such as
+`1 / a * NULL` over a zero, because it never computes what a null constant makes pointless. Now we do not either,
+which mended all but three.
