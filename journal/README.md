@@ -7,6 +7,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 
 - [The baseline](baseline.md): the first whole version, which every later one is measured against.
 - [Libraries](libraries.md): why the plan and the operators are ours, and not DataFusion's.
+- [The build's time](build-time.md): where an hour of CPU went, and how a quarter of it was saved.
 
 **Moving rows between stages**
 
