@@ -129,6 +129,38 @@ def test_one_user_cannot_fill_the_coordinator(start_cluster, attack):
     wait_until(lambda: is_answered(cluster, f"SELECT length('{'a' * 700_000}')", login), "everything to be given back")
 
 
+LARGE_RESULT = "SELECT n, n * 2, md5(n::text) FROM generate_series(1, 100000) s(n)"
+
+
+def test_a_crowd_of_large_results_takes_turns(start_cluster):
+    """There is room for about five at once."""
+    cluster, clients = start_cluster(coordinator_options=["--client-memory", "256MiB"]), 30
+    with ExitStack() as stack, ThreadPoolExecutor(clients) as pool:
+        wires = [stack.enter_context(Wire(cluster)) for _ in range(clients)]
+        for wire in wires:
+            wire.send(message(b"Q", LARGE_RESULT))
+        committed = "SELECT count(DISTINCT query_id) FROM system.tasks WHERE state = 'committed'"
+        wait_until(lambda: cluster.value(committed) == clients, "every result to be ready")
+        assert cluster.value("SELECT count(*) FROM system.queries WHERE sql = %s AND result_rows > 0", [LARGE_RESULT]) < 15
+
+        def ending(wire):
+            tail = b""
+            while not tail.endswith(b"Z\0\0\0\5I") and (more := wire.socket.recv(1 << 20)):
+                tail = (tail + more)[-300:]
+            return tail
+
+        assert all(b"SELECT 100000\0" in tail for tail in pool.map(ending, wires))
+
+
+def test_a_result_that_was_read_to_its_end_holds_nothing(start_cluster):
+    """Drivers begin a block unasked, and its portals stay until it ends."""
+    cluster = start_cluster(coordinator_options=["--client-memory", "128MiB"])
+    with ExitStack() as stack:
+        for _ in range(8):
+            connection = stack.enter_context(cluster.connect(autocommit=False))
+            assert connection.execute(f"{LARGE_RESULT} WHERE n > %s", [0]).rowcount == 100_000
+
+
 def test_a_query_that_runs_on_the_coordinator_cannot_fill_it(start_cluster):
     cluster = start_cluster(workers=0)
     values = ", ".join(f"substr(text, {start})" for start in range(1, 200))

@@ -10,11 +10,12 @@ from contextlib import contextmanager
 from dataclasses import asdict
 from pathlib import Path
 
+import pyarrow.parquet
 from harness import Reference, crossdock
 
 from .protocols import PATIENCE_S, PROTOCOLS, Manner, is_serving, over_postgres, request, texts
 from .record import Recorder
-from .workload import LEDGER, LISTING, READS, SET_UP, SUMMARY, Statement, Workload, digest
+from .workload import LEDGER, LISTING, LOG_FILES, READS, REWRITTEN_READS, SET_UP, SUMMARY, Statement, Workload, digest
 
 # Clients are processes, so that none waits for another's interpreter. Flight's driver does not survive a fork.
 PROCESSES = multiprocessing.get_context("spawn")
@@ -50,10 +51,11 @@ class Client:
     def set_up(self, orders):
         with tempfile.TemporaryDirectory() as data:
             assert crossdock("generate", data, "--orders", orders).returncode == 0
+            write_log(Path(data))
             reference = Reference(Path(data))
-            answers = {name: digest(list(map(texts, reference.rows(sql)))) for name, (sql, _) in READS.items()}
+            answers = {name: digest(list(map(texts, reference.rows(sql)))) for name, (sql, _) in (READS | REWRITTEN_READS).items()}
             self.recorder.note("expected", answers=answers)
-            loads = [Statement("set up", [table, f"{data}/{table}"], "load") for table in ("orders", "events", "sensor_readings")]
+            loads = [Statement("set up", [table, f"{data}/{table}"], "load") for table in ("orders", "events", "sensor_readings", "log")]
             for statement in loads + [Statement("set up", sql) for sql in SET_UP]:
                 answer = self.send(statement)
                 assert answer.complete, answer.error
@@ -66,6 +68,14 @@ class Client:
         _, relations = request(self.find_coordinator(), self.password, "/api/tables")
         files = [relation["files"] for relation in relations if relation["kind"] == "table"]
         self.recorder.note("audited", tables=len(files), files=sum(files))
+
+
+def write_log(data):
+    events = pyarrow.parquet.read_table(data / "events").sort_by("event_id")
+    (data / "log").mkdir()
+    rows = -(-len(events) // LOG_FILES)
+    for number in range(LOG_FILES):
+        pyarrow.parquet.write_table(events.slice(number * rows, rows), data / f"log/{number:02}.parquet")
 
 
 class Crowd:

@@ -1,6 +1,7 @@
 """What clients ask for. Each statement is chosen so that its right answer can be told from the record alone.
 
-- The Harrowgate tables never change, so DuckDB gives each read's answer beforehand.
+- The Harrowgate tables never change, so DuckDB gives each read's answer beforehand. `log` has the events again,
+  in many files and in order, which is where scouts are sent.
 - `ledger` only grows. Write number W of size N adds the rows (W, 0) to (W, N - 1), so a read of it shows which
   writes its version holds, and whether each is there whole and once.
 - A table `made_W` is created with the rows of write W, and may later be dropped. No name is used twice.
@@ -33,12 +34,30 @@ READS = {
                   FROM (SELECT event_id, floor(random() * 1000) AS lot FROM events) AS drawn) AS numbered WHERE nth > 0""", True),
 } | {f"depot {depot}": (f"SELECT event_type, count(*), sum(charged_amount) FROM events WHERE depot_id = {depot}"
                         " GROUP BY 1 ORDER BY 1", True) for depot in range(1, 9)}
+# These are not run as they are written: the optimiser rewrites them, or a scout goes first.
+REWRITTEN_READS = {
+    "range join": ("""SELECT count(*), count(e.event_id), sum(e.event_id - o.customer_id) FROM orders o LEFT JOIN events e
+                      ON e.occurred_at BETWEEN o.ordered_at AND o.ordered_at + INTERVAL '5 minutes'""", True),
+    "either key": ("""SELECT count(*), count(o.order_id), count(e.event_id), sum(e.event_id - o.customer_id) FROM events e
+                      FULL JOIN orders o ON e.order_id = o.order_id OR e.scanned_ref = o.tracking_ref""", True),
+    "first of each": ("""SELECT depot_id, event_id, scanned_ref FROM (
+                         SELECT *, row_number() OVER (PARTITION BY depot_id ORDER BY charged_amount DESC NULLS LAST, event_id) AS nth
+                         FROM events) AS ranked WHERE nth <= 2 ORDER BY depot_id, nth""", True),
+    "scouted value": ("""SELECT event_type, count(*), sum(event_id) FROM log
+                         WHERE occurred_at > (SELECT max(read_at) FROM sensor_readings) - INTERVAL '20 days' GROUP BY 1 ORDER BY 1""", True),
+    "scouted rows": ("SELECT event_id, scanned_ref FROM log WHERE scanned_ref LIKE '%AB' ORDER BY event_id DESC LIMIT 30", True),
+    "scouted join": ("""SELECT event_id, customer_id FROM log JOIN (SELECT * FROM orders WHERE carrier_id < 9) AS few USING (order_id)
+                        ORDER BY event_id DESC LIMIT 50""", True),
+}
+LOG_FILES = 40
 
 SET_UP = ["CREATE TABLE ledger (write bigint, n bigint, note text)", "CREATE VIEW ledger_again AS SELECT * FROM ledger"]
 SUMMARY = "SELECT write, count(*) AS rows, sum(n) AS total, count(DISTINCT n) AS different FROM {} GROUP BY write"
 # Two scans of the table, one of them through a view.
 LEDGER = f"""SELECT write, rows, total, different, again FROM ({SUMMARY.format("ledger")}) AS one
              FULL JOIN (SELECT write, count(note) AS again FROM ledger_again GROUP BY write) AS other USING (write)"""
+# A third scan, by a scout. If it saw an earlier version, the latest writes would be missing from the first.
+SCOUTED_LEDGER = LEDGER.replace("FROM ledger GROUP", "FROM ledger WHERE write <= (SELECT max(write + 0) FROM ledger) GROUP")
 LISTING = "SELECT table_name FROM information_schema.tables WHERE table_name LIKE 'made%'"
 ENDLESS = "SELECT count(*) FROM generate_series(1, 10000000000000) AS s(n) WHERE n % 7 = 9"
 ENDLESS_SPOOLING = "SELECT count(*) FROM (SELECT DISTINCT a.event_id, b.event_id FROM events a JOIN events b USING (order_id)) AS pairs"
@@ -76,8 +95,9 @@ class Workload:
 
     def next(self, number):
         """`number` is unique in the run."""
-        weights = {self.short_read: 16, self.heavy_read: 16, self.ledger: 16, self.insert: 12, self.load: 8, self.create: 5,
-                   self.listing: 5, self.table_read: 5, self.drop: 4, self.expire: 2, self.endless: 4, self.too_large: 0.5}
+        weights = {self.short_read: 16, self.heavy_read: 16, self.rewritten_read: 12, self.ledger: 16, self.insert: 12,
+                   self.load: 8, self.create: 5, self.listing: 5, self.table_read: 5, self.drop: 4, self.expire: 2,
+                   self.endless: 4, self.too_large: 0.5}
         [choice] = self.rng.choices(list(weights), weights.values())
         return choice(number)
 
@@ -105,6 +125,10 @@ class Workload:
         name = self.rng.choice([name for name in READS if not name.startswith("depot")])
         return self.sql("read", *READS[name], name=name)
 
+    def rewritten_read(self, _):
+        name = self.rng.choice(list(REWRITTEN_READS))
+        return self.sql("read", *REWRITTEN_READS[name], name=name)
+
     def endless(self, _):
         return self.sql("endless", self.rng.choice([ENDLESS, ENDLESS_SPOOLING]), give_up_share=1)
 
@@ -112,7 +136,7 @@ class Workload:
         return self.sql("refused", TOO_LARGE, must_fail="53200")
 
     def ledger(self, _):
-        return self.sql("ledger", LEDGER, is_short=False, give_up_share=0.05)
+        return self.sql("ledger", self.rng.choice([LEDGER, SCOUTED_LEDGER]), is_short=False, give_up_share=0.05)
 
     def rows(self, number):
         facts = {"write": number, "size": self.size()}

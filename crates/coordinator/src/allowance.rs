@@ -2,20 +2,34 @@
 //! plans and unread rows.
 //!
 //! A user may hold as much as is left free. So one alone gets half, a second half of the rest, and
-//! there is always room for someone who asks for little. Nothing waits: what does not fit is refused.
+//! there is always room for someone who asks for little. Large results take turns, since a crowd of
+//! them needs the memory only for a moment each. Anything else that does not fit is refused.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use crossdock_protocol::{ErrorKind, Result, UserId};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// Larger charges leave a margin, so that a user who is at the limit can still look and cancel.
 const SMALL_BYTES: usize = 256 << 10;
+const MARGIN_DIVISOR: usize = 8;
+/// What can wait leaves a wider one, for the statements that come meanwhile and for estimates that were low.
+const WAITING_MARGIN_DIVISOR: usize = 2;
+
+/// In a line that does not move. A waiter's own client may be the one that holds the room, with cursors.
+const MAX_WAIT: Duration = Duration::from_secs(30);
+const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+
+/// When the line last moved. Whoever holds the lock is first.
+type Line = tokio::sync::Mutex<Instant>;
 
 pub(crate) struct Pool {
     limit_bytes: usize,
     held: Mutex<Held>,
+    lines: Mutex<HashMap<UserId, Weak<Line>>>,
 }
 
 #[derive(Default)]
@@ -39,7 +53,7 @@ pub struct Charge {
 
 impl Pool {
     pub(crate) fn new(limit_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { limit_bytes, held: Mutex::default() })
+        Arc::new(Self { limit_bytes, held: Mutex::default(), lines: Mutex::default() })
     }
 
     pub(crate) fn allowance(self: &Arc<Self>, user: UserId) -> Allowance {
@@ -48,6 +62,11 @@ impl Pool {
 }
 
 impl Allowance {
+    /// What one result may ask for ahead. It then fits once its user's others have ended.
+    pub(crate) fn most_in_turn(&self) -> usize {
+        self.pool.limit_bytes / 8
+    }
+
     pub fn charge(&self, bytes: usize) -> Result<Charge> {
         let mut charge = self.nothing();
         charge.resize(bytes).map(|()| charge)
@@ -63,6 +82,31 @@ impl Allowance {
         charge.set(bytes, &mut self.pool.held.lock());
         charge
     }
+
+    /// Waits for room, behind the user's earlier waiters.
+    pub(crate) async fn charge_in_turn(&self, bytes: usize) -> Result<Charge> {
+        let (line, mut charge, arrived) = (self.line(), self.nothing(), Instant::now());
+        let mut moved = line.lock().await;
+        let deadline = arrived.max(*moved) + MAX_WAIT;
+        while charge.resize_leaving(bytes, |own| own / WAITING_MARGIN_DIVISOR).is_err() {
+            if Instant::now() > deadline {
+                return self.charge(bytes);
+            }
+            tokio::time::sleep(LOOK_INTERVAL).await;
+        }
+        *moved = Instant::now();
+        Ok(charge)
+    }
+
+    fn line(&self) -> Arc<Line> {
+        let mut lines = self.pool.lines.lock();
+        lines.retain(|_, line| line.strong_count() > 0);
+        lines.get(&self.user).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let line = Arc::new(Line::new(Instant::now()));
+            lines.insert(self.user, Arc::downgrade(&line));
+            line
+        })
+    }
 }
 
 impl Charge {
@@ -72,6 +116,11 @@ impl Charge {
 
     /// Only growing can fail, and then nothing changes.
     pub fn resize(&mut self, bytes: usize) -> Result<()> {
+        self.resize_leaving(bytes, |own| if bytes > SMALL_BYTES { own / MARGIN_DIVISOR } else { 0 })
+    }
+
+    /// `margin` is given all that the user would then hold.
+    fn resize_leaving(&mut self, bytes: usize, margin: impl Fn(usize) -> usize) -> Result<()> {
         if bytes == self.bytes {
             return Ok(());
         }
@@ -80,7 +129,7 @@ impl Charge {
         if let Some(more) = bytes.checked_sub(self.bytes) {
             let before = held.by_user.get(&self.allowance.user).copied().unwrap_or(0);
             let (own, free) = (before + more, pool.limit_bytes.saturating_sub(held.by_all + more));
-            if own + if bytes > SMALL_BYTES { own / 8 } else { 0 } > free {
+            if own + margin(own) > free {
                 let (before, more) = (before >> 20, more.div_ceil(1 << 20));
                 let message = format!(
                     "this user's statements and results hold {before} MiB of the coordinator's memory, \

@@ -18,7 +18,7 @@ use crate::driver::Driver;
 use crate::rows::Rows;
 use crate::run::{Delivery, Run};
 use crate::scouting;
-use crate::{Allowance, Charge, Coordinator, Pinned, QueryHandle};
+use crate::{Coordinator, Pinned, QueryHandle};
 
 /// What to plan for while no worker is connected.
 const ASSUMED_CAPACITY: Capacity = Capacity { workers: 1, cores: 8, share_bytes: 48 << 20 };
@@ -29,8 +29,6 @@ const MIN_SPOOL_BYTES: u64 = 64 << 30;
 
 /// For reading one client's result. It sizes the reader's buffers, and only a huge row needs it all.
 const READER_MEMORY_BYTES: usize = 48 << 20;
-/// What such a reader fetches and decodes ahead.
-const FETCHED_BYTES: usize = 6 << 20;
 
 /// Result tasks that are read together, so that the reads overlap.
 const TASKS_AT_ONCE: u32 = 8;
@@ -57,12 +55,12 @@ pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> R
     let mut graph = scouting::plan(&driver, query, files, &tables, shape).await?;
     let result = driver.run_until_result(&mut graph).await?;
     let (stage, types) = (result.id, result.fragment.types());
-    let allowance = handle.allowance.clone();
     Ok(Delivering {
         driver,
         stage,
         types,
-        allowance,
+        tasks: result.task_count(),
+        enough_rows: result.enough_rows,
         next_task: 0,
         read_bytes: 0,
         reading: None,
@@ -84,7 +82,8 @@ pub(crate) struct Delivering {
     driver: Driver,
     stage: StageId,
     types: Vec<DataType>,
-    allowance: Allowance,
+    tasks: u32,
+    enough_rows: Option<u64>,
     next_task: u32,
     read_bytes: u64,
     reading: Option<Reading>,
@@ -109,11 +108,21 @@ impl Delivering {
                 self.driver.until(|run| run.take_results(self.stage, self.next_task, TASKS_AT_ONCE));
             let Delivery::Outputs(outputs) = delivery.await? else { return Ok(None) };
             self.next_task += outputs.len() as u32;
-            let bytes: u64 = outputs.iter().map(|output| output.decoded_bytes).sum();
-            let _fetched = self.allowance.charge(FETCHED_BYTES.min(bytes as usize))?;
+            self.charge_for(&outputs).await?;
             let rows = read(&self.driver, &outputs, &self.types);
-            self.reading = Some(Reading { outputs, rows, _fetched });
+            self.reading = Some(Reading { outputs, rows });
         }
+    }
+
+    /// The tasks still to come are taken to be like these.
+    async fn charge_for(&self, outputs: &[Arc<Manifest>]) -> Result<()> {
+        let rows = outputs.iter().map(|output| output.rows() as usize).sum::<usize>();
+        let bytes = outputs.iter().map(|output| output.decoded_bytes as usize).sum::<usize>();
+        let to_come = self.tasks.saturating_sub(self.next_task) as usize;
+        let most_rows = self.enough_rows.map_or(usize::MAX, |rows| rows as usize);
+        let rows_in_all = most_rows.min(rows + rows * to_come / outputs.len());
+        self.driver.backlog.make_room(rows_in_all, self.types.len(), bytes / rows.max(1)).await?;
+        self.driver.backlog.fetch(bytes)
     }
 }
 
@@ -121,7 +130,6 @@ impl Delivering {
 struct Reading {
     outputs: Vec<Arc<Manifest>>,
     rows: Rows,
-    _fetched: Charge,
 }
 
 pub(crate) fn read(driver: &Driver, outputs: &[Arc<Manifest>], types: &[DataType]) -> Rows {

@@ -21,15 +21,14 @@ pub struct QueryHandle {
     pub(crate) coordinator: Coordinator,
     pub(crate) record: Arc<Record>,
     pub(crate) tuning: Tuning,
-    pub(crate) allowance: Allowance,
     pub(crate) backlog: Backlog,
     plan_charge: Arc<OnceLock<Charge>>,
 }
 
 impl QueryHandle {
     pub(crate) fn new(coordinator: Coordinator, record: Arc<Record>, allowance: Allowance) -> Self {
-        let (backlog, plan_charge) = (Backlog::new(allowance.nothing()), Arc::default());
-        Self { coordinator, record, tuning: Tuning::default(), allowance, backlog, plan_charge }
+        let (backlog, plan_charge) = (Backlog::new(allowance), Arc::default());
+        Self { coordinator, record, tuning: Tuning::default(), backlog, plan_charge }
     }
 
     pub fn id(&self) -> QueryId {

@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use crossdock_operators::column_bytes;
-use crossdock_plan::Batches;
+use crossdock_plan::{BATCH_ROWS, Batches};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::Resources;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
-use crate::Charge;
+use crate::{Allowance, Charge};
 
 /// One step pulls batches until it has this much.
 const STEP_BYTES: usize = 1 << 20;
@@ -24,22 +24,72 @@ const BATCHES_ON_THEIR_WAY: usize = 8;
 /// What a value's length and digits add to it in the widest protocol.
 const ENCODED_VALUE_BYTES: usize = 16;
 
+/// What a reader of the spool fetches and decodes ahead.
+const FETCHED_BYTES: usize = 6 << 20;
+/// A result that needs less never waits for its turn.
+const MIN_AWAITED_BYTES: usize = 1 << 20;
+
 /// Charges a query's user for its latest batches, which may be waiting for the client in some form.
 #[derive(Clone)]
-pub(crate) struct Backlog(Arc<Mutex<Charge>>);
+pub(crate) struct Backlog {
+    allowance: Allowance,
+    account: Arc<Mutex<Account>>,
+}
+
+struct Account {
+    /// Set aside for the whole result, so that it does not run out of room half-way.
+    room: Option<Charge>,
+    /// For whatever `room` does not cover.
+    excess: Charge,
+    fetched_bytes: usize,
+    batches_bytes: usize,
+}
 
 impl Backlog {
-    pub(crate) fn new(charge: Charge) -> Self {
-        Self(Arc::new(Mutex::new(charge)))
+    pub(crate) fn new(allowance: Allowance) -> Self {
+        let account = Account { room: None, excess: allowance.nothing(), fetched_bytes: 0, batches_bytes: 0 };
+        Self { allowance, account: Arc::new(Mutex::new(account)) }
+    }
+
+    /// Waits for room for a result of about this size, unless it is small or already has some.
+    pub(crate) async fn make_room(&self, rows: usize, columns: usize, row_bytes: usize) -> Result<()> {
+        let batch_rows = BATCH_ROWS.min(STEP_BYTES.div_ceil(row_bytes.max(1)));
+        let rows_ahead = rows.min(batch_rows * BATCHES_ON_THEIR_WAY);
+        let needed = FETCHED_BYTES.min(rows.saturating_mul(row_bytes))
+            + bytes_on_the_way(rows_ahead * row_bytes, rows_ahead * columns);
+        if needed >= MIN_AWAITED_BYTES && self.account.lock().room.is_none() {
+            let room = self.allowance.charge_in_turn(needed.min(self.allowance.most_in_turn())).await?;
+            self.account.lock().room = Some(room);
+        }
+        Ok(())
+    }
+
+    /// Outputs of this size are about to be read.
+    pub(crate) fn fetch(&self, bytes: usize) -> Result<()> {
+        let mut account = self.account.lock();
+        account.fetched_bytes = bytes.min(FETCHED_BYTES);
+        account.settle()
     }
 
     fn add(&self, batch: &RecordBatch) -> Result<()> {
         let bytes: usize = batch.columns().iter().map(|column| column_bytes(column)).sum();
-        let encoded = bytes + batch.num_rows() * batch.num_columns() * ENCODED_VALUE_BYTES;
-        let mut charge = self.0.lock();
-        let earlier = charge.bytes() - charge.bytes() / BATCHES_ON_THEIR_WAY;
-        charge.resize(earlier + bytes + encoded)
+        let mut account = self.account.lock();
+        account.batches_bytes -= account.batches_bytes / BATCHES_ON_THEIR_WAY;
+        account.batches_bytes += bytes_on_the_way(bytes, batch.num_rows() * batch.num_columns());
+        account.settle()
     }
+}
+
+impl Account {
+    fn settle(&mut self) -> Result<()> {
+        let covered = self.room.as_ref().map_or(0, Charge::bytes);
+        self.excess.resize((self.fetched_bytes + self.batches_bytes).saturating_sub(covered))
+    }
+}
+
+/// Once as they are, and once encoded.
+fn bytes_on_the_way(bytes: usize, values: usize) -> usize {
+    2 * bytes + values * ENCODED_VALUE_BYTES
 }
 
 /// Some batches, and the rest unless there is none.

@@ -120,6 +120,8 @@ impl OpenResult {
         let (limit, mut sent) = (limit.unwrap_or(usize::MAX), 0);
         while sent < limit {
             let Some(mut chunk) = self.next_chunk(output, sent > 0).await? else {
+                // The portal lasts as long as its transaction block, and the result's memory need not.
+                self.chunks = futures::stream::empty().boxed();
                 let tag = match self.command {
                     counted @ ("SELECT" | "FETCH") => format!("{counted} {sent}"),
                     command => command.to_owned(),
