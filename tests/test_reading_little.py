@@ -1,4 +1,7 @@
 """Queries that need a few row groups of a large table read only those, and still give DuckDB's answer."""
+import time
+
+import psycopg
 import pytest
 
 from harness import Reference
@@ -72,3 +75,13 @@ def test_all_is_read_where_any_row_may_count(log, sql):
 def test_a_scalar_subquery_that_no_row_meets_leaves_all_its_rows_to_another_reader(log, cluster):
     assert sorted(cluster.query("WITH c AS MATERIALIZED (SELECT kind FROM kinds) SELECT count(kind) FROM c UNION ALL"
                                 " SELECT count(*) FROM log WHERE id % 2 = 5 AND id > (SELECT kind FROM c)")) == [(0,), (90,)]
+
+
+def test_a_condition_that_takes_minutes_to_work_out_from_a_subquery_can_be_stopped(log, cluster):
+    sql = (f"SELECT count(*) FROM log WHERE id > ('{'é' * 500_000}' ~"
+           " (SELECT max(left(name, 0) || '(é{1,100}){1,100}\\yb') FROM kinds))::INTEGER")
+    with cluster.connect() as connection, pytest.raises(psycopg.errors.QueryCanceled):
+        connection.execute("SET statement_timeout = '1s'")
+        started = time.monotonic()
+        connection.execute(sql)
+    assert time.monotonic() < started + 30

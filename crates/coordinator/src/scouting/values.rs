@@ -5,10 +5,13 @@
 
 use std::collections::BTreeMap;
 
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
 use arrow::datatypes::DataType;
-use crossdock_expression::fold;
+use crossdock_expression::{StopCheck, fold, stoppable};
 use crossdock_plan::{BinaryOperator, Expression, Join, JoinKind, Query, Relation, Rows, Scan, Side};
-use crossdock_protocol::Result;
+use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
 use super::{Files, Scouts, table_of};
@@ -25,10 +28,13 @@ const MAX_CONSIDERED: usize = 12;
 /// A condition is followed no further once projections have made it this large.
 const MAX_CONDITION_SIZE: usize = 64;
 
+/// Constants are folded on one of the coordinator's I/O threads, where no cancel reaches them.
+const MAX_FOLDING_TIME: Duration = Duration::from_millis(500);
+
 impl Scouts<'_> {
     pub(super) async fn find_values(&mut self, query: &mut Query) -> Result<()> {
         for _ in 0..MAX_SUBQUERIES {
-            let Some((place, subquery)) = self.next_subquery(query) else { break };
+            let Some((place, subquery)) = folding_briefly(|| self.next_subquery(query)) else { break };
             let root = Relation::Limit { input: Box::new(subquery.clone()), skip: 0, fetch: Some(2) };
             // A second row is an error only if a row of the join's other side comes to meet it, and
             // other readers of a shared relation may want all the rest. So that is left to the plan.
@@ -36,7 +42,7 @@ impl Scouts<'_> {
                 break;
             };
             replace(query, place, Relation::Values(Rows(rows)));
-            for scan in narrowed_scans(query, &row_of) {
+            for scan in folding_briefly(|| narrowed_scans(query, &row_of)) {
                 if self.narrowed.get(&scan.source) != Some(&scan) {
                     self.files
                         .insert(scan.source, table_of(&scan, self.tables)?.splits(&scan, Vec::new()).await?);
@@ -80,6 +86,16 @@ impl Scouts<'_> {
             )?;
         Some((query.nodes().position(|node| std::ptr::eq(node, subquery))?, subquery))
     }
+}
+
+/// A constant that takes too long stays unfolded, and so rules out nothing.
+fn folding_briefly<T>(work: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let check: StopCheck = Arc::new(move || match start.elapsed() < MAX_FOLDING_TIME {
+        true => Ok(()),
+        false => Err(ErrorKind::TooComplex.with("a constant takes too long to fold")),
+    });
+    stoppable(&check, work)
 }
 
 /// What `relation` computes its columns from.
