@@ -363,7 +363,9 @@ impl Regrouping<'_> {
 
     fn ungrouped(&self, column: Column) -> Error {
         let field = self.fields.iter().find(|field| field.value.identity() == Some(column));
-        let name = field.map(|field| field.table.iter().chain([&field.name]).join(".")).unwrap_or_default();
+        let row = self.fields.iter().find(|field| field.presence == Some(column));
+        let name = field.map(|field| field.table.iter().chain([&field.name]).join("."));
+        let name = name.or_else(|| Some(format!("{}.*", row?.table.as_ref()?))).unwrap_or_default();
         ErrorKind::Grouping.with(format!(
             "column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"
         ))
