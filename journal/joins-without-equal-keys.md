@@ -60,6 +60,10 @@ On two workers of two cores and 256 MiB, all 20 million events joined to 6 milli
 left-joined to all orders on the `OR` 7.9. Both spilled, and both gave the answer that DuckDB gives to a rewritten query. A band of 300 days, which
 cannot finish, had no attempt running 12 ms after the client heard of its cancel. The workers' peak was 224 MiB.
 
+We overlooked that a key is computed for every row. `a.id = b.id OR (a.code ~ '^[0-9]+$' AND a.code::int = b.id)` had worked
+while every pair was tried, and failed once it was split. A review found it. Now a key that can fail is null in the rows that
+the conditions on its own side reject, in any join.
+
 ## What it costs elsewhere
 
 With this and the scouts of [the short path](the-short-path.md), at scale factor 1, the best of three for each query, run

@@ -64,6 +64,7 @@ def test_answers_equal_duckdbs(engines, topic):
     ("SELECT round(1e308::FLOAT8, -308), round(1.5e-300::FLOAT8, 300), round(1.25::FLOAT8, 400)", [(1e308, 2e-300, 1.25)]),
     ("SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY x)::TEXT FROM (VALUES ('inf'::FLOAT8), ('inf')) v(x)", [("NaN",)]),
     ("SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY a * INTERVAL '1 month')::TEXT FROM k", [("2 mons",)]),
+    ("SELECT count(y.id) FROM m x LEFT JOIN m y ON x.a - 1 = y.id AND 2 / x.a > 0", [(18,)]),
     ("SELECT every(a > 0) FROM k", [(True,)]),
     ("SELECT count(DISTINCT (SELECT max(day + i) FROM t)) FROM (VALUES (INTERVAL '1 month'), ('30 days')) v(i)", [(2,)]),
     ("SELECT CASE WHEN a <> 1 THEN (SELECT max(c / (k.a - 1)) FROM u) END, CASE WHEN a <> 2 THEN 10 / (a - 2) IN (SELECT c FROM u) END"
@@ -143,3 +144,8 @@ def test_what_is_missing_is_refused_by_name(engines, sql, named):
 def test_a_sample_of_none_or_all_is_exact(engines):
     kept = "SELECT count(*) FROM generate_series(1, 1000), k TABLESAMPLE BERNOULLI ({})"
     assert [engines[0].value(kept.format(percent)) for percent in (0, 100)] == [0, 4000]
+
+
+def test_a_whole_row_that_is_not_grouped_is_named_in_the_error(engines):
+    with pytest.raises(psycopg.errors.GroupingError, match=r'"k\.\*"'):
+        engines[0].query("SELECT k FROM k GROUP BY a, name, parent")

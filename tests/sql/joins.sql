@@ -34,3 +34,9 @@ SELECT x.id, y.id FROM m x LEFT JOIN m y ON x.b = y.id - 50 AND y.a > 2 ORDER BY
 SELECT x.id FROM m x LEFT JOIN m y ON x.a = y.a ORDER BY x.id LIMIT 12
 SELECT n FROM (SELECT a n FROM m UNION ALL SELECT c FROM u UNION ALL SELECT c FROM e) x ORDER BY n DESC LIMIT 14
 SELECT id FROM m WHERE TIMESTAMP '2024-03-01 18:00' - ts <= INTERVAL '1 month' AND ts - TIMESTAMP '2024-03-01' <> INTERVAL '-1 day'
+SELECT x.id, y.id FROM m x JOIN m y ON x.a = y.id OR x.a <> 0 AND 12 % x.a = y.b
+SELECT x.id, y.id FROM (SELECT id, CASE WHEN id % 2 = 0 THEN id::TEXT ELSE s END s FROM m) x JOIN m y ON x.s = y.s OR x.s NOT LIKE 'a%' AND x.s::INTEGER = y.id
+SELECT id FROM m x WHERE EXISTS (SELECT 1 FROM m y WHERE x.a = y.id + 4 OR y.a <> 0 AND 12 % y.a = x.b)
+SELECT x.id, y.id FROM m x LEFT JOIN m y ON x.a <> 0 AND (12 % x.a = y.b OR x.id = y.id)
+SELECT x.id, y.id FROM m x FULL JOIN m y ON x.a > 4 AND y.id > 9 AND x.a + 1 IS NOT DISTINCT FROM y.b + 2
+SELECT x.id, y.id FROM m x JOIN m y ON x.a = y.id OR x.s || x.a ~ '[1-9]$' AND 12 % x.a = y.b

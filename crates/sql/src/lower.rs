@@ -290,6 +290,8 @@ impl Lowering {
             unreachable!("only joins come here");
         };
         let left_columns = left.defined();
+        let [left_guard, right_guard] =
+            [&left_columns, &right.defined()].map(|side| guard(&conditions, side));
         let (keys, residual): (Vec<_>, Vec<_>) =
             conditions.into_iter().partition_map(|condition| match condition.as_join_key(&left_columns) {
                 Some((left, right, nulls_match)) => {
@@ -297,8 +299,10 @@ impl Lowering {
                 }
                 None => itertools::Either::Right(condition),
             });
-        let left_keys = self.columns.compute(&mut left, keys.iter().map(|key| key.0.clone()));
-        let right_keys = self.columns.compute(&mut right, keys.iter().map(|key| key.1.clone()));
+        let left_values = keys.iter().map(|key| guarded(&key.0, left_guard.as_ref()));
+        let right_values = keys.iter().map(|key| guarded(&key.1, right_guard.as_ref()));
+        let left_keys = self.columns.compute(&mut left, left_values);
+        let right_keys = self.columns.compute(&mut right, right_values);
         let mut below = needed.clone();
         below.extend(left_keys.iter().chain(&right_keys));
         residual.iter().for_each(|condition| condition.add_reads(&mut below));
@@ -319,6 +323,24 @@ impl Lowering {
         let output = (0..layout.0.len()).collect();
         let join = Join { left: left.relation, right: right.relation, kind, keys, residual, build, output };
         Ok(Lowered { relation: Relation::Join(Box::new(join)), layout })
+    }
+}
+
+/// What a row must pass to match at all, and may be asked before the keys of its `side` are computed.
+/// A condition that can fail is taken only if it is written before any that reads both sides.
+fn guard(conditions: &[Expression], side: &ColumnSet) -> Option<Expression> {
+    let leading = conditions.iter().take_while(|test| test.reads_only(side) || !test.reads_some_of(side));
+    let safe = conditions[leading.clone().count()..].iter().filter(|test| scalar::cannot_fail(test));
+    let own = leading.chain(safe).filter(|test| test.reads_only(side) && !test.is_volatile());
+    Expression::all_of(own.cloned())
+}
+
+/// A key is computed for every row, so `kind = 'number' AND value::int = other.id` would fail without this.
+/// The guard stays in the residual, which drops whatever the null then matches.
+fn guarded(key: &Expression, guard: Option<&Expression>) -> Expression {
+    match guard.filter(|_| !scalar::cannot_fail(key)) {
+        Some(guard) => scalar::when(guard.clone(), key.clone(), scalar::null(&key.data_type)),
+        None => key.clone(),
     }
 }
 
