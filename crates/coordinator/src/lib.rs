@@ -8,6 +8,7 @@
 //!   it needs no worker. Otherwise `distributed` has `scouting` choose its files and `driver` take it
 //!   from stage to stage, and then reads the result.
 //!
+//! `allowance` bounds the memory that clients hold here, and `meter` measures what nothing reserves.
 //! `record` and `registry` remember what happened, and `janitor` deletes what is no longer needed.
 //! `identity` and `tenure` make sure that these are our stores, and that we are their coordinator.
 //! Nothing that must last is kept on this node's disk. This crate never knows a client protocol.

@@ -6,6 +6,7 @@
 //!
 //! An [`Evaluator`] or a [`Projection`] compiles its expressions into a `program`, and an `evaluation` runs
 //! that over a batch. Operators are in `kernels`, and whatever is called by name is in `functions`.
+//! Work that runs under [`stoppable`] can be stopped even in the middle of one call.
 
 pub mod aggregate;
 mod cast;

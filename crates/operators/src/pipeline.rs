@@ -160,7 +160,8 @@ pub(crate) fn stream(mut next: impl FnMut() -> Result<Option<RecordBatch>> + Sen
     Box::new(std::iter::from_fn(move || next().transpose()))
 }
 
-/// Checks for a stop between batches and inside functions, and frees an operator's memory and files as soon as it ends.
+/// Checks for a stop between batches and inside functions, and frees an operator's memory and files
+/// as soon as it ends.
 struct Guard {
     operator: Option<Batches>,
     name: &'static str,

@@ -68,7 +68,7 @@ impl Shortlisting {
     }
 
     fn round(&mut self) -> Result<()> {
-        let (mut held, mut rows) = (Vec::new(), 0);
+        let (mut held, mut rows, mut without_room) = (Vec::new(), 0, None);
         // The sort that may follow in the same task needs the memory more.
         let most_bytes = self.resources.memory_bytes() / 4;
         while rows < ROUND_ROWS
@@ -76,7 +76,7 @@ impl Shortlisting {
         {
             let bytes = self.memory.bytes() + 2 * batch::bytes_of(&batch) + batch.num_rows() * BYTES_PER_ROW;
             if bytes > most_bytes || !self.memory.try_resize(bytes) {
-                self.ready.push_back(batch);
+                without_room = Some(batch);
                 break;
             }
             rows += batch.num_rows();
@@ -86,20 +86,19 @@ impl Shortlisting {
         if (rows - kept.count_set_bits()) * ROWS_FOR_EACH_DROPPED < rows {
             self.rows_to_pass = rows * ROWS_FOR_EACH_TRIED;
         }
-        let late = self.ready.pop_front();
         for batch in held {
             let kept = BooleanArray::new(kept.slice(start, batch.num_rows()), None);
             start += batch.num_rows();
             self.ready.push_back(filter_record_batch(&batch, &kept)?);
         }
-        self.ready.extend(late);
+        self.ready.extend(without_room);
         Ok(())
     }
 
     /// Which of the `rows` in `batches` may be among the first of their group.
     fn contenders(&self, batches: &[RecordBatch], rows: usize) -> Result<BooleanBuffer> {
-        let ranks: Option<Vec<_>> = batches.iter().map(|batch| self.places_in_order(batch)).collect();
-        let Some(places) = ranks.filter(|_| rows > 0).map(|places| places.concat()) else {
+        let places: Option<Vec<_>> = batches.iter().map(|batch| self.places_in_order(batch)).collect();
+        let Some(places) = places.filter(|_| rows > 0).map(|places| places.concat()) else {
             return Ok(BooleanBuffer::new_set(rows));
         };
         let whole = |&column: &usize| {

@@ -9,6 +9,8 @@
 //! 2. `division` turns a stage's flow into tasks: it merges small partitions, splits hot ones, and
 //!    picks the ranges of a sort.
 //!
+//! Before the first walk, `narrowing` and `shortlisting` rewrite the query so that less of it is exchanged.
+//!
 //! The planner does no I/O and knows nothing of workers or attempts. A stage never changes once
 //! it has been handed out, so every attempt at a task reads the same input.
 

@@ -32,11 +32,10 @@ fn upper_bound(test: &Expression) -> Option<(usize, u64)> {
 
 /// `None` unless `column` numbers the rows of a window whose calls all ignore the later rows.
 fn add_below(relation: &mut Relation, column: usize, rows: u64) -> Option<()> {
-    let looks_back = |call: &WindowCall| matches!(&call.function, WindowFunction::Positional { function, .. } if function == "row_number" || function == "rank");
     match relation {
         Relation::Project { input, columns } => add_below(input, columns[column].as_column()?, rows),
         Relation::Window(window)
-            if column >= window.input.types().len() && window.calls.iter().all(looks_back) =>
+            if column >= window.input.types().len() && window.calls.iter().all(counts_earlier_rows) =>
         {
             let Relation::Sort { input, limit: None, .. } = &mut window.input else { return None };
             let (partition, key) = (window.partition.clone(), *window.order.first()?);
@@ -45,4 +44,9 @@ fn add_below(relation: &mut Relation, column: usize, rows: u64) -> Option<()> {
         }
         _ => None,
     }
+}
+
+fn counts_earlier_rows(call: &WindowCall) -> bool {
+    let WindowFunction::Positional { function, .. } = &call.function else { return false };
+    function == "row_number" || function == "rank"
 }

@@ -7,6 +7,7 @@
 //! - `values`: what is the value of a subquery that a scan's column is compared with?
 //! - `trial`: do a few row groups give all the rows that a `LIMIT` wants of a join or a `DISTINCT`?
 
+mod descent;
 mod first_rows;
 mod trial;
 mod values;

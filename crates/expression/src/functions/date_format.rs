@@ -349,7 +349,8 @@ struct Reading {
 }
 
 impl Reading {
-    /// Spaces around a field are free. A separator in the template takes one character that is no letter or digit, if there is one.
+    /// Spaces around a field are free. A separator in the template takes one character that is
+    /// no letter or digit, if there is one.
     fn read(&mut self, whole: &str, tokens: &[Token]) -> Option<()> {
         let mut text = whole.trim_start();
         // How many more characters have been passed than the template has asked for.

@@ -128,11 +128,12 @@ impl Binder<'_> {
         }))
     }
 
-    /// A bare name means a column of the input if there is one, and an output column otherwise.
     fn is_input(&mut self, key: &ast::Expr) -> bool {
-        matches!(key, ast::Expr::Identifier(name) if scope::find(&self.level().fields, None, &identifier(name)) != Ok(None))
+        let ast::Expr::Identifier(name) = key else { return false };
+        scope::find(&self.level().fields, None, &identifier(name)) != Ok(None)
     }
 
+    /// A bare name means a column of the input if there is one, and an output column otherwise.
     fn grouping_value(&mut self, key: &ast::Expr, items: &[Item], named: &mut Set) -> Result<Expression> {
         let selected = if self.is_input(key) { None } else { selected_item(items, key, "GROUP BY")? };
         let Some(index) = selected else {

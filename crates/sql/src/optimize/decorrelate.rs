@@ -19,21 +19,13 @@ use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Tr
 pub fn decorrelate(tree: &mut Tree) -> Result<()> {
     for id in super::sharing::readers_first(tree) {
         let node = tree.shared[id.0].output.node.take();
-        tree.shared[id.0].output.node = rewrite(separate_draws(node, &mut tree.columns)?, tree)?;
+        tree.shared[id.0].output.node = rewrite(outer_rows::separate_draws(node, &mut tree.columns)?, tree)?;
     }
-    tree.root.node = rewrite(separate_draws(tree.root.node.take(), &mut tree.columns)?, tree)?;
+    tree.root.node = rewrite(outer_rows::separate_draws(tree.root.node.take(), &mut tree.columns)?, tree)?;
     Ok(())
 }
 
-fn separate_draws(mut node: Node, columns: &mut Columns) -> Result<Node> {
-    node.inputs = node.inputs.into_iter().map(|input| separate_draws(input, columns)).try_collect()?;
-    if is_dependent(&node) {
-        outer_rows::separate_draws(&mut node, columns)?;
-    }
-    Ok(node)
-}
-
-fn is_dependent(node: &Node) -> bool {
+pub(super) fn is_dependent(node: &Node) -> bool {
     matches!(node.operator, Operator::Join { .. }) && {
         let free = node.inputs[1].free();
         !free.is_empty() && !free.is_disjoint(&node.inputs[0].defined())

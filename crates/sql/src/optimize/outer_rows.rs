@@ -6,14 +6,24 @@
 use arrow::datatypes::DataType;
 use crossdock_plan::{Expression, ExpressionKind, UnaryOperator};
 use crossdock_protocol::Result;
+use itertools::Itertools;
 
-use super::decorrelate::origin;
+use super::decorrelate::{is_dependent, origin};
 use crate::tree::{Column, ColumnSet, Columns, Node, Scalar, scalar};
 use crate::typing::{INTERVAL, TEXT, calls};
 
-/// Each row has its own draws of a volatile function: it gets a random number, which those calls read.
+/// Gives each outer row its own draws of the volatile functions in a correlated subquery.
+pub fn separate_draws(mut node: Node, columns: &mut Columns) -> Result<Node> {
+    node.inputs = node.inputs.into_iter().map(|input| separate_draws(input, columns)).try_collect()?;
+    if is_dependent(&node) {
+        issue_tickets(&mut node, columns)?;
+    }
+    Ok(node)
+}
+
+/// Each left row gets a random number, its ticket, which the right side's volatile calls then read.
 /// A round of a recursion cannot be shared with its domain, so there equal rows share their draws.
-pub fn separate_draws(join: &mut Node, columns: &mut Columns) -> Result<()> {
+fn issue_tickets(join: &mut Node, columns: &mut Columns) -> Result<()> {
     let is_volatile = |node: &Node| node.operator.expressions().into_iter().any(Expression::is_volatile);
     if join.reads_a_round() || !join.inputs[1].nodes().any(is_volatile) {
         return Ok(());

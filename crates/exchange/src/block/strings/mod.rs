@@ -190,8 +190,8 @@ impl ValueDecoder for StringDecoder {
         if needs_validation {
             return Ok(Arc::new(StringViewArray::try_new(views, buffers, nulls).map_err(damaged)?));
         }
-        // SAFETY: `ListDecoder::read` and `serials::read` make only well-formed views, of ranges within `bytes`, and
-        // there is one for each bit of `nulls`.
+        // SAFETY: `ListDecoder::read` and `serials::read` make only well-formed views, of ranges within
+        // `bytes`, and there is one for each bit of `nulls`.
         let binary = unsafe { BinaryViewArray::new_unchecked(views, buffers.into(), nulls) };
         if !self.is_text {
             return Ok(Arc::new(binary));
