@@ -115,6 +115,17 @@ its time is the kernel's, much of that the 58,000 page faults for the rows that 
 So we cut a sort's first range into two quarters and a half. The first row of `sorted_export.sql` then came after 0.37 s and not 0.43,
 but its last no sooner: 1.53 s against 1.43, medians of six that range from 1.3 to 1.9. That was not kept either.
 
+Together, what was kept [took the job](../docs/benchmarks.md#on-one-machine) from 3.81 s to 3.40, of which up to half may be the machine's drift. Elsewhere, on a busy machine, old against new:
+
+| | Before | After |
+|---|---|---|
+| The main job on workers of 256 MiB, their CPU s, medians of four and of six | 78.9, 80.6 | 80.1, 81.2 |
+| TPC-H at scale 3, CPU s (DuckDB's beside it: 22.8, 22.1 and 21.2, 24.1) | 16.7, 15.6 | 14.5, 17.1 |
+| Short queries alone at 3 million orders, p99 in ms | 34, 43 | 35, 32 |
+
+Small workers gain nothing, and may lose 1%. Our guess is that their chunks were small enough for the cache already, and that their
+many small blocks each pay to set up a pattern. We have not profiled it.
+
 ## What is left
 
 A join gathers a group's keys for every pair, though the aggregate above it looks them up once for each build row. We estimate 2% there.
