@@ -112,6 +112,6 @@ The queries that only we answered hid a few wrong values. `2x` was 2 with an ali
 was 134 days. A series in one branch of `CASE` multiplied every row. And reading larger years showed that summer time
 ended in 2099, where the library's tables do. Later years now borrow the rules of one with the same calendar.
 
-SQLite's files gave no wrong answer in 3.3 million queries. Seventeen of the first 2 million were errors where PostgreSQL answers, such as
+SQLite's files gave no wrong answer in 5.3 million queries. Seventeen of the first 2 million were errors where PostgreSQL answers, such as
 `1 / a * NULL` over a zero, because it never computes what a null constant makes pointless. Now we do not either,
 which mended all but three.
