@@ -111,6 +111,21 @@ def test_one_long_call_of_a_function_stops(start_cluster):
     assert_nothing_is_left(cluster)
 
 
+def test_cutting_a_large_plan_into_stages_stops(start_cluster):
+    cluster, table = start_cluster(workers=1, cores=1), "generate_series(1, 10000000)"
+    # Each join is split in four, and all of those read the join before.
+    joins = " ".join(f"FULL JOIN {table} t{n + 1}(a) ON t{n}.a IN (t{n + 1}.a, t{n + 1}.a + 1)" for n in range(20))
+    subqueries = " + ".join(f"(SELECT max(b) FROM generate_series(1, 1000000{n}) u(b) WHERE b = a)" for n in range(200))
+    for sql in f"SELECT count(*) FROM {table} t0(a) {joins}", f"EXPLAIN SELECT {subqueries} FROM {table} t(a)":
+        before, client = cluster.coordinator.cpu_seconds(), Reading(cluster, sql)
+        wait_until(lambda: cluster.coordinator.cpu_seconds() > before + 0.8 or cluster.workers[0].attempt_threads(), "work")
+        client.connection.cancel_safe()
+        cancelled = cluster.coordinator.cpu_seconds()
+        assert client.read_all().sqlstate == "57014"
+        assert cluster.coordinator.cpu_seconds() < cancelled + 1.5
+        assert_nothing_is_left(cluster)
+
+
 def test_a_statement_timeout_stops_it_too(start_cluster):
     cluster = start_cluster(cores=1)
     client = Reading(cluster, IN_A_JOIN, {"statement_timeout": "500ms"}).read_all()

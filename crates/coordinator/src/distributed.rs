@@ -36,7 +36,13 @@ const TASKS_AT_ONCE: u32 = 8;
 /// The stages that would run if every estimate came true.
 pub(crate) async fn preview(handle: &QueryHandle, query: Query, tables: &Pinned) -> Result<Vec<Arc<Stage>>> {
     let files = scouting::files(&query, tables).await?;
-    StageGraph::new(handle.id(), query, files, shape(handle)).preview()
+    let (mut graph, mut stages) = (StageGraph::new(handle.id(), query, files, shape(handle)), Vec::new());
+    while !graph.is_planned() {
+        stages.extend(graph.preview()?);
+        // Hundreds of stages take seconds, and a cancel must get through.
+        tokio::task::yield_now().await;
+    }
+    Ok(stages)
 }
 
 /// Returns once the last stage has been planned.

@@ -23,6 +23,8 @@ pub struct StageGraph {
     root: Option<Relation>,
     /// A shared relation stays here, and is a bare exchange once it has started.
     pub(crate) shared: Vec<Relation>,
+    /// Those that this walk has found waiting. Asking again for each reader would take exponential time.
+    pub(crate) waiting_shared: BTreeSet<usize>,
     /// Leaves that can be read now.
     pub(crate) leaves: BTreeMap<SourceId, Leaf>,
     /// The stage behind each exchange.
@@ -64,6 +66,7 @@ impl StageGraph {
             source_count: query.scans().map(|scan| scan.source.0 + 1).max().unwrap_or(0),
             root: Some(query.root),
             shared: query.shared,
+            waiting_shared: BTreeSet::new(),
             producers: BTreeMap::new(),
             running: BTreeMap::new(),
             finished: BTreeMap::new(),
@@ -105,6 +108,7 @@ impl StageGraph {
         if self.stage_count > MAX_STAGES {
             return Err(ErrorKind::TooComplex.with(format!("the query needs more than {MAX_STAGES} stages")));
         }
+        self.waiting_shared.clear();
         match self.place(&mut root) {
             Some(mut flow) => {
                 flow.notes.extend((!self.has_client).then(|| "the answer of a scout".to_owned()));
@@ -161,18 +165,15 @@ impl StageGraph {
         released
     }
 
-    /// The stages that would run if every estimate came true, for `EXPLAIN`.
-    pub fn preview(mut self) -> Result<Vec<Arc<Stage>>> {
-        let mut stages = Vec::new();
-        while self.root.is_some() {
-            stages.extend(self.advance()?);
-            for stage in std::mem::take(&mut self.running).into_values() {
-                let mut output = empty_output(&stage, stage.size.bytes(&stage.fragment.types()));
-                if let Partitioning::Hash { count, .. } = stage.output {
-                    output.partition_bytes = vec![output.decoded_bytes / u64::from(count); count as usize];
-                }
-                self.publish(output);
+    /// Like [`Self::advance`], for `EXPLAIN`: the stages finish at once, as if every estimate came true.
+    pub fn preview(&mut self) -> Result<Vec<Arc<Stage>>> {
+        let stages = self.advance()?;
+        for stage in std::mem::take(&mut self.running).into_values() {
+            let mut output = empty_output(&stage, stage.size.bytes(&stage.fragment.types()));
+            if let Partitioning::Hash { count, .. } = stage.output {
+                output.partition_bytes = vec![output.decoded_bytes / u64::from(count); count as usize];
             }
+            self.publish(output);
         }
         Ok(stages)
     }

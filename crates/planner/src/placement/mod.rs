@@ -53,6 +53,9 @@ impl StageGraph {
 
     /// Returns a new reader of the shared relation, once that has started.
     fn start_shared(&mut self, SharedId(id): SharedId) -> Option<Relation> {
+        if self.waiting_shared.contains(&id) {
+            return None;
+        }
         let mut shared = take(&mut self.shared[id]);
         let reader = self.reopen(&shared).or_else(|| {
             let flow = self.place(&mut shared)?;
@@ -60,6 +63,7 @@ impl StageGraph {
             self.reopen(&shared)
         });
         self.shared[id] = shared;
+        self.waiting_shared.extend(reader.is_none().then_some(id));
         reader
     }
 

@@ -45,7 +45,9 @@ fn check(seed: u64) -> Vec<&'static str> {
         run.rows.sort();
     }
     assert!(run.rows == expected, "seed {seed} differs:\n{}", run.stages.iter().join("\n"));
-    assert!(tables.graph(&query, shape).preview().unwrap().last().unwrap().is_result);
+    let mut graph = tables.graph(&query, shape);
+    let previewed = std::iter::from_fn(|| (!graph.is_planned()).then(|| graph.preview().unwrap()));
+    assert!(previewed.flatten().last().unwrap().is_result);
     let joins = query.nodes().filter(|node| matches!(node, Relation::Join(_))).count();
     let reduced = (run.joins() > joins).then_some("reduced");
     STRATEGIES.into_iter().filter(|strategy| run.noted(strategy)).chain(reduced).collect()

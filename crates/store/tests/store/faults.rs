@@ -164,6 +164,23 @@ async fn a_path_that_silently_drops_packets_is_given_up() {
     tokio::time::timeout(Duration::from_secs(40), all).await.expect("the dead path was noticed");
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_handshake_that_is_cut_or_goes_unanswered_is_begun_again() {
+    use Fault::{BlackHole, CutAnswer, CutRequest};
+    let store = TestStore::start().await;
+    let through = async |(number, fault)| {
+        let proxy = Proxy::to(&store).await;
+        proxy.spare_nothing();
+        proxy.plan(fault);
+        proxy.storage().put_if_absent(&format!("head{number}"), noise(9)).await.unwrap();
+        assert_eq!(proxy.strikes(), 1);
+    };
+    let faults = [CutRequest(0), CutRequest(20), CutAnswer(0), CutAnswer(20), BlackHole(0)];
+    let all = futures::future::join_all(faults.into_iter().enumerate().map(through));
+    tokio::time::timeout(Duration::from_secs(40), all).await.expect("the dead path was noticed");
+}
+
 #[tokio::test]
 async fn one_lost_store_among_many_is_noticed_and_so_is_its_return() {
     let mut stores = futures::future::join_all((0..12).map(|_| TestStore::start())).await;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use crossdock_storage::Storage;
 use crossdock_store::TestStore;
@@ -35,6 +35,7 @@ pub struct Proxy {
 struct State {
     fault: Mutex<Option<Fault>>,
     strikes: AtomicUsize,
+    spares_nothing: AtomicBool,
 }
 
 impl Proxy {
@@ -58,6 +59,11 @@ impl Proxy {
 
     pub fn plan(&self, fault: Fault) {
         *self.state.fault.lock() = Some(fault);
+    }
+
+    /// From now on, the bytes of TLS's handshake count too.
+    pub fn spare_nothing(&self) {
+        self.state.spares_nothing.store(true, SeqCst);
     }
 
     pub fn strikes(&self) -> usize {
@@ -95,7 +101,8 @@ async fn relay(mut client: TcpStream, target: SocketAddr, state: Arc<State>) -> 
             (Handshake::Unknown | Handshake::Answered, true) => Handshake::Over,
             (unchanged, _) => unchanged,
         };
-        match (handshake == Handshake::Over).then(|| state.strike(is_request, length)).flatten() {
+        let may_strike = handshake == Handshake::Over || state.spares_nothing.load(SeqCst);
+        match may_strike.then(|| state.strike(is_request, length)).flatten() {
             None => peer.write_all(&bytes[..length]).await?,
             Some(Fault::CutRequest(last) | Fault::CutAnswer(last)) => {
                 return peer.write_all(&bytes[..last]).await;
