@@ -7,8 +7,8 @@ use crossdock_plan::{
 };
 use itertools::Itertools;
 
-use crate::sugar::partial::{Calls, Levels, separate};
-use crate::tree::{Columns, Node, Operator, depends_on_order, scalar};
+use crate::sugar::partial::{Calls, Levels, can_combine};
+use crate::tree::{Column, Columns, Node, Operator, depends_on_order, scalar};
 
 pub fn split_distinct_calls(node: Node, columns: &mut Columns) -> Node {
     node.rewrite(&mut |mut node| {
@@ -16,13 +16,20 @@ pub fn split_distinct_calls(node: Node, columns: &mut Columns) -> Node {
         for (_, call) in calls.iter_mut() {
             call.distinct &= !["min", "max", "bool_and", "bool_or"].contains(&call.function.as_str());
         }
-        if !calls.iter().any(|(_, call)| can_split(call)) {
+        // A list cannot be picked out of the first level by `max`.
+        if !calls.iter().any(|(_, call)| can_split(call))
+            || calls.iter().any(|(_, call)| call.data_type.is_nested())
+        {
             return node;
         }
         let (distinct, mut plain): (Calls, Calls) = calls.drain(..).partition(|(_, call)| can_split(call));
         let values: Vec<_> = distinct.iter().map(|(_, call)| distinct_value(call)).unique().collect();
         let mut input = node.inputs.remove(0);
-        let value_columns = separate(&mut input, &values, &mut plain, columns);
+        let value_columns = if values.len() == 1 && plain.iter().all(|(_, call)| can_combine(call)) {
+            columns.compute(&mut input, values.clone())
+        } else {
+            separate(&mut input, &values, &mut plain, columns)
+        };
         let mut levels = Levels::of(plain, columns);
         for (result, call) in distinct {
             let value = distinct_value(&call);
@@ -83,4 +90,28 @@ fn distinct_value(call: &AggregateCall) -> Expression {
         Some(filter) => scalar::when(filter.clone(), value.clone(), scalar::null(&value.data_type)),
         None => value,
     }
+}
+
+/// Repeats each row: once for each of `values`, with the others null, and once with them all null,
+/// which is the only copy that the `plain` calls see. Returns the columns of the values.
+fn separate(
+    input: &mut Node,
+    values: &[Expression],
+    plain: &mut Calls,
+    columns: &mut Columns,
+) -> Vec<Column> {
+    let is_plain = (!plain.is_empty()).then(|| scalar::boolean(true));
+    let copies = values.len() + is_plain.iter().count();
+    let only_in = |(copy, value): (usize, &Expression)| {
+        let in_copy = |other| if other == copy { value.clone() } else { scalar::null(&value.data_type) };
+        (columns.add(value.data_type.clone()), (0..copies).map(in_copy).collect())
+    };
+    let added: Vec<(Column, Vec<_>)> = values.iter().chain(&is_plain).enumerate().map(only_in).collect();
+    for (_, call) in plain {
+        call.filter =
+            Some(scalar::all([columns.value(added[values.len()].0)].into_iter().chain(call.filter.take())));
+    }
+    let value_columns = added[..values.len()].iter().map(|(column, _)| *column).collect();
+    *input = input.take().under(Operator::Expand(added));
+    value_columns
 }

@@ -14,7 +14,7 @@ use crossdock_plan::{
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
-use crate::sugar::partial::{Calls, Levels, separate};
+use crate::sugar::partial::{Calls, Levels, can_combine};
 use crate::tree::{Column, Columns, Node, Operator, ranking, scalar};
 
 /// Each fraction costs a test of every row.
@@ -115,14 +115,14 @@ fn fraction(call: &AggregateCall) -> Option<f64> {
     }
 }
 
-type WindowCalls = Vec<(Column, WindowCall)>;
-
 struct Input<'a> {
     input: &'a mut Node,
     keys: &'a [Column],
     columns: &'a mut Columns,
     /// The values and directions that rows have been numbered by.
     ranked: Vec<((Expression, bool), Ranking)>,
+    /// How many values a row stands for, once equal ones are merged.
+    weight: Option<Column>,
 }
 
 #[derive(Clone, Copy)]
@@ -131,8 +131,6 @@ struct Ranking {
     /// Of the last value that the row stands for, from 1.
     number: Column,
     count: Column,
-    /// How many values a row stands for, if equal ones are merged.
-    weight: Option<Column>,
 }
 
 /// These calls ignore nulls, so a null can stand for a row that the filter rejects.
@@ -151,40 +149,29 @@ fn take_value(call: &mut AggregateCall) -> (Expression, bool) {
 
 impl<'a> Input<'a> {
     fn new(input: &'a mut Node, keys: &'a [Column], columns: &'a mut Columns) -> Self {
-        Self { input, keys, columns, ranked: Vec::new() }
+        Self { input, keys, columns, ranked: Vec::new(), weight: None }
     }
 
-    /// Groups the input by the percentiles' values too, and ranks those groups. Returns how to compute the
-    /// results of the other calls.
+    /// Groups the input by the percentiles' value too, if they have just one and the other calls can be
+    /// combined from parts. Returns how to compute the results of those others.
     fn merge_equal_values(&mut self, calls: &mut Calls) -> Option<Vec<(Column, Expression)>> {
-        let percentiles = calls.iter().filter(|(_, call)| fraction(call).is_some());
-        let orders: Vec<_> = percentiles.map(|(_, call)| take_value(&mut call.clone())).unique().collect();
-        let values: Vec<_> = orders.iter().map(|(value, _)| value.clone()).collect();
-        if values.is_empty()
-            || values.iter().any(|value| value.is_volatile() || value.data_type.is_nested())
-            || calls.iter().any(|(_, call)| call.distinct || call.function == "mode")
-        {
+        let is_percentile = |call: &AggregateCall| !call.distinct && fraction(call).is_some();
+        let others = calls.iter().filter(|(_, call)| !can_combine(call));
+        let values = others.map(|(_, call)| is_percentile(call).then(|| take_value(&mut call.clone()).0));
+        let value = values.dedup().exactly_one().ok()??;
+        if value.is_volatile() || value.data_type.is_nested() {
             return None;
         }
-        let mut others = calls.extract_if(.., |(_, call)| fraction(call).is_none()).collect();
-        let values = separate(self.input, &values, &mut others, self.columns);
-        let mut levels = Levels::of(others, self.columns);
-        let weights: Vec<_> = values.iter().map(|_| self.columns.add(Int64)).collect();
-        let count = |value| scalar::aggregate("count", vec![value], Int64);
-        levels.parts.extend(weights.iter().copied().zip(self.columns.values(&values).into_iter().map(count)));
-        *self.input = self.input.take().aggregate(&[self.keys, &values].concat(), levels.parts);
-
-        // No row has two of the values, so one sort puts each of them in order.
-        let mut window = Vec::new();
-        for ((by, value), weight) in orders.into_iter().zip(values).zip(weights) {
-            let order = SortKey { column: value.0, descending: by.1, nulls_first: false };
-            let [number, count] = [FrameBound::CurrentRow, FrameBound::Unbounded]
-                .map(|end| self.add_call(&mut window, self.total("sum", weight), end));
-            self.ranked.push((by, Ranking { order, number, count, weight: Some(weight) }));
+        let mut levels =
+            Levels::of(calls.extract_if(.., |(_, call)| can_combine(call)).collect(), self.columns);
+        let (value, weight) = (self.columns.compute(self.input, [value])[0], self.columns.add(Int64));
+        levels.parts.push((weight, scalar::aggregate("count", vec![self.columns.value(value)], Int64)));
+        *self.input = self.input.take().aggregate(&[self.keys, &[value]].concat(), levels.parts);
+        for (_, call) in calls.iter_mut() {
+            (call.arguments[0], call.filter) = (self.columns.value(value), None);
         }
-        let order = self.ranked.iter().map(|(_, ranking)| ranking.order).collect();
-        self.add_window(self.keys.to_vec(), order, window);
         calls.extend(levels.totals);
+        self.weight = Some(weight);
         Some(levels.results)
     }
 
@@ -192,20 +179,27 @@ impl<'a> Input<'a> {
         SortKey { column: self.columns.compute(self.input, [value])[0].0, descending, nulls_first: false }
     }
 
-    fn total(&self, function: &str, column: Column) -> WindowFunction {
-        WindowFunction::Aggregate(scalar::aggregate(function, vec![self.columns.value(column)], Int64))
-    }
-
-    /// Its frame runs from the start of the partition to `end`.
-    fn add_call(&mut self, calls: &mut WindowCalls, function: WindowFunction, end: FrameBound) -> Column {
-        let frame = Frame { units: FrameUnits::Rows, start: FrameBound::Unbounded, end, exclusion: None };
-        let result = self.columns.add(Int64);
-        calls.push((result, WindowCall { function, frame }));
-        result
-    }
-
-    fn add_window(&mut self, partition: Vec<Column>, order: Vec<SortKey>, calls: WindowCalls) {
-        *self.input = self.input.take().under(Operator::Window { partition, order, calls });
+    /// Counts the values from the start of the partition to each of `ends`.
+    fn count_values<const ENDS: usize>(
+        &mut self,
+        partition: Vec<Column>,
+        order: Vec<SortKey>,
+        value: Column,
+        ends: [FrameBound; ENDS],
+    ) -> [Column; ENDS] {
+        let (function, counted) = self.weight.map_or(("count", value), |weight| ("sum", weight));
+        let function =
+            WindowFunction::Aggregate(scalar::aggregate(function, vec![self.columns.value(counted)], Int64));
+        let calls = ends.map(|end| {
+            // Nulls come last, so the row's number is the count, and far cheaper.
+            let is_number = end == FrameBound::CurrentRow && self.weight.is_none();
+            let function = if is_number { ranking("row_number") } else { function.clone() };
+            let frame = Frame { units: FrameUnits::Rows, start: FrameBound::Unbounded, end, exclusion: None };
+            (self.columns.add(Int64), WindowCall { function, frame })
+        });
+        let counts = calls.each_ref().map(|(count, _)| *count);
+        *self.input = self.input.take().under(Operator::Window { partition, order, calls: calls.into() });
+        counts
     }
 
     fn rank(&mut self, by: (Expression, bool)) -> Ranking {
@@ -213,19 +207,16 @@ impl<'a> Input<'a> {
         {
             return *ranking;
         }
-        let (order, mut window) = (self.order_by(by.clone()), Vec::new());
-        // Nulls come last, so the row's number is the count so far, and far cheaper.
-        let number = self.add_call(&mut window, ranking("row_number"), FrameBound::CurrentRow);
-        let count =
-            self.add_call(&mut window, self.total("count", Column(order.column)), FrameBound::Unbounded);
-        self.add_window(self.keys.to_vec(), vec![order], window);
-        let ranking = Ranking { order, number, count, weight: None };
+        let order = self.order_by(by.clone());
+        let ends = [FrameBound::CurrentRow, FrameBound::Unbounded];
+        let [number, count] = self.count_values(self.keys.to_vec(), vec![order], Column(order.column), ends);
+        let ranking = Ranking { order, number, count };
         self.ranked.push((by, ranking));
         ranking
     }
 
     fn narrow_percentile(&mut self, call: &mut AggregateCall, fraction: f64) {
-        let Ranking { order, number, count, weight: merged } = self.rank(take_value(call));
+        let Ranking { order, number, count } = self.rank(take_value(call));
         let [number, count] =
             [number, count].map(|column| scalar::cast(self.columns.value(column), &Float64));
         let index = arithmetic(number, Subtract, float(1.0));
@@ -240,7 +231,8 @@ impl<'a> Input<'a> {
             (first.clone(), arithmetic(position, Subtract, first))
         };
         // How far past that index the last and the first of the row's values are.
-        let weight = merged.map_or(float(1.0), |weight| scalar::cast(self.columns.value(weight), &Float64));
+        let weight =
+            self.weight.map_or(float(1.0), |weight| scalar::cast(self.columns.value(weight), &Float64));
         let end = arithmetic(index, Subtract, first);
         let start = arithmetic(end.clone(), Subtract, arithmetic(weight, Subtract, float(1.0)));
         let holds = |least_end, most_start| {
@@ -248,7 +240,7 @@ impl<'a> Input<'a> {
             scalar::all([end, Expression::predicate(start.clone(), LessOrEqual, float(most_start))])
         };
         let mut value = self.columns.value(Column(order.column));
-        if merged.is_some() && value.data_type.is_floating() && call.function == "percentile_cont" {
+        if self.weight.is_some() && value.data_type.is_floating() && call.function == "percentile_cont" {
             // Between two equal values lies that value, but between two infinities lies NaN.
             let is_between =
                 scalar::all([holds(1.0, 0.0), Expression::predicate(share.clone(), Greater, float(0.0))]);
@@ -265,9 +257,7 @@ impl<'a> Input<'a> {
         let order = self.order_by(take_value(call));
         let value = Column(order.column);
         let partition = self.keys.iter().copied().filter(|&key| key != value).chain([value]).collect();
-        let mut window = Vec::new();
-        let count = self.add_call(&mut window, self.total("count", value), FrameBound::Unbounded);
-        self.add_window(partition, Vec::new(), window);
+        let [count] = self.count_values(partition, Vec::new(), value, [FrameBound::Unbounded]);
         *call = AggregateCall {
             order: vec![SortKey { column: count.0, descending: true, nulls_first: false }, order],
             ..scalar::aggregate("first_value", vec![self.columns.value(value)], call.data_type.clone())

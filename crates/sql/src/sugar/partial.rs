@@ -7,7 +7,7 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use crossdock_expression::aggregate::{NEVER_CARRIES_DIGITS, SUM_CARRY, SUM_LOW_BITS};
 use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind};
 
-use crate::tree::{Column, Columns, Node, Operator, scalar};
+use crate::tree::{Column, Columns, scalar};
 use crate::typing::{calls, digits};
 
 pub type Calls = Vec<(Column, AggregateCall)>;
@@ -127,34 +127,4 @@ impl Levels {
         self.parts.push((column, call));
         column
     }
-}
-
-/// Readies `input` to be grouped by each of `values` in one aggregation, beside the `plain` calls.
-///
-/// Unless there is one value and those calls can be combined, each row is repeated: once for each value,
-/// with the others null, and once with them all null, which is the only copy that the `plain` calls see.
-/// Returns the columns of the values.
-pub fn separate(
-    input: &mut Node,
-    values: &[Expression],
-    plain: &mut Calls,
-    columns: &mut Columns,
-) -> Vec<Column> {
-    if values.len() == 1 && plain.iter().all(|(_, call)| can_combine(call)) {
-        return columns.compute(input, values.to_vec());
-    }
-    let marker = (!plain.is_empty()).then(|| scalar::boolean(true));
-    let copies = values.len() + marker.iter().count();
-    let only_in = |(copy, value): (usize, &Expression)| {
-        let in_copy = |other| if other == copy { value.clone() } else { scalar::null(&value.data_type) };
-        (columns.add(value.data_type.clone()), (0..copies).map(in_copy).collect())
-    };
-    let added: Vec<(Column, Vec<_>)> = values.iter().chain(&marker).enumerate().map(only_in).collect();
-    for (_, call) in plain {
-        call.filter =
-            Some(scalar::all([columns.value(added[values.len()].0)].into_iter().chain(call.filter.take())));
-    }
-    let value_columns = added[..values.len()].iter().map(|(column, _)| *column).collect();
-    *input = input.take().under(Operator::Expand(added));
-    value_columns
 }
