@@ -39,3 +39,11 @@ def test_a_group_larger_than_a_worker_has_a_median_but_not_a_list(start_cluster)
         cluster.query(f"SELECT string_agg(repeat('x', 40), '') {rows}")
     assert cluster.value(f"SELECT count(*) {rows}") == 8000000
     cluster.check_no_node_crashed()
+
+
+def test_lists_that_need_not_be_large_are_not(start_cluster):
+    cluster = start_cluster(workers=1, memory_mib=256)
+    rows = "FROM generate_series(1, 4000000) t(n)"
+    assert cluster.value(f"SELECT (array_agg(n ORDER BY n DESC))[1] {rows}") == 4000000
+    assert cluster.query(f"SELECT count(DISTINCT n), array_agg(n) FILTER (WHERE n = 7) {rows}") == [(4000000, [7])]
+    assert cluster.value(f"SELECT count(*) {rows} WHERE n = ANY (ARRAY(SELECT n * 2 {rows}))") == 2000000

@@ -65,6 +65,8 @@ def test_answers_equal_duckdbs(engines, topic):
     ("SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY x)::TEXT FROM (VALUES ('inf'::FLOAT8), ('inf')) v(x)", [("NaN",)]),
     ("SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY a * INTERVAL '1 month')::TEXT FROM k", [("2 mons",)]),
     ("SELECT count(y.id) FROM m x LEFT JOIN m y ON x.a - 1 = y.id AND 2 / x.a > 0", [(18,)]),
+    ("SELECT a = ANY (CASE WHEN a > 1 THEN ARRAY[2, parent] END), a = ANY (ARRAY(SELECT ARRAY[1, c] FROM u WHERE c > 0)) FROM k ORDER BY a",
+     [(None, True), (True, False), (False, False), (False, False)]),
     ("SELECT every(a > 0) FROM k", [(True,)]),
     ("SELECT count(DISTINCT (SELECT max(day + i) FROM t)) FROM (VALUES (INTERVAL '1 month'), ('30 days')) v(i)", [(2,)]),
     ("SELECT CASE WHEN a <> 1 THEN (SELECT max(c / (k.a - 1)) FROM u) END, CASE WHEN a <> 2 THEN 10 / (a - 2) IN (SELECT c FROM u) END"

@@ -65,3 +65,9 @@ SELECT a, id, n FROM (SELECT a, id, rank() OVER (PARTITION BY a % 2, s ORDER BY 
 SELECT id, n, total FROM (SELECT id, rank() OVER w n, count(*) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) total FROM m WINDOW w AS (PARTITION BY a ORDER BY id)) x WHERE n < 3
 SELECT id, n FROM (SELECT id, row_number() OVER (ORDER BY h DESC, id) n FROM m) x WHERE n <= 9 AND id < 30
 SELECT DISTINCT ON (f) id FROM m ORDER BY f, ts DESC NULLS LAST, id
+SELECT a, count(DISTINCT b), array_agg(s ORDER BY id), array_agg(DISTINCT d ORDER BY d) FILTER (WHERE b > 8) FROM m GROUP BY ROLLUP (a)
+SELECT a, (array_agg(b ORDER BY id DESC))[1], (array_agg(s ORDER BY ts, id) FILTER (WHERE b > 8))[1], (array_agg(d ORDER BY id))[2], (array_agg(DISTINCT b ORDER BY b))[1] FROM m GROUP BY ROLLUP (a)
+SELECT a, (SELECT (array_agg(c ORDER BY c DESC))[1] FROM u WHERE u.a = k.a), (SELECT (array_agg(c))[1] FROM e) FROM k
+SELECT a, percentile_disc(0) WITHIN GROUP (ORDER BY b), percentile_disc(1) WITHIN GROUP (ORDER BY s), percentile_cont(0.25) WITHIN GROUP (ORDER BY id), percentile_cont(0.25) WITHIN GROUP (ORDER BY id DESC), percentile_disc(0.5) WITHIN GROUP (ORDER BY ts) FILTER (WHERE b > 8), count(*) FROM m GROUP BY ROLLUP (a)
+SELECT a, percentile_cont(0.5) WITHIN GROUP (ORDER BY b), sum(d::FLOAT8), regr_count(b, id), array_agg(s ORDER BY id), avg(id) FROM m GROUP BY a
+SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY a), percentile_disc(0.5) WITHIN GROUP (ORDER BY c), sum(c::FLOAT8), regr_count(a, c), count(*) FROM e

@@ -70,3 +70,6 @@ SELECT a, b FROM t WHERE NOT EXISTS (SELECT 1 FROM u WHERE u.a = t.a AND u.c > t
 SELECT a, b, EXISTS (SELECT 1 FROM t x WHERE x.a + 1 = t.a AND t.s >= x.s), EXISTS (SELECT 1 FROM t x WHERE x.f < t.f) FROM t ORDER BY 1, 2
 SELECT a, b FROM t WHERE EXISTS (SELECT 1 FROM t x WHERE x.a IS NOT DISTINCT FROM t.a AND t.day <= x.day) AND NOT EXISTS (SELECT 1 FROM e WHERE e.c >= t.b) ORDER BY 1, 2
 SELECT count(*) FROM t LEFT JOIN u ON t.a = u.a AND u.c NOT IN (SELECT DISTINCT ON (a) a FROM k WHERE k.a = u.a OR t.b = 10) WHERE t.f < ALL (SELECT a FROM k WHERE k.parent = t.b OR k.a = u.c);
+SELECT a, b, b = ANY (ARRAY(SELECT c FROM u)), b <> ALL (ARRAY(SELECT c FROM u WHERE u.a = t.a)), b > ALL (ARRAY(SELECT c FROM e)) FROM t
+SELECT b, x.a, b = ANY (cs), b::BIGINT <> ALL (cs), b = ANY (cs[5:4]) FROM t, (SELECT a, array_agg(c) FILTER (WHERE a <> 3) cs FROM u GROUP BY a) x WHERE cs IS NOT NULL
+SELECT id, x.a, f = ANY (fs), s = ANY (ss) FROM m, (SELECT a, array_agg(f) fs, array_agg(s) ss FROM m WHERE id < 12 GROUP BY a) x

@@ -179,6 +179,35 @@ impl Binder<'_> {
         }
     }
 
+    /// `(array_agg(..))[1]` is PostgreSQL's way to ask for a group's first value, which takes no list.
+    pub(super) fn first_of_array_agg(
+        &mut self,
+        root: &Expr,
+        chain: &[ast::AccessExpr],
+    ) -> Result<Option<Expression>> {
+        let (Expr::Nested(root), [ast::AccessExpr::Subscript(ast::Subscript::Index { index })]) =
+            (root, chain)
+        else {
+            return Ok(None);
+        };
+        let Expr::Function(syntax @ ast::Function { over: None, .. }) = &**root else { return Ok(None) };
+        let call = Call::new(syntax)?;
+        if call.name != "array_agg" || call.distinct || call.ignore_nulls || index.to_string() != "1" {
+            return Ok(None);
+        }
+        let value = self.aggregate(|binder| {
+            let list = binder.aggregate_call(&call)?;
+            Ok(match list.arguments[0].data_type.clone() {
+                data_type if data_type.is_nested() => list,
+                data_type => AggregateCall { function: "first_value".to_owned(), data_type, ..list },
+            })
+        })?;
+        match value.data_type.is_nested() {
+            true => scalar_call("array_element", vec![value, scalar::bigint(1)]).map(Some),
+            false => Ok(Some(value)),
+        }
+    }
+
     pub(super) fn named_call(&self, name: &str, arguments: Vec<Expression>) -> Result<Expression> {
         match (name, arguments.as_slice()) {
             (_, []) if let Some(value) = self.session_value(name) => Ok(value),

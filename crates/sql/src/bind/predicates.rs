@@ -206,6 +206,15 @@ impl Binder<'_> {
         if let Expr::Subquery(query) = right {
             return self.any_row(left, operator, query);
         }
+        if let Expr::Function(ast::Function { name, args: ast::FunctionArguments::Subquery(query), .. }) =
+            right
+            && name_parts(name) == ["array"]
+        {
+            let value = self.value(left)?;
+            return self.subquery(query, |tree, pending, rows| {
+                subqueries::any_in_array(tree, pending, value, operator, rows)
+            });
+        }
         let (value, mut list) = (self.value(left)?, typing::arrays::flattened(self.value(right)?)?);
         if typing::is_untyped(&list) {
             list = typing::convert(list, &typing::list_of(value.data_type.clone()))?;

@@ -113,6 +113,7 @@ impl Binder<'_> {
             _ if let (Some(table), Some(name)) = (self.table_named_by(root), names.next()) => {
                 (self.column(&[ast::Ident::with_quote('"', table), name.clone()])?, &chain[1..])
             }
+            _ if let Some(value) = self.first_of_array_agg(root, chain)? => (value, &chain[1..]),
             _ => (self.value(root)?, chain),
         };
         for access in rest {

@@ -16,10 +16,7 @@ pub fn split_distinct_calls(node: Node, columns: &mut Columns) -> Node {
         for (_, call) in calls.iter_mut() {
             call.distinct &= !["min", "max", "bool_and", "bool_or"].contains(&call.function.as_str());
         }
-        // A list cannot be picked out of the first level by `max`.
-        if !calls.iter().any(|(_, call)| can_split(call))
-            || calls.iter().any(|(_, call)| call.data_type.is_nested())
-        {
+        if !calls.iter().any(|(_, call)| can_split(call)) {
             return node;
         }
         let (distinct, mut plain): (Calls, Calls) = calls.drain(..).partition(|(_, call)| can_split(call));

@@ -203,7 +203,24 @@ pub fn compare_rows(
     Ok(earlier.fold(last, |rest, (decides, ties)| scalar::any([decides, scalar::all([ties, rest])])))
 }
 
-/// `value operator ANY (list)`. A list whose length is not known is searched like a subquery.
+/// `value operator ANY (ARRAY(subquery))`. Every row would need a copy of the array, so none is made if
+/// the subquery can be searched itself.
+pub fn any_in_array(
+    tree: &mut Tree,
+    pending: &mut Pending,
+    value: Expression,
+    operator: BinaryOperator,
+    subquery: Output,
+) -> Result<Expression> {
+    if !tree.columns.types_of(&subquery.columns).iter().any(DataType::is_nested) {
+        return any(tree, pending, vec![value], operator, subquery);
+    }
+    let list = typing::arrays::flattened(array(tree, pending, subquery)?)?;
+    any_element(tree, pending, value, operator, list)
+}
+
+/// `value operator ANY (list)`. A list whose length is not known is searched in place for an equal value,
+/// and otherwise like a subquery.
 pub fn any_element(
     tree: &mut Tree,
     pending: &mut Pending,
@@ -227,9 +244,26 @@ pub fn any_element(
             elements.into_iter().map(|element| operators::binary(value.clone(), operator, element));
         return comparisons.collect::<Result<Vec<_>>>().map(scalar::any);
     }
-    let element = tree.columns.add(element.data_type().clone());
+    let element = element.data_type().clone();
     let list = pending.once(&mut tree.columns, list);
+    let is_alike = element == value.data_type || (element.is_integer() && value.data_type.is_integer());
+    if operator == BinaryOperator::Equal && is_alike && !element.is_nested() && !element.is_null() {
+        return is_element(pending.once(&mut tree.columns, value), list);
+    }
+    let element = tree.columns.add(element);
     let node = Node::default().under(Operator::Unnest(vec![(element, list.clone())]));
     let found = any(tree, pending, vec![value], operator, Output { node, columns: vec![element] })?;
     Ok(scalar::when(scalar::is_null(list), scalar::null(&DataType::Boolean), found))
+}
+
+fn is_element(value: Expression, list: Expression) -> Result<Expression> {
+    let has =
+        |value| calls::scalar_call("array_position", vec![list.clone(), value]).map(scalar::is_not_null);
+    let is_true = scalar::all([scalar::is_not_null(value.clone()), has(value.clone())?]);
+    let length = calls::scalar_call("cardinality", vec![list.clone()])?;
+    let has_elements = operators::binary(length, BinaryOperator::Greater, scalar::bigint(0))?;
+    let has_null = has(scalar::null(&value.data_type))?;
+    let is_unknown =
+        scalar::any([scalar::is_null(list), has_null, scalar::all([has_elements, scalar::is_null(value)])]);
+    Ok(scalar::any([is_true, scalar::all([is_unknown, scalar::null(&DataType::Boolean)])]))
 }
