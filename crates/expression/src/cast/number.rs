@@ -10,6 +10,12 @@ use super::parse::parse_decimal;
 use super::{OnFailure, by_arrow};
 use crate::kernels::decimal::{Shape, power_of_ten, scaled_quotient};
 
+/// The powers of ten that a double holds exactly.
+const EXACT_POWERS: [f64; 23] = [
+    1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16, 1e17, 1e18,
+    1e19, 1e20, 1e21, 1e22,
+];
+
 pub(super) fn convert(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
     use DataType::{Decimal128, Float32, Float64};
     let by_arrow = |array: &dyn Array| by_arrow(array, target, OnFailure::Null);
@@ -86,11 +92,7 @@ fn rescale(decimals: &Decimal128Array, target: &DataType) -> Result<ArrayRef> {
 /// The nearest double.
 #[inline]
 fn decimal_to_float(value: i128, scale: i32) -> f64 {
-    const POWERS: [f64; 23] = [
-        1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16, 1e17,
-        1e18, 1e19, 1e20, 1e21, 1e22,
-    ];
-    match POWERS.get(scale as usize) {
+    match EXACT_POWERS.get(scale as usize) {
         // Both are exact, so the division rounds once.
         Some(power) if value.unsigned_abs() < 1 << 53 => value as i64 as f64 / power,
         Some(_) => {
@@ -105,12 +107,23 @@ fn decimal_to_float(value: i128, scale: i32) -> f64 {
     }
 }
 
-/// Rounds the shortest decimal that reads back as `value`, so that 1.005 becomes 1.01.
+/// Rounds to 15 digits first, as PostgreSQL does, so that a sum which fell just short of 1.005 becomes 1.01.
 fn float_to_decimal(value: f64, shape: Shape) -> Option<i128> {
-    let scaled = value * 10f64.powi(shape.scale);
-    let clearly_not_a_tie = scaled.abs() < 1e12 && (scaled.fract().abs() - 0.5).abs() > 0.01;
-    match clearly_not_a_tie {
-        true => Some(i128::from(scaled.round() as i64)).filter(|&value| shape.holds(value)),
-        false => parse_decimal(&format!("{value:e}"), shape),
+    let Some((digits, scale)) = fifteen_digits(value) else {
+        return parse_decimal(&format!("{value:.14e}"), shape);
+    };
+    scaled_quotient(digits.into(), shape.scale - scale, 1).filter(|&value| shape.holds(value))
+}
+
+/// The leading digits, rounded, and how many of them follow the point. `None` where only text can tell.
+fn fifteen_digits(value: f64) -> Option<(i64, i32)> {
+    if value == 0.0 {
+        return Some((0, 0));
     }
+    let scale = EXACT_POWERS.partition_point(|power| value.abs() * power < 1e14);
+    let scaled = value * EXACT_POWERS.get(scale)?;
+    // A product below 2^50 is rounded to a multiple of an eighth or finer, so never past a half, only onto it.
+    let halves = (scaled * 2.0) as i64;
+    let is_tie = halves % 2 != 0 && halves as f64 == scaled * 2.0;
+    (scaled.abs() < 1e15 && !is_tie).then(|| ((halves + halves.signum()) / 2, scale as i32))
 }
