@@ -4,7 +4,7 @@ use std::f64::consts::{LN_2, LN_10};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, PrimitiveArray, downcast_integer_array};
-use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type};
+use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type, i256};
 use crossdock_plan::BinaryOperator;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
@@ -62,11 +62,14 @@ fn quotients() -> Vec<ScalarUDF> {
         overload(&[Numeric, Numeric], Returns::Computed(remainder_type), remainder),
         overload(&[Float, Float], DOUBLE, remainder),
     ];
-    let bucket = overload(&[Float, Float, Float, Integer], Returns::Always(DataType::Int32), width_bucket);
+    let bucket = [
+        overload(&[Numeric, Numeric, Numeric, Integer], Returns::Always(DataType::Int32), exact_bucket),
+        overload(&[Float, Float, Float, Integer], Returns::Always(DataType::Int32), width_bucket),
+    ];
     vec![
         builtin("mod", modulo),
         builtin("div", [overload(&[Numeric, Numeric], WHOLE, whole_quotient)]),
-        builtin("width_bucket", [bucket]),
+        builtin("width_bucket", bucket),
     ]
 }
 
@@ -383,9 +386,35 @@ fn width_bucket(arguments: &Arguments) -> Result<ArrayRef> {
             || !width.is_finite()
             || value(row).is_nan()
         {
-            return Err(ErrorKind::InvalidArgument
-                .with("width_bucket needs a positive count, and finite bounds that differ"));
+            return Err(invalid_buckets());
         }
         Ok(((value(row) - low(row)) * count as f64 / width).floor().clamp(-1.0, count as f64) as i32 + 1)
     })
+}
+
+/// As a double, a value on the edge between two buckets could fall into either.
+fn exact_bucket(arguments: &Arguments) -> Result<ArrayRef> {
+    let scales =
+        [0, 1, 2].map(|index| Shape::of(arguments.values[index].data_type()).map_or(0, |shape| shape.scale));
+    let finest = scales.into_iter().max().unwrap_or(0);
+    let units = scales.map(|scale| i256::from(10).wrapping_pow(scale.abs_diff(finest)));
+    let (numbers, count) =
+        ([0, 1, 2].map(|index| arguments.read::<Decimal128Type>(index)), arguments.read::<Int64Type>(3));
+    arguments.map::<Int32Type>(|row| {
+        let [value, low, high] = [0, 1, 2].map(|index| i256::from_i128(numbers[index](row)) * units[index]);
+        if !(1..i64::from(i32::MAX)).contains(&count(row)) || low == high {
+            return Err(invalid_buckets());
+        }
+        let (distance, width) =
+            if low < high { (value - low, high - low) } else { (low - value, low - high) };
+        if distance.is_negative() {
+            return Ok(0);
+        }
+        let scaled = distance.min(width).checked_mul(count(row).into());
+        Ok((scaled.ok_or_else(|| out_of_range(&arguments.result))? / width).as_i128() as i32 + 1)
+    })
+}
+
+fn invalid_buckets() -> Error {
+    ErrorKind::InvalidArgument.with("width_bucket needs a positive count, and finite bounds that differ")
 }
