@@ -50,6 +50,18 @@ The last line got worse, by the grouping that merges nothing, though its wall ti
 statistics do not say whether a float repeats. Its profile is flat, so only not sorting would mend it: a first pass could count values in buckets, and
 a second sort only the bucket that holds the answer. That reads the input two or three times, and is not built.
 
+Percentiles of several columns still sort every row once for each column. d7c69a0 merged their values too: it repeated each row
+for each column, and ranked them all in one sort. On two workers of two cores:
+
+| Percentiles of | As it is | Merged | DuckDB |
+|---|--:|--:|--:|
+| Two columns that repeat, in six groups | 13.26 | 5.38 | 1.40 |
+| Three that repeat, beside an `avg` of floats, by depot | 4.67 | 5.59 | 1.08 |
+| Two, in groups of about two rows | 5.76 | 10.98 | 3.21 |
+| Three that all differ | 3.79 | 12.87 | 0.73 |
+
+It loses more often than it wins, and was removed.
+
 ## `count(DISTINCT x) GROUP BY k`
 
 This exchanges twice, by `k` and `x` and then by `k`. Exchanging by `k` alone would save the second: a stage of 0.30 of 2.47 CPU s when `k` is the

@@ -99,6 +99,23 @@ aggregation below a join and scouts are likeliest: 7 and 57 of the last 2,500.
 
 [One meaning for a query](one-meaning.md) has those that need `random()` or ties, which the generator cannot judge.
 
+## By hand, at scale
+
+The generator's tables are too small to show a plan that needs too much room, and its numbers seldom land on a tie. So we wrote 266
+queries over Harrowgate at 3 million orders, and compared 153 expressions with PostgreSQL over 9,000 of its readings and as many orders.
+
+| Found | Now |
+|---|---|
+| **Wrong digits.** A double became a `numeric` by its shortest text, where PostgreSQL keeps 15 digits. A rounded percentile differed for 45 depots of 370 | 15 digits. 400,000 awkward doubles agree with PostgreSQL |
+| **Wrong bucket.** `width_bucket` of a `numeric` went through doubles, and misplaced 111 weights on an edge | Exact |
+| `x = ANY (ARRAY(subquery))` exchanged a copy of the array with every row, and spooled 32 GiB before the store refused more | A semi join, in 0.09 CPU s |
+| `x = ANY (column)` did the same | The array is searched in place |
+| `(array_agg(x ORDER BY y))[1]` kept its whole group, and was refused in 256 MiB | It keeps one row |
+| `count(DISTINCT x)` beside an `array_agg` kept its values in memory, and was refused too | Two aggregations, as it is elsewhere |
+
+`> ALL (column)` and its like still exchange the array with each row. For the hot key's ordered `string_agg` we tried, in SQL, joining
+4,096 rows at a time below a sort. That cost ordinary groups 36 to 40% more CPU, and the hot key was still refused in 256 MiB.
+
 ## Can it fail?
 
 We planted five defects, one at a time, and ran from seed 0.
