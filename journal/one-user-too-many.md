@@ -67,10 +67,21 @@ intermediate values was bounded by nothing, so they are measured too.
 - **A limit on resident memory** is simpler, but cannot tell whom to refuse. Not built.
 - **A fixed part for each user** lets two or three of them take everything. With "as much as stays free" the first gets half, the next a
   quarter, and a small query always fits. Switches share their buffers so.
-- **Waiting for room** could deadlock a client that holds one cursor and opens another. So what does not fit is refused.
+- **Waiting for room** could deadlock a client that holds one cursor and opens another. So at first, whatever did not fit was refused.
 
-The price is that one login with hundreds of slow readers of large results now meets 53300 on a small coordinator, at about twice the
-memory that they really take.
+We took the price to be hundreds of slow readers. The independent check found that fast ones paid it too, most of them half-way through
+their rows. So a large result now sets its room aside before its first row, by the sizes in its manifests, and waits in its user's line if there
+is none. It waits holding nothing, and a line that stands still for 30 s is refused, which ends the cursors' deadlock.
+
+| 300 results of 100,000 orders, one user, all at once | Finished | Seconds | Coordinator's peak, MiB |
+|---|--:|--:|--:|
+| No limit to speak of (64 GiB) | 300 | 4.6 | 1,731 |
+| Refusing, at 2 GiB | 103 | 2.7 | 804 |
+| Taking turns, at 2 GiB | 300 | 4.0 | 637 |
+| The same three with slower readers | 300, 40, 300 | 4.8, 3.2, 12.2 | 2,656, 839, 682 |
+
+The check also found that a portal kept its charge of 29 MiB after its last row, until its transaction block ended. Drivers begin
+such blocks unasked, so a pool of idle connections would have used up its user's part.
 
 ## Clients that vanish
 
