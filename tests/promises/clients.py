@@ -15,7 +15,7 @@ from harness import Reference, crossdock
 
 from .protocols import PATIENCE_S, PROTOCOLS, Manner, is_serving, over_postgres, request, texts
 from .record import Recorder
-from .workload import LEDGER, LISTING, LOG_FILES, READS, REWRITTEN_READS, SET_UP, SUMMARY, Statement, Workload, digest
+from .workload import FOR_DUCKDB, LEDGER, LISTING, LOG_FILES, READS, REWRITTEN_READS, SET_UP, SUMMARY, Statement, Workload, digest
 
 # Clients are processes, so that none waits for another's interpreter. Flight's driver does not survive a fork.
 PROCESSES = multiprocessing.get_context("spawn")
@@ -53,7 +53,8 @@ class Client:
             assert crossdock("generate", data, "--orders", orders).returncode == 0
             write_log(Path(data))
             reference = Reference(Path(data))
-            answers = {name: digest(list(map(texts, reference.rows(sql)))) for name, (sql, _) in (READS | REWRITTEN_READS).items()}
+            reads = {name: sql for name, (sql, _) in (READS | REWRITTEN_READS).items()} | FOR_DUCKDB
+            answers = {name: digest(list(map(texts, reference.rows(sql)))) for name, sql in reads.items()}
             self.recorder.note("expected", answers=answers)
             loads = [Statement("set up", [table, f"{data}/{table}"], "load") for table in ("orders", "events", "sensor_readings", "log")]
             for statement in loads + [Statement("set up", sql) for sql in SET_UP]:

@@ -49,6 +49,12 @@ REWRITTEN_READS = {
     "scouted join": ("""SELECT event_id, customer_id FROM log JOIN (SELECT * FROM orders WHERE carrier_id < 9) AS few USING (order_id)
                         ORDER BY event_id DESC LIMIT 50""", True),
 }
+# DuckDB would try every pair, for minutes.
+FOR_DUCKDB = {"either key": """
+    WITH pairs AS (SELECT event_id, order_id FROM events JOIN orders USING (order_id)
+                   UNION SELECT event_id, o.order_id FROM events JOIN orders o ON scanned_ref = tracking_ref)
+    SELECT count(*), count(o.order_id), count(e.event_id), sum(e.event_id - o.customer_id)
+    FROM events e LEFT JOIN pairs USING (event_id) FULL JOIN orders o ON pairs.order_id = o.order_id"""}
 LOG_FILES = 40
 
 SET_UP = ["CREATE TABLE ledger (write bigint, n bigint, note text)", "CREATE VIEW ledger_again AS SELECT * FROM ledger"]
