@@ -87,7 +87,7 @@ def test_cached_pages_are_given_up_before_any_task_is_stopped(start_cluster, tmp
 
     wait_until(is_cached, "the pages to be cached")
     # Nothing is reserved inside a call, so only the ceiling can make room for this.
-    texts = ", ".join(f"reverse(substr(text, {start}))" for start in range(1, 66))
+    texts = ", ".join(f"reverse(substr(text, {start}))" for start in range(1, 73))
     sql = f"SELECT length(greatest({texts})) FROM (SELECT repeat('12345678', 1000000 + n::int) AS text FROM (SELECT n FROM parts WHERE n = 0 LIMIT 1) one) t"
     assert cluster.value(sql) > 7_000_000
     assert "gave up cached pages" in worker.log()
