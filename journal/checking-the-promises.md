@@ -88,3 +88,41 @@ with the same message before.
 
 One Flight SQL statement of seed 22 took 86 s to learn that its coordinator had lost power. That is within the judge's 240 s.
 It fits a first keepalive after 10 s that went unanswered, and Linux's 75 s until the next; we did not capture the packets.
+
+## The second round
+
+A new handshake, an allowance for each user on the coordinator, a watch for vanished clients, cancels inside calls, new
+priorities, range joins and more scouts had all come since. The workload reached few of them, so it gained six reads: a range join, a join
+on an `OR`, the first rows of each group, and one for each kind of scout. Half of the ledger's reads now send a scout too, which must see the
+same version. We read their stages once to see that they do go those ways; the judge does not check that.
+
+The record found nothing. Attacks by hand found four things, each now with a test that failed before.
+
+| Finding | What changed |
+|---|---|
+| Of 300 results of 100,000 rows that one user read at full speed, 197 failed with 53300 at `--client-memory 2GiB` | [They take turns](one-user-too-many.md#the-coordinators-memory), and all finish |
+| A result that had been read to its end stayed charged until its transaction block ended | Its portal lets go with the last row |
+| Twelve `FULL JOIN`s on an `OR` held a coordinator's thread until we killed it, through `statement_timeout`. Each reader of a shared relation asked anew whether it could start, so each join multiplied the time | It is asked once in a walk. That query takes 0.03 s |
+| `EXPLAIN` of 200 correlated subqueries ran for 4.3 s, past its timeout of 2 s | It gives way between rounds of stages |
+
+| Attack | Outcome |
+|---|---|
+| Clients that read nothing for 400 s, on each protocol, or a byte a second | None was dropped, and each got its whole result |
+| Clients cut off while idle, stalled or reading | All 18 outlasted 5 s and 12 s. Three of nine were given up for 20 s, which the documents had not said |
+| 320 statements that were dropped, timed out, failed or finished | No charge was left |
+| Six kinds of impostor at both stores' addresses for 10 s, during a query and an `INSERT` | Both were exact afterwards. No impostor heard more than 48 plain bytes at a time. A silent one that kept its sockets cost 52 s more |
+| 46 calls with huge arguments, on the coordinator and on a worker | Each ended within 2 s under a timeout of 0.7 s; four of the functions do not exist |
+| A query of 0.9 s among 100 clients that flood or cancel, as one user or five | 1.2 to 1.4 s |
+
+The fault tests that had changed were as strict as before, but for one gap: the store's proxy had come to spare TLS's handshake, so nothing
+broke one. A test now does.
+
+| Where | Commit | Seed | Statements | Faults noted | Verdict |
+|---|---|---|--:|--:|---|
+| One machine | 8f9d0aa | 300 | 1,231 | 25 | Kept |
+| One machine, two rounds | 71564b4 | 301 | 2,576 | 49 | Kept |
+| One machine, outages of up to 45 s | 71564b4 | 302 | 1,015 | 25 | Kept |
+| One machine, slow stores | 71564b4 | 303 | 708 | 25 | Kept |
+| One machine, three stores, six workers and 16 clients | 71564b4 | 304 | 2,730 | 25 | Kept |
+| One machine, 16 clients and `--client-memory 192MiB` | 71564b4 | 305 | 1,547 | 25 | Kept |
+| Nine machines | 71564b4 | 31 | 2,833 | 23 | Kept |
