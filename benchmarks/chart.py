@@ -4,8 +4,8 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 
 OURS, OTHERS, FAULT = "#1f6feb", "#9aa4b1", "#d1620b"
-MAIN_JOB_SECONDS = {"Trino 476, no kill": 29.8, "Our baseline, a kill": 21.1, "DuckDB, no kill": 5.4,
-                    "Crossdock, a kill": 3.9}
+MAIN_JOB_SECONDS = {"Trino 476, no kill": 29.8, "Our baseline, a kill": 21.1, "DuckDB, no kill": 4.8,
+                    "Crossdock, a kill": 3.4}
 # For each number of workers, with a million orders each: seconds without a fault, and with a machine destroyed.
 SCALING_SECONDS = {16: ([4.25, 3.53, 3.77, 3.76, 3.60], []), 64: ([5.47, 5.34, 4.91, 4.87, 5.12], []),
                    600: ([36.53, 36.65, 44.52], [35.00, 40.32, 40.50])}

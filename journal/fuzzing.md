@@ -116,6 +116,20 @@ queries over Harrowgate at 3 million orders, and compared 153 expressions with P
 `> ALL (column)` and its like still exchange the array with each row. For the hot key's ordered `string_agg` we tried, in SQL, joining
 4,096 rows at a time below a sort. That cost ordinary groups 36 to 40% more CPU, and the hot key was still refused in 256 MiB.
 
+## The latest full run
+
+Seeds 200,000 to 299,999, on one build (85b5f0e), in eight minutes on ten jobs. No rows were wrong.
+
+| Queries | |
+|--:|---|
+| 90,613 | Equal to DuckDB |
+| 9,372 | Equal to PostgreSQL, where DuckDB failed (9,003) or differed (369) |
+| 12 | Failed as PostgreSQL does |
+| 2 | No judge could answer |
+| 1 | Refused with 0A000, which the fuzzer counts against us: seed 225524 reads twice a correlated `WITH` that picks among a window's peers |
+
+Of them, 7,866 spilled, 5,776 split a hot partition, and 3,591 were retried after a worker was killed.
+
 ## Can it fail?
 
 We planted five defects, one at a time, and ran from seed 0.
