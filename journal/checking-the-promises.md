@@ -120,9 +120,9 @@ broke one. A test now does.
 | Where | Commit | Seed | Statements | Faults noted | Verdict |
 |---|---|---|--:|--:|---|
 | One machine | 8f9d0aa | 300 | 1,231 | 25 | Kept |
-| One machine, two rounds | 71564b4 | 301 | 2,576 | 49 | Kept |
-| One machine, outages of up to 45 s | 71564b4 | 302 | 1,015 | 25 | Kept |
-| One machine, slow stores | 71564b4 | 303 | 708 | 25 | Kept |
-| One machine, three stores, six workers and 16 clients | 71564b4 | 304 | 2,730 | 25 | Kept |
-| One machine, 16 clients and `--client-memory 192MiB` | 71564b4 | 305 | 1,547 | 25 | Kept |
-| Nine machines | 71564b4 | 31 | 2,833 | 23 | Kept |
+| One machine, two rounds | 7d0545f and the last two fixes | 301 | 2,576 | 49 | Kept |
+| One machine, outages of up to 45 s | 7d0545f and the last two fixes | 302 | 1,015 | 25 | Kept |
+| One machine, slow stores | 7d0545f and the last two fixes | 303 | 708 | 25 | Kept |
+| One machine, three stores, six workers and 16 clients | 7d0545f and the last two fixes | 304 | 2,730 | 25 | Kept |
+| One machine, 16 clients and `--client-memory 192MiB` | 7d0545f and the last two fixes | 305 | 1,547 | 25 | Kept |
+| Nine machines | 7d0545f and the last two fixes | 31 | 2,833 | 23 | Kept |
