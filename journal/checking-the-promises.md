@@ -126,3 +126,21 @@ broke one. A test now does.
 | One machine, three stores, six workers and 16 clients | 7d0545f and the last two fixes | 304 | 2,730 | 25 | Kept |
 | One machine, 16 clients and `--client-memory 192MiB` | 7d0545f and the last two fixes | 305 | 1,547 | 25 | Kept |
 | Nine machines | 7d0545f and the last two fixes | 31 | 2,833 | 23 | Kept |
+
+### Its repeat, after the last fixes
+
+All on 85b5f0e, each run once. The second run on nine machines also cut the clients off from the coordinator for 6 s.
+
+| Where | Seed | Statements | Faults noted | Verdict |
+|---|---|--:|--:|---|
+| One machine, two rounds | 401 | 2,525 | 49 | Kept |
+| One machine, outages of up to 45 s | 402 | 810 | 25 | Kept |
+| One machine, slow stores | 403 | 494 | 25 | Kept |
+| One machine, three stores, six workers and 16 clients | 404 | 2,337 | 25 | Kept |
+| Nine machines | 41 | 2,531 | 23 | Kept |
+| Nine machines | 42 | 2,474 | 23 | Kept |
+
+Workers peaked at 230 of 256 MiB on one machine, and 349 of 384 on nine. The intruders' tests passed too.
+
+The six new reads were completed 1,010 times, but they are short, so only 21 of those had an attempt retried or duplicated: 13 were the join on
+an `OR`, and five were scouted. That is thin evidence for a fault inside a scout.
