@@ -128,7 +128,8 @@ Seeds 200,000 to 299,999, on one build (85b5f0e), in eight minutes on ten jobs. 
 | 2 | No judge could answer |
 | 1 | Refused with 0A000, which the fuzzer counts against us: seed 225524 reads twice a correlated `WITH` that picks among a window's peers |
 
-Of them, 7,866 spilled, 5,776 split a hot partition, and 3,591 were retried after a worker was killed.
+Of them, 7,866 spilled, 5,776 split a hot partition, and 3,591 were retried after a worker was killed. Another 3,000
+over large tables gave no wrong rows either: 11 had no judge, and one met the same refusal (seed 1000101537).
 
 ## Can it fail?
 
