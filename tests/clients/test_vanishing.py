@@ -9,10 +9,23 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from harness import wait_until
+from harness import require, wait_until
 from harness.clients import flight, flooding_query, http, wait_for_state
 
 SO_ATTACH_FILTER, BPF_RETURN, ESTABLISHED = 26, 6, "01"
+
+
+def deafen(connection):
+    """The kernel drops whatever comes, and answers nothing."""
+    program = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
+    connection.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(program)))
+
+
+def may_deafen():
+    with socket.socket() as probe, suppress(PermissionError):
+        deafen(probe)
+        return True
+    return False
 
 
 class Route:
@@ -49,9 +62,7 @@ class Route:
         pass
 
     def vanish(self):
-        """The kernel drops whatever comes, and answers nothing."""
-        program = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
-        self.upstream.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(program)))
+        deafen(self.upstream)
 
     def is_served(self):
         spell = lambda host, port: f"{socket.inet_aton(host)[::-1].hex()}:{port:04x}".upper()
@@ -83,6 +94,7 @@ def over_http(cluster, port, _):
 
 
 def test_only_clients_that_vanish_are_given_up(start_cluster):
+    require(may_deafen(), "root, to put a filter on a TCP socket")
     cluster = start_cluster(workers=2, cores=4, memory_mib=1024)
     doors = {over_postgres: cluster.postgres_port, over_flight: cluster.flight_port, over_http: cluster.http_port}
     fates = ["vanishes while reading", "vanishes after it has stopped reading", "only stops reading"]
