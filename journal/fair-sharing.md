@@ -126,7 +126,7 @@ was reading the result on one of 300 Python threads. The table is from a client 
 
 [`benchmarks/soak.py`](../benchmarks/soak.py) keeps 300 clients asking 150 queries a second beside heavy ones, on 3 million
 orders and four workers of 2 cores. A third of the queries are given up, and a worker is killed every few seconds. It fails if a
-figure grows from the middle ten minutes to the last ten. It has been run in full twice, with the same limits and workload:
+figure grows from the middle ten minutes to the last ten. Its first two full runs had the same limits and workload:
 
 | Medians, middle third to last | At nice 19, on 32 shared cores whose load rose from 90 to 230 | Alone on 8 cores, at 84558a5 |
 |---|---|---|
@@ -147,3 +147,7 @@ figure grows from the middle ten minutes to the last ten. It has been run in ful
 The first run could not tell a drift from starvation, so the second had a machine to itself, and was made once. It shows no
 drift, and we put the first down to starvation. The second also had a later build, so the machine was not the only difference.
 A run of 12 minutes on an earlier build and a busy machine had failed too, with a median that went from 22 to 39 ms.
+
+A third run followed the cures for starvation (85b5f0e), on 8 cores of a machine whose other cores were busy. It passed: 269,549 queries, none
+wrong, and 360 workers killed, 104 of them busy. From the middle third to the last, the p99 went from 48 to 40 ms, the coordinator from
+123 to 124 MiB, and open files from 446 to 474.
