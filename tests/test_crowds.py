@@ -16,7 +16,7 @@ def rows_read(cluster, sql):
     return cluster.value("SELECT max(input_rows) FROM system.queries WHERE sql = %s", [sql])
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")  # as long as the shared cluster, or coming back to this file would make its tables twice
 def log(cluster, tmp_path_factory):
     """A year in 40 files of 5 row groups, in the order of time. `who` is 999 only early in the year."""
     db, folder = duckdb.connect(), tmp_path_factory.mktemp("log")

@@ -10,7 +10,7 @@ ROWS, FILES = 80_000, 40
 LAST_DAY = "seen > (SELECT max(seen) FROM log) - INTERVAL '1 day'"
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")  # as long as the shared cluster, or coming back to this file would make its tables twice
 def log(cluster, tmp_path_factory):
     """`log` has a row a minute, in order. Only its first half has `early` kinds, and one row has no time."""
     reference, folder = Reference(), tmp_path_factory.mktemp("log")

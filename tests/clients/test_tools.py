@@ -14,7 +14,7 @@ from harness.clients import psql, silent_query, start_psql, wait_for_state
 JDBC_VERSION = "42.7.8"
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")  # as long as the shared cluster, or coming back to this file would make its tables twice
 def browsed(cluster):
     """A schema with a table of several types, and a view that reads the catalog that lists it."""
     cluster.query("""
