@@ -28,6 +28,7 @@ from pyiceberg.table.update import AddSnapshotUpdate, SetSnapshotRefUpdate
 from pyiceberg.typedef import Record
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+os.environ.setdefault("CROSSDOCK_PROFILE", "release")
 from harness import Cluster  # noqa: E402
 
 DAYS, REAL_DAY, SNAPSHOT = 365, 180, 1

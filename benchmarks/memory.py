@@ -5,6 +5,7 @@
 DATA is a folder of Harrowgate tables. Run it with the Python that has the tests' packages, after
 `cargo build --release`. It fails if a worker dies or passes its budget, or an answer is wrong.
 """
+import os
 import sys
 import tempfile
 import time
@@ -13,6 +14,7 @@ from pathlib import Path
 from statistics import median
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+os.environ.setdefault("CROSSDOCK_PROFILE", "release")
 from harness import Cluster, harrowgate_query  # noqa: E402
 from test_memory_ceiling import check_twenty_at_once  # noqa: E402
 

@@ -5,6 +5,7 @@ A third of the queries are cancelled or abandoned, and a worker is killed every 
 worker is spared, or its leaks would die with it. Every complete answer is compared with DuckDB's.
 """
 import argparse
+import os
 import random
 import statistics
 import sys
@@ -17,6 +18,7 @@ from contextlib import suppress
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+os.environ.setdefault("CROSSDOCK_PROFILE", "release")
 from harness import Cluster, Reading, Reference, harrowgate_query, wait_until  # noqa: E402
 
 TEMPLATES = {"depot_day": 45, "segment_size": 15, "dearest_orders": 15, "order_readings": 13,

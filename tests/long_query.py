@@ -9,12 +9,14 @@ keeps the query on time, so it lasts about as long on a busy machine as on a qui
 """
 import argparse
 import hashlib
+import os
 import random
 import tempfile
 import time
 from collections import Counter
 
-from harness import Cluster, Running, wait_until
+os.environ.setdefault("CROSSDOCK_PROFILE", "release")
+from harness import Cluster, Running, wait_until  # noqa: E402
 
 ROWS, ROUNDS, PRIME, MODULUS = 1_000_003, 6, 1009, 1_000_033
 SMALL_TASKS = {"crossdock.task_bytes": 1 << 14, "crossdock.broadcast_bytes": 1 << 22}

@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests"))
+os.environ.setdefault("CROSSDOCK_PROFILE", "release")
 from harness import Cluster, Reference, check_answer, tpc  # noqa: E402
 
 

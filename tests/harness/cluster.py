@@ -16,7 +16,9 @@ import psycopg
 from .waiting import wait_until
 
 ROOT = Path(__file__).resolve().parents[2]
-BINARY = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "release/crossdock"
+# Tests use the build that checks overflows and assertions. Benchmarks ask for "release".
+PROFILE = os.environ.get("CROSSDOCK_PROFILE", "debug")
+BINARY = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / PROFILE / "crossdock"
 
 
 def base_environment():
