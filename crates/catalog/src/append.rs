@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crossdock_datafile::{Footer, WrittenFile};
 use crossdock_plan::{TableColumn, TableRef, WriteTarget};
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{
@@ -125,7 +125,7 @@ impl Append {
     /// Takes a file that was put in this append's folder as it came.
     pub async fn add_loaded_file(&mut self, path: &str, bytes: u64) -> Result<()> {
         let files = &self.catalog.shared.files;
-        let footer = files.reader.footer(&path.into(), bytes).await?;
+        let footer = files.reader.footer(&FileId::unique(files.storage.url_of(path), bytes)).await?;
         if self.layout.is_none() {
             let columns = footer.fields().iter().map(|field| NewColumn {
                 name: field.name().clone(),
@@ -142,11 +142,12 @@ impl Append {
 
     /// Reading each footer back gives its statistics, and proves that the file is there.
     pub async fn add_written_files(&mut self, written: Vec<WrittenFile>) -> Result<()> {
-        let reader = &self.catalog.shared.files.reader.clone();
+        let files = &self.catalog.shared.files.clone();
         let partition_type =
             self.layout.as_ref().ok_or_else(undefined)?.metadata.default_partition_type().clone();
         let reads = written.into_iter().map(|file| async move {
-            Ok::<_, Error>((reader.footer(&file.path.into(), file.bytes).await?, file.partition))
+            let id = FileId::unique(files.storage.url_of(&file.path), file.bytes);
+            Ok::<_, Error>((files.reader.footer(&id).await?, file.partition))
         });
         let mut reads = stream::iter(reads).buffered(CONCURRENT_READS);
         while let Some((footer, partition)) = reads.try_next().await? {
@@ -164,7 +165,7 @@ impl Append {
     fn add(&mut self, footer: &Footer, partition: Struct) -> Result<()> {
         let Layout { metadata, columns } = self.layout.as_ref().ok_or_else(undefined)?;
         fit::check(footer, metadata.current_schema(), columns)?;
-        let url = self.catalog.shared.files.storage.url_of(&footer.path);
+        let url = footer.file.url.to_string();
         self.files.push(fit::describe(footer, url, metadata.current_schema(), columns, partition)?);
         self.has_files_without_ids |=
             (0..footer.fields().len()).any(|field| footer.field_id(field).is_none());

@@ -40,17 +40,18 @@ pub(crate) async fn delete_expired(
     let mut data = HashSet::new();
     for url in &manifests {
         if let Some(manifest) = unless_gone(files.manifest(url).await)? {
-            data.extend(manifest.files.iter().map(|file| file.path.to_string()));
+            data.extend(manifest.files.iter().map(|file| file.url.clone()));
         }
     }
     for url in &kept_manifests {
         if !data.is_empty() {
-            files.manifest(url).await?.files.iter().for_each(|file| _ = data.remove(&*file.path));
+            files.manifest(url).await?.files.iter().for_each(|file| _ = data.remove(&file.url));
         }
     }
-    let manifests =
+    let manifests: Vec<_> =
         manifests.iter().filter_map(|url| files.storage.path_of(url)).map(str::to_owned).collect();
-    for mut paths in [Vec::from_iter(data), manifests, lists] {
+    let data = data.iter().filter_map(|url| files.storage.path_of(url)).map(str::to_owned).collect();
+    for mut paths in [data, manifests, lists] {
         paths.retain(|path| path.strip_prefix(table_folder).is_some_and(|rest| rest.starts_with('/')));
         files.delete(paths).await?;
     }

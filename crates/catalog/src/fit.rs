@@ -107,7 +107,7 @@ pub(crate) fn describe(
         .file_path(url)
         .file_format(DataFileFormat::Parquet)
         .partition(partition);
-    file.record_count(footer.rows()).file_size_in_bytes(footer.file_bytes).column_sizes(sizes);
+    file.record_count(footer.rows()).file_size_in_bytes(footer.file.bytes).column_sizes(sizes);
     file.value_counts(values)
         .null_value_counts(nulls)
         .nan_value_counts(nans)

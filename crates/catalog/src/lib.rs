@@ -35,10 +35,11 @@ use std::sync::Arc;
 
 pub use append::{Append, Destination};
 use crossdock_datafile::{Cache, Reader};
-use crossdock_plan::TableRef;
+use crossdock_plan::{AsOf, TableRef};
 use crossdock_protocol::{ClusterId, Epoch, Result};
 use crossdock_resources::AbortOnDropHandle;
 use crossdock_storage::Storage;
+pub use crossdock_storage::TABLES_FOLDER;
 pub use definitions::{ColumnChange, Kind};
 use files::Files;
 pub use foreign::{ForeignCommit, ForeignCreation, ForeignTable};
@@ -52,8 +53,6 @@ pub use top::Top;
 use version::Version;
 
 pub const DEFAULT_SCHEMA: &str = "public";
-/// Every table's folder is in this one, and nothing else is.
-pub const TABLES_FOLDER: &str = "tables";
 
 const VERSION_CACHE_BYTES: usize = 128 << 20;
 /// Only the part of a reader's cache that is for footers is used here.
@@ -70,7 +69,7 @@ struct Shared {
     ledger: Ledger,
     files: Files,
     /// By metadata file, and by the version asked for.
-    versions: Cache<(String, Option<i64>), Arc<Version>>,
+    versions: Cache<(String, Option<AsOf>), Arc<Version>>,
     writers: sweep::Writers,
 }
 
@@ -160,10 +159,15 @@ impl Catalog {
                 return Ok(None);
             };
             let load = async {
-                Version::load(&self.shared.files, &pointer.metadata, name.version).await.map(Arc::new)
+                Version::load(&self.shared.files, &pointer.metadata, name.version.as_ref())
+                    .await
+                    .map(Arc::new)
             };
-            let version =
-                self.shared.versions.get_or_load((pointer.metadata.clone(), name.version), load).await;
+            let version = self
+                .shared
+                .versions
+                .get_or_load((pointer.metadata.clone(), name.version.clone()), load)
+                .await;
             let version =
                 version.map_err(|error| error.context(format_args!("table {}", names::quoted(name))))?;
             Ok(Some(Arc::new(Table { version, files: self.shared.files.clone(), _pointer: pointer })))

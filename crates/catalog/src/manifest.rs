@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crossdock_datafile::prune::{Bounds, Outcomes};
 use crossdock_plan::{Scan, TableColumn, Transform};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{ErrorKind, FileId, Result};
 use crossdock_storage::Storage;
 use iceberg::spec::{ManifestMetadata, NestedField, PrimitiveType, Type};
 
@@ -27,9 +27,15 @@ pub(crate) struct Manifest {
 }
 
 pub(crate) struct File {
-    pub path: Arc<str>,
+    pub url: Arc<str>,
     pub bytes: u64,
     pub rows: u64,
+}
+
+impl File {
+    pub fn id(&self) -> FileId {
+        FileId::unique(self.url.clone(), self.bytes)
+    }
 }
 
 pub(crate) struct ManifestColumn {
@@ -101,7 +107,7 @@ impl Manifest {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let files = self.files.iter().map(|file| size_of::<File>() + file.path.len() + 16);
+        let files = self.files.iter().map(|file| size_of::<File>() + file.url.len() + 16);
         let partitions = self.partitions.iter().map(|field| field.values.get_array_memory_size());
         files.chain(partitions).chain(self.columns.values().map(|column| column.bounds.memory_bytes())).sum()
     }
@@ -248,7 +254,8 @@ impl<'a> Entry<'a> {
         }
         let url = self.url.and_then(|url| str::from_utf8(url).ok()).ok_or_else(damaged)?;
         let (bytes, rows) = self.bytes.zip(self.rows).ok_or_else(damaged)?;
-        Ok(File { path: path_of(storage, url)?.into(), bytes, rows })
+        path_of(storage, url)?;
+        Ok(File { url: url.into(), bytes, rows })
     }
 }
 

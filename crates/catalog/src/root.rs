@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use crossdock_plan::TableRef;
+use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, Result};
 use crossdock_storage::{Storage, Version};
 use parking_lot::Mutex;
@@ -84,7 +84,7 @@ impl Root {
     }
 
     pub fn entry(&self, name: &TableRef) -> Option<&Entry> {
-        self.schemas.get(&name.schema)?.get(&name.name)
+        self.schemas.get(&name.schema).filter(|_| name.origin == Origin::Cluster)?.get(&name.name)
     }
 
     pub fn table(&self, name: &TableRef) -> Option<&Arc<Pointer>> {

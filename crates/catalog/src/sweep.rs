@@ -206,7 +206,9 @@ impl Sweeper {
                 for url in manifests {
                     // If the manifest has expired since, we no longer know which files were wanted.
                     let Some(manifest) = unless_gone(files.manifest(url).await)? else { return Ok(true) };
-                    manifest.files.iter().for_each(|file| _ = waste.remove(&*file.path));
+                    for wanted in manifest.files.iter().filter_map(|file| files.storage.path_of(&file.url)) {
+                        waste.remove(wanted);
+                    }
                 }
                 waste
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crossdock_datafile::Footer;
 use crossdock_datafile::prune::{Bounds, Outcomes};
-use crossdock_plan::{FileSplit, Scan, TableColumn};
+use crossdock_plan::{FileSplit, Scan, TableColumn, TableFiles};
 use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -56,6 +56,11 @@ impl Table {
 
     pub fn statistics(&self) -> &TableStatistics {
         &self.version.statistics
+    }
+
+    /// What a scan of the table must carry.
+    pub fn files(&self) -> TableFiles {
+        TableFiles::default()
     }
 
     /// The parts of files that may hold rows for `scan`. With `tops`, only for the first rows in those orders.
@@ -134,8 +139,8 @@ impl Table {
 
     async fn footers(&self, files: &[&File]) -> Result<Vec<Arc<Footer>>> {
         let reads = files.iter().map(|file| async move {
-            let footer = self.files.reader.footer(&file.path, file.bytes).await;
-            footer.map_err(|error| error.context(format_args!("cannot read {}", file.path)))
+            let footer = self.files.reader.footer(&file.id()).await;
+            footer.map_err(|error| error.context(format_args!("cannot read {}", file.url)))
         });
         stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await
     }
@@ -154,9 +159,7 @@ fn cut_blindly(file: &File) -> impl Iterator<Item = FileSplit> {
     let count = file.bytes.div_ceil(BLIND_SPLIT_BYTES).max(1);
     let step = file.bytes.div_ceil(count);
     (0..count).map(move |index| FileSplit {
-        path: file.path.clone(),
-        file_bytes: file.bytes,
         range: index * step..file.bytes.min((index + 1) * step),
-        rows: file.rows.div_ceil(count),
+        ..FileSplit::whole(file.id(), file.rows.div_ceil(count))
     })
 }

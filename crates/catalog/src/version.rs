@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use crossdock_datafile::prune::Bounds;
-use crossdock_plan::TableColumn;
+use crossdock_plan::{AsOf, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
 use iceberg::spec::{ManifestContentType, ManifestFile, SnapshotRef, TableMetadata};
 
@@ -32,12 +32,12 @@ pub(crate) struct ListedManifest {
 
 impl Version {
     /// An earlier version has the columns that the table had then.
-    pub async fn load(files: &Files, path: &str, number: Option<i64>) -> Result<Self> {
+    pub async fn load(files: &Files, path: &str, as_of: Option<&AsOf>) -> Result<Self> {
         let metadata = files.metadata(path).await?;
-        let (snapshot, schema) = match number {
+        let (snapshot, schema) = match as_of {
             None => (metadata.current_snapshot(), metadata.current_schema().clone()),
-            Some(number) => {
-                let snapshot = find_snapshot(&metadata, number)?;
+            Some(as_of) => {
+                let snapshot = find_snapshot(&metadata, as_of)?;
                 (Some(snapshot), snapshot.schema(&metadata).map_err(refused)?)
             }
         };
@@ -120,14 +120,26 @@ fn statistics_of(
     TableStatistics { rows, files, bytes, columns: columns.collect() }
 }
 
-/// Versions count from 1, as Iceberg's sequence numbers do. A snapshot's id names it too.
-fn find_snapshot(metadata: &TableMetadata, number: i64) -> Result<&SnapshotRef> {
-    let by_sequence =
-        || metadata.snapshots().find(|snapshot| number > 0 && snapshot.sequence_number() == number);
-    let missing = || {
-        let error =
-            ErrorKind::UndefinedObject.with(format!("version {number} does not exist, or has expired"));
-        error.with_hint("system.table_versions lists the versions that are kept.")
+fn find_snapshot<'a>(metadata: &'a TableMetadata, as_of: &AsOf) -> Result<&'a SnapshotRef> {
+    let found = match as_of {
+        // Versions count from 1, as Iceberg's sequence numbers do. A snapshot's id names it too.
+        &AsOf::Number(number) => metadata.snapshot_by_id(number).or_else(|| {
+            metadata.snapshots().find(|snapshot| number > 0 && snapshot.sequence_number() == number)
+        }),
+        AsOf::Reference(name) => metadata.snapshot_for_ref(name),
+        &AsOf::Time(moment) => {
+            let entry = metadata.history().iter().rfind(|entry| entry.timestamp_ms <= moment);
+            entry.and_then(|entry| metadata.snapshot_by_id(entry.snapshot_id))
+        }
     };
-    metadata.snapshot_by_id(number).or_else(by_sequence).ok_or_else(missing)
+    found.ok_or_else(|| {
+        let message = match as_of {
+            AsOf::Number(number) => format!("version {number} does not exist, or has expired"),
+            AsOf::Reference(name) => format!("there is no branch or tag \"{name}\""),
+            AsOf::Time(_) => "it had no version at that time, or that version has expired".to_owned(),
+        };
+        ErrorKind::UndefinedObject
+            .with(message)
+            .with_hint("system.table_versions lists the versions that are kept.")
+    })
 }

@@ -4,7 +4,6 @@
 //!
 //! A column with a value is a filter. The others are read.
 
-use std::sync::Arc;
 use std::time::Instant;
 
 use crossdock_datafile::Reader;
@@ -26,10 +25,10 @@ fn main() -> Result<()> {
     let reader = Reader::new(storage.clone(), 64 << 20);
     let (mut rows, mut seconds) = (0, 0.0);
     for (number, file) in arguments.enumerate() {
-        let (path, bytes) = (Arc::from(number.to_string()), std::fs::read(file)?);
-        let length = bytes.len() as u64;
+        let (path, bytes) = (format!("tables/{number}"), std::fs::read(file)?);
+        let file = crossdock_protocol::FileId::unique(storage.url_of(&path), bytes.len() as u64);
         resources.wait(storage.put(&path, bytes.into()))?;
-        let footer = resources.wait(reader.footer(&path, length))?;
+        let footer = resources.wait(reader.footer(&file))?;
         let scan = scan_of(&wanted, footer.fields())?;
         let start = Instant::now();
         for batch in reader.scan(&scan, footer.splits(&scan), Vec::new(), resources.clone())? {
@@ -65,6 +64,13 @@ fn scan_of(wanted: &str, fields: &arrow::datatypes::Fields) -> Result<Scan> {
             value,
         ));
     }
-    let table = TableRef { schema: String::new(), name: String::new(), version: None };
-    Ok(Scan { source: SourceId(0), table, columns, filter: Expression::all_of(predicates), output })
+    let table = TableRef::current("", "");
+    Ok(Scan {
+        source: SourceId(0),
+        table,
+        files: Default::default(),
+        columns,
+        filter: Expression::all_of(predicates),
+        output,
+    })
 }

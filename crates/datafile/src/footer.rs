@@ -9,7 +9,7 @@ use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, TimeUnit};
 use crossdock_expression::{canonical_type, cast};
 use crossdock_plan::{FileSplit, Scan, TableColumn};
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use crossdock_storage::Storage;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
@@ -29,8 +29,7 @@ const LARGEST_FOOTER_BYTES: u64 = 64 << 20;
 const HEADER_BYTES: u64 = 4;
 
 pub struct Footer {
-    pub path: Arc<str>,
-    pub file_bytes: u64,
+    pub file: FileId,
     pub(crate) arrow: ArrowReaderMetadata,
     /// For each top-level column, the Parquet leaves that hold it.
     leaves: Vec<Range<usize>>,
@@ -39,8 +38,9 @@ pub struct Footer {
 }
 
 impl Footer {
-    pub(crate) async fn read(storage: &Storage, path: Arc<str>, file_bytes: u64) -> Result<Self> {
-        let last = |bytes: u64| storage.get_range(&path, file_bytes.saturating_sub(bytes)..file_bytes);
+    pub(crate) async fn read(storage: &Storage, file: &FileId) -> Result<Self> {
+        let file_bytes = file.bytes;
+        let last = |bytes: u64| storage.read_file(file, file_bytes.saturating_sub(bytes)..file_bytes);
         let mut tail = last(FIRST_READ_BYTES).await?;
         let length = tail.last_chunk().and_then(|end| FooterTail::try_new(end).ok());
         let length = length.ok_or_else(|| bad_file("it is not a Parquet file, or it is cut short"))?;
@@ -54,13 +54,13 @@ impl Footer {
         if length > tail.len() {
             tail = last(length as u64).await?;
         }
-        Self::decode(path, file_bytes, &tail[tail.len() - length..tail.len() - FOOTER_SIZE])
+        Self::decode(file.clone(), &tail[tail.len() - length..tail.len() - FOOTER_SIZE])
     }
 
-    fn decode(path: Arc<str>, file_bytes: u64, bytes: &[u8]) -> Result<Self> {
+    fn decode(file: FileId, bytes: &[u8]) -> Result<Self> {
         let damaged = |error| bad_file(format!("its footer is damaged: {error}"));
         let metadata = ParquetMetaDataReader::decode_metadata(bytes).map_err(damaged)?;
-        check_layout(&metadata, file_bytes)?;
+        check_layout(&metadata, file.bytes)?;
         // A writer's Arrow schema would bring dictionaries and other spellings that we only undo.
         let options = ArrowReaderOptions::new()
             .with_skip_arrow_metadata(true)
@@ -78,7 +78,7 @@ impl Footer {
             return Err(bad_file("one of its columns is a group with nothing in it"));
         }
         let bounds = leaves.iter().map(|_| OnceLock::new()).collect();
-        Ok(Self { path, file_bytes, arrow, leaves, bounds })
+        Ok(Self { file, arrow, leaves, bounds })
     }
 
     /// Counts the bounds as if all had been made.
@@ -137,8 +137,8 @@ impl Footer {
     }
 
     pub fn split(&self, group: usize) -> FileSplit {
-        let (path, group) = (self.path.clone(), &self.row_groups()[group]);
-        FileSplit { path, file_bytes: self.file_bytes, range: span_of(group), rows: group.num_rows() as u64 }
+        let group = &self.row_groups()[group];
+        FileSplit { range: span_of(group), ..FileSplit::whole(self.file.clone(), group.num_rows() as u64) }
     }
 
     /// The row groups that belong to a split, leaving out empty ones.

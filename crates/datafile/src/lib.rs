@@ -2,7 +2,7 @@
 //!
 //! A scan skips what the files' statistics rule out, fetches the rest in windows of bounded size,
 //! and decodes a column only for the rows that have passed the filters so far. Files never change,
-//! so whatever is cached by path stays right. This crate does not know which files make a table.
+//! so whatever is cached by their identity stays right. This crate does not know which files make a table.
 
 mod cache;
 mod decode;
@@ -19,7 +19,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use cache::Cache;
 use crossdock_plan::{Batches, FileSplit, KeyFilter, Scan};
-use crossdock_protocol::Result;
+use crossdock_protocol::{Access, FileId, Result};
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
 pub use decode::{PageCache, PageFiller};
@@ -27,13 +27,13 @@ pub use footer::Footer;
 pub use write::{WrittenFile, parquet_writer, transform, write};
 
 /// A file and a part of it.
-type Window = (Arc<str>, Range<u64>);
+type Window = (FileId, Range<u64>);
 
 /// One for each process. Clones share their caches.
 #[derive(Clone)]
 pub struct Reader {
     storage: Storage,
-    footers: Arc<Cache<Arc<str>, Arc<Footer>>>,
+    footers: Arc<Cache<FileId, Arc<Footer>>>,
     windows: Arc<Cache<Window, Bytes>>,
     pages: Option<PageCache>,
 }
@@ -55,9 +55,14 @@ impl Reader {
         Self { pages: Some(pages), ..self.clone() }
     }
 
-    pub async fn footer(&self, path: &Arc<str>, file_bytes: u64) -> Result<Arc<Footer>> {
-        let read = async { Footer::read(&self.storage, path.clone(), file_bytes).await.map(Arc::new) };
-        self.footers.get_or_load(path.clone(), read).await
+    /// A reader of the files that `access` covers. It shares this one's caches.
+    pub fn with_access(&self, access: &Access) -> Self {
+        Self { storage: self.storage.with_access(access), ..self.clone() }
+    }
+
+    pub async fn footer(&self, file: &FileId) -> Result<Arc<Footer>> {
+        let read = async { Footer::read(&self.storage, file).await.map(Arc::new) };
+        self.footers.get_or_load(file.clone(), read).await
     }
 
     /// Each key filter names a column of the scan's output. There is no I/O before the first pull.
@@ -68,6 +73,12 @@ impl Reader {
         key_filters: Vec<(usize, Arc<dyn KeyFilter>)>,
         resources: Resources,
     ) -> Result<Batches> {
-        Ok(Box::new(scan::Scanner::new(self.clone(), scan, splits, key_filters, resources)?))
+        Ok(Box::new(scan::Scanner::new(
+            self.with_access(&scan.files.access),
+            scan,
+            splits,
+            key_filters,
+            resources,
+        )?))
     }
 }

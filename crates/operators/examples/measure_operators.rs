@@ -108,9 +108,10 @@ fn join(probe: u32, build: u32, key: usize, kind: JoinKind, output: Vec<usize>) 
 fn key_filter(probe: u32, build: u32, key: usize) -> Relation {
     let columns =
         types().into_iter().zip(1..).map(|(data_type, id)| TableColumn::new(id, "", data_type)).collect();
-    let table = TableRef { schema: String::new(), name: String::new(), version: None };
+    let table = TableRef::current("", "");
     let mut plan = join(probe, build, key, JoinKind::Inner, vec![]);
     *plan.inputs_mut()[0] = Relation::Scan(Scan {
+        files: Default::default(),
         source: SourceId(probe),
         table,
         columns,

@@ -28,6 +28,9 @@ pub use join::{Join, JoinKey, JoinKind, Side};
 pub use relation::{
     Aggregate, AggregatePhase, Query, Recursion, Relation, SharedId, Shortlist, SourceId, Window,
 };
-pub use table::{FileSplit, KeyFilter, PartitionKey, Scan, TableColumn, TableRef, Transform, WriteTarget};
+pub use table::{
+    AsOf, FileSet, FileSplit, KeyFilter, Origin, PartitionKey, Scan, TableColumn, TableFiles, TableRef,
+    Transform, WriteTarget,
+};
 pub use task::{KeyRange, Partitioning, Source, Task};
 pub use values::{Literal, Rows};

@@ -1,29 +1,62 @@
 //! Where plans meet stored tables.
 
-use std::{fmt::Debug, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, fmt::Debug, ops::Range, sync::Arc};
 
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::datatypes::DataType;
-use crossdock_protocol::Result;
+use crossdock_protocol::{Access, FileId, Result};
 use datafusion_common::ScalarValue;
 use serde::{Deserialize, Serialize};
 
-use crate::{Expression, SourceId};
+use crate::{Expression, Literal, SourceId};
 
 /// A table, by the name under which the query pinned it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TableRef {
+    #[serde(default)]
+    pub origin: Origin,
     pub schema: String,
     pub name: String,
-    /// Set only when the query asks for an earlier version.
-    pub version: Option<i64>,
+    /// Set only when the query asks for a version other than the current one.
+    pub version: Option<AsOf>,
 }
 
 impl TableRef {
-    /// Names the table's current version.
+    /// Names the current version of a table in the cluster's own catalog.
     pub fn current(schema: impl Into<String>, name: impl Into<String>) -> Self {
-        Self { schema: schema.into(), name: name.into(), version: None }
+        Self { origin: Origin::Cluster, schema: schema.into(), name: name.into(), version: None }
     }
+}
+
+/// Where a table is defined.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Origin {
+    #[default]
+    Cluster,
+    /// Another party's catalog, by the name under which it was attached.
+    Catalog(String),
+    /// The query itself names the files, as in `read_parquet(...)`.
+    Files(Arc<FileSet>),
+}
+
+/// Files that are read as one table.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileSet {
+    /// URLs of files or folders, which may have wildcards.
+    pub patterns: Vec<String>,
+    /// As the user gave them, with `format` among them.
+    pub options: BTreeMap<String, String>,
+}
+
+/// Picks one version of a table.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AsOf {
+    /// A version's number, or the id of its snapshot.
+    Number(i64),
+    /// A branch or a tag.
+    Reference(String),
+    /// Whichever version was current at this many milliseconds after 1970.
+    Time(i64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,13 +67,24 @@ pub struct TableColumn {
     pub data_type: DataType,
     /// The names to look for in a file that carries no ids. A rename adds one.
     pub stored_names: Vec<String>,
+    /// The members of a struct, the element of a list, or the key and the value of a map.
+    pub children: Vec<TableColumn>,
+    /// The value in files that are older than the column. `None` stands for null.
+    pub initial_default: Option<Literal>,
 }
 
 impl TableColumn {
     pub fn new(field_id: i32, name: impl Into<String>, data_type: DataType) -> Self {
         let name = name.into();
-        Self { field_id, stored_names: vec![name.clone()], name, data_type }
+        let stored_names = vec![name.clone()];
+        Self { field_id, name, data_type, stored_names, children: Vec::new(), initial_default: None }
     }
+}
+
+/// What a scan needs to know of all the files of its table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TableFiles {
+    pub access: Access,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,6 +92,7 @@ pub struct Scan {
     /// Which files to read. Each scan in a query has a source of its own.
     pub source: SourceId,
     pub table: TableRef,
+    pub files: TableFiles,
     pub columns: Vec<TableColumn>,
     /// Over `columns`. It is applied exactly, not only used to skip data.
     pub filter: Option<Expression>,
@@ -58,11 +103,16 @@ pub struct Scan {
 /// The row groups of one file that begin within `range`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileSplit {
-    pub path: Arc<str>,
-    pub file_bytes: u64,
+    pub file: FileId,
     pub range: Range<u64>,
     /// An estimate, for sizing tasks.
     pub rows: u64,
+}
+
+impl FileSplit {
+    pub fn whole(file: FileId, rows: u64) -> Self {
+        Self { range: 0..file.bytes, file, rows }
+    }
 }
 
 /// What a join has learned from its whole build side about one key column of its other side.

@@ -70,7 +70,7 @@ impl Stage {
             _ => None,
         });
         let split = firsts.max_by_key(|split| split.range.end - split.range.start)?;
-        Some(xxh3_64_with_seed(split.path.as_bytes(), split.range.start))
+        Some(xxh3_64_with_seed(split.file.url.as_bytes(), split.range.start))
     }
 
     /// Fills in a task's part of each series, and builds each partitioned join on whichever side is

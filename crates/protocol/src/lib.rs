@@ -3,6 +3,7 @@
 //! This crate is plain data. It does no I/O and knows nothing about plans or how they run.
 
 mod error;
+mod files;
 #[cfg(feature = "columnar")]
 mod foreign_errors;
 mod ids;
@@ -12,6 +13,7 @@ mod secret;
 mod size;
 
 pub use error::{Error, ErrorKind, Result};
+pub use files::{Access, FileId, FileVersion, Grant};
 pub use ids::{AttemptId, ClusterId, Epoch, QueryId, SegmentId, StageId, TaskId, UserId, WorkerId};
 pub use manifest::{Extent, Holder, Manifest, Piece, Segment};
 pub use secret::Secret;

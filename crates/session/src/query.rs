@@ -211,7 +211,7 @@ impl Session {
         });
         let statistics =
             Arc::new(TableStatistics { rows: table.statistics().rows, columns: columns.collect() });
-        let stored = Table::Stored { columns: table.columns().to_vec(), statistics };
+        let stored = Table::Stored { columns: table.columns().to_vec(), statistics, files: table.files() };
         pinned.insert(name.clone(), table);
         Ok(Some(stored))
     }

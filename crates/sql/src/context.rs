@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use chrono::{DateTime, Utc};
-use crossdock_plan::{TableColumn, TableRef};
+use crossdock_plan::{TableColumn, TableFiles, TableRef};
 use datafusion_common::ScalarValue;
 
 #[derive(Clone, Debug, Default)]
@@ -26,6 +26,7 @@ pub enum Table {
     Stored {
         columns: Vec<TableColumn>,
         statistics: Arc<TableStatistics>,
+        files: TableFiles,
     },
     /// Rows that are already in memory, with named columns.
     Rows(RecordBatch),

@@ -143,6 +143,7 @@ impl Lowering {
                 Relation::Scan(Scan {
                     source: SourceId(self.scans - 1),
                     table: table.name.clone(),
+                    files: table.files.clone(),
                     columns: positions.iter().map(|&position| table.columns[position].clone()).collect(),
                     filter: None,
                     output: (0..layout.len()).collect(),

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
-use crossdock_plan::TableRef;
+use crossdock_plan::{AsOf, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::ast::{self, Visit, Visitor};
 
@@ -36,15 +36,15 @@ pub fn table_name(name: &ast::ObjectName) -> Result<TableRef> {
             );
         }
     };
-    Ok(TableRef { schema: schema.to_owned(), name: name.clone(), version: None })
+    Ok(TableRef::current(schema, name))
 }
 
 /// The version in `t FOR VERSION AS OF n`.
-pub(crate) fn requested_version(arguments: &ast::TableFunctionArgs) -> Option<i64> {
+pub(crate) fn requested_version(arguments: &ast::TableFunctionArgs) -> Option<AsOf> {
     use ast::{Expr, FunctionArg::Unnamed, FunctionArgExpr::Expr as Argument};
     match arguments.args.as_slice() {
         [Unnamed(Argument(Expr::Identifier(marker))), version] if marker.value == VERSION_MARKER => {
-            version.to_string().parse().ok()
+            version.to_string().parse().ok().map(AsOf::Number)
         }
         _ => None,
     }

@@ -14,6 +14,7 @@ mod retry;
 mod shard;
 mod transport;
 mod upload;
+mod urls;
 mod watch;
 pub mod wire;
 
@@ -22,7 +23,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 pub use conditional::Version;
-use crossdock_protocol::{Error, ErrorKind, Result, Secret};
+use crossdock_protocol::{Access, Error, ErrorKind, Result, Secret};
 use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
@@ -30,6 +31,7 @@ use object_store::{ObjectStoreExt, PutPayload};
 use shard::Shard;
 use tokio::sync::Semaphore;
 pub use upload::Upload;
+pub use urls::TABLES_FOLDER;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A cheap handle; clones share connections, which belong to the runtime that first used them.
@@ -39,6 +41,8 @@ pub struct Storage {
     /// Bounds the requests of reads that span several stores.
     scattered_requests: Arc<Semaphore>,
     holders: Option<Arc<holders::Holders>>,
+    /// Which URLs may be resolved. It does not restrict the calls that take paths.
+    access: Access,
 }
 
 /// An entry of a listing.
@@ -77,6 +81,7 @@ impl Storage {
             shards,
             scattered_requests: Arc::new(Semaphore::new(ranges::MAX_SCATTERED_REQUESTS)),
             holders: None,
+            access: Access::default(),
         }
     }
 

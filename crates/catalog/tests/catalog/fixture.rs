@@ -9,7 +9,7 @@ use crossdock_plan::TableRef;
 use crossdock_storage::Storage;
 
 pub fn name(name: &str) -> TableRef {
-    TableRef { schema: "public".into(), name: name.into(), version: None }
+    TableRef::current("public", name)
 }
 
 pub async fn open(storage: &Storage) -> Catalog {

@@ -19,6 +19,7 @@ async fn try_splits(catalog: &Catalog, table: &str, equal_to: Option<i64>) -> Re
         Expression::predicate(column(), BinaryOperator::Equal, Expression::literal(value.into()))
     });
     let scan = Scan {
+        files: Default::default(),
         source: SourceId(0),
         table: name(table),
         columns: pinned.columns().to_vec(),
@@ -47,7 +48,7 @@ async fn a_cold_query_opens_only_the_manifests_and_files_that_it_needs() {
     }
     let cold = open(&storage).await;
     let [split] = &splits(&cold, "t", Some(50_010)).await[..] else { panic!("one file holds it") };
-    assert!(split.path.ends_with("00001.parquet"));
+    assert!(split.file.url.ends_with("00001.parquet"));
     let statistics = cold.pin(&name("t")).await.unwrap().unwrap().statistics().clone();
     assert_eq!((statistics.rows, &statistics.columns[0].max), (25_020, &Some(50_019i64.into())));
 }

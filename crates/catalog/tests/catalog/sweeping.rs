@@ -64,7 +64,7 @@ async fn expiry_waits_for_the_queries_that_began_before_it() {
     for version in 0..4 {
         load(&catalog, &storage, "t", version..version + 1).await;
     }
-    let first = crossdock_plan::TableRef { version: Some(1), ..name("t") };
+    let first = crossdock_plan::TableRef { version: Some(crossdock_plan::AsOf::Number(1)), ..name("t") };
     let (pinned, before) = (catalog.pin(&first).await.unwrap(), files(&storage, ".avro").await);
     assert_eq!(catalog.expire_versions(&name("t"), 2).await.unwrap(), 2);
     assert_eq!(catalog.expire_versions(&name("t"), 1).await.unwrap(), 1);

@@ -75,7 +75,7 @@ impl PageCache {
 
     /// `None` if the chunk must be read from the file.
     pub(super) fn open(&self, fetcher: &Fetcher, chunk: &ColumnChunkMetaData, codec: Codec) -> Option<Pages> {
-        let key = (fetcher.footer.path.clone(), range_of(chunk));
+        let key = (fetcher.footer.file.clone(), range_of(chunk));
         let bytes = chunk.uncompressed_size() as usize;
         // The file can be read in far less memory, so a scan that is short of it does that.
         let room_bytes = fetcher.memory.spare_bytes().saturating_sub(fetcher.resources.memory_bytes() / 8);
@@ -105,7 +105,7 @@ impl PageFiller {
     pub fn run(self, resources: &Resources) {
         let memory = Memory::new(resources.reservation("the page cache"));
         for wanted in self.wanted {
-            let key = (wanted.footer.path.clone(), range_of(&wanted.chunk));
+            let key = (wanted.footer.file.clone(), range_of(&wanted.chunk));
             // Whatever is wrong with a chunk is for a scan of it to report.
             if self.chunks.get(&key).is_none()
                 && let Ok(pages) = wanted.unpack(resources, &memory)

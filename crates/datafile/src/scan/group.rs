@@ -118,7 +118,7 @@ impl Group {
             group: selected.group,
             window_bytes: selected.window_bytes(job),
             // A pass over a whole large table would push out everything else, and never come back in time.
-            is_worth_caching: selected.footer.file_bytes <= SMALL_FILE_BYTES || job.has_predicate(),
+            is_worth_caching: selected.footer.file.bytes <= SMALL_FILE_BYTES || job.has_predicate(),
         };
         let open = |(column, field): (usize, Option<usize>)| {
             Ok((column, Column::open(&fetcher, field, &job.columns[column].data_type, batch_rows)?))
@@ -143,7 +143,7 @@ impl Group {
         }
         let rows = self.rows_that_fit(first, end - first);
         let batch = rows.and_then(|rows| self.read_rows(rows, job)).map_err(|error| match error.kind {
-            ErrorKind::Corrupt => error.context(format_args!("cannot read {}", self.selected.footer.path)),
+            ErrorKind::Corrupt => error.context(format_args!("cannot read {}", self.selected.footer.file)),
             _ => error,
         });
         batch.map(Some)

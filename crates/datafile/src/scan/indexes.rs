@@ -154,12 +154,12 @@ impl<'a> Probe<'a> {
         let (reader, footer) = (&self.job.reader, &self.selected.footer);
         let is_sound = |range: &Range<u64>| {
             !range.is_empty()
-                && range.end <= footer.file_bytes
+                && range.end <= footer.file.bytes
                 && range.end - range.start <= LARGEST_INDEX_BYTES
         };
         let Some(range) = range.filter(is_sound) else { return Ok(None) };
-        let read = reader.storage.get_range(&footer.path, range.clone());
-        self.job.resources.wait(reader.windows.get_or_load((footer.path.clone(), range), read)).map(Some)
+        let read = reader.storage.read_file(&footer.file, range.clone());
+        self.job.resources.wait(reader.windows.get_or_load((footer.file.clone(), range), read)).map(Some)
     }
 }
 

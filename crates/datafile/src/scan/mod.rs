@@ -169,13 +169,13 @@ impl Job {
     }
 
     fn request_footer(&self, split: FileSplit) -> Pending {
-        if let Some(footer) = self.reader.footers.get(&split.path) {
+        if let Some(footer) = self.reader.footers.get(&split.file) {
             return Pending::Cached(footer);
         }
         let reader = self.reader.clone();
         Pending::Fetching(self.resources.spawn(async move {
-            let footer = reader.footer(&split.path, split.file_bytes).await;
-            footer.map_err(|error| error.context(format_args!("cannot read {}", split.path)))
+            let footer = reader.footer(&split.file).await;
+            footer.map_err(|error| error.context(format_args!("cannot read {}", split.file)))
         }))
     }
 

@@ -73,7 +73,7 @@ fn cached_pages_are_read_without_the_store() {
     let (mut file, cache) = cached_file(zstd());
     file.reader = Reader::new(file.storage.clone(), 256 << 10).with_page_cache(cache.clone());
     read_until_cached(&file, &cache, COLUMNS.len());
-    Resources::standalone(0).wait(file.storage.delete(&file.whole.path)).unwrap();
+    Resources::standalone(0).wait(file.storage.delete(crate::fixture::PATH)).unwrap();
     file.check(&file.scan(None));
     while cache.shed() {}
     assert!(

@@ -80,7 +80,7 @@ fn splits_cut_anywhere_cover_each_row_once() {
     let rows = random_rows(4, 5000);
     let file =
         File::new(&rows, encode(&rows, WriterProperties::builder().set_max_row_group_row_count(Some(700))));
-    let step = file.whole.file_bytes.div_ceil(11);
+    let step = file.whole.file.bytes.div_ceil(11);
     let splits =
         (0..11).map(|index| FileSplit { range: index * step..(index + 1) * step, ..file.whole.clone() });
     let scan = file.scan(None);
@@ -122,7 +122,7 @@ fn a_page_far_larger_than_the_share_is_streamed() {
         )
     };
     let (file, resources) = (one_page(Compression::ZSTD(Default::default())), Resources::standalone(4 << 20));
-    assert!(file.whole.file_bytes > 4 << 20);
+    assert!(file.whole.file.bytes > 4 << 20);
     assert!(file.read(&file.scan(None), &resources).unwrap() == file.expected(&file.scan(None)));
 
     // Snappy cannot stream, so its page is refused rather than held beyond the share.

@@ -93,9 +93,18 @@ pub fn columns_of(rows: &RecordBatch) -> Vec<TableColumn> {
 }
 
 pub fn scan_of(columns: Vec<TableColumn>, filter: Option<Expression>) -> Scan {
-    let table = TableRef { schema: "public".into(), name: "t".into(), version: None };
-    Scan { source: SourceId(0), table, output: (0..columns.len()).collect(), columns, filter }
+    let table = TableRef::current("public", "t");
+    Scan {
+        source: SourceId(0),
+        table,
+        files: Default::default(),
+        output: (0..columns.len()).collect(),
+        columns,
+        filter,
+    }
 }
+
+pub const PATH: &str = "tables/file";
 
 /// A stored file, and the rows that it was made from.
 pub struct File {
@@ -108,8 +117,8 @@ pub struct File {
 impl File {
     pub fn new(rows: &RecordBatch, bytes: Vec<u8>) -> Self {
         let (storage, file_bytes) = (Storage::in_memory(), bytes.len() as u64);
-        Resources::standalone(0).wait(storage.put("file", bytes.into())).unwrap();
-        let whole = FileSplit { path: "file".into(), file_bytes, range: 0..file_bytes, rows: 0 };
+        Resources::standalone(0).wait(storage.put(PATH, bytes.into())).unwrap();
+        let whole = FileSplit::whole(crossdock_protocol::FileId::unique(storage.url_of(PATH), file_bytes), 0);
         Self { rows: rows.clone(), reader: Reader::new(storage.clone(), 32 << 20), storage, whole }
     }
 

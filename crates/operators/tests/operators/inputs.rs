@@ -20,7 +20,8 @@ pub const PLENTY: usize = 1 << 30;
 pub fn scan(source: u32, types: &[DataType]) -> Relation {
     Relation::Scan(Scan {
         source: SourceId(source),
-        table: TableRef { schema: "public".into(), name: "input".into(), version: None },
+        table: TableRef::current("public", "input"),
+        files: Default::default(),
         columns: types
             .iter()
             .zip(1..)

@@ -60,7 +60,8 @@ impl Tables {
         self.0.insert(source, batch);
         Relation::Scan(Scan {
             source,
-            table: TableRef { schema: "public".into(), name: format!("t{}", source.0), version: None },
+            table: TableRef::current("public", format!("t{}", source.0)),
+            files: Default::default(),
             columns: (0..width)
                 .map(|column| TableColumn::new(column as i32, format!("c{column}"), DataType::Int64))
                 .collect(),
@@ -164,10 +165,9 @@ impl Tables {
                 .map(|first| first as u64..(first + SPLIT_ROWS).min(rows) as u64);
             ranges
                 .map(|range| FileSplit {
-                    path: "file".into(),
-                    file_bytes: rows as u64,
                     rows: range.end - range.start,
                     range,
+                    ..FileSplit::whole(crossdock_protocol::FileId::unique("file", rows as u64), 0)
                 })
                 .collect()
         };

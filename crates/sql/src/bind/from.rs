@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, Expression, JoinKind, TableRef};
+use crossdock_plan::{AsOf, BinaryOperator, Expression, JoinKind, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -113,11 +113,11 @@ impl Binder<'_> {
         })
     }
 
-    fn table(&mut self, name: &ast::ObjectName, version: Option<i64>) -> Result<FromItem> {
+    fn table(&mut self, name: &ast::ObjectName, version: Option<AsOf>) -> Result<FromItem> {
         let reference = TableRef { version, ..table_name(name)? };
         let label = Some(reference.name.clone());
         if name.0.len() == 1
-            && version.is_none()
+            && reference.version.is_none()
             && let Some(result) = self.common_table(&reference.name)?
         {
             return Ok(self.as_from_item(result, label));
@@ -127,9 +127,13 @@ impl Binder<'_> {
                 .with(format!("relation \"{}\" does not exist", name_parts(name).join(".")))
         };
         let result = match self.context.tables.get(&reference).ok_or_else(missing)? {
-            Table::Stored { columns, statistics } => {
-                let table =
-                    StoredTable { name: reference, columns: columns.clone(), statistics: statistics.clone() };
+            Table::Stored { columns, statistics, files } => {
+                let table = StoredTable {
+                    name: reference,
+                    columns: columns.clone(),
+                    statistics: statistics.clone(),
+                    files: files.clone(),
+                };
                 let output = self.tree.columns.read(
                     Source::Table(Arc::new(table)),
                     columns.iter().map(|column| column.data_type.clone()),

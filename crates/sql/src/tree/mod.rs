@@ -17,8 +17,8 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use crossdock_plan::{
-    AggregateCall, Expression, JoinKind, SharedId, Side, SortKey, TableColumn, TableRef, WindowCall,
-    WindowFunction,
+    AggregateCall, Expression, JoinKind, SharedId, Side, SortKey, TableColumn, TableFiles, TableRef,
+    WindowCall, WindowFunction,
 };
 
 use crate::TableStatistics;
@@ -60,6 +60,7 @@ pub struct StoredTable {
     pub name: TableRef,
     pub columns: Vec<TableColumn>,
     pub statistics: Arc<TableStatistics>,
+    pub files: TableFiles,
 }
 
 #[derive(Clone, Debug, PartialEq)]

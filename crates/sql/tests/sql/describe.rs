@@ -55,7 +55,13 @@ fn references_are_found_in_subqueries_with_their_versions() {
     let found = table_references(statement)
         .into_iter()
         .map(|table| (table.schema, table.name, table.version))
-        .sorted()
+        .sorted_by_key(|(schema, ..)| schema.clone())
         .collect_vec();
-    assert_eq!(found, [("other".into(), "T".into(), None), ("public".into(), "t".into(), Some(3))]);
+    assert_eq!(
+        found,
+        [
+            ("other".into(), "T".into(), None),
+            ("public".into(), "t".into(), Some(crossdock_plan::AsOf::Number(3)))
+        ]
+    );
 }

@@ -35,8 +35,11 @@ fn context() -> Context {
             .chain(std::iter::repeat_with(Default::default))
             .take(columns.len())
             .collect();
-        let table =
-            Table::Stored { columns, statistics: Arc::new(TableStatistics { rows, columns: statistics }) };
+        let table = Table::Stored {
+            columns,
+            statistics: Arc::new(TableStatistics { rows, columns: statistics }),
+            files: Default::default(),
+        };
         context.tables.insert(public(name), table);
     };
     add("sales", 10_000_000, &[("id", 10_000_000), ("item", 100_000), ("store", 1000)]);
@@ -47,7 +50,7 @@ fn context() -> Context {
 }
 
 fn public(name: &str) -> TableRef {
-    TableRef { schema: "public".into(), name: name.into(), version: None }
+    TableRef::current("public", name)
 }
 
 fn try_plan(sql: &str) -> Result<Bound> {

@@ -1,0 +1,131 @@
+//! How nodes name a table's file, and what entitles them to read it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::{Arc, PoisonError, RwLock};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use uuid::Uuid;
+
+/// One file with one content. Two equal ids always name the same bytes, so caches are keyed by it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileId {
+    /// Such as `s3://bucket/key` or `file:///folder/name`. It is not percent-encoded.
+    pub url: Arc<str>,
+    pub bytes: u64,
+    pub version: FileVersion,
+}
+
+/// What tells a file from others that have had the same URL.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FileVersion {
+    /// The file belongs to one of the cluster's own tables, where no name is ever used twice.
+    Unique,
+    /// The Iceberg table that lists the file. Manifests have no ETags, but a table never rewrites a file.
+    OfTable(Uuid),
+    /// From the listing of a folder. A read fails if the file no longer has this ETag.
+    ETag(Arc<str>),
+}
+
+impl FileId {
+    /// A file of one of the cluster's own tables.
+    pub fn unique(url: impl Into<Arc<str>>, bytes: u64) -> Self {
+        Self { url: url.into(), bytes, version: FileVersion::Unique }
+    }
+}
+
+impl fmt::Display for FileId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.url)
+    }
+}
+
+/// The right to use the files whose URLs begin with `prefix`, and the means to reach them.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Grant {
+    /// It ends with a slash.
+    pub prefix: String,
+    /// The endpoint, the keys and so on, under the names that the `object_store` crate gives them.
+    pub settings: BTreeMap<String, String>,
+}
+
+/// Leaves out the settings, which hold secrets.
+impl fmt::Debug for Grant {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Grant({})", self.prefix)
+    }
+}
+
+/// Which files a scan or a write may touch. The default covers the cluster's own tables and nothing else.
+///
+/// Credentials expire, and a task may be sent out again long after it was planned. So clones share their
+/// grants, the catalog renews them in place, and a task carries those that are current when it is encoded.
+#[derive(Clone, Debug, Default)]
+pub struct Access(Option<Arc<RwLock<Grants>>>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Grants {
+    covers_own_tables: bool,
+    grants: Vec<Arc<Grant>>,
+}
+
+impl Access {
+    /// Covers only `grants`.
+    pub fn to(grants: Vec<Grant>) -> Self {
+        Self::new(false, grants)
+    }
+
+    pub fn to_own_tables_and(grants: Vec<Grant>) -> Self {
+        Self::new(true, grants)
+    }
+
+    fn new(covers_own_tables: bool, grants: Vec<Grant>) -> Self {
+        let grants = grants.into_iter().map(Arc::new).collect();
+        Self(Some(Arc::new(RwLock::new(Grants { covers_own_tables, grants }))))
+    }
+
+    /// Replaces the grants of this value and of all its clones.
+    pub fn renew(&self, grants: Vec<Grant>) {
+        if let Some(shared) = &self.0 {
+            let mut current = shared.write().unwrap_or_else(PoisonError::into_inner);
+            current.grants = grants.into_iter().map(Arc::new).collect();
+        }
+    }
+
+    pub fn covers_own_tables(&self) -> bool {
+        self.read(|current| current.covers_own_tables).unwrap_or(true)
+    }
+
+    /// The most specific grant that covers `url`.
+    pub fn grant_for(&self, url: &str) -> Option<Arc<Grant>> {
+        self.read(|current| {
+            let covering = current.grants.iter().filter(|grant| url.starts_with(&grant.prefix));
+            covering.max_by_key(|grant| grant.prefix.len()).cloned()
+        })?
+    }
+
+    fn read<T>(&self, look: impl FnOnce(&Grants) -> T) -> Option<T> {
+        let shared = self.0.as_ref()?;
+        Some(look(&shared.read().unwrap_or_else(PoisonError::into_inner)))
+    }
+}
+
+/// Credentials are no part of what a plan means, so they never make two plans differ.
+impl PartialEq for Access {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Serialize for Access {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.read(Grants::clone).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Access {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let grants = Option::<Grants>::deserialize(deserializer)?;
+        Ok(Self(grants.map(|grants| Arc::new(RwLock::new(grants)))))
+    }
+}
