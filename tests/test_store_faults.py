@@ -45,10 +45,27 @@ def test_an_outage_costs_time_and_not_the_query(start_cluster, stores, harm, hea
     job, _ = paused_with_committed_output(cluster)
     harm(cluster.stores[-1])
     resume(cluster)
-    job.wait_until(lambda: cluster.value("SELECT count(*) FROM system.workers WHERE state = 'cut off'"), "it was missed")
+    job.wait_until(lambda: any("cannot reach a store" in worker.log() for worker in cluster.workers), "it was missed")
+    if stores == 1:
+        job.wait_until(lambda: cluster.value("SELECT count(*) FROM system.workers WHERE state = 'cut off'"), "that showed")
     heal(cluster.stores[-1])
     assert job.rows() == ANSWER
     wait_until(lambda: not cluster.spool_files(), "an empty spool")
+
+
+def test_losing_one_store_of_several_holds_up_only_the_queries_that_need_its_files(start_cluster, harrowgate):
+    cluster = start_cluster(stores=3)
+    cluster.load("orders", harrowgate / "orders")
+    assert cluster.value("SELECT count(*) FROM orders") == 60_000
+    cluster.stores[2].kill(wipe_disk=True)
+    needs_it = Running(cluster, "SELECT count(DISTINCT consignee_address) FROM orders")
+    for worker in cluster.workers:
+        needs_it.wait_until(lambda: "cannot reach a store" in worker.log(), "the store was missed")
+    assert Running(cluster, SHUFFLE, SMALL_TASKS).rows() == ANSWER
+    assert cluster.query("SELECT DISTINCT state FROM system.workers") == [("active",)]
+    # The query itself would wait for two minutes, and then fail with the error that its attempts are failing with.
+    failed = "SELECT count(*) FROM system.tasks WHERE error LIKE %s"
+    needs_it.wait_until(lambda: cluster.value(failed, [f"%{cluster.store_urls[2]}%"]), "an error named the store")
 
 
 def test_a_long_outage_in_the_middle_of_a_result_repeats_no_row(start_cluster):

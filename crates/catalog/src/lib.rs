@@ -83,6 +83,8 @@ impl Catalog {
             versions: Cache::new(VERSION_CACHE_BYTES, |version| version.memory_bytes()),
             writers: sweep::Writers::default(),
         });
+        // No write that an earlier coordinator began can commit any more.
+        sweep::abort_uploads_in(&shared, &[TABLES_FOLDER]).await;
         let sweeper = crossdock_resources::spawn(sweep::run(shared.clone()));
         Ok(Self { shared, _sweeper: Arc::new(sweeper) })
     }

@@ -17,14 +17,14 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use uuid::Uuid;
 
-use crate::Shared;
 use crate::expiry::{delete_expired, unless_gone};
+use crate::{Shared, TABLES_FOLDER};
 
 const TICK: Duration = Duration::from_secs(1);
 /// A stalled attempt may finish a file long after its write has ended, so a folder is looked at
 /// again and again for this long, at first often.
 const WATCH: Duration = Duration::from_secs(60 * 60);
-const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+const LONGEST_PAUSE: Duration = Duration::from_secs(10 * 60);
 /// Keeps the root small when writes are frequent: the oldest are then watched for less long.
 const MAX_WATCHED: usize = 256;
 
@@ -126,6 +126,26 @@ pub(crate) async fn run(shared: Arc<Shared>) {
     }
 }
 
+/// Aborts the multipart uploads in `folders`, where no write that could still commit is under way. A killed process
+/// leaves them behind. A failure is only logged, since the credentials may lack the right to list uploads.
+pub(crate) async fn abort_uploads_in(shared: &Shared, folders: &[&str]) {
+    let storage = &shared.files.storage;
+    let abort = async {
+        let mut uploads = storage.unfinished_uploads(TABLES_FOLDER).await?;
+        uploads.retain(|upload| folders.iter().any(|folder| upload.path.starts_with(&format!("{folder}/"))));
+        if !uploads.is_empty() {
+            shared.ledger.confirm_current().await?;
+        }
+        for upload in &uploads {
+            storage.abort_upload(upload).await?;
+        }
+        Result::<()>::Ok(())
+    };
+    if let Err(error) = abort.await {
+        tracing::warn!(%error, "cannot abort unfinished uploads");
+    }
+}
+
 pub(crate) struct Sweeper {
     shared: Arc<Shared>,
     watched: HashMap<String, Watch>,
@@ -150,6 +170,7 @@ impl Sweeper {
         let abandoned = self.abandon_orphans().await;
         let chores = self.shared.ledger.root().chores.clone();
         self.watched.retain(|path, _| chores.contains_key(path));
+        let mut swept = Vec::new();
         for (path, chore) in &chores {
             let now = Instant::now();
             if self.watched.get(path).is_some_and(|watch| watch.due > now) {
@@ -159,7 +180,11 @@ impl Sweeper {
             if outcome.inspect_err(|error| tracing::warn!(%error, path, "cannot sweep")).unwrap_or(false) {
                 let watch = self.watched.entry(path.clone()).or_insert(Watch { since: now, due: now });
                 watch.due = now + (now - watch.since).clamp(TICK, LONGEST_PAUSE);
+                swept.push(path.as_str());
             }
+        }
+        if !swept.is_empty() {
+            abort_uploads_in(&self.shared, &swept).await;
         }
         abandoned.and(self.retire().await)
     }

@@ -13,6 +13,7 @@ use crossdock_planner::Stage;
 use crossdock_protocol::messages::{Assignment, Heartbeat, Registration, ToWorker, Usage, Welcome};
 use crossdock_protocol::{AttemptId, Epoch, Error, ErrorKind, Manifest, QueryId, Result, StageId, WorkerId};
 use crossdock_scheduler::{AttemptState, Capacity, Command, Event, Scheduler, StageSpec, WorkerSpec};
+use crossdock_storage::Storage;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -41,6 +42,7 @@ const MAX_HOLDERS: usize = 64;
 pub(crate) struct Control {
     pub(crate) registry: Registry,
     chores: Chores,
+    storage: Storage,
     state: Mutex<State>,
 }
 
@@ -64,7 +66,7 @@ struct Peer {
 }
 
 impl Control {
-    pub(crate) fn new(epoch: Epoch, chores: Chores) -> Self {
+    pub(crate) fn new(epoch: Epoch, chores: Chores, storage: Storage) -> Self {
         let state = State {
             scheduler: Scheduler::new(Instant::now()),
             peers: BTreeMap::new(),
@@ -72,7 +74,7 @@ impl Control {
             runs: HashMap::new(),
             held_bytes: 0,
         };
-        Self { registry: Registry::new(epoch), chores, state: Mutex::new(state) }
+        Self { registry: Registry::new(epoch), chores, storage, state: Mutex::new(state) }
     }
 
     pub(crate) fn tick(&self) {
@@ -119,8 +121,9 @@ impl Control {
     }
 
     pub(crate) fn hear(&self, worker: WorkerId, heartbeat: Heartbeat) {
-        let Heartbeat { number, resident_bytes, reaches_stores, draining, spooled_bytes, kept_stages } =
+        let Heartbeat { number, resident_bytes, unreachable_stores, draining, spooled_bytes, kept_stages } =
             heartbeat;
+        let reaches_stores = !self.storage.is_cut_off(&unreachable_stores);
         let state = &mut *self.state.lock();
         state.peers.entry(worker).and_modify(|peer| peer.resident_bytes = resident_bytes);
         state.send(worker, Outgoing::Message(ToWorker::Lease { heartbeat: number }));

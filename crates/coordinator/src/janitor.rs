@@ -66,7 +66,7 @@ impl Janitor {
             if let Err(error) = self.sweep().await {
                 tracing::warn!(%error, "cannot sweep the spool");
             }
-            tokio::time::sleep(SWEEP_INTERVAL).await;
+            self.tenure.sleep_longer_if_idle(SWEEP_INTERVAL).await;
         }
     }
 

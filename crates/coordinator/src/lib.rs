@@ -102,6 +102,7 @@ struct Parts {
     janitor: Janitor,
     _cleaning: AbortOnDropHandle<()>,
     _renewing: AbortOnDropHandle<()>,
+    _watching: AbortOnDropHandle<()>,
     _threads: ControlThreads,
 }
 
@@ -127,7 +128,7 @@ impl Coordinator {
         tracing::info!(cluster = %catalog.cluster(), epoch = %catalog.epoch(), %address, "coordinating");
 
         let (chores, to_do) = janitor::chores();
-        let control = Arc::new(Control::new(catalog.epoch(), chores));
+        let control = Arc::new(Control::new(catalog.epoch(), chores, storage.clone()));
         let stores = Stores { urls: stores, identities: storage.identities() };
         threads.serve(reception, control.clone(), catalog.clone(), stores, identity);
         let tenure = Arc::new(Tenure::new(catalog.clone(), control.clone()));
@@ -139,6 +140,7 @@ impl Coordinator {
         };
         Ok(Self(Arc::new(Parts {
             catalog,
+            _watching: crossdock_resources::spawn(storage.clone().watch()),
             storage,
             address,
             spool_limit_bytes,

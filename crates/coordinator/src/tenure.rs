@@ -9,34 +9,48 @@ use std::time::{Duration, Instant};
 use crossdock_catalog::{Catalog, EPOCH_TRUSTED_FOR};
 use crossdock_protocol::{ErrorKind, Result};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::control::Control;
 
 /// Soon enough that on a healthy cluster no query waits for a store.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+/// Object stores charge for each request. So once no statement has begun for this long, periodic requests are this far apart.
+const IDLE_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) struct Tenure {
     catalog: Catalog,
     control: Arc<Control>,
     /// When the latest successful check began.
     confirmed: Mutex<Option<Instant>>,
+    /// When a statement last needed the catalog.
+    last_used: watch::Sender<Instant>,
 }
 
 impl Tenure {
     pub(crate) fn new(catalog: Catalog, control: Arc<Control>) -> Self {
-        Self { catalog, control, confirmed: Mutex::new(None) }
+        Self { catalog, control, confirmed: Mutex::new(None), last_used: watch::Sender::new(Instant::now()) }
     }
 
     /// Apart from the sweeper, which waits for the slowest of all stores and for its own deletions.
     pub(crate) async fn keep_renewing(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(RENEWAL_INTERVAL).await;
+            self.sleep_longer_if_idle(RENEWAL_INTERVAL).await;
             // The sweeper reports a store that is away.
             self.confirm(self.catalog.confirm_epoch()).await.ok();
         }
     }
 
+    /// Sleeps for `interval`. If the cluster is idle, it sleeps on until the next statement, or for `IDLE_INTERVAL`.
+    pub(crate) async fn sleep_longer_if_idle(&self, interval: Duration) {
+        tokio::time::sleep(interval).await;
+        let mut last_used = self.last_used.subscribe();
+        let in_use = last_used.wait_for(|when| when.elapsed() < IDLE_INTERVAL);
+        _ = tokio::time::timeout(IDLE_INTERVAL, in_use).await;
+    }
+
     pub(crate) async fn confirm_unless_recent(&self) -> Result<()> {
+        self.last_used.send_replace(Instant::now());
         let is_recent = self.confirmed.lock().is_some_and(|asked| asked.elapsed() < EPOCH_TRUSTED_FOR);
         if is_recent { Ok(()) } else { self.confirm(self.catalog.confirm_epoch()).await }
     }

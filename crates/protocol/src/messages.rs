@@ -80,7 +80,8 @@ pub struct Stores {
 pub struct Heartbeat {
     pub number: u64,
     pub resident_bytes: u64,
-    pub reaches_stores: bool,
+    /// By their positions in [`Stores::urls`].
+    pub unreachable_stores: Vec<usize>,
     /// The worker is finishing what it has, and wants no more.
     pub draining: bool,
     /// What each running attempt has spooled so far, so that a limit holds before any of them ends.

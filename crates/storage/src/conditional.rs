@@ -28,7 +28,7 @@ impl Storage {
             let version = UpdateVersion { e_tag: object.meta.e_tag.clone(), version: None };
             Ok(Some((object.bytes().await?, Version(version))))
         };
-        shard.retry(path, read).await
+        shard.retry(self.read(0), path, read).await
     }
 
     pub async fn put_if_absent(&self, path: &str, bytes: Bytes) -> Result<Version> {
@@ -46,7 +46,7 @@ impl Storage {
             tries += 1;
             shard.objects.put_opts(&location, bytes.clone().into(), mode.clone().into())
         };
-        match shard.retry(path, write).await {
+        match shard.retry(self.write(0), path, write).await {
             Ok(written) => Ok(Version(UpdateVersion { e_tag: written.e_tag, version: None })),
             Err(error) if error.kind == ErrorKind::Conflict && tries > 1 => {
                 match self.get_versioned(path).await? {

@@ -5,14 +5,20 @@
 //! caller: `StoreUnavailable` after the retries, `Corrupt` for an object that is missing or too
 //! short, `Conflict` for a lost race, `DiskFull`, or `Configuration`. Whatever is written outside
 //! `spool/` is on disk before it is acknowledged. This crate does not know what the objects hold.
+//!
+//! Calls queue for their turn (see `limiter`), so a call that has begun must be polled or dropped, never set aside.
 
 mod bulk;
 mod conditional;
+mod failover;
+mod hedge;
 mod holders;
+mod limiter;
 mod ranges;
 mod retry;
 mod shard;
 mod transport;
+mod unfinished;
 mod upload;
 mod urls;
 mod watch;
@@ -26,10 +32,12 @@ pub use conditional::Version;
 use crossdock_protocol::{Access, Error, ErrorKind, Result, Secret};
 use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt};
+pub use limiter::Priority;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use shard::Shard;
 use tokio::sync::Semaphore;
+pub use unfinished::UnfinishedUpload;
 pub use upload::Upload;
 pub use urls::TABLES_FOLDER;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -38,6 +46,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 #[derive(Clone, Debug)]
 pub struct Storage {
     shards: Arc<[Arc<Shard>]>,
+    priority: Priority,
     /// Bounds the requests of reads that span several stores.
     scattered_requests: Arc<Semaphore>,
     holders: Option<Arc<holders::Holders>>,
@@ -79,10 +88,16 @@ impl Storage {
     fn of(shards: Arc<[Arc<Shard>]>) -> Self {
         Self {
             shards,
+            priority: Priority::default(),
             scattered_requests: Arc::new(Semaphore::new(ranges::MAX_SCATTERED_REQUESTS)),
             holders: None,
             access: Access::default(),
         }
+    }
+
+    /// A handle to the same stores and connections, whose requests have this priority.
+    pub fn with_priority(&self, priority: Priority) -> Self {
+        Self { priority, ..self.clone() }
     }
 
     pub fn store_count(&self) -> usize {
@@ -133,7 +148,7 @@ impl Storage {
                 found => found.map(Some),
             }
         };
-        let found = shard.retry(path, head).await?;
+        let found = shard.retry(self.read(0), path, head).await?;
         Ok(found.map(|found| Object {
             path: path.to_owned(),
             bytes: found.size,
@@ -149,22 +164,29 @@ impl Storage {
     /// Like [`Self::put`] of the chunks joined together, without the copy.
     pub fn put_chunks<'a>(&'a self, path: &'a str, chunks: Vec<Bytes>) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
-            let (shard, location) = self.locate(path)?;
-            if let Some(bulk) = &shard.bulk {
-                let explain =
-                    |error: Error| error.context(format_args!("store {} failed on {path}", shard.url));
-                return shard.persist(|| bulk.write(path, &chunks)).await.map_err(explain);
-            }
-            let payload = PutPayload::from_iter(chunks);
-            shard.retry(path, || shard.objects.put(&location, payload.clone())).await.map(drop)
+            let places = self.places_of(path);
+            failover::in_any(&places, &|shard| self.put_in(shard, path, &chunks)).await
         })
+    }
+
+    async fn put_in(&self, shard: &Shard, path: &str, chunks: &[Bytes]) -> Result<()> {
+        let location = parse(path)?;
+        let demand = self.write(chunks.iter().map(|chunk| chunk.len() as u64).sum());
+        if let Some(bulk) = &shard.bulk {
+            let explain = |error: Error| error.context(format_args!("store {} failed on {path}", shard.url));
+            return shard.persist(demand, || bulk.write(path, chunks)).await.map_err(explain);
+        }
+        let payload = PutPayload::from_iter(chunks.iter().cloned());
+        shard.retry(demand, path, || shard.objects.put(&location, payload.clone())).await.map(drop)
     }
 
     /// Every object under `prefix`, ordered by path.
     pub async fn list(&self, prefix: &str) -> Result<Vec<Object>> {
         let location = &parse(prefix)?;
         let listings = self.shards.iter().map(|shard| {
-            shard.retry(prefix, move || shard.objects.list(Some(location)).try_collect::<Vec<_>>())
+            shard.retry(self.read(0), prefix, move || {
+                shard.objects.list(Some(location)).try_collect::<Vec<_>>()
+            })
         });
         let entries = try_join_all(listings).await?.into_iter().flatten();
         let mut objects: Vec<_> = entries
@@ -181,10 +203,9 @@ impl Storage {
     /// The prefixes one part longer than `prefix` that hold any object, ordered, with no final `/`.
     pub async fn list_folders(&self, prefix: &str) -> Result<Vec<String>> {
         let location = &parse(prefix)?;
-        let listings = self
-            .shards
-            .iter()
-            .map(|shard| shard.retry(prefix, move || shard.objects.list_with_delimiter(Some(location))));
+        let listings = self.shards.iter().map(|shard| {
+            shard.retry(self.read(0), prefix, move || shard.objects.list_with_delimiter(Some(location)))
+        });
         let listings = try_join_all(listings).await?.into_iter();
         let mut folders: Vec<_> =
             listings.flat_map(|listing| listing.common_prefixes).map(String::from).collect();
@@ -196,19 +217,30 @@ impl Storage {
     /// Deleting what does not exist succeeds.
     pub async fn delete(&self, path: &str) -> Result<()> {
         let (shard, location) = self.locate(path)?;
-        shard.retry(path, || shard.objects.delete(&location)).await
+        self.unless_lost(shard, shard.retry(self.write(0), path, || shard.objects.delete(&location))).await
     }
 
     /// Deletes what lies under `prefix` now. A store that is down does not hold up the others.
     pub async fn delete_prefix(&self, prefix: &str) -> Result<()> {
         let location = &parse(prefix)?;
         let deletions = self.shards.iter().map(|shard| {
-            shard.retry(prefix, move || {
+            let deletion = shard.retry(self.write(0), prefix, move || {
                 let paths = shard.objects.list(Some(location)).map_ok(|entry| entry.location);
                 shard.objects.delete_stream(paths.boxed()).try_for_each(|_| async { Ok(()) })
-            })
+            });
+            self.unless_lost(shard, deletion)
         });
         futures::future::join_all(deletions).await.into_iter().collect()
+    }
+
+    /// Gives up on one of several stores once it is lost, so that deletions from the others do not queue behind it.
+    async fn unless_lost(&self, shard: &Shard, deletion: impl Future<Output = Result<()>>) -> Result<()> {
+        tokio::select! {
+            outcome = deletion => outcome,
+            () = shard.contact.until_lost(), if self.shards.len() > 1 => {
+                Err(ErrorKind::StoreUnavailable.with(format!("store {} cannot be reached", shard.url)))
+            }
+        }
     }
 
     fn shard_of(&self, path: &str) -> &Arc<Shard> {

@@ -5,14 +5,18 @@ use std::ops::Range;
 use bytes::Bytes;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use futures::future::OptionFuture;
-use futures::{StreamExt, stream};
-use object_store::ObjectStoreExt;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::GetOptions;
+use object_store::path::Path;
 use rand::seq::SliceRandom;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::{Instant, interval_at};
 
+use crate::bulk::Bulk;
+use crate::hedge::PROGRESS_INTERVAL;
 use crate::shard::Shard;
 use crate::wire::{MAX_READ_BYTES, MAX_READ_RANGES};
-use crate::{Storage, parse};
+use crate::{Storage, failover, parse};
 
 /// How many requests one call may have under way.
 const CONCURRENT_REQUESTS: usize = 16;
@@ -37,7 +41,8 @@ impl Storage {
     pub async fn get_ranges(&self, ranges: &[(String, Range<u64>)]) -> Result<Vec<Bytes>> {
         let requests = self.group(ranges);
         let turns = Some(&*self.scattered_requests).filter(|_| requests.len() > 1);
-        let requests: Vec<_> = requests.into_iter().map(|request| request.send(ranges, turns)).collect();
+        let requests: Vec<_> =
+            requests.into_iter().map(|request| self.send(request, ranges, turns)).collect();
         let mut answers = stream::iter(requests).buffer_unordered(CONCURRENT_REQUESTS);
         let mut found = vec![Bytes::new(); ranges.len()];
         while let Some(answer) = answers.next().await {
@@ -70,31 +75,124 @@ impl Storage {
         requests.shuffle(&mut rand::rng());
         requests
     }
-}
 
-impl Request<'_> {
+    /// Returns each of the request's ranges with its position.
     async fn send(
-        self,
+        &self,
+        request: Request<'_>,
         ranges: &[(String, Range<u64>)],
         turns: Option<&Semaphore>,
     ) -> Result<Vec<(usize, Bytes)>> {
-        let Self { shard, positions, bytes } = self;
-        if let Some(bulk) = shard.bulk.as_ref().filter(|_| bytes <= MAX_READ_BYTES) {
-            let own: Vec<_> = positions.iter().map(|&position| ranges[position].clone()).collect();
+        let Request { shard, positions, .. } = request;
+        let own: Vec<_> = positions.iter().map(|&position| ranges[position].clone()).collect();
+        let at_home = self.read_from(shard, &own, turns);
+        let may_have_moved = own.iter().any(|(path, _)| self.places_of(path).len() > 1);
+        let found = match may_have_moved {
+            true => failover::with_fallback(shard, at_home, || self.read_one_by_one(&own)).await?,
+            false => at_home.await?,
+        };
+        Ok(positions.into_iter().zip(found).collect())
+    }
+
+    /// Looks for each range in every store that may hold it.
+    async fn read_one_by_one(&self, ranges: &[(String, Range<u64>)]) -> Result<Vec<Bytes>> {
+        let reads = ranges.chunks(1).map(|range| async move {
+            let places = self.places_of(&range[0].0);
+            failover::in_any(&places, &|shard| self.read_from(shard, range, None)).await
+        });
+        stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_REQUESTS).try_concat().await
+    }
+
+    /// There are several `ranges` only if they fit one bulk request.
+    async fn read_from(
+        &self,
+        shard: &Shard,
+        ranges: &[(String, Range<u64>)],
+        turns: Option<&Semaphore>,
+    ) -> Result<Vec<Bytes>> {
+        let demand = self.read(ranges.iter().map(|(_, range)| range.end - range.start).sum());
+        if let Some(bulk) = shard.bulk.as_ref().filter(|_| demand.bytes <= MAX_READ_BYTES) {
             let explain = |error: Error| error.context(format_args!("store {} failed", shard.url));
-            let read = || async {
-                let _turn = OptionFuture::from(turns.map(Semaphore::acquire)).await;
-                bulk.read(&own).await
-            };
-            let found = shard.persist(read).await.map_err(explain)?;
-            return Ok(positions.into_iter().zip(found).collect());
+            return shard.persist(demand, || read_in_turn(shard, bulk, ranges, turns)).await.map_err(explain);
         }
-        let (path, range) = &ranges[positions[0]];
+        let (path, range) = &ranges[0];
         let location = parse(path)?;
-        let found = shard.retry(path, || shard.objects.get_range(&location, range.clone())).await?;
-        if found.len() as u64 != bytes {
-            return Err(ErrorKind::Corrupt.with(format!("{path} is shorter than {} bytes", range.end)));
+        let download = Mutex::new(Download { range: range.clone(), received: Vec::new(), e_tag: None });
+        shard.persist(demand, || async { download.lock().await.resume(shard, &location).await }).await?;
+        Ok(vec![download.into_inner().received.into()])
+    }
+}
+
+/// A request to a lost store gives up its turn, or a few such would hold up the reads from all other stores.
+async fn read_in_turn(
+    shard: &Shard,
+    bulk: &Bulk,
+    ranges: &[(String, Range<u64>)],
+    turns: Option<&Semaphore>,
+) -> Result<Vec<Bytes>> {
+    let turn = OptionFuture::from(turns.map(Semaphore::acquire)).await;
+    let mut read = std::pin::pin!(bulk.read(ranges));
+    tokio::select! {
+        outcome = &mut read => return outcome,
+        () = shard.contact.until_lost() => drop(turn),
+    }
+    read.await
+}
+
+/// One range over HTTP. What has arrived is kept when a connection breaks or lags, and only the rest is asked for again.
+struct Download {
+    range: Range<u64>,
+    received: Vec<u8>,
+    /// That of the first answer. The rest must come from the same version of the object.
+    e_tag: Option<String>,
+}
+
+impl Download {
+    async fn resume(&mut self, shard: &Shard, location: &Path) -> Result<()> {
+        let explain = |error| match error {
+            object_store::Error::Precondition { .. } => {
+                ErrorKind::Corrupt.with(format!("{location} changed while it was being read"))
+            }
+            error => shard.explain(location.as_ref(), &error),
+        };
+        let rest = self.range.start + self.received.len() as u64..self.range.end;
+        if rest.is_empty() {
+            return Ok(());
         }
-        Ok(vec![(positions[0], found)])
+        let options = GetOptions::new().with_range(Some(rest.clone())).with_if_match(self.e_tag.clone());
+        let answer = shard.objects.get_opts(location, options).await.map_err(explain)?;
+        if answer.range != rest {
+            return Err(ErrorKind::Corrupt.with(format!("{location} is shorter than {} bytes", rest.end)));
+        }
+        self.e_tag.clone_from(&answer.meta.e_tag);
+        self.received.reserve_exact((rest.end - rest.start) as usize);
+
+        let broken =
+            |reason| ErrorKind::StoreUnavailable.with(format!("store {} {reason} {location}", shard.url));
+        let mut body = answer.into_stream();
+        let mut progress = shard.hedger.follow_body();
+        let mut comparisons = interval_at(Instant::now() + PROGRESS_INTERVAL, PROGRESS_INTERVAL);
+        comparisons.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                chunk = body.try_next() => {
+                    let Some(chunk) = chunk.map_err(explain)? else { break };
+                    shard.contact.hear();
+                    progress.add(chunk.len());
+                    self.received.extend_from_slice(&chunk);
+                }
+                _ = comparisons.tick() => {
+                    if progress.should_reconnect() {
+                        return Err(broken("was slow to send"));
+                    }
+                }
+            }
+        }
+        if self.received.len() as u64 != self.range.end - self.range.start {
+            self.received.clear();
+            return Err(broken("sent the wrong number of bytes of"));
+        }
+        Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! Tries a request again while its store may merely be restarting, and gives failures a kind.
+//! Sends a request when its turn comes, tries it again while that may help, and gives failures a kind.
 
 use std::error::Error as _;
 use std::time::Duration;
@@ -8,45 +8,120 @@ use futures::TryFutureExt;
 use tokio::time::{Instant, sleep};
 
 use crate::shard::Shard;
+use crate::{Priority, Storage};
 
 /// Enough for a restart. After that a worker had better give its task back.
 pub(crate) const USUAL_PATIENCE: Duration = Duration::from_secs(15);
+/// A store that throttles is alive, and another worker would fare no better. So throttling has a limit of its own.
+const THROTTLED_PATIENCE: Duration = Duration::from_secs(10 * 60);
 const WARNING_INTERVAL: Duration = Duration::from_secs(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+const LONGEST_THROTTLED_PAUSE: Duration = Duration::from_secs(2);
+
+/// What a request asks of the store and the link.
+#[derive(Clone, Copy)]
+pub(crate) struct Demand {
+    pub priority: Priority,
+    /// S3 limits reads and writes separately, and they use opposite directions of the link.
+    pub is_write: bool,
+    /// Zero if it is small or not known.
+    pub bytes: u64,
+}
+
+impl Storage {
+    pub(crate) fn read(&self, bytes: u64) -> Demand {
+        Demand { priority: self.priority, is_write: false, bytes }
+    }
+
+    pub(crate) fn write(&self, bytes: u64) -> Demand {
+        Demand { priority: self.priority, is_write: true, bytes }
+    }
+}
+
+/// Exponential back-off with jitter, for one request.
+struct Backoff {
+    began: Instant,
+    /// The first failure since the store last showed that it was alive.
+    failing_since: Option<Instant>,
+    pause: Duration,
+    next_warning: Duration,
+}
+
+impl Backoff {
+    fn new() -> Self {
+        Self {
+            began: Instant::now(),
+            failing_since: None,
+            pause: FIRST_PAUSE,
+            next_warning: WARNING_INTERVAL,
+        }
+    }
+
+    /// Pauses before the next try, or gives back the error if there is to be none.
+    async fn pause_after(&mut self, mut error: Error, patience: Duration) -> Result<()> {
+        let (waited, patience, longest_pause) = if error.kind == ErrorKind::Overloaded {
+            self.failing_since = None;
+            (self.began.elapsed(), THROTTLED_PATIENCE, LONGEST_THROTTLED_PAUSE)
+        } else {
+            (self.failing_since.get_or_insert_with(Instant::now).elapsed(), patience, LONGEST_PAUSE)
+        };
+        if waited >= patience {
+            error.kind = ErrorKind::StoreUnavailable;
+            return Err(error);
+        }
+        if waited >= self.next_warning {
+            tracing::warn!(%error, "still waiting for a store");
+            self.next_warning += WARNING_INTERVAL;
+        }
+        // Hundreds of workers saw the same outage, and should not all come back at once.
+        sleep(self.pause.mul_f64(rand::random_range(0.5..1.0))).await;
+        self.pause = (self.pause * 2).min(longest_pause);
+        Ok(())
+    }
+}
 
 impl Shard {
     /// `request` must be safe to send twice.
-    pub async fn retry<T, F>(&self, path: &str, mut request: impl FnMut() -> F) -> Result<T>
+    pub async fn retry<T, F>(&self, demand: Demand, path: &str, mut request: impl FnMut() -> F) -> Result<T>
     where
         F: Future<Output = object_store::Result<T>>,
     {
         let explain = |error| self.explain(path, &error);
-        self.persist(|| request().map_err(explain)).await
+        self.persist(demand, || request().map_err(explain)).await
     }
 
-    /// Like [`Self::retry`], for a request whose errors have their kinds already.
+    /// Like [`Self::retry`], for a request whose errors have their kinds already. `Overloaded` means throttled.
     pub async fn persist<T, F: Future<Output = Result<T>>>(
         &self,
+        demand: Demand,
         mut request: impl FnMut() -> F,
     ) -> Result<T> {
-        let (_waiting, mut first_failure, mut pause) = (self.contact.wait(), None, FIRST_PAUSE);
-        let mut next_warning = WARNING_INTERVAL;
+        let limiter = if demand.is_write { &self.writes } else { &self.reads };
+        let mut backoff = Backoff::new();
         loop {
-            let error = match request().await {
-                Err(error) if error.kind == ErrorKind::StoreUnavailable => error,
-                outcome => return outcome,
-            };
-            let waited = first_failure.get_or_insert_with(Instant::now).elapsed();
-            if waited >= self.patience {
-                return Err(error);
-            } else if waited >= next_warning {
-                tracing::warn!(%error, "still waiting for a store");
-                next_warning += WARNING_INTERVAL;
+            let permit = limiter.admit(demand.priority, demand.bytes).await;
+            // A store is rightly silent during a long upload, and nobody is waiting for one in the background.
+            let expects_answer = demand.priority != Priority::Background || self.bulk.is_some();
+            let waiting = expects_answer.then(|| self.contact.wait());
+            let outcome = request().await;
+            drop(waiting);
+            match outcome {
+                Ok(answer) => {
+                    permit.succeeded();
+                    return Ok(answer);
+                }
+                Err(error) if error.kind == ErrorKind::Overloaded => {
+                    permit.throttled();
+                    backoff.pause_after(error, self.patience).await?;
+                }
+                Err(error) if error.kind == ErrorKind::StoreUnavailable => {
+                    drop(permit);
+                    let _waiting = self.contact.wait();
+                    backoff.pause_after(error, self.patience).await?;
+                }
+                Err(error) => return Err(error),
             }
-            // Hundreds of workers saw the same outage, and should not all come back at once.
-            sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
-            pause = (pause * 2).min(LONGEST_PAUSE);
         }
     }
 

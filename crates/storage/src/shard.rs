@@ -12,7 +12,10 @@ use object_store::{ObjectStore, RetryConfig};
 use url::Url;
 
 use crate::bulk::Bulk;
+use crate::hedge::Hedger;
+use crate::limiter::Limiter;
 use crate::transport::{Identity, Transport};
+use crate::unfinished::Bucket;
 use crate::watch::Contact;
 use crate::wire::{BUCKET, secret_key};
 
@@ -28,7 +31,12 @@ pub(crate) struct Shard {
     pub objects: Arc<dyn Objects>,
     /// Only our own stores have it.
     pub bulk: Option<Bulk>,
+    /// Only other services have it.
+    pub bucket: Option<Bucket>,
     pub contact: Arc<Contact>,
+    pub hedger: Arc<Hedger>,
+    pub reads: Limiter,
+    pub writes: Limiter,
     /// How long a request is tried again, counted from its first failure.
     pub patience: Duration,
 }
@@ -43,31 +51,38 @@ impl Shard {
         let parsed = Url::parse(url).map_err(|error| invalid(&error))?;
         let prefix = parsed.path().trim_matches('/');
         let contact = Arc::new(Contact::new());
-        let (bucket, builder, bulk) = match (parsed.scheme(), parsed.host_str()) {
+        let hedger = Arc::new(Hedger::new());
+        let (bucket, builder, transport, bulk) = match (parsed.scheme(), parsed.host_str()) {
             (scheme @ ("http" | "https"), Some(host)) if prefix.is_empty() => {
-                let (address, identity) = (
-                    format!("{host}:{}", parsed.port_or_known_default().unwrap_or_default()),
-                    Identity::default(),
-                );
-                (
-                    BUCKET,
-                    our_store(&address, secret, identity.clone())?,
-                    Some(Bulk::new(address, secret, identity, contact.clone(), scheme == "https")),
-                )
+                let address = format!("{host}:{}", parsed.port_or_known_default().unwrap_or_default());
+                let identity = Identity::default();
+                let transport = Transport::direct(secret, identity.clone(), contact.clone())?;
+                let builder = our_store(&address, secret);
+                let bulk = Bulk::new(address, secret, identity, contact.clone(), scheme == "https");
+                (BUCKET, builder, transport, Some(bulk))
             }
-            ("s3", Some(bucket)) => (bucket, other_service()?, None),
+            ("s3", Some(bucket)) => {
+                (bucket, other_service(), Transport::public(contact.clone(), hedger.clone())?, None)
+            }
             _ => return Err(invalid(&"it is not an address of a known form")),
         };
         // We retry for ourselves, because we must know whether a conditional write was sent twice.
         let no_retries = RetryConfig { max_retries: 0, ..RetryConfig::default() };
         let service = builder.with_bucket_name(bucket).with_allow_http(true).with_retry(no_retries);
-        let service = service.build().map_err(|error| invalid(&error))?;
+        let service =
+            service.with_http_connector(transport.clone()).build().map_err(|error| invalid(&error))?;
+        let root = crate::parse(prefix)?;
+        let key_prefix = root.parts().map(|part| format!("{}/", part.as_ref())).collect();
         Ok(Self {
             url: url.to_owned(),
             root_url: format!("s3://{bucket}/{prefix}").trim_end_matches('/').to_owned(),
-            objects: Arc::new(PrefixStore::new(service, crate::parse(prefix)?)),
+            objects: Arc::new(PrefixStore::new(service.clone(), root)),
+            bucket: bulk.is_none().then_some(Bucket { client: service, transport, key_prefix }),
             bulk,
             contact,
+            hedger,
+            reads: Limiter::new(),
+            writes: Limiter::new(),
             patience,
         })
     }
@@ -78,7 +93,11 @@ impl Shard {
             root_url: format!("s3://{BUCKET}"),
             objects: Arc::new(InMemory::new()),
             bulk: None,
+            bucket: None,
             contact: Arc::new(Contact::new()),
+            hedger: Arc::new(Hedger::new()),
+            reads: Limiter::new(),
+            writes: Limiter::new(),
             patience: Duration::ZERO,
         }
     }
@@ -86,21 +105,20 @@ impl Shard {
 
 /// Always over TLS, whatever the URL says of bulk connections. The catalog and the users travel this way,
 /// S3 does not sign answers, and whoever got hold of a signed request could send it again with another body.
-fn our_store(address: &str, secret: &Secret, identity: Identity) -> Result<AmazonS3Builder> {
-    Ok(AmazonS3Builder::new()
+fn our_store(address: &str, secret: &Secret) -> AmazonS3Builder {
+    AmazonS3Builder::new()
         .with_endpoint(format!("https://{address}"))
         .with_access_key_id(BUCKET)
         .with_secret_access_key(secret_key(secret).reveal())
         .with_unsigned_payload(true)
-        .with_http_connector(Transport::direct(secret, identity)?))
 }
 
-fn other_service() -> Result<AmazonS3Builder> {
+fn other_service() -> AmazonS3Builder {
     let builder = AmazonS3Builder::from_env();
     let plain_http = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint]
         .iter()
         .any(|key| builder.get_config_value(key).is_some_and(|endpoint| endpoint.starts_with("http://")));
-    Ok(builder.with_unsigned_payload(!plain_http).with_http_connector(Transport::public()?))
+    builder.with_unsigned_payload(!plain_http)
 }
 
 /// Leaves out the client, which holds credentials.

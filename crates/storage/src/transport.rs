@@ -9,13 +9,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use crossdock_protocol::{Error, ErrorKind, Result, Secret};
-use http::{HeaderValue, StatusCode};
+use http::{HeaderValue, Method, StatusCode};
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 use tokio_rustls::rustls;
 
+use crate::hedge::Hedger;
+use crate::watch::Contact;
 use crate::wire::{IDENTITY_HEADER, unproven, wrong_credentials, wrong_identity};
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,21 +37,33 @@ pub(crate) type Identity = Arc<OnceLock<u64>>;
 pub(crate) struct Transport {
     client: reqwest::Client,
     identity: Identity,
-    is_ours: bool,
+    contact: Arc<Contact>,
+    /// Only another party's service has one. Ours are late only when they are busy, and a second request would not help.
+    hedger: Option<Arc<Hedger>>,
 }
 
 impl Transport {
     /// For our own stores, which need neither a proxy nor the system's certificates.
-    pub fn direct(secret: &Secret, identity: Identity) -> Result<Self> {
+    pub fn direct(secret: &Secret, identity: Identity, contact: Arc<Contact>) -> Result<Self> {
         let tls = Arc::unwrap_or_clone(crossdock_link::tls::client_config(secret));
-        Self::new(reqwest::Client::builder().no_proxy().tls_backend_preconfigured(tls), identity, true)
+        Self::new(
+            reqwest::Client::builder().no_proxy().tls_backend_preconfigured(tls),
+            identity,
+            contact,
+            None,
+        )
     }
 
-    pub fn public() -> Result<Self> {
-        Self::new(reqwest::Client::builder(), Identity::default(), false)
+    pub fn public(contact: Arc<Contact>, hedger: Arc<Hedger>) -> Result<Self> {
+        Self::new(reqwest::Client::builder(), Identity::default(), contact, Some(hedger))
     }
 
-    fn new(builder: reqwest::ClientBuilder, identity: Identity, is_ours: bool) -> Result<Self> {
+    fn new(
+        builder: reqwest::ClientBuilder,
+        identity: Identity,
+        contact: Arc<Contact>,
+        hedger: Option<Arc<Hedger>>,
+    ) -> Result<Self> {
         let builder = builder
             .http1_only()
             .connect_timeout(CONNECT_TIMEOUT)
@@ -61,7 +75,7 @@ impl Transport {
         #[cfg(target_os = "linux")]
         let builder = builder.tcp_user_timeout(UNACKNOWLEDGED_LIMIT);
         let failed = |error| ErrorKind::Configuration.with(format!("cannot make an HTTP client: {error}"));
-        Ok(Self { client: builder.build().map_err(failed)?, identity, is_ours })
+        Ok(Self { client: builder.build().map_err(failed)?, identity, contact, hedger })
     }
 }
 
@@ -73,12 +87,25 @@ impl HttpConnector for Transport {
 
 #[async_trait]
 impl HttpService for Transport {
-    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        match &self.hedger {
+            Some(hedger) if matches!(*request.method(), Method::GET | Method::HEAD) => {
+                hedger.race(|| self.send(request.clone())).await
+            }
+            _ => self.send(request).await,
+        }
+    }
+}
+
+impl Transport {
+    /// Returns when the head of the answer has come, unless that is an error.
+    async fn send(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_ours = self.hedger.is_none();
         if let Some(identity) = self.identity.get() {
             request.headers_mut().insert(IDENTITY_HEADER, HeaderValue::from(*identity));
         }
         let response =
-            self.client.call(request).await.map_err(|error| match self.is_ours && has_wrong_key(&error) {
+            self.client.call(request).await.map_err(|error| match is_ours && has_wrong_key(&error) {
                 true => HttpError::new(HttpErrorKind::Unknown, unproven(self.identity.get().is_some())),
                 false => error,
             })?;
@@ -89,14 +116,20 @@ impl HttpService for Transport {
         }
         let status = response.status();
         if !status.is_client_error() && !status.is_server_error() {
+            self.contact.hear();
             return Ok(response);
         }
         let (head, body) = response.into_parts();
         let body = body.bytes().await?;
-        match refusal(status, &String::from_utf8_lossy(&body)) {
-            Some(error) => Err(HttpError::new(HttpErrorKind::Unknown, error)),
-            None => Ok(HttpResponse::from_parts(head, body.into())),
+        let Some(error) = refusal(status, &String::from_utf8_lossy(&body)) else {
+            self.contact.hear();
+            return Ok(HttpResponse::from_parts(head, body.into()));
+        };
+        if error.kind == ErrorKind::Overloaded {
+            self.contact.hear();
+            self.hedger.iter().for_each(|hedger| hedger.hold_back());
         }
+        Err(HttpError::new(HttpErrorKind::Unknown, error))
     }
 }
 
@@ -122,9 +155,12 @@ fn refusal(status: StatusCode, body: &str) -> Option<Error> {
         StatusCode::INSUFFICIENT_STORAGE => ErrorKind::DiskFull.with(detail),
         StatusCode::RANGE_NOT_SATISFIABLE => ErrorKind::Corrupt.with("the object is shorter than expected"),
         StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => wrong_credentials(detail),
-        StatusCode::REQUEST_TIMEOUT | StatusCode::CONFLICT | StatusCode::TOO_MANY_REQUESTS => {
-            ErrorKind::StoreUnavailable.with(detail)
+        StatusCode::TOO_MANY_REQUESTS => ErrorKind::Overloaded.with(detail),
+        // A load balancer with nothing behind it also says 503, but not in S3's XML. The answer to a HEAD has no body.
+        StatusCode::SERVICE_UNAVAILABLE if !code.is_empty() || body.is_empty() => {
+            ErrorKind::Overloaded.with(detail)
         }
+        StatusCode::REQUEST_TIMEOUT | StatusCode::CONFLICT => ErrorKind::StoreUnavailable.with(detail),
         _ if status.is_server_error() || matches!(code, "RequestTimeout" | "IncompleteBody") => {
             ErrorKind::StoreUnavailable.with(detail)
         }

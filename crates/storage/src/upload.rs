@@ -12,8 +12,9 @@ use tokio::runtime::Handle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Storage;
+use crate::retry::Demand;
 use crate::shard::Shard;
+use crate::{Priority, Storage};
 
 /// S3's least size of a part. It grows as the object does, since S3 also allows only 10,000 parts.
 const PART_BYTES: usize = 5 << 20;
@@ -22,12 +23,14 @@ const PARTS_OF_EACH_SIZE: usize = 1000;
 /// Writing the last possible part, empty and never used, is such a touch.
 const TOUCH_INTERVAL: Duration = Duration::from_secs(10);
 const TOUCHED_PART: usize = 9999;
+const SMALL_WRITE: Demand = Demand { priority: Priority::Bulk, is_write: true, bytes: 0 };
 
 /// Nothing is visible before [`Self::finish`], and dropping the upload removes its parts. It holds
 /// about 10 MiB: one part being filled and one being sent.
 pub struct Upload {
     shard: Arc<Shard>,
     location: Path,
+    priority: Priority,
     pending: Vec<Bytes>,
     pending_bytes: usize,
     total_bytes: u64,
@@ -47,7 +50,15 @@ impl Storage {
     pub fn upload(&self, path: &str) -> Result<Upload> {
         let (shard, location) = self.locate(path)?;
         let shard = shard.clone();
-        Ok(Upload { shard, location, pending: Vec::new(), pending_bytes: 0, total_bytes: 0, multipart: None })
+        Ok(Upload {
+            shard,
+            location,
+            priority: self.priority,
+            pending: Vec::new(),
+            pending_bytes: 0,
+            total_bytes: 0,
+            multipart: None,
+        })
     }
 }
 
@@ -73,10 +84,11 @@ impl Upload {
         if self.multipart.is_some() {
             self.send_part().await?;
         }
+        let demand = self.demand();
         let (objects, location, path) = (&self.shard.objects, &self.location, self.location.as_ref());
         let Some(multipart) = &mut self.multipart else {
             let payload = PutPayload::from_iter(self.pending);
-            self.shard.retry(path, || objects.put(location, payload.clone())).await?;
+            self.shard.retry(demand, path, || objects.put(location, payload.clone())).await?;
             return Ok(self.total_bytes);
         };
         multipart.collect_part().await?;
@@ -85,11 +97,11 @@ impl Upload {
             tries += 1;
             objects.complete_multipart(location, &multipart.id, multipart.parts.clone())
         };
-        if let Err(error) = self.shard.retry(path, complete).await {
+        if let Err(error) = self.shard.retry(demand, path, complete).await {
             // The upload is also gone if an earlier try completed it and its answer was lost.
             let maybe_landed = error.kind == ErrorKind::Corrupt && tries > 1;
             if !maybe_landed
-                || self.shard.retry(path, || objects.head(location)).await?.size != self.total_bytes
+                || self.shard.retry(demand, path, || objects.head(location)).await?.size != self.total_bytes
             {
                 return Err(error);
             }
@@ -98,7 +110,13 @@ impl Upload {
         Ok(self.total_bytes)
     }
 
+    /// That of sending what is pending.
+    fn demand(&self) -> Demand {
+        Demand { priority: self.priority, is_write: true, bytes: self.pending_bytes as u64 }
+    }
+
     async fn send_part(&mut self) -> Result<()> {
+        let demand = self.demand();
         let multipart = match &mut self.multipart {
             Some(multipart) => multipart,
             none => none.insert(Multipart::begin(&self.shard, &self.location).await?),
@@ -110,7 +128,7 @@ impl Upload {
         let (id, index) = (multipart.id.clone(), multipart.parts.len());
         multipart.sending = Some(AbortOnDropHandle::new(Handle::current().spawn(async move {
             let send = || shard.objects.put_part(&location, &id, index, payload.clone());
-            shard.retry(location.as_ref(), send).await
+            shard.retry(demand, location.as_ref(), send).await
         })));
         Ok(())
     }
@@ -118,7 +136,8 @@ impl Upload {
 
 impl Multipart {
     async fn begin(shard: &Arc<Shard>, location: &Path) -> Result<Self> {
-        let id = shard.retry(location.as_ref(), || shard.objects.create_multipart(location)).await?;
+        let id =
+            shard.retry(SMALL_WRITE, location.as_ref(), || shard.objects.create_multipart(location)).await?;
         let (finished, dropped) = (CancellationToken::new(), CancellationToken::new());
         // This task outlives its owner by one request, which is the point of it.
         Handle::current().spawn(tend(
@@ -139,8 +158,8 @@ impl Multipart {
     }
 }
 
-/// Keeps an upload alive, and aborts it if it is dropped unfinished. Failures are left to the
-/// store, which drops idle uploads.
+/// Keeps an upload alive, and aborts it if it is dropped unfinished. If that fails too, it is left to
+/// the store, or to [`Storage::abort_upload`].
 async fn tend(
     shard: Arc<Shard>,
     location: Path,
@@ -158,6 +177,8 @@ async fn tend(
     };
     dropped.run_until_cancelled(touch).await;
     if !finished.is_cancelled() {
-        let _ = shard.objects.abort_multipart(&location, &id).await;
+        let _ = shard
+            .retry(SMALL_WRITE, location.as_ref(), || shard.objects.abort_multipart(&location, &id))
+            .await;
     }
 }

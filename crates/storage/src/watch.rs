@@ -1,42 +1,52 @@
-//! Tells whether this node can reach the stores, at a cost that does not grow with their number.
+//! Tells which stores this node cannot reach, at almost no cost while all is well.
 //!
-//! Asking every store twice a second would be 120,000 requests a second from 600 workers to 100
-//! stores, and the slowest answer would decide. So a store is asked promptly only while a request
-//! waits for it in silence, any bytes from it count as an answer, and idle stores take turns.
+//! A store is probed only when there is a reason to doubt it, chiefly that a request waits for it in silence.
+//! Any bytes from it count as an answer, and so does `SlowDown`. It is lost once several probes in a row have failed.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use crossdock_protocol::{ErrorKind, Result};
-use futures::future::{join_all, try_join_all};
+use futures::future::{join_all, select_ok, try_join_all};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Storage;
 use crate::shard::Shard;
-use crate::transport::IDLE_LIMIT;
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-const IDLE_STORES_EACH_CHECK: usize = 4;
-/// Keeps one connection to each store open, so that a query does not begin by making them all.
-const LONGEST_QUIET: Duration = IDLE_LIMIT.saturating_sub(Duration::from_secs(2));
+/// A check sends up to this many probes, `PROBE_INTERVAL` apart, and ends with the first answer.
+const PROBES: u32 = 3;
+const PROBE_INTERVAL: Duration = Duration::from_millis(700);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A store in doubt that answers is heard from more often than this.
+const ANSWERING_WITHIN: Duration = Duration::from_millis(1300);
 
 /// What this node's own requests have shown of one store.
+#[derive(Debug)]
 pub(crate) struct Contact {
     last_heard: Mutex<Instant>,
     waiting: AtomicUsize,
-    is_lost: AtomicBool,
+    /// Asks for one check, though no request is waiting.
+    is_doubted: AtomicBool,
+    is_lost: watch::Sender<bool>,
 }
 
-/// A request, from its first try to its last.
+/// A request that expects to hear from the store soon.
 pub(crate) struct Waiting<'a>(&'a Contact);
 
 impl Contact {
     pub fn new() -> Self {
-        Self { last_heard: Mutex::new(Instant::now()), waiting: 0.into(), is_lost: false.into() }
+        Self {
+            last_heard: Mutex::new(Instant::now()),
+            waiting: 0.into(),
+            // A node that has no way to a store should learn so before it is given work.
+            is_doubted: true.into(),
+            is_lost: watch::Sender::new(false),
+        }
     }
 
     pub fn hear(&self) {
@@ -48,12 +58,24 @@ impl Contact {
         Waiting(self)
     }
 
-    fn is_awaited(&self) -> bool {
-        self.waiting.load(Relaxed) > 0
-    }
-
     pub fn silence(&self) -> Duration {
         self.last_heard.lock().elapsed()
+    }
+
+    /// Returns once the store counts as lost, which needs [`Storage::watch`] to be running.
+    pub async fn until_lost(&self) {
+        // The sender is our own, so the channel cannot close.
+        _ = self.is_lost.subscribe().wait_for(|&is_lost| is_lost).await;
+    }
+
+    fn is_lost(&self) -> bool {
+        *self.is_lost.borrow()
+    }
+
+    fn needs_check(&self) -> bool {
+        let is_doubted = self.is_doubted.swap(false, Relaxed);
+        let is_awaited_in_silence = self.waiting.load(Relaxed) > 0 && self.silence() >= CHECK_INTERVAL;
+        is_doubted || is_awaited_in_silence || self.is_lost()
     }
 }
 
@@ -69,69 +91,78 @@ impl Storage {
         try_join_all(self.shards.iter().map(|shard| shard.in_time(shard.ask_for_nothing()))).await.map(drop)
     }
 
-    /// Keeps [`Self::is_reachable`] true to the facts. It never returns.
+    /// Keeps [`Self::unreachable_stores`] true to the facts. It never returns.
     pub async fn watch(self) {
-        let turns = self.shards.len().div_ceil(IDLE_STORES_EACH_CHECK) as u32;
-        let quiet = (CHECK_INTERVAL * turns).min(LONGEST_QUIET);
-        join_all(self.shards.iter().map(|shard| shard.watch(quiet))).await;
+        join_all(self.shards.iter().map(|shard| self.watch_store(shard))).await;
     }
 
-    /// False while [`Self::watch`] cannot reach some store.
-    pub fn is_reachable(&self) -> bool {
-        !self.shards.iter().any(|shard| shard.contact.is_lost.load(Relaxed))
+    /// The positions of the stores that [`Self::watch`] cannot reach.
+    pub fn unreachable_stores(&self) -> Vec<usize> {
+        (0..self.shards.len()).filter(|&position| self.shards[position].contact.is_lost()).collect()
     }
-}
 
-impl Shard {
-    /// `quiet` is how long the store may go unasked while nobody waits for it.
-    async fn watch(&self, quiet: Duration) {
-        let (contact, mut missed_last) = (&self.contact, false);
-        // Workers start together, and should not ask together.
-        let mut idle_limit = quiet.mul_f64(rand::random());
+    /// Whether another node, which cannot reach the stores at these positions, is of no use for work. It is not if
+    /// those stores seem to be down for everyone, and others remain. Ask again as long as it reports them.
+    pub fn is_cut_off(&self, unreachable_stores: &[usize]) -> bool {
+        let missed = || unreachable_stores.iter().filter_map(|&position| self.shards.get(position));
+        missed().for_each(|shard| shard.contact.is_doubted.store(true, Relaxed));
+        missed().count() == self.shards.len()
+            || missed().any(|shard| shard.contact.silence() < ANSWERING_WITHIN)
+    }
+
+    async fn watch_store(&self, shard: &Shard) {
         loop {
             sleep(CHECK_INTERVAL).await;
-            let is_urgent = missed_last || contact.is_awaited();
-            let allowed_silence = if is_urgent { CHECK_INTERVAL } else { idle_limit };
-            let mut miss = None;
-            if contact.silence() >= allowed_silence {
-                idle_limit = quiet;
-                miss = self.check_alive().await.err();
+            if !shard.contact.needs_check() {
+                continue;
             }
-            // One miss that holds nobody up is no reason to turn work away.
-            let is_lost = miss.is_some() && (missed_last || contact.is_awaited());
-            missed_last = miss.is_some();
-            match (contact.is_lost.swap(is_lost, Relaxed), miss) {
-                (false, Some(error)) if is_lost => tracing::warn!(%error, "cannot reach a store"),
-                (true, None) => tracing::info!(store = self.url, "a store answers again"),
+            let outcome = shard.check_alive().await;
+            let was_lost = shard.contact.is_lost.send_replace(outcome.is_err());
+            match outcome {
+                Err(error) if !was_lost => {
+                    tracing::warn!(%error, "cannot reach a store");
+                    // The fault may be this node's own link.
+                    self.shards.iter().for_each(|other| other.contact.is_doubted.store(true, Relaxed));
+                }
+                Ok(()) if was_lost => tracing::info!(store = shard.url, "a store answers again"),
                 _ => {}
             }
         }
     }
+}
 
-    /// Any bytes that come from the store meanwhile count as its answer.
+impl Shard {
     async fn check_alive(&self) -> Result<()> {
         let asked = Instant::now();
-        let outcome = self.in_time(self.ping()).await;
-        if self.contact.silence() < asked.elapsed() { Ok(()) } else { outcome }
+        let has_answered = || self.contact.silence() < asked.elapsed();
+        let probes = (0..PROBES).map(|number| {
+            Box::pin(async move {
+                sleep(PROBE_INTERVAL * number).await;
+                if has_answered() { Ok(()) } else { self.ping().await }
+            })
+        });
+        let outcome = self.in_time(async { select_ok(probes).await.map(drop) }).await;
+        if has_answered() { Ok(()) } else { outcome }
     }
 
     /// The cheapest request that the store has.
     async fn ping(&self) -> Result<()> {
         match &self.bulk {
             Some(bulk) => bulk.read(&[]).await.map(drop).map_err(|error| error.context(&self.url)),
-            None => self.ask_for_nothing().await.inspect(|()| self.contact.hear()),
+            None => self.ask_for_nothing().await,
         }
     }
 
     async fn ask_for_nothing(&self) -> Result<()> {
-        match self.objects.get(&Path::from("probe")).await {
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(self.explain("probe", &error)),
-        }
+        let error = match self.objects.get(&Path::from("probe")).await {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => return Ok(()),
+            Err(error) => self.explain("probe", &error),
+        };
+        if error.kind == ErrorKind::Overloaded { Ok(()) } else { Err(error) }
     }
 
     async fn in_time(&self, request: impl Future<Output = Result<()>>) -> Result<()> {
         let silent = |_| ErrorKind::StoreUnavailable.with(format!("store {} is silent", self.url));
-        timeout(PROBE_TIMEOUT, request).await.map_err(silent)?
+        timeout(CHECK_TIMEOUT, request).await.map_err(silent)?
     }
 }

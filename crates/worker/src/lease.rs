@@ -113,7 +113,7 @@ impl Lease<'_> {
         let heartbeat = Heartbeat {
             number,
             resident_bytes: memory::resident_bytes(),
-            reaches_stores: self.stores.are_reachable(),
+            unreachable_stores: self.stores.unreachable(),
             draining,
             spooled_bytes: attempts.spooled_bytes(),
             kept_stages: self.stores.copies().stages(),

@@ -50,7 +50,7 @@ impl Stores {
         &self.clients.copies
     }
 
-    pub(crate) fn are_reachable(&self) -> bool {
-        self.clients.storage.is_reachable()
+    pub(crate) fn unreachable(&self) -> Vec<usize> {
+        self.clients.storage.unreachable_stores()
     }
 }

@@ -175,7 +175,7 @@ async fn old_leases_renew_nothing_and_the_next_registration_hears_of_no_old_atte
 #[tokio::test]
 async fn a_worker_says_that_it_cannot_reach_the_stores() {
     let mut rig = Rig::start().await;
-    rig.welcome().await.0.heartbeat_where(|heartbeat| !heartbeat.reaches_stores).await;
+    rig.welcome().await.0.heartbeat_where(|heartbeat| heartbeat.unreachable_stores == [0]).await;
 }
 
 #[tokio::test]

@@ -241,7 +241,7 @@ pub fn heartbeat(spooled_bytes: Vec<(AttemptId, u64)>) -> ToCoordinator {
     let heartbeat = Heartbeat {
         number: 0,
         resident_bytes: 0,
-        reaches_stores: true,
+        unreachable_stores: Vec::new(),
         draining: false,
         spooled_bytes,
         kept_stages: Vec::new(),

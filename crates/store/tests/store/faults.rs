@@ -182,16 +182,31 @@ async fn a_handshake_that_is_cut_or_goes_unanswered_is_begun_again() {
 }
 
 #[tokio::test]
-async fn one_lost_store_among_many_is_noticed_and_so_is_its_return() {
+async fn one_lost_store_among_many_is_noticed_and_the_spool_does_without_it() {
     let mut stores = futures::future::join_all((0..12).map(|_| TestStore::start())).await;
     let urls: Vec<_> = stores.iter().map(TestStore::url).collect();
     let storage = crossdock_storage::Storage::connect(&urls, &TestStore::secret()).unwrap();
     let trial = async {
-        assert!(storage.is_reachable());
         stores[9].stop().await;
-        eventually("the store is missed", || !storage.is_reachable()).await;
+        // Only a request that goes unanswered is a reason to probe.
+        tokio::select! {
+            () = eventually("the store is missed", || storage.unreachable_stores() == [9]) => {}
+            outcome = storage.list("tables") => panic!("the listing ended: {outcome:?}"),
+        }
+        assert!(!storage.is_cut_off(&[9]), "nobody reaches that store");
+        storage.is_cut_off(&[3]);
+        eventually("a node that misses a working store is cut off", || storage.is_cut_off(&[3])).await;
+
+        let paths: Vec<_> = (0..24).map(|number| format!("spool/q/{number}")).collect();
+        for path in &paths {
+            storage.put(path, noise(100)).await.unwrap();
+        }
+        let ranges: Vec<_> = paths.into_iter().map(|path| (path, 0..100)).collect();
+        assert_eq!(storage.get_ranges(&ranges).await.unwrap(), vec![noise(100); 24]);
+
         stores[9].restart().await;
-        eventually("the store is found again", || storage.is_reachable()).await;
+        eventually("the store is found again", || storage.unreachable_stores().is_empty()).await;
+        assert_eq!(storage.get_ranges(&ranges).await.unwrap(), vec![noise(100); 24]);
     };
     tokio::select! {
         () = trial => {}

@@ -1,0 +1,57 @@
+//! Keeps the spool usable while one of several stores is lost.
+//!
+//! An object's home is the store that its path hashes to. If that is lost, a spooled object goes to one of the next
+//! stores in the list instead, and readers look there too. This is safe only because each of the spool's names is
+//! written once. Tables and the catalog always stay at home.
+
+use crossdock_protocol::{ErrorKind, Result};
+use futures::future::BoxFuture;
+
+use crate::Storage;
+use crate::shard::Shard;
+use crate::wire::SPOOL;
+
+/// The home, and two more.
+const MAX_PLACES: usize = 3;
+
+impl Storage {
+    /// The stores that may hold `path`, its home first.
+    pub(crate) fn places_of(&self, path: &str) -> Vec<&Shard> {
+        let is_spooled = path.split('/').next() == Some(SPOOL);
+        let count = if is_spooled { MAX_PLACES.min(self.shards.len()) } else { 1 };
+        self.shards.iter().cycle().skip(self.shard_number(path)).take(count).map(|shard| &**shard).collect()
+    }
+}
+
+/// Sends `request` to the first of `places`, and to the later ones if that is lost or lacks the object.
+pub(crate) fn in_any<'a, T: Send + 'a, F: Future<Output = Result<T>> + Send + 'a>(
+    places: &'a [&'a Shard],
+    request: &'a (impl Fn(&'a Shard) -> F + Sync),
+) -> BoxFuture<'a, Result<T>> {
+    match places {
+        [] => unreachable!("every path has a home"),
+        [only] => Box::pin(request(only)),
+        [first, later @ ..] => Box::pin(with_fallback(first, request(first), move || in_any(later, request))),
+    }
+}
+
+/// Runs `request`, which goes to `shard`. If `fallback` does not succeed either, the error is that of `request`.
+pub(crate) async fn with_fallback<T, F: Future<Output = Result<T>>>(
+    shard: &Shard,
+    request: impl Future<Output = Result<T>>,
+    fallback: impl Fn() -> F,
+) -> Result<T> {
+    let once_lost = async {
+        shard.contact.until_lost().await;
+        fallback().await
+    };
+    let outcome = tokio::select! {
+        biased;
+        Ok(answer) = once_lost => return Ok(answer),
+        outcome = request => outcome,
+    };
+    match outcome {
+        Err(error) if error.kind == ErrorKind::Corrupt => fallback().await.or(Err(error)),
+        outcome => outcome,
+    }
+}

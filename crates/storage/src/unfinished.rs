@@ -1,0 +1,111 @@
+//! Finds and aborts the multipart uploads that a killed process left open.
+//!
+//! An S3 service keeps their parts, and bills for them, until someone aborts them, and no listing of objects shows them.
+//! Our own stores drop idle uploads by themselves.
+
+use std::time::Duration;
+
+use crossdock_protocol::{Error, ErrorKind, Result};
+use http::Method;
+use object_store::aws::AmazonS3;
+use object_store::client::{HttpRequest, HttpRequestBody, HttpService};
+use object_store::path::Path;
+use object_store::signer::{SignedUrlOptions, Signer};
+use serde::Deserialize;
+
+use crate::shard::Shard;
+use crate::transport::Transport;
+use crate::{Storage, parse};
+
+/// Long enough for clocks that disagree.
+const SIGNATURE_LIFETIME: Duration = Duration::from_secs(15 * 60);
+
+/// An upload that was begun and neither completed nor aborted. Its writer may still be alive.
+#[derive(Clone, Debug)]
+pub struct UnfinishedUpload {
+    pub path: String,
+    id: String,
+}
+
+/// What is needed for `ListMultipartUploads`, which `object_store` lacks.
+pub(crate) struct Bucket {
+    pub client: AmazonS3,
+    pub transport: Transport,
+    /// What comes before a path in a key: nothing, or the cluster's root and a `/`.
+    pub key_prefix: String,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct Page {
+    upload: Vec<Entry>,
+    is_truncated: bool,
+    next_key_marker: String,
+    next_upload_id_marker: String,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Entry {
+    key: String,
+    upload_id: String,
+}
+
+impl Storage {
+    /// The unfinished uploads under `prefix` that will not go away by themselves.
+    pub async fn unfinished_uploads(&self, prefix: &str) -> Result<Vec<UnfinishedUpload>> {
+        let mut uploads = Vec::new();
+        for shard in self.shards.iter() {
+            let Some(bucket) = &shard.bucket else { continue };
+            let key_prefix = format!("{}{prefix}/", bucket.key_prefix);
+            let mut page = Page { is_truncated: true, ..Page::default() };
+            while page.is_truncated {
+                page = shard.persist(self.read(0), || bucket.page_after(shard, &key_prefix, &page)).await?;
+                let ours = page.upload.iter().filter(|entry| entry.key.starts_with(&key_prefix));
+                uploads.extend(ours.map(|entry| UnfinishedUpload {
+                    path: entry.key[bucket.key_prefix.len()..].to_owned(),
+                    id: entry.upload_id.clone(),
+                }));
+            }
+        }
+        Ok(uploads)
+    }
+
+    /// Aborting an upload that has ended meanwhile succeeds.
+    pub async fn abort_upload(&self, upload: &UnfinishedUpload) -> Result<()> {
+        let shard = self.shard_of(&upload.path);
+        let location = parse(&upload.path)?;
+        let abort = || async {
+            match shard.objects.abort_multipart(&location, &upload.id).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(()),
+                outcome => outcome,
+            }
+        };
+        shard.retry(self.write(0), &upload.path, abort).await
+    }
+}
+
+impl Bucket {
+    async fn page_after(&self, shard: &Shard, key_prefix: &str, previous: &Page) -> Result<Page> {
+        let explain = |error| shard.explain(key_prefix, &error);
+        let failed = |error| explain(object_store::Error::Generic { store: "S3", source: Box::new(error) });
+        let mut query = vec![("uploads", ""), ("prefix", key_prefix)];
+        let markers = [
+            ("key-marker", &*previous.next_key_marker),
+            ("upload-id-marker", &previous.next_upload_id_marker),
+        ];
+        query.extend(markers.into_iter().filter(|(_, marker)| !marker.is_empty()));
+        let options = SignedUrlOptions::new().with_query(query);
+        let url = self.client.signed_url_opts(Method::GET, &Path::ROOT, SIGNATURE_LIFETIME, &options).await;
+
+        let mut request = HttpRequest::new(HttpRequestBody::empty());
+        *request.uri_mut() = url.map_err(explain)?.as_str().parse().map_err(unreadable)?;
+        let response = self.transport.call(request).await.map_err(failed)?;
+        let body = response.into_body().bytes().await.map_err(failed)?;
+        quick_xml::de::from_reader(&body[..]).map_err(unreadable)
+    }
+}
+
+fn unreadable(error: impl std::fmt::Display) -> Error {
+    ErrorKind::Configuration.with(format!("cannot list unfinished uploads: {error}"))
+}

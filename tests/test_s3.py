@@ -1,0 +1,85 @@
+"""A cluster on someone else's S3 service, which is distant, throttles, fails, and charges for each request."""
+import time
+
+from harness import Reference, Running, harrowgate_query, wait_until
+
+MAIN_JOB = harrowgate_query("reconciliation")
+LARGE_WRITE = "CREATE TABLE digests AS SELECT md5(n::text) AS digest FROM generate_series(1, 3000000) t(n)"
+ONE_TASK = {"crossdock.task_bytes": 1 << 40}
+
+
+def outcomes(bucket, *wanted):
+    return sum(count for (_, outcome), count in bucket.requests().items() if outcome in wanted)
+
+
+def loaded(start_cluster, bucket, data):
+    cluster = start_cluster(workers=3, **bucket.cluster_options)
+    for table in ("orders", "events"):
+        cluster.load(table, data / table)
+    return cluster
+
+
+def assert_no_attempt_was_harmed(cluster):
+    assert cluster.value("SELECT count(*) FROM system.tasks WHERE state IN ('failed', 'lost')") == 0
+    assert not any("cannot reach a store" in worker.log() for worker in cluster.workers)
+
+
+def test_errors_and_cut_answers_cost_no_attempt(start_cluster, bucket, large_harrowgate):
+    bucket.set(fail=0.03, fail_after=0.03, cut=0.05)
+    cluster = loaded(start_cluster, bucket, large_harrowgate)
+    Reference(large_harrowgate).check(MAIN_JOB, cluster.query(MAIN_JOB))
+    assert outcomes(bucket, "InternalError") and outcomes(bucket, "cut")
+    assert_no_attempt_was_harmed(cluster)
+
+
+def test_throttling_slows_the_requests_and_fails_nothing(start_cluster, bucket, large_harrowgate):
+    cluster = loaded(start_cluster, bucket, large_harrowgate)
+    bucket.set(reads_per_s=40, writes_per_s=40)
+    bucket.requests(reset=True)
+    Reference(large_harrowgate).check(MAIN_JOB, cluster.query(MAIN_JOB))
+    assert 0 < outcomes(bucket, "SlowDown") < bucket.requests().total() * 0.6, bucket.requests()
+    assert_no_attempt_was_harmed(cluster)
+
+
+def test_a_read_that_is_slow_to_begin_is_hedged(start_cluster, bucket, large_harrowgate):
+    cluster = loaded(start_cluster, bucket, large_harrowgate)
+    bucket.set(median_ms=5, p99_ms=2000)
+    bucket.requests(reset=True)
+    Reference(large_harrowgate).check(MAIN_JOB, cluster.query(MAIN_JOB))
+    # The proxy sees the loser of each race hang up.
+    wait_until(lambda: bucket.requests()["GET", "abandoned"], "a request that was overtaken")
+
+
+def test_no_upload_is_left_behind_by_a_killed_worker_or_coordinator(start_cluster, bucket):
+    bucket.set(mb_per_s=10)
+    cluster = start_cluster(**bucket.cluster_options)
+    write = Running(cluster, LARGE_WRITE, ONE_TASK)
+    write.wait_until(bucket.unfinished_uploads, "an upload began")
+    for worker in cluster.workers:
+        worker.kill()
+    assert bucket.unfinished_uploads()
+    bucket.set(mb_per_s=0)
+    cluster.restore()
+    wait_until(write.is_done, "the write")
+    wait_until(lambda: not bucket.unfinished_uploads(), "the killed worker's upload to be aborted")
+    assert cluster.value("SELECT count(*) FROM digests") == 3_000_000
+
+    neighbour = "crossdock-two/tables/file"
+    bucket.client.create_multipart_upload(Bucket=bucket.name, Key=neighbour)
+    bucket.client.create_multipart_upload(Bucket=bucket.name, Key="crossdock/tables/left by the last coordinator")
+    cluster.coordinator.restart()
+    cluster.restore()
+    assert bucket.unfinished_uploads() == [neighbour]
+
+
+def test_an_idle_cluster_sends_almost_no_requests(start_cluster, bucket):
+    cluster = start_cluster(workers=4, cores=1, **bucket.cluster_options)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+
+    def requests_in_five_seconds():
+        bucket.requests(reset=True)
+        time.sleep(5)
+        return bucket.requests().total()
+
+    wait_until(lambda: requests_in_five_seconds() == 0, "five seconds without a request")
+    assert cluster.query("SELECT n FROM t") == [(1,)]
