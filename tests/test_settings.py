@@ -1,10 +1,12 @@
 """A node that is started wrongly says what is wrong, and changes nothing."""
 import json
+import mmap
+import shutil
 import socket
 
 import pytest
 
-from harness import crossdock, wait_until
+from harness import BINARY, crossdock, wait_until
 
 SECRET = {"CROSSDOCK_SECRET": "long enough to be a secret"}
 WORKER = ["worker", "--coordinator", "127.0.0.1:1"]
@@ -85,3 +87,17 @@ def test_a_worker_remembers_its_cluster_across_a_restart(start_cluster):
     wait_until(lambda: any(old_id in node.log().rpartition("starting")[2] for node in (worker, cluster.coordinator)),
                "the empty store to be noticed")
     cluster.coordinator.kill()
+
+
+def test_a_worker_of_another_build_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    copy, other = cluster.add_worker(), cluster.add_worker()
+    copy.binary, other.binary = shutil.copy(BINARY, tmp_path / "copy"), shutil.copy(BINARY, tmp_path / "other")
+    # One letter of one message stands for any difference at all.
+    with open(other.binary, "r+b") as file, mmap.mmap(file.fileno(), 0) as program:
+        program[program.find(b"waiting for the coordinator")] = ord("W")
+    copy.start()
+    assert other.start().wait() != 0 and "one executable" in other.log()
+    cluster.wait_for_workers(2)
+    for path in tmp_path.iterdir():
+        path.unlink()

@@ -56,10 +56,11 @@ class Node:
         self.name, self.role, self.host, self.options = name, role, host, options
         self.dir, self.log_path, self.environment = folder / name, folder / f"{name}.log", dict(environment)
         self.process, self.should_run, self.peak_bytes = None, False, 0
+        self.binary = BINARY
         self.launcher = []  # A command that sets something up and then becomes the node, such as nsenter.
 
     def start(self):
-        command = [*self.launcher, BINARY, self.role, "--host", self.host, "--dir", self.dir, *map(str, self.options)]
+        command = [*self.launcher, self.binary, self.role, "--host", self.host, "--dir", self.dir, *map(str, self.options)]
         with open(self.log_path, "a") as log:
             self.process = subprocess.Popen(command, env=self.environment, stdin=subprocess.DEVNULL,
                                             stdout=log, stderr=log)

@@ -125,7 +125,12 @@ impl Append {
     /// Takes a file that was put in this append's folder as it came.
     pub async fn add_loaded_file(&mut self, path: &str, bytes: u64) -> Result<()> {
         let files = &self.catalog.shared.files;
-        let footer = files.reader.footer(&FileId::unique(files.storage.url_of(path), bytes)).await?;
+        let file = FileId::unique(files.storage.url_of(path), bytes);
+        // Whatever is wrong with the footer, the file came that way.
+        let footer = files.reader.footer(&file).await.map_err(|error| match error.kind {
+            ErrorKind::Corrupt => ErrorKind::BadFile.with(error.message),
+            _ => error,
+        })?;
         if self.layout.is_none() {
             let columns = footer.fields().iter().map(|field| NewColumn {
                 name: field.name().clone(),

@@ -216,7 +216,8 @@ impl Node {
         process::raise_open_file_limit()?;
         let folder = options.dir.display();
         std::fs::create_dir_all(&options.dir).with_context(|| format!("cannot use the folder {folder}"))?;
-        tracing::info!(role, version = env!("CARGO_PKG_VERSION"), host = %options.host, %folder, "starting");
+        let build = crossdock_link::build_fingerprint()?;
+        tracing::info!(role, build, host = %options.host, %folder, "starting");
         Ok(Self { secret, shutdown: process::shutdown_signal()? })
     }
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
-use crossdock_protocol::{ErrorKind, FileId, Result};
+use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, Resources};
 use parquet::file::metadata::ColumnChunkMetaData;
 
@@ -32,7 +32,7 @@ impl Fetcher<'_> {
         let mut bytes = ChunkBytes {
             reader: self.reader.clone(),
             resources: self.resources.clone(),
-            file: self.footer.file.clone(),
+            footer: self.footer.clone(),
             is_worth_caching: self.is_worth_caching,
             window_bytes: self.window_bytes,
             window: Bytes::new(),
@@ -49,7 +49,7 @@ impl Fetcher<'_> {
 pub(crate) struct ChunkBytes {
     reader: Reader,
     resources: Resources,
-    file: FileId,
+    footer: Arc<Footer>,
     is_worth_caching: bool,
     range: Range<u64>,
     window_bytes: u64,
@@ -76,6 +76,10 @@ impl ChunkBytes {
 
     pub fn range(&self) -> &Range<u64> {
         &self.range
+    }
+
+    pub fn has_block_checksums(&self) -> bool {
+        self.footer.has_block_checksums()
     }
 
     /// Skips to `position`. Windows that are passed over are not fetched.
@@ -143,13 +147,14 @@ impl ChunkBytes {
         }
         let start = position - (position - self.range.start) % self.window_bytes;
         let range = start..self.range.end.min(start + self.window_bytes);
-        let key = (self.file.clone(), range.clone());
+        let key = (self.footer.file.clone(), range.clone());
         if let Some(bytes) = self.reader.windows.get(&key) {
             return Some((range, Fetch::Cached(bytes)));
         }
         let (reader, is_worth_caching) = (self.reader.clone(), self.is_worth_caching);
+        let footer = self.footer.clone();
         let fetch = self.resources.spawn(async move {
-            let read = reader.storage.read_file(&key.0, key.1.clone());
+            let read = footer.read_range(&reader.storage, key.1.clone());
             if is_worth_caching { reader.windows.get_or_load(key.clone(), read).await } else { read.await }
         });
         Some((range, Fetch::Running(fetch)))

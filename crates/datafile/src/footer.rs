@@ -7,6 +7,7 @@ use arrow::array::{Array, ArrayRef, BooleanArray};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, TimeUnit};
+use bytes::Bytes;
 use crossdock_expression::{canonical_type, cast};
 use crossdock_plan::{FileSplit, Scan, TableColumn};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
@@ -20,6 +21,9 @@ use parquet::file::metadata::{
     ColumnChunkMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
 };
 
+use crate::calendar::LegacyCalendar;
+use crate::checksums::BlockChecksums;
+use crate::limits::check_footer_limits;
 use crate::prune::{Bounds, Outcomes};
 
 /// Most footers fit in this, and then take one request.
@@ -30,6 +34,8 @@ const HEADER_BYTES: u64 = 4;
 
 pub struct Footer {
     pub file: FileId,
+    /// Only files that Crossdock wrote or loaded have them.
+    checksums: Option<BlockChecksums>,
     pub(crate) arrow: ArrowReaderMetadata,
     /// For each top-level column, the Parquet leaves that hold it.
     leaves: Vec<Range<usize>>,
@@ -40,25 +46,57 @@ pub struct Footer {
 impl Footer {
     pub(crate) async fn read(storage: &Storage, file: &FileId) -> Result<Self> {
         let file_bytes = file.bytes;
-        let last = |bytes: u64| storage.read_file(file, file_bytes.saturating_sub(bytes)..file_bytes);
+        let overhead_bytes = BlockChecksums::overhead_bytes(file_bytes);
+        let last = |bytes: u64| {
+            storage.read_file(file, file_bytes.saturating_sub(bytes + overhead_bytes)..file_bytes)
+        };
         let mut tail = last(FIRST_READ_BYTES).await?;
-        let length = tail.last_chunk().and_then(|end| FooterTail::try_new(end).ok());
-        let length = length.ok_or_else(|| bad_file("it is not a Parquet file, or it is cut short"))?;
-        if length.is_encrypted_footer() {
-            return Err(ErrorKind::Unsupported.with("encrypted Parquet files cannot be read"));
+        let has_checksums = BlockChecksums::are_in(&tail);
+        let length = footer_length(&tail, file_bytes).map_err(|error| match has_checksums {
+            true => ErrorKind::Corrupt.with("the file is damaged in its last bytes"),
+            false => error,
+        })?;
+        let start = file_bytes - length;
+        // The block in which the footer begins is needed whole.
+        let needed_start =
+            if has_checksums { start.saturating_sub(BlockChecksums::block_bytes(file_bytes)) } else { start };
+        if file_bytes - needed_start > tail.len() as u64 {
+            tail = last(length).await?;
         }
-        let length = length.metadata_length() + FOOTER_SIZE;
-        if length as u64 > file_bytes.saturating_sub(HEADER_BYTES).min(LARGEST_FOOTER_BYTES) {
-            return Err(bad_file(format!("its footer claims to be {length} bytes long")));
-        }
-        if length > tail.len() {
-            tail = last(length as u64).await?;
-        }
-        Self::decode(file.clone(), &tail[tail.len() - length..tail.len() - FOOTER_SIZE])
+        let tail_start = file_bytes - tail.len() as u64;
+        let part = |range: Range<u64>| match range.start.checked_sub(tail_start) {
+            Some(offset) => Ok(tail.slice(offset as usize..(range.end - tail_start) as usize)),
+            None => Err(ErrorKind::Corrupt.with("its checksums do not fit its size")),
+        };
+        let checksums = has_checksums.then(|| BlockChecksums::decode(&tail, file_bytes)).transpose()?;
+        let encoded = match &checksums {
+            Some(checksums) => {
+                let range = start..checksums.covered_bytes();
+                checksums.verify(&range, part(checksums.widen(&range)?)?)?
+            }
+            None => part(start..file_bytes - FOOTER_SIZE as u64)?,
+        };
+        Self::decode(file.clone(), checksums, &encoded)
     }
 
-    fn decode(file: FileId, bytes: &[u8]) -> Result<Self> {
-        let damaged = |error| bad_file(format!("its footer is damaged: {error}"));
+    /// The only way to the rest of the file, so that nothing is used unchecked.
+    pub(crate) async fn read_range(&self, storage: &Storage, range: Range<u64>) -> Result<Bytes> {
+        let Some(checksums) = &self.checksums else { return storage.read_file(&self.file, range).await };
+        let blocks = storage.read_file(&self.file, checksums.widen(&range)?).await?;
+        checksums.verify(&range, blocks)
+    }
+
+    /// If so, its pages' CRCs need no checking: they were checked before the checksums were added.
+    pub(crate) fn has_block_checksums(&self) -> bool {
+        self.checksums.is_some()
+    }
+
+    fn decode(
+file: FileId,        checksums: Option<BlockChecksums>,
+        bytes: &[u8],
+    ) -> Result<Self> {
+        let damaged = |error| ErrorKind::Corrupt.with(format!("its footer is damaged: {error}"));
+        check_footer_limits(bytes)?;
         let metadata = ParquetMetaDataReader::decode_metadata(bytes).map_err(damaged)?;
         check_layout(&metadata, file.bytes)?;
         // A writer's Arrow schema would bring dictionaries and other spellings that we only undo.
@@ -78,12 +116,14 @@ impl Footer {
             return Err(bad_file("one of its columns is a group with nothing in it"));
         }
         let bounds = leaves.iter().map(|_| OnceLock::new()).collect();
-        Ok(Self { file, arrow, leaves, bounds })
+        Ok(Self { file, checksums, arrow, leaves, bounds })
     }
 
     /// Counts the bounds as if all had been made.
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.arrow.metadata().memory_size() + self.leaves.len() * (1024 + 64 * self.row_groups().len())
+        let checksum_bytes = self.checksums.as_ref().map_or(0, BlockChecksums::memory_bytes);
+        let bound_bytes = self.leaves.len() * (1024 + 64 * self.row_groups().len());
+        self.arrow.metadata().memory_size() + checksum_bytes + bound_bytes
     }
 
     /// The top-level columns, typed as they are stored.
@@ -179,7 +219,9 @@ impl Footer {
             groups.iter().map(|group| test(group.column(leaf))).collect::<BooleanBuffer>()
         };
         let untrusted = BooleanArray::from(each(&has_misordered_bounds));
-        let convert = |values: ArrayRef| cast(&nullif(&values, &untrusted).ok()?, data_type).ok();
+        let convert = |values: ArrayRef| {
+            self.rebased(field, cast(&nullif(&values, &untrusted).ok()?, data_type).ok()?).ok()
+        };
         let bounds = Bounds {
             min: convert(converter.row_group_mins(groups).ok()?)?,
             max: convert(converter.row_group_maxes(groups).ok()?)?,
@@ -191,10 +233,38 @@ impl Footer {
         (bounds.min.len() == groups.len()).then(|| bounds.allowing_for_nans(&may_have_nans))
     }
 
+    pub(crate) fn legacy_calendar(&self, field: usize) -> Option<LegacyCalendar> {
+        let leaves = &self.arrow.parquet_schema().columns()[self.leaves[field].clone()];
+        let has_int96 = leaves.iter().any(|leaf| leaf.physical_type() == PhysicalType::INT96);
+        LegacyCalendar::of(self.arrow.metadata().file_metadata(), has_int96)
+    }
+
+    /// Brings values or bounds of `field` into our calendar, if the file is in another.
+    pub(crate) fn rebased(&self, field: usize, values: ArrayRef) -> Result<ArrayRef> {
+        match self.legacy_calendar(field) {
+            Some(calendar) => calendar.rebase(values),
+            None => Ok(values),
+        }
+    }
+
     /// The one leaf of a column that is not nested.
     pub(crate) fn plain_leaf(&self, field: usize) -> Option<usize> {
         (!self.fields()[field].data_type().is_nested()).then(|| self.leaves[field].start)
     }
+}
+
+/// From the footer's first byte to the end of the file.
+fn footer_length(tail: &[u8], file_bytes: u64) -> Result<u64> {
+    let ending = tail.last_chunk().and_then(|end| FooterTail::try_new(end).ok());
+    let ending = ending.ok_or_else(|| bad_file("it is not a Parquet file, or it is cut short"))?;
+    if ending.is_encrypted_footer() {
+        return Err(ErrorKind::Unsupported.with("encrypted Parquet files cannot be read"));
+    }
+    let length = (ending.metadata_length() + FOOTER_SIZE) as u64;
+    if length > file_bytes.saturating_sub(HEADER_BYTES).min(LARGEST_FOOTER_BYTES) {
+        return Err(ErrorKind::Corrupt.with(format!("its footer claims to be {length} bytes long")));
+    }
+    Ok(length)
 }
 
 /// As nanoseconds, which is how they would be read, Spark's 96-bit timestamps wrap around after 2262.
@@ -270,7 +340,11 @@ fn check_layout(metadata: &ParquetMetaData, file_bytes: u64) -> Result<()> {
         && rows == Some(metadata.file_metadata().num_rows())
         && spans.iter().all(|span| !span.is_empty())
         && spans.is_sorted_by(|earlier, later| earlier.end <= later.start);
-    if sound { Ok(()) } else { Err(bad_file("its footer describes data that the file does not hold")) }
+    if sound {
+        Ok(())
+    } else {
+        Err(ErrorKind::Corrupt.with("its footer describes data that the file does not hold"))
+    }
 }
 
 fn bad_file(reason: impl Into<String>) -> Error {

@@ -2,12 +2,17 @@
 //!
 //! A scan skips what the files' statistics rule out, fetches the rest in windows of bounded size,
 //! and decodes a column only for the rows that have passed the filters so far. Files never change,
-//! so whatever is cached by their identity stays right. This crate does not know which files make a table.
+//! so whatever is cached by their identity stays right. Bytes are checked against the file's
+//! `checksums` as they are fetched, or else against its pages' CRCs as they are decoded. This crate
+//! does not know which files make a table.
 
 mod cache;
+mod calendar;
+mod checksums;
 mod decode;
 mod fetch;
 mod footer;
+mod limits;
 mod memory;
 pub mod prune;
 mod scan;
@@ -18,13 +23,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use cache::Cache;
+pub use checksums::ChecksumWriter;
 use crossdock_plan::{Batches, FileSplit, KeyFilter, Scan};
 use crossdock_protocol::{Access, FileId, Result};
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
 pub use decode::{PageCache, PageFiller};
 pub use footer::Footer;
-pub use write::{WrittenFile, parquet_writer, transform, write};
+pub use limits::check_footer_limits;
+pub use write::{ParquetWriter, WrittenFile, parquet_writer, transform, write};
 
 /// A file and a part of it.
 type Window = (FileId, Range<u64>);

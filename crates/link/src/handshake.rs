@@ -1,4 +1,4 @@
-//! From a bare socket to a peer that holds the secret and runs our version.
+//! From a bare socket to a peer that holds the secret and runs our build.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -10,10 +10,7 @@ use tokio::time::timeout;
 use tokio_rustls::rustls::{self, AlertDescription, pki_types::ServerName};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::Stream;
-
-/// Messages do not describe themselves, so only nodes of one release can understand each other.
-const VERSION: &str = env!("CARGO_PKG_VERSION");
+use crate::{Stream, build_fingerprint};
 
 /// Shorter than the kernel's back-off, so that a healed network is noticed at once.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -25,27 +22,30 @@ pub(crate) async fn open(address: &str, connector: &TlsConnector) -> Result<(Str
     socket.set_nodelay(true)?;
     let handshake = async {
         let stream = connector.connect(ServerName::from(peer.ip()), socket).await.map_err(explain)?;
-        compare_versions(stream.into()).await
+        compare_builds(stream.into()).await
     };
     Ok((timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| silence())??, peer))
 }
 
 pub(crate) async fn answer(socket: TcpStream, acceptor: &TlsAcceptor) -> Result<Stream> {
     socket.set_nodelay(true)?;
-    let handshake = async { compare_versions(acceptor.accept(socket).await.map_err(explain)?.into()).await };
+    let handshake = async { compare_builds(acceptor.accept(socket).await.map_err(explain)?.into()).await };
     timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| silence())?
 }
 
-/// Each end sends a length byte and its version. This much must never change between releases.
-async fn compare_versions(mut stream: Stream) -> Result<Stream> {
-    stream.write_all(&[&[VERSION.len() as u8], VERSION.as_bytes()].concat()).await?;
+/// Each end sends a length byte and its fingerprint. This much must never change between releases.
+async fn compare_builds(mut stream: Stream) -> Result<Stream> {
+    let ours = build_fingerprint()?;
+    stream.write_all(&[&[ours.len() as u8], ours.as_bytes()].concat()).await?;
     stream.flush().await?;
     let mut theirs = vec![0; stream.read_u8().await.map_err(explain)?.into()];
     stream.read_exact(&mut theirs).await?;
-    if theirs != VERSION.as_bytes() {
+    if theirs != ours.as_bytes() {
         let theirs = String::from_utf8_lossy(&theirs);
-        let message = format!("the other node runs Crossdock {theirs}, and this one {VERSION}");
-        return Err(ErrorKind::Configuration.with(message).with_hint("Run one version on every node."));
+        let message = format!("the other node runs Crossdock {theirs}, and this one {ours}");
+        return Err(ErrorKind::Configuration
+            .with(message)
+            .with_hint("Run copies of one executable on the coordinator and on every worker."));
     }
     Ok(stream)
 }

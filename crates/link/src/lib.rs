@@ -1,9 +1,10 @@
 //! Ordered, typed connections between nodes that share a secret.
 //!
 //! Every connection is TLS with a key derived from the secret (see [`tls`]). The two ends then
-//! compare versions, and only after that does either decode a message. This crate does not know
+//! compare builds, and only after that does either decode a message. This crate does not know
 //! what the messages mean, and never reconnects: a closed connection is news that its owner needs.
 
+mod fingerprint;
 mod frames;
 mod handshake;
 pub mod tls;
@@ -12,6 +13,7 @@ use std::marker::PhantomData;
 use std::net::SocketAddr;
 
 use crossdock_protocol::{Error, ErrorKind, Result, Secret};
+pub use fingerprint::build_fingerprint;
 pub use frames::{MAX_MESSAGE_BYTES, Receiver, Sender};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
@@ -38,9 +40,11 @@ impl<Out, In> Connection<Out, In> {
 
 /// Connects to `address`, a `host:port`.
 ///
-/// A wrong secret is an `Authentication` error and another version a `Configuration` error.
+/// A wrong secret is an `Authentication` error and another build a `Configuration` error.
 /// Anything that may pass, silence included, is an `Io` error.
 pub async fn connect<Out, In>(address: &str, secret: &Secret) -> Result<Connection<Out, In>> {
+    // The first call takes a moment, which must not count against the handshake.
+    build_fingerprint()?;
     let connector = TlsConnector::from(tls::client_config(secret));
     let opened = handshake::open(address, &connector).await;
     let (stream, peer) = opened.map_err(|error| error.context(format!("cannot connect to {address}")))?;
@@ -57,6 +61,7 @@ pub struct Listener<Out, In> {
 
 impl<Out, In> Listener<Out, In> {
     pub async fn bind(address: SocketAddr, secret: Secret) -> Result<Self> {
+        build_fingerprint()?;
         let socket = listen(address).await?;
         Ok(Self {
             address: socket.local_addr()?,

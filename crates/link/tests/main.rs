@@ -37,7 +37,7 @@ async fn refused<T>(listener: &mut Listener<Bytes, Bytes>, visitor: impl Future<
 async fn greet(address: std::net::SocketAddr, config: Arc<ClientConfig>) -> TlsStream<TcpStream> {
     let socket = TcpStream::connect(address).await.unwrap();
     let mut stream = TlsConnector::from(config).connect(address.ip().into(), socket).await.unwrap();
-    let version = env!("CARGO_PKG_VERSION");
+    let version = crossdock_link::build_fingerprint().unwrap();
     stream.write_all(&[&[version.len() as u8], version.as_bytes()].concat()).await.unwrap();
     stream
 }

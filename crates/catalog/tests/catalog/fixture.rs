@@ -30,8 +30,9 @@ pub async fn stage(
                 .unwrap();
         let mut writer = crossdock_datafile::parquet_writer(Vec::new(), rows.schema()).unwrap();
         writer.write(&rows).unwrap();
-        let (path, bytes) =
-            (format!("{}/{number:05}.parquet", append.folder()), writer.into_inner().unwrap());
+        writer.finish().unwrap();
+        let path = format!("{}/{number:05}.parquet", append.folder());
+        let bytes = std::mem::take(writer.output());
         let length = bytes.len() as u64;
         storage.put(&path, bytes.into()).await.unwrap();
         append.add_loaded_file(&path, length).await.unwrap();

@@ -17,7 +17,7 @@ use csv::StringRecord;
 use indicatif::{ProgressBar, ProgressBarIter};
 
 use super::hive;
-use super::infer::{common_type, type_of};
+use super::infer::Inference;
 
 const DELIMITERS: [u8; 4] = [b'|', b'\t', b';', b','];
 const LONGEST_HEADER_BYTES: u64 = 1 << 20;
@@ -31,30 +31,27 @@ pub fn is_csv(path: &Path) -> bool {
 /// Gives each column the first type that holds all its values in all the files, so it reads them all.
 pub fn infer_columns(paths: &[PathBuf]) -> Result<Vec<TableColumn>> {
     let mut columns: Vec<TableColumn> = Vec::new();
+    let mut inferences: Vec<Inference> = Vec::new();
     for path in paths {
         let mut infer = || {
             let (mut reader, header) = open(path, |_| true, &ProgressBar::hidden())?;
             if columns.is_empty() {
                 columns = header.iter().map(|name| TableColumn::new(0, name, DataType::Null)).collect();
+                inferences = vec![Inference::default(); columns.len()];
             }
             let (places, mut record) = (places_of(&header, &columns)?, StringRecord::new());
             while reader.read(&mut record)? {
-                for (column, &place) in columns
-                    .iter_mut()
-                    .zip(&places)
-                    .filter(|(column, _)| column.data_type != DataType::Utf8View)
-                {
-                    column.data_type = common_type(&column.data_type, type_of(&record[place]));
+                for (inference, &place) in inferences.iter_mut().zip(&places) {
+                    inference.see(&record[place]);
                 }
             }
             anyhow::Ok(())
         };
         infer().with_context(|| format!("cannot load {}", path.display()))?;
     }
-    columns
-        .iter_mut()
-        .filter(|column| column.data_type.is_null())
-        .for_each(|column| column.data_type = DataType::Utf8View);
+    for (column, inference) in columns.iter_mut().zip(inferences) {
+        column.data_type = inference.data_type();
+    }
     Ok(columns)
 }
 
@@ -80,7 +77,7 @@ pub fn convert(
             }
         }
         if lines.is_empty() {
-            return Ok(writer.close().map(drop)?);
+            return Ok(writer.finish()?);
         }
         writer.write(&parse(&mut texts, &schema, &lines)?)?;
         lines.clear();

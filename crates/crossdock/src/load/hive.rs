@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use arrow::array::{ArrayRef, RecordBatch, StringViewArray, UInt32Array};
 use arrow::compute::take_record_batch;
 use bytes::Bytes;
+use crossdock_datafile::ChecksumWriter;
 use crossdock_expression::cast;
 use crossdock_plan::{BATCH_ROWS, TableColumn};
 use parquet::arrow::ArrowWriter;
@@ -91,14 +92,20 @@ pub fn widen(
     let added_footer = ParquetMetaDataReader::new().parse_and_finish(&added)?;
     let fields = [footer, &added_footer].map(|footer| footer.file_metadata().schema().get_fields()).concat();
     let schema = Type::group_type_builder("schema").with_fields(fields).build()?;
-    let mut writer = SerializedFileWriter::new(output, Arc::new(schema), Arc::default())?;
+    // Spark's notes say which calendar its dates are in. Any note of a schema would now be wrong.
+    let mut notes = footer.file_metadata().key_value_metadata().cloned().unwrap_or_default();
+    notes.retain(|note| note.key.starts_with("org.apache.spark.") && !note.key.ends_with("row.metadata"));
+    let properties = WriterProperties::builder().set_key_value_metadata(Some(notes)).build();
+    let mut writer =
+        SerializedFileWriter::new(ChecksumWriter::new(output), Arc::new(schema), Arc::new(properties))?;
     for (group, added_group) in groups.zip(added_footer.row_groups()) {
         let mut wide = writer.next_row_group()?;
         copy_columns(file, group, &mut wide)?;
         copy_columns(&added, added_group, &mut wide)?;
         wide.close()?;
     }
-    Ok(writer.close().map(drop)?)
+    writer.finish()?;
+    Ok(writer.inner_mut().finish()?)
 }
 
 /// A Parquet file that repeats one row, in row groups of the same sizes as `groups`. It is tiny.

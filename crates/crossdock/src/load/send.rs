@@ -1,29 +1,33 @@
 //! Sends one file of a load, as Parquet.
 //!
 //! Every Parquet file is read to its end here before it is sent. The coordinator looks only at footers,
-//! and a damaged page that got into a table would fail its queries from then on.
+//! and a damaged page that got into a table would fail its queries from then on. The file is then
+//! sent with checksums added, which guard it from there on.
 
 use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::{BufReader, BufWriter, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
+use crossdock_datafile::{ChecksumWriter, check_footer_limits};
 use crossdock_plan::TableColumn;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use parquet::errors::ParquetError;
-use parquet::file::metadata::ParquetMetaData;
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{FooterTail, ParquetMetaData};
 use reqwest::Body;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
-use tokio_util::io::ReaderStream;
 
 use super::client::Load;
 use super::{csv, hive};
 
 const CHUNK_BYTES: usize = 1 << 20;
+/// Encoders pass errors on as text, so this one is known by its words.
+const UPLOAD_ENDED: &str = "the upload has ended";
 
 pub struct Sender<'a> {
     pub load: &'a Load<'a>,
@@ -54,9 +58,13 @@ impl Sender<'_> {
             let widen = move |output| hive::widen(&file, &footer, &values, bar.wrap_write(output));
             return self.send_converted(number, widen).await;
         }
-        let chunks = ReaderStream::with_capacity(tokio::fs::File::open(path).await?, CHUNK_BYTES);
-        let chunks = chunks.inspect_ok(move |chunk| bar.inc(chunk.len() as u64));
-        self.load.upload(number, Body::wrap_stream(chunks)).await
+        let file = File::open(path)?;
+        let copy = move |output| {
+            let mut output = ChecksumWriter::new(output);
+            std::io::copy(&mut BufReader::with_capacity(CHUNK_BYTES, bar.wrap_read(file)), &mut output)?;
+            Ok(output.finish()?)
+        };
+        self.send_converted(number, copy).await
     }
 
     /// Uploads what `convert` writes, while it writes.
@@ -71,7 +79,7 @@ impl Sender<'_> {
         let sent = self.load.upload(number, Body::wrap_stream(chunks)).await;
         // Each side's failure breaks the other, so report the cause and not its echo.
         match conversion.await? {
-            Err(error) if !error.is::<ParquetError>() => Err(error),
+            Err(error) if !format!("{error:#}").contains(UPLOAD_ENDED) => Err(error),
             converted => sent.and(converted),
         }
     }
@@ -85,7 +93,7 @@ impl Write for Pipe {
         self.0
             .blocking_send(bytes.to_vec())
             .map(|()| bytes.len())
-            .map_err(|_| std::io::ErrorKind::BrokenPipe.into())
+            .map_err(|_| std::io::Error::other(UPLOAD_ENDED))
     }
 
     fn flush(&mut self) -> std::io::Result<()> {
@@ -94,8 +102,10 @@ impl Write for Pipe {
 }
 
 fn check_parquet(path: &Path) -> Result<Arc<ParquetMetaData>> {
-    let builder = ParquetRecordBatchReaderBuilder::try_new(File::open(path)?);
-    let builder = builder.context("it is not a Parquet file, or its footer is damaged")?;
+    const NOT_PARQUET: &str = "it is not a Parquet file, or its footer is damaged";
+    let file = File::open(path)?;
+    check_footer_limits(&encoded_footer(&file).context(NOT_PARQUET)?)?;
+    let builder = ParquetRecordBatchReaderBuilder::try_new(file).context(NOT_PARQUET)?;
     let footer = builder.metadata().clone();
     let promised = footer.file_metadata().num_rows();
     let batches = builder.with_batch_size(4096).build().context("it is damaged")?;
@@ -104,5 +114,16 @@ fn check_parquet(path: &Path) -> Result<Arc<ParquetMetaData>> {
     if rows as i64 != promised {
         bail!("it is damaged: its footer promises {promised} rows, and it holds {rows}");
     }
+    Ok(footer)
+}
+
+fn encoded_footer(file: &File) -> Result<Vec<u8>> {
+    let end = file.metadata()?.len().checked_sub(FOOTER_SIZE as u64).context("it is too short")?;
+    let mut ending = [0; FOOTER_SIZE];
+    file.read_exact_at(&mut ending, end)?;
+    let length = FooterTail::try_new(&ending)?.metadata_length();
+    let start = end.checked_sub(length as u64).context("it is shorter than its footer")?;
+    let mut footer = vec![0; length];
+    file.read_exact_at(&mut footer, start)?;
     Ok(footer)
 }

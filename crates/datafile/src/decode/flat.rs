@@ -15,6 +15,7 @@ use super::pages::Pages;
 use super::plain::{Plain, spread};
 use super::stream::{Codec, Stream};
 use super::{Rows, converted, damaged, uneven};
+use crate::calendar::LegacyCalendar;
 use crate::fetch::Fetcher;
 use crate::memory::Held;
 
@@ -30,6 +31,7 @@ pub(crate) struct Decoder {
     pages: Pages,
     plain: Plain,
     data_type: DataType,
+    calendar: Option<LegacyCalendar>,
     has_flags: bool,
     is_huge: bool,
     rows: usize,
@@ -80,6 +82,7 @@ impl Decoder {
             pages,
             plain,
             data_type: data_type.clone(),
+            calendar: footer.legacy_calendar(field),
             has_flags,
             is_huge: !data_type.is_primitive() && chunk.uncompressed_size() > HUGE_CHUNK_BYTES,
             rows: footer.row_groups()[group].num_rows() as usize,
@@ -108,7 +111,7 @@ impl Decoder {
             let count = end.min(self.page.end_row) - row;
             let wanted = rows.wanted.as_ref().map(|wanted| wanted.slice(row - rows.first, count));
             let part = self.read_from_page(count, wanted)?;
-            parts.push(converted(self.plain.widened(part), &self.data_type)?);
+            parts.push(converted(self.plain.widened(part), &self.data_type, self.calendar)?);
             row += count;
         }
         match <[_; 1]>::try_from(parts) {

@@ -26,6 +26,8 @@ pub(super) struct Header {
     /// Nulls included.
     pub values: usize,
     pub encoding: ValueEncoding,
+    /// Of the stored bytes, if the writer chose to give one.
+    pub crc: Option<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -78,7 +80,15 @@ impl Header {
             _ => ValueEncoding::Other,
         };
         let values = if kind == PageKind::Other { 0 } else { inner.size(1)? };
-        Ok(Self { kind, decompressed_bytes: page.size(2)?, stored_bytes: page.size(3)?, values, encoding })
+        let crc = page.numbers[4].map(|crc| crc as u32);
+        Ok(Self {
+            kind,
+            decompressed_bytes: page.size(2)?,
+            stored_bytes: page.size(3)?,
+            values,
+            encoding,
+            crc,
+        })
     }
 }
 
@@ -101,7 +111,7 @@ impl Fields {
                     continue;
                 }
                 DOUBLE => {
-                    bytes.seek(bytes.position() + 8);
+                    bytes.seek(bytes.position().saturating_add(8));
                     continue;
                 }
                 STRUCT if depth < DEEPEST_STRUCT => {

@@ -1,20 +1,27 @@
 //! Decodes any column with the `parquet` crate, which holds one whole page of it at a time.
 
-use std::io::Read;
+use std::io::{Chain, Read};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::compute::filter;
 use arrow::datatypes::DataType;
-use bytes::Bytes;
+use bytes::buf::Reader;
+use bytes::{Buf, Bytes};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
-use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowGroups};
+use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
+use parquet::column::page::{Page, PageIterator, PageMetadata, PageReader};
 use parquet::errors::ParquetError;
+use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use parquet::file::reader::{ChunkReader, Length};
+use parquet::file::serialized_reader::SerializedPageReader;
+use parquet::schema::types::ColumnDescPtr;
 
+use super::expansion::{HEADER_START_BYTES, decoded_bytes, decompressed_bytes};
 use super::{Rows, converted, uneven};
+use crate::calendar::LegacyCalendar;
 use crate::fetch::{ChunkBytes, Fetcher};
 use crate::memory::Held;
 
@@ -22,26 +29,30 @@ pub(crate) struct Decoder {
     batches: ParquetRecordBatchReader,
     source: Source,
     data_type: DataType,
+    calendar: Option<LegacyCalendar>,
     next_row: usize,
 }
 
 impl Decoder {
     pub fn open(fetcher: &Fetcher, field: usize, data_type: &DataType, batch_rows: usize) -> Result<Self> {
         let footer = fetcher.footer;
-        let leaves = footer.chunks(fetcher.group, field).iter().map(|chunk| {
-            let expansion = chunk.uncompressed_size() as f64 / chunk.compressed_size() as f64;
-            Ok(Leaf { bytes: fetcher.open(chunk)?, expansion, page: fetcher.memory.hold(0)? })
-        });
-        let source =
-            Source(Arc::new(Mutex::new(Leaves { leaves: leaves.collect::<Result<_>>()?, failure: None })));
-        let batches =
-            ParquetRecordBatchReaderBuilder::new_with_metadata(source.clone(), footer.arrow.clone())
-                .with_row_groups(vec![fetcher.group])
-                .with_projection(ProjectionMask::roots(footer.arrow.parquet_schema(), [field]))
-                .with_batch_size(batch_rows)
-                .build()
-                .map_err(|error| source.explain(&error))?;
-        Ok(Self { batches, source, data_type: data_type.clone(), next_row: 0 })
+        let leaves = footer
+            .chunks(fetcher.group, field)
+            .iter()
+            .map(|chunk| Ok(Leaf { bytes: fetcher.open(chunk)?, page: fetcher.memory.hold(0)? }));
+        let leaves = leaves.collect::<Result<_>>()?;
+        let state = State { leaves, failure: None, batches_read: 0 };
+        let source = Source(Arc::new(Mutex::new(state)));
+        let schema = footer.arrow.parquet_schema();
+        let column = ProjectionMask::roots(schema, [field]);
+        let group = OneRowGroup { fetcher, source: &source, batch_rows };
+        let batches = parquet_to_arrow_field_levels(schema, column, Some(footer.fields()))
+            .and_then(|levels| {
+                ParquetRecordBatchReader::try_new_with_row_groups(&levels, &group, batch_rows, None)
+            })
+            .map_err(|error| source.explain(&error))?;
+        let calendar = footer.legacy_calendar(field);
+        Ok(Self { batches, source, data_type: data_type.clone(), calendar, next_row: 0 })
     }
 
     pub fn read(&mut self, rows: &Rows) -> Result<ArrayRef> {
@@ -55,30 +66,137 @@ impl Decoder {
         if let Some(wanted) = &rows.wanted {
             array = filter(&array, &BooleanArray::from(wanted.clone()))?;
         }
-        converted(array, &self.data_type)
+        converted(array, &self.data_type, self.calendar)
     }
 
     fn next(&mut self) -> Result<ArrayRef> {
         let batch = self.batches.next().ok_or_else(uneven)?.map_err(|error| self.source.explain(&error))?;
+        self.source.0.lock().batches_read += 1;
         self.next_row += batch.num_rows();
         Ok(batch.column(0).clone())
     }
 }
 
+struct OneRowGroup<'a> {
+    fetcher: &'a Fetcher<'a>,
+    source: &'a Source,
+    batch_rows: usize,
+}
+
+impl OneRowGroup<'_> {
+    fn group(&self) -> &RowGroupMetaData {
+        &self.fetcher.footer.row_groups()[self.fetcher.group]
+    }
+}
+
+impl RowGroups for OneRowGroup<'_> {
+    fn num_rows(&self) -> usize {
+        self.group().num_rows() as usize
+    }
+
+    fn column_chunks(&self, leaf: usize) -> Result<Box<dyn PageIterator>, ParquetError> {
+        let chunk = self.group().column(leaf);
+        let pages = ReservingPages {
+            pages: SerializedPageReader::new(Arc::new(self.source.clone()), chunk, self.num_rows(), None)?,
+            source: self.source.clone(),
+            column: chunk.column_descr_ptr(),
+            batch_rows: self.batch_rows,
+            held: self.source.keeping_failure(self.fetcher.memory.hold(0))?,
+            batch: 0,
+            batch_bytes: 0,
+            latest_page_bytes: 0,
+        };
+        Ok(Box::new(OneChunk(Some(Box::new(pages)))))
+    }
+
+    fn row_groups(&self) -> Box<dyn Iterator<Item = &RowGroupMetaData> + '_> {
+        Box::new(std::iter::once(self.group()))
+    }
+
+    fn metadata(&self) -> &ParquetMetaData {
+        self.fetcher.footer.arrow.metadata()
+    }
+}
+
+struct OneChunk(Option<Box<dyn PageReader>>);
+
+impl PageIterator for OneChunk {}
+
+impl Iterator for OneChunk {
+    type Item = Result<Box<dyn PageReader>, ParquetError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.0.take().map(Ok)
+    }
+}
+
+/// Hands a page to the `parquet` crate only once the memory for its values is reserved.
+struct ReservingPages {
+    pages: SerializedPageReader<Source>,
+    source: Source,
+    column: ColumnDescPtr,
+    batch_rows: usize,
+    held: Held,
+    /// The number of the batch that took the latest page, and what all of that batch's pages take.
+    batch: usize,
+    batch_bytes: usize,
+    latest_page_bytes: usize,
+}
+
+impl ReservingPages {
+    fn reserve_for(&mut self, page: &Page) -> Result<()> {
+        let batch = self.source.0.lock().batches_read;
+        if batch != self.batch {
+            self.batch = batch;
+            self.batch_bytes = self.latest_page_bytes;
+        }
+        self.latest_page_bytes = decoded_bytes(page, &self.column, self.batch_rows)?;
+        self.batch_bytes = self.batch_bytes.saturating_add(self.latest_page_bytes);
+        self.held.grow_to(self.batch_bytes.min(isize::MAX as usize))
+    }
+}
+
+impl PageReader for ReservingPages {
+    fn get_next_page(&mut self) -> Result<Option<Page>, ParquetError> {
+        let Some(page) = self.pages.get_next_page()? else { return Ok(None) };
+        let reserved = self.reserve_for(&page);
+        self.source.keeping_failure(reserved).map(|()| Some(page))
+    }
+
+    fn peek_next_page(&mut self) -> Result<Option<PageMetadata>, ParquetError> {
+        self.pages.peek_next_page()
+    }
+
+    fn skip_next_page(&mut self) -> Result<(), ParquetError> {
+        self.pages.skip_next_page()
+    }
+
+    fn at_record_boundary(&mut self) -> Result<bool, ParquetError> {
+        self.pages.at_record_boundary()
+    }
+}
+
+impl Iterator for ReservingPages {
+    type Item = Result<Page, ParquetError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.get_next_page().transpose()
+    }
+}
+
 /// The file, as far as the `parquet` crate can see it.
 #[derive(Clone)]
-struct Source(Arc<Mutex<Leaves>>);
+struct Source(Arc<Mutex<State>>);
 
-struct Leaves {
+struct State {
     leaves: Vec<Leaf>,
     /// The `parquet` crate turns errors into text, so ours wait here to keep their kind.
     failure: Option<Error>,
+    batches_read: usize,
 }
 
 struct Leaf {
     bytes: ChunkBytes,
-    /// How much larger a page is once decompressed.
-    expansion: f64,
     page: Held,
 }
 
@@ -89,11 +207,17 @@ struct SourceReader {
 
 impl Source {
     fn at<T>(&self, position: u64, read: impl FnOnce(&mut Leaf) -> Result<T>) -> Result<T, ParquetError> {
-        let Leaves { leaves, failure } = &mut *self.0.lock();
-        let leaf = leaves.iter_mut().find(|leaf| leaf.bytes.range().contains(&position));
+        let mut state = self.0.lock();
+        let leaf = state.leaves.iter_mut().find(|leaf| leaf.bytes.range().contains(&position));
         let leaf = leaf.ok_or_else(|| ParquetError::EOF("a page lies outside its column".into()))?;
         leaf.bytes.seek(position);
-        read(leaf).map_err(|error| ParquetError::General(failure.insert(error).to_string()))
+        let outcome = read(leaf);
+        drop(state);
+        self.keeping_failure(outcome)
+    }
+
+    fn keeping_failure<T>(&self, outcome: Result<T>) -> Result<T, ParquetError> {
+        outcome.map_err(|error| ParquetError::General(self.0.lock().failure.insert(error).to_string()))
     }
 
     fn explain(&self, error: &dyn std::error::Error) -> Error {
@@ -108,20 +232,23 @@ impl Length for Source {
 }
 
 impl ChunkReader for Source {
-    type T = SourceReader;
+    type T = Chain<Reader<Bytes>, SourceReader>;
 
-    fn get_read(&self, position: u64) -> Result<SourceReader, ParquetError> {
-        Ok(SourceReader { source: self.clone(), position })
+    /// The crate reads only pages' headers this way. It will allocate as much as one says.
+    fn get_read(&self, position: u64) -> Result<Self::T, ParquetError> {
+        self.at(position, |leaf| {
+            let start =
+                leaf.bytes.take(HEADER_START_BYTES.min((leaf.bytes.range().end - position) as usize))?;
+            leaf.page.grow_to(decompressed_bytes(&start))?;
+            Ok(start.reader().chain(SourceReader { source: self.clone(), position: leaf.bytes.position() }))
+        })
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
         if length == 0 {
             return Ok(Bytes::new());
         }
-        self.at(start, |leaf| {
-            leaf.page.grow_to((length as f64 * leaf.expansion) as usize)?;
-            leaf.bytes.take(length)
-        })
+        self.at(start, |leaf| leaf.bytes.take(length))
     }
 }
 

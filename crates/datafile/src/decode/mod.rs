@@ -5,6 +5,7 @@
 //! skips what is not wanted. The `parquet` crate decodes
 //! everything else. `journal/parquet-decoder.md` has the measurements.
 
+mod expansion;
 mod flat;
 mod header;
 mod hybrid;
@@ -21,6 +22,7 @@ use crossdock_expression::cast;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 pub use self::page_cache::{PageCache, PageFiller};
+use crate::calendar::LegacyCalendar;
 use crate::fetch::Fetcher;
 
 /// Some of the `count` rows from `first`. A column is asked for later rows each time.
@@ -65,8 +67,12 @@ impl Column {
     }
 }
 
-fn converted(array: ArrayRef, data_type: &DataType) -> Result<ArrayRef> {
-    if array.data_type() == data_type { Ok(array) } else { cast(&array, data_type) }
+fn converted(array: ArrayRef, data_type: &DataType, calendar: Option<LegacyCalendar>) -> Result<ArrayRef> {
+    let array = if array.data_type() == data_type { array } else { cast(&array, data_type)? };
+    match calendar {
+        Some(calendar) => calendar.rebase(array),
+        None => Ok(array),
+    }
 }
 
 fn damaged(reason: impl Into<String>) -> Error {

@@ -5,7 +5,7 @@
 
 use std::cell::RefCell;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use crossdock_protocol::{ErrorKind, Result};
 use parquet::basic::Compression;
 use zstd::zstd_safe::{self, DCtx, InBuffer, OutBuffer, ResetDirective};
@@ -36,6 +36,10 @@ pub(super) struct Stream {
     /// Where the current page ends in the file.
     end: u64,
     is_decompressing: bool,
+    /// The page's CRC, until its bytes are first wanted.
+    unchecked_crc: Option<u32>,
+    /// What is left of a page that was read whole to check its CRC. Other pages are read from `bytes`.
+    checked: Option<Bytes>,
     zstd: Option<DCtx<'static>>,
     held: Held,
 }
@@ -54,7 +58,16 @@ impl Codec {
 impl Stream {
     pub fn new(bytes: ChunkBytes, codec: Codec, memory: &Memory) -> Result<Self> {
         let (end, held) = (bytes.position(), memory.hold(0)?);
-        Ok(Self { bytes, codec, end, is_decompressing: false, zstd: None, held })
+        Ok(Self {
+            bytes,
+            codec,
+            end,
+            is_decompressing: false,
+            unchecked_crc: None,
+            checked: None,
+            zstd: None,
+            held,
+        })
     }
 
     pub fn is_at_last_page(&self) -> bool {
@@ -69,11 +82,26 @@ impl Stream {
         if self.end > self.bytes.range().end {
             return Err(past_the_end());
         }
+        self.unchecked_crc = header.crc.filter(|_| !self.bytes.has_block_checksums());
+        self.checked = None;
         Ok(header)
+    }
+
+    /// No row may come from a page before all of it is checked, since a `LIMIT` may never read the rest.
+    fn check_crc(&mut self) -> Result<()> {
+        let Some(expected) = self.unchecked_crc.take() else { return Ok(()) };
+        self.held.grow_to(self.stored_left())?;
+        let stored = self.bytes.take(self.stored_left())?;
+        if crc32fast::hash(&stored) != expected {
+            return Err(damaged("the file is damaged: a page fails its checksum"));
+        }
+        self.checked = Some(stored);
+        Ok(())
     }
 
     /// The page's last `length` bytes are compressed. Returns them, unless they are left to [`Self::fill`].
     pub fn begin_decompressing(&mut self, length: usize) -> Result<Option<Bytes>> {
+        self.check_crc()?;
         match self.codec {
             Codec::None => Ok(None),
             Codec::Snappy => self.decompress_whole(length, |stored, page| {
@@ -99,7 +127,11 @@ impl Stream {
         decompress: impl FnOnce(&[u8], &mut Vec<u8>) -> Option<usize>,
     ) -> Result<Option<Bytes>> {
         self.held.grow_to(length + self.stored_left() + self.zstd.as_ref().map_or(0, DCtx::sizeof))?;
-        let (stored, mut page) = (self.bytes.take(self.stored_left())?, Vec::with_capacity(length));
+        let stored = match &mut self.checked {
+            Some(checked) => std::mem::take(checked),
+            None => self.bytes.take(self.stored_left())?,
+        };
+        let mut page = Vec::with_capacity(length);
         if decompress(&stored, &mut page) != Some(length) {
             return Err(damaged("a page cannot be decompressed"));
         }
@@ -108,11 +140,16 @@ impl Stream {
 
     /// The page's next bytes, which it must have.
     pub fn fill(&mut self, mut output: &mut [u8]) -> Result<()> {
+        self.check_crc()?;
         if self.is_decompressing {
             return self.decompress_into(output);
         }
         if output.len() > self.stored_left() {
             return Err(too_short());
+        }
+        if let Some(checked) = &mut self.checked {
+            checked.copy_to_slice(output);
+            return Ok(());
         }
         while !output.is_empty() {
             let piece = self.bytes.take_some(output.len())?;
@@ -131,20 +168,28 @@ impl Stream {
         let mut output = OutBuffer::around(output);
         while output.pos() < wanted {
             let (position, written) = (self.bytes.position(), output.pos());
-            let window = self.bytes.peek()?;
-            let mut input = InBuffer::around(&window[..window.len().min((self.end - position) as usize)]);
+            let mut input = InBuffer::around(match &self.checked {
+                Some(checked) => checked,
+                None => {
+                    let window = self.bytes.peek()?;
+                    &window[..window.len().min((self.end - position) as usize)]
+                }
+            });
             context.decompress_stream(&mut output, &mut input).map_err(zstd_failure)?;
             let consumed = input.pos();
             if consumed == 0 && output.pos() == written {
                 return Err(too_short());
             }
-            self.bytes.seek(position + consumed as u64);
+            match &mut self.checked {
+                Some(checked) => checked.advance(consumed),
+                None => self.bytes.seek(position + consumed as u64),
+            }
         }
-        self.held.grow_to(context.sizeof())
+        self.held.grow_to(context.sizeof() + self.checked.as_ref().map_or(0, Bytes::len))
     }
 
     fn stored_left(&self) -> usize {
-        (self.end - self.bytes.position()) as usize
+        self.checked.as_ref().map_or((self.end - self.bytes.position()) as usize, Bytes::len)
     }
 }
 

@@ -10,7 +10,7 @@ use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::FilterBuilder;
 use crossdock_plan::{BATCH_ROWS, batch_of};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 
 use super::indexes::batches_worth_reading;
 use super::{Job, TestKind};
@@ -99,6 +99,11 @@ impl Selected {
 impl Group {
     /// Starts to fetch, but decodes nothing.
     pub fn open(selected: Selected, job: &Job) -> Result<Self> {
+        let file = selected.footer.file.clone();
+        Self::open_columns(selected, job).map_err(|error| naming_file(error, &file))
+    }
+
+    fn open_columns(selected: Selected, job: &Job) -> Result<Self> {
         let (batch_rows, batches) = (selected.batch_rows(job), batches_worth_reading(&selected, job)?);
         if batches.count_set_bits() == 0 {
             return Ok(Self {
@@ -142,11 +147,8 @@ impl Group {
             return Ok(None);
         }
         let rows = self.rows_that_fit(first, end - first);
-        let batch = rows.and_then(|rows| self.read_rows(rows, job)).map_err(|error| match error.kind {
-            ErrorKind::Corrupt => error.context(format_args!("cannot read {}", self.selected.footer.file)),
-            _ => error,
-        });
-        batch.map(Some)
+        let batch = rows.and_then(|rows| self.read_rows(rows, job));
+        batch.map(Some).map_err(|error| naming_file(error, &self.selected.footer.file))
     }
 
     /// Batches are sized by the average row, but very long strings may all lie together.
@@ -190,6 +192,13 @@ impl Group {
         }
         let arrays = gather(&mut self.columns, &mut decoded, &job.output, &rows)?;
         batch_of(&job.schema, arrays, rows.wanted_count)
+    }
+}
+
+fn naming_file(error: Error, file: &FileId) -> Error {
+    match error.kind {
+        ErrorKind::Corrupt => error.context(format_args!("cannot read {file}")),
+        _ => error,
     }
 }
 

@@ -93,7 +93,9 @@ impl<'a> Probe<'a> {
     /// The bytes that the writer hashed. Floats are left out, since equal ones may differ in bits.
     fn as_stored(&self, value: &ScalarValue) -> Option<Vec<u8>> {
         use ScalarValue::*;
-        if *self.selected.footer.fields()[self.field].data_type() != value.data_type() {
+        let footer = &self.selected.footer;
+        let is_rebased = value.data_type().is_temporal() && footer.legacy_calendar(self.field).is_some();
+        if is_rebased || *footer.fields()[self.field].data_type() != value.data_type() {
             return None;
         }
         match (self.chunk.column_type(), value) {
@@ -136,9 +138,8 @@ impl<'a> Probe<'a> {
         .ok()?;
         let count = index.values.num_pages() as usize;
         let convert = |values: ArrayRef| {
-            cast(&values, &self.job.columns[self.column].data_type)
-                .ok()
-                .filter(|values| values.len() == count)
+            let values = cast(&values, &self.job.columns[self.column].data_type).ok()?;
+            footer.rebased(self.field, values).ok().filter(|values| values.len() == count)
         };
         let bounds = Bounds {
             min: convert(converter.data_page_mins(index, &[0]).ok()?)?,
@@ -158,7 +159,7 @@ impl<'a> Probe<'a> {
                 && range.end - range.start <= LARGEST_INDEX_BYTES
         };
         let Some(range) = range.filter(is_sound) else { return Ok(None) };
-        let read = reader.storage.read_file(&footer.file, range.clone());
+        let read = footer.read_range(&reader.storage, range.clone());
         self.job.resources.wait(reader.windows.get_or_load((footer.file.clone(), range), read)).map(Some)
     }
 }

@@ -3,6 +3,7 @@
 //! A file is named after the attempt that wrote it, and counts only if that attempt wins and its
 //! description is committed. The catalog deletes all others.
 
+mod encoder;
 mod partition;
 
 use std::collections::HashMap;
@@ -12,20 +13,17 @@ use arrow::array::{ArrayRef, AsArray, BinaryViewArray, RecordBatch};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use crossdock_plan::{Batches, Literal, WriteTarget, batch_of, schema_of};
-use crossdock_protocol::{AttemptId, Error, ErrorKind, Result};
+use crossdock_protocol::{AttemptId, ErrorKind, Result};
 use crossdock_resources::{Reservation, Resources};
 use crossdock_storage::{Storage, Upload};
-use parquet::arrow::arrow_writer::ArrowWriterOptions;
-use parquet::arrow::{ArrowWriter, PARQUET_FIELD_ID_META_KEY};
+pub use encoder::ParquetWriter;
+use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use parquet::basic::{Compression, ZstdLevel};
-use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
 pub use partition::transform;
 use serde::{Deserialize, Serialize};
 
 const FILE_BYTES: usize = 256 << 20;
-const ROW_GROUP_ROWS: usize = 500_000;
-const ROW_GROUP_BYTES: usize = 64 << 20;
 /// What an [`Upload`] may hold.
 const UPLOAD_BYTES: usize = 10 << 20;
 
@@ -76,7 +74,7 @@ pub fn write(
 }
 
 /// How files are encoded, wherever they are made.
-pub fn parquet_writer<W: std::io::Write + Send>(output: W, schema: SchemaRef) -> Result<ArrowWriter<W>> {
+pub fn parquet_writer<W: std::io::Write + Send>(output: W, schema: SchemaRef) -> Result<ParquetWriter<W>> {
     writer_with(Compression::ZSTD(ZstdLevel::default()), output, schema)
 }
 
@@ -84,15 +82,11 @@ fn writer_with<W: std::io::Write + Send>(
     codec: Compression,
     output: W,
     schema: SchemaRef,
-) -> Result<ArrowWriter<W>> {
+) -> Result<ParquetWriter<W>> {
     let properties = WriterProperties::builder()
         .set_compression(codec)
-        .set_dictionary_enabled(codec != Compression::SNAPPY)
-        .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
-        .set_max_row_group_bytes(Some(ROW_GROUP_BYTES));
-    let options =
-        ArrowWriterOptions::new().with_properties(properties.build()).with_skip_arrow_metadata(true);
-    ArrowWriter::try_new_with_options(output, schema, options).map_err(cannot_encode)
+        .set_dictionary_enabled(codec != Compression::SNAPPY);
+    ParquetWriter::new(output, schema, properties.build())
 }
 
 struct Writer {
@@ -117,7 +111,7 @@ struct Partition {
 
 struct File {
     path: String,
-    encoder: ArrowWriter<Vec<u8>>,
+    encoder: ParquetWriter<Vec<u8>>,
     codec_bytes: usize,
     upload: Upload,
 }
@@ -150,8 +144,8 @@ impl Writer {
         };
         let (key, held) = (key.clone(), partition.memory_bytes());
         match &mut partition.file {
-            Some(file) if file.encoder.memory_size() * 8 > held - file.codec_bytes => {
-                file.encoder.flush().map_err(cannot_encode)?;
+            Some(file) if file.encoder.memory_bytes() * 8 > held - file.codec_bytes => {
+                file.encoder.end_row_group()?;
                 file.send(&self.resources)
             }
             _ => self.close(&key),
@@ -176,9 +170,7 @@ impl Writer {
         };
         partition.waiting_bytes = 0;
         for rows in partition.waiting.drain(..) {
-            file.encoder
-                .write(&batch_of(&self.schema, rows.columns().to_vec(), rows.num_rows())?)
-                .map_err(cannot_encode)?;
+            file.encoder.write(&batch_of(&self.schema, rows.columns().to_vec(), rows.num_rows())?)?;
         }
         file.send(&self.resources)?;
         if file.encoder.bytes_written() >= FILE_BYTES { self.finish_file(key) } else { Ok(()) }
@@ -191,7 +183,7 @@ impl Writer {
 
     fn finish_file(&mut self, key: &[Literal]) -> Result<()> {
         if let Some(mut file) = self.partitions.remove(key).and_then(|partition| partition.file) {
-            file.encoder.finish().map_err(cannot_encode)?;
+            file.encoder.finish()?;
             file.send(&self.resources)?;
             let bytes = self.resources.wait(file.upload.finish())?;
             self.written.push(WrittenFile { path: file.path, bytes, partition: key.to_vec() });
@@ -215,7 +207,9 @@ impl Partition {
     fn memory_bytes(&self) -> usize {
         // Ending a row group copies it.
         let of_file = |file: &File| {
-            file.codec_bytes + 2 * file.encoder.memory_size() + file.encoder.bytes_written().min(UPLOAD_BYTES)
+            file.codec_bytes
+                + 2 * file.encoder.memory_bytes()
+                + file.encoder.bytes_written().min(UPLOAD_BYTES)
         };
         self.waiting_bytes + self.file.as_ref().map_or(0, of_file)
     }
@@ -224,7 +218,7 @@ impl Partition {
 impl File {
     /// Passes on the row groups that the encoder has finished.
     fn send(&mut self, resources: &Resources) -> Result<()> {
-        let bytes = std::mem::take(self.encoder.inner_mut());
+        let bytes = std::mem::take(self.encoder.output());
         if bytes.is_empty() { Ok(()) } else { resources.wait(self.upload.write(bytes.into())) }
     }
 }
@@ -249,8 +243,4 @@ fn file_schema(target: &WriteTarget) -> SchemaRef {
             .with_metadata(id.into_iter().collect::<HashMap<_, _>>())
     });
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
-}
-
-fn cannot_encode(error: ParquetError) -> Error {
-    ErrorKind::InvalidArgument.with(format!("cannot write Parquet: {error}"))
 }

@@ -1,0 +1,222 @@
+//! Encodes rows as one Parquet file, with a CRC on every page and checksums over the whole.
+//!
+//! The `parquet` crate checks page CRCs but does not write them. It does hand over each page that
+//! it has encoded, so the pages of a column are collected here, given their CRCs, and then appended.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use parking_lot::Mutex;
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::{
+    ArrowColumnWriter, ArrowRowGroupWriterFactory, ArrowWriterOptions, compute_leaves,
+};
+use parquet::column::page_store::{PageKey, PageStore, PageStoreArgs, PageStoreFactory};
+use parquet::column::writer::ColumnCloseResult;
+use parquet::errors::ParquetError;
+use parquet::file::properties::WriterProperties;
+use parquet::file::writer::SerializedFileWriter;
+
+use crate::ChecksumWriter;
+
+const ROW_GROUP_ROWS: usize = 500_000;
+const ROW_GROUP_BYTES: usize = 64 << 20;
+
+/// Thrift's tag for a 32-bit integer whose field id is one more than the last.
+const NEXT_INTEGER: u8 = 0x15;
+/// How the header of a dictionary page begins.
+const DICTIONARY_HEADER: [u8; 2] = [NEXT_INTEGER, 4];
+
+pub struct ParquetWriter<W: Write + Send> {
+    file: SerializedFileWriter<ChecksumWriter<W>>,
+    schema: SchemaRef,
+    factory: ArrowRowGroupWriterFactory,
+    pages: Arc<PagesOfColumns>,
+    /// One for each leaf of the row group that is being filled. Empty between row groups.
+    columns: Vec<ArrowColumnWriter>,
+    group_rows: usize,
+}
+
+impl<W: Write + Send> ParquetWriter<W> {
+    pub(super) fn new(output: W, schema: SchemaRef, properties: WriterProperties) -> Result<Self> {
+        let pages = Arc::new(PagesOfColumns::default());
+        let options = ArrowWriterOptions::new()
+            .with_properties(properties)
+            .with_skip_arrow_metadata(true)
+            .with_page_store_factory(pages.clone());
+        let writer = ArrowWriter::try_new_with_options(ChecksumWriter::new(output), schema.clone(), options);
+        let (file, factory) = writer.and_then(ArrowWriter::into_serialized_writer).map_err(cannot_encode)?;
+        Ok(Self { file, schema, factory, pages, columns: Vec::new(), group_rows: 0 })
+    }
+
+    pub fn write(&mut self, batch: &RecordBatch) -> Result<()> {
+        let mut done = 0;
+        while done < batch.num_rows() {
+            let count = (batch.num_rows() - done).min(ROW_GROUP_ROWS - self.group_rows);
+            self.add_to_group(&batch.slice(done, count)).map_err(cannot_encode)?;
+            done += count;
+            let group_bytes: usize =
+                self.columns.iter().map(ArrowColumnWriter::get_estimated_total_bytes).sum();
+            if self.group_rows == ROW_GROUP_ROWS || group_bytes >= ROW_GROUP_BYTES {
+                self.end_row_group()?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn end_row_group(&mut self) -> Result<()> {
+        self.append_group().map_err(cannot_encode)
+    }
+
+    /// Writes the footer. Nothing may be written afterwards.
+    pub fn finish(&mut self) -> Result<()> {
+        self.end_row_group()?;
+        self.file.finish().map_err(cannot_encode)?;
+        Ok(self.file.inner_mut().finish()?)
+    }
+
+    /// What the row group that is being filled takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.columns.iter().map(ArrowColumnWriter::memory_size).sum()
+    }
+
+    pub fn bytes_written(&self) -> usize {
+        self.file.bytes_written()
+    }
+
+    pub fn output(&mut self) -> &mut W {
+        self.file.inner_mut().output()
+    }
+
+    fn add_to_group(&mut self, batch: &RecordBatch) -> Result<(), ParquetError> {
+        if self.columns.is_empty() {
+            self.columns = self.factory.create_column_writers(self.file.flushed_row_groups().len())?;
+        }
+        let mut writers = self.columns.iter_mut();
+        for (field, column) in self.schema.fields().iter().zip(batch.columns()) {
+            for (leaf, writer) in compute_leaves(field, column)?.iter().zip(&mut writers) {
+                writer.write(leaf)?;
+            }
+        }
+        self.group_rows += batch.num_rows();
+        Ok(())
+    }
+
+    fn append_group(&mut self) -> Result<(), ParquetError> {
+        if self.group_rows == 0 {
+            return Ok(());
+        }
+        self.group_rows = 0;
+        let pages = std::mem::take(&mut *self.pages.0.lock());
+        assert_eq!(pages.len(), self.columns.len(), "each leaf has its own pages");
+        let mut group = self.file.next_row_group()?;
+        for (column, pages) in self.columns.drain(..).zip(pages) {
+            let description = column.close()?.close().clone();
+            let pages = std::mem::take(&mut pages.0.lock().blobs);
+            let (chunk, description) = with_page_crcs(pages, description)?;
+            group.append_column(&chunk, description)?;
+        }
+        group.close().map(drop)
+    }
+}
+
+/// Joins a chunk's pages, and moves the offsets in its description to suit their longer headers.
+fn with_page_crcs(
+    blobs: Vec<Bytes>,
+    mut description: ColumnCloseResult,
+) -> Result<(Bytes, ColumnCloseResult), ParquetError> {
+    let mut pages: Vec<&[Bytes; 2]> = blobs.as_chunks().0.iter().collect();
+    // The dictionary is encoded last, and stored first.
+    pages.sort_by_key(|[header, _]| !header.starts_with(&DICTIONARY_HEADER));
+    let original_bytes: usize = blobs.iter().map(Bytes::len).sum();
+    let mut chunk = Vec::with_capacity(original_bytes + 6 * pages.len());
+    let mut locations = description.offset_index.iter_mut().flat_map(|index| &mut index.page_locations);
+    let mut dictionary_bytes = 0;
+    for [header, body] in pages {
+        let start = chunk.len();
+        write_header_with_crc(header, crc32fast::hash(body), &mut chunk);
+        chunk.extend_from_slice(body);
+        if header.starts_with(&DICTIONARY_HEADER) {
+            dictionary_bytes = chunk.len();
+        } else if let Some(location) = locations.next() {
+            location.offset = start as i64;
+            location.compressed_page_size = (chunk.len() - start) as i32;
+        }
+    }
+    let uncompressed_bytes = description.metadata.uncompressed_size() + (chunk.len() - original_bytes) as i64;
+    description.bytes_written = chunk.len() as u64;
+    description.metadata = (description.metadata.into_builder())
+        .set_total_compressed_size(chunk.len() as i64)
+        .set_total_uncompressed_size(uncompressed_bytes)
+        .set_dictionary_page_offset((dictionary_bytes > 0).then_some(0))
+        .set_data_page_offset(dictionary_bytes as i64)
+        .build()?;
+    Ok((chunk.into(), description))
+}
+
+/// The CRC is the header's fourth field, after three integers. A field's tag counts from the field before.
+fn write_header_with_crc(header: &[u8], crc: u32, output: &mut Vec<u8>) {
+    let mut position = 0;
+    for _ in 0..3 {
+        assert_eq!(header[position], NEXT_INTEGER, "a page's header begins with three integers");
+        position += 2 + header[position + 1..].iter().take_while(|&&byte| byte >= 0x80).count();
+    }
+    output.extend_from_slice(&header[..position]);
+    output.push(NEXT_INTEGER);
+    let mut zigzag = crc << 1 ^ (crc as i32 >> 31) as u32;
+    while zigzag >= 0x80 {
+        output.push(zigzag as u8 | 0x80);
+        zigzag >>= 7;
+    }
+    output.push(zigzag as u8);
+    output.push(header[position] - 0x10);
+    output.extend_from_slice(&header[position + 1..]);
+}
+
+/// For each leaf of the row group that is being filled, in order.
+#[derive(Debug, Default)]
+struct PagesOfColumns(Mutex<Vec<SharedPages>>);
+
+#[derive(Clone, Debug, Default)]
+struct SharedPages(Arc<Mutex<Pages>>);
+
+#[derive(Debug, Default)]
+struct Pages {
+    /// Each page's header, and then its body.
+    blobs: Vec<Bytes>,
+    bytes: usize,
+}
+
+impl PageStoreFactory for PagesOfColumns {
+    fn create(&self, _: &PageStoreArgs<'_>) -> Result<Box<dyn PageStore>, ParquetError> {
+        let pages = SharedPages::default();
+        self.0.lock().push(pages.clone());
+        Ok(Box::new(pages))
+    }
+}
+
+impl PageStore for SharedPages {
+    fn put(&mut self, blob: Bytes) -> Result<PageKey, ParquetError> {
+        let mut pages = self.0.lock();
+        pages.bytes += blob.len();
+        pages.blobs.push(blob);
+        Ok(PageKey::new(pages.blobs.len() as u64 - 1))
+    }
+
+    fn take(&mut self, key: PageKey) -> Result<Bytes, ParquetError> {
+        let blob = self.0.lock().blobs.get(key.get() as usize).cloned();
+        blob.ok_or_else(|| ParquetError::General("there is no such page".into()))
+    }
+
+    fn memory_size(&self) -> usize {
+        self.0.lock().bytes
+    }
+}
+
+fn cannot_encode(error: ParquetError) -> Error {
+    ErrorKind::InvalidArgument.with(format!("cannot write Parquet: {error}"))
+}
