@@ -100,6 +100,22 @@ def test_buckets_without_a_true_signature(target):
     refused(s3(target.store_urls[0], token, token).get_object, Key=key)
 
 
+def test_a_stranger_cannot_make_a_node_hold_an_upload(target):
+    form = b'--b\r\nContent-Disposition: form-data; name="key"\r\n\r\nk\r\n' \
+           b'--b\r\nContent-Disposition: form-data; name="file"; filename="x"\r\nContent-Type: text/plain\r\n\r\n'
+    requests = [("POST", "/crossdock", "multipart/form-data; boundary=b"), ("POST", "/crossdock/", "MULTIPART/Form-Data; boundary=b"),
+                ("POST", "/crossdock?delete", "text/xml"), ("PUT", "/crossdock/tables/t/data/x", "text/plain"),
+                ("POST", "/api/sql", "text/plain"), ("POST", "/iceberg/v1/namespaces", "application/json")]
+    for node, port in (target.stores[0], target.store_port), (target.coordinator, target.http_port):
+        before = node.peak_memory()
+        for method, path, kind in requests:
+            with suppress(ConnectionError), socket.create_connection((node.host, port), 60) as link:
+                link.sendall(f"{method} {path} HTTP/1.1\r\nHost: x\r\nContent-Type: {kind}\r\nContent-Length: {1 << 30}\r\n\r\n".encode() + form)
+                for _ in range(200):
+                    link.sendall(bytes(1 << 20))
+            assert node.peak_memory() - before < 30 << 20, (node.name, method, path)
+
+
 def test_the_nodes_own_protocols_without_the_secret(target):
     store = (target.stores[0].host, target.store_port)
     assert clients.refuses_a_wrong_proof(store)

@@ -91,10 +91,7 @@ impl Footer {
         self.checksums.is_some()
     }
 
-    fn decode(
-file: FileId,        checksums: Option<BlockChecksums>,
-        bytes: &[u8],
-    ) -> Result<Self> {
+    fn decode(file: FileId, checksums: Option<BlockChecksums>, bytes: &[u8]) -> Result<Self> {
         let damaged = |error| ErrorKind::Corrupt.with(format!("its footer is damaged: {error}"));
         check_footer_limits(bytes)?;
         let metadata = ParquetMetaDataReader::decode_metadata(bytes).map_err(damaged)?;

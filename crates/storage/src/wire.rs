@@ -39,6 +39,20 @@ pub const SPOOL: &str = "spool";
 /// another, so one that comes back empty is neither read nor written.
 pub const IDENTITY_HEADER: &str = "x-crossdock-store";
 
+/// Whether a request to one of our S3 endpoints may be shown to the S3 library at all. That library
+/// gathers a browser's form upload, of up to 5 GiB, before it looks at any signature. It reads no
+/// other body before access is checked, and nothing of ours takes forms.
+pub fn may_be_parsed(headers: &http::HeaderMap, method: &http::Method) -> bool {
+    let is_form = |value: &http::HeaderValue| {
+        value
+            .as_bytes()
+            .trim_ascii_start()
+            .get(..9)
+            .is_some_and(|kind| kind.eq_ignore_ascii_case(b"multipart"))
+    };
+    method != http::Method::POST || !headers.get_all(http::header::CONTENT_TYPE).iter().any(is_form)
+}
+
 /// The S3 secret key. It does not give away the secret that the nodes share.
 pub fn secret_key(secret: &Secret) -> Secret {
     let key = hmac::Key::new(hmac::HMAC_SHA256, secret.reveal().as_bytes());

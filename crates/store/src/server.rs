@@ -6,13 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_protocol::{Result, Secret};
-use crossdock_storage::wire::{BUCKET, BULK_GREETING, BULK_PROTOCOL, IDENTITY_HEADER, secret_key};
+use crossdock_storage::wire::{
+    BUCKET, BULK_GREETING, BULK_PROTOCOL, IDENTITY_HEADER, may_be_parsed, secret_key,
+};
 use http::{HeaderValue, Request, Response, StatusCode};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use s3s::auth::SimpleAuth;
+use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpError};
 use socket2::{SockRef, TcpKeepalive};
@@ -31,6 +34,7 @@ const MAX_CONNECTIONS: usize = 16_384;
 const CONNECTION_BUFFER_BYTES: usize = 512 << 10;
 /// How long a client may keep a connection without using it, or stall in the middle of a request.
 pub(crate) const CLIENT_PATIENCE: Duration = Duration::from_secs(20);
+const USUAL_CLOCK_SKEW_SECONDS: u32 = 15 * 60;
 const TLS_HANDSHAKE_BYTE: u8 = 0x16;
 const UPLOAD_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -38,7 +42,10 @@ const UPLOAD_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) struct Server {
     disk: Arc<Disk>,
     identity: HeaderValue,
-    service: S3Service,
+    /// S3 refuses a request whose date is far off, because it may be one that was overheard.
+    plain_service: S3Service,
+    /// TLS already rules that out, so nodes need not agree on the time.
+    encrypted_service: S3Service,
     bulk: Arc<BulkService>,
     tls: TlsAcceptor,
     require_tls: bool,
@@ -49,13 +56,20 @@ impl Server {
         let (path, context) = (folder.to_owned(), format!("cannot use {} as a store", folder.display()));
         let disk = crate::disk::blocking(move || Disk::open(&path, spool_limit_bytes)).await;
         let disk = Arc::new(disk.map_err(|error| error.into_error().context(context))?);
-        let mut service = S3ServiceBuilder::new(Bucket::new(disk.clone()));
-        service.set_auth(SimpleAuth::from_single(BUCKET, secret_key(secret).reveal()));
         let bulk = Arc::new(BulkService::new(disk.clone(), secret));
         let mut tls = crossdock_link::tls::server_config(secret);
         Arc::make_mut(&mut tls).alpn_protocols = vec![BULK_PROTOCOL.into(), b"http/1.1".into()];
-        let (identity, service) = (disk.identity().into(), service.build());
-        Ok(Self { identity, disk, service, bulk, tls: tls.into(), require_tls: false })
+        let plain_service = s3_service(&disk, secret, USUAL_CLOCK_SKEW_SECONDS);
+        let encrypted_service = s3_service(&disk, secret, u32::MAX);
+        Ok(Self {
+            identity: disk.identity().into(),
+            disk,
+            plain_service,
+            encrypted_service,
+            bulk,
+            tls: tls.into(),
+            require_tls: false,
+        })
     }
 
     pub fn requiring_tls(self, require_tls: bool) -> Self {
@@ -98,7 +112,7 @@ impl Server {
                 let stream = tokio::time::timeout(CLIENT_PATIENCE, self.tls.accept(socket)).await??;
                 match stream.get_ref().1.alpn_protocol() {
                     Some(BULK_PROTOCOL) => self.bulk.serve_encrypted(stream).await,
-                    _ => self.serve_http(stream).await,
+                    _ => self.serve_http(stream, &self.encrypted_service).await,
                 }
             }
             _ if self.require_tls => {
@@ -106,32 +120,54 @@ impl Server {
                 Ok(())
             }
             byte if byte == BULK_GREETING[0] => self.bulk.serve(socket).await,
-            _ => self.serve_http(socket).await,
+            _ => self.serve_http(socket, &self.plain_service).await,
         }
     }
 
-    async fn serve_http(&self, socket: impl AsyncRead + AsyncWrite + Unpin) -> std::io::Result<()> {
+    async fn serve_http(
+        &self,
+        socket: impl AsyncRead + AsyncWrite + Unpin,
+        service: &S3Service,
+    ) -> std::io::Result<()> {
         let served = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(CLIENT_PATIENCE)
             .max_buf_size(CONNECTION_BUFFER_BYTES)
-            .serve_connection(TokioIo::new(socket), service_fn(|request| self.answer(request)));
+            .serve_connection(TokioIo::new(socket), service_fn(|request| self.answer(request, service)));
         served.await.map_err(std::io::Error::other)
     }
 
     /// A client says which store it spoke to before, so one that comes back empty is never used.
-    async fn answer(&self, request: Request<Incoming>) -> Result<Response<Body>, HttpError> {
-        let mut response =
-            if request.headers().get(IDENTITY_HEADER).is_some_and(|known| known != self.identity) {
-                let mut refusal = Response::new(Body::empty());
-                *refusal.status_mut() = StatusCode::GONE;
-                refusal
-            } else {
-                self.service.call(request.map(Body::from)).await?
-            };
+    async fn answer(
+        &self,
+        request: Request<Incoming>,
+        service: &S3Service,
+    ) -> Result<Response<Body>, HttpError> {
+        let mut response = if !may_be_parsed(request.headers(), request.method()) {
+            refusal(StatusCode::FORBIDDEN)
+        } else if request.headers().get(IDENTITY_HEADER).is_some_and(|known| known != self.identity) {
+            refusal(StatusCode::GONE)
+        } else {
+            service.call(request.map(Body::from)).await?
+        };
         response.headers_mut().insert(IDENTITY_HEADER, self.identity.clone());
         Ok(response)
     }
+}
+
+fn s3_service(disk: &Arc<Disk>, secret: &Secret, clock_skew_seconds: u32) -> S3Service {
+    let mut config = S3Config::default();
+    config.presigned_url_max_skew_time_secs = clock_skew_seconds;
+    let mut service = S3ServiceBuilder::new(Bucket::new(disk.clone()));
+    service.set_auth(SimpleAuth::from_single(BUCKET, secret_key(secret).reveal()));
+    service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
+    service.build()
+}
+
+fn refusal(status: StatusCode) -> Response<Body> {
+    let mut refusal = Response::new(Body::empty());
+    *refusal.status_mut() = status;
+    refusal
 }
 
 /// A client that dies or is cut off must not hold a connection, or half an upload, for long.

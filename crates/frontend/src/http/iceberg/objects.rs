@@ -14,7 +14,7 @@ use axum::routing::any;
 use crossdock_catalog::TABLES_FOLDER;
 use crossdock_protocol::{Error, ErrorKind};
 use crossdock_session::{Database, Role};
-use crossdock_storage::wire::BUCKET;
+use crossdock_storage::wire::{BUCKET, may_be_parsed};
 use crossdock_storage::{Object as Stored, Storage, Upload};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use s3s::auth::{S3Auth, SecretKey};
@@ -48,6 +48,9 @@ pub(super) fn routes(database: &Database) -> Router<Database> {
     service.set_auth(Tokens(database.clone()));
     let service = service.build();
     let serve = any(async move |request: Request| {
+        if !may_be_parsed(request.headers(), request.method()) {
+            return StatusCode::FORBIDDEN.into_response();
+        }
         match service.call(request.map(s3s::Body::http_body_unsync)).await {
             Ok(response) => response.map(axum::body::Body::new),
             Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
