@@ -35,6 +35,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 **From SQL to stages**
 
 - [What we take from DataFusion](what-we-take-from-datafusion.md): why the binder and the optimiser are ours too.
+- [The parser](the-parser.md): our own grammar, which builds the library's tree.
 - [Join order](join-order.md): dynamic programming over estimates, before the query starts.
 - [Planning one stage at a time](planning-one-stage-at-a-time.md): real sizes decide each next stage.
 - [Hot keys](skew.md): a partition that turns out too large is split afterwards.

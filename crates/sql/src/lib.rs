@@ -3,7 +3,7 @@
 //! Nothing here does I/O or waits. The caller looks up the [`table_references`] of a parsed
 //! statement, puts what it found in a [`Context`], and calls [`bind`].
 //!
-//! The text passes through `parse`, `bind`, `optimize` and `lower`, in that order. From `bind` on it is
+//! The text passes through `syntax`, `bind`, `optimize` and `lower`, in that order. From `bind` on it is
 //! a `tree`. Binding takes types from `typing`, and from `sugar` the constructs that have no operator.
 
 mod bind;
@@ -11,13 +11,12 @@ mod context;
 mod limits;
 mod lower;
 mod optimize;
-mod parse;
+
 mod references;
 mod sugar;
-mod tokens;
+mod syntax;
 mod tree;
 mod typing;
-mod users;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::Query;
@@ -25,10 +24,9 @@ use crossdock_protocol::Result;
 pub use sqlparser::ast;
 
 pub use context::{ColumnStatistics, Context, Table, TableStatistics};
-pub use parse::{Statement, StatementKind, parse, parse_within};
 pub use references::{DATABASE_NAME, identifier, table_name, table_references};
+pub use syntax::{Statement, StatementKind, UserChange, parse, parse_within};
 pub use typing::names::data_type;
-pub use users::UserChange;
 
 #[derive(Clone, Debug)]
 pub struct Bound {

@@ -8,7 +8,6 @@ use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::ast::{self, Visit, Visitor};
 
 use crate::Statement;
-use crate::tokens::VERSION_MARKER;
 
 /// A cluster has one database.
 pub const DATABASE_NAME: &str = "crossdock";
@@ -40,13 +39,13 @@ pub fn table_name(name: &ast::ObjectName) -> Result<TableRef> {
 }
 
 /// The version in `t FOR VERSION AS OF n`.
-pub(crate) fn requested_version(arguments: &ast::TableFunctionArgs) -> Option<AsOf> {
-    use ast::{Expr, FunctionArg::Unnamed, FunctionArgExpr::Expr as Argument};
-    match arguments.args.as_slice() {
-        [Unnamed(Argument(Expr::Identifier(marker))), version] if marker.value == VERSION_MARKER => {
-            version.to_string().parse().ok().map(AsOf::Number)
+pub(crate) fn requested_version(version: &Option<ast::TableVersion>) -> Result<Option<AsOf>> {
+    match version {
+        None => Ok(None),
+        Some(ast::TableVersion::VersionAsOf(number)) if let Ok(number) = number.to_string().parse() => {
+            Ok(Some(AsOf::Number(number)))
         }
-        _ => None,
+        Some(other) => Err(ErrorKind::Unsupported.with(format!("{other} is not supported"))),
     }
 }
 
@@ -66,12 +65,11 @@ impl Visitor for References {
     type Break = std::convert::Infallible;
 
     fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<Self::Break> {
-        if let ast::TableFactor::Table { name, args, .. } = factor
-            && let Ok(table) = table_name(name)
+        if let ast::TableFactor::Table { name, args: None, version, .. } = factor
+            && let (Ok(table), Ok(version)) = (table_name(name), requested_version(version))
         {
-            let table = TableRef { version: args.as_ref().and_then(requested_version), ..table };
-            let is_function = args.is_some() && table.version.is_none();
-            if !is_function && !self.0.contains(&table) {
+            let table = TableRef { version, ..table };
+            if !self.0.contains(&table) {
                 self.0.push(table);
             }
         }

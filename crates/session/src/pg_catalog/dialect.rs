@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::{
-    self, ArrayElemTypeDef, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments,
-    Ident, ObjectName, SelectItem, TableFactor, Value, VisitMut, VisitorMut,
+    self, ArrayElemTypeDef, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
+    ObjectName, SelectItem, TableFactor, Value, VisitMut, VisitorMut,
 };
 use crossdock_sql::{Statement, StatementKind, identifier, table_name};
 
@@ -143,7 +143,7 @@ impl Expander {
             {
                 return Ok(Some((**expr).clone()));
             }
-            Expr::BinaryOp { op, .. } => *op = plain_operator(op).unwrap_or_else(|| op.clone()),
+
             Expr::Cast { expr, data_type, .. } => match catalog_type(data_type) {
                 Some(CatalogType::Plain(plain)) => *data_type = plain,
                 Some(CatalogType::Reference(kind)) if is_text(expr) => {
@@ -239,16 +239,4 @@ fn arguments(arguments: &FunctionArguments) -> Vec<&Expr> {
         _ => None,
     });
     plain.collect()
-}
-
-/// For `OPERATOR(pg_catalog.~)`.
-fn plain_operator(operator: &BinaryOperator) -> Option<BinaryOperator> {
-    let BinaryOperator::PGCustomBinaryOperator(parts) = operator else { return None };
-    match parts.last()?.as_str() {
-        "~" => Some(BinaryOperator::PGRegexMatch),
-        "!~" => Some(BinaryOperator::PGRegexNotMatch),
-        "=" => Some(BinaryOperator::Eq),
-        "<>" => Some(BinaryOperator::NotEq),
-        _ => None,
-    }
 }

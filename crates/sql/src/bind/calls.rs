@@ -8,7 +8,6 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments};
 
-use super::column_names::trim_function;
 use super::scope::Clause;
 use super::select::Direction;
 use super::table_functions::lists_of;
@@ -39,6 +38,7 @@ impl<'a> Call<'a> {
             name: match name_parts(&syntax.name).pop().unwrap_or_default() {
                 name if name == "every" => "bool_and".to_owned(),
                 name if name == "row" => "struct".to_owned(),
+                name if name == "position" => "strpos".to_owned(),
                 name => name,
             },
             arguments: Vec::new(),
@@ -98,12 +98,9 @@ fn interval_parts(arguments: &[FunctionArg]) -> Result<Vec<&Expr>> {
     let mut parts = [None; NAMES.len()];
     for (position, argument) in arguments.iter().enumerate() {
         let (position, value) = match argument {
-            FunctionArg::Named { name, arg: FunctionArgExpr::Expr(value), .. }
-            | FunctionArg::ExprNamed {
-                name: Expr::Identifier(name),
-                arg: FunctionArgExpr::Expr(value),
-                ..
-            } => (NAMES.iter().position(|known| *known == identifier(name)), value),
+            FunctionArg::Named { name, arg: FunctionArgExpr::Expr(value), .. } => {
+                (NAMES.iter().position(|known| *known == identifier(name)), value)
+            }
             _ => (Some(position), plain_arguments(std::slice::from_ref(argument))?[0]),
         };
         match position.and_then(|position| parts.get_mut(position)) {
@@ -129,9 +126,7 @@ impl Binder<'_> {
         calls::check_is_supported(&name_parts(&syntax.name).pop().unwrap_or_default())?;
         let call = Call::new(syntax)?;
         if let FunctionArguments::Subquery(query) = &syntax.args {
-            let join = if call.name == "array" { subqueries::array } else { subqueries::scalar_value };
-            let value = self.subquery(query, join)?;
-            return if call.name == "array" { Ok(value) } else { self.named_call(&call.name, vec![value]) };
+            return self.subquery(query, subqueries::array);
         }
         if let Some(window) = &syntax.over {
             return self.window_call(&call, window);
@@ -257,42 +252,6 @@ impl Binder<'_> {
         })
     }
 
-    /// The functions that have a syntax of their own.
-    pub(super) fn special_call(&mut self, syntax: &Expr) -> Result<Option<Expression>> {
-        use ast::{CeilFloorKind::DateTimeField as To, DateTimeField::NoDateTime};
-        let (name, arguments) = match syntax {
-            Expr::Extract { field, expr, .. } => (
-                "extract",
-                vec![
-                    scalar::text(field.to_string().trim_matches(['\'', '"']).to_lowercase()),
-                    self.value(expr)?,
-                ],
-            ),
-            Expr::Ceil { expr, field: To(NoDateTime) } => ("ceil", vec![self.value(expr)?]),
-            Expr::Floor { expr, field: To(NoDateTime) } => ("floor", vec![self.value(expr)?]),
-            Expr::Position { expr, r#in } => ("strpos", self.values([&**r#in, expr])?),
-            Expr::AtTimeZone { timestamp, time_zone } => {
-                ("timezone", self.values([&**time_zone, timestamp])?)
-            }
-            Expr::Substring { expr, substring_from, substring_for, shorthand, .. } => {
-                let start =
-                    substring_from.as_ref().map_or(Ok(scalar::bigint(1)), |start| self.value(start))?;
-                let name = if *shorthand { "substr" } else { "substring" };
-                (name, [vec![self.value(expr)?, start], self.values(substring_for.as_deref())?].concat())
-            }
-            Expr::Trim { trim_where, trim_what, expr, trim_characters } => {
-                let characters = trim_what.as_deref().into_iter().chain(trim_characters.iter().flatten());
-                (trim_function(trim_where), self.values([&**expr].into_iter().chain(characters))?)
-            }
-            Expr::Overlay { expr, overlay_what, overlay_from, overlay_for } => (
-                "overlay",
-                self.values([&**expr, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref()))?,
-            ),
-            _ => return Ok(None),
-        };
-        scalar_call(name, arguments).map(Some)
-    }
-
     fn set_returning(&mut self, mut lists: Vec<Expression>) -> Result<Expression> {
         let level = self.level();
         if level.clause != Clause::Select {
@@ -403,7 +362,7 @@ impl Binder<'_> {
                 value.identity().filter(|_| self.level().fields.iter().any(|field| field.value == value));
             let (tree, pending) = self.tree_and_pending();
             call.order.push(
-                Direction::of(key)?.key(own.unwrap_or_else(|| pending.compute(&mut tree.columns, value))),
+                Direction::of(key).key(own.unwrap_or_else(|| pending.compute(&mut tree.columns, value))),
             );
         }
         Ok(call)

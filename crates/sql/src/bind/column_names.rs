@@ -35,26 +35,9 @@ fn strong_name(value: &Expr) -> Option<String> {
         }
         Expr::Exists { negated: false, .. } => "exists",
         Expr::Array(_) => "array",
-        Expr::Extract { .. } => "extract",
-        Expr::Ceil { .. } => "ceil",
-        Expr::Floor { .. } => "floor",
-        Expr::Position { .. } => "position",
-        Expr::Overlay { .. } => "overlay",
-        Expr::AtTimeZone { .. } => "timezone",
-        Expr::Substring { shorthand: true, .. } => "substr",
-        Expr::Substring { .. } => "substring",
-        Expr::Trim { trim_where, .. } => trim_function(trim_where),
         _ => return None,
     };
     Some(keyword.to_owned())
-}
-
-pub fn trim_function(side: &Option<ast::TrimWhereField>) -> &'static str {
-    match side {
-        Some(ast::TrimWhereField::Leading) => "ltrim",
-        Some(ast::TrimWhereField::Trailing) => "rtrim",
-        Some(ast::TrimWhereField::Both) | None => "btrim",
-    }
 }
 
 fn weak_name(value: &Expr) -> Option<String> {

@@ -10,10 +10,10 @@ use itertools::Itertools;
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
 use super::scope::{self, Clause, Field, FromItem, Level, has_table, rename_columns};
-use super::{Binder, Named, refuse, unsupported};
+use super::{Binder, Named, unsupported};
 use crate::references::{name_parts, requested_version};
 use crate::sugar::pending::Pending;
-use crate::tokens::USING_ALIAS_MARKER;
+
 use crate::tree::{Node, Source, StoredTable, scalar};
 use crate::typing::{self, operators};
 use crate::{Table, identifier, parse, table_name};
@@ -32,18 +32,13 @@ impl Binder<'_> {
         item.joins.iter().try_fold(self.factor(&item.relation, lateral)?, |left, join| {
             self.within(join, |binder| {
                 let (kind, constraint) = match &join.join_operator {
-                    JoinOperator::Join(on) | JoinOperator::Inner(on) => (JoinKind::Inner, on),
-                    JoinOperator::Left(on) | JoinOperator::LeftOuter(on) => (JoinKind::Left, on),
-                    JoinOperator::Right(on) | JoinOperator::RightOuter(on) => (JoinKind::Right, on),
+                    JoinOperator::Inner(on) => (JoinKind::Inner, on),
+                    JoinOperator::Left(on) => (JoinKind::Left, on),
+                    JoinOperator::Right(on) => (JoinKind::Right, on),
                     JoinOperator::FullOuter(on) => (JoinKind::Full, on),
                     JoinOperator::CrossJoin(on) => (JoinKind::Inner, on),
                     _ => return Err(unsupported(join.to_string().trim())),
                 };
-                if *constraint == JoinConstraint::None
-                    && !matches!(join.join_operator, JoinOperator::CrossJoin(_))
-                {
-                    return Err(ErrorKind::Syntax.with("JOIN needs ON or USING"));
-                }
                 let right = binder.factor(&join.relation, &[lateral, &[&left.fields]].concat())?;
                 binder.join(left, kind, right, constraint)
             })
@@ -55,44 +50,16 @@ impl Binder<'_> {
             binder.count_clause()?;
             let beside = || Level::new(lateral.concat(), Clause::Plain("functions in FROM"));
             let (item, alias) = match factor {
-                TableFactor::Table {
-                    name,
-                    alias,
-                    args,
-                    with_ordinality,
-                    with_hints,
-                    partitions,
-                    sample,
-                    ..
-                } => {
-                    refuse([(!with_hints.is_empty() || !partitions.is_empty(), "a table hint")])?;
-                    match (args, args.as_ref().and_then(requested_version)) {
-                        (Some(_), None) if sample.is_some() => {
-                            return Err(unsupported("TABLESAMPLE of a function"));
-                        }
-                        (Some(call), None) => (
-                            binder.table_function(name, &call.args, *with_ordinality, alias, beside())?,
-                            alias,
-                        ),
-                        (_, version) => {
-                            let table = binder.table(name, version)?;
-                            (binder.sampled(table, sample)?, alias)
-                        }
-                    }
+                TableFactor::Table { args: Some(_), sample: Some(_), .. } => {
+                    return Err(unsupported("TABLESAMPLE of a function"));
                 }
-                TableFactor::Function { name, args, with_ordinality, alias, .. } => {
-                    (binder.table_function(name, args, *with_ordinality, alias, beside())?, alias)
+                TableFactor::Table { name, alias, args: Some(call), with_ordinality, .. } => {
+                    (binder.table_function(name, &call.args, *with_ordinality, alias, beside())?, alias)
                 }
-                TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality, .. } => (
-                    binder.function_rows(
-                        "unnest",
-                        array_exprs.iter().collect(),
-                        *with_ordinality,
-                        alias,
-                        beside(),
-                    )?,
-                    alias,
-                ),
+                TableFactor::Table { name, alias, version, sample, .. } => {
+                    let table = binder.table(name, requested_version(version)?)?;
+                    (binder.sampled(table, sample)?, alias)
+                }
                 TableFactor::Derived { lateral: is_lateral, subquery, alias, sample: None } => {
                     let result = if *is_lateral {
                         binder.in_level(beside(), |binder| binder.query(subquery))?.0
@@ -187,13 +154,13 @@ impl Binder<'_> {
         self.note_row_names(query);
         use std::mem::take;
         let outer = (
-            take(&mut self.source),
+            std::mem::replace(&mut self.is_in_view, true),
             take(&mut self.levels),
             take(&mut self.common_tables),
             take(&mut self.parameters),
         );
         let result = self.query(query);
-        (self.source, self.levels, self.common_tables, self.parameters) = outer;
+        (self.is_in_view, self.levels, self.common_tables, self.parameters) = outer;
         result
     }
 
@@ -268,9 +235,9 @@ fn shared_names(
 ) -> (Vec<String>, Option<String>) {
     match constraint {
         JoinConstraint::Using(names) => {
-            let mut names = names.iter().filter_map(|name| name_parts(name).pop()).collect_vec();
-            let alias = names.pop_if(|last| last.starts_with(USING_ALIAS_MARKER));
-            (names, alias.map(|marked| marked[USING_ALIAS_MARKER.len()..].to_owned()))
+            let mut parts = names.iter().map(name_parts).collect_vec();
+            let names = parts.iter_mut().filter_map(Vec::pop).collect();
+            (names, parts.into_iter().flatten().next())
         }
         JoinConstraint::Natural => {
             let in_both = |field: &&Field| {

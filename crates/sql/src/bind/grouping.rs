@@ -1,7 +1,7 @@
 //! `GROUP BY`, and the rule that everything above it reads only keys and aggregates.
 
 use std::collections::BTreeSet;
-use std::convert::Infallible;
+
 use std::ops::ControlFlow;
 
 use crossdock_expression::fold;
@@ -10,16 +10,15 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast;
 
-use super::calls::plain_arguments;
 use super::scope::{self, Clause, Field, Level};
 use super::select::{Item, selected_item};
 use super::{Binder, refuse, unsupported};
 use crate::identifier;
 use crate::limits::MAX_GROUPING_SETS;
-use crate::references::name_parts;
+
 use crate::sugar::grouping_sets::GroupingSets;
 use crate::sugar::partial::Calls;
-use crate::tokens::DISTINCT_MARKER;
+use crate::syntax::Modifier;
 use crate::tree::{Column, ColumnSet, Node, Operator, Scalar, depends_on_order, scalar};
 
 type Set = BTreeSet<usize>;
@@ -49,9 +48,7 @@ impl Binder<'_> {
             };
             if has_subquery(key) {
                 let value = self.in_clause(clause, |binder| binder.value(key))?;
-                let spellings =
-                    [key, &without_additions(key)].map(|key| (unbracketed(key).clone(), value.clone()));
-                self.level().bound_keys.extend(spellings);
+                self.level().bound_keys.push((unbracketed(key).clone(), value));
             }
         }
         Ok(())
@@ -63,12 +60,13 @@ impl Binder<'_> {
             _ => return Err(unsupported(clause)),
         };
         let mut group_by = GroupBy::default();
-        for element in elements.iter().filter(|element| !is_distinct_marker(element)) {
+        for element in elements {
+            let element = Modifier::Distinct.strip(element).unwrap_or(element);
             let sets = self.grouping_element(element, items, &mut group_by)?;
             group_by.sets =
                 bounded(group_by.sets.iter().cartesian_product(&sets).map(|(earlier, set)| earlier | set))?;
         }
-        if elements.iter().any(is_distinct_marker) {
+        if elements.first().is_some_and(|first| Modifier::Distinct.strip(first).is_some()) {
             group_by.sets = group_by.sets.into_iter().unique().collect();
         }
         // PostgreSQL takes them for two keys, of which a set may have one without the other.
@@ -97,7 +95,11 @@ impl Binder<'_> {
             ast::Expr::GroupingSets(lists) => {
                 let mut sets = Vec::new();
                 for list in lists {
-                    let element = nested_element(list)?;
+                    let element = if let [element] = &list[..] {
+                        element.clone()
+                    } else {
+                        ast::Expr::Tuple(list.clone())
+                    };
                     sets =
                         bounded(sets.into_iter().chain(self.grouping_element(&element, items, group_by)?))?;
                 }
@@ -234,12 +236,7 @@ fn written_keys(element: &ast::Expr) -> Vec<&ast::Expr> {
         ast::Expr::GroupingSets(lists) | ast::Expr::Rollup(lists) | ast::Expr::Cube(lists) => {
             lists.iter().flatten().flat_map(written_keys).collect()
         }
-        // A `ROLLUP` or `CUBE` inside `GROUPING SETS`.
-        ast::Expr::Function(call)
-            if ["rollup", "cube"].contains(&name_parts(&call.name).concat().as_str()) =>
-        {
-            Vec::new()
-        }
+        _ if let Some(first) = Modifier::Distinct.strip(element) => written_keys(first),
         ast::Expr::Tuple(list) => list.iter().collect(),
         key => vec![key],
     }
@@ -274,45 +271,8 @@ fn has_subquery(key: &ast::Expr) -> bool {
     ast::Visit::visit(key, &mut Search).is_break()
 }
 
-/// A key in a `ROLLUP` may have been given a plus sign or brackets for the parser's sake, which it lacks
-/// where it is repeated.
-fn without_additions(key: &ast::Expr) -> ast::Expr {
-    let mut key = key.clone();
-    let ControlFlow::<Infallible>::Continue(()) = ast::visit_expressions_mut(&mut key, |part| {
-        match part {
-            ast::Expr::UnaryOp { op: ast::UnaryOperator::Plus, expr } => *part = (**expr).clone(),
-            ast::Expr::Nested(inner) if matches!(**inner, ast::Expr::Subquery(_)) => {
-                *part = (**inner).clone()
-            }
-            _ => {}
-        }
-        ControlFlow::Continue(())
-    });
-    key
-}
-
 fn unbracketed(key: &ast::Expr) -> &ast::Expr {
     if let ast::Expr::Nested(inner) = key { unbracketed(inner) } else { key }
-}
-
-fn is_distinct_marker(element: &ast::Expr) -> bool {
-    matches!(element, ast::Expr::Identifier(name) if name.value == DISTINCT_MARKER)
-}
-
-/// Inside `GROUPING SETS`, the parser takes `ROLLUP` and `CUBE` for functions.
-fn nested_element(list: &[ast::Expr]) -> Result<ast::Expr> {
-    if let [ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(arguments), .. })] =
-        list
-        && let name = name_parts(name).concat()
-        && (name == "rollup" || name == "cube")
-    {
-        let keys_of = |part: &ast::Expr| {
-            if let ast::Expr::Tuple(keys) = part { keys.clone() } else { vec![part.clone()] }
-        };
-        let parts = plain_arguments(&arguments.args)?.into_iter().map(keys_of).collect();
-        return Ok(if name == "cube" { ast::Expr::Cube(parts) } else { ast::Expr::Rollup(parts) });
-    }
-    Ok(ast::Expr::Tuple(list.to_vec()))
 }
 
 fn bounded(sets: impl Iterator<Item = Set>) -> Result<Vec<Set>> {

@@ -40,7 +40,7 @@ impl Binder<'_> {
         refuse([(values.iter().any(|value| value.reads_some_of(&own)), "a column as a hypothetical value")])?;
         let mut is_earlier = scalar::boolean(call.name == "cume_dist");
         for ((key, value), syntax) in keys.iter().zip(values).zip(call.within_group).rev() {
-            let direction = Direction::of(syntax)?;
+            let direction = Direction::of(syntax);
             let operator = if direction.descending { BinaryOperator::Greater } else { BinaryOperator::Less };
             let (null, other) = if direction.nulls_first { (key, &value) } else { (&value, key) };
             let by_nulls = scalar::all([scalar::is_null(null.clone()), scalar::is_not_null(other.clone())]);

@@ -7,7 +7,7 @@ use datafusion_common::ScalarValue;
 use sqlparser::ast;
 
 use super::scope::{Clause, Level};
-use super::{Binder, refuse, unsupported};
+use super::{Binder, refuse};
 use crate::sugar::sets;
 use crate::tree::{Node, Output, scalar};
 use crate::typing::{self, operators};
@@ -86,15 +86,14 @@ impl Binder<'_> {
 /// The offset and the limit.
 fn written_counts(query: &ast::Query) -> Result<(Option<&ast::Expr>, Option<&ast::Expr>)> {
     let (offset, limit) = match &query.limit_clause {
-        None => (None, None),
-        Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+        Some(ast::LimitClause::LimitOffset { limit, offset, .. }) => {
             (offset.as_ref().map(|offset| &offset.value), limit.as_ref())
         }
-        Some(_) => return Err(unsupported("this form of LIMIT")),
+        _ => (None, None),
     };
     match (&query.fetch, limit) {
         (Some(_), Some(_)) => Err(ErrorKind::Syntax.with("multiple LIMIT clauses not allowed")),
-        (Some(fetch), None) if fetch.percent => Err(unsupported("FETCH PERCENT")),
+
         (Some(fetch), None) => Ok((offset, fetch.quantity.as_ref())),
         (None, limit) => Ok((offset, limit)),
     }

@@ -34,7 +34,7 @@ use sqlparser::tokenizer::Span;
 use crate::sugar::sets::literal_behind;
 use crate::tree::{Column, ColumnSet, Output, Scalar, Tree, scalar};
 use crate::typing::{self, TEXT};
-use crate::{Context, Description, Statement, limits, parse};
+use crate::{Context, Description, Statement, limits, syntax};
 use scope::Level;
 
 /// As in PostgreSQL's protocol.
@@ -42,14 +42,14 @@ const MAX_PARAMETERS: usize = u16::MAX as usize;
 
 /// The tree, and the names of its result's columns.
 pub fn bind(statement: &Statement, context: &Context) -> Result<(Tree, Vec<String>)> {
-    let mut binder = Binder::new(statement, context, &context.parameters);
+    let mut binder = Binder::new(context, &context.parameters);
     let names = binder.statement(statement)?;
     Ok((binder.tree, names))
 }
 
 /// Binds twice: to see what each untyped parameter is converted to, and then with those types.
 pub fn describe(statement: &Statement, context: &Context) -> Result<Description> {
-    let mut binder = Binder::new(statement, context, &context.parameters);
+    let mut binder = Binder::new(context, &context.parameters);
     binder.untyped = Some(BTreeMap::new());
     binder.statement(statement)?;
     let mut parameters = context.parameters.clone();
@@ -61,7 +61,7 @@ pub fn describe(statement: &Statement, context: &Context) -> Result<Description>
         .iter_mut()
         .filter(|value| **value == ScalarValue::Null)
         .for_each(|value| *value = ScalarValue::Utf8View(None));
-    let mut binder = Binder::new(statement, context, &parameters);
+    let mut binder = Binder::new(context, &parameters);
     let column_names = binder.statement(statement)?;
     let column_types = binder.tree.columns.types_of(&binder.tree.root.columns);
     Ok(Description {
@@ -73,8 +73,8 @@ pub fn describe(statement: &Statement, context: &Context) -> Result<Description>
 
 struct Binder<'a> {
     context: &'a Context,
-    /// `None` inside a view, whose text is not the client's.
-    source: Option<&'a str>,
+    /// A view's text is not the client's, so an error in it has no position, and it has no parameters.
+    is_in_view: bool,
     tree: Tree,
     levels: Vec<Level>,
     /// The common table expressions in scope, innermost last.
@@ -110,7 +110,7 @@ fn refuse<const COUNT: usize>(features: [(bool, &str); COUNT]) -> Result<()> {
 }
 
 impl<'a> Binder<'a> {
-    fn new(statement: &'a Statement, context: &'a Context, parameters: &[ScalarValue]) -> Self {
+    fn new(context: &'a Context, parameters: &[ScalarValue]) -> Self {
         let canonical = |value: &ScalarValue| {
             let literal = Expression::literal(value.clone());
             crossdock_expression::fold(&scalar::cast(
@@ -120,7 +120,7 @@ impl<'a> Binder<'a> {
         };
         Self {
             context,
-            source: Some(&statement.source),
+            is_in_view: false,
             tree: Tree::new(),
             levels: Vec::new(),
             common_tables: Vec::new(),
@@ -169,7 +169,7 @@ impl<'a> Binder<'a> {
         let index = number.filter(|number| (1..=MAX_PARAMETERS).contains(number)).ok_or_else(missing)? - 1;
         match (self.parameters.get(index), &mut self.untyped) {
             (value, Some(untyped))
-                if self.source.is_some() && value.is_none_or(|value| value.data_type == DataType::Null) =>
+                if !self.is_in_view && value.is_none_or(|value| value.data_type == DataType::Null) =>
             {
                 let column = *untyped.entry(index).or_insert_with(|| self.tree.columns.add(DataType::Null));
                 Ok(self.tree.columns.value(column))
@@ -226,7 +226,8 @@ impl<'a> Binder<'a> {
     }
 
     fn locate(&self, error: Error, span: Span) -> Error {
-        Error { position: error.position.or_else(|| parse::position(self.source?, span.start)), ..error }
+        let position = syntax::position(span.start).filter(|_| !self.is_in_view);
+        Error { position: error.position.or(position), ..error }
     }
 
     fn count_clause(&mut self) -> Result<()> {

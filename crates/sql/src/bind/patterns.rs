@@ -5,10 +5,9 @@ use crossdock_plan::{BinaryOperator, Expression};
 use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::ast::{self, Expr};
 
-use super::calls::plain_arguments;
+use super::Binder;
 use super::predicates::negated_if;
-use super::{Binder, unsupported};
-use crate::references::name_parts;
+
 use crate::sugar::subqueries;
 use crate::tree::{Node, Operator, Output, scalar};
 use crate::typing::{self, TEXT, calls::scalar_call, operators};
@@ -48,17 +47,6 @@ impl Matching<'_> {
 
 impl Binder<'_> {
     pub(super) fn matches(&mut self, text: &Expr, matching: Matching, pattern: &Expr) -> Result<Expression> {
-        // The parser takes `LIKE ALL (patterns)` for a call.
-        if let Expr::Function(ast::Function { name, args, .. }) = pattern
-            && name_parts(name) == ["all"]
-        {
-            return match args {
-                ast::FunctionArguments::List(list) if let [patterns] = plain_arguments(&list.args)?[..] => {
-                    self.matches_all(text, matching, patterns)
-                }
-                _ => Err(unsupported(pattern)),
-            };
-        }
         let (text, pattern) = (self.value(text)?, self.value(pattern)?);
         self.matches_value(text, matching, pattern)
     }

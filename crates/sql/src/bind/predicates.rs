@@ -12,7 +12,7 @@ use super::whole_rows::starred_table;
 use super::{Binder, unsupported};
 use crate::references::name_parts;
 use crate::sugar::subqueries;
-use crate::tokens::SYMMETRIC_MARKER;
+use crate::syntax::Modifier;
 use crate::tree::scalar;
 use crate::typing::{self, calls::scalar_call, operators};
 
@@ -73,15 +73,11 @@ impl Binder<'_> {
 
     fn pattern_test(&mut self, syntax: &Expr) -> Result<Expression> {
         match syntax {
-            Expr::Like { negated, any, expr, pattern, escape_char }
-            | Expr::ILike { negated, any, expr, pattern, escape_char } => {
+            Expr::Like { negated, expr, pattern, escape_char, .. }
+            | Expr::ILike { negated, expr, pattern, escape_char, .. } => {
                 let (ignore_case, escape) = (matches!(syntax, Expr::ILike { .. }), escape_char.as_deref());
                 let matching = Matching { language: Language::Like, ignore_case, negated: *negated, escape };
-                if *any {
-                    self.matches_any(expr, matching, pattern)
-                } else {
-                    self.matches(expr, matching, pattern)
-                }
+                self.matches(expr, matching, pattern)
             }
             Expr::SimilarTo { negated, expr, pattern, escape_char } => {
                 let (language, escape) = (Language::Similar, escape_char.as_deref());
@@ -160,15 +156,7 @@ impl Binder<'_> {
     }
 
     fn between(&mut self, value: &Expr, low: &Expr, high: &Expr) -> Result<Expression> {
-        let (low, is_symmetric) = match low {
-            Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
-                if name_parts(name) == [SYMMETRIC_MARKER]
-                    && let [low] = plain_arguments(&list.args)?[..] =>
-            {
-                (low, true)
-            }
-            _ => (low, false),
-        };
+        let (low, is_symmetric) = Modifier::Symmetric.strip(low).map_or((low, false), |low| (low, true));
         let (row, low, high) =
             (self.repeatable_row(value)?, self.repeatable_row(low)?, self.repeatable_row(high)?);
         let within = |low: &[Expression], high: &[Expression]| {

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
 use super::scope::{Clause, Level};
-use super::{Binder, Named, refuse, unsupported};
+use super::{Binder, Named, unsupported};
 use crate::sugar::sets;
 use crate::tree::{Node, Output, Source};
 use crate::typing;
@@ -23,27 +23,12 @@ pub fn is_unordered(query: &ast::Query) -> bool {
     query.order_by.is_none() && query.limit_clause.is_none() && query.fetch.is_none()
 }
 
-/// Whether a set operation keeps repeated rows.
-pub fn keeps_all(quantifier: SetQuantifier) -> Result<bool> {
-    match quantifier {
-        SetQuantifier::All => Ok(true),
-        SetQuantifier::Distinct | SetQuantifier::None => Ok(false),
-        _ => Err(unsupported("BY NAME")),
-    }
-}
-
 impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<Named> {
         self.within(query, |binder| {
-            refuse([
-                (!query.locks.is_empty(), "locking rows"),
-                (query.for_clause.is_some() || query.format_clause.is_some(), "choosing an output format"),
-                (query.settings.is_some(), "SETTINGS"),
-                (!query.pipe_operators.is_empty(), "pipe syntax"),
-            ])?;
             let outer_tables = binder.common_tables.len();
             query.with.iter().try_for_each(|with| binder.with(with))?;
-            let mut result = binder.ordered(&query.body, order_of(query)?)?;
+            let mut result = binder.ordered(&query.body, order_of(query))?;
             result.output.node = binder.limited(result.output.node.take(), query)?;
             binder.common_tables.truncate(outer_tables);
             Ok(result)
@@ -67,7 +52,7 @@ impl Binder<'_> {
             SetExpr::Query(query) => binder.query(query),
             SetExpr::Values(rows) => binder.rows(rows, None),
             SetExpr::SetOperation { op: SetOperator::Union, set_quantifier, .. } => {
-                binder.union(body, keeps_all(*set_quantifier)?)
+                binder.union(body, *set_quantifier == SetQuantifier::All)
             }
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
                 let (Named { output, names }, right) = (binder.body(left)?, binder.body(right)?);
@@ -79,11 +64,11 @@ impl Binder<'_> {
                     sides.remove(0),
                     kind,
                     sides.remove(0),
-                    keeps_all(*set_quantifier)?,
+                    *set_quantifier == SetQuantifier::All,
                 );
                 Ok(Named { output, names })
             }
-            SetExpr::Table(_) => Err(unsupported("TABLE as a query")),
+
             _ => Err(unsupported("changing data inside a query")),
         })
     }
@@ -92,7 +77,7 @@ impl Binder<'_> {
     fn union(&mut self, mut body: &SetExpr, all: bool) -> Result<Named> {
         let mut later = Vec::new();
         while let SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right } = body
-            && (keeps_all(*set_quantifier)? || !all)
+            && (*set_quantifier == SetQuantifier::All || !all)
         {
             later.push(&**right);
             body = left;
@@ -157,10 +142,9 @@ impl Binder<'_> {
     }
 }
 
-fn order_of(query: &ast::Query) -> Result<&[ast::OrderByExpr]> {
+fn order_of(query: &ast::Query) -> &[ast::OrderByExpr] {
     match &query.order_by {
-        None => Ok(&[]),
-        Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), interpolate: None }) => Ok(keys),
-        Some(_) => Err(unsupported("this form of ORDER BY")),
+        Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), .. }) => keys,
+        _ => &[],
     }
 }

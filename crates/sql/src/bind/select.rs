@@ -32,16 +32,9 @@ pub struct Direction {
 }
 
 impl Direction {
-    pub fn of(key: &ast::OrderByExpr) -> Result<Self> {
-        refuse([(key.with_fill.is_some(), "WITH FILL")])?;
-        let descending = match &key.options.sort {
-            Some(ast::OrderBySort::Using(operator)) => match operator.to_string().as_str() {
-                symbol @ ("<" | ">") => symbol == ">",
-                _ => return Err(unsupported(format!("ORDER BY USING {operator}"))),
-            },
-            sort => *sort == Some(ast::OrderBySort::Desc),
-        };
-        Ok(Self { descending, nulls_first: key.options.nulls_first.unwrap_or(descending) })
+    pub fn of(key: &ast::OrderByExpr) -> Self {
+        let descending = key.options.sort == Some(ast::OrderBySort::Desc);
+        Self { descending, nulls_first: key.options.nulls_first.unwrap_or(descending) }
     }
 
     pub fn key(self, column: Column) -> SortKey {
@@ -72,21 +65,7 @@ enum Distinct {
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, order: &[ast::OrderByExpr]) -> Result<Named> {
         self.count_clause()?;
-        refuse([
-            (select.top.is_some(), "TOP"),
-            (select.into.is_some(), "SELECT INTO"),
-            (select.qualify.is_some(), "QUALIFY"),
-            (select.exclude.is_some(), "EXCLUDE"),
-            (select.prewhere.is_some(), "PREWHERE"),
-            (!select.lateral_views.is_empty(), "LATERAL VIEW"),
-            (!select.connect_by.is_empty(), "CONNECT BY"),
-            (
-                !(select.cluster_by.is_empty()
-                    && select.distribute_by.is_empty()
-                    && select.sort_by.is_empty()),
-                "CLUSTER, DISTRIBUTE or SORT BY",
-            ),
-        ])?;
+        refuse([(select.qualify.is_some(), "QUALIFY")])?;
         let FromItem { mut node, fields } = self.tables(&select.from)?;
         let level =
             Level { named_windows: select.named_window.clone(), ..Level::new(fields, Clause::Select) };
@@ -218,7 +197,7 @@ impl Binder<'_> {
     fn order<'a>(&mut self, clauses: &mut Clauses<'a>, order: &'a [ast::OrderByExpr]) -> Result<()> {
         for key in order {
             let index = self.find_item(clauses, &key.expr, "ORDER BY")?;
-            clauses.order.push((index, Direction::of(key)?));
+            clauses.order.push((index, Direction::of(key)));
         }
         Ok(())
     }

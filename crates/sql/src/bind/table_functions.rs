@@ -71,23 +71,8 @@ impl Binder<'_> {
         alias: &Option<ast::TableAlias>,
         level: Level,
     ) -> Result<FromItem> {
-        self.function_rows(
-            &name_parts(name).pop().unwrap_or_default(),
-            plain_arguments(arguments)?,
-            numbered,
-            alias,
-            level,
-        )
-    }
-
-    pub(super) fn function_rows(
-        &mut self,
-        name: &str,
-        arguments: Vec<&ast::Expr>,
-        numbered: bool,
-        alias: &Option<ast::TableAlias>,
-        level: Level,
-    ) -> Result<FromItem> {
+        let name = &*name_parts(name).pop().unwrap_or_default();
+        let arguments = plain_arguments(arguments)?;
         let (arguments, mut level) = self.in_level(level, |binder| binder.values(arguments))?;
         let mut output = match (name, constant_integers(&arguments)?.as_deref()) {
             ("generate_series", Some(&[start, stop])) => self.series(start, stop, 1, &arguments)?,

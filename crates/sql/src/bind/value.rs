@@ -77,10 +77,7 @@ impl Binder<'_> {
             }
             Expr::Subquery(query) => self.subquery(query, subqueries::scalar_value),
             Expr::Function(call) => self.call(call),
-            _ => match self.special_call(syntax)? {
-                Some(call) => Ok(call),
-                None => self.test(syntax),
-            },
+            _ => self.test(syntax),
         }
     }
 
@@ -88,11 +85,7 @@ impl Binder<'_> {
         use ast::Value::*;
         match value {
             Number(digits, _) => literals::number(digits),
-            SingleQuotedString(text)
-            | EscapedStringLiteral(text)
-            | UnicodeStringLiteral(text)
-            | NationalStringLiteral(text) => Ok(scalar::text(text)),
-            DollarQuotedString(text) => Ok(scalar::text(&text.value)),
+            SingleQuotedString(text) => Ok(scalar::text(text)),
             Boolean(value) => Ok(scalar::boolean(*value)),
             Null => Ok(Expression::literal(ScalarValue::Null)),
             Placeholder(name) => self.parameter(name),
@@ -100,18 +93,11 @@ impl Binder<'_> {
         }
     }
 
-    /// `table.column[index]`, which the parser gives as one chain.
+    /// The subscripts and fields that follow a value.
     fn access(&mut self, root: &Expr, chain: &[ast::AccessExpr]) -> Result<Expression> {
-        let mut names = chain.iter().map_while(|access| {
-            if let ast::AccessExpr::Dot(Expr::Identifier(name)) = access { Some(name) } else { None }
-        });
-        let (mut value, rest) = match root {
-            Expr::Identifier(first) => {
-                let parts = [first].into_iter().chain(names).cloned().collect_vec();
-                (self.column(&parts)?, &chain[parts.len() - 1..])
-            }
-            _ if let (Some(table), Some(name)) = (self.table_named_by(root), names.next()) => {
-                (self.column(&[ast::Ident::with_quote('"', table), name.clone()])?, &chain[1..])
+        let (mut value, rest) = match (self.table_named_by(root), chain) {
+            (Some(table), [ast::AccessExpr::Dot(Expr::Identifier(name)), rest @ ..]) => {
+                (self.column(&[ast::Ident::with_quote('"', table), name.clone()])?, rest)
             }
             _ if let Some(value) = self.first_of_array_agg(root, chain)? => (value, &chain[1..]),
             _ => (self.value(root)?, chain),
@@ -157,11 +143,6 @@ impl Binder<'_> {
             (Minus, Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. })) => {
                 literals::number(&format!("-{digits}"))
             }
-            // The parser binds `^` more tightly than a sign, and PostgreSQL less.
-            (Minus, Expr::BinaryOp { left, op: ast::BinaryOperator::PGExp, right }) => scalar_call(
-                "power",
-                vec![self.within(&**left, |binder| binder.unary(operator, left))?, self.value(right)?],
-            ),
             (Minus, _) => operators::negate(self.value(operand)?),
             (Plus, _) => self.value(operand),
             (Not, _) => self.condition(operand, "NOT").map(scalar::not),
@@ -197,10 +178,13 @@ impl Binder<'_> {
         let (left, right) = (self.value(left)?, self.value(right)?);
         match operator {
             Sql::PGExp => scalar_call("power", vec![left, right]),
-            Sql::PGStartsWith => scalar_call("starts_with", vec![left, right]),
-            Sql::AtArrow => scalar_call("array_has_all", vec![left, right]),
-            Sql::ArrowAt => scalar_call("array_has_all", vec![right, left]),
-            Sql::PGOverlap => scalar_call("array_has_any", vec![left, right]),
+            Sql::Custom(symbol) => match symbol.as_str() {
+                "^@" => scalar_call("starts_with", vec![left, right]),
+                "@>" => scalar_call("array_has_all", vec![left, right]),
+                "<@" => scalar_call("array_has_all", vec![right, left]),
+                "&&" => scalar_call("array_has_any", vec![left, right]),
+                _ => Err(unsupported(format!("operator {symbol}"))),
+            },
             _ => operators::binary(left, arithmetic(operator)?, right),
         }
     }

@@ -14,7 +14,7 @@ use super::scope::{Clause, Level};
 use super::select::Direction;
 use super::{Binder, refuse};
 use crate::identifier;
-use crate::tokens::EXCLUSION_MARKER;
+use crate::syntax::Modifier;
 use crate::tree::{Column, Node, Operator, Scalar, scalar};
 use crate::typing::{self, calls};
 
@@ -90,10 +90,9 @@ impl Binder<'_> {
             let arguments = self.values(call.arguments.iter().copied())?;
             calls::positional_call(&call.name, &arguments, call.ignore_nulls)?
         };
-        let partition = self.values(&specification.partition_by)?;
+        let partition = self.values(partition_keys(specification))?;
         let exclusion = exclusion_of(specification);
-        let order =
-            sort_keys(specification).iter().map(|key| Ok((self.value(&key.expr)?, Direction::of(key)?)));
+        let order = specification.order_by.iter().map(|key| Ok((self.value(&key.expr)?, Direction::of(key))));
         let mut order = order.collect::<Result<Vec<_>>>()?;
         let frame = match &specification.window_frame {
             None => DEFAULT_FRAME,
@@ -122,11 +121,6 @@ impl Binder<'_> {
         };
         let written = [start, end].into_iter().filter_map(|bound| {
             if let Preceding(offset) | Following(offset) = bound { offset.as_deref() } else { None }
-        });
-        // The parser takes any quoted offset for an interval.
-        let written = written.map(|offset| match offset {
-            ast::Expr::Interval(ast::Interval { value, leading_field: None, .. }) => value,
-            _ => offset,
         });
         let offsets = match units {
             FrameUnits::Range => self.range_offsets(written.collect(), order)?,
@@ -235,18 +229,18 @@ impl Binder<'_> {
     }
 }
 
-/// A frame's exclusion arrives as a last sort key. See [`EXCLUSION_MARKER`].
 fn exclusion_of(window: &ast::WindowSpec) -> Option<Exclusion> {
-    let ast::Expr::Identifier(key) = &window.order_by.last()?.expr else { return None };
-    match key.value.strip_prefix(EXCLUSION_MARKER)? {
-        "row" => Some(Exclusion::CurrentRow),
-        "group" => Some(Exclusion::Group),
-        _ => Some(Exclusion::Ties),
-    }
+    let last = window.partition_by.last()?;
+    let exclusions = [
+        (Modifier::ExcludeCurrentRow, Exclusion::CurrentRow),
+        (Modifier::ExcludeGroup, Exclusion::Group),
+        (Modifier::ExcludeTies, Exclusion::Ties),
+    ];
+    exclusions.into_iter().find_map(|(modifier, exclusion)| modifier.strip(last).map(|_| exclusion))
 }
 
-fn sort_keys(window: &ast::WindowSpec) -> &[ast::OrderByExpr] {
-    &window.order_by[..window.order_by.len() - usize::from(exclusion_of(window).is_some())]
+fn partition_keys(window: &ast::WindowSpec) -> &[ast::Expr] {
+    &window.partition_by[..window.partition_by.len() - usize::from(exclusion_of(window).is_some())]
 }
 
 fn named_window(definitions: &[ast::NamedWindowDefinition], name: &ast::Ident) -> Result<ast::WindowSpec> {
@@ -268,13 +262,14 @@ fn completed(
 ) -> Result<ast::WindowSpec> {
     let Some(name) = &window.window_name else { return Ok(window.clone()) };
     let base = named_window(definitions, name)?;
-    if !window.partition_by.is_empty()
+    if !partition_keys(window).is_empty()
         || base.window_frame.is_some()
-        || !(sort_keys(window).is_empty() || base.order_by.is_empty())
+        || !(window.order_by.is_empty() || base.order_by.is_empty())
     {
         return Err(ErrorKind::Syntax.with(format!("cannot override the clauses of window \"{name}\"")));
     }
     Ok(ast::WindowSpec {
+        partition_by: [base.partition_by.as_slice(), &window.partition_by].concat(),
         order_by: [base.order_by.as_slice(), &window.order_by].concat(),
         window_frame: window.window_frame.clone(),
         ..base

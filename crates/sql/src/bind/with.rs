@@ -8,7 +8,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator};
 
-use super::query::{is_bare, is_unordered, keeps_all};
+use super::query::is_unordered;
 use super::scope::rename_columns;
 use super::{Binder, Named, unsupported};
 use crate::identifier;
@@ -46,14 +46,19 @@ impl Binder<'_> {
             );
         }
         for table in in_order_of_use(with)? {
-            let query = unbracketed(&table.query);
+            let query = &*table.query;
             let Named { mut output, mut names } = match &*query.body {
                 SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right }
                     if with.recursive && is_unordered(query) =>
                 {
                     let outer_tables = self.common_tables.len();
                     query.with.iter().try_for_each(|inner| self.with(inner))?;
-                    let result = self.recursion(&table.alias, left, right, keeps_all(*set_quantifier)?)?;
+                    let result = self.recursion(
+                        &table.alias,
+                        left,
+                        right,
+                        *set_quantifier == ast::SetQuantifier::All,
+                    )?;
                     self.common_tables.truncate(outer_tables);
                     result
                 }
@@ -189,13 +194,6 @@ impl Binder<'_> {
         let output = self.body(step)?.output;
         let rows = self.common_tables.pop().map(|table| table.rows);
         Ok((output, matches!(rows, Some(Rows::PreviousRound { is_read: true, .. }))))
-    }
-}
-
-fn unbracketed(query: &ast::Query) -> &ast::Query {
-    match &*query.body {
-        SetExpr::Query(inner) if is_bare(query) && query.locks.is_empty() => unbracketed(inner),
-        _ => query,
     }
 }
 

@@ -1,22 +1,36 @@
 //! Text to syntax trees, with a bound on their size and depth.
+//!
+//! The trees are those of the `sqlparser` library, which also parses the statements that hold no query, such
+//! as `SET` and `DROP`. Tokens, queries and expressions are parsed here, by PostgreSQL's rules, because the
+//! library's parser reads some of them otherwise (`journal/the-parser.md`).
+
+mod calls;
+mod changes;
+mod grammar;
+mod keywords;
+mod lexer;
+mod modifiers;
+mod operators;
+mod primaries;
+mod queries;
+mod statements;
+mod tables;
+mod users;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::ast::{self, Visit, Visitor};
-use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
-use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 use crate::limits::too_deep;
-use crate::tokens::{self, is_word};
-use crate::users::{UserChange, parse_user_statement};
+use grammar::{Grammar, MAX_NESTING, is};
+pub(crate) use modifiers::Modifier;
+pub use users::UserChange;
 
 const MAX_TEXT_BYTES: usize = 4 << 20;
-/// Brackets and subqueries inside each other.
-const MAX_NESTING: usize = 200;
 /// The height of a syntax tree. Chains such as `a OR b OR c` add to it without any nesting.
 const MAX_HEIGHT: usize = 2000;
 const MAX_DIMENSIONS: usize = 32;
@@ -25,14 +39,14 @@ const MAX_JOINS: usize = 1000;
 const TOKENIZING_BYTES: usize = 160;
 /// Enough to drop the tallest tree that a token can add to.
 const STACK_BYTES_PER_TOKEN: usize = 256;
-/// The parser grows its own stack for expressions, but not for nested statements or joins.
+/// The frames of all the rules between one level of nesting and the next.
 const STACK_BYTES_PER_NESTING: usize = 48 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Statement {
     pub kind: StatementKind,
-    /// All that was given to [`parse`], since error positions count from its start.
-    pub(crate) source: Arc<str>,
+    /// All that was given to [`parse`].
+    source: Arc<str>,
     text: std::ops::Range<usize>,
 }
 
@@ -56,9 +70,8 @@ impl Statement {
     /// The query of a `CREATE VIEW`, as it was written.
     pub fn view_text(&self) -> Option<&str> {
         let text = self.text();
-        let mut tokens =
-            Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().ok()?.into_iter();
-        let keyword = tokens.find(|token| is_word(&token.token, "as"))?;
+        let tokens = lexer::tokenize(text).ok()?;
+        let keyword = tokens.iter().find(|token| is(&token.token, "as"))?;
         Some(text[ByteOffsets::new(text).advance_to(keyword.span.end)..].trim_start())
     }
 
@@ -96,19 +109,11 @@ pub fn parse_within(text: &str, mut make_room: impl FnMut(usize) -> Result<()>) 
         return Err(ErrorKind::TooComplex.with(format!("statement is longer than {MAX_TEXT_BYTES} bytes")));
     }
     make_room(text.len() * TOKENIZING_BYTES)?;
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(|error| {
-        // The tokenizer reads a string's escapes before it has seen what their mark is.
-        let failure = match error.message.contains("unicode") && text.to_ascii_lowercase().contains("uescape")
-        {
-            true => ErrorKind::Unsupported.with("UESCAPE is not supported"),
-            false => ErrorKind::Syntax.with(error.message),
-        };
-        Error { position: position(text, error.location), ..failure }
-    })?;
+    let tokens = lexer::tokenize(text)?;
     make_room(4 * text.len() + tokens.iter().map(|token| most_tree_bytes(&token.token)).sum::<usize>())?;
-    let tokens = tokens::rewrite(text, tokens)?;
-    // `a JOIN b JOIN c ON .. ON ..` nests without brackets, and the parser does not count it.
-    let joins = tokens.iter().filter(|token| is_word(&token.token, "join")).count();
+
+    // `a JOIN b JOIN c ON .. ON ..` nests without brackets, and the library's parser does not count it.
+    let joins = tokens.iter().filter(|token| is(&token.token, "join")).count();
     if joins > MAX_JOINS || has_too_many_dimensions(&tokens) {
         return Err(too_deep());
     }
@@ -121,7 +126,6 @@ pub fn parse_within(text: &str, mut make_room: impl FnMut(usize) -> Result<()>) 
 fn most_tree_bytes(token: &Token) -> usize {
     use Keyword::{JOIN, SELECT, TABLE, VALUES, WITH};
     match token {
-        Token::Whitespace(_) => TOKENIZING_BYTES,
         Token::SemiColon => 8 << 10,
         Token::Word(word) if matches!(word.keyword, SELECT | VALUES | TABLE | WITH | JOIN) => 16 << 10,
         Token::Word(_) | Token::LParen => 2 << 10,
@@ -131,7 +135,7 @@ fn most_tree_bytes(token: &Token) -> usize {
 
 /// `integer[][]` is parsed in a loop and is no expression, so neither other bound sees its depth.
 fn has_too_many_dimensions(tokens: &[TokenWithSpan]) -> bool {
-    let opens = |token: &Token| *token == Token::LBracket || is_word(token, "array");
+    let opens = |token: &Token| *token == Token::LBracket || is(token, "array");
     let continues =
         |token: &Token| opens(token) || matches!(token, Token::RBracket | Token::Number(..) | Token::Lt);
     let mut runs = tokens.split(|token| !continues(&token.token));
@@ -139,94 +143,46 @@ fn has_too_many_dimensions(tokens: &[TokenWithSpan]) -> bool {
 }
 
 fn parse_tokens(source: Arc<str>, tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
-    let mut parser = Parser::new(&PostgreSqlDialect {})
-        .with_recursion_limit(MAX_NESTING)
-        .with_tokens_with_locations(tokens);
+    let mut grammar = Grammar::new(tokens, source.chars().count() as u32 + 1);
     let mut offsets = ByteOffsets::new(&source);
     let mut statements = Vec::new();
     loop {
-        while parser.consume_token(&Token::SemiColon) {}
-        if parser.peek_token_ref().token == Token::EOF {
+        while grammar.eat(";") {}
+        if grammar.at_end(0) {
             return Ok(statements);
         }
-        let start = offsets.advance_to(parser.peek_token_ref().span.start);
-        let kind = parse_statement(&mut parser).map_err(|error| syntax_error(&source, error))?;
+        let start = offsets.advance_to(grammar.span().start);
+        let kind = grammar.statement()?;
         if let StatementKind::Sql(statement) = &kind
             && statement.visit(&mut Height(0)).is_break()
         {
             return Err(too_deep());
         }
-        let end = offsets.advance_to(parser.peek_token_ref().span.start);
+        let end = offsets.advance_to(grammar.span().start);
         statements.push(Statement { kind, source: source.clone(), text: start..end });
     }
 }
 
-fn parse_statement(parser: &mut Parser) -> Result<StatementKind, ParserError> {
-    let kind = if is_word(&parser.peek_token_ref().token, "cancel") {
-        parser.next_token();
-        parser.expect_keyword_is(Keyword::QUERY)?;
-        StatementKind::CancelQuery(parser.parse_literal_string()?)
-    } else if let Some(kind) = parse_user_statement(parser)? {
-        kind
-    } else {
-        StatementKind::Sql(Arc::new(parser.parse_statement()?))
-    };
-    match parser.peek_token_ref().token {
-        Token::SemiColon | Token::EOF => Ok(kind),
-        _ => parser.expected("end of statement", parser.peek_token()),
-    }
+/// A location as a count of characters from 1. Line 0 means that the place is not known.
+pub(crate) fn position(location: Location) -> Option<u32> {
+    (location.line > 0).then_some(location.column as u32)
 }
 
-/// The parser gives an error's place only as the end of its message.
-fn syntax_error(text: &str, error: ParserError) -> Error {
-    let (ParserError::ParserError(message) | ParserError::TokenizerError(message)) = error else {
-        return too_deep();
-    };
-    let place = message.rsplit_once(" at Line: ").and_then(|(reason, place)| {
-        let (line, column) = place.split_once(", Column: ")?;
-        Some((reason, Location::new(line.parse().ok()?, column.parse().ok()?)))
-    });
-    let (reason, position) = match place {
-        Some((reason, location)) => (reason, position(text, location)),
-        None => (message.as_str(), Some(text.chars().count() as u32 + 1)),
-    };
-    let Some((expected, found)) =
-        reason.strip_prefix("Expected: ").and_then(|rest| rest.rsplit_once(", found: "))
-    else {
-        return Error { position, ..ErrorKind::Syntax.with(format!("syntax error: {reason}")) };
-    };
-    let message = match found {
-        "EOF" => "syntax error at end of input".to_owned(),
-        _ => format!("syntax error at or near \"{found}\""),
-    };
-    Error { position, ..ErrorKind::Syntax.with(message).with_hint(format!("Expected {expected}.")) }
-}
-
-/// A line and column as a count of characters from 1. Line 0 means that the place is not known.
-pub(crate) fn position(text: &str, location: Location) -> Option<u32> {
-    let bytes = (location.line > 0).then(|| ByteOffsets::new(text).advance_to(location))?;
-    Some(text[..bytes].chars().count() as u32 + 1)
-}
-
-/// Turns ascending lines and columns into byte offsets.
+/// Turns ascending locations into byte offsets.
 struct ByteOffsets<'a> {
     characters: std::str::CharIndices<'a>,
-    location: Location,
+    column: u64,
 }
 
 impl<'a> ByteOffsets<'a> {
     fn new(text: &'a str) -> Self {
-        Self { characters: text.char_indices(), location: Location::new(1, 1) }
+        Self { characters: text.char_indices(), column: 1 }
     }
 
     /// The end of the input has no location, so looking for it runs to the end.
     fn advance_to(&mut self, target: Location) -> usize {
-        while self.location != target {
-            match self.characters.next() {
-                Some((_, '\n')) => self.location = Location::new(self.location.line + 1, 1),
-                Some(_) => self.location.column += 1,
-                None => break,
-            }
+        while self.column != target.column && self.characters.next().is_some() {
+            self.column += 1;
         }
         self.characters.offset()
     }

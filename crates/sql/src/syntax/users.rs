@@ -1,4 +1,4 @@
-//! `CREATE USER`, `ALTER USER` and `DROP USER`, which the parser knows only in other dialects' forms.
+//! `CREATE USER`, `ALTER USER` and `DROP USER`, which the library knows only in other dialects' forms.
 
 use crossdock_protocol::Secret;
 use sqlparser::keywords::Keyword;

@@ -1,0 +1,198 @@
+//! `INSERT`, `UPDATE`, `DELETE` and `MERGE`.
+
+use crossdock_protocol::Result;
+use sqlparser::ast::helpers::attached_token::AttachedToken;
+use sqlparser::ast::{self, AssignmentTarget, MergeAction, MergeClauseKind, Statement, TableFactor};
+
+use super::grammar::Grammar;
+
+impl Grammar {
+    pub fn insert(&mut self) -> Result<ast::Insert> {
+        let insert_token = self.attached();
+        self.expect("insert")?;
+        let overwrite = self.eat("overwrite");
+        let into = self.eat("into");
+        if !into && !overwrite {
+            return Err(self.expected("INTO"));
+        }
+        let has_table_keyword = overwrite && self.eat("table");
+        let table = ast::TableObject::TableName(self.qualified_name()?);
+        // Only the clauses that are refused below could use an alias.
+        self.after("as", Self::name)?;
+        let partitioned = self.after("partition", |grammar| grammar.bracketed_list(Self::expression))?;
+        let has_columns = self.at("(") && !self.at_subquery(0);
+        let columns = if has_columns { self.bracketed_list(Self::qualified_name)? } else { Vec::new() };
+        self.refuse("overriding", "OVERRIDING")?;
+        let source = if self.eat("default values") { None } else { Some(self.query()?) };
+        self.refuse("on conflict", "ON CONFLICT")?;
+        Ok(ast::Insert {
+            insert_token,
+            optimizer_hints: Vec::new(),
+            or: None,
+            ignore: false,
+            into,
+            table,
+            table_alias: None,
+            columns,
+            overwrite,
+            source,
+            assignments: Vec::new(),
+            partitioned,
+            after_columns: Vec::new(),
+            has_table_keyword,
+            on: None,
+            returning: self.returning()?,
+            output: None,
+            replace_into: false,
+            priority: None,
+            insert_alias: None,
+            settings: None,
+            format_clause: None,
+            multi_table_insert_type: None,
+            multi_table_into_clauses: Vec::new(),
+            multi_table_when_clauses: Vec::new(),
+            multi_table_else_clause: None,
+        })
+    }
+
+    pub fn update(&mut self) -> Result<Statement> {
+        let update_token = self.attached();
+        self.expect("update")?;
+        Ok(Statement::Update(ast::Update {
+            update_token,
+            optimizer_hints: Vec::new(),
+            table: ast::TableWithJoins { relation: self.target()?, joins: Vec::new() },
+            assignments: self.assignments()?,
+            from: self.after("from", Self::tables)?.map(ast::UpdateTableFromKind::AfterSet),
+            selection: self.after("where", Self::expression)?,
+            returning: self.returning()?,
+            output: None,
+            or: None,
+            order_by: Vec::new(),
+            limit: None,
+        }))
+    }
+
+    pub fn delete(&mut self) -> Result<Statement> {
+        let delete_token = self.attached();
+        self.expect("delete from")?;
+        let target = ast::TableWithJoins { relation: self.target()?, joins: Vec::new() };
+        Ok(Statement::Delete(ast::Delete {
+            delete_token,
+            optimizer_hints: Vec::new(),
+            tables: Vec::new(),
+            from: ast::FromTable::WithFromKeyword(vec![target]),
+            using: self.after("using", Self::tables)?,
+            selection: self.after("where", Self::expression)?,
+            returning: self.returning()?,
+            output: None,
+            order_by: Vec::new(),
+            limit: None,
+        }))
+    }
+
+    pub fn merge(&mut self) -> Result<Statement> {
+        let merge_token = self.attached();
+        self.expect("merge into")?;
+        let table = self.target()?;
+        self.expect("using")?;
+        let source = match self.joined_table()? {
+            ast::TableWithJoins { relation, joins } if joins.is_empty() => relation,
+            joined => TableFactor::NestedJoin { table_with_joins: Box::new(joined), alias: None },
+        };
+        self.expect("on")?;
+        let on = Box::new(self.expression()?);
+        let mut clauses = vec![self.merge_clause()?];
+        while self.at("when") {
+            clauses.push(self.merge_clause()?);
+        }
+        self.refuse("returning", "RETURNING")?;
+        let optimizer_hints = Vec::new();
+        Ok(Statement::Merge(ast::Merge {
+            merge_token,
+            optimizer_hints,
+            into: true,
+            table,
+            source,
+            on,
+            clauses,
+            output: None,
+        }))
+    }
+
+    fn merge_clause(&mut self) -> Result<ast::MergeClause> {
+        let when_token = self.attached();
+        self.expect("when")?;
+        let clause_kind = self.choose([
+            ("matched", MergeClauseKind::Matched),
+            ("not matched by source", MergeClauseKind::NotMatchedBySource),
+            ("not matched by target", MergeClauseKind::NotMatched),
+            ("not matched", MergeClauseKind::NotMatched),
+        ]);
+        let clause_kind = clause_kind.ok_or_else(|| self.expected("MATCHED or NOT MATCHED"))?;
+        let predicate = self.after("and", Self::expression)?;
+        self.expect("then")?;
+        let action = self.merge_action(clause_kind != MergeClauseKind::NotMatched)?;
+        Ok(ast::MergeClause { when_token, clause_kind, predicate, action })
+    }
+
+    fn merge_action(&mut self, has_target_row: bool) -> Result<MergeAction> {
+        let token = self.attached();
+        if self.eat("do nothing") {
+            return Ok(MergeAction::DoNothing { do_token: token, nothing_token: AttachedToken::empty() });
+        }
+        if has_target_row && self.eat("delete") {
+            return Ok(MergeAction::Delete { delete_token: token });
+        }
+        if has_target_row {
+            self.expect("update")?;
+            let kind = match self.eat("set *") {
+                true => ast::MergeUpdateKind::Wildcard,
+                false => ast::MergeUpdateKind::Set(self.assignments()?),
+            };
+            return Ok(MergeAction::Update(ast::MergeUpdateExpr {
+                update_token: token,
+                kind,
+                update_predicate: None,
+                delete_predicate: None,
+            }));
+        }
+        self.expect("insert")?;
+        let columns = if self.at("(") { self.bracketed_list(Self::qualified_name)? } else { Vec::new() };
+        self.refuse("default values", "DEFAULT VALUES in MERGE")?;
+        let kind_token = self.attached();
+        let kind = match self.eat("*") {
+            true => ast::MergeInsertKind::Wildcard,
+            false => ast::MergeInsertKind::Values(self.values()?),
+        };
+        let insert =
+            ast::MergeInsertExpr { insert_token: token, columns, kind_token, kind, insert_predicate: None };
+        Ok(MergeAction::Insert(insert))
+    }
+
+    /// The table that a statement changes.
+    fn target(&mut self) -> Result<TableFactor> {
+        let mut table = self.plain_table()?;
+        if let TableFactor::Table { alias, .. } = &mut table {
+            *alias = self.table_alias()?;
+        }
+        Ok(table)
+    }
+
+    fn assignments(&mut self) -> Result<Vec<ast::Assignment>> {
+        self.expect("set")?;
+        self.list(|grammar| {
+            let target = match grammar.at("(") {
+                true => AssignmentTarget::Tuple(grammar.bracketed_list(Self::qualified_name)?),
+                false => AssignmentTarget::ColumnName(grammar.qualified_name()?),
+            };
+            grammar.refuse("[", "assigning to an element of an array")?;
+            grammar.expect("=")?;
+            Ok(ast::Assignment { target, value: grammar.value_or_default()? })
+        })
+    }
+
+    fn returning(&mut self) -> Result<Option<Vec<ast::SelectItem>>> {
+        self.after("returning", |grammar| grammar.list(Self::select_item))
+    }
+}

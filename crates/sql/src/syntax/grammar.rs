@@ -1,0 +1,243 @@
+//! The parser's position among the tokens, and the small steps from which its rules are made.
+//!
+//! The rules are methods of [`Grammar`], in the files beside this one. They never backtrack. Each takes
+//! the words and symbols that it looks for as lower-case text, such as `"group by"` or `"("`.
+
+use crossdock_protocol::{Error, ErrorKind, Result};
+use sqlparser::ast::helpers::attached_token::AttachedToken;
+use sqlparser::ast::{Ident, ObjectName};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Span, Token, TokenWithSpan};
+
+use super::keywords;
+use super::lexer::SYMBOLS;
+use crate::limits::too_deep;
+
+/// Brackets, subqueries and joins inside each other.
+pub const MAX_NESTING: usize = 200;
+
+pub struct Grammar {
+    /// Holds the tokens and the position. It also parses the statements that have no query in them.
+    pub library: Parser<'static>,
+    /// For each opening bracket, the index of the token that closes it.
+    closers: Vec<usize>,
+    depth: usize,
+    /// The position of an error at the end of the input.
+    end: u32,
+}
+
+pub fn library_parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {
+    Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens)
+}
+
+/// The text of a symbol, or of a word that is not quoted.
+pub fn spelling(token: &Token) -> Option<&str> {
+    match token {
+        Token::Word(word) => word.quote_style.is_none().then_some(&word.value),
+        Token::CustomBinaryOperator(text) => Some(text),
+        _ => SYMBOLS.iter().find(|(_, symbol)| symbol == token).map(|(text, _)| *text),
+    }
+}
+
+pub fn is(token: &Token, text: &str) -> bool {
+    spelling(token).is_some_and(|spelling| spelling.eq_ignore_ascii_case(text))
+}
+
+impl Grammar {
+    pub fn new(tokens: Vec<TokenWithSpan>, end: u32) -> Self {
+        let mut closers = vec![tokens.len(); tokens.len()];
+        let mut open = Vec::new();
+        for (index, token) in tokens.iter().enumerate() {
+            match token.token {
+                Token::LParen => open.push(index),
+                Token::RParen => open.pop().into_iter().for_each(|opener| closers[opener] = index),
+                _ => {}
+            }
+        }
+        Self { library: library_parser(tokens), closers, depth: 0, end }
+    }
+
+    /// The token that is `ahead` places after the next one.
+    pub fn peek(&self, ahead: usize) -> &Token {
+        &self.library.token_at(self.library.index() + ahead).token
+    }
+
+    pub fn span(&self) -> Span {
+        self.library.peek_token_ref().span
+    }
+
+    /// The next token, for a node of the tree that keeps its place by it.
+    pub fn attached(&self) -> AttachedToken {
+        AttachedToken(self.library.peek_token())
+    }
+
+    pub fn advance(&mut self) {
+        self.library.advance_token();
+    }
+
+    /// How far ahead the token is that follows the bracket which opens `ahead` places from here.
+    pub fn after_bracket(&self, ahead: usize) -> usize {
+        self.closers[self.library.index() + ahead] + 1 - self.library.index()
+    }
+
+    pub fn at_offset(&self, ahead: usize, words: &str) -> bool {
+        words.split(' ').zip(ahead..).all(|(word, ahead)| is(self.peek(ahead), word))
+    }
+
+    /// Whether the token `ahead` places from here is any one of `words`.
+    pub fn at_one_of(&self, ahead: usize, words: &str) -> bool {
+        words.split(' ').any(|word| is(self.peek(ahead), word))
+    }
+
+    pub fn at(&self, words: &str) -> bool {
+        self.at_offset(0, words)
+    }
+
+    pub fn at_end(&self, ahead: usize) -> bool {
+        matches!(self.peek(ahead), Token::EOF | Token::SemiColon)
+    }
+
+    /// Reads `words` if they all come next, and says whether they did.
+    pub fn eat(&mut self, words: &str) -> bool {
+        let found = self.at(words);
+        if found {
+            words.split(' ').for_each(|_| self.advance());
+        }
+        found
+    }
+
+    /// Reads the first of `choices` that comes next, and returns its value.
+    pub fn choose<T, const COUNT: usize>(&mut self, choices: [(&str, T); COUNT]) -> Option<T> {
+        choices.into_iter().find(|(words, _)| self.eat(words)).map(|(_, value)| value)
+    }
+
+    pub fn expect(&mut self, words: &str) -> Result<()> {
+        words.split(' ').try_for_each(|word| match self.eat(word) {
+            true => Ok(()),
+            false => Err(self.expected(&word.to_uppercase())),
+        })
+    }
+
+    /// Applies `rule` if `words` come next.
+    pub fn after<T>(&mut self, words: &str, rule: impl FnOnce(&mut Self) -> Result<T>) -> Result<Option<T>> {
+        if self.eat(words) { rule(self).map(Some) } else { Ok(None) }
+    }
+
+    /// One or more of `rule`, separated by commas.
+    pub fn list<T>(&mut self, mut rule: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        let mut items = vec![rule(self)?];
+        while self.eat(",") {
+            items.push(rule(self)?);
+        }
+        Ok(items)
+    }
+
+    /// Any number of `rule`, separated by commas, and then `closer`.
+    pub fn list_until<T>(
+        &mut self,
+        closer: &str,
+        rule: impl FnMut(&mut Self) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let items = if self.at(closer) { Vec::new() } else { self.list(rule)? };
+        self.expect(closer)?;
+        Ok(items)
+    }
+
+    pub fn bracketed<T>(&mut self, rule: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.expect("(")?;
+        let inner = rule(self)?;
+        self.expect(")")?;
+        Ok(inner)
+    }
+
+    pub fn bracketed_list<T>(&mut self, rule: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        self.bracketed(|grammar| grammar.list(rule))
+    }
+
+    /// Every rule that can reach itself passes through here.
+    pub fn nested<T>(&mut self, rule: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.depth >= MAX_NESTING {
+            return Err(too_deep());
+        }
+        self.depth += 1;
+        let result = rule(self);
+        self.depth -= 1;
+        result
+    }
+
+    /// Whether a word that can name a column or a table is `ahead` places from here.
+    pub fn at_name(&self, ahead: usize) -> bool {
+        let token = self.peek(ahead);
+        matches!(token, Token::Word(_)) && !spelling(token).is_some_and(keywords::is_reserved)
+    }
+
+    pub fn name(&mut self) -> Result<Ident> {
+        if self.at_name(0) { self.label() } else { Err(self.expected("a name")) }
+    }
+
+    /// Any word, reserved or not, as after `AS` or a dot.
+    pub fn label(&mut self) -> Result<Ident> {
+        let Token::Word(word) = self.peek(0) else { return Err(self.expected("a name")) };
+        let label = word.to_ident(self.span());
+        self.advance();
+        Ok(label)
+    }
+
+    pub fn qualified_name(&mut self) -> Result<ObjectName> {
+        let mut parts = vec![self.name()?];
+        while self.eat(".") {
+            parts.push(self.label()?);
+        }
+        Ok(parts.into())
+    }
+
+    /// Applies one of the library's rules.
+    pub fn borrow<T>(
+        &mut self,
+        rule: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
+    ) -> Result<T> {
+        rule(&mut self.library).map_err(|error| self.library_error(error))
+    }
+
+    /// The library gives an error's place only as the end of its message.
+    pub fn library_error(&self, error: ParserError) -> Error {
+        let (ParserError::ParserError(message) | ParserError::TokenizerError(message)) = error else {
+            return too_deep();
+        };
+        let (reason, column) = message.rsplit_once(" at Line: 1, Column: ").unwrap_or((&message, ""));
+        let error = match reason.strip_prefix("Expected: ").and_then(|rest| rest.rsplit_once(", found: ")) {
+            Some((expected, found)) => mismatch(expected, (found != "EOF").then_some(found)),
+            None => ErrorKind::Syntax.with(format!("syntax error: {reason}")),
+        };
+        Error { position: Some(column.parse().unwrap_or(self.end)), ..error }
+    }
+
+    pub fn expected(&self, what: &str) -> Error {
+        let found = (*self.peek(0) != Token::EOF).then(|| self.peek(0).to_string());
+        self.locate(mismatch(what, found.as_deref()))
+    }
+
+    pub fn unsupported(&self, what: &str) -> Error {
+        self.locate(ErrorKind::Unsupported.with(format!("{what} is not supported")))
+    }
+
+    /// Refuses the valid SQL that begins with `words`, if they come next.
+    pub fn refuse(&self, words: &str, what: &str) -> Result<()> {
+        if self.at(words) { Err(self.unsupported(what)) } else { Ok(()) }
+    }
+
+    /// Points an error at the next token.
+    pub fn locate(&self, error: Error) -> Error {
+        let position = if *self.peek(0) == Token::EOF { self.end } else { self.span().start.column as u32 };
+        Error { position: Some(position), ..error }
+    }
+}
+
+fn mismatch(expected: &str, found: Option<&str>) -> Error {
+    let message = match found {
+        Some(found) => format!("syntax error at or near \"{found:.100}\""),
+        None => "syntax error at end of input".to_owned(),
+    };
+    ErrorKind::Syntax.with(message).with_hint(format!("Expected {expected}."))
+}

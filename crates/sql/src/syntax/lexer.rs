@@ -1,0 +1,359 @@
+//! Splits text into tokens by PostgreSQL's rules. Spaces and comments leave no token.
+//!
+//! Every token is placed on line 1, and its column counts characters from the start of the text. That
+//! count is the position which PostgreSQL's protocol reports with an error.
+
+use crossdock_protocol::{Error, ErrorKind, Result};
+use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
+
+/// The binder copies a table's name for each of its columns, so a name must be short.
+const MAX_NAME_BYTES: usize = 255;
+const OPERATOR_CHARACTERS: &str = "+-*/<>=~!@#%^&|`?";
+
+/// The tokens that have a variant of their own. Any other operator is a `CustomBinaryOperator`.
+pub static SYMBOLS: [(&str, Token); 24] = [
+    ("(", Token::LParen),
+    (")", Token::RParen),
+    (",", Token::Comma),
+    (".", Token::Period),
+    (";", Token::SemiColon),
+    ("[", Token::LBracket),
+    ("]", Token::RBracket),
+    ("{", Token::LBrace),
+    ("}", Token::RBrace),
+    (":", Token::Colon),
+    ("::", Token::DoubleColon),
+    (":=", Token::Assignment),
+    ("=>", Token::RArrow),
+    ("=", Token::Eq),
+    ("<>", Token::Neq),
+    ("<", Token::Lt),
+    (">", Token::Gt),
+    ("<=", Token::LtEq),
+    (">=", Token::GtEq),
+    ("+", Token::Plus),
+    ("-", Token::Minus),
+    ("*", Token::Mul),
+    ("/", Token::Div),
+    ("%", Token::Mod),
+];
+
+pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+    let mut lexer = Lexer { rest: text, column: 1 };
+    let mut tokens = Vec::new();
+    loop {
+        lexer.skip_blanks()?;
+        let Some(first) = lexer.rest.chars().next() else { return Ok(tokens) };
+        let start = Location::new(1, lexer.column);
+        let token =
+            lexer.token(first).map_err(|error| Error { position: Some(start.column as u32), ..error })?;
+        tokens.push(TokenWithSpan::new(token, Span::new(start, Location::new(1, lexer.column))));
+    }
+}
+
+struct Lexer<'a> {
+    rest: &'a str,
+    column: u64,
+}
+
+fn starts_word(character: char) -> bool {
+    character.is_ascii_alphabetic() || character == '_' || !character.is_ascii()
+}
+
+fn continues_word(character: char) -> bool {
+    starts_word(character) || character.is_ascii_digit() || character == '$'
+}
+
+fn is_blank(character: char) -> bool {
+    character.is_ascii_whitespace() || character == '\x0b'
+}
+
+fn invalid(message: impl Into<String>) -> Error {
+    ErrorKind::Syntax.with(message.into())
+}
+
+impl<'a> Lexer<'a> {
+    fn take(&mut self, bytes: usize) -> &'a str {
+        let (taken, rest) = self.rest.split_at(bytes);
+        self.rest = rest;
+        self.column += taken.chars().count() as u64;
+        taken
+    }
+
+    fn take_while(&mut self, test: impl Fn(char) -> bool) -> &'a str {
+        self.take(self.rest.find(|character| !test(character)).unwrap_or(self.rest.len()))
+    }
+
+    fn take_character(&mut self) -> Option<char> {
+        let character = self.rest.chars().next()?;
+        self.take(character.len_utf8());
+        Some(character)
+    }
+
+    fn eat(&mut self, prefix: &str) -> bool {
+        let found = self.rest.get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix));
+        if found {
+            self.take(prefix.len());
+        }
+        found
+    }
+
+    fn skip_blanks(&mut self) -> Result<()> {
+        loop {
+            self.take_while(is_blank);
+            if self.rest.starts_with("--") {
+                self.take_while(|character| character != '\n' && character != '\r');
+            } else if self.rest.starts_with("/*") {
+                self.skip_nested_comment()?;
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    fn skip_nested_comment(&mut self) -> Result<()> {
+        let position = Some(self.column as u32);
+        let mut depth = 0_usize;
+        loop {
+            if self.eat("/*") {
+                depth += 1;
+            } else if self.eat("*/") {
+                depth -= 1;
+            } else if self.take_character().is_none() {
+                return Err(Error { position, ..invalid("unterminated /* comment") });
+            }
+            if depth == 0 {
+                return Ok(());
+            }
+        }
+    }
+
+    fn token(&mut self, first: char) -> Result<Token> {
+        let digit_follows = self.rest[first.len_utf8()..].starts_with(|next: char| next.is_ascii_digit());
+        match first {
+            _ if self.eat("'") || self.eat("n'") => self.string(false).map(Token::SingleQuotedString),
+            _ if self.eat("e'") => self.string(true).map(Token::SingleQuotedString),
+            _ if self.eat("\"") => name(&self.quoted_name()?, Some('"')),
+            _ if self.eat("u&'") => {
+                let text = self.string(false)?;
+                self.unicode_escapes(&text).map(Token::SingleQuotedString)
+            }
+            _ if self.eat("u&\"") => {
+                let text = self.quoted_name()?;
+                name(&self.unicode_escapes(&text)?, Some('"'))
+            }
+            _ if self.eat("b'") || self.eat("x'") => {
+                Err(ErrorKind::Unsupported.with("bit strings are not supported"))
+            }
+            _ if starts_word(first) => name(self.take_while(continues_word), None),
+            '0'..='9' => self.number(),
+            '.' if digit_follows => self.number(),
+            '$' if digit_follows => {
+                self.take(1);
+                let number = self.take_while(|character| character.is_ascii_digit());
+                Ok(Token::Placeholder(format!("${number}")))
+            }
+            '$' => self.dollar_quoted().map(Token::SingleQuotedString),
+            _ if OPERATOR_CHARACTERS.contains(first) => Ok(self.operator()),
+            _ => {
+                let is_double = self.rest.starts_with("::") || self.rest.starts_with(":=");
+                let text = self.take(if is_double { 2 } else { 1 });
+                symbol(text).ok_or_else(|| invalid(format!("syntax error at or near \"{text}\"")))
+            }
+        }
+    }
+
+    /// An operator is as long as possible, but `a>-1` compares with minus one. Only an operator that has
+    /// a character which the SQL standard's operators lack may end in a sign.
+    fn operator(&mut self) -> Token {
+        const MAX_BYTES: usize = 63;
+        let bytes = self.rest.as_bytes();
+        let is_part = |index: usize| {
+            let starts_comment = bytes[index..].starts_with(b"--") || bytes[index..].starts_with(b"/*");
+            !starts_comment && OPERATOR_CHARACTERS.contains(char::from(bytes[index]))
+        };
+        let length = (0..bytes.len().min(MAX_BYTES)).take_while(|&index| is_part(index)).count();
+        let run = &self.rest[..length];
+        let may_end_in_sign = run.contains(|character| "~!@#%^&|`?".contains(character));
+        let length = if may_end_in_sign { length } else { run.trim_end_matches(['+', '-']).len().max(1) };
+        match self.take(length) {
+            "!=" => Token::Neq,
+            text => symbol(text).unwrap_or_else(|| Token::CustomBinaryOperator(text.to_owned())),
+        }
+    }
+
+    fn number(&mut self) -> Result<Token> {
+        let start = self.rest;
+        self.digits();
+        if !self.rest.starts_with("..") && self.eat(".") {
+            self.digits();
+        }
+        let exponent = self.rest.strip_prefix(['e', 'E']);
+        let exponent = exponent.map(|signed| signed.strip_prefix(['+', '-']).unwrap_or(signed));
+        if let Some(digits) = exponent.filter(|digits| digits.starts_with(|next: char| next.is_ascii_digit()))
+        {
+            self.take(self.rest.len() - digits.len());
+            self.digits();
+        }
+        if self.rest.starts_with(starts_word) {
+            return Err(invalid("trailing junk after numeric literal"));
+        }
+        Ok(Token::Number(start[..start.len() - self.rest.len()].replace('_', ""), false))
+    }
+
+    /// Digits, which single underscores may separate.
+    fn digits(&mut self) {
+        while !self.take_while(|character| character.is_ascii_digit()).is_empty() {
+            if let [b'_', b'0'..=b'9', ..] = self.rest.as_bytes() {
+                self.take(1);
+            }
+        }
+    }
+
+    fn quoted_name(&mut self) -> Result<String> {
+        let mut name = String::new();
+        loop {
+            name.push_str(self.take_while(|character| character != '"'));
+            if self.eat("\"\"") {
+                name.push('"');
+            } else if self.eat("\"") {
+                return Ok(name);
+            } else {
+                return Err(invalid("unterminated quoted identifier"));
+            }
+        }
+    }
+
+    /// The rest of a string whose opening quote has been read.
+    fn string(&mut self, has_escapes: bool) -> Result<String> {
+        let mut bytes = Vec::new();
+        loop {
+            let is_plain = |character| character != '\'' && !(has_escapes && character == '\\');
+            bytes.extend(self.take_while(is_plain).as_bytes());
+            if self.eat("''") {
+                bytes.push(b'\'');
+            } else if self.eat("\\") {
+                self.escape(&mut bytes)?;
+            } else if !self.eat("'") {
+                return Err(invalid("unterminated quoted string"));
+            } else if !self.eat_continuation() {
+                let text = String::from_utf8(bytes).ok().filter(|text| !text.contains('\0'));
+                return text.ok_or_else(|| {
+                    ErrorKind::InvalidText.with("invalid byte sequence for encoding \"UTF8\"")
+                });
+            }
+        }
+    }
+
+    /// Two strings are one if a line ends between them.
+    fn eat_continuation(&mut self) -> bool {
+        let mut ahead = self.rest.trim_start_matches(is_blank);
+        while ahead.starts_with("--") {
+            ahead = ahead.trim_start_matches(|character| character != '\n').trim_start_matches(is_blank);
+        }
+        let gap = &self.rest[..self.rest.len() - ahead.len()];
+        let continues = ahead.starts_with('\'') && gap.contains(['\n', '\r']);
+        if continues {
+            self.take(gap.len() + 1);
+        }
+        continues
+    }
+
+    /// What follows a backslash in `E'...'`.
+    fn escape(&mut self, bytes: &mut Vec<u8>) -> Result<()> {
+        let character = match self.rest.as_bytes() {
+            [b'0'..=b'7', ..] => {
+                bytes.push(self.code(8, 3).unwrap_or_default() as u8);
+                return Ok(());
+            }
+            [b'x', digit, ..] if digit.is_ascii_hexdigit() => {
+                self.take(1);
+                bytes.push(self.code(16, 2).unwrap_or_default() as u8);
+                return Ok(());
+            }
+            [b'u' | b'U', ..] => self.code_point(["u", "U"], 8, "\\")?,
+            _ => match self.take_character().ok_or_else(|| invalid("unterminated quoted string"))? {
+                'b' => '\x08',
+                'f' => '\x0c',
+                'n' => '\n',
+                'r' => '\r',
+                't' => '\t',
+                other => other,
+            },
+        };
+        bytes.extend(character.encode_utf8(&mut [0; 4]).as_bytes());
+        Ok(())
+    }
+
+    fn code(&mut self, radix: u32, most_digits: usize) -> Option<u32> {
+        let digits = self.rest.chars().take(most_digits).take_while(|digit| digit.is_digit(radix)).count();
+        u32::from_str_radix(self.take(digits), radix).ok()
+    }
+
+    /// A character's number in hexadecimal: four digits after the first of `marks`, or `long_digits` after
+    /// the second. The first half of a surrogate pair must be followed by `escape` and the other half.
+    fn code_point(&mut self, marks: [&str; 2], long_digits: usize, escape: &str) -> Result<char> {
+        let unit = |lexer: &mut Self| {
+            let (mark, digits) =
+                if lexer.rest.starts_with(marks[1]) { (marks[1], long_digits) } else { (marks[0], 4) };
+            let text = lexer.rest.strip_prefix(mark)?.get(..digits)?;
+            text.bytes().all(|digit| digit.is_ascii_hexdigit()).then_some(())?;
+            lexer.take(mark.len() + digits);
+            u32::from_str_radix(text, 16).ok()
+        };
+        let code = unit(self).and_then(|first| match first {
+            0xD800..0xDC00 if self.eat(escape) => {
+                let second = unit(self).filter(|second| (0xDC00..0xE000).contains(second))?;
+                Some(0x10000 + ((first - 0xD800) << 10) + (second - 0xDC00))
+            }
+            _ => Some(first),
+        });
+        code.filter(|&code| code != 0)
+            .and_then(char::from_u32)
+            .ok_or_else(|| invalid("invalid Unicode escape"))
+    }
+
+    /// Reads the `UESCAPE` that may follow `U&'text'`, and replaces the escapes in `text`.
+    fn unicode_escapes(&mut self, text: &str) -> Result<String> {
+        self.skip_blanks()?;
+        let mut escape = "\\".to_owned();
+        if self.eat("uescape") {
+            self.skip_blanks()?;
+            escape = if self.eat("'") { self.string(false)? } else { String::new() };
+        }
+        if !matches!(escape.as_bytes(), [mark] if !mark.is_ascii_hexdigit() && !b"+'\" ".contains(mark)) {
+            return Err(invalid("invalid Unicode escape character"));
+        }
+        let mut inner = Lexer { rest: text, column: 0 };
+        let mut result = String::new();
+        while let Some(character) = inner.take_character() {
+            let is_escape = escape.starts_with(character) && !inner.eat(&escape);
+            result.push(if is_escape { inner.code_point(["", "+"], 6, &escape)? } else { character });
+        }
+        Ok(result)
+    }
+
+    fn dollar_quoted(&mut self) -> Result<String> {
+        let after_tag = self.rest[1..].trim_start_matches(|next| continues_word(next) && next != '$');
+        if !after_tag.starts_with('$') {
+            return Err(invalid("syntax error at or near \"$\""));
+        }
+        let delimiter = self.take(self.rest.len() - after_tag.len() + 1);
+        let length = self.rest.find(delimiter).ok_or_else(|| invalid("unterminated dollar-quoted string"))?;
+        let text = self.take(length);
+        self.take(delimiter.len());
+        Ok(text.to_owned())
+    }
+}
+
+fn symbol(text: &str) -> Option<Token> {
+    SYMBOLS.iter().find(|(spelling, _)| *spelling == text).map(|(_, token)| token.clone())
+}
+
+fn name(text: &str, quote: Option<char>) -> Result<Token> {
+    match text.len() {
+        0 => Err(invalid("zero-length delimited identifier")),
+        1..=MAX_NAME_BYTES => Ok(Token::make_word(text, quote)),
+        _ => Err(ErrorKind::TooComplex.with(format!("a name may have at most {MAX_NAME_BYTES} bytes"))),
+    }
+}

@@ -1,0 +1,49 @@
+//! The few keywords for which the library's tree has no field.
+//!
+//! Each is kept as an `Expr::Prefixed` node, a keyword before an expression, which no other syntax
+//! produces. No name or string that a user writes can be mistaken for one.
+
+use sqlparser::ast::{Expr, Ident, Value};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Modifier {
+    /// `BETWEEN SYMMETRIC`, on the lower bound.
+    Symmetric,
+    /// `GROUP BY DISTINCT`, on the first element.
+    Distinct,
+    /// A frame's `EXCLUDE`, alone after the keys of the window's `PARTITION BY`.
+    ExcludeCurrentRow,
+    ExcludeGroup,
+    ExcludeTies,
+    /// An `ASOF JOIN` that drops the rows without a match, on its `MATCH_CONDITION`.
+    Inner,
+}
+
+impl Modifier {
+    fn keyword(self) -> &'static str {
+        match self {
+            Self::Symmetric => "SYMMETRIC",
+            Self::Distinct => "DISTINCT",
+            Self::ExcludeCurrentRow => "EXCLUDE CURRENT ROW",
+            Self::ExcludeGroup => "EXCLUDE GROUP",
+            Self::ExcludeTies => "EXCLUDE TIES",
+            Self::Inner => "INNER",
+        }
+    }
+
+    pub fn on(self, value: Expr) -> Expr {
+        Expr::Prefixed { prefix: Ident::new(self.keyword()), value: Box::new(value) }
+    }
+
+    pub fn alone(self) -> Expr {
+        self.on(Expr::value(Value::Null))
+    }
+
+    /// What this modifier stands on, if `syntax` has it.
+    pub fn strip(self, syntax: &Expr) -> Option<&Expr> {
+        match syntax {
+            Expr::Prefixed { prefix, value } if prefix.value == self.keyword() => Some(value),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! Chooses the rule for a statement. Those that can hold a query are parsed here, and the rest by the library.
+
+use std::sync::Arc;
+
+use crossdock_protocol::Result;
+use sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
+use sqlparser::ast::{self, CreateTableOptions, SetExpr, Statement};
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use super::StatementKind;
+use super::grammar::{Grammar, library_parser};
+use super::users::parse_user_statement;
+
+impl Grammar {
+    pub fn statement(&mut self) -> Result<StatementKind> {
+        let kind = if self.eat("cancel query") {
+            StatementKind::CancelQuery(self.borrow(Parser::parse_literal_string)?)
+        } else if let Some(kind) = self.borrow(parse_user_statement)? {
+            kind
+        } else {
+            StatementKind::Sql(Arc::new(self.standard_statement()?))
+        };
+        if self.at_end(0) { Ok(kind) } else { Err(self.expected("the end of the statement")) }
+    }
+
+    fn standard_statement(&mut self) -> Result<Statement> {
+        match self.with()? {
+            Some(with) => self.statement_after(with),
+            None if self.at_one_of(0, "select values table (") => self.query().map(Statement::Query),
+            None if self.at("insert") => self.insert().map(Statement::Insert),
+            None if self.at("update") => self.update(),
+            None if self.at("delete") => self.delete(),
+            None if self.at("merge") => self.merge(),
+            None if self.at("explain") => self.explain(),
+            None if self.at("declare") => self.declare(),
+            None if self.at("copy") => self.copy(),
+            None if self.at_creation_of("table") => self.create_table(),
+            None if self.at_creation_of("view") => self.create_view(),
+            None => self.borrow(Parser::parse_statement),
+        }
+    }
+
+    /// `WITH ... INSERT INTO t query` becomes `INSERT INTO t WITH ... query`.
+    fn statement_after(&mut self, with: ast::With) -> Result<Statement> {
+        if !self.at("insert") {
+            return self.query_after(Some(with)).map(Statement::Query);
+        }
+        let mut insert = self.insert()?;
+        if let Some(source) = &mut insert.source {
+            let body = Box::new(SetExpr::Query(source.clone()));
+            **source = ast::Query {
+                with: Some(with),
+                body,
+                order_by: None,
+                limit_clause: None,
+                fetch: None,
+                ..*source.clone()
+            };
+        }
+        Ok(Statement::Insert(insert))
+    }
+
+    fn explain(&mut self) -> Result<Statement> {
+        self.expect("explain")?;
+        let has_options = self.at("(") && !self.at_subquery(0);
+        Ok(Statement::Explain {
+            describe_alias: ast::DescribeAlias::Explain,
+            options: has_options.then(|| self.borrow(Parser::parse_utility_options)).transpose()?,
+            analyze: self.eat("analyze") || self.eat("analyse"),
+            verbose: self.eat("verbose"),
+            query_plan: false,
+            estimate: false,
+            format: None,
+            statement: Box::new(self.nested(Self::standard_statement)?),
+        })
+    }
+
+    fn declare(&mut self) -> Result<Statement> {
+        self.expect("declare")?;
+        let names = vec![self.name()?];
+        let binary = Some(self.eat("binary"));
+        let sensitive = self.choose([("insensitive", true), ("asensitive", false)]);
+        let scroll = self.choose([("scroll", true), ("no scroll", false)]);
+        self.expect("cursor")?;
+        let hold = self.choose([("with hold", true), ("without hold", false)]);
+        self.expect("for")?;
+        let cursor = ast::Declare {
+            names,
+            data_type: None,
+            assignment: None,
+            declare_type: Some(ast::DeclareType::Cursor),
+            binary,
+            sensitive,
+            scroll,
+            hold,
+            for_query: Some(self.query()?),
+        };
+        Ok(Statement::Declare { stmts: vec![cursor] })
+    }
+
+    /// The library reads `COPY` from its own copy of the tokens, in which a name stands for the query. Given
+    /// the tokens after the semicolon too, it would take them for the rows of `COPY FROM STDIN`.
+    fn copy(&mut self) -> Result<Statement> {
+        self.expect("copy")?;
+        let query = self.at("(").then(|| self.subquery()).transpose()?;
+        if query.is_some() && !self.at("to") {
+            return Err(self.expected("TO"));
+        }
+        let mut tokens =
+            Vec::from_iter(query.as_ref().map(|_| TokenWithSpan::wrap(Token::make_word("query", None))));
+        while !self.at_end(0) {
+            tokens.push(self.library.next_token());
+        }
+        let mut parser = library_parser(tokens);
+        let parsed = parser.parse_copy().and_then(|copy| parser.expect_token(&Token::EOF).map(|_| copy));
+        let mut copy = parsed.map_err(|error| self.library_error(error))?;
+        if let (Statement::Copy { source, .. }, Some(query)) = (&mut copy, query) {
+            *source = ast::CopySource::Query(query);
+        }
+        Ok(copy)
+    }
+
+    fn at_creation_of(&self, object: &str) -> bool {
+        const MODIFIERS: &str = "or replace global local temp temporary unlogged materialized";
+        let modifiers = (1..).take_while(|&ahead| self.at_one_of(ahead, MODIFIERS)).count();
+        self.at("create") && self.at_offset(1 + modifiers, object)
+    }
+
+    fn temporary(&mut self) -> bool {
+        self.choose([("global", ()), ("local", ())]);
+        self.eat("temporary") || self.eat("temp")
+    }
+
+    fn options(&mut self) -> Result<CreateTableOptions> {
+        if !self.at("with (") {
+            return Ok(CreateTableOptions::None);
+        }
+        self.borrow(|parser| parser.parse_options(Keyword::WITH)).map(CreateTableOptions::With)
+    }
+
+    fn create_view(&mut self) -> Result<Statement> {
+        self.expect("create")?;
+        let or_replace = self.eat("or replace");
+        let temporary = self.temporary();
+        let materialized = self.eat("materialized");
+        self.expect("view")?;
+        let if_not_exists = self.eat("if not exists");
+        let name = self.qualified_name()?;
+        let names = if self.at("(") { self.bracketed_list(Self::name)? } else { Vec::new() };
+        let columns =
+            names.into_iter().map(|name| ast::ViewColumnDef { name, data_type: None, options: None });
+        let options = self.options()?;
+        self.expect("as")?;
+        Ok(Statement::CreateView(ast::CreateView {
+            or_alter: false,
+            or_replace,
+            materialized,
+            secure: false,
+            name,
+            name_before_not_exists: false,
+            columns: columns.collect(),
+            query: self.query()?,
+            options,
+            cluster_by: Vec::new(),
+            comment: None,
+            with_no_schema_binding: false,
+            if_not_exists,
+            temporary,
+            copy_grants: false,
+            to: None,
+            params: None,
+        }))
+    }
+
+    fn create_table(&mut self) -> Result<Statement> {
+        self.expect("create")?;
+        let or_replace = self.eat("or replace");
+        let temporary = self.temporary();
+        // An unlogged table may be lost in a crash. It does no harm to keep it.
+        self.eat("unlogged");
+        self.expect("table")?;
+        let if_not_exists = self.eat("if not exists");
+        let mut table = CreateTableBuilder::new(self.qualified_name()?)
+            .or_replace(or_replace)
+            .temporary(temporary)
+            .if_not_exists(if_not_exists);
+        self.after("(", |grammar| grammar.list_until(")", |grammar| grammar.table_element(&mut table)))?;
+        table.partition_by = self.after("partition by", Self::expression)?.map(Box::new);
+        table.table_options = self.options()?;
+        table.on_commit = self.choose([
+            ("on commit preserve rows", ast::OnCommit::PreserveRows),
+            ("on commit delete rows", ast::OnCommit::DeleteRows),
+            ("on commit drop", ast::OnCommit::Drop),
+        ]);
+        table.query = self.after("as", Self::query)?;
+        if let Some(query) = &mut table.query
+            && self.choose([("with data", true), ("with no data", false)]) == Some(false)
+        {
+            let limit = Some(ast::Expr::value(ast::Value::Number("0".to_owned(), false)));
+            query.limit_clause =
+                Some(ast::LimitClause::LimitOffset { limit, offset: None, limit_by: Vec::new() });
+            query.fetch = None;
+        }
+        if table.query.is_none() && !self.at_end(0) {
+            return Err(self.unsupported("this form of CREATE TABLE"));
+        }
+        Ok(Statement::CreateTable(table.build()))
+    }
+
+    fn table_element(&mut self, table: &mut CreateTableBuilder) -> Result<()> {
+        self.refuse("like", "LIKE in CREATE TABLE")?;
+        if self.at_one_of(0, "constraint primary unique foreign check") {
+            table.constraints.extend(self.borrow(Parser::parse_optional_table_constraint)?);
+            return Ok(());
+        }
+        let mut column =
+            ast::ColumnDef { name: self.name()?, data_type: self.type_name()?, options: Vec::new() };
+        while !self.at_one_of(0, ", )") {
+            let name = self.after("constraint", Self::name)?;
+            let option = match self.after("default", Self::expression)? {
+                Some(value) => Some(ast::ColumnOption::Default(value)),
+                None => self.borrow(Parser::parse_optional_column_option)?,
+            };
+            let option = option.ok_or_else(|| self.expected("a constraint, a comma or a closing bracket"))?;
+            column.options.push(ast::ColumnOptionDef { name, option });
+        }
+        table.columns.push(column);
+        Ok(())
+    }
+}
