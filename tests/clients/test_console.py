@@ -78,6 +78,7 @@ def test_from_a_table_to_its_rows_to_the_stages_that_read_them(page, cluster):
     page.get_by_role("link", name="Stages").click()
     page.locator(".stage").first.click()
     expect(page.locator(".plan")).to_contain_text("Scan public.orders")
+    expect(page.locator(".plan .costliest")).to_have_count(1)
 
 
 def test_the_editor_reports_errors_long_results_and_cancels(page, cluster):
@@ -191,7 +192,9 @@ def made_up_query(generator):
                 if lost:
                     attempts.append([task, 1, core + 100, "committed", "worker lost", now, now + 3, 10**6, 0, None])
         end = max(attempt[6] for attempt in attempts)
-        stages.append({"number": number, "inputs": [number - 1][:number], "plan": f"Stage\n{plan}", "tasks": 4800,
+        operators = [{"depth": depth, "description": text, "estimated_rows": 10**9, "rows": 10**9, "seconds": 7000,
+                      "waited_seconds": 0} for depth, text in enumerate(["Output", plan])]
+        stages.append({"number": number, "inputs": [number - 1][:number], "notes": [], "operators": operators, "tasks": 4800,
                        "committed_tasks": 4800, "started": start, "ended": end, "cpu": 14000, "input_rows": 48 * 10**8,
                        "output_rows": 10 ** (9 - number), "output_bytes": 10 ** (11 - number), "spilled_bytes": 0, "attempts": attempts})
         start = end

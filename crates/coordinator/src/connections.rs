@@ -204,8 +204,8 @@ impl Host {
         loop {
             match receiver.receive().await {
                 Ok(ToCoordinator::Heartbeat(heartbeat)) => self.control.hear(worker, heartbeat),
-                Ok(ToCoordinator::Finished { attempt, outcome, usage }) => {
-                    self.control.finish(worker, attempt, outcome, usage);
+                Ok(ToCoordinator::Finished { attempt, outcome, usage, profile }) => {
+                    self.control.finish(worker, attempt, outcome, usage, profile);
                 }
                 Ok(ToCoordinator::Register(_)) => return ErrorKind::Protocol.with("it registered twice"),
                 Err(error) => return error,
@@ -244,7 +244,8 @@ impl Host {
                     let aside = tokio::task::spawn_blocking(move || fill_in(assignment, &stage));
                     aside.await.unwrap_or_else(|error| Err(ErrorKind::Internal.with(error.to_string())))
                 };
-                let fail = |error| self.control.finish(worker, attempt, Err(error), Usage::default());
+                let fail =
+                    |error| self.control.finish(worker, attempt, Err(error), Usage::default(), Vec::new());
                 filled.map(ToWorker::Start).map_err(fail).ok()
             }
         }

@@ -11,7 +11,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use crossdock_planner::Stage;
 use crossdock_protocol::messages::{Assignment, Heartbeat, Registration, ToWorker, Usage, Welcome};
-use crossdock_protocol::{AttemptId, Epoch, Error, ErrorKind, Manifest, QueryId, Result, StageId, WorkerId};
+use crossdock_protocol::{
+    AttemptId, Epoch, Error, ErrorKind, Manifest, Profile, QueryId, Result, StageId, WorkerId,
+};
 use crossdock_scheduler::{AttemptState, Capacity, Command, Event, Scheduler, StageSpec, WorkerSpec};
 use crossdock_storage::Storage;
 use parking_lot::Mutex;
@@ -146,11 +148,12 @@ impl Control {
         attempt: AttemptId,
         outcome: Result<Manifest>,
         usage: Usage,
+        profile: Profile,
     ) {
         let rows = outcome.as_ref().map(Manifest::rows).map_err(Error::clone);
         let event = Event::Finished { worker, attempt, outcome: rows, cpu: usage.cpu };
         let state = &mut *self.state.lock();
-        self.apply(state, event, Some(Report { outcome: outcome.map(Arc::new), usage }));
+        self.apply(state, event, Some(Report { outcome: outcome.map(Arc::new), usage, profile }));
         self.enforce_limits(state, attempt.query());
     }
 

@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use crossdock_planner::{Stage, StageGraph};
+use crossdock_planner::{Describer, Stage, StageGraph};
 use crossdock_protocol::{Manifest, QueryId, Result, StageId};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::control::Control;
@@ -32,14 +33,21 @@ pub(crate) struct Driver {
     record: Arc<Record>,
     news: Arc<Notify>,
     cores: u32,
+    describer: Mutex<Describer>,
 }
 
 impl Driver {
     /// Lets a query in, or refuses it. `cores` are those of all workers together.
     pub(crate) fn admit(handle: &QueryHandle, run: Run, cores: u32) -> Result<Self> {
         let (coordinator, record) = (handle.coordinator.clone(), handle.record.clone());
-        let driver =
-            Self { coordinator, backlog: handle.backlog.clone(), record, news: run.news.clone(), cores };
+        let driver = Self {
+            coordinator,
+            backlog: handle.backlog.clone(),
+            record,
+            news: run.news.clone(),
+            cores,
+            describer: Mutex::default(),
+        };
         driver.control().admit(run)?;
         driver.record.set_queued(true);
         Ok(driver)
@@ -55,6 +63,7 @@ impl Driver {
         loop {
             let stages = graph.advance()?;
             self.start(&stages);
+            self.record.expect_work(graph.unplanned_work_bytes());
             unreleased.extend(stages.iter().map(|stage| stage.id));
             if let Some(result) = stages.last().filter(|_| graph.is_planned()).cloned() {
                 unreleased.remove(&result.id);
@@ -121,12 +130,11 @@ impl Driver {
 
     fn start(&self, stages: &[Arc<Stage>]) {
         for stage in stages {
-            self.record.stage_added(stage);
+            self.record.stage_added(stage, &mut self.describer.lock());
             let task_bytes = || stage.output_bytes() / u64::from(stage.task_count());
             let horizon = stage.is_result.then(|| self.lookahead(task_bytes()));
             self.control().add_stage(stage.clone(), horizon);
         }
-        stages.iter().for_each(|stage| self.record.describe_stage(stage));
     }
 
     fn control(&self) -> &Control {

@@ -6,6 +6,7 @@ use std::task::{Context, Poll};
 
 use arrow::array::RecordBatch;
 use crossdock_plan::Query;
+use crossdock_planner::Describer;
 use crossdock_protocol::{Error, ErrorKind, QueryId, Result};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -14,7 +15,7 @@ use crate::control::Control;
 use crate::distributed::{self, Delivering};
 use crate::record::Record;
 use crate::rows::{Backlog, Rows};
-use crate::{Allowance, Charge, Coordinator, Pinned, Tuning, explain, local};
+use crate::{Allowance, Charge, Coordinator, ExplainFormat, Pinned, QueryDetail, Tuning, explain, local};
 
 /// One statement. Dropping it before it has ended cancels it.
 pub struct QueryHandle {
@@ -99,22 +100,32 @@ impl QueryHandle {
         Ok(Some((batch, (handle, source))))
     }
 
-    /// The lines of `EXPLAIN`.
-    pub async fn explain(self, query: Query, tables: Pinned) -> Result<Vec<String>> {
-        let lines = match local::suits(&query) {
-            true => explain::local(&query),
-            false => explain::stages(&self.attend(distributed::preview(&self, query, &tables)).await?),
+    /// The rows of `EXPLAIN`.
+    pub async fn explain(self, query: Query, tables: Pinned, format: ExplainFormat) -> Result<Vec<String>> {
+        let stages = match local::suits(&query) {
+            true => explain::on_the_coordinator(&query),
+            false => {
+                let stages = self.attend(distributed::preview(&self, query, &tables)).await?;
+                let mut describer = Describer::default();
+                stages.iter().map(|stage| explain::planned(stage, &mut describer)).collect()
+            }
         };
-        self.end(Ok(())).map(|()| lines)
+        self.end(Ok(()))?;
+        Ok(format.render(&stages, None))
     }
 
-    /// Runs the query, drops its rows, and returns the lines of `EXPLAIN ANALYZE`.
-    pub async fn explain_analyze(self, query: Query, tables: Pinned) -> Result<Vec<String>> {
-        let mut lines = if local::suits(&query) { explain::local(&query) } else { Vec::new() };
+    /// Runs the query, drops its rows, and returns those of `EXPLAIN ANALYZE`.
+    pub async fn explain_analyze(
+        self,
+        query: Query,
+        tables: Pinned,
+        format: ExplainFormat,
+    ) -> Result<Vec<String>> {
+        let local_plan = if local::suits(&query) { explain::on_the_coordinator(&query) } else { Vec::new() };
         let record = self.record.clone();
         self.run(query, tables).try_for_each(async |_| Ok(())).await?;
-        lines.extend(explain::analysis(&record.detail()));
-        Ok(lines)
+        let QueryDetail { status, stages } = record.detail();
+        Ok(format.render(if stages.is_empty() { &local_plan } else { &stages }, Some(&status)))
     }
 }
 

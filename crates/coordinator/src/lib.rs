@@ -49,11 +49,14 @@ use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, QueryId, Result, Se
 use crossdock_resources::{AbortOnDropHandle, Scratch};
 pub use crossdock_scheduler::{AttemptCause, AttemptState, WorkerState};
 use crossdock_storage::Storage;
+pub use explain::ExplainFormat;
 pub use handle::{QueryControl, QueryHandle, Results};
 use identity::Identity;
 use janitor::Janitor;
 pub use meter::Meter;
-pub use status::{AttemptStatus, QueryDetail, QueryState, QueryStatus, StageStatus, WorkerStatus};
+pub use status::{
+    AttemptStatus, OperatorStatus, QueryDetail, QueryState, QueryStatus, StageStatus, WorkerStatus,
+};
 use tenure::Tenure;
 use tokio::sync::Semaphore;
 pub use totals::Totals;

@@ -4,27 +4,34 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
-use crossdock_planner::Stage;
+use crossdock_planner::{Describer, Stage};
 use crossdock_protocol::messages::Usage;
-use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, QueryId, Result, StageId, UserId, WorkerId};
+use crossdock_protocol::{
+    AttemptId, Error, ErrorKind, Manifest, Profile, QueryId, Result, StageId, UserId, WorkerId,
+};
 use crossdock_scheduler::{AttemptCause, AttemptState};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use crate::explain;
 use crate::run::spooled_bytes;
 use crate::{AttemptStatus, QueryDetail, QueryState, QueryStatus, StageStatus};
 
 /// Later attempts are counted in their stage's totals, but not listed.
 const MAX_LISTED_ATTEMPTS: u32 = 50_000;
 
-/// Of a statement's text, and of each stage's plan.
+/// Of a statement's text.
 const MAX_TEXT_BYTES: usize = 64 << 10;
 const MAX_LOGGED_BYTES: usize = 1 << 10;
+
+/// The progress of a query whose last rows are still on their way to the client.
+const MAX_UNFINISHED_FRACTION: f32 = 0.99;
 
 /// What a worker says of an attempt that has ended.
 pub(crate) struct Report {
     pub(crate) outcome: Result<Arc<Manifest>>,
     pub(crate) usage: Usage,
+    pub(crate) profile: Profile,
 }
 
 pub(crate) struct Record {
@@ -44,7 +51,10 @@ struct Progress {
     queued_since: Option<Duration>,
     queued: Duration,
     running: bool,
-    has_result_stage: bool,
+    /// A guess at the work of the stages that have not started, once the query's own plan is running.
+    unplanned_work_bytes: Option<u64>,
+    /// The highest that [`Self::fraction`] has been.
+    fraction_shown: f32,
     attempts: u32,
     spooled_bytes: u64,
     result_rows: u64,
@@ -119,30 +129,13 @@ impl Record {
         self.progress.lock().result_rows += rows as u64;
     }
 
-    pub(crate) fn stage_added(&self, stage: &Stage) {
-        let status = StageStatus {
-            number: stage.id.number,
-            inputs: stage.inputs.iter().map(|input| input.number).collect(),
-            plan: String::new(),
-            tasks: stage.task_count(),
-            committed_tasks: 0,
-            started_attempts: 0,
-            started: self.age(),
-            ended: None,
-            usage: Usage::default(),
-            output_rows: 0,
-            output_bytes: 0,
-            attempts: Vec::new(),
-        };
-        let mut progress = self.progress.lock();
-        progress.has_result_stage |= stage.is_result;
-        progress.stages.insert(stage.id.number, status);
+    pub(crate) fn stage_added(&self, stage: &Stage, describer: &mut Describer) {
+        let status = StageStatus { started: self.age(), ..explain::planned(stage, describer) };
+        self.progress.lock().stages.insert(stage.id.number, status);
     }
 
-    /// Apart from `stage_added`, so that the stage's tasks need not wait for it.
-    pub(crate) fn describe_stage(&self, stage: &Stage) {
-        let plan = shortened(&stage.to_string(), MAX_TEXT_BYTES).into();
-        self.progress.lock().stages.entry(stage.id.number).and_modify(|stage| stage.plan = plan);
+    pub(crate) fn expect_work(&self, unplanned_work_bytes: Option<u64>) {
+        self.progress.lock().unplanned_work_bytes = unplanned_work_bytes;
     }
 
     pub(crate) fn stage_ended(&self, id: StageId) {
@@ -190,6 +183,11 @@ impl Record {
         if state == AttemptState::Committed {
             stage.committed_tasks += 1;
             stage.output_rows += rows;
+            let profile = report.iter().flat_map(|report| &report.profile);
+            for (operator, usage) in stage.operators.iter_mut().zip(profile) {
+                operator.usage.add(usage);
+            }
+            stage.operators[0].usage.output_rows = stage.output_rows;
             stage.output_bytes += bytes;
             progress.spooled_bytes += manifest.map_or(0, |manifest| spooled_bytes(manifest));
         }
@@ -204,12 +202,18 @@ impl Record {
 
     /// Roughly what keeping this record costs.
     pub(crate) fn bytes(&self) -> usize {
-        let of_stage = |stage: &StageStatus| stage.plan.len() + size_of_val(stage.attempts.as_slice());
+        let of_stage = |stage: &StageStatus| {
+            let operators =
+                stage.operators.iter().map(|operator| size_of_val(operator) + operator.description.len());
+            operators.sum::<usize>() + size_of_val(stage.attempts.as_slice())
+        };
         self.sql.len() + self.progress.lock().stages.values().map(of_stage).sum::<usize>()
     }
 
     pub(crate) fn status(&self) -> QueryStatus {
-        let (progress, ending) = (self.progress.lock(), self.ending.get());
+        let mut progress = self.progress.lock();
+        progress.fraction_shown = progress.fraction_shown.max(progress.fraction());
+        let ending = self.ending.get();
         let elapsed = ending.map_or_else(|| self.age(), |(_, elapsed)| *elapsed);
         let error = ending.and_then(|(outcome, _)| outcome.clone().err());
         let state = match &error {
@@ -233,7 +237,7 @@ impl Record {
             tasks: stages().map(|stage| stage.tasks).sum(),
             committed_tasks: stages().map(|stage| stage.committed_tasks).sum(),
             attempts: progress.attempts,
-            progress: if state == QueryState::Finished { 1.0 } else { progress.fraction() },
+            progress: if state == QueryState::Finished { 1.0 } else { progress.fraction_shown },
             usage: stages().map(|stage| stage.usage).fold(Usage::default(), combined),
             spooled_bytes: progress.spooled_bytes,
             result_rows: progress.result_rows,
@@ -254,26 +258,18 @@ impl Progress {
         self.running = true;
     }
 
-    /// Later stages are planned only when earlier ones end, so their size is unknown. Each round of
-    /// stages is taken to do half of what remains, which at least never goes backwards.
+    /// The work of the tasks that have winners, over that of all stages, started or not.
     fn fraction(&self) -> f32 {
-        let (mut depths, mut rounds) = (HashMap::new(), Vec::<(u32, u32)>::new());
+        let Some(unplanned_bytes) = self.unplanned_work_bytes else { return 0.0 };
+        let mut done = 0.0;
+        let mut total = unplanned_bytes as f64;
         for stage in self.stages.values() {
-            let depth =
-                stage.inputs.iter().filter_map(|input| depths.get(input)).max().map_or(0, |depth| depth + 1);
-            depths.insert(stage.number, depth);
-            rounds.resize(rounds.len().max(depth + 1), (0, 0));
-            rounds[depth].0 += if stage.ended.is_some() { stage.tasks } else { stage.committed_tasks };
-            rounds[depth].1 += stage.tasks;
+            let work = stage.work_bytes.max(1) as f64;
+            let finished_tasks = if stage.ended.is_some() { stage.tasks } else { stage.committed_tasks };
+            done += work * f64::from(finished_tasks) / f64::from(stage.tasks.max(1));
+            total += work;
         }
-        let (mut fraction, mut remaining) = (0.0, 1.0);
-        for (depth, &(done, tasks)) in rounds.iter().enumerate() {
-            let is_last = self.has_result_stage && depth + 1 == rounds.len();
-            let weight = if is_last { remaining } else { remaining / 2.0 };
-            fraction += weight * done as f32 / tasks.max(1) as f32;
-            remaining -= weight;
-        }
-        fraction
+        ((done / total.max(1.0)) as f32).min(MAX_UNFINISHED_FRACTION)
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use crossdock_protocol::messages::Usage;
-use crossdock_protocol::{AttemptId, Error, QueryId, UserId, WorkerId};
+use crossdock_protocol::{AttemptId, Error, OperatorUsage, QueryId, UserId, WorkerId};
 use crossdock_scheduler::{AttemptCause, AttemptState, WorkerState};
 use serde::Serialize;
 
@@ -61,7 +61,7 @@ pub struct QueryStatus {
     pub tasks: u32,
     pub committed_tasks: u32,
     pub attempts: u32,
-    /// From 0 to 1: a guess that allows for the stages still to be planned.
+    /// From 0 to 1: the share of the estimated work that is done. It never goes back.
     pub progress: f32,
     /// Summed over attempts, but for peak memory, which is the largest attempt's.
     pub usage: Usage,
@@ -76,13 +76,19 @@ pub struct QueryDetail {
     pub stages: Vec<StageStatus>,
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct StageStatus {
     pub number: u32,
     /// The numbers of the stages that it reads.
     pub inputs: Vec<u32>,
-    /// As `EXPLAIN` shows it.
-    pub plan: String,
+    /// How many tasks it has, and where its output goes.
+    pub heading: String,
+    /// What the planner decided, and why.
+    pub notes: Vec<String>,
+    /// A tree, parents first. The root writes the stage's output.
+    pub operators: Vec<OperatorStatus>,
+    /// Roughly what all the tasks together will read, once decoded.
+    pub work_bytes: u64,
     pub tasks: u32,
     pub committed_tasks: u32,
     /// `attempts` lists them all, unless the query has had tens of thousands.
@@ -94,6 +100,16 @@ pub struct StageStatus {
     pub output_rows: u64,
     pub output_bytes: u64,
     pub attempts: Vec<AttemptStatus>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct OperatorStatus {
+    /// How many operators are above it.
+    pub depth: usize,
+    pub description: String,
+    pub estimated_rows: Option<u64>,
+    /// Summed over the tasks' winners, but for peak memory, which is the largest of theirs.
+    pub usage: OperatorUsage,
 }
 
 #[derive(Clone, Debug, Serialize)]

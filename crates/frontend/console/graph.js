@@ -10,6 +10,7 @@ const GAP = { x: 104, y: 16 };
 const SPREAD_BARS = 24;
 const FRAME = 36;
 const MIN_ZOOM = 0.75;
+const MAX_CARDS = 6;
 
 /** Puts each stage one column before its first reader, and level with the middle of its inputs. */
 function layOut(stages) {
@@ -39,9 +40,9 @@ function layOut(stages) {
 }
 
 /** Such as "Scan orders, join, partial aggregate": the plan's weighty steps, in the order that rows meet them. */
-function headline(plan) {
-  const steps = plan.split("\n").slice(1).reverse().flatMap(line => {
-    const [, table, step] = line.trim().match(/^(?:Scan \S+?\.([^\s:]+)|(\w+ join|(?:\w+ )?aggregate|Sort|Window|Write|Recursion|Series|Limit|Union))/i) ?? [];
+function headline(stage) {
+  const steps = stage.operators.toReversed().flatMap(({ description }) => {
+    const [, table, step] = description.match(/^(?:Scan \S+?\.([^\s:]+)|(\w+ join|(?:\w+ )?aggregate|Sort|Window|Write|Recursion|Series|Limit|Union))/i) ?? [];
     return table ? `scan ${table}` : step?.toLowerCase().replace("inner ", "") ?? [];
   });
   const text = [...new Set(steps)].join(", ") || "pass rows on";
@@ -68,7 +69,7 @@ function card({ stage, x, y }, query, chosen, choose) {
   const fact = (label, value, alarming) => h("div", h("dt", label), h("dd", { class: alarming && "alarming" }, value));
   return h("button.stage", { style, class: live && "live", "aria-pressed": String(chosen === stage.number), onclick: () => choose(stage.number) },
     h("header", h("b", `Stage ${stage.number}`), h("span", duration(Math.max((stage.ended ?? query.elapsed) - stage.started, 0)))),
-    h("p", { title: headline(stage.plan) }, headline(stage.plan)),
+    h("p", { title: headline(stage) }, headline(stage)),
     meter(stage.ended === null ? done / stage.tasks : 1),
     h("dl",
       fact("Tasks", done === stage.tasks ? done : `${done}/${stage.tasks}`),
@@ -93,10 +94,24 @@ function outflow(place, mostBytes) {
   ];
 }
 
-/** Shrinks to fit `room` pixels, but scrolls rather than become too small to read. */
+/** Many stages read better as a list in time: each one's bar shows when it ran. */
+function stageList(query, chosen, choose) {
+  const line = stage => {
+    const seconds = Math.max((stage.ended ?? query.elapsed) - stage.started, 0);
+    const bar = { marginLeft: percent(stage.started / query.elapsed), width: percent(seconds / query.elapsed) };
+    return h("button.stage-line", { style: { color: stageColour(stage.number) }, "aria-pressed": String(chosen === stage.number), onclick: () => choose(stage.number) },
+      h("b", `Stage ${stage.number}`), h("p", headline(stage)), h("span", stage.inputs.length > 0 && `reads ${stage.inputs.join(", ")}`),
+      h("span", `${stage.committed_tasks}/${stage.tasks} tasks`), h("span", `${count(stage.output_rows)} rows`), h("span", duration(seconds)),
+      h("span.period", h("i", { style: bar })));
+  };
+  return h("div.stage-list", query.stages.map(line));
+}
+
+/** Shrinks to fit `room` pixels. A graph that would then be too small to read becomes a list. */
 export function stageGraph(query, room, chosen, choose) {
   const places = layOut(query.stages);
   const width = Math.max(...places.map(place => place.x)) + CARD.width + 80;
+  if (query.stages.length > MAX_CARDS && width * MIN_ZOOM > room) return stageList(query, chosen, choose);
   const height = Math.max(...places.map(place => place.y)) + CARD.height;
   const mostBytes = Math.max(1, ...query.stages.map(stage => stage.output_bytes));
   const zoom = Math.min(1, Math.max(MIN_ZOOM, (room - FRAME) / width));

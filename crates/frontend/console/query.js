@@ -4,6 +4,7 @@ import { cancel, isInFlight, queryDetail } from "./api.js";
 import { empty, figures, h, meter, panel, problem, render, state, table } from "./dom.js";
 import { bytes, count, duration, moment, plural, withoutComments } from "./format.js";
 import { stageGraph } from "./graph.js";
+import { operatorTree } from "./profile.js";
 import { causeOf, drawTimeline, legend } from "./timeline.js";
 
 const LISTED_RETRIES = 50;
@@ -56,18 +57,18 @@ export function queryPage(root, id) {
   function draw() {
     const attempts = linkedAttempts(query);
     const retries = attempts.filter(attempt => attempt.cause !== "first");
-    const plan = query.stages.find(stage => stage.number === chosenStage)?.plan;
     const noStages = isInFlight(query) ? "No stage has started yet." : "This statement needed no workers.";
     const listed = retries.length > LISTED_RETRIES && `the first ${LISTED_RETRIES} of ${retries.length}`;
     render(root,
       heading(query),
       h("div", query.error && problem(query.error)),
       summary(query, retries),
-      panel("Stages", query.stages.length > 0 && h("span.muted", "Choose a stage to see its plan"),
-        query.stages.length ? stageGraph(query, root.clientWidth, chosenStage, choose) : empty(noStages),
-        plan && h("pre.plan", plan)),
+      panel("Stages", query.stages.length > 0 && h("span.muted", "Choose a stage to see only its operators"),
+        query.stages.length ? stageGraph(query, root.clientWidth, chosenStage, choose) : empty(noStages)),
       h("div", attempts.length > 0 &&
         panel(`${plural(attempts.length, "attempt")} by worker`, legend(query, attempts), h("div.timeline", h("canvas")))),
+      h("div", query.stages.length > 0 &&
+        panel("Operators", h("span.muted", "Summed over finished tasks"), operatorTree(query, chosenStage))),
       h("div", retries.length > 0 &&
         panel("Retries", h("span.muted", listed), table(RETRY_COLUMNS, retries.slice(0, LISTED_RETRIES)))),
       panel("SQL", null, h("pre", query.sql)));

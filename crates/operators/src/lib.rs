@@ -47,6 +47,7 @@ pub trait Leaves: Send + Sync {
 }
 
 /// The rows of `relation`, in batches that are never empty. No work is done before the first pull.
+/// What each operator does is recorded in the profile of `resources`.
 pub fn execute(relation: &Relation, leaves: Arc<dyn Leaves>, resources: &Resources) -> Result<Batches> {
-    pipeline::Pipeline::new(leaves, resources.clone()).open(relation)
+    pipeline::Pipeline::new(leaves, resources.clone()).profiled().open(relation)
 }

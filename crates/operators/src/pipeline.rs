@@ -29,11 +29,29 @@ pub(crate) struct Pipeline {
     leaves: Arc<dyn Leaves>,
     pub resources: Resources,
     previous_round: Option<Arc<RowStore>>,
+    /// The position in the task's profile of the node that this opens. `None` for a plan that an
+    /// operator runs for itself, whose work is charged to that operator.
+    position: Option<usize>,
 }
 
 impl Pipeline {
     pub fn new(leaves: Arc<dyn Leaves>, resources: Resources) -> Self {
-        Self { leaves, resources, previous_round: None }
+        Self { leaves, resources, previous_round: None, position: None }
+    }
+
+    /// For the root of a task's fragment, which follows the output's writer in the profile.
+    pub fn profiled(self) -> Self {
+        Self { position: Some(1), ..self }
+    }
+
+    /// For opening the first input of this pipeline's node.
+    pub fn first_input(&self) -> Self {
+        Self { position: self.position.map(|position| position + 1), ..self.clone() }
+    }
+
+    /// For opening the next sibling of `relation`, which is this pipeline's node.
+    pub fn after(&self, relation: &Relation) -> Self {
+        Self { position: self.position.map(|position| position + relation.nodes().count()), ..self.clone() }
     }
 
     pub fn with_previous_round(&self, rows: Arc<RowStore>) -> Self {
@@ -47,9 +65,14 @@ impl Pipeline {
     /// Rows that fail one of `filters` may be left out. Only operators for which that is the same
     /// as leaving out rows of their input pass the filters on.
     pub fn open_filtered(&self, relation: &Relation, filters: Vec<PromisedFilter>) -> Result<Batches> {
+        self.guarded(relation, || self.open_operator(relation, filters))
+    }
+
+    fn open_operator(&self, relation: &Relation, filters: Vec<PromisedFilter>) -> Result<Batches> {
         let resources = &self.resources;
         let schema = relation.schema();
-        let operator = match relation {
+        let below = self.first_input();
+        match relation {
             Relation::Scan(scan) => self.open_scan(scan, filters),
             Relation::Values(rows) => values::open(rows, schema),
             Relation::Series { start, step, count } => series::open(*start, *step, *count, schema),
@@ -60,51 +83,60 @@ impl Pipeline {
                 None => Err(ErrorKind::Internal.with("a previous round outside a recursion")),
             },
             Relation::Filter { input, predicate } => {
-                filter::open(self.open_filtered(input, filters)?, predicate, resources)
+                filter::open(below.open_filtered(input, filters)?, predicate, resources)
             }
             Relation::Project { input, columns } => {
                 let filters = move_filters(filters, |column| columns[column].as_column());
-                project::open(self.open_filtered(input, filters)?, columns, schema, resources)
+                project::open(below.open_filtered(input, filters)?, columns, schema, resources)
             }
             Relation::Expand { input, projections } => {
-                expand::open(self.open(input)?, projections, schema, resources)
+                expand::open(below.open(input)?, projections, schema, resources)
             }
-            Relation::Unnest { input, lists } => unnest::open(self.open(input)?, lists, schema),
+            Relation::Unnest { input, lists } => unnest::open(below.open(input)?, lists, schema),
             Relation::Join(plan) => join::open(plan, filters, false, self),
             Relation::Aggregate(plan) => {
                 let filters = move_filters(filters, |column| plan.keys.get(column).copied());
                 let input = match &plan.input {
-                    Relation::Join(below) if join::only_build_side_gives(below, &plan.keys) => {
-                        self.guarded(join::open(below, filters, true, self)?, &plan.input)
+                    Relation::Join(join) if join::only_build_side_gives(join, &plan.keys) => {
+                        below.guarded(&plan.input, || join::open(join, filters, true, &below))?
                     }
-                    input => self.open_filtered(input, filters)?,
+                    input => below.open_filtered(input, filters)?,
                 };
                 aggregate::open(input, plan, schema, resources)
             }
-            Relation::Window(plan) => window::open(self.open(&plan.input)?, plan, schema, resources),
-            Relation::Shortlist(plan) => shortlist::open(self.open(&plan.input)?, plan, resources),
+            Relation::Window(plan) => window::open(below.open(&plan.input)?, plan, schema, resources),
+            Relation::Shortlist(plan) => shortlist::open(below.open(&plan.input)?, plan, resources),
             Relation::Sort { input, keys, limit } => {
-                sort::open(self.open(input)?, keys, *limit, schema, resources)
+                sort::open(below.open(input)?, keys, *limit, schema, resources)
             }
-            Relation::Limit { input, skip, fetch } => limit::open(self.open(input)?, *skip, *fetch),
+            Relation::Limit { input, skip, fetch } => limit::open(below.open(input)?, *skip, *fetch),
             Relation::Union(inputs) => {
-                let inputs = inputs.iter().map(|input| self.open_filtered(input, filters.clone()));
-                union::open(inputs.collect::<Result<_>>()?)
+                let mut pipeline = below;
+                let mut branches = Vec::new();
+                for input in inputs {
+                    branches.push(pipeline.open_filtered(input, filters.clone())?);
+                    pipeline = pipeline.after(input);
+                }
+                union::open(branches)
             }
             Relation::Recursion(plan) => recursion::open(plan, schema, self),
-            Relation::Write { input, target } => self.leaves.write(self.open(input)?, target),
-        }?;
-        Ok(self.guarded(operator, relation))
+            Relation::Write { input, target } => self.leaves.write(below.open(input)?, target),
+        }
     }
 
-    fn guarded(&self, operator: Batches, relation: &Relation) -> Batches {
+    fn guarded(&self, relation: &Relation, open: impl FnOnce() -> Result<Batches>) -> Result<Batches> {
+        let operator = match self.position {
+            Some(position) => self.resources.as_operator(position, open)?,
+            None => open()?,
+        };
         let resources = self.resources.clone();
-        Box::new(Guard {
+        Ok(Box::new(Guard {
+            position: self.position,
             check: Arc::new(move || resources.check()),
             operator: Some(operator),
             name: name_of(relation),
             resources: self.resources.clone(),
-        })
+        }))
     }
 
     /// The scan starts at the first pull, when its filters are known. Until then a stand-in keeps
@@ -160,19 +192,18 @@ pub(crate) fn stream(mut next: impl FnMut() -> Result<Option<RecordBatch>> + Sen
     Box::new(std::iter::from_fn(move || next().transpose()))
 }
 
-/// Checks for a stop between batches and inside functions, and frees an operator's memory and files
-/// as soon as it ends.
+/// Checks for a stop between batches and inside functions, profiles an operator, and frees its memory
+/// and files as soon as it ends.
 struct Guard {
+    position: Option<usize>,
     operator: Option<Batches>,
     name: &'static str,
     resources: Resources,
     check: StopCheck,
 }
 
-impl Iterator for Guard {
-    type Item = Result<RecordBatch>;
-
-    fn next(&mut self) -> Option<Self::Item> {
+impl Guard {
+    fn pull(&mut self) -> Option<Result<RecordBatch>> {
         loop {
             let operator = self.operator.as_mut()?;
             let next = |()| {
@@ -187,5 +218,21 @@ impl Iterator for Guard {
                 }
             }
         }
+    }
+}
+
+impl Iterator for Guard {
+    type Item = Result<RecordBatch>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let Some(position) = self.position else { return self.pull() };
+        let resources = self.resources.clone();
+        resources.as_operator(position, || {
+            let next = self.pull();
+            if let Some(Ok(batch)) = &next {
+                resources.record_output(batch.num_rows());
+            }
+            next
+        })
     }
 }

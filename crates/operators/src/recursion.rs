@@ -19,7 +19,7 @@ use crossdock_resources::{Reservation, Resources};
 
 use crate::pipeline::{Pipeline, stream};
 use crate::spill::{RowStore, Spill};
-use crate::{KeyFilters, Leaves, batch, execute};
+use crate::{KeyFilters, Leaves, batch};
 
 /// A boxed key and its slot, with the set half full and being doubled.
 const SET_BYTES_PER_ROW: usize = 72;
@@ -27,18 +27,19 @@ const SET_BYTES_PER_ROW: usize = 72;
 pub(crate) fn open(plan: &Recursion, schema: SchemaRef, pipeline: &Pipeline) -> Result<Batches> {
     let resources = &pipeline.resources;
     let mut rounds = Rounds {
-        rows: pipeline.open(&plan.seed)?,
+        rows: pipeline.first_input().open(&plan.seed)?,
         step: plan.step.clone(),
         round: RowStore::new(schema.clone(), "recursion", resources),
         seen: plan.distinct.then(|| Seen::new(plan.seed.types(), schema.clone(), resources)).transpose()?,
         rows_are_new: false,
-        pipeline: pipeline.clone(),
+        pipeline: pipeline.first_input().after(&plan.seed),
         schema,
     };
     Ok(stream(move || rounds.next()))
 }
 
 struct Rounds {
+    /// Opens the step.
     pipeline: Pipeline,
     schema: SchemaRef,
     step: Relation,
@@ -181,7 +182,7 @@ impl Seen {
             phase: AggregatePhase::Complete,
         };
         let leaves = SpilledLeaves([candidates, self.spill.clone()]);
-        execute(&Relation::Aggregate(Box::new(distinct)), Arc::new(leaves), &self.resources)
+        Pipeline::new(Arc::new(leaves), self.resources.clone()).open(&Relation::Aggregate(Box::new(distinct)))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Plans as `EXPLAIN` shows them: an expression on one line, and a relation as an indented tree.
 //!
-//! A column is shown by the name of the table column that it is a copy of, if there is one, and
-//! otherwise as `#n`, its position in the node's input.
+//! A column is shown by the name of the table column that it is a copy of, or by the expression that
+//! computed it. Only a column with neither is shown as `#n`, its position in the node's input.
 
 use std::fmt::{self, Display, Formatter};
 
@@ -11,10 +11,13 @@ use itertools::Itertools;
 
 use crate::{
     Aggregate, AggregateCall, AggregatePhase, BinaryOperator, Expression, ExpressionKind, Join, JoinKind,
-    Relation, Scan, Side, SortKey, UnaryOperator, Window, WindowFunction,
+    Relation, Scan, Side, SortKey, SourceId, UnaryOperator, Window, WindowFunction,
 };
 
 const LONGEST_LITERAL: usize = 60;
+
+/// A column that is named by its expression gets at most this many characters of it.
+const LONGEST_NAME: usize = 48;
 
 impl Display for Expression {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
@@ -24,40 +27,72 @@ impl Display for Expression {
 
 impl Display for Relation {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        let mut lines = Vec::new();
-        describe(self, 0, &mut lines);
-        formatter.write_str(&lines.join("\n"))
+        formatter.write_str(&self.describe(&|_| Names::default()).0.iter().join("\n"))
     }
 }
 
-/// Adds a line for each node, parents first, and returns the names of the relation's columns.
-fn describe(relation: &Relation, depth: usize, lines: &mut Vec<String>) -> Names {
-    let position = lines.len();
-    lines.push(String::new());
-    let inputs: Vec<_> =
-        relation.inputs().into_iter().map(|input| describe(input, depth + 1, lines)).collect();
+/// One node of a plan, in words.
+#[derive(Clone, Debug)]
+pub struct NodeDescription {
+    /// How many nodes are above it.
+    pub depth: usize,
+    pub text: String,
+}
+
+impl Display for NodeDescription {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}{}", "  ".repeat(self.depth), self.text)
+    }
+}
+
+impl Relation {
+    /// Describes each node, parents first, and names the relation's columns. `exchange_names` gives
+    /// those of an exchange.
+    pub fn describe(&self, exchange_names: &dyn Fn(SourceId) -> Names) -> (Vec<NodeDescription>, Names) {
+        let mut nodes = Vec::new();
+        let names = describe(self, 0, exchange_names, &mut nodes);
+        (nodes, names)
+    }
+}
+
+fn describe(
+    relation: &Relation,
+    depth: usize,
+    exchange_names: &dyn Fn(SourceId) -> Names,
+    nodes: &mut Vec<NodeDescription>,
+) -> Names {
+    let position = nodes.len();
+    nodes.push(NodeDescription { depth, text: String::new() });
+    let inputs: Vec<_> = relation
+        .inputs()
+        .into_iter()
+        .map(|input| describe(input, depth + 1, exchange_names, nodes))
+        .collect();
     let names = inputs.first().cloned().unwrap_or_default();
     let (line, mut output) = match relation {
         Relation::Scan(scan) => describe_scan(scan),
         Relation::Values(rows) => (format!("Values: {} rows", rows.0.num_rows()), names),
-        Relation::Series { start, step, count } => (format!("Series: {count} from {start} by {step}"), names),
+        Relation::Series { start, step, count } => (format!("Series: {count} from {start} by {step}"), Names(vec![Some("series".to_owned())])),
         Relation::Shared { id, .. } => (format!("Shared {}", id.0), names),
-        Relation::Exchange { source, .. } => (format!("Stage {}", source.0), names),
+        Relation::Exchange { source, .. } => (format!("Stage {}", source.0), exchange_names(*source)),
         Relation::PreviousRound { .. } => ("Previous round".to_owned(), names),
         Relation::Filter { predicate, .. } => (format!("Filter: {}", names.expression(predicate)), names),
         Relation::Project { columns, .. } => {
-            (format!("Project: {}", names.list(columns)), names.copied(columns))
+            (format!("Project: {}", names.list(columns)), names.computed(columns))
         }
         Relation::Expand { projections, .. } => {
             let sets = projections.iter().map(|columns| format!("({})", names.list(columns))).join(", ");
-            (format!("Expand: {sets}"), Names::default())
+            // In all but some projections a column is null.
+            let source = |column: usize| {
+                let mut values = projections.iter().map(|columns| &columns[column]);
+                values.find(|value| value.as_literal().is_none()).map(|value| names.name_for(value))
+            };
+            (format!("Expand: {sets}"), Names((0..projections[0].len()).map(source).collect()))
         }
         Relation::Unnest { lists, .. } => (format!("Unnest: {}", names.columns(lists)), names),
         Relation::Join(join) => describe_join(join, &names, &inputs[1]),
-        Relation::Aggregate(aggregate) => {
-            (describe_aggregate(aggregate, &names), names.picked(&aggregate.keys))
-        }
-        Relation::Window(window) => (describe_window(window, &names), names),
+        Relation::Aggregate(aggregate) => describe_aggregate(aggregate, &names),
+        Relation::Window(window) => describe_window(window, names),
         Relation::Shortlist(list) => {
             let partition = clause(" by ", Some(names.columns(&list.partition)));
             (format!("Shortlist{partition}: {} first {}", names.order(&[list.key]), list.rows), names)
@@ -75,7 +110,7 @@ fn describe(relation: &Relation, depth: usize, lines: &mut Vec<String>) -> Names
         }
         Relation::Write { .. } => ("Write".to_owned(), Names::default()),
     };
-    lines[position] = format!("{}{line}", "  ".repeat(depth));
+    nodes[position].text = line;
     output.0.resize(relation.types().len(), None);
     output
 }
@@ -106,38 +141,40 @@ fn describe_join(join: &Join, left: &Names, right: &Names) -> (String, Names) {
     (line, if join.kind == JoinKind::Mark { left } else { &both }.picked(&join.output))
 }
 
-fn describe_aggregate(aggregate: &Aggregate, names: &Names) -> String {
-    let (title, calls) = match aggregate.phase {
-        AggregatePhase::Final => {
-            ("Final aggregate", aggregate.calls.iter().map(|call| &call.function).join(", "))
-        }
-        AggregatePhase::Partial { .. } => {
-            ("Partial aggregate", aggregate.calls.iter().map(|call| names.call(call)).join(", "))
-        }
-        AggregatePhase::Complete => {
-            ("Aggregate", aggregate.calls.iter().map(|call| names.call(call)).join(", "))
-        }
+/// A call may have several columns of partial state. Those only ever reach the final phase, so the
+/// first few of them carry the calls' names there.
+fn describe_aggregate(aggregate: &Aggregate, names: &Names) -> (String, Names) {
+    let title = match aggregate.phase {
+        AggregatePhase::Final => "Final aggregate",
+        AggregatePhase::Partial { .. } => "Partial aggregate",
+        AggregatePhase::Complete => "Aggregate",
     };
-    format!("{title}{}{}", clause(" by ", Some(names.columns(&aggregate.keys))), clause(": ", Some(calls)))
+    let name = |(position, call): (usize, &AggregateCall)| match aggregate.phase {
+        AggregatePhase::Final => names.name(aggregate.keys.len() + position).unwrap_or(call.function.clone()),
+        _ => names.call(call),
+    };
+    let calls: Vec<_> = aggregate.calls.iter().enumerate().map(name).collect();
+    let keys = clause(" by ", Some(names.columns(&aggregate.keys)));
+    let line = format!("{title}{keys}{}", clause(": ", Some(calls.join(", "))));
+    (line, names.picked(&aggregate.keys).extended(calls))
 }
 
-fn describe_window(window: &Window, names: &Names) -> String {
-    let mut calls = window.calls.iter().map(|call| match &call.function {
+fn describe_window(window: &Window, names: Names) -> (String, Names) {
+    let calls = window.calls.iter().map(|call| match &call.function {
         WindowFunction::Aggregate(call) => names.call(call),
         WindowFunction::Positional { function, arguments, .. } => {
             format!("{function}({})", names.list(arguments))
         }
     });
+    let calls: Vec<_> = calls.collect();
     let partition = clause(" by ", Some(names.columns(&window.partition)));
-    format!(
-        "Window{partition}{}: {}",
-        clause(" order by ", Some(names.order(&window.order))),
-        calls.join(", ")
-    )
+    let order = clause(" order by ", Some(names.order(&window.order)));
+    (format!("Window{partition}{order}: {}", calls.join(", ")), names.extended(calls))
 }
 
-#[derive(Clone, Default)]
-struct Names(Vec<Option<String>>);
+/// What to call each column of a relation.
+#[derive(Clone, Debug, Default)]
+pub struct Names(Vec<Option<String>>);
 
 impl Names {
     fn name(&self, column: usize) -> Option<String> {
@@ -148,15 +185,28 @@ impl Names {
         Self(columns.iter().map(|&column| self.name(column)).collect())
     }
 
-    fn copied(&self, columns: &[Expression]) -> Self {
-        Self(columns.iter().map(|column| self.name(column.as_column()?)).collect())
+    fn computed(&self, columns: &[Expression]) -> Self {
+        let name = |value: &Expression| match value.as_column() {
+            Some(column) => self.name(column),
+            None => Some(self.name_for(value)),
+        };
+        Self(columns.iter().map(name).collect())
+    }
+
+    fn name_for(&self, value: &Expression) -> String {
+        shortened(self.operand(value), LONGEST_NAME)
+    }
+
+    fn extended(mut self, more: Vec<String>) -> Self {
+        self.0.extend(more.into_iter().map(|name| Some(shortened(name, LONGEST_NAME))));
+        self
     }
 
     fn column(&self, column: usize) -> String {
         self.name(column).unwrap_or_else(|| format!("#{column}"))
     }
 
-    fn columns(&self, columns: &[usize]) -> String {
+    pub fn columns(&self, columns: &[usize]) -> String {
         columns.iter().map(|&column| self.column(column)).join(", ")
     }
 
@@ -239,13 +289,17 @@ impl Names {
     }
 }
 
+fn shortened(mut text: String, characters: usize) -> String {
+    if let Some((end, _)) = text.char_indices().nth(characters) {
+        text.replace_range(end.., "...");
+    }
+    text
+}
+
 fn literal_text(value: &ScalarValue) -> String {
     let text =
         value.to_array().ok().and_then(|array| arrow::util::display::array_value_to_string(&array, 0).ok());
-    let mut text = text.unwrap_or_else(|| value.to_string());
-    if let Some((end, _)) = text.char_indices().nth(LONGEST_LITERAL) {
-        text.replace_range(end.., "...");
-    }
+    let text = shortened(text.unwrap_or_else(|| value.to_string()), LONGEST_LITERAL);
     match value.data_type() {
         _ if value.is_null() => "NULL".to_owned(),
         plain if plain.is_numeric() || plain == DataType::Boolean => text,

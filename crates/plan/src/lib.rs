@@ -18,7 +18,7 @@ mod task;
 mod values;
 
 pub use batches::{BATCH_ROWS, Batches, batch_of, schema_of};
-pub use display::type_name;
+pub use display::{Names, NodeDescription, type_name};
 pub use expression::{
     AggregateCall, BinaryOperator, Exclusion, Expression, ExpressionKind, Frame, FrameBound, FrameUnits,
     SortKey, UnaryOperator, WindowCall, WindowFunction,

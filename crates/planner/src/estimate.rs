@@ -1,12 +1,15 @@
 //! Guesses at sizes. They only decide which stage runs first and how finely it is partitioned:
 //! whatever would be costly to get wrong waits for a finished stage's real size.
 
+use std::collections::HashMap;
+
 use arrow::datatypes::DataType;
 use crossdock_plan::{
     AggregatePhase, BinaryOperator, Expression, ExpressionKind, Join, JoinKind, Relation, UnaryOperator,
 };
 
 use crate::StageGraph;
+use crate::leaf::Leaf;
 
 /// For each row of a band join's larger side, before its conditions halve them.
 const MATCHES_IN_A_BAND: f64 = 16.0;
@@ -27,7 +30,61 @@ impl StageGraph {
     }
 
     pub(crate) fn estimate(&self, relation: &Relation) -> Estimate {
-        let inputs: Vec<_> = relation.inputs().into_iter().map(|input| self.estimate(input)).collect();
+        self.visit_estimates(relation, &mut |_, _, _| {})
+    }
+
+    /// The rows of each node, parents first.
+    pub(crate) fn estimated_rows(&self, relation: &Relation) -> Vec<u64> {
+        let mut rows = HashMap::new();
+        self.visit_estimates(relation, &mut |node, size, _| {
+            rows.insert(std::ptr::from_ref(node), size.rows.ceil() as u64);
+        });
+        relation.nodes().map(|node| rows[&std::ptr::from_ref(node)]).collect()
+    }
+
+    /// What the stages that `relation` will be cut into are likely to read: its leaves, and whatever
+    /// has to cross an exchange above them.
+    pub(crate) fn work_to_come(&self, relation: &Relation) -> u64 {
+        let mut work_bytes = 0_u64;
+        self.visit_estimates(relation, &mut |node, size, inputs| {
+            let moved = node.inputs().into_iter().zip(inputs);
+            let moved = moved.filter(|(input, _)| !matches!(input, Relation::Exchange { .. }));
+            let moved_bytes =
+                || moved.map(|(input, size)| size.bytes(&input.types())).fold(0, u64::saturating_add);
+            let is_broadcast = |(input, size): (&Relation, &Estimate)| {
+                size.bytes(&input.types()) <= self.shape.broadcast_bytes
+            };
+            let bytes = match node {
+                Relation::Scan(scan) => self.leaves.get(&scan.source).map_or(0, Leaf::work_bytes),
+                Relation::Exchange { .. } | Relation::Shared { .. } | Relation::Series { .. } => {
+                    size.bytes(&node.types())
+                }
+                Relation::Join(_) if node.inputs().into_iter().zip(inputs).any(is_broadcast) => 0,
+                Relation::Join(_) | Relation::Sort { limit: None, .. } => moved_bytes(),
+                Relation::Aggregate(aggregate) if aggregate.phase == AggregatePhase::Complete => {
+                    size.bytes(&node.types())
+                }
+                _ => 0,
+            };
+            work_bytes = work_bytes.saturating_add(bytes);
+        });
+        work_bytes
+    }
+
+    /// Shows `visit` each node, inputs first, with its own size and those of its inputs.
+    fn visit_estimates(
+        &self,
+        relation: &Relation,
+        visit: &mut dyn FnMut(&Relation, Estimate, &[Estimate]),
+    ) -> Estimate {
+        let inputs: Vec<_> =
+            relation.inputs().into_iter().map(|input| self.visit_estimates(input, visit)).collect();
+        let size = self.estimate_node(relation, &inputs);
+        visit(relation, size, &inputs);
+        size
+    }
+
+    fn estimate_node(&self, relation: &Relation, inputs: &[Estimate]) -> Estimate {
         match relation {
             Relation::Scan(scan) => scan.filter.iter().fold(self.leaf_size(scan.source), Estimate::filtered),
             Relation::Exchange { source, .. } => self.leaf_size(*source),
@@ -49,7 +106,7 @@ impl StageGraph {
             Relation::Sort { limit: Some(rows), .. } | Relation::Limit { fetch: Some(rows), .. } => {
                 inputs[0].at_most(*rows)
             }
-            _ => inputs.into_iter().reduce(Estimate::plus).unwrap_or(Estimate::of(1)),
+            _ => inputs.iter().copied().reduce(Estimate::plus).unwrap_or(Estimate::of(1)),
         }
     }
 }

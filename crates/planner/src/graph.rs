@@ -102,6 +102,14 @@ impl StageGraph {
         self.root.is_none()
     }
 
+    /// A guess at the work of the stages that have not started. `None` for a plan that has no client.
+    pub fn unplanned_work_bytes(&self) -> Option<u64> {
+        let shared = self.shared.iter().filter(|shared| !matches!(shared, Relation::Exchange { .. }));
+        let unplanned = self.root.iter().chain(shared.filter(|_| !self.is_planned()));
+        self.has_client
+            .then(|| unplanned.map(|relation| self.work_to_come(relation)).fold(0, u64::saturating_add))
+    }
+
     /// The stages that can start now. Call it first, and again after each [`Self::finish`].
     pub fn advance(&mut self) -> Result<Vec<Arc<Stage>>> {
         let Some(mut root) = self.root.take() else { return Ok(Vec::new()) };
@@ -256,6 +264,7 @@ impl StageGraph {
             enough_rows: None,
             ordered: flow.ordered && output == Partitioning::Whole,
             size: self.estimate(&fragment),
+            estimated_rows: self.estimated_rows(&fragment),
             fragment,
             output,
             notes: flow.notes,

@@ -14,6 +14,7 @@
 //! The planner does no I/O and knows nothing of workers or attempts. A stage never changes once
 //! it has been handed out, so every attempt at a task reads the same input.
 
+mod description;
 mod division;
 mod estimate;
 mod flow;
@@ -25,6 +26,7 @@ mod shape;
 mod shortlisting;
 mod stage;
 
+pub use description::{Describer, OperatorDescription, StageDescription};
 pub use graph::StageGraph;
 pub use placement::is_repeatable;
 pub use shape::ClusterShape;

@@ -2,7 +2,6 @@
 //! because together they name every piece of an exchange.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use crossdock_plan::{Partitioning, Relation, Side, Source, SourceId, Task};
 use crossdock_protocol::StageId;
@@ -29,6 +28,8 @@ pub struct Stage {
     pub(crate) leaves: BTreeMap<SourceId, Leaf>,
     pub(crate) portions: Vec<Portion>,
     pub(crate) size: Estimate,
+    /// For each node of the fragment, parents first.
+    pub(crate) estimated_rows: Vec<u64>,
     pub(crate) ordered: bool,
 }
 
@@ -112,7 +113,7 @@ impl Stage {
     }
 
     /// The fragment with each exchange numbered by the stage that it reads, as people expect.
-    fn fragment_to_show(&self) -> Relation {
+    pub(crate) fn fragment_to_show(&self) -> Relation {
         fn renumber(relation: &mut Relation, leaves: &BTreeMap<SourceId, Leaf>) {
             if let Relation::Exchange { source, .. } = relation
                 && let Some(Leaf::Output(output)) = leaves.get(source)
@@ -125,21 +126,5 @@ impl Stage {
         self.specialise(&mut fragment, &Portion::new());
         renumber(&mut fragment, &self.leaves);
         fragment
-    }
-}
-
-/// A heading, the notes, then the fragment.
-impl fmt::Display for Stage {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let tasks = self.task_count();
-        write!(formatter, "Stage {}: {tasks} task{}, ", self.id.number, if tasks == 1 { "" } else { "s" })?;
-        match &self.output {
-            _ if self.is_result => writeln!(formatter, "to the client"),
-            Partitioning::Whole => writeln!(formatter, "unpartitioned"),
-            Partitioning::Hash { count, .. } => writeln!(formatter, "hashed into {count} partitions"),
-            Partitioning::Sorted { .. } => writeln!(formatter, "in sorted runs"),
-        }?;
-        self.notes.iter().try_for_each(|note| writeln!(formatter, "  ({note})"))?;
-        self.fragment_to_show().to_string().lines().try_for_each(|line| writeln!(formatter, "  {line}"))
     }
 }

@@ -9,6 +9,7 @@ mod foreign_errors;
 mod ids;
 mod manifest;
 pub mod messages;
+mod profile;
 mod secret;
 mod size;
 
@@ -16,5 +17,6 @@ pub use error::{Error, ErrorKind, Result};
 pub use files::{Access, FileId, FileVersion, Grant};
 pub use ids::{AttemptId, ClusterId, Epoch, QueryId, SegmentId, StageId, TaskId, UserId, WorkerId};
 pub use manifest::{Extent, Holder, Manifest, Piece, Segment};
+pub use profile::{OperatorUsage, Profile};
 pub use secret::Secret;
 pub use size::describe_bytes;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, ClusterId, Epoch, Error, Manifest, StageId, WorkerId};
+use crate::{AttemptId, ClusterId, Epoch, Error, Manifest, Profile, StageId, WorkerId};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -27,6 +27,7 @@ pub enum ToCoordinator {
         attempt: AttemptId,
         outcome: Result<Manifest, Error>,
         usage: Usage,
+        profile: Profile,
     },
 }
 

@@ -5,17 +5,19 @@
 //! [`Resources::wait`], so a stop reaches it wherever it is. This crate knows nothing of plans.
 
 mod memory;
+mod profiler;
 mod scratch;
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use crossdock_protocol::{Error, ErrorKind, Result, messages::Usage};
+use crossdock_protocol::{Error, ErrorKind, Profile, Result, messages::Usage};
 pub use memory::Reservation;
 use memory::Share;
 use parking_lot::Mutex;
+use profiler::{Profiler, Totals};
 pub use scratch::{Scratch, ScratchFile};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -39,6 +41,7 @@ struct Inner {
     began: Instant,
     waited_nanoseconds: AtomicU64,
     activity: Mutex<&'static str>,
+    profiler: Mutex<Profiler>,
     input_rows: AtomicU64,
     input_bytes: AtomicU64,
     spilled_bytes: Arc<AtomicU64>,
@@ -57,6 +60,7 @@ impl Resources {
             began: Instant::now(),
             waited_nanoseconds: AtomicU64::new(0),
             activity: Mutex::new("its plan or its output"),
+            profiler: Mutex::default(),
             input_rows: AtomicU64::new(0),
             input_bytes: AtomicU64::new(0),
             spilled_bytes: Arc::default(),
@@ -81,7 +85,8 @@ impl Resources {
 
     /// Registers a consumer of memory. Do so before any rows flow, so that others leave it room.
     pub fn reservation(&self, consumer: &'static str) -> Reservation {
-        self.0.share.register(consumer)
+        let operator = self.0.profiler.lock().running();
+        self.0.share.register(consumer, operator)
     }
 
     pub fn scratch_file(&self) -> Result<ScratchFile> {
@@ -94,6 +99,42 @@ impl Resources {
         let outcome = work();
         *self.0.activity.lock() = outer;
         outcome
+    }
+
+    /// Charges `work` to the operator at that position in the [`Profile`], with any memory that it registers for.
+    pub fn as_operator<T>(&self, operator: usize, work: impl FnOnce() -> T) -> T {
+        let outer = self.0.profiler.lock().switch_to(operator, self.totals());
+        let outcome = work();
+        self.0.profiler.lock().switch_to(outer, self.totals());
+        outcome
+    }
+
+    /// Counts rows that the running operator has produced.
+    pub fn record_output(&self, rows: usize) {
+        self.0.profiler.lock().usage_of_running().output_rows += rows as u64;
+    }
+
+    /// Counts stored bytes that the running operator has no need to read.
+    pub fn record_skipped(&self, bytes: u64) {
+        self.0.profiler.lock().usage_of_running().skipped_bytes += bytes;
+    }
+
+    pub fn profile(&self) -> Profile {
+        let mut profile = self.0.profiler.lock().profile(self.totals());
+        for (usage, peak) in profile.iter_mut().zip(self.0.share.peaks_by_operator()) {
+            usage.peak_memory_bytes = peak as u64;
+        }
+        profile
+    }
+
+    fn totals(&self) -> Totals {
+        Totals {
+            elapsed: self.0.began.elapsed(),
+            waited: Duration::from_nanos(self.0.waited_nanoseconds.load(Relaxed)),
+            spilled_bytes: self.0.spilled_bytes.load(Relaxed),
+            input_rows: self.0.input_rows.load(Relaxed),
+            input_bytes: self.0.input_bytes.load(Relaxed),
+        }
     }
 
     pub fn activity(&self) -> &'static str {

@@ -19,6 +19,14 @@ struct Ledger {
     /// Bytes held by each consumer; `None` once it is gone.
     held: Vec<Option<usize>>,
     peak: usize,
+    /// For the profile: what the consumers of each operator hold together.
+    operators: Vec<OperatorMemory>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct OperatorMemory {
+    held: usize,
+    peak: usize,
 }
 
 impl Share {
@@ -34,14 +42,19 @@ impl Share {
         self.ledger.lock().peak
     }
 
-    pub(crate) fn register(self: &Arc<Self>, consumer: &'static str) -> Reservation {
-        let held = &mut self.ledger.lock().held;
+    pub(crate) fn peaks_by_operator(&self) -> Vec<usize> {
+        self.ledger.lock().operators.iter().map(|memory| memory.peak).collect()
+    }
+
+    pub(crate) fn register(self: &Arc<Self>, consumer: &'static str, operator: usize) -> Reservation {
+        let Ledger { held, operators, .. } = &mut *self.ledger.lock();
+        operators.resize(operators.len().max(operator + 1), OperatorMemory::default());
         let slot = held.iter().position(Option::is_none).unwrap_or_else(|| {
             held.push(None);
             held.len() - 1
         });
         held[slot] = Some(0);
-        Reservation { share: self.clone(), slot, consumer, bytes: 0 }
+        Reservation { share: self.clone(), slot, consumer, operator, bytes: 0 }
     }
 }
 
@@ -62,6 +75,7 @@ pub struct Reservation {
     share: Arc<Share>,
     slot: usize,
     consumer: &'static str,
+    operator: usize,
     bytes: usize,
 }
 
@@ -106,6 +120,9 @@ impl Reservation {
 
     fn record(&mut self, bytes: usize) {
         let mut ledger = self.share.ledger.lock();
+        let operator = &mut ledger.operators[self.operator];
+        operator.held = operator.held - self.bytes + bytes;
+        operator.peak = operator.peak.max(operator.held);
         self.bytes = bytes;
         ledger.held[self.slot] = Some(bytes);
         ledger.peak = ledger.peak.max(ledger.held.iter().flatten().sum());
@@ -114,6 +131,8 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.share.ledger.lock().held[self.slot] = None;
+        let mut ledger = self.share.ledger.lock();
+        ledger.operators[self.operator].held -= self.bytes;
+        ledger.held[self.slot] = None;
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_coordinator::{Charge, Pinned, QueryHandle};
+use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
@@ -89,12 +89,13 @@ impl Session {
         statement: &Statement,
         parameters: Vec<ScalarValue>,
         analyze: bool,
+        format: ExplainFormat,
     ) -> Result<Rows> {
         let (handle, _deadline) = self.begin_query(statement)?;
         let (bound, pinned) = handle.attend(self.bind(&handle, statement, parameters, None)).await?;
         let lines = match analyze {
-            true => handle.explain_analyze(bound.query, pinned).await?,
-            false => handle.explain(bound.query, pinned).await?,
+            true => handle.explain_analyze(bound.query, pinned, format).await?,
+            false => handle.explain(bound.query, pinned, format).await?,
         };
         Ok(Rows::of_batch("EXPLAIN", TableBuilder::new(&lines).text(PLAN_COLUMN, String::clone).finish()?))
     }

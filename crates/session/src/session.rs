@@ -1,6 +1,7 @@
 //! One client's state, and the dispatch of each kind of statement to the code that runs it.
 
 use crossdock_coordinator::Allowance;
+use crossdock_coordinator::ExplainFormat;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, UserChange, ast, identifier};
 use datafusion_common::ScalarValue;
@@ -111,11 +112,12 @@ impl Session {
         use ast::Statement as Sql;
         match syntax {
             Sql::Query(_) => self.select(statement, parameters).await.map(Outcome::Rows),
-            Sql::Explain { analyze, options, statement: explained, .. }
+            Sql::Explain { analyze, options, format, statement: explained, .. }
                 if matches!(**explained, Sql::Query(_)) =>
             {
                 let analyze = *analyze || options.iter().flatten().any(asks_to_analyze);
-                self.explain(statement, parameters, analyze).await.map(Outcome::Rows)
+                let format = explain_format(format.as_ref(), options.as_deref().unwrap_or_default())?;
+                self.explain(statement, parameters, analyze, format).await.map(Outcome::Rows)
             }
 
             Sql::Copy { .. } => {
@@ -191,4 +193,27 @@ fn asks_to_analyze(option: &ast::UtilityOption) -> bool {
     let off =
         |value: &ast::Expr| matches!(value.to_string().to_ascii_lowercase().as_str(), "false" | "off" | "0");
     identifier(&option.name) == "analyze" && !option.arg.as_ref().is_some_and(off)
+}
+
+/// From `EXPLAIN FORMAT JSON`, or from PostgreSQL's `EXPLAIN (FORMAT JSON)`.
+fn explain_format(
+    keyword: Option<&ast::AnalyzeFormatKind>,
+    options: &[ast::UtilityOption],
+) -> Result<ExplainFormat> {
+    let option = options.iter().find(|option| identifier(&option.name) == "format");
+    let name = match (keyword, option.and_then(|option| option.arg.as_ref())) {
+        (Some(ast::AnalyzeFormatKind::Keyword(name) | ast::AnalyzeFormatKind::Assignment(name)), _) => {
+            name.to_string()
+        }
+        (None, Some(name)) => name.to_string(),
+        (None, None) => return Ok(ExplainFormat::Text),
+    };
+    match name.trim_matches('\'').to_ascii_lowercase().as_str() {
+        "text" => Ok(ExplainFormat::Text),
+        "json" => Ok(ExplainFormat::Json),
+        other => {
+            Err(ErrorKind::Unsupported
+                .with(format!("EXPLAIN has the formats text and json, but not {other}")))
+        }
+    }
 }

@@ -2,7 +2,9 @@
 
 use arrow::array::RecordBatch;
 use crossdock_catalog::PastVersion;
-use crossdock_coordinator::{AttemptStatus, QueryDetail, QueryStatus, StageStatus, WorkerStatus};
+use crossdock_coordinator::{
+    AttemptStatus, OperatorStatus, QueryDetail, QueryStatus, StageStatus, WorkerStatus,
+};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, QueryId, Result};
 
@@ -16,6 +18,7 @@ pub(crate) fn table(name: &str, database: &Database, user: &User) -> Result<Opti
         database.queries(user).iter().filter_map(|query| database.query(user, query.id).ok()).collect()
     };
     let table = match name {
+        "operators" => operators(&details()),
         "queries" => queries(&database.queries(user)),
         "stages" => stages(&details()),
         "tasks" => tasks(&details()),
@@ -44,8 +47,9 @@ pub(crate) async fn catalog_table(name: &str, database: &Database) -> Result<Opt
 }
 
 /// Every table, with no rows.
-pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 6]> {
+pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 7]> {
     Ok([
+        ("operators", operators(&[])?),
         ("queries", queries(&[])?),
         ("stages", stages(&[])?),
         ("table_versions", table_versions(&[])?),
@@ -111,7 +115,41 @@ fn stages(queries: &[QueryDetail]) -> Result<RecordBatch> {
         .integer("output_rows", |(_, stage)| stage.output_rows)
         .integer("output_bytes", |(_, stage)| stage.output_bytes)
         .integer("spilled_bytes", |(_, stage)| stage.usage.spilled_bytes)
-        .text("plan", |(_, stage)| &stage.plan)
+        .text("plan", |(_, stage)| stage.plan())
+        .finish()
+}
+
+/// One row for each operator of each stage. Operator 0 writes the stage's output.
+fn operators(queries: &[QueryDetail]) -> Result<RecordBatch> {
+    struct Row<'a> {
+        query: QueryId,
+        stage: u32,
+        number: usize,
+        operator: &'a OperatorStatus,
+    }
+    let mut rows = Vec::new();
+    for query in queries {
+        for stage in &query.stages {
+            let row =
+                |(number, operator)| Row { query: query.status.id, stage: stage.number, number, operator };
+            rows.extend(stage.operators.iter().enumerate().map(row));
+        }
+    }
+    TableBuilder::new(&rows)
+        .text("query_id", |row| row.query)
+        .integer("stage", |row| row.stage)
+        .integer("operator", |row| row.number)
+        .integer("depth", |row| row.operator.depth)
+        .text("description", |row| &row.operator.description)
+        .integer("estimated_rows", |row| row.operator.estimated_rows.unwrap_or(u64::MAX))
+        .integer("output_rows", |row| row.operator.usage.output_rows)
+        .seconds("busy_seconds", |row| row.operator.usage.busy)
+        .seconds("waited_seconds", |row| row.operator.usage.waited)
+        .integer("input_rows", |row| row.operator.usage.input_rows)
+        .integer("input_bytes", |row| row.operator.usage.input_bytes)
+        .integer("skipped_bytes", |row| row.operator.usage.skipped_bytes)
+        .integer("peak_memory_bytes", |row| row.operator.usage.peak_memory_bytes)
+        .integer("spilled_bytes", |row| row.operator.usage.spilled_bytes)
         .finish()
 }
 

@@ -125,8 +125,9 @@ impl Attempts {
         }
         let mut running = self.running.lock();
         if let Some(attempt) = running.remove(&id) {
+            let profile = attempt.resources.profile();
             // The outbox is closed or full only if the registration is over, or is about to be.
-            let _ = attempt.outbox.try_send(ToCoordinator::Finished { attempt: id, outcome, usage });
+            let _ = attempt.outbox.try_send(ToCoordinator::Finished { attempt: id, outcome, usage, profile });
         }
     }
 }

@@ -115,5 +115,5 @@ async fn report(assignment: Assignment, seen: Arc<Mutex<Seen>>) -> ToCoordinator
         seen.lock().readers.insert(attempt.task.number, assignment);
     }
     tokio::time::sleep(Duration::from_millis(300)).await;
-    ToCoordinator::Finished { attempt, outcome: Ok(manifest), usage: Usage::default() }
+    ToCoordinator::Finished { attempt, outcome: Ok(manifest), usage: Usage::default(), profile: Vec::new() }
 }

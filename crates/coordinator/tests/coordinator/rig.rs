@@ -206,7 +206,8 @@ impl Puppet {
     }
 
     pub async fn report(&self, attempt: AttemptId, outcome: Result<Manifest>) {
-        self.send(ToCoordinator::Finished { attempt, outcome, usage: Usage::default() }).await;
+        self.send(ToCoordinator::Finished { attempt, outcome, usage: Usage::default(), profile: Vec::new() })
+            .await;
     }
 
     pub async fn complete(&self, assignment: &Assignment) {

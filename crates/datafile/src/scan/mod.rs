@@ -179,6 +179,12 @@ impl Job {
         }))
     }
 
+    /// The compressed size of this scan's columns in one row group.
+    fn stored_bytes(&self, footer: &Footer, group: usize) -> u64 {
+        let fields = self.columns.iter().filter_map(|column| footer.locate(column));
+        fields.flat_map(|field| footer.chunks(group, field)).map(|chunk| chunk.compressed_size() as u64).sum()
+    }
+
     /// The row groups of `split` that may hold a row that passes, each with the tests that its
     /// statistics leave open.
     fn select(&self, footer: &Arc<Footer>, split: &FileSplit) -> VecDeque<Selected> {
@@ -211,6 +217,8 @@ impl Job {
         }
         let is_settled =
             |test: usize, group| verdicts[test].as_ref().is_some_and(|known| known.is_always_true(group));
+        let skipped = footer.row_groups_in(&split.range).filter(|&group| !wanted.value(group));
+        self.resources.record_skipped(skipped.map(|group| self.stored_bytes(footer, group)).sum());
         let groups = footer.row_groups_in(&split.range).filter(|&group| wanted.value(group));
         groups
             .map(|group| {

@@ -23,6 +23,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed!("format.js", SCRIPT),
     embed!("graph.js", SCRIPT),
     embed!("main.js", SCRIPT),
+    embed!("profile.js", SCRIPT),
     embed!("queries.js", SCRIPT),
     embed!("query.js", SCRIPT),
     embed!("tables.js", SCRIPT),

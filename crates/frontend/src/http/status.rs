@@ -115,7 +115,8 @@ fn stage_json(stage: &StageStatus) -> Value {
     json!({
         "number": stage.number,
         "inputs": stage.inputs,
-        "plan": stage.plan,
+        "notes": stage.notes,
+        "operators": stage.operators.iter().map(|operator| operator.to_json(true)).collect::<Value>(),
         "tasks": stage.tasks,
         "committed_tasks": stage.committed_tasks,
         "started": stage.started.as_secs_f64(),

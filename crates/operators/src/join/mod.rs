@@ -83,10 +83,14 @@ pub(crate) fn open(
     let mut probe_filters = inherited(probe_side);
     probe_filters.extend(promises.iter().map(|(_, promise)| promise.clone()));
 
+    let open_side = |side, filters| match side {
+        Side::Left => pipeline.first_input().open_filtered(&plan.left, filters),
+        Side::Right => pipeline.first_input().after(&plan.left).open_filtered(&plan.right, filters),
+    };
     let inputs = Inputs {
         build_side,
-        build: pipeline.open_filtered(plan.side(build_side), inherited(build_side))?,
-        probe: pipeline.open_filtered(plan.side(probe_side), probe_filters)?,
+        build: open_side(build_side, inherited(build_side))?,
+        probe: open_side(probe_side, probe_filters)?,
         promises,
     };
     let mut join = HashJoin {

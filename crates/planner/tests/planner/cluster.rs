@@ -8,7 +8,7 @@ use arrow::compute::{cast, concat_batches};
 use arrow::datatypes::{DataType, Int64Type};
 use crossdock_operators::{KeyFilters, Leaves, execute};
 use crossdock_plan::*;
-use crossdock_planner::{ClusterShape, Stage, StageGraph};
+use crossdock_planner::{ClusterShape, Describer, Stage, StageGraph};
 use crossdock_protocol::{Epoch, Manifest, QueryId, Result};
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
@@ -98,7 +98,7 @@ impl Tables {
             assert!(
                 stages.len() < 200,
                 "the planner is going round in circles:\n{}",
-                stages[195..].iter().join("\n")
+                describe(&stages[195..])
             );
             let stage = running.swap_remove(stages.len() % running.len());
             assert!(
@@ -215,4 +215,16 @@ fn rows_of(batches: Batches, relation: &Relation) -> Vec<Row> {
     let columns: Vec<Vec<_>> =
         columns.iter().map(|column| column.as_primitive::<Int64Type>().iter().collect()).collect();
     (0..batch.num_rows()).map(|row| columns.iter().map(|column| column[row]).collect()).collect()
+}
+
+/// For the message of a test that fails.
+pub fn describe(stages: &[Arc<Stage>]) -> String {
+    let mut describer = Describer::default();
+    let mut lines = Vec::new();
+    for stage in stages {
+        let description = describer.describe(stage);
+        lines.push(format!("{} {:?}", description.heading, stage.notes));
+        lines.extend(description.operators.iter().map(|operator| operator.node.to_string()));
+    }
+    lines.join("\n")
 }

@@ -44,7 +44,7 @@ fn check(seed: u64) -> Vec<&'static str> {
         expected.sort();
         run.rows.sort();
     }
-    assert!(run.rows == expected, "seed {seed} differs:\n{}", run.stages.iter().join("\n"));
+    assert!(run.rows == expected, "seed {seed} differs:\n{}", crate::cluster::describe(&run.stages));
     let mut graph = tables.graph(&query, shape);
     let previewed = std::iter::from_fn(|| (!graph.is_planned()).then(|| graph.preview().unwrap()));
     assert!(previewed.flatten().last().unwrap().is_result);
