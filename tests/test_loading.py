@@ -181,6 +181,17 @@ def test_csv_types_are_inferred_from_every_row_of_every_file(cluster, tmp_path):
         (2, "12", 2.5, None, datetime.datetime(2026, 2, 1, 10), False, None)]
 
 
+def test_one_large_csv_file_is_loaded_in_parts(cluster, tmp_path):
+    note = "x" * 100 + "\n" + '""y"",' * 30 + "\n"
+    rows = "".join(f'{number},{number},"{note}"\n' for number in range(150_000))
+    (tmp_path / "large.csv").write_text(f"id,amount,note\n{rows}0,0.5,z\n")
+    cluster.load("in_parts", tmp_path / "large.csv")
+    assert cluster.query("SELECT count(*), sum(amount), count(DISTINCT note) FROM in_parts") == [(150_001, sum(range(150_000)) + 0.5, 2)]
+    assert cluster.value("SELECT total_files FROM system.table_versions WHERE table_name = 'in_parts' ORDER BY version DESC LIMIT 1") > 1
+    (tmp_path / "large.csv").write_text(f"id,amount,note\n{rows}0,much,z\n")
+    assert 'line 450002, column "amount"' in refusal(cluster, "in_parts", tmp_path / "large.csv")
+
+
 def test_a_bad_csv_row_is_named_by_file_and_line(cluster, tmp_path):
     cluster.query("CREATE TABLE typed_csv (id int, amount numeric(9, 2), note text)")
     rows = b"ID,amount,note\n" + b'1,1.50,"two\nlines"\n' * 10000

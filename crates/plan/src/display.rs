@@ -72,7 +72,9 @@ fn describe(
     let (line, mut output) = match relation {
         Relation::Scan(scan) => describe_scan(scan),
         Relation::Values(rows) => (format!("Values: {} rows", rows.0.num_rows()), names),
-        Relation::Series { start, step, count } => (format!("Series: {count} from {start} by {step}"), Names(vec![Some("series".to_owned())])),
+        Relation::Series { start, step, count } => {
+            (format!("Series: {count} from {start} by {step}"), Names(vec![Some("series".to_owned())]))
+        }
         Relation::Shared { id, .. } => (format!("Shared {}", id.0), names),
         Relation::Exchange { source, .. } => (format!("Stage {}", source.0), exchange_names(*source)),
         Relation::PreviousRound { .. } => ("Previous round".to_owned(), names),

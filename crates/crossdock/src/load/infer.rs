@@ -23,6 +23,18 @@ impl Inference {
         }
         let found = type_of(text);
         self.has_long_number |= found.is_numeric() && is_long_number(text);
+        self.widen(found);
+    }
+
+    /// Takes in what other values of the column have shown.
+    pub fn merge(&mut self, other: &Self) {
+        self.has_long_number |= other.has_long_number;
+        if let Some(found) = &other.common {
+            self.widen(found.clone());
+        }
+    }
+
+    fn widen(&mut self, found: DataType) {
         self.common = Some(match &self.common {
             Some(known) => common_type(known, found),
             None => found,

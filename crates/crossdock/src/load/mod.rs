@@ -2,24 +2,28 @@
 
 mod client;
 mod csv;
+mod csv_parts;
 mod hive;
 mod infer;
 mod send;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use crossdock_plan::TableColumn;
 use crossdock_protocol::Secret;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{HumanBytes, HumanCount};
+use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
 
 use self::client::Load;
-use self::send::Sender;
+use self::send::{Sender, Upload};
 use crate::{local::Home, process, progress, settings};
 
-const MAX_FILES_AT_ONCE: usize = 16;
+const MAX_FILES_AT_ONCE: usize = 32;
 /// Stops a loop of symbolic links.
 const DEEPEST_FOLDER: usize = 32;
 
@@ -79,24 +83,32 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf]) -> Result<Strin
     let bytes = files.iter().map(|(_, bytes)| bytes).sum();
     let bar = progress::bar("Loading", bytes);
     let load = Load::begin(login, table).await?;
+    let (csv_files, parquet_files): (Vec<_>, Vec<_>) =
+        files.iter().cloned().partition(|(path, _)| csv::is_csv(path));
+    let parquet_paths: Vec<_> = parquet_files.into_iter().map(|(path, _)| path).collect();
+    let csv_parts = spawn_blocking(move || csv_parts::cut(&csv_files)).await??;
     let columns = match &load.columns {
         Some(columns) => columns.clone(),
+        None if csv_parts.is_empty() => hive::infer_columns(&parquet_paths),
         None => {
-            let paths = files.iter().map(|(path, _)| path.clone()).collect();
-            tokio::task::spawn_blocking(|| infer_columns(paths)).await??
+            let parts = csv_parts.clone();
+            spawn_blocking(move || csv::infer_columns(&parts)).await??
         }
     };
+    // The first file defines a new table, so it must not race others that may have different columns.
+    let first_goes_alone = load.columns.is_none() && !parquet_paths.is_empty();
+    let mut uploads: Vec<_> = parquet_paths.into_iter().map(Upload::Parquet).collect();
+    let csv_position = if csv::is_csv(&files[0].0) { 0 } else { uploads.len() };
+    uploads.splice(csv_position..csv_position, csv_parts.into_iter().map(Upload::Csv));
+
     let sender = Sender { load: &load, columns: &columns, bar: &bar };
-    let mut sends = files.iter().enumerate().map(|(number, (path, _))| sender.send(number, path));
-    // The first file defines a new table, so it must not race the others.
-    if load.columns.is_none()
-        && let Some(first) = sends.next()
-    {
+    let mut sends = uploads.iter().enumerate().map(|(number, upload)| sender.send(number, upload));
+    if first_goes_alone && let Some(first) = sends.next() {
         first.await?;
     }
     let at_once = (process::cores() as usize).clamp(2, MAX_FILES_AT_ONCE);
     stream::iter(sends).buffer_unordered(at_once).try_collect::<()>().await?;
-    let rows = load.commit(files.len()).await?;
+    let rows = load.commit(uploads.len()).await?;
     let plural = if files.len() == 1 { "" } else { "s" };
     Ok(format!(
         "Loaded {} rows into {table} from {} file{plural}, {}",
@@ -106,13 +118,29 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf]) -> Result<Strin
     ))
 }
 
-/// Those of a new table that no Parquet footer gives.
-fn infer_columns(mut paths: Vec<PathBuf>) -> Result<Vec<TableColumn>> {
-    if !paths.iter().any(|path| csv::is_csv(path)) {
-        return Ok(hive::infer_columns(&paths));
-    }
-    paths.retain(|path| csv::is_csv(path));
-    csv::infer_columns(&paths)
+/// Applies `work` to each item, on all cores. The results, or the first error, come in the items' order.
+fn in_parallel<Item: Sync, T: Send>(
+    items: &[Item],
+    work: impl Fn(&Item) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let next = AtomicUsize::new(0);
+    let results = Mutex::new(BTreeMap::new());
+    std::thread::scope(|scope| {
+        for _ in 0..items.len().min(process::cores() as usize) {
+            scope.spawn(|| {
+                loop {
+                    let position = next.fetch_add(1, Relaxed);
+                    let Some(item) = items.get(position) else { return };
+                    let result = work(item);
+                    if result.is_err() {
+                        next.store(items.len(), Relaxed);
+                    }
+                    results.lock().insert(position, result);
+                }
+            });
+        }
+    });
+    results.into_inner().into_values().collect()
 }
 
 /// Takes a folder's files in order of name, except hidden ones and markers such as `_SUCCESS`.

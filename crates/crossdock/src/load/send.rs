@@ -7,7 +7,7 @@
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Write};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
@@ -23,6 +23,7 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use super::client::Load;
+use super::csv_parts::Part;
 use super::{csv, hive};
 
 const CHUNK_BYTES: usize = 1 << 20;
@@ -36,18 +37,25 @@ pub struct Sender<'a> {
     pub bar: &'a ProgressBar,
 }
 
+/// What becomes one file of the table.
+pub enum Upload {
+    Parquet(PathBuf),
+    Csv(Part),
+}
+
 impl Sender<'_> {
-    pub async fn send(&self, number: usize, path: &Path) -> Result<()> {
-        let sent = match csv::is_csv(path) {
-            true => self.send_csv(number, path).await,
-            false => self.send_parquet(number, path).await,
+    pub async fn send(&self, number: usize, upload: &Upload) -> Result<()> {
+        let (path, sent) = match upload {
+            Upload::Csv(part) => (&part.path, self.send_csv(number, part.clone()).await),
+            Upload::Parquet(path) => (path, self.send_parquet(number, path).await),
         };
         sent.with_context(|| format!("cannot load {}", path.display()))
     }
 
-    async fn send_csv(&self, number: usize, path: &Path) -> Result<()> {
-        let (path, columns, bar) = (path.to_owned(), self.columns.to_vec(), self.bar.clone());
-        self.send_converted(number, move |output| csv::convert(&path, &columns, output, &bar)).await
+    async fn send_csv(&self, number: usize, part: Part) -> Result<()> {
+        let columns = self.columns.to_vec();
+        let bar = self.bar.clone();
+        self.send_converted(number, move |output| csv::convert(&part, &columns, output, &bar)).await
     }
 
     async fn send_parquet(&self, number: usize, path: &Path) -> Result<()> {

@@ -12,7 +12,6 @@ use crossdock_planner::{ClusterShape, Describer, Stage, StageGraph};
 use crossdock_protocol::{Epoch, Manifest, QueryId, Result};
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
-use itertools::Itertools;
 
 pub type Row = Vec<Option<i64>>;
 
