@@ -6,6 +6,7 @@ import boto3
 import psycopg
 import pyarrow as pa
 import pyarrow.compute
+import pyarrow.parquet
 import pytest
 from harness import wait_until
 from pyiceberg.catalog.rest import RestCatalog
@@ -132,24 +133,63 @@ class DeleteManifestWriter(ManifestWriterV2):
         return super()._meta | {"content": "deletes"}
 
 
-def test_a_table_with_delete_files_is_refused_by_name(cluster):
-    cluster.query("CREATE TABLE merged_on_read AS SELECT 1 AS n")
-    table = catalog_of(cluster).load_table("public.merged_on_read")
+def write_parquet(table, name, columns):
+    """`columns` maps (name, field id) to values. Returns what a manifest must say of the file."""
+    fields = [pa.field(name, values.type, metadata={"PARQUET:field_id": str(id)}) for (name, id), values in columns.items()]
+    rows, url = pa.table(list(columns.values()), pa.schema(fields)), f"{table.location()}/data/{name}.parquet"
+    with table.io.new_output(url).create() as output:
+        pyarrow.parquet.write_table(rows, output)
+    return {"file_path": url, "file_format": FileFormat.PARQUET, "partition": Record(), "record_count": len(rows),
+            "file_size_in_bytes": len(table.io.new_input(url))}
+
+
+def commit_deletes(table, **description):
     parent, folder = table.current_snapshot(), f"{table.location()}/metadata"
-    deletes = DataFile.from_args(content=DataFileContent.POSITION_DELETES, file_path=f"{table.location()}/data/deletes.parquet",
-                                 file_format=FileFormat.PARQUET, partition=Record(), record_count=1, file_size_in_bytes=1)
-    with DeleteManifestWriter(table.spec(), table.schema(), table.io.new_output(f"{folder}/deletes.avro"), 7, "deflate") as manifest:
-        manifest.add(ManifestEntry.from_args(status=ManifestEntryStatus.ADDED, data_file=deletes))
-    with write_manifest_list(2, table.io.new_output(f"{folder}/list.avro"), 7, parent.snapshot_id, 2, "deflate") as manifests:
+    number = parent.sequence_number + 1
+    with DeleteManifestWriter(table.spec(), table.schema(), table.io.new_output(f"{folder}/deletes{number}.avro"), number, "deflate") as manifest:
+        manifest.add(ManifestEntry.from_args(status=ManifestEntryStatus.ADDED, data_file=DataFile.from_args(**description)))
+    with write_manifest_list(2, table.io.new_output(f"{folder}/list{number}.avro"), number, parent.snapshot_id, number, "deflate") as manifests:
         manifests.add_manifests([*parent.manifests(table.io), manifest.to_manifest_file()])
-    snapshot = Snapshot(snapshot_id=7, parent_snapshot_id=parent.snapshot_id, sequence_number=2, schema_id=0,
-                        manifest_list=f"{folder}/list.avro", summary=Summary(Operation.DELETE))
-    updates = (AddSnapshotUpdate(snapshot=snapshot), SetSnapshotRefUpdate(ref_name="main", type="branch", snapshot_id=7))
+    snapshot = Snapshot(snapshot_id=number, parent_snapshot_id=parent.snapshot_id, sequence_number=number, schema_id=0,
+                        manifest_list=f"{folder}/list{number}.avro", summary=Summary(Operation.DELETE))
+    updates = (AddSnapshotUpdate(snapshot=snapshot), SetSnapshotRefUpdate(ref_name="main", type="branch", snapshot_id=number))
     table.catalog.commit_table(table, (), updates)
 
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="merged_on_read.*delete files"):
-        cluster.query("SELECT * FROM merged_on_read")
+
+def test_a_delete_file_that_is_missing_is_an_error_and_never_an_undeleted_row(cluster):
+    cluster.query("CREATE TABLE merged_on_read AS SELECT 1 AS n")
+    table = catalog_of(cluster).load_table("public.merged_on_read")
+    commit_deletes(table, content=DataFileContent.POSITION_DELETES, file_path=f"{table.location()}/data/deletes.parquet",
+                   file_format=FileFormat.PARQUET, partition=Record(), record_count=1, file_size_in_bytes=100)
+    with pytest.raises(psycopg.errors.DataCorrupted, match="deletes.parquet"):
+        cluster.query("SELECT count(*) FROM merged_on_read")
     assert cluster.value("SELECT n FROM merged_on_read FOR VERSION AS OF 1") == 1
+
+
+def test_more_equality_deletes_than_a_worker_has_memory_for(start_cluster):
+    cluster = start_cluster(workers=1, memory_mib=256)
+    cluster.query("CREATE TABLE t AS SELECT i * 5::bigint AS n FROM generate_series(0, 999999) g(i) ORDER BY md5(i::text)")
+    table = catalog_of(cluster).load_table("public.t")
+    # The row groups' bounds rule out none of these keys, and a set of all of them would take 100 MB.
+    keys = pa.array(range(0, 4_000_000), pa.int64())
+    commit_deletes(table, content=DataFileContent.EQUALITY_DELETES, equality_ids=[1], **write_parquet(table, "keys", {("n", 1): keys}))
+    cluster.query("INSERT INTO t VALUES (5)")
+    assert cluster.query("SELECT count(*), min(n), min(n) FILTER (WHERE n > 5) FROM t") == [(200_001, 5, 4_000_000)]
+
+
+def test_files_from_hive_get_their_partition_columns_from_the_manifest(cluster):
+    table = catalog_of(cluster).create_table("public.migrated", pa.schema({"n": pa.int64(), "day": pa.date32(), "site": pa.string()}))
+    with table.update_spec() as spec:
+        spec.add_identity("day")
+        spec.add_identity("site")
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+        for n, site in enumerate(["north", "south", None]):
+            description = write_parquet(table, f"hive{n}", {("n", 1): pa.array([n])}) | {"partition": Record(n, site)}
+            append.append_data_file(DataFile.from_args(content=DataFileContent.DATA, spec_id=table.spec().spec_id, **description))
+    assert cluster.query("SELECT n, day::text, site FROM migrated ORDER BY n") == [
+        (0, "1970-01-01", "north"), (1, "1970-01-02", "south"), (2, "1970-01-03", None)]
+    assert cluster.query("SELECT n FROM migrated WHERE site = 'south' OR day > '1970-01-02' ORDER BY n") == [(1,), (2,)]
+    assert cluster.query("SELECT max(site), count(site) FROM migrated") == [("south", 2)]
 
 
 def test_the_catalog_and_its_files_keep_to_a_users_role(cluster):

@@ -4,8 +4,9 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use crossdock_datafile::{Cache, Reader};
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, FileVersion, Result};
 use crossdock_storage::Storage;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::io::FileIO;
@@ -25,13 +26,21 @@ const MANIFEST_CACHE_BYTES: usize = 1 << 30;
 pub(crate) struct Files {
     pub storage: Storage,
     pub reader: Reader,
-    manifests: Arc<Cache<String, Arc<Manifest>>>,
+    /// What the ids of the table's files have in common.
+    pub version: FileVersion,
+    manifests: Arc<Cache<(FileVersion, String), Arc<Manifest>>>,
 }
 
 impl Files {
     pub fn new(storage: Storage, reader: Reader) -> Self {
         let manifests = Cache::new(MANIFEST_CACHE_BYTES, |manifest: &Arc<Manifest>| manifest.memory_bytes());
-        Self { storage, reader, manifests: Arc::new(manifests) }
+        Self { storage, reader, version: FileVersion::Unique, manifests: Arc::new(manifests) }
+    }
+
+    /// The whole of a file that a table's metadata names.
+    pub async fn read(&self, url: &str) -> Result<Bytes> {
+        let (store, path) = self.storage.resolve(url)?;
+        store.get(path).await
     }
 
     pub async fn metadata(&self, path: &str) -> Result<TableMetadata> {
@@ -61,9 +70,9 @@ impl Files {
         snapshot: &Snapshot,
         format: FormatVersion,
     ) -> Result<Vec<ManifestFile>> {
-        let path = path_of(&self.storage, snapshot.manifest_list())?;
-        let list = ManifestList::parse_with_version(&self.storage.get(path).await?, format);
-        Ok(list.map_err(|error| damaged(path, error))?.consume_entries().into_iter().collect())
+        let url = snapshot.manifest_list();
+        let list = ManifestList::parse_with_version(&self.read(url).await?, format);
+        Ok(list.map_err(|error| damaged(url, error))?.consume_entries().into_iter().collect())
     }
 
     pub async fn write_manifest_list(&self, snapshot: &Snapshot, manifests: Vec<ManifestFile>) -> Result<()> {
@@ -81,13 +90,12 @@ impl Files {
 
     pub async fn manifest(&self, url: &str) -> Result<Arc<Manifest>> {
         let load = async {
-            let path = path_of(&self.storage, url)?;
-            let (bytes, storage) = (self.storage.get(path).await?, self.storage.clone());
-            let decoded = tokio::task::spawn_blocking(move || Manifest::decode(&bytes, &storage)).await;
-            let decoded = decoded.map_err(|error| damaged(path, error))?;
-            decoded.map(Arc::new).map_err(|error| error.context(format_args!("manifest {path}")))
+            let bytes = self.read(url).await?;
+            let decoded = tokio::task::spawn_blocking(move || Manifest::decode(&bytes)).await;
+            let decoded = decoded.map_err(|error| damaged(url, error))?;
+            decoded.map(Arc::new).map_err(|error| error.context(format_args!("manifest {url}")))
         };
-        self.manifests.get_or_load(url.to_owned(), load).await
+        self.manifests.get_or_load((self.version.clone(), url.to_owned()), load).await
     }
 
     /// Its files take their sequence number from whichever snapshot adds it.

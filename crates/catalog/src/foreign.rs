@@ -61,6 +61,7 @@ impl Catalog {
         let format = match properties.remove("format-version").as_deref() {
             Some("1") => FormatVersion::V1,
             Some("2") | None => FormatVersion::V2,
+            Some("3") => FormatVersion::V3,
             Some(other) => {
                 return Err(ErrorKind::Unsupported.with(format!("format version {other} is not supported")));
             }
@@ -97,10 +98,8 @@ impl Catalog {
                     .into_iter()
                     .try_fold(before.into_builder(Some(previous)), |builder, update| update.apply(builder)),
             )?;
-            if after.location() != location || after.format_version() > FormatVersion::V2 {
-                return Err(
-                    ErrorKind::Unsupported.with("a table cannot be moved, or go beyond format version 2")
-                );
+            if after.location() != location {
+                return Err(ErrorKind::Unsupported.with("a table cannot be moved"));
             }
             after.snapshots().try_for_each(|snapshot| {
                 path_of(&self.shared.files.storage, snapshot.manifest_list()).map(drop)

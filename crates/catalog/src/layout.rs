@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{PartitionKey, TableColumn, Transform};
+use crossdock_plan::{Literal, PartitionKey, TableColumn, Transform};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use iceberg::spec::{
     FormatVersion, MappedField, NameMapping, NestedField, NestedFieldRef, PartitionSpec, Schema, SortOrder,
@@ -12,7 +12,7 @@ use iceberg::spec::{
 };
 
 use crate::files::refused;
-use crate::types::{from_iceberg, to_iceberg};
+use crate::types::{from_iceberg, from_literal, to_iceberg};
 
 /// The property that gives field ids to the columns of files that have none.
 const NAME_MAPPING: &str = "schema.name-mapping.default";
@@ -82,25 +82,61 @@ pub(crate) fn schema_of(fields: Vec<NestedFieldRef>) -> Result<Schema> {
 
 pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Vec<TableColumn>> {
     let mapping = name_mapping(metadata)?;
+    let mapped: Option<Vec<_>> = mapping.as_ref().map(|mapping| mapping.fields().iter().collect());
     let columns = schema.as_struct().fields().iter().map(|field| {
-        let unsupported =
-            |what: &str| ErrorKind::Unsupported.with(format!("column \"{}\" {what}", field.name));
-        if field.initial_default.is_some() {
-            return Err(unsupported("has a default value for older files, which cannot be read"));
-        }
-        // The members of a nested column are matched by name, which is only right if they never changed.
-        let mut earlier = metadata.schemas_iter().filter_map(|schema| schema.field_by_id(field.id));
-        if field.field_type.is_nested() && earlier.any(|earlier| earlier.field_type != field.field_type) {
-            return Err(unsupported("has nested fields that were changed, which cannot be read"));
-        }
-        let mut column = TableColumn::new(field.id, &field.name, from_iceberg(&field.field_type)?);
-        if let Some(mapping) = &mapping {
-            let mapped = mapping.fields().iter().filter(|mapped| mapped.field_id() == Some(field.id));
-            column.stored_names = mapped.flat_map(|mapped| mapped.names().to_vec()).collect();
-        }
-        Ok(column)
+        column_of(field, mapped.as_deref())
+            .map_err(|error| error.context(format_args!("column \"{}\"", field.name)))
     });
     columns.collect()
+}
+
+/// For each field that an equality delete may compare, a column that reads it and nothing else. That includes
+/// the fields that have been dropped, and those inside structs.
+pub(crate) fn key_columns(metadata: &TableMetadata) -> Result<HashMap<i32, TableColumn>> {
+    fn leaves(column: TableColumn) -> Vec<(i32, TableColumn)> {
+        let DataType::Struct(members) = &column.data_type else { return vec![(column.field_id, column)] };
+        let mut found = Vec::new();
+        for (member, child) in members.iter().zip(&column.children) {
+            for (id, child) in leaves(child.clone()) {
+                let member = member.as_ref().clone().with_data_type(child.data_type.clone());
+                let data_type = DataType::Struct(vec![member].into());
+                found.push((id, TableColumn { data_type, children: vec![child], ..column.clone() }));
+            }
+        }
+        found
+    }
+    let mapping = name_mapping(metadata)?;
+    let mapped: Option<Vec<_>> = mapping.as_ref().map(|mapping| mapping.fields().iter().collect());
+    // Later schemas have the wider types, and so replace what earlier ones say.
+    let mut schemas: Vec<_> = metadata.schemas_iter().collect();
+    schemas.sort_by_key(|schema| (schema.schema_id() == metadata.current_schema_id(), schema.schema_id()));
+    let fields = schemas.iter().flat_map(|schema| schema.as_struct().fields());
+    Ok(fields.filter_map(|field| column_of(field, mapped.as_deref()).ok()).flat_map(leaves).collect())
+}
+
+/// `siblings` is the part of the table's name mapping, if it has one, in which to look for `field`.
+fn column_of(field: &NestedField, siblings: Option<&[&MappedField]>) -> Result<TableColumn> {
+    let mut column = TableColumn::new(field.id, &field.name, from_iceberg(&field.field_type)?);
+    let mut members = None;
+    if let Some(siblings) = siblings {
+        let own = || siblings.iter().filter(|mapped| mapped.field_id() == Some(field.id));
+        column.stored_names = own().flat_map(|mapped| mapped.names().to_vec()).collect();
+        members = Some(own().flat_map(|mapped| mapped.fields()).map(AsRef::as_ref).collect::<Vec<_>>());
+    }
+    let children = children_of(field).into_iter().map(|child| column_of(child, members.as_deref()));
+    column.children = children.collect::<Result<_>>()?;
+    let default = field.initial_default.as_ref().map(|value| from_literal(value, &column.data_type));
+    column.initial_default = default.transpose()?.map(Literal);
+    Ok(column)
+}
+
+fn children_of(field: &NestedField) -> Vec<&NestedFieldRef> {
+    match &*field.field_type {
+        Type::Struct(members) => members.fields().iter().collect(),
+        Type::List(list) => vec![&list.element_field],
+        Type::Map(map) => vec![&map.key_field, &map.value_field],
+        _ => Vec::new(),
+    }
 }
 
 pub(crate) fn partitioning_of(spec: &PartitionSpec, columns: &[TableColumn]) -> Result<Vec<PartitionKey>> {
@@ -156,34 +192,30 @@ pub(crate) fn with_name_mapping(
     metadata: TableMetadata,
     known: Option<NameMapping>,
 ) -> Result<TableMetadata> {
-    let mut mapped = known.map_or_else(Vec::new, |known| known.fields().to_vec());
-    for field in metadata.current_schema().as_struct().fields() {
-        let owner =
-            mapped.iter().find(|mapped| mapped.names().contains(&field.name)).map(MappedField::field_id);
-        match (owner, mapped.iter().position(|mapped| mapped.field_id() == Some(field.id))) {
-            (Some(owner), _) if owner == Some(field.id) => {}
-            (Some(_), _) => return Err(name_is_taken(&field.name)),
-            (None, Some(index)) => mapped[index] = mapping_of(field, mapped[index].names()),
-            (None, None) => mapped.push(mapping_of(field, &[])),
-        }
-    }
+    let known = known.map_or_else(Vec::new, |known| known.fields().to_vec());
+    let mapped = with_names(known, metadata.current_schema().as_struct().fields().iter().collect())?;
     let property = (NAME_MAPPING.to_owned(), serde_json::json!(NameMapping::new(mapped)).to_string());
     built(metadata.into_builder(None).set_properties(HashMap::from([property])))
 }
 
-fn mapping_of(field: &NestedField, former_names: &[String]) -> MappedField {
-    let members = match &*field.field_type {
-        Type::Struct(members) => members.fields().iter().collect(),
-        Type::List(list) => vec![&list.element_field],
-        Type::Map(map) => vec![&map.key_field, &map.value_field],
-        _ => Vec::new(),
-    };
-    let names = former_names.iter().chain([&field.name]).cloned().collect();
-    MappedField::new(
-        Some(field.id),
-        names,
-        members.into_iter().map(|member| mapping_of(member, &[])).collect(),
-    )
+fn with_names(mut mapped: Vec<MappedField>, fields: Vec<&NestedFieldRef>) -> Result<Vec<MappedField>> {
+    for field in fields {
+        let is_own = |mapped: &MappedField| mapped.field_id() == Some(field.id);
+        if mapped.iter().any(|mapped| !is_own(mapped) && mapped.names().contains(&field.name)) {
+            return Err(name_is_taken(&field.name));
+        }
+        let index = mapped.iter().position(is_own).unwrap_or(mapped.len());
+        if index == mapped.len() {
+            mapped.push(MappedField::new(Some(field.id), Vec::new(), Vec::new()));
+        }
+        let mut names = mapped[index].names().to_vec();
+        if !names.contains(&field.name) {
+            names.push(field.name.clone());
+        }
+        let members = mapped[index].fields().iter().map(|member| MappedField::clone(member)).collect();
+        mapped[index] = MappedField::new(Some(field.id), names, with_names(members, children_of(field))?);
+    }
+    Ok(mapped)
 }
 
 fn name_is_taken(name: &str) -> Error {

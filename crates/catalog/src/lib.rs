@@ -6,12 +6,14 @@
 //! under a fresh name, and cached by that name. This crate knows nothing of queries.
 //!
 //! A read goes from [`Catalog::pin`] through `version` to `table`, which prunes by `outline`, `manifest`,
-//! `partitions` and `top`. A write goes from `append` through `snapshot` to `root`. `sweep` deletes
+//! `partitions` and `top`, and finds in `deletes` what has been deleted. A write goes from `append` through `snapshot` to `root`. `sweep` deletes
 //! the files that no version needs.
 
 mod append;
 mod avro;
 mod definitions;
+mod deletes;
+mod entry;
 mod expiry;
 mod files;
 mod fit;
@@ -161,9 +163,8 @@ impl Catalog {
                 return Ok(None);
             };
             let load = async {
-                Version::load(&self.shared.files, &pointer.metadata, name.version.as_ref())
-                    .await
-                    .map(Arc::new)
+                let metadata = self.shared.files.metadata(&pointer.metadata).await?;
+                Version::load(&self.shared.files, &metadata, name.version.as_ref()).await.map(Arc::new)
             };
             let version = self
                 .shared

@@ -1,41 +1,59 @@
 //! A manifest's live files, held column by column so that all of them are pruned at once.
 
-use std::borrow::Cow;
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
+use arrow::buffer::BooleanBuffer;
 use crossdock_datafile::prune::{Bounds, Outcomes};
-use crossdock_plan::{Scan, TableColumn, Transform};
-use crossdock_protocol::{ErrorKind, FileId, Result};
-use crossdock_storage::Storage;
-use iceberg::spec::{ManifestMetadata, NestedField, PrimitiveType, Type};
+use crossdock_plan::{DeleteFile, Literal, Scan, TableColumn, Transform};
+use crossdock_protocol::{ErrorKind, Result};
+use datafusion_common::ScalarValue;
+use iceberg::spec::{NestedField, PartitionField, PrimitiveType, Schema, Type};
 
-use crate::avro::{Container, Input, Shape, damaged};
-use crate::files::path_of;
+use crate::avro::{Container, damaged};
+use crate::entry::{RawEntry, live_entries};
 use crate::layout::from_iceberg_transform;
-use crate::partitions::PartitionValues;
+use crate::partitions::PartitionBounds;
 use crate::types::{decode_values, from_iceberg};
-
-/// The status of an entry whose file has left the table.
-const DELETED: i64 = 2;
 
 pub(crate) struct Manifest {
     pub files: Vec<File>,
     /// By field id.
     pub columns: HashMap<i32, ManifestColumn>,
-    pub partitions: Vec<PartitionValues>,
+    pub partitions: Vec<PartitionBounds>,
+    pub constants: Vec<Constants>,
+    pub is_unpartitioned: bool,
 }
 
 pub(crate) struct File {
     pub url: Arc<str>,
     pub bytes: u64,
     pub rows: u64,
+    /// `None` if it is that of the manifest.
+    pub sequence: Option<i64>,
+    /// Equal for two files of one partition spec exactly when they are in the same partition.
+    pub partition: Box<[u8]>,
+    pub content: Content,
+    /// Set if it is one that cannot be read, such as ORC.
+    pub foreign_format: Option<Box<str>>,
 }
 
-impl File {
-    pub fn id(&self) -> FileId {
-        FileId::unique(self.url.clone(), self.bytes)
-    }
+pub(crate) enum Content {
+    Data,
+    /// The URLs of the data files that it names lie within these bounds.
+    Positions {
+        first: Option<Arc<str>>,
+        last: Option<Arc<str>>,
+    },
+    Vector {
+        data_file: Arc<str>,
+        range: Range<u64>,
+    },
+    Equality {
+        field_ids: Vec<i32>,
+    },
 }
 
 pub(crate) struct ManifestColumn {
@@ -45,49 +63,58 @@ pub(crate) struct ManifestColumn {
     pub bytes: u64,
 }
 
-/// One file's entry, with its values still in Iceberg's binary form.
-#[derive(Default)]
-struct Entry<'a> {
-    url: Option<&'a [u8]>,
-    format: &'a [u8],
-    bytes: Option<u64>,
-    rows: Option<u64>,
-    partition: Vec<Option<Cow<'a, [u8]>>>,
-    /// In the order of the field ids that were asked for.
-    columns: Vec<Metrics<'a>>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Metrics<'a> {
-    min: Option<&'a [u8]>,
-    max: Option<&'a [u8]>,
-    nulls: Option<u64>,
-    nans: Option<u64>,
-    bytes: Option<u64>,
+/// A column that has one value in each file. Files that came from Hive leave such a column out.
+pub(crate) struct Constants {
+    pub field_id: i32,
+    pub values: ArrayRef,
+    /// The files that are not known to hold the column.
+    pub may_be_left_out: BooleanBuffer,
 }
 
 impl Manifest {
-    pub fn decode(bytes: &[u8], storage: &Storage) -> Result<Self> {
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
         let container = Container::decode(bytes)?;
-        let metadata = ManifestMetadata::parse(&container.properties)
-            .map_err(|error| ErrorKind::Corrupt.with(error.to_string()))?;
+        let schema: Schema = property(&container, "schema")?;
+        let spec: Vec<PartitionField> = property(&container, "partition-spec")?;
         let mut fields: Vec<_> =
-            metadata.schema().as_struct().fields().iter().filter(|field| is_ordered(field)).collect();
+            schema.as_struct().fields().iter().filter(|field| is_ordered(field)).collect();
         fields.sort_by_key(|field| field.id);
-        let entries =
-            live_entries(&container, &fields.iter().map(|field| field.id.into()).collect::<Vec<_>>())?;
-        let files = entries.iter().map(|entry| entry.file(storage)).collect::<Result<_>>()?;
-        let columns = fields
-            .iter()
-            .enumerate()
-            .filter_map(|(index, field)| Some((field.id, column_of(&entries, index, field)?)));
-        let partition_fields = 0..metadata.partition_spec().fields().len();
-        let partitions: Vec<_> =
-            partition_fields.filter_map(|index| partition_of(&entries, index, &metadata)).collect();
-        for field in partitions.iter().filter(|field| field.transform == Transform::Identity) {
-            check_stored(&entries, fields.partition_point(|other| other.id < field.source_id), field)?;
+        // The bounds of a position delete file's paths come last, since no field has a greater id.
+        let ids = fields.iter().map(|field| field.id).chain([DeleteFile::PATH_FIELD_ID]);
+        let entries = live_entries(&container, &ids.map(i64::from).collect::<Vec<_>>())?;
+
+        let columns = fields.iter().enumerate();
+        let columns =
+            columns.filter_map(|(index, field)| Some((field.id, column_of(&entries, index, field)?)));
+        let partition_types: Vec<_> = spec.iter().map(|field| partition_type(field, &schema)).collect();
+        let mut manifest = Self {
+            files: entries.iter().map(|entry| File::of(entry, &partition_types)).collect::<Result<_>>()?,
+            columns: columns.collect(),
+            partitions: Vec::new(),
+            constants: Vec::new(),
+            is_unpartitioned: spec.iter().all(|field| field.transform == iceberg::spec::Transform::Void),
+        };
+        for (index, field) in spec.iter().enumerate() {
+            let values =
+                partition_types[index].as_ref().and_then(|kind| partition_values(&entries, index, kind));
+            let Some((values, transform)) = values.zip(from_iceberg_transform(field.transform)) else {
+                continue;
+            };
+            let field_id = field.source_id;
+            if let (Transform::Identity, Ok(column)) =
+                (transform, fields.binary_search_by_key(&field_id, |field| field.id))
+            {
+                let may_be_left_out =
+                    entries.iter().map(|entry| entry.columns[column].bytes.is_none()).collect();
+                manifest.constants.push(Constants { field_id, values: values.clone(), may_be_left_out });
+            }
+            manifest.partitions.push(PartitionBounds {
+                source_id: field_id,
+                transform,
+                bounds: Bounds::exactly(values),
+            });
         }
-        Ok(Self { files, columns: columns.collect(), partitions })
+        Ok(manifest)
     }
 
     /// Which of `files` may hold rows for `scan`.
@@ -106,11 +133,70 @@ impl Manifest {
         }
     }
 
+    /// The values that one file's partition gives to those of `columns` which it may leave out.
+    pub fn constants_of<'a>(
+        &self,
+        file: usize,
+        columns: impl Iterator<Item = &'a TableColumn> + Clone,
+    ) -> Result<Arc<[(i32, Literal)]>> {
+        let mut found = Vec::new();
+        for constants in self.constants.iter().filter(|constants| constants.may_be_left_out.value(file)) {
+            if let Some(column) = columns.clone().find(|column| column.field_id == constants.field_id) {
+                let value = crossdock_expression::cast(&constants.values.slice(file, 1), &column.data_type)?;
+                found.push((column.field_id, Literal(ScalarValue::try_from_array(&value, 0)?)));
+            }
+        }
+        Ok(if found.is_empty() { Arc::default() } else { found.into() })
+    }
+
     pub fn memory_bytes(&self) -> usize {
-        let files = self.files.iter().map(|file| size_of::<File>() + file.url.len() + 16);
-        let partitions = self.partitions.iter().map(|field| field.values.get_array_memory_size());
+        let files = self.files.iter().map(|file| {
+            let urls = if matches!(file.content, Content::Data) { 1 } else { 3 };
+            size_of::<File>() + urls * (file.url.len() + 16) + file.partition.len()
+        });
+        let partitions = self.partitions.iter().map(|field| field.bounds.memory_bytes());
         files.chain(partitions).chain(self.columns.values().map(|column| column.bounds.memory_bytes())).sum()
     }
+}
+
+impl File {
+    fn of(entry: &RawEntry, partition_types: &[Option<Type>]) -> Result<Self> {
+        let text = |bytes: Option<&[u8]>| Some(Arc::<str>::from(str::from_utf8(bytes?).ok()?));
+        let is_in = |format: &str| entry.format.eq_ignore_ascii_case(format.as_bytes());
+        let content = match entry.content {
+            0 => Content::Data,
+            1 if is_in("puffin") => {
+                let (start, length) = entry.content_offset.zip(entry.content_bytes).ok_or_else(damaged)?;
+                let data_file = text(entry.referenced_data_file).ok_or_else(damaged)?;
+                Content::Vector { data_file, range: start..start.saturating_add(length) }
+            }
+            1 => {
+                let paths = entry.columns.last().ok_or_else(damaged)?;
+                let named = entry.referenced_data_file;
+                Content::Positions { first: text(named.or(paths.min)), last: text(named.or(paths.max)) }
+            }
+            2 if !entry.equality_ids.is_empty() => {
+                Content::Equality { field_ids: entry.equality_ids.clone() }
+            }
+            _ => return Err(damaged()),
+        };
+        let is_readable = is_in("parquet") || matches!(content, Content::Vector { .. });
+        Ok(Self {
+            url: text(entry.url).ok_or_else(damaged)?,
+            bytes: entry.bytes.ok_or_else(damaged)?,
+            rows: entry.rows.ok_or_else(damaged)?,
+            sequence: entry.sequence,
+            partition: partition_key(entry, partition_types),
+            content,
+            foreign_format: (!is_readable).then(|| entry.format.escape_ascii().to_string().into()),
+        })
+    }
+}
+
+fn property<T: serde::de::DeserializeOwned>(container: &Container, name: &str) -> Result<T> {
+    let json = container.properties.get(name).ok_or_else(damaged)?;
+    serde_json::from_slice(json)
+        .map_err(|error| ErrorKind::Corrupt.with(format!("its {name} is damaged: {error}")))
 }
 
 /// Writers disagree on how UUIDs are ordered and spelled.
@@ -118,20 +204,7 @@ fn is_ordered(field: &NestedField) -> bool {
     matches!(&*field.field_type, Type::Primitive(primitive) if *primitive != PrimitiveType::Uuid)
 }
 
-/// Files that came from Hive leave out the columns that their partition gives, which a scan would read as null.
-fn check_stored(entries: &[Entry], index: usize, partition: &PartitionValues) -> Result<()> {
-    let lacks_it = |entry: &Entry| {
-        entry.columns[index].bytes.is_none() && entry.columns.iter().any(|other| other.bytes.is_some())
-    };
-    if entries.iter().enumerate().any(|(file, entry)| lacks_it(entry) && partition.values.is_valid(file)) {
-        return Err(
-            ErrorKind::Unsupported.with("data files that leave out their partition columns cannot be read")
-        );
-    }
-    Ok(())
-}
-
-fn column_of(entries: &[Entry], index: usize, field: &NestedField) -> Option<ManifestColumn> {
+fn column_of(entries: &[RawEntry], index: usize, field: &NestedField) -> Option<ManifestColumn> {
     let data_type = from_iceberg(&field.field_type).ok()?;
     let each = || entries.iter().map(|entry| &entry.columns[index]);
     let bounds = Bounds {
@@ -147,131 +220,41 @@ fn column_of(entries: &[Entry], index: usize, field: &NestedField) -> Option<Man
     })
 }
 
-/// The values of the partition field at `index`. `None` if they cannot be trusted to prune.
-fn partition_of(entries: &[Entry], index: usize, metadata: &ManifestMetadata) -> Option<PartitionValues> {
-    let field = &metadata.partition_spec().fields()[index];
-    let source = metadata.schema().field_by_id(field.source_id).filter(|source| is_ordered(source))?;
-    let data_type = from_iceberg(&field.transform.result_type(&source.field_type).ok()?).ok()?;
+/// `None` if the field's values cannot be trusted to prune.
+pub(crate) fn partition_type(field: &PartitionField, schema: &Schema) -> Option<Type> {
+    let source = schema.field_by_id(field.source_id).filter(|source| is_ordered(source))?;
+    field.transform.result_type(&source.field_type).ok()
+}
+
+/// Each file's value of the partition field at `index`. `None` unless all of them parse.
+fn partition_values(entries: &[RawEntry], index: usize, kind: &Type) -> Option<ArrayRef> {
     let encoded = entries.iter().map(|entry| entry.partition.get(index).map(Option::as_deref));
     let encoded: Vec<_> = encoded.collect::<Option<_>>()?;
-    let values = decode_values(encoded.iter().copied(), &data_type);
-    // A value that does not parse must not pass for a null.
-    let all_parsed = values.null_count() == encoded.iter().filter(|value| value.is_none()).count();
-    let transform = from_iceberg_transform(field.transform)?;
-    all_parsed.then_some(PartitionValues { source_id: source.id, transform, values })
+    let values = decode_values(encoded.iter().copied(), &from_iceberg(kind).ok()?);
+    (values.null_count() == encoded.iter().filter(|value| value.is_none()).count()).then_some(values)
 }
 
-/// `ids` are sorted.
-fn live_entries<'a>(container: &'a Container, ids: &[i64]) -> Result<Vec<Entry<'a>>> {
-    let (mut input, mut entries) = (Input(&container.content), Vec::new());
-    for _ in 0..container.count {
-        let (mut status, mut entry) = (None, None);
-        for (name, shape) in container.shape.fields()? {
-            match (name.as_str(), shape) {
-                ("status", Shape::Int) => status = Some(input.long()?),
-                ("data_file", _) => entry = Some(Entry::read(&mut input, shape, ids)?),
-                _ => input.skip(shape)?,
+/// A column may be widened between a data file and its deletes. So each value is spelled as its widest type has it.
+fn partition_key(entry: &RawEntry, types: &[Option<Type>]) -> Box<[u8]> {
+    let mut key = Vec::new();
+    for (value, kind) in entry.partition.iter().zip(types) {
+        let Some(value) = value else {
+            key.extend(u32::MAX.to_le_bytes());
+            continue;
+        };
+        let widened = match (kind.as_ref().and_then(Type::as_primitive_type), <[u8; 4]>::try_from(&**value)) {
+            (Some(PrimitiveType::Int), Ok(int)) => i64::from(i32::from_le_bytes(int)).to_le_bytes().to_vec(),
+            (Some(PrimitiveType::Float), Ok(float)) => {
+                f64::from(f32::from_le_bytes(float)).to_le_bytes().to_vec()
             }
-        }
-        let (status, entry) = status.zip(entry).ok_or_else(damaged)?;
-        entries.extend((status != DELETED).then_some(entry));
-    }
-    if input.0.is_empty() { Ok(entries) } else { Err(damaged()) }
-}
-
-impl<'a> Entry<'a> {
-    fn read(input: &mut Input<'a>, shape: &Shape, ids: &[i64]) -> Result<Self> {
-        let mut entry = Self { columns: vec![Metrics::default(); ids.len()], ..Self::default() };
-        for (name, shape) in shape.fields()? {
-            match (name.as_str(), input.branch(shape)?) {
-                ("file_path", Shape::Bytes) => entry.url = Some(input.bytes()?),
-                ("file_format", Shape::Bytes) => entry.format = input.bytes()?,
-                ("record_count", Shape::Long) => entry.rows = input.long()?.try_into().ok(),
-                ("file_size_in_bytes", Shape::Long) => entry.bytes = input.long()?.try_into().ok(),
-                ("partition", Shape::Record(fields)) => {
-                    entry.partition = fields
-                        .iter()
-                        .map(|(_, shape)| partition_value(input, shape))
-                        .collect::<Result<_>>()?;
-                }
-                ("lower_bounds", shape) => {
-                    entry.read_bounds(input, shape, ids, |metrics| &mut metrics.min)?
-                }
-                ("upper_bounds", shape) => {
-                    entry.read_bounds(input, shape, ids, |metrics| &mut metrics.max)?
-                }
-                ("null_value_counts", shape) => {
-                    entry.read_counts(input, shape, ids, |metrics| &mut metrics.nulls)?
-                }
-                ("nan_value_counts", shape) => {
-                    entry.read_counts(input, shape, ids, |metrics| &mut metrics.nans)?
-                }
-                ("column_sizes", shape) => {
-                    entry.read_counts(input, shape, ids, |metrics| &mut metrics.bytes)?
-                }
-                (_, shape) => input.skip(shape)?,
+            (Some(PrimitiveType::Decimal { .. }), _) => {
+                let sign = if value.first().is_some_and(|&first| first >= 0x80) { 0xff } else { 0 };
+                [&vec![sign; 16usize.saturating_sub(value.len())], &**value].concat()
             }
-        }
-        Ok(entry)
+            _ => value.to_vec(),
+        };
+        key.extend((widened.len() as u32).to_le_bytes());
+        key.extend(widened);
     }
-
-    fn read_bounds(
-        &mut self,
-        input: &mut Input<'a>,
-        shape: &Shape,
-        ids: &[i64],
-        slot: impl for<'m> Fn(&'m mut Metrics<'a>) -> &'m mut Option<&'a [u8]>,
-    ) -> Result<()> {
-        let Some(Shape::Bytes) = map_values(shape) else { return input.skip(shape) };
-        input.items(|input| {
-            if let (Ok(index), value) = (ids.binary_search(&input.long()?), input.bytes()?) {
-                *slot(&mut self.columns[index]) = Some(value);
-            }
-            Ok(())
-        })
-    }
-
-    fn read_counts(
-        &mut self,
-        input: &mut Input<'a>,
-        shape: &Shape,
-        ids: &[i64],
-        slot: impl for<'m> Fn(&'m mut Metrics<'a>) -> &'m mut Option<u64>,
-    ) -> Result<()> {
-        let Some(Shape::Long) = map_values(shape) else { return input.skip(shape) };
-        input.items(|input| {
-            if let (Ok(index), value) = (ids.binary_search(&input.long()?), input.long()?) {
-                *slot(&mut self.columns[index]) = value.try_into().ok();
-            }
-            Ok(())
-        })
-    }
-
-    fn file(&self, storage: &Storage) -> Result<File> {
-        if !self.format.eq_ignore_ascii_case(b"parquet") {
-            return Err(ErrorKind::Unsupported
-                .with(format!("{} data files cannot be read", self.format.escape_ascii())));
-        }
-        let url = self.url.and_then(|url| str::from_utf8(url).ok()).ok_or_else(damaged)?;
-        let (bytes, rows) = self.bytes.zip(self.rows).ok_or_else(damaged)?;
-        path_of(storage, url)?;
-        Ok(File { url: url.into(), bytes, rows })
-    }
-}
-
-/// Iceberg writes a map by field id as an array of pairs.
-fn map_values(shape: &Shape) -> Option<&Shape> {
-    let Shape::Array(pair) = shape else { return None };
-    if let Ok([(_, Shape::Int), (_, value)]) = pair.fields() { Some(value) } else { None }
-}
-
-fn partition_value<'a>(input: &mut Input<'a>, shape: &Shape) -> Result<Option<Cow<'a, [u8]>>> {
-    Ok(Some(match input.branch(shape)? {
-        Shape::Null => return Ok(None),
-        Shape::Int => (input.long()? as i32).to_le_bytes().to_vec().into(),
-        Shape::Long => input.long()?.to_le_bytes().to_vec().into(),
-        Shape::Bytes => input.bytes()?.into(),
-        Shape::Fixed(size) => input.take(*size)?.into(),
-        _ => return Err(damaged()),
-    }))
+    key.into()
 }

@@ -3,34 +3,102 @@
 //! A filter on columns is turned into a weaker one on partitions: `time < x` implies
 //! `day(time) <= day(x)`, and `id = 7` implies `bucket(id) = bucket(7)`.
 
-use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::DataType;
 use crossdock_datafile::prune::{Bounds, Outcomes};
 use crossdock_datafile::transform;
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Scan, Transform};
 use datafusion_common::ScalarValue;
+use iceberg::spec::{ManifestFile, TableMetadata};
 
-/// One field of a manifest's partition spec.
-pub(crate) struct PartitionValues {
+use crate::layout::from_iceberg_transform;
+use crate::manifest::partition_type;
+use crate::types::{decode_values, from_iceberg};
+
+/// One field of a partition spec.
+pub(crate) struct PartitionBounds {
     pub source_id: i32,
     pub transform: Transform,
-    /// For each file.
-    pub values: ArrayRef,
+    /// For each file of a manifest, or for each manifest of a list.
+    pub bounds: Bounds,
 }
 
-impl PartitionValues {
+/// What a manifest list says of the partitions in each manifest. A field has no bounds in a manifest of another spec.
+pub(crate) fn of_manifests(manifests: &[ManifestFile], metadata: &TableMetadata) -> Vec<PartitionBounds> {
+    let fields = metadata
+        .partition_specs_iter()
+        .flat_map(|spec| spec.fields().iter().enumerate().map(move |field| (spec, field)));
+    let bounded = fields.filter_map(|(spec, (index, field))| {
+        let data_type = from_iceberg(&partition_type(field, metadata.current_schema())?).ok()?;
+        let transform = from_iceberg_transform(field.transform)?;
+        // A summary does not say how wide the column was then, and so not where truncation wrapped around.
+        if matches!(transform, Transform::Truncate(_)) && data_type.is_integer() {
+            return None;
+        }
+        let summaries = || {
+            manifests.iter().map(|manifest| {
+                manifest
+                    .partitions
+                    .as_ref()
+                    .filter(|_| manifest.partition_spec_id == spec.spec_id())?
+                    .get(index)
+            })
+        };
+        let bounds = Bounds {
+            min: decode_values(
+                summaries().map(|summary| Some(summary?.lower_bound.as_ref()?.as_slice())),
+                &data_type,
+            ),
+            max: decode_values(
+                summaries().map(|summary| Some(summary?.upper_bound.as_ref()?.as_slice())),
+                &data_type,
+            ),
+            may_have_nulls: summaries()
+                .map(|summary| summary.is_none_or(|summary| summary.contains_null))
+                .collect(),
+            may_have_values: BooleanBuffer::new_set(manifests.len()),
+        };
+        let may_have_nans =
+            summaries().map(|summary| summary.is_none_or(|summary| summary.contains_nan != Some(false)));
+        let bounds = bounds.allowing_for_nans(&may_have_nans.collect());
+        Some(PartitionBounds { source_id: field.source_id, transform, bounds })
+    });
+    bounded.collect()
+}
+
+/// The column of a scan that a partition field is computed from.
+struct Subject<'a> {
+    column: usize,
+    partition_type: &'a DataType,
+    /// The one partition that is out of order, if there is one.
+    wrapped: Option<Expression>,
+}
+
+impl PartitionBounds {
     pub fn may_match(&self, scan: &Scan) -> BooleanBuffer {
+        let count = self.bounds.min.len();
         let column = scan.columns.iter().position(|column| column.field_id == self.source_id);
+        let Some((filter, column)) = scan.filter.as_ref().zip(column) else {
+            return BooleanBuffer::new_set(count);
+        };
+        // The column may have been widened since, and these two transforms keep its type.
+        let bounds = match self.transform {
+            Transform::Identity | Transform::Truncate(_) => {
+                self.bounds.widened_to(&scan.columns[column].data_type)
+            }
+            _ => self.bounds.clone(),
+        };
+        let wrapped = self.wrapped_partition(bounds.min.data_type());
         let implied =
-            scan.filter.as_ref().zip(column).and_then(|(filter, column)| self.implied(filter, column));
-        Outcomes::of_filter(implied.as_ref(), self.values.len(), &|_| Bounds::exactly(self.values.clone()))
-            .may_be_true
+            self.implied(filter, &Subject { column, partition_type: bounds.min.data_type(), wrapped });
+        Outcomes::of_filter(implied.as_ref(), count, &|_| bounds.clone()).may_be_true
     }
 
     /// `None` if `predicate` says nothing about the partition.
-    fn implied(&self, predicate: &Expression, column: usize) -> Option<Expression> {
+    fn implied(&self, predicate: &Expression, about: &Subject) -> Option<Expression> {
         use BinaryOperator::*;
-        let implied = |operand| self.implied(operand, column);
+        let column = about.column;
+        let implied = |operand| self.implied(operand, about);
         match (&predicate.kind, predicate.operands.as_slice()) {
             (ExpressionKind::Binary(And), operands) => {
                 Expression::all_of(operands.iter().filter_map(implied))
@@ -56,14 +124,14 @@ impl PartitionValues {
                 let partition_of = |value: &Expression| {
                     self.partition_of(value.as_literal().filter(|_| value.data_type == subject.data_type)?)
                 };
-                let partition = Expression::column(column, self.values.data_type().clone());
+                let partition = Expression::column(column, about.partition_type.clone());
                 let operands = [Some(partition.clone())].into_iter().chain(values.iter().map(partition_of));
                 let implied = Expression {
                     kind,
                     operands: operands.collect::<Option<_>>()?,
                     data_type: predicate.data_type.clone(),
                 };
-                match self.wrapped_partition() {
+                match about.wrapped.clone() {
                     Some(wrapped) if implied.operands.contains(&wrapped) => None,
                     Some(wrapped) => Some(Expression::predicate(
                         implied,
@@ -83,9 +151,11 @@ impl PartitionValues {
     }
 
     /// Truncating the least integers wraps around, so their partition is out of order.
-    fn wrapped_partition(&self) -> Option<Expression> {
-        let data_type = self.values.data_type();
-        let may_wrap = matches!(self.transform, Transform::Truncate(_)) && data_type.is_integer();
-        self.partition_of(&ScalarValue::min(data_type).filter(|_| may_wrap)?)
+    fn wrapped_partition(&self, partition_type: &DataType) -> Option<Expression> {
+        let written_type = self.bounds.min.data_type();
+        let may_wrap = matches!(self.transform, Transform::Truncate(_)) && written_type.is_integer();
+        let least = ScalarValue::min(written_type).filter(|_| may_wrap)?;
+        let wrapped = self.partition_of(&least)?.as_literal()?.cast_to(partition_type).ok()?;
+        Some(Expression::literal(wrapped))
     }
 }

@@ -4,16 +4,17 @@ use std::sync::Arc;
 
 use crossdock_datafile::Footer;
 use crossdock_datafile::prune::{Bounds, Outcomes};
-use crossdock_plan::{FileSplit, Scan, TableColumn, TableFiles};
-use crossdock_protocol::Result;
+use crossdock_plan::{DeleteFile, FileSplit, Scan, TableColumn, TableFiles};
+use crossdock_protocol::{ErrorKind, FileId, Result};
 use datafusion_common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::deletes::DeleteIndex;
 use crate::files::Files;
 use crate::manifest::{File, Manifest};
 use crate::root::Pointer;
 use crate::top::{Containers, Top, narrowed};
-use crate::version::{CONCURRENT_READS, Version};
+use crate::version::{CONCURRENT_READS, ListedManifest, ManifestList, Version};
 
 /// Up to this many files, their footers are read and each row group is a split. With more, there
 /// are enough files to share out, and the workers skip row groups for themselves.
@@ -66,83 +67,186 @@ impl Table {
     /// The parts of files that may hold rows for `scan`. With `tops`, only for the first rows in those orders.
     pub async fn splits(&self, scan: &Scan, mut tops: Vec<Top>) -> Result<Vec<FileSplit>> {
         // Each level of metadata tightens the tops, so that less of the next has to be read.
-        let version = &self.version;
+        let listed = &self.version.data;
         for top in &mut tops {
-            let rows = version.manifests.iter().map(|manifest| manifest.rows).collect();
-            top.tighten(scan, [containers(scan, rows, |column| version.bounds(column))].into_iter());
-        }
-        let manifests = self.manifests(&narrowed(scan, &tops)).await?;
-        for top in &mut tops {
-            let rows = |manifest: &Manifest| manifest.files.iter().map(|file| file.rows).collect();
-            top.tighten(
-                scan,
-                manifests
-                    .iter()
-                    .map(|manifest| containers(scan, rows(manifest), |column| manifest.bounds(column))),
-            );
+            let rows = listed.manifests.iter().map(|manifest| manifest.surviving_rows).collect();
+            top.tighten(scan, [containers(scan, rows, |column| listed.bounds(column))].into_iter());
         }
         let wanted = narrowed(scan, &tops);
-        let files = manifests
+        let (manifests, delete_manifests) =
+            tokio::try_join!(self.manifests(listed, &wanted), self.manifests(&self.version.deletes, scan))?;
+        let deletes = DeleteIndex::new(self, &delete_manifests)?;
+        for top in &mut tops {
+            let files = manifests.iter().map(|(listed, manifest)| {
+                let entries = (0..manifest.files.len()).map(|position| Entry { listed, manifest, position });
+                let rows = entries.map(|entry| deletes.surviving_rows(entry)).collect();
+                containers(scan, rows, |column| manifest.bounds(column))
+            });
+            top.tighten(scan, files);
+        }
+
+        let entries = entries_for(&manifests, &narrowed(scan, &tops));
+        if entries.len() > MAX_FOOTERS {
+            let files = entries.iter().map(|&entry| self.whole(entry, scan, &deletes));
+            return Ok(files.collect::<Result<Vec<_>>>()?.iter().flat_map(cut_blindly).collect());
+        }
+        let opened = self.open(&entries, scan, &deletes).await?;
+        for top in &mut tops {
+            let groups = opened
+                .iter()
+                .map(|file| containers(scan, file.surviving_rows(), |column| file.bounds(column)));
+            top.tighten(scan, groups);
+        }
+        let wanted = narrowed(scan, &tops);
+        Ok(opened
             .iter()
-            .flat_map(|manifest| manifest.files_for(&wanted).into_iter().map(|index| &manifest.files[index]));
-        let files: Vec<_> = files.collect();
-        if files.len() > MAX_FOOTERS {
-            return Ok(files.into_iter().flat_map(cut_blindly).collect());
-        }
-        let footers = self.footers(&files).await?;
-        for top in &mut tops {
-            top.tighten(
-                scan,
-                footers
-                    .iter()
-                    .map(|footer| containers(scan, footer.group_rows(), |column| footer.bounds(column))),
-            );
-        }
-        let wanted = narrowed(scan, &tops);
-        Ok(footers.iter().flat_map(|footer| footer.splits(&wanted)).collect())
+            .flat_map(|file| file.groups_for(&wanted).into_iter().map(|group| file.split(group)))
+            .collect())
     }
 
     /// The row groups that end first in the order of `top`, in that order, from at most a quarter of the
     /// files. Each comes with a value that none of its rows comes after.
     pub async fn first_splits(&self, scan: &Scan, top: &Top) -> Result<Vec<(FileSplit, ScalarValue)>> {
-        let (key, manifests, mut files) =
-            (&scan.columns[top.key.column], self.manifests(scan).await?, Vec::new());
-        for manifest in &manifests {
-            let (bounds, wanted) = (manifest.bounds(key), manifest.files_for(scan).into_iter());
-            files.extend(
-                wanted.filter_map(|index| Some((&manifest.files[index], top.last_of(&bounds, index)?))),
-            );
+        let key = &scan.columns[top.key.column];
+        let (manifests, delete_manifests) = tokio::try_join!(
+            self.manifests(&self.version.data, scan),
+            self.manifests(&self.version.deletes, scan)
+        )?;
+        let deletes = DeleteIndex::new(self, &delete_manifests)?;
+        let mut ranked = Vec::new();
+        for (listed, manifest) in &manifests {
+            let bounds = manifest.bounds(key);
+            for position in manifest.files_for(scan) {
+                ranked.extend(
+                    top.last_of(&bounds, position).map(|last| (Entry { listed, manifest, position }, last)),
+                );
+            }
         }
-        files.sort_by(|(_, left), (_, right)| top.compare(left, right));
-        let count = files.len().div_ceil(4).min(MAX_FOOTERS);
-        let files: Vec<_> = files.into_iter().take(count).map(|(file, _)| file).collect();
+        ranked.sort_by(|(_, left), (_, right)| top.compare(left, right));
+        let count = ranked.len().div_ceil(4).min(MAX_FOOTERS);
+        let entries: Vec<_> = ranked.into_iter().take(count).map(|(entry, _)| entry).collect();
         let mut splits = Vec::new();
-        for footer in self.footers(&files).await? {
-            let (bounds, wanted) = (footer.bounds(key), footer.groups_for(scan).into_iter());
-            splits
-                .extend(wanted.filter_map(|group| Some((footer.split(group), top.last_of(&bounds, group)?))));
+        for file in self.open(&entries, scan, &deletes).await? {
+            let bounds = file.bounds(key);
+            for group in file.groups_for(scan) {
+                splits.extend(top.last_of(&bounds, group).map(|last| (file.split(group), last)));
+            }
         }
         splits.sort_by(|(_, left), (_, right)| top.compare(left, right));
         Ok(splits)
     }
 
-    async fn manifests(&self, scan: &Scan) -> Result<Vec<Arc<Manifest>>> {
-        let listed = &self.version.manifests;
-        let bounds = |column: usize| self.version.bounds(&scan.columns[column]);
-        let wanted = Outcomes::of_filter(scan.filter.as_ref(), listed.len(), &bounds).may_be_true;
+    async fn manifests<'a>(
+        &self,
+        list: &'a ManifestList,
+        scan: &Scan,
+    ) -> Result<Vec<(&'a ListedManifest, Arc<Manifest>)>> {
+        let wanted = list.may_match(scan);
         let reads = wanted.set_indices().map(|index| async move {
-            let manifest = self.files.manifest(&listed[index].url).await?;
-            listed[index].check_count(manifest.files.len() as u64).map(|()| manifest)
+            let listed = &list.manifests[index];
+            let manifest = self.files.manifest(&listed.url).await?;
+            listed.check_count(manifest.files.len() as u64)?;
+            Ok((listed, manifest))
         });
         stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await
     }
 
-    async fn footers(&self, files: &[&File]) -> Result<Vec<Arc<Footer>>> {
-        let reads = files.iter().map(|file| async move {
-            let footer = self.files.reader.footer(&file.id()).await;
-            footer.map_err(|error| error.context(format_args!("cannot read {}", file.url)))
+    /// Fails if the file may not be read, or cannot be.
+    pub(crate) fn file_id(&self, file: &File) -> Result<FileId> {
+        if let Some(format) = &file.foreign_format {
+            return Err(ErrorKind::Unsupported
+                .with(format!("{} is in the {format} format, which cannot be read", file.url)));
+        }
+        self.files.storage.check_access(&file.url)?;
+        Ok(FileId { url: file.url.clone(), bytes: file.bytes, version: self.files.version.clone() })
+    }
+
+    /// A split of the whole file.
+    fn whole(&self, entry: Entry, scan: &Scan, deletes: &DeleteIndex) -> Result<FileSplit> {
+        let deletes = deletes.files_for(entry);
+        let compared = deletes.iter().flat_map(|delete| match delete {
+            DeleteFile::Equality { columns, .. } => &columns[..],
+            _ => &[],
+        });
+        let constants = entry.manifest.constants_of(entry.position, scan.columns.iter().chain(compared))?;
+        Ok(FileSplit {
+            constants,
+            deletes,
+            ..FileSplit::whole(self.file_id(entry.file())?, entry.file().rows)
+        })
+    }
+
+    async fn open(
+        &self,
+        entries: &[Entry<'_>],
+        scan: &Scan,
+        deletes: &DeleteIndex<'_>,
+    ) -> Result<Vec<Opened>> {
+        let reads = entries.iter().map(|&entry| async move {
+            let whole = self.whole(entry, scan, deletes)?;
+            let footer = self.files.reader.footer(&whole.file).await;
+            let footer = footer.map_err(|error| error.context(format_args!("cannot read {}", whole.file)))?;
+            Ok(Opened { whole, footer, most_deleted: entry.file().rows - deletes.surviving_rows(entry) })
         });
         stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await
+    }
+}
+
+/// One file of a manifest.
+#[derive(Clone, Copy)]
+pub(crate) struct Entry<'a> {
+    pub listed: &'a ListedManifest,
+    pub manifest: &'a Manifest,
+    pub position: usize,
+}
+
+impl<'a> Entry<'a> {
+    pub fn file(&self) -> &'a File {
+        &self.manifest.files[self.position]
+    }
+
+    /// Iceberg's data sequence number, which says whether a delete came after the file's rows.
+    pub fn sequence(&self) -> i64 {
+        self.file().sequence.unwrap_or(self.listed.sequence)
+    }
+}
+
+fn entries_for<'a>(manifests: &'a [(&'a ListedManifest, Arc<Manifest>)], scan: &Scan) -> Vec<Entry<'a>> {
+    let entries = manifests.iter().flat_map(|(listed, manifest)| {
+        manifest.files_for(scan).into_iter().map(|position| Entry { listed, manifest, position })
+    });
+    entries.collect()
+}
+
+/// A data file whose footer has been read.
+struct Opened {
+    whole: FileSplit,
+    footer: Arc<Footer>,
+    /// No more of its rows than this have been deleted.
+    most_deleted: u64,
+}
+
+impl Opened {
+    /// For each row group.
+    fn bounds(&self, column: &TableColumn) -> Bounds {
+        self.footer.bounds(&self.whole.in_file(column))
+    }
+
+    /// For each row group, how many rows it has left at the least. All the file's deletes may be in any one.
+    fn surviving_rows(&self) -> Vec<u64> {
+        self.footer.group_rows().into_iter().map(|rows| rows.saturating_sub(self.most_deleted)).collect()
+    }
+
+    fn groups_for(&self, scan: &Scan) -> Vec<usize> {
+        let rows = self.footer.group_rows();
+        let bounds = |column: usize| self.bounds(&scan.columns[column]);
+        let wanted = Outcomes::of_filter(scan.filter.as_ref(), rows.len(), &bounds).may_be_true;
+        wanted.set_indices().filter(|&group| rows[group] > 0).collect()
+    }
+
+    fn split(&self, group: usize) -> FileSplit {
+        let FileSplit { range, rows, .. } = self.footer.split(group);
+        FileSplit { range, rows, ..self.whole.clone() }
     }
 }
 
@@ -155,11 +259,13 @@ fn containers<'a>(
 }
 
 /// A row group belongs to the split that it begins in, so a file may be cut anywhere.
-fn cut_blindly(file: &File) -> impl Iterator<Item = FileSplit> {
+fn cut_blindly(whole: &FileSplit) -> impl Iterator<Item = FileSplit> {
+    let file = &whole.file;
     let count = file.bytes.div_ceil(BLIND_SPLIT_BYTES).max(1);
     let step = file.bytes.div_ceil(count);
     (0..count).map(move |index| FileSplit {
         range: index * step..file.bytes.min((index + 1) * step),
-        ..FileSplit::whole(file.id(), file.rows.div_ceil(count))
+        rows: whole.rows.div_ceil(count),
+        ..whole.clone()
     })
 }

@@ -22,7 +22,7 @@ pub struct Top {
     pub last: Option<ScalarValue>,
 }
 
-/// Containers of rows: the size of each, and the bounds of the scan's columns in them.
+/// Containers of rows: how many each is sure to have left after any deletes, and the bounds of the scan's columns in them.
 pub(crate) type Containers<'a> = (Vec<u64>, Box<dyn Fn(usize) -> Bounds + 'a>);
 
 impl Top {

@@ -12,7 +12,9 @@ use arrow::datatypes::{
 use crossdock_expression::canonical_type;
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
-use iceberg::spec::{Datum, ListType, MapType, NestedField, PrimitiveType, StructType, Type};
+use iceberg::spec::{
+    Datum, ListType, Literal, MapType, NestedField, PrimitiveLiteral, PrimitiveType, StructType, Type,
+};
 
 /// The narrowest Iceberg type that holds every value of `data_type`. Nested fields get ids after `last_id`.
 pub(crate) fn to_iceberg(data_type: &DataType, last_id: &mut i32) -> Result<Type> {
@@ -113,6 +115,26 @@ pub(crate) fn encode_value(value: &ScalarValue) -> Option<Vec<u8>> {
         ScalarValue::BinaryView(value) => value.clone()?,
         _ => return None,
     })
+}
+
+/// A column's default value.
+pub(crate) fn from_literal(value: &Literal, data_type: &DataType) -> Result<ScalarValue> {
+    let unsupported = || ErrorKind::Unsupported.with(format!("the default value {value:?} cannot be read"));
+    let encoded = match value.as_primitive_literal().ok_or_else(unsupported)? {
+        PrimitiveLiteral::Boolean(value) => vec![u8::from(value)],
+        PrimitiveLiteral::Int(value) => value.to_le_bytes().into(),
+        PrimitiveLiteral::Long(value) => value.to_le_bytes().into(),
+        PrimitiveLiteral::Float(value) => value.to_le_bytes().into(),
+        PrimitiveLiteral::Double(value) => value.to_le_bytes().into(),
+        PrimitiveLiteral::String(value) => value.into_bytes(),
+        PrimitiveLiteral::Binary(value) => value,
+        PrimitiveLiteral::Int128(value) => value.to_be_bytes().into(),
+        PrimitiveLiteral::UInt128(value) => value.to_be_bytes().into(),
+        PrimitiveLiteral::AboveMax | PrimitiveLiteral::BelowMin => return Err(unsupported()),
+    };
+    let decoded =
+        ScalarValue::try_from_array(&decode_values([Some(&encoded[..])].into_iter(), data_type), 0)?;
+    if decoded.is_null() { Err(unsupported()) } else { Ok(decoded) }
 }
 
 pub(crate) fn to_datum(value: &ScalarValue, iceberg: &Type) -> Option<Datum> {

@@ -2,14 +2,16 @@
 
 use std::collections::HashMap;
 
-use crossdock_datafile::prune::Bounds;
-use crossdock_plan::{AsOf, TableColumn};
+use arrow::buffer::BooleanBuffer;
+use crossdock_datafile::prune::{Bounds, Outcomes};
+use crossdock_plan::{AsOf, Scan, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
-use iceberg::spec::{ManifestContentType, ManifestFile, SnapshotRef, TableMetadata};
+use iceberg::spec::{ManifestContentType, ManifestFile, SchemaRef, SnapshotRef, TableMetadata};
 
 use crate::files::{Files, refused};
-use crate::layout::columns_of;
+use crate::layout::{columns_of, key_columns};
 use crate::outline::{self, Outline};
+use crate::partitions::{self, PartitionBounds};
 use crate::{ColumnStatistics, TableStatistics};
 
 pub(crate) const CONCURRENT_READS: usize = 32;
@@ -18,55 +20,99 @@ pub(crate) struct Version {
     pub columns: Vec<TableColumn>,
     /// The field ids of the columns that are `NOT NULL`.
     pub required: Vec<i32>,
-    pub manifests: Vec<ListedManifest>,
-    /// By field id, for each manifest.
-    bounds: HashMap<i32, Bounds>,
+    pub data: ManifestList,
+    pub deletes: ManifestList,
+    /// By field id, the columns that equality deletes may compare. Empty if there are no delete files.
+    key_columns: HashMap<i32, TableColumn>,
     pub statistics: TableStatistics,
+}
+
+/// A version's manifests of one kind, with what is known of each without reading it.
+#[derive(Default)]
+pub(crate) struct ManifestList {
+    pub manifests: Vec<ListedManifest>,
+    /// By field id.
+    bounds: HashMap<i32, Bounds>,
+    partitions: Vec<PartitionBounds>,
 }
 
 pub(crate) struct ListedManifest {
     pub url: String,
-    files: u64,
-    pub rows: u64,
+    files: Option<u64>,
+    /// How many of its files' rows are sure not to have been deleted.
+    pub surviving_rows: u64,
+    pub spec_id: i32,
+    /// Inherited by the files that have no number of their own.
+    pub sequence: i64,
 }
 
 impl Version {
-    /// An earlier version has the columns that the table had then.
-    pub async fn load(files: &Files, path: &str, as_of: Option<&AsOf>) -> Result<Self> {
-        let metadata = files.metadata(path).await?;
-        let (snapshot, schema) = match as_of {
-            None => (metadata.current_snapshot(), metadata.current_schema().clone()),
-            Some(as_of) => {
-                let snapshot = find_snapshot(&metadata, as_of)?;
-                (Some(snapshot), snapshot.schema(&metadata).map_err(refused)?)
-            }
-        };
-        let columns = columns_of(&metadata, &schema)?;
+    pub async fn load(files: &Files, metadata: &TableMetadata, as_of: Option<&AsOf>) -> Result<Self> {
+        let (snapshot, schema) = snapshot_and_schema(metadata, as_of)?;
+        let columns = columns_of(metadata, &schema)?;
         let mut manifests = match snapshot {
             Some(snapshot) => files.manifest_list(snapshot, metadata.format_version()).await?,
             None => Vec::new(),
         };
         manifests.retain(|manifest| manifest.has_added_files() || manifest.has_existing_files());
-        if manifests.iter().any(|manifest| manifest.content == ManifestContentType::Deletes) {
-            let hint = "Rewrite it without them, as copy-on-write deletes or a compaction do.";
-            return Err(ErrorKind::Unsupported
-                .with("it has delete files, which cannot be read")
-                .with_hint(hint));
-        }
+        let (data, deletes): (Vec<_>, Vec<_>) =
+            manifests.into_iter().partition(|manifest| manifest.content == ManifestContentType::Data);
         let outlines = match snapshot {
-            Some(snapshot) => outline::of_snapshot(files, &metadata, snapshot, &manifests).await?,
+            Some(snapshot) => outline::of_snapshot(files, metadata, snapshot, &data).await?,
             None => Vec::new(),
         };
         let bounds =
             columns.iter().map(|column| (column.field_id, outline::bounds(&outlines, column))).collect();
         let statistics = statistics_of(&outlines, &columns, &bounds);
-        let manifests = manifests
-            .into_iter()
-            .zip(&outlines)
-            .map(|(manifest, outline)| ListedManifest::new(manifest, outline));
+
+        let newest_delete = deletes.iter().map(|manifest| manifest.sequence_number).max();
+        let mut data_list = ManifestList { bounds, ..ManifestList::of(&data, metadata) };
+        for ((listed, manifest), outline) in data_list.manifests.iter_mut().zip(&data).zip(&outlines) {
+            listed.check_count(outline.files)?;
+            if newest_delete.is_none_or(|newest| newest < manifest.min_sequence_number) {
+                listed.surviving_rows = outline.rows;
+            }
+        }
         let fields = schema.as_struct().fields().iter();
-        let required = fields.filter(|field| field.required).map(|field| field.id).collect();
-        Ok(Self { columns, required, manifests: manifests.collect::<Result<_>>()?, bounds, statistics })
+        Ok(Self {
+            columns,
+            required: fields.filter(|field| field.required).map(|field| field.id).collect(),
+            data: data_list,
+            deletes: ManifestList::of(&deletes, metadata),
+            key_columns: if deletes.is_empty() { HashMap::new() } else { key_columns(metadata)? },
+            statistics,
+        })
+    }
+
+    pub fn key_column(&self, field_id: i32) -> Result<TableColumn> {
+        self.key_columns.get(&field_id).cloned().ok_or_else(|| {
+            ErrorKind::Unsupported
+                .with(format!("an equality delete compares field {field_id}, which cannot be read"))
+        })
+    }
+
+    /// A rough figure.
+    pub fn memory_bytes(&self) -> usize {
+        self.data.memory_bytes()
+            + self.deletes.memory_bytes()
+            + (self.columns.len() + self.key_columns.len()) * 512
+    }
+}
+
+impl ManifestList {
+    fn of(manifests: &[ManifestFile], metadata: &TableMetadata) -> Self {
+        Self {
+            manifests: manifests.iter().map(ListedManifest::of).collect(),
+            bounds: HashMap::new(),
+            partitions: partitions::of_manifests(manifests, metadata),
+        }
+    }
+
+    /// Which of the manifests may have files for `scan`.
+    pub fn may_match(&self, scan: &Scan) -> BooleanBuffer {
+        let bounds = |column: usize| self.bounds(&scan.columns[column]);
+        let wanted = Outcomes::of_filter(scan.filter.as_ref(), self.manifests.len(), &bounds).may_be_true;
+        self.partitions.iter().fold(wanted, |wanted, field| &wanted & &field.may_match(scan))
     }
 
     /// For each manifest.
@@ -75,31 +121,33 @@ impl Version {
         known.unwrap_or_else(|| Bounds::unknown(&column.data_type, self.manifests.len()))
     }
 
-    /// A rough figure.
-    pub fn memory_bytes(&self) -> usize {
-        let bounds = self.bounds.values().map(Bounds::memory_bytes);
-        bounds.chain(self.manifests.iter().map(|manifest| manifest.url.len())).sum::<usize>()
-            + self.columns.len() * 512
+    fn memory_bytes(&self) -> usize {
+        let bounds = self.bounds.values().chain(self.partitions.iter().map(|field| &field.bounds));
+        bounds.map(Bounds::memory_bytes).chain(self.manifests.iter().map(|manifest| manifest.url.len())).sum()
     }
 }
 
 impl ListedManifest {
-    fn new(listed: ManifestFile, outline: &Outline) -> Result<Self> {
+    fn of(listed: &ManifestFile) -> Self {
         let counts = listed.added_files_count.zip(listed.existing_files_count);
-        let files = counts.map_or(outline.files, |(added, existing)| u64::from(added) + u64::from(existing));
-        let manifest = Self { url: listed.manifest_path, files, rows: outline.rows };
-        manifest.check_count(outline.files).map(|()| manifest)
+        Self {
+            url: listed.manifest_path.clone(),
+            files: counts.map(|(added, existing)| u64::from(added) + u64::from(existing)),
+            surviving_rows: 0,
+            spec_id: listed.partition_spec_id,
+            sequence: listed.sequence_number,
+        }
     }
 
     /// Avro that is cut at the end of a block is still Avro, and would look like a smaller table.
     pub fn check_count(&self, found: u64) -> Result<()> {
-        let Self { url, files, .. } = self;
-        if found != *files {
-            return Err(
-                ErrorKind::Corrupt.with(format!("{url} should name {files} files, and names {found}"))
-            );
+        match self.files {
+            Some(files) if files != found => {
+                Err(ErrorKind::Corrupt
+                    .with(format!("{} should name {files} files, and names {found}", self.url)))
+            }
+            _ => Ok(()),
         }
-        Ok(())
     }
 }
 
@@ -118,6 +166,25 @@ fn statistics_of(
     let total = |of: fn(&Outline) -> u64| outlines.iter().map(of).sum();
     let (rows, files, bytes) = (total(|each| each.rows), total(|each| each.files), total(|each| each.bytes));
     TableStatistics { rows, files, bytes, columns: columns.collect() }
+}
+
+/// An earlier version has the columns that the table had then. A branch has the current ones.
+fn snapshot_and_schema<'a>(
+    metadata: &'a TableMetadata,
+    as_of: Option<&AsOf>,
+) -> Result<(Option<&'a SnapshotRef>, SchemaRef)> {
+    let Some(as_of) = as_of else {
+        return Ok((metadata.current_snapshot(), metadata.current_schema().clone()));
+    };
+    let snapshot = find_snapshot(metadata, as_of)?;
+    // The `iceberg` crate shows a reference's kind only in JSON.
+    let is_branch = matches!(as_of, AsOf::Reference(name) if serde_json::json!(metadata)["refs"][name]["type"] == "branch");
+    let schema = if is_branch {
+        metadata.current_schema().clone()
+    } else {
+        snapshot.schema(metadata).map_err(refused)?
+    };
+    Ok((Some(snapshot), schema))
 }
 
 fn find_snapshot<'a>(metadata: &'a TableMetadata, as_of: &AsOf) -> Result<&'a SnapshotRef> {

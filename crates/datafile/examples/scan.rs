@@ -31,7 +31,12 @@ fn main() -> Result<()> {
         let footer = resources.wait(reader.footer(&file))?;
         let scan = scan_of(&wanted, footer.fields())?;
         let start = Instant::now();
-        for batch in reader.scan(&scan, footer.splits(&scan), Vec::new(), resources.clone())? {
+        for batch in reader.scan(
+            &scan,
+            vec![crossdock_plan::FileSplit::whole(file, 0)],
+            Vec::new(),
+            resources.clone(),
+        )? {
             rows += batch?.num_rows();
         }
         seconds += start.elapsed().as_secs_f64();

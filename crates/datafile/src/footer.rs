@@ -9,7 +9,7 @@ use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, TimeUnit};
 use bytes::Bytes;
 use crossdock_expression::{canonical_type, cast};
-use crossdock_plan::{FileSplit, Scan, TableColumn};
+use crossdock_plan::{FileSplit, TableColumn};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use crossdock_storage::Storage;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
@@ -23,8 +23,9 @@ use parquet::file::metadata::{
 
 use crate::calendar::LegacyCalendar;
 use crate::checksums::BlockChecksums;
+use crate::decode::defaults;
 use crate::limits::check_footer_limits;
-use crate::prune::{Bounds, Outcomes};
+use crate::prune::Bounds;
 
 /// Most footers fit in this, and then take one request.
 const FIRST_READ_BYTES: u64 = 64 << 10;
@@ -136,10 +137,8 @@ impl Footer {
 
     /// `None` if the file is older than the column.
     pub fn locate(&self, column: &TableColumn) -> Option<usize> {
-        (0..self.fields().len()).find(|&field| match self.field_id(field) {
-            Some(id) => id == column.field_id,
-            None => column.stored_names.contains(self.fields()[field].name()),
-        })
+        (0..self.fields().len())
+            .find(|&field| column.is_stored_as(self.field_id(field), self.fields()[field].name()))
     }
 
     pub fn group_rows(&self) -> Vec<u64> {
@@ -160,17 +159,6 @@ impl Footer {
     pub fn nulls_of(&self, field: usize) -> Option<u64> {
         let leaf = self.plain_leaf(field)?;
         self.row_groups().iter().try_fold(0u64, |sum, group| sum.checked_add(null_count(group.column(leaf))?))
-    }
-
-    /// One split for each row group that may hold rows for `scan`.
-    pub fn splits(&self, scan: &Scan) -> Vec<FileSplit> {
-        self.groups_for(scan).into_iter().map(|group| self.split(group)).collect()
-    }
-
-    pub fn groups_for(&self, scan: &Scan) -> Vec<usize> {
-        let bounds = |column: usize| self.bounds(&scan.columns[column]);
-        let wanted = Outcomes::of_filter(scan.filter.as_ref(), self.row_groups().len(), &bounds).may_be_true;
-        wanted.set_indices().filter(|&group| self.row_groups()[group].num_rows() > 0).collect()
     }
 
     pub fn split(&self, group: usize) -> FileSplit {
@@ -198,7 +186,8 @@ impl Footer {
     pub fn bounds(&self, column: &TableColumn) -> Bounds {
         let count = self.row_groups().len();
         let Some(field) = self.locate(column) else {
-            return Bounds::only_nulls(&column.data_type, count);
+            return defaults(column, count)
+                .map_or_else(|_| Bounds::unknown(&column.data_type, count), Bounds::exactly);
         };
         let stored = self.bounds[field].get_or_init(|| {
             let data_type = canonical_type(self.fields()[field].data_type());

@@ -10,6 +10,7 @@ mod cache;
 mod calendar;
 mod checksums;
 mod decode;
+mod deletes;
 mod fetch;
 mod footer;
 mod limits;

@@ -29,8 +29,8 @@ pub use relation::{
     Aggregate, AggregatePhase, Query, Recursion, Relation, SharedId, Shortlist, SourceId, Window,
 };
 pub use table::{
-    AsOf, FileSet, FileSplit, KeyFilter, Origin, PartitionKey, Scan, TableColumn, TableFiles, TableRef,
-    Transform, WriteTarget,
+    AsOf, DeleteFile, FileSet, FileSplit, KeyFilter, Origin, PartitionKey, Scan, TableColumn, TableFiles,
+    TableRef, Transform, WriteTarget,
 };
 pub use task::{KeyRange, Partitioning, Source, Task};
 pub use values::{Literal, Rows};

@@ -1,6 +1,6 @@
 //! Where plans meet stored tables.
 
-use std::{collections::BTreeMap, fmt::Debug, ops::Range, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, fmt::Debug, ops::Range, sync::Arc};
 
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::datatypes::DataType;
@@ -61,7 +61,7 @@ pub enum AsOf {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableColumn {
-    /// Iceberg's id, which outlasts a rename.
+    /// Iceberg's id, which outlasts a rename. A folder's columns have negative ids, and are matched by name alone.
     pub field_id: i32,
     pub name: String,
     pub data_type: DataType,
@@ -78,6 +78,14 @@ impl TableColumn {
         let name = name.into();
         let stored_names = vec![name.clone()];
         Self { field_id, name, data_type, stored_names, children: Vec::new(), initial_default: None }
+    }
+
+    /// Whether a file's field, which may have no id, is this column.
+    pub fn is_stored_as(&self, field_id: Option<i32>, name: &str) -> bool {
+        match field_id {
+            Some(id) if self.field_id >= 0 => id == self.field_id,
+            _ => self.stored_names.iter().any(|stored| stored == name),
+        }
     }
 }
 
@@ -107,12 +115,42 @@ pub struct FileSplit {
     pub range: Range<u64>,
     /// An estimate, for sizing tasks.
     pub rows: u64,
+    /// By field id, the values that the file's partition gives to columns which the file may leave out.
+    pub constants: Arc<[(i32, Literal)]>,
+    pub deletes: Arc<[DeleteFile]>,
 }
 
 impl FileSplit {
     pub fn whole(file: FileId, rows: u64) -> Self {
-        Self { range: 0..file.bytes, file, rows }
+        Self { range: 0..file.bytes, file, rows, constants: Arc::default(), deletes: Arc::default() }
     }
+
+    /// `column`, with this file's constant, if there is one, as its default.
+    pub fn in_file<'a>(&self, column: &'a TableColumn) -> Cow<'a, TableColumn> {
+        match self.constants.iter().find(|(field_id, _)| *field_id == column.field_id) {
+            Some((_, value)) => {
+                Cow::Owned(TableColumn { initial_default: Some(value.clone()), ..column.clone() })
+            }
+            None => Cow::Borrowed(column),
+        }
+    }
+}
+
+/// One of Iceberg's ways to say that some rows of a data file are gone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeleteFile {
+    /// Parquet, with a data file's URL and a position in it on each row.
+    Positions(FileId),
+    /// A bitmap of positions, which is one part of a Puffin file.
+    Vector { file: FileId, range: Range<u64> },
+    /// Parquet. A row is gone if it equals one of this file's in all of `columns`.
+    Equality { file: FileId, columns: Arc<[TableColumn]> },
+}
+
+impl DeleteFile {
+    /// The ids that Iceberg reserves for the two columns of a position delete file.
+    pub const PATH_FIELD_ID: i32 = 2_147_483_546;
+    pub const POSITION_FIELD_ID: i32 = 2_147_483_545;
 }
 
 /// What a join has learned from its whole build side about one key column of its other side.

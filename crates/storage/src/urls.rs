@@ -19,6 +19,11 @@ impl Storage {
         Self { access: access.clone(), ..self.clone() }
     }
 
+    /// Fails unless [`Self::resolve`] would allow `url`. What is cached must be checked with this before it is used.
+    pub fn check_access(&self, url: &str) -> Result<()> {
+        self.resolve(url).map(drop)
+    }
+
     /// The store that holds `url`, and the path within it.
     pub fn resolve<'a>(&self, url: &'a str) -> Result<(Storage, &'a str)> {
         let is_of_table = |path: &&str| path.split('/').next() == Some(TABLES_FOLDER);

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::compute::filter;
-use arrow::datatypes::DataType;
 use bytes::buf::Reader;
 use bytes::{Buf, Bytes};
+use crossdock_plan::TableColumn;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowGroups};
@@ -19,8 +19,9 @@ use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::ColumnDescPtr;
 
+use super::evolution::evolved;
 use super::expansion::{HEADER_START_BYTES, decoded_bytes, decompressed_bytes};
-use super::{Rows, converted, uneven};
+use super::{Rows, uneven};
 use crate::calendar::LegacyCalendar;
 use crate::fetch::{ChunkBytes, Fetcher};
 use crate::memory::Held;
@@ -28,13 +29,13 @@ use crate::memory::Held;
 pub(crate) struct Decoder {
     batches: ParquetRecordBatchReader,
     source: Source,
-    data_type: DataType,
+    column: TableColumn,
     calendar: Option<LegacyCalendar>,
     next_row: usize,
 }
 
 impl Decoder {
-    pub fn open(fetcher: &Fetcher, field: usize, data_type: &DataType, batch_rows: usize) -> Result<Self> {
+    pub fn open(fetcher: &Fetcher, field: usize, column: &TableColumn, batch_rows: usize) -> Result<Self> {
         let footer = fetcher.footer;
         let leaves = footer
             .chunks(fetcher.group, field)
@@ -44,15 +45,15 @@ impl Decoder {
         let state = State { leaves, failure: None, batches_read: 0 };
         let source = Source(Arc::new(Mutex::new(state)));
         let schema = footer.arrow.parquet_schema();
-        let column = ProjectionMask::roots(schema, [field]);
+        let mask = ProjectionMask::roots(schema, [field]);
         let group = OneRowGroup { fetcher, source: &source, batch_rows };
-        let batches = parquet_to_arrow_field_levels(schema, column, Some(footer.fields()))
+        let batches = parquet_to_arrow_field_levels(schema, mask, Some(footer.fields()))
             .and_then(|levels| {
                 ParquetRecordBatchReader::try_new_with_row_groups(&levels, &group, batch_rows, None)
             })
             .map_err(|error| source.explain(&error))?;
         let calendar = footer.legacy_calendar(field);
-        Ok(Self { batches, source, data_type: data_type.clone(), calendar, next_row: 0 })
+        Ok(Self { batches, source, column: column.clone(), calendar, next_row: 0 })
     }
 
     pub fn read(&mut self, rows: &Rows) -> Result<ArrayRef> {
@@ -66,7 +67,7 @@ impl Decoder {
         if let Some(wanted) = &rows.wanted {
             array = filter(&array, &BooleanArray::from(wanted.clone()))?;
         }
-        converted(array, &self.data_type, self.calendar)
+        evolved(array, &self.column, self.calendar)
     }
 
     fn next(&mut self) -> Result<ArrayRef> {

@@ -5,6 +5,7 @@
 //! skips what is not wanted. The `parquet` crate decodes
 //! everything else. `journal/parquet-decoder.md` has the measurements.
 
+mod evolution;
 mod expansion;
 mod flat;
 mod header;
@@ -15,12 +16,14 @@ mod pages;
 mod plain;
 mod stream;
 
-use arrow::array::{ArrayRef, new_null_array};
+use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use crossdock_expression::cast;
+use crossdock_plan::TableColumn;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
+pub(crate) use self::evolution::defaults;
 pub use self::page_cache::{PageCache, PageFiller};
 use crate::calendar::LegacyCalendar;
 use crate::fetch::Fetcher;
@@ -36,7 +39,7 @@ pub(crate) struct Rows {
 
 pub(crate) enum Column {
     /// The file is older than the column.
-    Missing(DataType),
+    Missing(TableColumn),
     Flat(Box<flat::Decoder>),
     Library(Box<library::Decoder>),
 }
@@ -46,21 +49,21 @@ impl Column {
     pub fn open(
         fetcher: &Fetcher,
         field: Option<usize>,
-        data_type: &DataType,
+        column: &TableColumn,
         batch_rows: usize,
     ) -> Result<Self> {
         let Some(field) = field else {
-            return Ok(Self::Missing(data_type.clone()));
+            return Ok(Self::Missing(column.clone()));
         };
-        Ok(match flat::Decoder::open(fetcher, field, data_type)? {
+        Ok(match flat::Decoder::open(fetcher, field, &column.data_type)? {
             Some(decoder) => Self::Flat(Box::new(decoder)),
-            None => Self::Library(Box::new(library::Decoder::open(fetcher, field, data_type, batch_rows)?)),
+            None => Self::Library(Box::new(library::Decoder::open(fetcher, field, column, batch_rows)?)),
         })
     }
 
     pub fn read(&mut self, rows: &Rows) -> Result<ArrayRef> {
         match self {
-            Self::Missing(data_type) => Ok(new_null_array(data_type, rows.wanted_count)),
+            Self::Missing(column) => defaults(column, rows.wanted_count),
             Self::Flat(decoder) => decoder.read(rows),
             Self::Library(decoder) => decoder.read(rows),
         }

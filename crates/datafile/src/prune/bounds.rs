@@ -70,6 +70,16 @@ impl Bounds {
         Self { min: convert(&self.min), max: convert(&self.max), ..self.clone() }
     }
 
+    /// The bounds of one of the containers.
+    pub fn of_one(&self, container: usize) -> Self {
+        Self {
+            min: self.min.slice(container, 1),
+            max: self.max.slice(container, 1),
+            may_have_nulls: self.may_have_nulls.slice(container, 1),
+            may_have_values: self.may_have_values.slice(container, 1),
+        }
+    }
+
     /// The bounds of one container that holds all of these.
     pub fn merged(&self) -> Self {
         let any = |flags: &BooleanBuffer| BooleanBuffer::collect_bool(1, |_| flags.count_set_bits() > 0);

@@ -9,13 +9,14 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::FilterBuilder;
-use crossdock_plan::{BATCH_ROWS, batch_of};
+use crossdock_plan::{BATCH_ROWS, FileSplit, batch_of};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 
 use super::indexes::batches_worth_reading;
 use super::{Job, TestKind};
 use crate::Footer;
 use crate::decode::{Column, Rows};
+use crate::deletes::Deletes;
 use crate::fetch::{ChunkBytes, Fetcher};
 use crate::footer::range_of;
 
@@ -27,6 +28,7 @@ const LARGEST_WINDOW_BYTES: usize = 4 << 20;
 
 /// A row group that statistics could not rule out.
 pub(super) struct Selected {
+    pub split: FileSplit,
     pub footer: Arc<Footer>,
     pub group: usize,
     /// The tests that some of its rows may fail.
@@ -42,6 +44,8 @@ pub(super) struct Group {
     batches: BooleanBuffer,
     next_row: usize,
     latest_rows: usize,
+    /// Which rows no delete file has removed. `None` if that is all of them, or before the first read.
+    live: Option<BooleanBuffer>,
 }
 
 impl Selected {
@@ -113,6 +117,7 @@ impl Group {
                 batches,
                 next_row: 0,
                 latest_rows: 0,
+                live: None,
             });
         }
         let fetcher = Fetcher {
@@ -126,10 +131,13 @@ impl Group {
             is_worth_caching: selected.footer.file.bytes <= SMALL_FILE_BYTES || job.has_predicate(),
         };
         let open = |(column, field): (usize, Option<usize>)| {
-            Ok((column, Column::open(&fetcher, field, &job.columns[column].data_type, batch_rows)?))
+            Ok((
+                column,
+                Column::open(&fetcher, field, &selected.split.in_file(&job.columns[column]), batch_rows)?,
+            ))
         };
         let columns = selected.fields(job).into_iter().map(open).collect::<Result<_>>()?;
-        Ok(Self { selected, columns, batch_rows, batches, next_row: 0, latest_rows: 0 })
+        Ok(Self { selected, columns, batch_rows, batches, next_row: 0, latest_rows: 0, live: None })
     }
 
     /// How many rows the latest batch had before any was tested.
@@ -138,13 +146,18 @@ impl Group {
     }
 
     /// What passes of the next batch of rows, which may be nothing. `None` at the end of the group.
-    pub fn read(&mut self, job: &Job) -> Result<Option<RecordBatch>> {
+    pub fn read(&mut self, job: &Job, deletes: &mut Deletes) -> Result<Option<RecordBatch>> {
         let mut later_batches = self.next_row / self.batch_rows..self.batches.len();
         let Some(batch) = later_batches.find(|&batch| self.batches.value(batch)) else { return Ok(None) };
         let first = self.next_row.max(batch * self.batch_rows);
         let end = self.selected.rows().min((batch + 1) * self.batch_rows);
         if first == end {
             return Ok(None);
+        }
+        if self.next_row == 0 {
+            // This comes after the group is opened, so that its data and its deletes arrive side by side.
+            self.live =
+                deletes.live_rows(&self.selected.split, &self.selected.footer, self.selected.group)?;
         }
         let rows = self.rows_that_fit(first, end - first);
         let batch = rows.and_then(|rows| self.read_rows(rows, job));
@@ -161,11 +174,16 @@ impl Group {
             }
         }
         (self.next_row, self.latest_rows) = (first + count, count);
-        Ok(Rows { first, count, wanted: None, wanted_count: count })
+        let wanted = self.live.as_ref().map(|live| live.slice(first, count));
+        let wanted_count = wanted.as_ref().map_or(count, BooleanBuffer::count_set_bits);
+        Ok(Rows { first, count, wanted: wanted.filter(|_| wanted_count < count), wanted_count })
     }
 
     fn read_rows(&mut self, mut rows: Rows, job: &Job) -> Result<RecordBatch> {
         job.resources.record_input(rows.count as u64, 0);
+        if rows.wanted_count == 0 {
+            return Ok(RecordBatch::new_empty(job.schema.clone()));
+        }
         // Each of these holds exactly the wanted rows.
         let mut decoded = BTreeMap::new();
         for (position, &test) in self.selected.tests.iter().enumerate() {

@@ -16,6 +16,7 @@ use crossdock_protocol::Result;
 use crossdock_resources::{AbortOnDropHandle, Resources};
 use group::{Group, Selected};
 
+use crate::deletes::Deletes;
 use crate::memory::Memory;
 use crate::prune::Outcomes;
 use crate::{Footer, Reader};
@@ -52,6 +53,7 @@ enum TestKind {
 
 pub(crate) struct Scanner {
     job: Job,
+    deletes: Deletes,
     splits: std::vec::IntoIter<FileSplit>,
     footers: VecDeque<(FileSplit, Pending)>,
     selected: VecDeque<Selected>,
@@ -85,10 +87,20 @@ impl Scanner {
         let schema = schema_of(scan.output.iter().map(|&column| scan.columns[column].data_type.clone()));
         let remnants = BatchCoalescer::new(schema.clone(), BATCH_ROWS);
         let memory = Memory::new(resources.reservation("a scan"));
+        let deletes = Deletes::new(&reader, scan, &splits, &resources, &memory);
         let (columns, output) = (scan.columns.clone(), scan.output.clone());
         let job = Job { reader, resources, memory, columns, tests, output, schema };
         let (footers, selected) = (VecDeque::new(), VecDeque::new());
-        Ok(Self { job, splits: splits.into_iter(), footers, selected, current: None, next: None, remnants })
+        Ok(Self {
+            job,
+            deletes,
+            splits: splits.into_iter(),
+            footers,
+            selected,
+            current: None,
+            next: None,
+            remnants,
+        })
     }
 
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
@@ -104,7 +116,7 @@ impl Scanner {
                 }
                 continue;
             };
-            match group.read(&self.job)? {
+            match group.read(&self.job, &mut self.deletes)? {
                 Some(batch) if batch.num_rows() == 0 => {}
                 Some(batch) if batch.num_rows() * 4 >= group.latest_rows() && self.remnants.is_empty() => {
                     return Ok(Some(batch));
@@ -189,7 +201,7 @@ impl Job {
     /// statistics leave open.
     fn select(&self, footer: &Arc<Footer>, split: &FileSplit) -> VecDeque<Selected> {
         let count = footer.row_groups().len();
-        let bounds = |column: usize| footer.bounds(&self.columns[column]);
+        let bounds = |column: usize| footer.bounds(&split.in_file(&self.columns[column]));
         let mut wanted = BooleanBuffer::new_set(count);
         let mut verdicts = Vec::new();
         for test in &self.tests {
@@ -223,7 +235,7 @@ impl Job {
         groups
             .map(|group| {
                 let tests = (0..self.tests.len()).filter(|&test| !is_settled(test, group)).collect();
-                Selected { footer: footer.clone(), group, tests }
+                Selected { split: split.clone(), footer: footer.clone(), group, tests }
             })
             .collect()
     }

@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BinaryViewArray, RecordBatch};
 use arrow::compute::take_record_batch;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use crossdock_plan::{Batches, Literal, WriteTarget, batch_of, schema_of};
+use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
+use crossdock_plan::{Batches, Literal, TableColumn, WriteTarget, batch_of, schema_of};
 use crossdock_protocol::{AttemptId, ErrorKind, Result};
 use crossdock_resources::{Reservation, Resources};
 use crossdock_storage::{Storage, Upload};
@@ -233,14 +233,28 @@ fn compacted(rows: &RecordBatch) -> Result<RecordBatch> {
     batch_of(&rows.schema(), columns.collect(), rows.num_rows())
 }
 
-/// Nested columns go without ids, which Iceberg's readers take only for all fields or for none.
-/// The table's name mapping then stands in for them.
 fn file_schema(target: &WriteTarget) -> SchemaRef {
-    let with_ids = !target.columns.iter().any(|column| column.data_type.is_nested());
-    let fields = target.columns.iter().map(|column| {
-        let id = with_ids.then(|| (PARQUET_FIELD_ID_META_KEY.to_owned(), column.field_id.to_string()));
-        Field::new(&column.name, column.data_type.clone(), true)
-            .with_metadata(id.into_iter().collect::<HashMap<_, _>>())
-    });
+    let fields =
+        target.columns.iter().map(|column| with_ids(&Field::new(&column.name, DataType::Null, true), column));
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+/// `field` with the column's type, and with Iceberg's field ids at every depth.
+fn with_ids(field: &Field, column: &TableColumn) -> Field {
+    let members = |fields: &Fields| -> Fields {
+        fields.iter().zip(&column.children).map(|(field, child)| with_ids(field, child)).collect()
+    };
+    let data_type = match (&column.data_type, column.children.first()) {
+        (DataType::Struct(fields), Some(_)) => DataType::Struct(members(fields)),
+        (DataType::List(element), Some(child)) => {
+            DataType::List(with_ids(element, child).with_name("element").into())
+        }
+        (DataType::Map(entries, sorted), Some(_)) if let DataType::Struct(pair) = entries.data_type() => {
+            DataType::Map(Field::new_struct("key_value", members(pair), false).into(), *sorted)
+        }
+        (other, _) => other.clone(),
+    };
+    let id =
+        (column.field_id >= 0).then(|| (PARQUET_FIELD_ID_META_KEY.to_owned(), column.field_id.to_string()));
+    field.clone().with_data_type(data_type).with_metadata(id.into_iter().collect::<HashMap<_, _>>())
 }

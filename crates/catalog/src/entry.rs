@@ -1,0 +1,158 @@
+//! Reads the entries of a manifest from its Avro, borrowing their values instead of building them.
+
+use std::borrow::Cow;
+
+use crossdock_protocol::Result;
+
+use crate::avro::{Container, Input, Shape, damaged};
+
+/// The status of an entry whose file has left the table.
+const DELETED: i64 = 2;
+
+/// One file's entry, with its values still in Iceberg's binary form.
+#[derive(Default)]
+pub(crate) struct RawEntry<'a> {
+    /// `None` if it is that of the manifest.
+    pub sequence: Option<i64>,
+    pub content: i64,
+    pub url: Option<&'a [u8]>,
+    pub format: &'a [u8],
+    pub bytes: Option<u64>,
+    pub rows: Option<u64>,
+    pub partition: Vec<Option<Cow<'a, [u8]>>>,
+    /// In the order of the field ids that were asked for.
+    pub columns: Vec<Metrics<'a>>,
+    pub equality_ids: Vec<i32>,
+    pub referenced_data_file: Option<&'a [u8]>,
+    /// Where a deletion vector is in its file.
+    pub content_offset: Option<u64>,
+    pub content_bytes: Option<u64>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Metrics<'a> {
+    pub min: Option<&'a [u8]>,
+    pub max: Option<&'a [u8]>,
+    pub nulls: Option<u64>,
+    pub nans: Option<u64>,
+    pub bytes: Option<u64>,
+}
+
+/// `ids` are sorted.
+pub(crate) fn live_entries<'a>(container: &'a Container, ids: &[i64]) -> Result<Vec<RawEntry<'a>>> {
+    let mut input = Input(&container.content);
+    let mut entries = Vec::new();
+    for _ in 0..container.count {
+        let mut status = None;
+        let mut sequence = None;
+        let mut entry = None;
+        for (name, shape) in container.shape.fields()? {
+            match (name.as_str(), input.branch(shape)?) {
+                ("status", Shape::Int) => status = Some(input.long()?),
+                ("sequence_number", Shape::Long) => sequence = Some(input.long()?),
+                ("data_file", shape) => entry = Some(RawEntry::read(&mut input, shape, ids)?),
+                (_, shape) => input.skip(shape)?,
+            }
+        }
+        let (status, entry) = status.zip(entry).ok_or_else(damaged)?;
+        if status != DELETED {
+            // Some writers put -1 where they mean that the manifest's number is inherited.
+            entries.push(RawEntry { sequence: sequence.filter(|&number| number >= 0), ..entry });
+        }
+    }
+    if input.0.is_empty() { Ok(entries) } else { Err(damaged()) }
+}
+
+impl<'a> RawEntry<'a> {
+    fn read(input: &mut Input<'a>, shape: &Shape, ids: &[i64]) -> Result<Self> {
+        let mut entry = Self { columns: vec![Metrics::default(); ids.len()], ..Self::default() };
+        for (name, shape) in shape.fields()? {
+            match (name.as_str(), input.branch(shape)?) {
+                ("file_path", Shape::Bytes) => entry.url = Some(input.bytes()?),
+                ("content", Shape::Int) => entry.content = input.long()?,
+                ("referenced_data_file", Shape::Bytes) => entry.referenced_data_file = Some(input.bytes()?),
+                ("content_offset", Shape::Long) => entry.content_offset = input.long()?.try_into().ok(),
+                ("content_size_in_bytes", Shape::Long) => entry.content_bytes = input.long()?.try_into().ok(),
+                ("equality_ids", Shape::Array(_)) => input.items(|input| {
+                    entry.equality_ids.push(input.long()?.try_into().map_err(|_| damaged())?);
+                    Ok(())
+                })?,
+                ("file_format", Shape::Bytes) => entry.format = input.bytes()?,
+                ("record_count", Shape::Long) => entry.rows = input.long()?.try_into().ok(),
+                ("file_size_in_bytes", Shape::Long) => entry.bytes = input.long()?.try_into().ok(),
+                ("partition", Shape::Record(fields)) => {
+                    entry.partition = fields
+                        .iter()
+                        .map(|(_, shape)| partition_value(input, shape))
+                        .collect::<Result<_>>()?;
+                }
+                ("lower_bounds", shape) => {
+                    entry.read_bounds(input, shape, ids, |metrics| &mut metrics.min)?
+                }
+                ("upper_bounds", shape) => {
+                    entry.read_bounds(input, shape, ids, |metrics| &mut metrics.max)?
+                }
+                ("null_value_counts", shape) => {
+                    entry.read_counts(input, shape, ids, |metrics| &mut metrics.nulls)?
+                }
+                ("nan_value_counts", shape) => {
+                    entry.read_counts(input, shape, ids, |metrics| &mut metrics.nans)?
+                }
+                ("column_sizes", shape) => {
+                    entry.read_counts(input, shape, ids, |metrics| &mut metrics.bytes)?
+                }
+                (_, shape) => input.skip(shape)?,
+            }
+        }
+        Ok(entry)
+    }
+
+    fn read_bounds(
+        &mut self,
+        input: &mut Input<'a>,
+        shape: &Shape,
+        ids: &[i64],
+        slot: impl for<'m> Fn(&'m mut Metrics<'a>) -> &'m mut Option<&'a [u8]>,
+    ) -> Result<()> {
+        let Some(Shape::Bytes) = map_values(shape) else { return input.skip(shape) };
+        input.items(|input| {
+            if let (Ok(index), value) = (ids.binary_search(&input.long()?), input.bytes()?) {
+                *slot(&mut self.columns[index]) = Some(value);
+            }
+            Ok(())
+        })
+    }
+
+    fn read_counts(
+        &mut self,
+        input: &mut Input<'a>,
+        shape: &Shape,
+        ids: &[i64],
+        slot: impl for<'m> Fn(&'m mut Metrics<'a>) -> &'m mut Option<u64>,
+    ) -> Result<()> {
+        let Some(Shape::Long) = map_values(shape) else { return input.skip(shape) };
+        input.items(|input| {
+            if let (Ok(index), value) = (ids.binary_search(&input.long()?), input.long()?) {
+                *slot(&mut self.columns[index]) = value.try_into().ok();
+            }
+            Ok(())
+        })
+    }
+}
+
+/// Iceberg writes a map by field id as an array of pairs.
+fn map_values(shape: &Shape) -> Option<&Shape> {
+    let Shape::Array(pair) = shape else { return None };
+    if let Ok([(_, Shape::Int), (_, value)]) = pair.fields() { Some(value) } else { None }
+}
+
+fn partition_value<'a>(input: &mut Input<'a>, shape: &Shape) -> Result<Option<Cow<'a, [u8]>>> {
+    Ok(Some(match input.branch(shape)? {
+        Shape::Null => return Ok(None),
+        Shape::Int => (input.long()? as i32).to_le_bytes().to_vec().into(),
+        Shape::Long => input.long()?.to_le_bytes().to_vec().into(),
+        Shape::Bytes => input.bytes()?.into(),
+        Shape::Fixed(size) => input.take(*size)?.into(),
+        _ => return Err(damaged()),
+    }))
+}

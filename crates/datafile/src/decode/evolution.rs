@@ -1,0 +1,84 @@
+//! Reshapes a column as an old file has it into what the table says now.
+//!
+//! Since the file was written, the members of a struct may have been added, dropped, renamed, reordered or
+//! widened, at any depth. Like top-level columns they are matched by field id, and by name if there is none.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray, new_null_array};
+use arrow::datatypes::{DataType, Field, Fields};
+use crossdock_plan::TableColumn;
+use crossdock_protocol::Result;
+use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+
+use super::converted;
+use crate::calendar::LegacyCalendar;
+
+pub(super) fn evolved(
+    stored: ArrayRef,
+    column: &TableColumn,
+    calendar: Option<LegacyCalendar>,
+) -> Result<ArrayRef> {
+    Ok(match (stored.data_type(), &column.data_type, column.children.as_slice()) {
+        (DataType::Struct(_), DataType::Struct(fields), members @ [_, ..]) => {
+            Arc::new(evolved_struct(stored.as_struct(), fields, members, calendar)?)
+        }
+        (DataType::List(_), DataType::List(field), [element]) => {
+            let lists = stored.as_list::<i32>();
+            let elements = evolved(lists.values().clone(), element, calendar)?;
+            Arc::new(ListArray::try_new(
+                field.clone(),
+                lists.offsets().clone(),
+                elements,
+                lists.nulls().cloned(),
+            )?)
+        }
+        (DataType::Map(..), DataType::Map(field, sorted), [key, value])
+            if let DataType::Struct(pair) = field.data_type() =>
+        {
+            let maps = stored.as_map();
+            let columns = vec![
+                evolved(maps.keys().clone(), key, calendar)?,
+                evolved(maps.values().clone(), value, calendar)?,
+            ];
+            let entries = StructArray::try_new(pair.clone(), columns, None)?;
+            Arc::new(MapArray::try_new(
+                field.clone(),
+                maps.offsets().clone(),
+                entries,
+                maps.nulls().cloned(),
+                *sorted,
+            )?)
+        }
+        _ => converted(stored, &column.data_type, calendar)?,
+    })
+}
+
+fn evolved_struct(
+    stored: &StructArray,
+    fields: &Fields,
+    members: &[TableColumn],
+    calendar: Option<LegacyCalendar>,
+) -> Result<StructArray> {
+    let columns = members.iter().map(|member| {
+        let found =
+            stored.fields().iter().position(|field| member.is_stored_as(field_id(field), field.name()));
+        match found {
+            Some(index) => evolved(stored.column(index).clone(), member, calendar),
+            None => defaults(member, stored.len()),
+        }
+    });
+    Ok(StructArray::try_new(fields.clone(), columns.collect::<Result<_>>()?, stored.nulls().cloned())?)
+}
+
+/// The values of a column that the file does not have.
+pub(crate) fn defaults(column: &TableColumn, rows: usize) -> Result<ArrayRef> {
+    match &column.initial_default {
+        Some(value) => Ok(value.0.to_array_of_size(rows)?),
+        None => Ok(new_null_array(&column.data_type, rows)),
+    }
+}
+
+fn field_id(field: &Field) -> Option<i32> {
+    field.metadata().get(PARQUET_FIELD_ID_META_KEY)?.parse().ok()
+}

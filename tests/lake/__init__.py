@@ -1,0 +1,1 @@
+"""Spark, and the Iceberg tables that it makes for Crossdock to read."""
