@@ -57,6 +57,9 @@ def test_losing_one_store_of_several_holds_up_only_the_queries_that_need_its_fil
     cluster = start_cluster(stores=3)
     cluster.load("orders", harrowgate / "orders")
     assert cluster.value("SELECT count(*) FROM orders") == 60_000
+    for worker in cluster.workers:  # these files are so small that the count left them in the caches whole
+        worker.restart(wipe_disk=True)
+    cluster.wait_for_workers(len(cluster.workers))
     cluster.stores[2].kill(wipe_disk=True)
     needs_it = Running(cluster, "SELECT count(DISTINCT consignee_address) FROM orders")
     for worker in cluster.workers:

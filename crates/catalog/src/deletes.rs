@@ -96,7 +96,9 @@ impl<'a> Delete<'a> {
         let mut keys = Vec::new();
         let file = match &entry.file().content {
             Content::Data => {
-                return Err(ErrorKind::Corrupt.with(format!("a manifest of deletes names the data file {id}")));
+                return Err(
+                    ErrorKind::Corrupt.with(format!("a manifest of deletes names the data file {id}"))
+                );
             }
             Content::Positions { .. } => DeleteFile::Positions(id),
             Content::Vector { range, .. } => DeleteFile::Vector { file: id, range: range.clone() },

@@ -19,6 +19,8 @@ use crate::version::{CONCURRENT_READS, ListedManifest, ManifestList, Version};
 /// Up to this many files, their footers are read and each row group is a split. With more, there
 /// are enough files to share out, and the workers skip row groups for themselves.
 const MAX_FOOTERS: usize = 1024;
+/// Footers are small, so it is the round trips that take the time.
+const CONCURRENT_FOOTERS: usize = 256;
 const BLIND_SPLIT_BYTES: u64 = 256 << 20;
 
 pub struct Table {
@@ -188,7 +190,7 @@ impl Table {
             let footer = footer.map_err(|error| error.context(format_args!("cannot read {}", whole.file)))?;
             Ok(Opened { whole, footer, most_deleted: entry.file().rows - deletes.surviving_rows(entry) })
         });
-        stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await
+        stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_FOOTERS).try_collect().await
     }
 }
 

@@ -278,6 +278,9 @@ fn combined(left: Usage, right: Usage) -> Usage {
         cpu: left.cpu + right.cpu,
         input_rows: left.input_rows + right.input_rows,
         input_bytes: left.input_bytes + right.input_bytes,
+        cached_bytes: left.cached_bytes + right.cached_bytes,
+        fetched_bytes: left.fetched_bytes + right.fetched_bytes,
+        network_wait: left.network_wait + right.network_wait,
         spilled_bytes: left.spilled_bytes + right.spilled_bytes,
         peak_memory_bytes: left.peak_memory_bytes.max(right.peak_memory_bytes),
     }

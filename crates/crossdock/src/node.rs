@@ -103,6 +103,9 @@ pub struct WorkerOptions {
     /// What spill files may take together [default: nine tenths of the free disk]
     #[arg(long, env = "CROSSDOCK_SPILL_LIMIT", value_name = "SIZE", value_parser = parse_bytes)]
     spill_limit: Option<u64>,
+    /// What cached table data may take on disk. It gives way when the disk fills [default: half of the free disk]
+    #[arg(long, env = "CROSSDOCK_CACHE_LIMIT", value_name = "SIZE", value_parser = parse_bytes_or_zero)]
+    cache_limit: Option<u64>,
 }
 
 pub fn store(options: StoreOptions) -> Result<()> {
@@ -185,6 +188,7 @@ pub fn worker(options: WorkerOptions) -> Result<()> {
         coordinator: options.coordinator,
         memory_bytes: options.memory,
         spill_bytes: options.spill_limit,
+        cache_bytes: options.cache_limit,
         cores: options.cores.unwrap_or_else(process::cores),
         secret: node.secret.clone(),
     };
@@ -220,6 +224,10 @@ impl Node {
         tracing::info!(role, build, host = %options.host, %folder, "starting");
         Ok(Self { secret, shutdown: process::shutdown_signal()? })
     }
+}
+
+fn parse_bytes_or_zero(text: &str) -> Result<u64, String> {
+    if text == "0" { Ok(0) } else { parse_bytes(text) }
 }
 
 fn parse_host_and_port(text: &str) -> Result<String, &'static str> {

@@ -24,11 +24,10 @@ use parquet::file::metadata::{
 use crate::calendar::LegacyCalendar;
 use crate::checksums::BlockChecksums;
 use crate::decode::defaults;
+use crate::fetch::tail_of;
 use crate::limits::check_footer_limits;
 use crate::prune::Bounds;
 
-/// Most footers fit in this, and then take one request.
-const FIRST_READ_BYTES: u64 = 64 << 10;
 const LARGEST_FOOTER_BYTES: u64 = 64 << 20;
 /// The magic number at the start of a file.
 const HEADER_BYTES: u64 = 4;
@@ -36,7 +35,7 @@ const HEADER_BYTES: u64 = 4;
 pub struct Footer {
     pub file: FileId,
     /// Only files that Crossdock wrote or loaded have them.
-    checksums: Option<BlockChecksums>,
+    pub(crate) checksums: Option<BlockChecksums>,
     pub(crate) arrow: ArrowReaderMetadata,
     /// For each top-level column, the Parquet leaves that hold it.
     leaves: Vec<Range<usize>>,
@@ -45,13 +44,13 @@ pub struct Footer {
 }
 
 impl Footer {
-    pub(crate) async fn read(storage: &Storage, file: &FileId) -> Result<Self> {
+    /// `fetch` gives the bytes in a range of the file.
+    pub(crate) async fn read<F>(file: &FileId, fetch: impl Fn(Range<u64>) -> F) -> Result<Self>
+    where
+        F: Future<Output = Result<Bytes>>,
+    {
         let file_bytes = file.bytes;
-        let overhead_bytes = BlockChecksums::overhead_bytes(file_bytes);
-        let last = |bytes: u64| {
-            storage.read_file(file, file_bytes.saturating_sub(bytes + overhead_bytes)..file_bytes)
-        };
-        let mut tail = last(FIRST_READ_BYTES).await?;
+        let mut tail = fetch(tail_of(file)).await?;
         let has_checksums = BlockChecksums::are_in(&tail);
         let length = footer_length(&tail, file_bytes).map_err(|error| match has_checksums {
             true => ErrorKind::Corrupt.with("the file is damaged in its last bytes"),
@@ -62,7 +61,8 @@ impl Footer {
         let needed_start =
             if has_checksums { start.saturating_sub(BlockChecksums::block_bytes(file_bytes)) } else { start };
         if file_bytes - needed_start > tail.len() as u64 {
-            tail = last(length).await?;
+            tail =
+                fetch(start.saturating_sub(BlockChecksums::overhead_bytes(file_bytes))..file_bytes).await?;
         }
         let tail_start = file_bytes - tail.len() as u64;
         let part = |range: Range<u64>| match range.start.checked_sub(tail_start) {
@@ -80,7 +80,7 @@ impl Footer {
         Self::decode(file.clone(), checksums, &encoded)
     }
 
-    /// The only way to the rest of the file, so that nothing is used unchecked.
+    /// Checks what it reads, if the file has checksums.
     pub(crate) async fn read_range(&self, storage: &Storage, range: Range<u64>) -> Result<Bytes> {
         let Some(checksums) = &self.checksums else { return storage.read_file(&self.file, range).await };
         let blocks = storage.read_file(&self.file, checksums.widen(&range)?).await?;

@@ -1,10 +1,10 @@
 //! Reads and writes a table's Parquet files.
 //!
-//! A scan skips what the files' statistics rule out, fetches the rest in windows of bounded size,
-//! and decodes a column only for the rows that have passed the filters so far. Files never change,
-//! so whatever is cached by their identity stays right. Bytes are checked against the file's
-//! `checksums` as they are fetched, or else against its pages' CRCs as they are decoded. This crate
-//! does not know which files make a table.
+//! A scan skips what the files' statistics and indexes rule out, fetches the rest ahead of its decoders
+//! within its memory, and decodes a column only for the rows that have passed the filters so far. Files
+//! never change, so whatever is cached by their identity stays right. Bytes are checked against the file's
+//! `checksums` as they are fetched, or else against its pages' CRCs as they are decoded. This crate does not
+//! know which files make a table.
 
 mod cache;
 mod calendar;
@@ -19,48 +19,46 @@ pub mod prune;
 mod scan;
 mod write;
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-pub use cache::Cache;
+pub use cache::{Cache, TableCache};
 pub use checksums::ChecksumWriter;
 use crossdock_plan::{Batches, FileSplit, KeyFilter, Scan};
 use crossdock_protocol::{Access, FileId, Result};
 use crossdock_resources::Resources;
-use crossdock_storage::Storage;
+use crossdock_storage::{Priority, Storage};
 pub use decode::{PageCache, PageFiller};
 pub use footer::Footer;
 pub use limits::check_footer_limits;
 pub use write::{ParquetWriter, WrittenFile, parquet_writer, transform, write};
 
-/// A file and a part of it.
-type Window = (FileId, Range<u64>);
-
-/// One for each process. Clones share their caches.
+/// A cheap handle; clones share their caches.
 #[derive(Clone)]
 pub struct Reader {
     storage: Storage,
-    footers: Arc<Cache<FileId, Arc<Footer>>>,
-    windows: Arc<Cache<Window, Bytes>>,
+    cache: TableCache,
+    /// Only short queries' readers have one.
     pages: Option<PageCache>,
 }
 
 impl Reader {
-    /// The caches together hold at most `cache_bytes`.
+    /// A reader with a cache of its own, of at most `cache_bytes` of memory.
     pub fn new(storage: Storage, cache_bytes: usize) -> Self {
-        let footer_bytes = cache_bytes / 4;
-        Self {
-            storage,
-            footers: Arc::new(Cache::new(footer_bytes, |footer| footer.memory_bytes())),
-            windows: Arc::new(Cache::new(cache_bytes - footer_bytes, Bytes::len)),
-            pages: None,
-        }
+        Self::with_cache(storage, TableCache::in_memory(cache_bytes))
     }
 
-    /// A reader for short queries. A long one would push out their pages, and never come back to its own.
+    pub fn with_cache(storage: Storage, cache: TableCache) -> Self {
+        Self { storage, cache, pages: None }
+    }
+
+    /// A reader for short queries, whose requests go first. A long query would push out their pages, and
+    /// never come back to its own.
     pub fn with_page_cache(&self, pages: PageCache) -> Self {
-        Self { pages: Some(pages), ..self.clone() }
+        Self {
+            pages: Some(pages),
+            storage: self.storage.with_priority(Priority::Interactive),
+            ..self.clone()
+        }
     }
 
     /// A reader of the files that `access` covers. It shares this one's caches.
@@ -69,8 +67,11 @@ impl Reader {
     }
 
     pub async fn footer(&self, file: &FileId) -> Result<Arc<Footer>> {
-        let read = async { Footer::read(&self.storage, file).await.map(Arc::new) };
-        self.footers.get_or_load(file.clone(), read).await
+        // A cached footer must not bypass the check of access.
+        self.storage.resolve(&file.url)?;
+        let read =
+            async { Footer::read(file, |range| self.storage.read_file(file, range)).await.map(Arc::new) };
+        self.cache.footers.get_or_load(file.clone(), read).await
     }
 
     /// Each key filter names a column of the scan's output. There is no I/O before the first pull.

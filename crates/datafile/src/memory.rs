@@ -20,6 +20,10 @@ impl Memory {
         Self(Arc::new(Mutex::new(reservation)))
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.0.lock().bytes()
+    }
+
     /// What could be added without taking from other operators' floors.
     pub fn spare_bytes(&self) -> usize {
         let reservation = self.0.lock();

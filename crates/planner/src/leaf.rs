@@ -35,7 +35,7 @@ impl Leaf {
     pub fn units(&self) -> Vec<u64> {
         match self {
             Self::Files { splits, row_bytes, .. } => {
-                splits.iter().map(|split| split.rows * row_bytes).collect()
+                splits.iter().map(|split| work_in(split, *row_bytes)).collect()
             }
             Self::Series(series) => {
                 (0..series.parts()).map(|part| series.slice(part..part + 1).bytes()).collect()
@@ -59,10 +59,19 @@ impl Leaf {
     pub fn work_bytes(&self) -> u64 {
         match self {
             Self::Output(output) => output.decoded_bytes,
-            Self::Files { rows, row_bytes, .. } => rows.saturating_mul(*row_bytes),
+            Self::Files { splits, row_bytes, .. } => {
+                splits.iter().map(|split| work_in(split, *row_bytes)).fold(0, u64::saturating_add)
+            }
             Self::Series(series) => series.bytes(),
         }
     }
+}
+
+/// A split's request costs as much as decoding this, so thousands of tiny files are shared among tasks.
+const MIN_SPLIT_WORK_BYTES: u64 = 128 << 10;
+
+fn work_in(split: &FileSplit, row_bytes: u64) -> u64 {
+    split.rows.saturating_mul(row_bytes).max(MIN_SPLIT_WORK_BYTES)
 }
 
 #[derive(Clone, Copy)]

@@ -121,6 +121,12 @@ pub struct Usage {
     pub cpu: Duration,
     pub input_rows: u64,
     pub input_bytes: u64,
+    /// Bytes of tables that the worker's cache supplied.
+    pub cached_bytes: u64,
+    /// Bytes of tables that came from the store.
+    pub fetched_bytes: u64,
+    /// How long its thread stood still, waiting for the store or for other nodes.
+    pub network_wait: Duration,
     pub spilled_bytes: u64,
     pub peak_memory_bytes: u64,
 }

@@ -44,6 +44,8 @@ struct Inner {
     profiler: Mutex<Profiler>,
     input_rows: AtomicU64,
     input_bytes: AtomicU64,
+    cached_bytes: AtomicU64,
+    fetched_bytes: AtomicU64,
     spilled_bytes: Arc<AtomicU64>,
     spooled_bytes: AtomicU64,
 }
@@ -63,6 +65,8 @@ impl Resources {
             profiler: Mutex::default(),
             input_rows: AtomicU64::new(0),
             input_bytes: AtomicU64::new(0),
+            cached_bytes: AtomicU64::new(0),
+            fetched_bytes: AtomicU64::new(0),
             spilled_bytes: Arc::default(),
             spooled_bytes: AtomicU64::new(0),
         }))
@@ -183,6 +187,16 @@ impl Resources {
         self.0.input_bytes.fetch_add(bytes, Relaxed);
     }
 
+    /// Bytes of a table that the worker's cache supplied.
+    pub fn record_cached(&self, bytes: u64) {
+        self.0.cached_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    /// Bytes of a table that came from the store.
+    pub fn record_fetched(&self, bytes: u64) {
+        self.0.fetched_bytes.fetch_add(bytes, Relaxed);
+    }
+
     pub fn record_spooled(&self, bytes: u64) {
         self.0.spooled_bytes.fetch_add(bytes, Relaxed);
     }
@@ -196,6 +210,9 @@ impl Resources {
         Usage {
             input_rows: self.0.input_rows.load(Relaxed),
             input_bytes: self.0.input_bytes.load(Relaxed),
+            cached_bytes: self.0.cached_bytes.load(Relaxed),
+            fetched_bytes: self.0.fetched_bytes.load(Relaxed),
+            network_wait: Duration::from_nanos(self.0.waited_nanoseconds.load(Relaxed)),
             spilled_bytes: self.0.spilled_bytes.load(Relaxed),
             peak_memory_bytes: self.0.share.peak() as u64,
             ..Usage::default()

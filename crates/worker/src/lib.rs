@@ -1,6 +1,6 @@
 //! Runs attempts under a lease and a memory budget.
 //!
-//! A worker has five kinds of thread:
+//! A worker has six kinds of thread:
 //!
 //! - the **control** thread talks to the coordinator and does nothing else, so neither a busy core
 //!   nor a slow store delays a heartbeat or a stop (`registration`, `lease`);
@@ -8,6 +8,7 @@
 //! - a small **I/O** runtime moves their bytes to and from the stores (`stores`), and accepts other
 //!   workers, each connection on a thread of its own, if it has kept `copies` for them;
 //! - the **pages** thread fills a cache for short queries (`pages`);
+//! - the **cache** thread writes table data to the local disk, and evicts it when the disk fills;
 //! - the **watchdog** deals with attempts that take too much memory or ignore a stop (`watchdog`).
 //!
 //! It holds nothing that cannot be lost, and never sees SQL text or the catalog.
@@ -26,7 +27,7 @@ mod watchdog;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use crossdock_datafile::PageCache;
+use crossdock_datafile::{PageCache, TableCache};
 use crossdock_protocol::{Error, Result, Secret};
 use crossdock_resources::Scratch;
 pub use memory::{Allocator, MINIMUM_MEMORY_BYTES};
@@ -46,6 +47,8 @@ pub struct WorkerConfig {
     pub memory_bytes: u64,
     /// What all spill files may hold together. By default, most of the disk's free space.
     pub spill_bytes: Option<u64>,
+    /// What the table cache may hold on disk. By default, half of the disk's free space.
+    pub cache_bytes: Option<u64>,
     pub cores: u32,
     pub secret: Secret,
 }
@@ -70,6 +73,7 @@ struct Worker {
     budget: Budget,
     attempts: Arc<Attempts>,
     copies_limit_bytes: u64,
+    cache: TableCache,
     pages: PageCache,
     io: Handle,
     /// Cancelled when the worker should finish what it has and leave.
@@ -80,7 +84,10 @@ struct Worker {
 /// the control thread.
 pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
     let budget = Budget::divide(config.memory_bytes)?;
-    let free_bytes = open_spill_folder(&config)?;
+    let cache = TableCache::in_memory(budget.cache_bytes as usize)
+        .with_disk(config.folder.join("cache"), config.cache_bytes);
+    // The cache gives its disk up when anything else needs it.
+    let free_bytes = open_spill_folder(&config)? + cache.disk_bytes();
     let spill_bytes = config.spill_bytes.unwrap_or(free_bytes / 10 * 9);
     let scratch = Scratch::new(config.spill_folder(), spill_bytes);
     // From what spill files leave, so that a copy is never the reason why a query cannot spill.
@@ -98,6 +105,7 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
         config,
         budget,
         attempts,
+        cache,
         pages,
         copies_limit_bytes,
         io: io.handle().clone(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crossdock_datafile::Reader;
 use crossdock_protocol::{Result, messages};
 use crossdock_resources::{AbortOnDropHandle, spawn};
-use crossdock_storage::Storage;
+use crossdock_storage::{Priority, Storage};
 
 use crate::{Worker, copies::Copies};
 
@@ -30,7 +30,7 @@ impl Stores {
         let messages::Stores { urls, identities } = stores;
         let _on_io_runtime = worker.io.enter();
         let storage = Storage::connect(urls, &worker.config.secret)?.expecting(identities);
-        let reader = Reader::new(storage.clone(), worker.budget.cache_bytes as usize);
+        let reader = Reader::with_cache(storage.with_priority(Priority::Bulk), worker.cache.clone());
         let foreground_reader = reader.with_page_cache(worker.pages.clone());
         let watch = spawn(storage.clone().watch());
         let encrypted = !urls.iter().all(|url| url.starts_with("http://"));

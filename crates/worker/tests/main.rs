@@ -38,6 +38,7 @@ impl Rig {
             coordinator: listener.address().to_string(),
             memory_bytes: 1 << 30,
             spill_bytes: None,
+            cache_bytes: None,
             cores: 1,
             secret,
         };

@@ -49,8 +49,10 @@ impl LocalCluster {
         for number in 1..=shape.workers {
             let (host, cores, mebibytes) =
                 (worker_host(number.into()), shape.cores, shape.memory_bytes >> 20);
+            // The store is on the same disk, so a cache there would only be a second copy.
             let worker = format!(
-                "worker --host {host} --coordinator {HOST}:{worker_port} --cores {cores} --memory {mebibytes}MiB"
+                "worker --host {host} --coordinator {HOST}:{worker_port} --cores {cores} --memory {mebibytes}MiB \
+                 --cache-limit 0"
             );
             cluster.add(&format!("worker{number}"), &worker)?;
         }

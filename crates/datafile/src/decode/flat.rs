@@ -74,7 +74,8 @@ impl Decoder {
         let (true, Some(plain), Some(codec)) = (all_known, plain, Codec::of(chunk.compression())) else {
             return Ok(None);
         };
-        let pages = match fetcher.reader.pages.as_ref().and_then(|cache| cache.open(fetcher, chunk, codec)) {
+        let cache = fetcher.blocks.reader().pages.as_ref();
+        let pages = match cache.and_then(|cache| cache.open(fetcher, chunk, codec)) {
             Some(cached) => cached,
             None => Pages::of_file(Stream::new(fetcher.open(chunk)?, codec, fetcher.memory)?),
         };

@@ -7,20 +7,25 @@
 //! into it. A scan that misses reads the file as any other does. If the chunk was missed before, and not
 //! long ago, it is left for the [`PageFiller`] to read again on a thread of its own.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
-use crossdock_protocol::Result;
+use crossdock_protocol::{FileId, Result};
 use crossdock_resources::Resources;
 use parquet::file::metadata::ColumnChunkMetaData;
 
 use super::header::Header;
 use super::pages::{Pages, Unpacked};
 use super::stream::{Codec, Stream};
-use crate::fetch::Fetcher;
+use crate::cache::ScanKind;
+use crate::fetch::{Blocks, Fetcher, ReadAhead};
 use crate::footer::range_of;
 use crate::memory::Memory;
-use crate::{Cache, Footer, Reader, Window};
+use crate::{Cache, Footer, Reader};
+
+/// A file, and where a column chunk lies in it.
+type ChunkId = (FileId, Range<u64>);
 
 /// No chunk may take more than one part in this many.
 const MIN_CHUNKS: usize = 16;
@@ -32,15 +37,15 @@ const MIN_MISSED_BYTES: usize = 4 << 10;
 /// Clones share everything.
 #[derive(Clone)]
 pub struct PageCache {
-    chunks: Arc<Cache<Window, Unpacked>>,
+    chunks: Arc<Cache<ChunkId, Unpacked>>,
     /// Chunks that were missed, each counted as if it had been kept.
-    missed: Arc<Cache<Window, usize>>,
+    missed: Arc<Cache<ChunkId, usize>>,
     largest_chunk_bytes: usize,
     wanted: SyncSender<Wanted>,
 }
 
 pub struct PageFiller {
-    chunks: Arc<Cache<Window, Unpacked>>,
+    chunks: Arc<Cache<ChunkId, Unpacked>>,
     wanted: Receiver<Wanted>,
 }
 
@@ -50,7 +55,7 @@ struct Wanted {
     group: usize,
     chunk: ColumnChunkMetaData,
     codec: Codec,
-    window_bytes: u64,
+    ahead: ReadAhead,
 }
 
 impl PageCache {
@@ -75,26 +80,27 @@ impl PageCache {
 
     /// `None` if the chunk must be read from the file.
     pub(super) fn open(&self, fetcher: &Fetcher, chunk: &ColumnChunkMetaData, codec: Codec) -> Option<Pages> {
+        let resources = fetcher.blocks.resources();
         let key = (fetcher.footer.file.clone(), range_of(chunk));
         let bytes = chunk.uncompressed_size() as usize;
         // The file can be read in far less memory, so a scan that is short of it does that.
-        let room_bytes = fetcher.memory.spare_bytes().saturating_sub(fetcher.resources.memory_bytes() / 8);
+        let room_bytes = fetcher.memory.spare_bytes().saturating_sub(resources.memory_bytes() / 8);
         if matches!(codec, Codec::None) || bytes > self.largest_chunk_bytes.min(room_bytes) {
             return None;
         }
         if let Some(pages) = self.chunks.get(&key) {
-            fetcher.resources.record_input(0, chunk.compressed_size() as u64);
+            resources.record_input(0, chunk.compressed_size() as u64);
+            resources.record_cached(chunk.compressed_size() as u64);
             return Some(Pages::of_cache(pages, fetcher.memory.hold(bytes).ok()?));
         }
         if self.missed.get(&key).is_none() {
             self.missed.insert(key, bytes.max(MIN_MISSED_BYTES));
             return None;
         }
-        let &Fetcher { reader, footer, group, window_bytes, .. } = fetcher;
+        let &Fetcher { blocks, footer, group, ahead, .. } = fetcher;
         // With the cache in it, a waiting request would keep its own queue open.
-        let reader = Reader { pages: None, ..reader.clone() };
-        let wanted =
-            Wanted { reader, footer: footer.clone(), group, chunk: chunk.clone(), codec, window_bytes };
+        let reader = Reader { pages: None, ..blocks.reader().clone() };
+        let wanted = Wanted { reader, footer: footer.clone(), group, chunk: chunk.clone(), codec, ahead };
         self.wanted.try_send(wanted).ok();
         None
     }
@@ -118,16 +124,9 @@ impl PageFiller {
 
 impl Wanted {
     fn unpack(&self, resources: &Resources, memory: &Memory) -> Result<Unpacked> {
-        let Self { reader, footer, group, chunk, codec, window_bytes } = self;
-        let fetcher = Fetcher {
-            reader,
-            resources,
-            memory,
-            footer,
-            group: *group,
-            window_bytes: *window_bytes,
-            is_worth_caching: false,
-        };
+        let Self { reader, footer, group, chunk, codec, ahead } = self;
+        let blocks = Blocks::new(reader.clone(), resources.clone(), ScanKind::Short);
+        let fetcher = Fetcher::new(&blocks, memory, footer, *group, *ahead);
         Pages::unpack(Stream::new(fetcher.open(chunk)?, *codec, memory)?, chunk.uncompressed_size() as usize)
     }
 }

@@ -1,9 +1,11 @@
 //! Reads one row group, a batch at a time.
 //!
 //! Each test reads its own columns for the rows that have passed so far, and the other columns are
-//! read last. So a column is not decoded at all for a batch that an earlier test empties.
+//! read last. So a column is not decoded at all for a batch that an earlier test empties. If
+//! the whole row group is expected to be emptied, the other columns are not even fetched until a row passes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch};
@@ -12,19 +14,20 @@ use arrow::compute::FilterBuilder;
 use crossdock_plan::{BATCH_ROWS, FileSplit, batch_of};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 
-use super::indexes::batches_worth_reading;
+use super::indexes::Narrowed;
+use super::summary::{Summary, SummaryBuilder};
 use super::{Job, TestKind};
 use crate::Footer;
 use crate::decode::{Column, Rows};
 use crate::deletes::Deletes;
-use crate::fetch::{ChunkBytes, Fetcher};
+use crate::fetch::{Fetcher, ReadAhead};
 use crate::footer::range_of;
 
 const BATCH_BYTES: usize = 2 << 20;
-/// A file this small is cached even by a scan that reads all of it.
-const SMALL_FILE_BYTES: u64 = 16 << 20;
-const SMALLEST_WINDOW_BYTES: usize = 32 << 10;
-const LARGEST_WINDOW_BYTES: usize = 4 << 20;
+/// The most of one row group that is requested at a time.
+const MAX_READ_AHEAD_BYTES: usize = 48 << 20;
+/// Less than this is fetched sooner than a round trip would be made for it later.
+const MIN_DEFERRED_BYTES: u64 = 512 << 10;
 
 /// A row group that statistics could not rule out.
 pub(super) struct Selected {
@@ -46,6 +49,11 @@ pub(super) struct Group {
     latest_rows: usize,
     /// Which rows no delete file has removed. `None` if that is all of them, or before the first read.
     live: Option<BooleanBuffer>,
+    has_given_rows: bool,
+    ahead: ReadAhead,
+    /// Of the first test's column. It becomes `summary` at the first read.
+    missing_summary: Option<Summary>,
+    summary: Option<SummaryBuilder>,
 }
 
 impl Selected {
@@ -65,24 +73,24 @@ impl Selected {
         self.fields(job).into_values().flatten().flat_map(|field| self.footer.chunks(self.group, field))
     }
 
-    /// The largest that keeps all the windows within an eighth of the share. A power of two, so that
-    /// different scans ask the cache for the same windows.
-    fn window_bytes(&self, job: &Job) -> u64 {
-        let ranges: Vec<_> = self.chunks(job).map(range_of).collect();
-        let held = |window: usize| {
-            ranges.iter().map(|range| ChunkBytes::bytes_held(range, window as u64)).sum::<usize>()
-        };
-        let mut window = LARGEST_WINDOW_BYTES;
-        while window > SMALLEST_WINDOW_BYTES && held(window) > job.resources.memory_bytes() / 8 {
-            window /= 2;
-        }
-        window as u64
+    fn ranges(&self, job: &Job) -> Vec<Range<u64>> {
+        self.chunks(job).map(range_of).collect()
     }
 
-    /// What [`Group::open`] reserves.
-    pub fn first_windows_bytes(&self, job: &Job) -> usize {
-        let window_bytes = self.window_bytes(job);
-        self.chunks(job).map(|chunk| ChunkBytes::bytes_held(&range_of(chunk), window_bytes)).sum()
+    /// Also returns what [`Group::open`] then reserves: up to a quarter of the share, if memory is plentiful.
+    pub fn read_ahead(&self, job: &Job) -> (ReadAhead, usize) {
+        let share_bytes = job.resources.memory_bytes();
+        let available_bytes = job.memory.held_bytes() + job.memory.spare_bytes();
+        let memory_bytes = (available_bytes / 2).clamp(share_bytes / 8, share_bytes / 4);
+        let ranges = self.ranges(job);
+        let ahead = ReadAhead::within(&ranges, memory_bytes.min(MAX_READ_AHEAD_BYTES));
+        (ahead, ahead.bytes_held(&ranges))
+    }
+
+    /// The stored size of these fields.
+    fn bytes_of(&self, fields: impl Iterator<Item = usize>) -> u64 {
+        let chunks = fields.flat_map(|field| self.footer.chunks(self.group, field));
+        chunks.map(|chunk| chunk.compressed_size() as u64).sum()
     }
 
     pub fn rows(&self) -> usize {
@@ -102,42 +110,54 @@ impl Selected {
 
 impl Group {
     /// Starts to fetch, but decodes nothing.
-    pub fn open(selected: Selected, job: &Job) -> Result<Self> {
-        let file = selected.footer.file.clone();
-        Self::open_columns(selected, job).map_err(|error| naming_file(error, &file))
+    pub fn open(narrowed: Narrowed, latest_had_rows: Option<bool>, job: &Job) -> Result<Self> {
+        let Narrowed { selected, batch_rows, batches, missing_summary, is_likely_empty, ahead, .. } =
+            narrowed;
+        let fetcher = Fetcher::new(&job.blocks, &job.memory, &selected.footer, selected.group, ahead);
+        let is_tested =
+            |column: &usize| selected.tests.iter().any(|&test| job.tests[test].columns.contains(column));
+        let (tested, others): (Vec<_>, Vec<_>) =
+            selected.fields(job).into_iter().partition(|(column, _)| is_tested(column));
+        let expects_rows = selected.tests.is_empty() || latest_had_rows.unwrap_or(!is_likely_empty);
+        let defers = !expects_rows
+            && selected.bytes_of(others.iter().filter_map(|&(_, field)| field)) >= MIN_DEFERRED_BYTES;
+
+        let open = |(column, field): (usize, Option<usize>)| {
+            let described = selected.split.in_file(&job.columns[column]);
+            Ok((column, Column::open(&fetcher, field, &described, batch_rows)?))
+        };
+        let mut columns: BTreeMap<_, _> = tested.into_iter().map(open).collect::<Result<_>>()?;
+        if defers {
+            fetcher.start();
+        }
+        columns.extend(others.into_iter().map(open).collect::<Result<Vec<_>>>()?);
+        if !defers {
+            fetcher.start();
+        }
+        Ok(Self {
+            selected,
+            columns,
+            batch_rows,
+            batches,
+            next_row: 0,
+            latest_rows: 0,
+            live: None,
+            has_given_rows: false,
+            ahead,
+            missing_summary,
+            summary: None,
+        })
     }
 
-    fn open_columns(selected: Selected, job: &Job) -> Result<Self> {
-        let (batch_rows, batches) = (selected.batch_rows(job), batches_worth_reading(&selected, job)?);
-        if batches.count_set_bits() == 0 {
-            return Ok(Self {
-                selected,
-                columns: BTreeMap::new(),
-                batch_rows,
-                batches,
-                next_row: 0,
-                latest_rows: 0,
-                live: None,
-            });
+    pub fn has_given_rows(&self) -> bool {
+        self.has_given_rows
+    }
+
+    /// Call this once every row has been read.
+    pub fn finish(self, job: &Job) {
+        if let Some(summary) = self.summary {
+            summary.finish(&self.selected, job);
         }
-        let fetcher = Fetcher {
-            reader: &job.reader,
-            resources: &job.resources,
-            memory: &job.memory,
-            footer: &selected.footer,
-            group: selected.group,
-            window_bytes: selected.window_bytes(job),
-            // A pass over a whole large table would push out everything else, and never come back in time.
-            is_worth_caching: selected.footer.file.bytes <= SMALL_FILE_BYTES || job.has_predicate(),
-        };
-        let open = |(column, field): (usize, Option<usize>)| {
-            Ok((
-                column,
-                Column::open(&fetcher, field, &selected.split.in_file(&job.columns[column]), batch_rows)?,
-            ))
-        };
-        let columns = selected.fields(job).into_iter().map(open).collect::<Result<_>>()?;
-        Ok(Self { selected, columns, batch_rows, batches, next_row: 0, latest_rows: 0, live: None })
     }
 
     /// How many rows the latest batch had before any was tested.
@@ -158,10 +178,28 @@ impl Group {
             // This comes after the group is opened, so that its data and its deletes arrive side by side.
             self.live =
                 deletes.live_rows(&self.selected.split, &self.selected.footer, self.selected.group)?;
+            // Deleted rows are never decoded, and another version of the table may still have them.
+            let summary = self.missing_summary.take().filter(|_| self.live.is_none());
+            self.summary = summary.and_then(|summary| summary.begin(job));
         }
-        let rows = self.rows_that_fit(first, end - first);
-        let batch = rows.and_then(|rows| self.read_rows(rows, job));
-        batch.map(Some).map_err(|error| naming_file(error, &self.selected.footer.file))
+        match self.rows_that_fit(first, end - first).and_then(|rows| self.read_rows(rows, job)) {
+            Ok(batch) => {
+                self.has_given_rows |= batch.num_rows() > 0;
+                Ok(Some(batch))
+            }
+            Err(error) if error.kind == ErrorKind::Corrupt => {
+                self.forget_cached(job);
+                Err(naming_file(error, &self.selected.footer.file))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Bytes that were damaged on their way here must not fail every later scan too.
+    fn forget_cached(&self, job: &Job) {
+        let chunks = self.selected.ranges(job);
+        let blocks = chunks.iter().flat_map(|chunk| self.ahead.blocks(chunk, chunk.start));
+        job.blocks.forget(&self.selected.footer.file, blocks);
     }
 
     /// Batches are sized by the average row, but very long strings may all lie together.
@@ -189,6 +227,9 @@ impl Group {
         for (position, &test) in self.selected.tests.iter().enumerate() {
             let test = &job.tests[test];
             let arrays = gather(&mut self.columns, &mut decoded, &test.columns, &rows)?;
+            if let Some(summary) = self.summary.as_mut().filter(|_| position == 0) {
+                summary.add(&arrays[0]);
+            }
             let passed = match &test.kind {
                 TestKind::Predicate { evaluator, schema, .. } => {
                     evaluator.select(&batch_of(schema, arrays, rows.wanted_count)?)?
@@ -213,7 +254,7 @@ impl Group {
     }
 }
 
-fn naming_file(error: Error, file: &FileId) -> Error {
+pub(super) fn naming_file(error: Error, file: &FileId) -> Error {
     match error.kind {
         ErrorKind::Corrupt => error.context(format_args!("cannot read {file}")),
         _ => error,

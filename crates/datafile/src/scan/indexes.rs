@@ -1,15 +1,15 @@
 //! Narrows a row group by its Bloom filters and page indexes, before any of its data is fetched.
 //!
-//! Both are optional and only advice: one that does not parse is ignored.
+//! Both are optional and only advice: one that does not parse is ignored. All that a row group has are
+//! requested together, so they cost one round trip at most.
 
 use std::ops::Range;
 
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
-use bytes::Bytes;
 use crossdock_expression::cast;
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind};
-use crossdock_protocol::Result;
+use crossdock_protocol::{FileId, Result};
 use datafusion_common::ScalarValue;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::basic::Type as PhysicalType;
@@ -21,10 +21,51 @@ use parquet::file::page_index::index_reader::{decode_column_index, decode_offset
 use parquet::file::page_index::offset_index::OffsetIndexMetaData;
 
 use super::group::Selected;
+use super::summary::Summary;
 use super::{Job, TestKind};
+use crate::cache::ScanKind;
+use crate::fetch::{Block, Origin, ReadAhead};
+use crate::memory::Held;
 use crate::prune::{Bounds, Outcomes};
 
 const LARGEST_INDEX_BYTES: u64 = 2 << 20;
+
+/// A column that takes this much for each row, even compressed, has so many different values that any
+/// one of them is rare.
+const RARE_VALUE_BYTES: i64 = 2;
+
+/// A row group whose indexes have been requested.
+pub(super) struct Probing {
+    selected: Selected,
+    indexes: Vec<(Index, Block)>,
+    /// The summary that the first test's column lacks.
+    missing_summary: Option<Summary>,
+    is_likely_empty: bool,
+    _held: Held,
+}
+
+/// An index of the column that this test reads.
+#[derive(Clone, Copy)]
+enum Index {
+    BloomFilter(usize),
+    /// It is followed by the test's [`Self::PagePlaces`].
+    PageBounds(usize),
+    PagePlaces,
+}
+
+/// A row group that its indexes could not rule out.
+pub(super) struct Narrowed {
+    pub selected: Selected,
+    pub batch_rows: usize,
+    /// Which batches may hold a row that passes.
+    pub batches: BooleanBuffer,
+    pub missing_summary: Option<Summary>,
+    /// The scan looks for a rare value, and nothing says that it is here.
+    pub is_likely_empty: bool,
+    pub ahead: ReadAhead,
+    /// What opening it will reserve.
+    pub held_bytes: usize,
+}
 
 /// A predicate over one column that is not nested.
 struct Probe<'a> {
@@ -37,24 +78,108 @@ struct Probe<'a> {
     chunk: &'a ColumnChunkMetaData,
 }
 
-/// Which of the group's batches may hold a row that passes.
-pub(super) fn batches_worth_reading(selected: &Selected, job: &Job) -> Result<BooleanBuffer> {
-    let batch_rows = selected.batch_rows(job);
-    let count = selected.rows().div_ceil(batch_rows);
-    let mut wanted = BooleanBuffer::new_set(count);
-    for probe in selected.tests.iter().filter_map(|&test| Probe::of(test, selected, job)) {
-        if probe.bloom_filter_rules_out()? {
-            return Ok(BooleanBuffer::new_unset(count));
+impl Probing {
+    /// `None` if a summary rules the row group out.
+    pub fn start(mut selected: Selected, job: &Job) -> Result<Option<Self>> {
+        let mut wanted = Vec::new();
+        let mut missing_summary = None;
+        let mut is_likely_empty = false;
+        for &test in &selected.tests {
+            let Some(probe) = Probe::of(test, &selected, job) else { continue };
+            if let Some(range) = probe.bloom_filter_range() {
+                wanted.push((Index::BloomFilter(test), range));
+            } else if let Some(values) = probe.sought_values().filter(|_| probe.has_rare_values()) {
+                let summary = Summary::of(&selected, probe.field, &job.columns[probe.column].data_type);
+                match summary.as_ref().and_then(|summary| summary.may_hold(&values, job)) {
+                    Some(false) => return Ok(skip(&selected, job)),
+                    Some(true) => {}
+                    None => {
+                        is_likely_empty = true;
+                        let summary = summary.filter(|summary| summary.is_wanted(&selected, job));
+                        missing_summary = missing_summary.or(summary.map(|summary| (test, summary)));
+                    }
+                }
+            }
+            if let Some((bounds, places)) = probe.page_index_ranges() {
+                wanted.extend([(Index::PageBounds(test), bounds), (Index::PagePlaces, places)]);
+            }
         }
-        if let Some(pages) = probe.pages_that_may_match()? {
-            let mut touched = vec![false; count];
-            pages
-                .iter()
-                .for_each(|rows| touched[rows.start / batch_rows..rows.end.div_ceil(batch_rows)].fill(true));
-            wanted = &wanted & &BooleanBuffer::from(touched);
+        // Only the first test sees every row. A comparison with constants cannot fail, so it may move up.
+        if let Some((first, _)) = &missing_summary {
+            selected.tests.sort_by_key(|test| test != first);
         }
+        let (indexes, ranges): (Vec<_>, Vec<_>) = wanted.into_iter().unzip();
+        let held = job.memory.hold(ranges.iter().map(|range| (range.end - range.start) as usize).sum())?;
+        let blocks = job.blocks.request(&Origin::Opened(selected.footer.clone()), &ranges);
+        let indexes = indexes.into_iter().zip(blocks).collect();
+        let missing_summary = missing_summary.map(|(_, summary)| summary);
+        Ok(Some(Self { selected, indexes, missing_summary, is_likely_empty, _held: held }))
     }
-    Ok(wanted)
+
+    pub fn file(&self) -> &FileId {
+        &self.selected.footer.file
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.indexes.iter().all(|(_, block)| block.is_ready())
+    }
+
+    /// Waits for the indexes. `None` if they rule out every row.
+    pub fn finish(self, job: &Job) -> Result<Option<Narrowed>> {
+        let Self { selected, indexes, missing_summary, is_likely_empty, _held } = self;
+        let batch_rows = selected.batch_rows(job);
+        let mut batches = BooleanBuffer::new_set(selected.rows().div_ceil(batch_rows));
+        let origin = Origin::Opened(selected.footer.clone());
+        // Of what is cached, only the tail has not been checked before.
+        let forget_tail = |_: &_| job.blocks.forget(origin.file(), std::iter::empty());
+        let take = |block| job.blocks.take(&origin, block).inspect_err(forget_tail);
+        let probe = |test| Probe::of(test, &selected, job).expect("the test has been probed before");
+        let mut indexes = indexes.into_iter();
+        while let Some((index, block)) = indexes.next() {
+            match index {
+                Index::BloomFilter(test) => {
+                    if probe(test).is_ruled_out_by(&take(block)?) {
+                        return Ok(skip(&selected, job));
+                    }
+                }
+                Index::PageBounds(test) => {
+                    let (_, places) = indexes.next().expect("a page index has two parts");
+                    if let Some(pages) = probe(test).pages_that_may_match(&take(block)?, &take(places)?) {
+                        batches = &batches & &batches_of(&pages, batch_rows, batches.len());
+                    }
+                }
+                Index::PagePlaces => {}
+            }
+        }
+        if batches.count_set_bits() == 0 {
+            return Ok(skip(&selected, job));
+        }
+        let (ahead, held_bytes) = selected.read_ahead(job);
+        Ok(Some(Narrowed {
+            selected,
+            batch_rows,
+            batches,
+            missing_summary,
+            is_likely_empty,
+            ahead,
+            held_bytes,
+        }))
+    }
+}
+
+/// Records that the row group is not read.
+fn skip<T>(selected: &Selected, job: &Job) -> Option<T> {
+    job.resources.record_skipped(job.stored_bytes(&selected.footer, selected.group));
+    None
+}
+
+/// Which of `count` batches hold any of `rows`.
+fn batches_of(rows: &[Range<usize>], batch_rows: usize, count: usize) -> BooleanBuffer {
+    let mut touched = vec![false; count];
+    for rows in rows {
+        touched[rows.start / batch_rows..rows.end.div_ceil(batch_rows)].fill(true);
+    }
+    touched.into()
 }
 
 impl<'a> Probe<'a> {
@@ -70,24 +195,56 @@ impl<'a> Probe<'a> {
         Some(Self { job, selected, predicate, column, field, leaf, chunk })
     }
 
-    fn bloom_filter_rules_out(&self) -> Result<bool> {
-        let values = match (&self.predicate.kind, self.predicate.operands.as_slice()) {
-            (
-                ExpressionKind::Binary(BinaryOperator::Equal) | ExpressionKind::InList,
-                [column, values @ ..],
-            ) if column.as_column().is_some() => values,
-            _ => return Ok(false),
-        };
-        let values: Option<Vec<_>> = values.iter().map(|value| self.as_stored(value.as_literal()?)).collect();
-        let (Some(values), Some(start), Some(length)) =
-            (values, self.chunk.bloom_filter_offset(), self.chunk.bloom_filter_length())
+    /// `None` unless the predicate passes only rows that equal one of some constants.
+    fn sought_values(&self) -> Option<Vec<&'a ScalarValue>> {
+        let (ExpressionKind::Binary(BinaryOperator::Equal) | ExpressionKind::InList, [column, values @ ..]) =
+            (&self.predicate.kind, self.predicate.operands.as_slice())
         else {
-            return Ok(false);
+            return None;
         };
-        let bytes = self.fetch(Some(start as u64..(start as u64).saturating_add(length as u64)))?;
-        let filter =
-            bytes.and_then(|bytes| Sbbf::from_bytes(&bytes).ok()).filter(|filter| filter.num_blocks() > 0);
-        Ok(filter.is_some_and(|filter| !values.iter().any(|value| filter.check(value.as_slice()))))
+        column.as_column()?;
+        let data_type = &self.job.columns[self.column].data_type;
+        values
+            .iter()
+            .map(|value| value.as_literal().filter(|value| value.data_type() == *data_type))
+            .collect()
+    }
+
+    fn has_rare_values(&self) -> bool {
+        self.chunk.compressed_size() / RARE_VALUE_BYTES >= self.chunk.num_values()
+    }
+
+    fn sought_bytes(&self) -> Option<Vec<Vec<u8>>> {
+        self.sought_values()?.into_iter().map(|value| self.as_stored(value)).collect()
+    }
+
+    /// `None` unless the file has a filter that may rule the row group out.
+    fn bloom_filter_range(&self) -> Option<Range<u64>> {
+        let start = self.chunk.bloom_filter_offset()? as u64;
+        let length = self.chunk.bloom_filter_length()? as u64;
+        // A tiny filter holds few values, each of which is probably there. That is not worth a short
+        // query's round trip.
+        let is_tiny = length < self.selected.rows() as u64 / 256;
+        if is_tiny && self.job.blocks.kind() == ScanKind::Short {
+            return None;
+        }
+        self.sought_bytes()?;
+        self.sound(start..start.saturating_add(length))
+    }
+
+    fn page_index_ranges(&self) -> Option<(Range<u64>, Range<u64>)> {
+        Some((self.sound(self.chunk.column_index_range()?)?, self.sound(self.chunk.offset_index_range()?)?))
+    }
+
+    fn sound(&self, range: Range<u64>) -> Option<Range<u64>> {
+        let is_within_file = !range.is_empty() && range.end <= self.selected.footer.file.bytes;
+        (is_within_file && range.end - range.start <= LARGEST_INDEX_BYTES).then_some(range)
+    }
+
+    fn is_ruled_out_by(&self, bloom_filter: &[u8]) -> bool {
+        let filter = Sbbf::from_bytes(bloom_filter).ok().filter(|filter| filter.num_blocks() > 0);
+        let (Some(filter), Some(values)) = (filter, self.sought_bytes()) else { return false };
+        !values.iter().any(|value| filter.check(value.as_slice()))
     }
 
     /// The bytes that the writer hashed. Floats are left out, since equal ones may differ in bits.
@@ -109,23 +266,18 @@ impl<'a> Probe<'a> {
         }
     }
 
-    /// `None` if there is no index to tell.
-    fn pages_that_may_match(&self) -> Result<Option<Vec<Range<usize>>>> {
-        let Some(values) = self.fetch(self.chunk.column_index_range())? else { return Ok(None) };
-        let Some(places) = self.fetch(self.chunk.offset_index_range())? else { return Ok(None) };
-        let pages = || {
-            let values = decode_column_index(&values, self.chunk.column_type()).ok()?;
-            let index = PageIndex { values, places: decode_offset_index(&places).ok()? };
-            let mut starts: Vec<_> =
-                index.places.page_locations().iter().map(|page| page.first_row_index as usize).collect();
-            starts.push(self.selected.rows());
-            let bounds = self.page_bounds(&index).filter(|bounds| bounds.min.len() + 1 == starts.len())?;
-            let wanted =
-                Outcomes::of_filter(Some(self.predicate), starts.len() - 1, &|_| bounds.clone()).may_be_true;
-            (starts[0] == 0 && starts.is_sorted())
-                .then(|| wanted.set_indices().map(|page| starts[page]..starts[page + 1]).collect())
-        };
-        Ok(pages())
+    /// The rows of those pages. `None` if the index does not make sense.
+    fn pages_that_may_match(&self, values: &[u8], places: &[u8]) -> Option<Vec<Range<usize>>> {
+        let values = decode_column_index(values, self.chunk.column_type()).ok()?;
+        let index = PageIndex { values, places: decode_offset_index(places).ok()? };
+        let mut starts: Vec<_> =
+            index.places.page_locations().iter().map(|page| page.first_row_index as usize).collect();
+        starts.push(self.selected.rows());
+        let bounds = self.page_bounds(&index).filter(|bounds| bounds.min.len() + 1 == starts.len())?;
+        let wanted =
+            Outcomes::of_filter(Some(self.predicate), starts.len() - 1, &|_| bounds.clone()).may_be_true;
+        (starts[0] == 0 && starts.is_sorted())
+            .then(|| wanted.set_indices().map(|page| starts[page]..starts[page + 1]).collect())
     }
 
     fn page_bounds(&self, index: &PageIndex) -> Option<Bounds> {
@@ -149,18 +301,6 @@ impl<'a> Probe<'a> {
             may_have_values: BooleanBuffer::new_set(count),
         };
         Some(bounds.allowing_for_nans(&BooleanBuffer::new_set(count)))
-    }
-
-    fn fetch(&self, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
-        let (reader, footer) = (&self.job.reader, &self.selected.footer);
-        let is_sound = |range: &Range<u64>| {
-            !range.is_empty()
-                && range.end <= footer.file.bytes
-                && range.end - range.start <= LARGEST_INDEX_BYTES
-        };
-        let Some(range) = range.filter(is_sound) else { return Ok(None) };
-        let read = footer.read_range(&reader.storage, range.clone());
-        self.job.resources.wait(reader.windows.get_or_load((footer.file.clone(), range), read)).map(Some)
     }
 }
 

@@ -1,7 +1,9 @@
-//! Turns splits into batches: one row group is decoded while the next one's bytes arrive.
+//! Turns splits into batches: one row group is decoded while later ones' bytes arrive.
 
 mod group;
 mod indexes;
+mod prefetch;
+mod summary;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,22 +13,24 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::BatchCoalescer;
 use arrow::datatypes::SchemaRef;
 use crossdock_expression::Evaluator;
-use crossdock_plan::{BATCH_ROWS, Expression, FileSplit, KeyFilter, Scan, TableColumn, schema_of};
+use crossdock_plan::{
+    BATCH_ROWS, Expression, ExpressionKind, FileSplit, KeyFilter, Scan, TableColumn, UnaryOperator, schema_of,
+};
 use crossdock_protocol::Result;
-use crossdock_resources::{AbortOnDropHandle, Resources};
+use crossdock_resources::Resources;
 use group::{Group, Selected};
+use prefetch::Prefetcher;
 
+use crate::cache::ScanKind;
 use crate::deletes::Deletes;
+use crate::fetch::Blocks;
 use crate::memory::Memory;
 use crate::prune::Outcomes;
 use crate::{Footer, Reader};
 
-/// How many splits' footers are fetched ahead. It matters when files are small.
-const FOOTERS_AHEAD: usize = 4;
-
 /// What is the same for every row group of a scan.
 struct Job {
-    reader: Reader,
+    blocks: Blocks,
     resources: Resources,
     memory: Memory,
     columns: Vec<TableColumn>,
@@ -54,18 +58,10 @@ enum TestKind {
 pub(crate) struct Scanner {
     job: Job,
     deletes: Deletes,
-    splits: std::vec::IntoIter<FileSplit>,
-    footers: VecDeque<(FileSplit, Pending)>,
-    selected: VecDeque<Selected>,
+    prefetcher: Prefetcher,
     current: Option<Group>,
-    next: Option<Group>,
     /// Gathers what a selective filter leaves of each batch.
     remnants: BatchCoalescer,
-}
-
-enum Pending {
-    Cached(Arc<Footer>),
-    Fetching(AbortOnDropHandle<Result<Arc<Footer>>>),
 }
 
 impl Scanner {
@@ -89,18 +85,16 @@ impl Scanner {
         let memory = Memory::new(resources.reservation("a scan"));
         let deletes = Deletes::new(&reader, scan, &splits, &resources, &memory);
         let (columns, output) = (scan.columns.clone(), scan.output.clone());
-        let job = Job { reader, resources, memory, columns, tests, output, schema };
-        let (footers, selected) = (VecDeque::new(), VecDeque::new());
-        Ok(Self {
-            job,
-            deletes,
-            splits: splits.into_iter(),
-            footers,
-            selected,
-            current: None,
-            next: None,
-            remnants,
-        })
+        let kind = match &reader.pages {
+            Some(_) => ScanKind::Short,
+            None if scan.filter.iter().flat_map(Expression::conjuncts).any(is_selective) => {
+                ScanKind::Filtered
+            }
+            None => ScanKind::Full,
+        };
+        let blocks = Blocks::new(reader, resources.clone(), kind);
+        let job = Job { blocks, resources, memory, columns, tests, output, schema };
+        Ok(Self { job, deletes, prefetcher: Prefetcher::new(splits), current: None, remnants })
     }
 
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
@@ -110,12 +104,13 @@ impl Scanner {
                 return Ok(Some(batch));
             }
             let Some(group) = &mut self.current else {
-                self.open_next_group()?;
+                self.current = self.prefetcher.next_group(&self.job)?;
                 if self.current.is_none() {
                     return Ok(None);
                 }
                 continue;
             };
+            self.prefetcher.advance(&self.job)?;
             match group.read(&self.job, &mut self.deletes)? {
                 Some(batch) if batch.num_rows() == 0 => {}
                 Some(batch) if batch.num_rows() * 4 >= group.latest_rows() && self.remnants.is_empty() => {
@@ -127,44 +122,23 @@ impl Scanner {
                         self.remnants.finish_buffered_batch()?;
                     }
                 }
-                None => {
-                    self.current = None;
-                    self.remnants.finish_buffered_batch()?;
-                }
+                None => self.finish_group()?,
             }
         }
     }
 
-    fn open_next_group(&mut self) -> Result<()> {
-        self.current = self.next.take();
-        if self.current.is_none() && self.find_selected()? {
-            self.current =
-                self.selected.pop_front().map(|selected| Group::open(selected, &self.job)).transpose()?;
+    fn finish_group(&mut self) -> Result<()> {
+        if let Some(group) = self.current.take() {
+            self.prefetcher.note_finished(&group);
+            group.finish(&self.job);
         }
-        let spare_bytes = self.job.memory.spare_bytes().min(self.job.resources.memory_bytes() / 8);
-        if self.find_selected()? && self.selected[0].first_windows_bytes(&self.job) <= spare_bytes {
-            self.next =
-                self.selected.pop_front().map(|selected| Group::open(selected, &self.job)).transpose()?;
-        }
-        Ok(())
+        Ok(self.remnants.finish_buffered_batch()?)
     }
+}
 
-    /// Reads footers until some row group is worth reading. False if there is none left.
-    fn find_selected(&mut self) -> Result<bool> {
-        while self.selected.is_empty() {
-            let splits = self.splits.by_ref().take(FOOTERS_AHEAD - self.footers.len());
-            self.footers.extend(splits.map(|split| (split.clone(), self.job.request_footer(split))));
-            let Some((split, pending)) = self.footers.pop_front() else {
-                return Ok(false);
-            };
-            let footer = match pending {
-                Pending::Cached(footer) => footer,
-                Pending::Fetching(fetch) => self.job.resources.join(fetch)?,
-            };
-            self.selected = self.job.select(&footer, &split);
-        }
-        Ok(true)
-    }
+/// The optimizer adds `IS NOT NULL` to the scans of a join, though they read whole tables.
+fn is_selective(predicate: &Expression) -> bool {
+    predicate.kind != ExpressionKind::Unary(UnaryOperator::IsNotNull)
 }
 
 impl Iterator for Scanner {
@@ -176,21 +150,6 @@ impl Iterator for Scanner {
 }
 
 impl Job {
-    fn has_predicate(&self) -> bool {
-        self.tests.iter().any(|test| matches!(test.kind, TestKind::Predicate { .. }))
-    }
-
-    fn request_footer(&self, split: FileSplit) -> Pending {
-        if let Some(footer) = self.reader.footers.get(&split.file) {
-            return Pending::Cached(footer);
-        }
-        let reader = self.reader.clone();
-        Pending::Fetching(self.resources.spawn(async move {
-            let footer = reader.footer(&split.file).await;
-            footer.map_err(|error| error.context(format_args!("cannot read {}", split.file)))
-        }))
-    }
-
     /// The compressed size of this scan's columns in one row group.
     fn stored_bytes(&self, footer: &Footer, group: usize) -> u64 {
         let fields = self.columns.iter().filter_map(|column| footer.locate(column));

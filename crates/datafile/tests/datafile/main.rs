@@ -3,6 +3,7 @@
 mod caching;
 mod damage;
 mod decoding;
+mod fetching;
 mod fixture;
 mod pruning;
 mod writing;

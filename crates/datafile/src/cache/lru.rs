@@ -62,6 +62,14 @@ impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
         }
     }
 
+    pub(crate) fn remove(&self, key: &K) {
+        let state = &mut *self.state.lock();
+        if let Some(entry) = state.entries.remove(key) {
+            state.by_last_use.remove(&entry.last_use);
+            state.bytes -= entry.bytes;
+        }
+    }
+
     pub(crate) fn count(&self) -> usize {
         self.state.lock().entries.values().filter(|entry| entry.value.initialized()).count()
     }

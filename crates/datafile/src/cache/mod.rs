@@ -1,0 +1,152 @@
+//! The table cache: bytes of table files, exactly as they are stored, in memory and on the local disk.
+//!
+//! - `lru` is the memory tier. It is small, and takes only what short queries read and small files.
+//! - `disk` is the large tier, and outlasts the process. The kernel keeps its busiest files in whatever
+//!   memory the machine has to spare.
+//! - `ranking` decides what the disk tier admits and evicts, so that a large scan cannot flush it.
+//!
+//! Entries are named by a file's identity, so none can be out of date. No answer needs the cache:
+//! whatever goes wrong with an entry, the caller sees a miss.
+
+mod disk;
+mod lru;
+mod ranking;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use aws_lc_rs::digest::{SHA256, digest};
+use bytes::Bytes;
+use crossdock_protocol::FileId;
+
+use self::disk::Disk;
+pub use self::lru::Cache;
+use crate::Footer;
+use crate::fetch::Downloads;
+
+/// Change this when an entry's meaning changes. Entries on disk from before are then never found.
+const FORMAT_VERSION: u8 = 1;
+
+/// A file this small stays in memory whoever reads it, since every task of a join may read all of it.
+const SMALL_FILE_BYTES: u64 = 16 << 20;
+
+/// One for each process. Clones share everything.
+#[derive(Clone)]
+pub struct TableCache {
+    pub(crate) footers: Arc<Cache<FileId, Arc<Footer>>>,
+    pub(crate) downloads: Arc<Downloads>,
+    memory: Arc<Cache<Key, Bytes>>,
+    memory_bytes: usize,
+    disk: Option<Arc<Disk>>,
+}
+
+/// The name of an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Key([u8; 16]);
+
+/// The kind of scan that reads an entry, which tells how likely the entry is to be read again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ScanKind {
+    Short,
+    /// A heavy query's scan that has a filter.
+    Filtered,
+    /// A heavy query's pass over a whole table.
+    Full,
+}
+
+pub(crate) enum Found {
+    InMemory(Bytes),
+    /// It may be gone, or prove damaged, by the time that it is read.
+    OnDisk,
+}
+
+impl TableCache {
+    /// Takes at most `memory_bytes`, with the disk tier's index and its queue of writes.
+    pub fn in_memory(memory_bytes: usize) -> Self {
+        Self {
+            footers: Arc::new(Cache::new(memory_bytes / 4, |footer| footer.memory_bytes())),
+            downloads: Arc::default(),
+            memory: Arc::new(Cache::new(memory_bytes / 2, Bytes::len)),
+            memory_bytes,
+            disk: None,
+        }
+    }
+
+    /// Adds a disk tier, with whatever an earlier process left in `folder`. The default limit is half
+    /// of the free disk. If the folder cannot be used, there is only a warning.
+    pub fn with_disk(self, folder: PathBuf, limit_bytes: Option<u64>) -> Self {
+        let opened = Disk::open(folder.clone(), limit_bytes, self.memory_bytes / 4);
+        if let Err(error) = &opened {
+            tracing::warn!(folder = %folder.display(), %error, "table data will not be cached on disk");
+        }
+        Self { disk: opened.ok(), ..self }
+    }
+
+    /// What the disk tier holds.
+    pub fn disk_bytes(&self) -> u64 {
+        self.disk.as_ref().map_or(0, |disk| disk.bytes())
+    }
+
+    /// Counts as one read of the entry, whether or not it is there.
+    pub(crate) fn find(&self, key: Key, kind: ScanKind) -> Option<Found> {
+        let is_on_disk = self.disk.as_ref().is_some_and(|disk| disk.record_read(key, kind));
+        let Some(bytes) = self.memory.get(&key) else { return is_on_disk.then_some(Found::OnDisk) };
+        if let Some(disk) = self.disk.as_ref().filter(|_| !is_on_disk) {
+            disk.offer(key, &bytes);
+        }
+        Some(Found::InMemory(bytes))
+    }
+
+    /// Blocks on the disk.
+    pub(crate) fn read_from_disk(&self, key: Key) -> Option<Bytes> {
+        self.disk.as_ref()?.read(key)
+    }
+
+    /// Each tier takes the entry or not, as it sees fit. This never waits for the disk.
+    pub(crate) fn offer(&self, key: Key, bytes: &Bytes, file: &FileId, kind: ScanKind) {
+        if self.suits_memory(bytes.len(), file, kind) {
+            // The caller's bytes may be a slice, which would keep a larger buffer alive uncounted.
+            self.memory.insert(key, Bytes::copy_from_slice(bytes));
+        }
+        if let Some(disk) = &self.disk {
+            disk.offer(key, bytes);
+        }
+    }
+
+    /// Whether [`Self::offer`] is likely to keep an entry of that size.
+    pub(crate) fn would_keep(&self, key: Key, bytes: usize, file: &FileId, kind: ScanKind) -> bool {
+        self.suits_memory(bytes, file, kind)
+            || self.disk.as_ref().is_some_and(|disk| disk.would_keep(key, bytes))
+    }
+
+    fn suits_memory(&self, bytes: usize, file: &FileId, kind: ScanKind) -> bool {
+        (kind == ScanKind::Short || file.bytes <= SMALL_FILE_BYTES) && bytes <= self.memory_bytes / 4
+    }
+
+    pub(crate) fn forget(&self, key: Key) {
+        self.memory.remove(&key);
+        if let Some(disk) = &self.disk {
+            disk.remove(key);
+        }
+    }
+}
+
+impl Key {
+    /// The bytes of a file in `range`.
+    pub fn of_block(file: &FileId, range: &Range<u64>) -> Self {
+        Self::of(file, range, "")
+    }
+
+    /// A Bloom filter of the column chunk in `range`, read as the type that `data_type` names.
+    pub fn of_summary(file: &FileId, range: &Range<u64>, data_type: &str) -> Self {
+        Self::of(file, range, data_type)
+    }
+
+    /// Users choose the names of files, so the hash must be one for which nobody can make a collision.
+    fn of(file: &FileId, range: &Range<u64>, variant: &str) -> Self {
+        let name = postcard::to_stdvec(&(FORMAT_VERSION, file, range, variant));
+        let hash = digest(&SHA256, &name.expect("strings and numbers can always be encoded"));
+        Self(*hash.as_ref().first_chunk().expect("SHA-256 gives 32 bytes"))
+    }
+}
