@@ -227,7 +227,7 @@ def test_a_failed_transaction_refuses_statements_until_it_ends(cluster):
 
 def test_transactions_promise_no_more_than_they_give(connection):
     with pytest.raises(errors.FeatureNotSupported):
-        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
     with pytest.raises(errors.ReadOnlySqlTransaction):
         connection.execute("BEGIN READ ONLY; CREATE USER in_a_block")
     warnings = []

@@ -1,9 +1,9 @@
-//! Adds files to a table as one new version, creating the table if need be.
+//! The new files of one statement or one load, until they are handed to a transaction.
 //!
 //! An append has a folder of its own, which is noted in the root before anything is written to it.
-//! The commit turns that note from open to committed in the same swap that moves the table's
-//! pointer. So it happens at most once, and the sweeper always knows what in the folder is waste.
+//! So the sweeper always knows what in the folder is waste, however the write ends.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use crossdock_datafile::{Footer, WrittenFile};
@@ -11,39 +11,25 @@ use crossdock_plan::{TableColumn, TableRef, WriteTarget};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{
-    DataFile, FormatVersion, Literal, PartitionSpec, Struct, TableMetadata, UnboundPartitionSpec,
-};
+use iceberg::spec::{DataFile, FormatVersion, Literal, Struct, TableMetadata};
 use uuid::Uuid;
 
-use crate::layout::{
-    NewColumn, TableDefinition, built, columns_of, name_mapping, partitioning_of, with_name_mapping,
-};
-use crate::names::{already_exists, check_name, missing, not_a_table, quoted};
+use crate::draft::{Batch, Draft};
+use crate::layout::{NewColumn, TableDefinition, columns_of, partitioning_of};
+use crate::names::{check_name, missing_schema, not_a_table};
 use crate::root::{Entry, Pointer, Root};
-use crate::snapshot::NewSnapshot;
-use crate::sweep::{Chore, Writer};
+use crate::sweep::Writer;
+use crate::transaction::Change;
 use crate::types::to_datum;
 use crate::version::CONCURRENT_READS;
-use crate::{Catalog, fit};
+use crate::{Catalog, TableChange, TableLock, Transaction, fit};
 
-/// What an append expects of its table.
-#[derive(Clone, Copy, Debug)]
-pub enum Destination<'a> {
-    Existing,
-    New(&'a TableDefinition),
-    /// If there is none, the first file defines it.
-    Either,
-}
-
-/// Dropping it before it commits deletes everything in its folder.
+/// Dropping it deletes everything in its folder, unless a transaction has taken its files.
 pub struct Append {
     catalog: Catalog,
     name: TableRef,
-    must_create: bool,
-    table_folder: String,
-    writer: Writer,
-    /// The table as the files are made for it. `None` until a new table is defined.
+    writer: Arc<Writer>,
+    /// `None` until a load has defined its new table.
     layout: Option<Layout>,
     files: Vec<DataFile>,
     /// Loaded files are not cut up, so they belong to no partition.
@@ -51,59 +37,123 @@ pub struct Append {
     has_files_without_ids: bool,
 }
 
+/// The table as the files are made for it.
 struct Layout {
     metadata: TableMetadata,
     columns: Vec<TableColumn>,
+    /// What the transaction had done to the table when the append began.
+    draft: Draft,
+}
+
+/// Why files are replaced, which decides what the change conflicts with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rewrite {
+    /// The rows stay the same.
+    Compaction,
+    /// Some rows of the removed files are changed or deleted.
+    Rows,
+    /// The change also relies on there being no other rows, as when it overwrites a table, or inserts
+    /// the rows that matched none. Of two such changes to one table, the second to commit conflicts.
+    Exclusive,
 }
 
 impl Catalog {
-    pub async fn begin_append(&self, name: &TableRef, destination: Destination<'_>) -> Result<Append> {
+    /// An append that commits by itself. If there is no such table, the first file defines it.
+    pub async fn begin_load(&self, name: &TableRef) -> Result<Append> {
         check_name(&name.name)?;
-        let mut writer = Writer::new(&self.shared);
-        let open = |root: &mut Root| {
-            let pointer = match (root.entry(name), destination) {
-                (Some(_), Destination::New(_)) => return Err(already_exists(name)),
-                (Some(Entry::View(_)), _) => return Err(not_a_table(name)),
-                (None, Destination::Existing) => return Err(missing(name)),
-                _ => root.table(name).cloned(),
-            };
-            root.schema_mut(&name.schema)?;
-            // Loads that race to create one table share its folder, so that all of them can land.
-            let rival = || root.chores.values().find_map(|chore| chore.folder_opened_for(name));
-            let folder = pointer.as_ref().map(|pointer| pointer.folder.as_str()).or_else(rival);
-            let folder = folder.map_or_else(new_table_folder, str::to_owned);
-            let chore =
-                Chore::Open { table: name.clone(), table_folder: folder.clone(), writer: writer.id() };
-            root.chores.insert(writer.folder_in(&folder), chore);
-            Ok((folder, pointer))
-        };
-        let (table_folder, pointer) = self.shared.ledger.commit(open).await?;
-        writer.discard_on_drop(Some(writer.folder_in(&table_folder)));
-        let metadata = match (pointer, destination) {
-            (Some(pointer), _) => Some(self.shared.files.metadata(&pointer.metadata).await?),
-            (None, Destination::New(definition)) => {
-                Some(definition.to_metadata(self.shared.files.storage.url_of(&table_folder))?)
+        let choose = |root: &Root| match root.entry(name) {
+            Some(Entry::Table(pointer)) => Ok((pointer.folder.clone(), None)),
+            Some(_) => Err(not_a_table(name)),
+            None if !root.schemas.contains_key(&name.schema) => Err(missing_schema(&name.schema)),
+            None => {
+                // Loads that race to create one table share its folder, so that all of them can land.
+                let rival = root.chores.values().find_map(|chore| chore.folder_opened_for(name));
+                Ok((rival.map_or_else(new_table_folder, str::to_owned), Some(name.clone())))
             }
-            (None, _) => None,
         };
-        Ok(Append {
-            catalog: self.clone(),
-            name: name.clone(),
-            must_create: matches!(destination, Destination::New(_)),
-            table_folder,
-            writer,
-            layout: metadata.map(Layout::of).transpose()?,
-            files: Vec::new(),
-            has_loaded_files: false,
-            has_files_without_ids: false,
-        })
+        let writer = Writer::open_where(&self.shared, choose).await?;
+        let pointer = self.shared.ledger.root().pointer_in(writer.table_folder()).cloned();
+        let mut append = Append::new(self, name, writer);
+        if let Some(pointer) = pointer {
+            let metadata = self.shared.files.metadata(&pointer.metadata).await?;
+            append.layout = Some(Layout::of(Draft::new(pointer.folder.clone(), &metadata), metadata)?);
+        }
+        Ok(append)
+    }
+}
+
+impl Transaction {
+    pub async fn begin_append(&self, name: &TableRef) -> Result<Append> {
+        let (folder, _) = self.locate(name)?;
+        let (writer, (draft, base)) =
+            tokio::try_join!(Writer::open(&self.catalog.shared, &folder), self.draft_of(name))?;
+        let metadata = draft.layout_on(base)?;
+        Ok(Append { layout: Some(Layout::of(draft, metadata)?), ..Append::new(&self.catalog, name, writer) })
+    }
+
+    /// Adds the files to the table. Returns the number of their rows.
+    pub fn add(&mut self, append: Append) -> Result<u64> {
+        let (mut draft, rows) = self.draft_with(append)?;
+        draft.changes_rows = true;
+        self.keep(draft).map(|()| rows)
+    }
+
+    /// Puts the append's files in the place of those with the `removed` URLs, which must have been read
+    /// in the snapshot that the append began in. Returns the number of rows added.
+    pub fn replace(&mut self, append: Append, removed: HashSet<Arc<str>>, rewrite: Rewrite) -> Result<u64> {
+        let read_sequence = append.layout.as_ref().ok_or_else(undefined)?.metadata.last_sequence_number();
+        let (mut draft, rows) = self.draft_with(append)?;
+        draft.remove(removed);
+        draft.read_sequence.get_or_insert(read_sequence);
+        draft.changes_rows |= rewrite != Rewrite::Compaction;
+        draft.is_exclusive |= rewrite == Rewrite::Exclusive;
+        self.keep(draft).map(|()| rows)
+    }
+
+    /// Waits for others who hold this lock on the table. It protects nothing, since a commit checks for
+    /// itself. It lets statements that would conflict run one after another instead.
+    pub async fn wait_for_table(&self, name: &TableRef) -> Result<TableLock> {
+        let (folder, _) = self.locate(name)?;
+        Ok(self.catalog.shared.rewrites.lock(&folder).await)
+    }
+
+    fn draft_with(&self, append: Append) -> Result<(Draft, u64)> {
+        let Append { writer, layout, mut files, has_loaded_files, has_files_without_ids, .. } = append;
+        let layout = layout.ok_or_else(undefined)?;
+        let mut draft =
+            self.changes.drafts.get(writer.table_folder()).map_or(layout.draft, |draft| Draft::clone(draft));
+        let is_partitioned =
+            !has_loaded_files || layout.metadata.default_partition_spec().fields().is_empty();
+        if has_files_without_ids && !matches!(draft.changes.last(), Some(TableChange::MapNames)) {
+            draft.changes.push(TableChange::MapNames);
+        }
+        if !is_partitioned {
+            draft.changes.push(TableChange::AllowUnpartitioned);
+        }
+        files.retain(|file| file.record_count() > 0);
+        let rows = files.iter().map(DataFile::record_count).sum();
+        draft.batches.push(Arc::new(Batch { writer, files, is_partitioned }));
+        draft.has_snapshot = true;
+        Ok((draft, rows))
     }
 }
 
 impl Append {
+    fn new(catalog: &Catalog, name: &TableRef, writer: Arc<Writer>) -> Self {
+        Self {
+            catalog: catalog.clone(),
+            name: name.clone(),
+            writer,
+            layout: None,
+            files: Vec::new(),
+            has_loaded_files: false,
+            has_files_without_ids: false,
+        }
+    }
+
     /// Where its data files go.
     pub fn folder(&self) -> String {
-        self.writer.folder_in(&self.table_folder)
+        self.writer.folder().to_owned()
     }
 
     /// `None` until the table is defined.
@@ -117,7 +167,7 @@ impl Append {
 
     /// How a query should write the files for [`Self::add_written_files`].
     pub fn target(&self) -> Result<WriteTarget> {
-        let Layout { metadata, columns } = self.layout.as_ref().ok_or_else(undefined)?;
+        let Layout { metadata, columns, .. } = self.layout.as_ref().ok_or_else(undefined)?;
         let partitioning = partitioning_of(metadata.default_partition_spec(), columns)?;
         Ok(WriteTarget { folder: self.folder(), columns: columns.clone(), partitioning })
     }
@@ -137,9 +187,10 @@ impl Append {
                 data_type: field.data_type().clone(),
                 not_null: false,
             });
-            let definition = TableDefinition { columns: columns.collect(), partitioning: Vec::new() };
-            self.layout =
-                Some(Layout::of(definition.to_metadata(files.storage.url_of(&self.table_folder))?)?);
+            let definition = TableDefinition { columns: columns.collect(), ..TableDefinition::default() };
+            let folder = self.writer.table_folder().to_owned();
+            let metadata = definition.to_metadata(files.storage.url_of(&folder))?;
+            self.layout = Some(Layout::of(Draft::of_new_table(folder, metadata.clone()), metadata)?);
         }
         self.has_loaded_files = true;
         self.add(&footer, Struct::empty())
@@ -168,7 +219,7 @@ impl Append {
     }
 
     fn add(&mut self, footer: &Footer, partition: Struct) -> Result<()> {
-        let Layout { metadata, columns } = self.layout.as_ref().ok_or_else(undefined)?;
+        let Layout { metadata, columns, .. } = self.layout.as_ref().ok_or_else(undefined)?;
         fit::check(footer, metadata.current_schema(), columns)?;
         let url = footer.file.url.to_string();
         self.files.push(fit::describe(footer, url, metadata.current_schema(), columns, partition)?);
@@ -177,91 +228,29 @@ impl Append {
         Ok(())
     }
 
-    /// Returns the number of rows added, once they are durable.
+    /// Commits a load. Returns the number of rows added, once they are durable.
     pub fn commit(self) -> BoxFuture<'static, Result<u64>> {
         Box::pin(async move {
-            let shared = self.catalog.shared.clone();
-            let outcome = self.write_and_commit().await;
-            if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
-                // A successor deletes its predecessor's unfinished writes. Then nothing is damaged:
-                // we were replaced.
-                shared.ledger.confirm_current().await?;
+            let mut transaction = self.catalog.transaction();
+            if self.layout.as_ref().ok_or_else(undefined)?.draft.is_of_new_table() {
+                let table = Entry::Table(Arc::new(Pointer::unsaved(self.writer.table_folder())));
+                let name = (self.name.schema.clone(), self.name.name.clone());
+                transaction.changes_mut()?.names.insert(name, Change { before: None, after: Some(table) });
             }
-            outcome
+            let rows = transaction.add(self)?;
+            transaction.commit().await.map(|()| rows)
         })
-    }
-
-    async fn write_and_commit(mut self) -> Result<u64> {
-        let (shared, folder) = (self.catalog.shared.clone(), self.folder());
-        let (planned, spec) = self.prepared(self.layout.as_ref().ok_or_else(undefined)?.metadata.clone())?;
-        let rows = self.files.iter().map(DataFile::record_count).sum();
-        let files = std::mem::take(&mut self.files);
-        let snapshot =
-            NewSnapshot::write(&shared.files, &folder, planned.current_schema(), &spec, files).await?;
-
-        let turn = shared.ledger.table_turn().await?;
-        let pointer = self.check_open(&shared.ledger.root())?;
-        let (base, spec_now) = match &pointer {
-            Some(pointer) => self.prepared(shared.files.metadata(&pointer.metadata).await?)?,
-            None => (planned.clone(), spec.clone()),
-        };
-        if base.current_schema().as_struct() != planned.current_schema().as_struct() || spec_now != spec {
-            let message = format!("the columns of {} were changed meanwhile", quoted(&self.name));
-            return Err(ErrorKind::Conflict.with(message));
-        }
-        let manifests = snapshot.manifest_urls();
-        let metadata = snapshot.add_to(base, pointer.as_deref()).await?;
-        // From here on only the root can say whether the files are wanted.
-        self.writer.discard_on_drop(None);
-        let commit = turn.commit(|root| {
-            self.check_open(root)?;
-            root.swap_table(&self.name, pointer.as_deref(), &self.table_folder, &metadata)?;
-            root.chores.insert(folder.clone(), Chore::Committed { manifests: manifests.clone() });
-            Ok(rows)
-        });
-        commit.await
-    }
-
-    /// Gives the table what it needs to hold these files. Also returns their partition spec.
-    fn prepared(&self, mut metadata: TableMetadata) -> Result<(TableMetadata, PartitionSpec)> {
-        if self.has_files_without_ids {
-            let known = name_mapping(&metadata)?;
-            metadata = with_name_mapping(metadata, known)?;
-        }
-        let mut spec = metadata.default_partition_spec().clone();
-        if self.has_loaded_files && !spec.fields().is_empty() {
-            metadata = built(
-                metadata.into_builder(None).add_partition_spec(UnboundPartitionSpec::builder().build()),
-            )?;
-            let plain = metadata.partition_specs_iter().find(|spec| spec.fields().is_empty());
-            spec =
-                plain.cloned().ok_or_else(|| ErrorKind::Internal.with("a partition spec was not added"))?;
-        }
-        Ok((metadata, PartitionSpec::clone(&spec)))
-    }
-
-    /// Returns the table's pointer, if it has one.
-    fn check_open(&self, root: &Root) -> Result<Option<Arc<Pointer>>> {
-        let pointer = root.table(&self.name);
-        if !matches!(root.chores.get(&self.folder()), Some(Chore::Open { .. })) {
-            let message = format!("table {} was dropped or renamed meanwhile", quoted(&self.name));
-            Err(ErrorKind::UndefinedTable.with(message))
-        } else if pointer.is_some_and(|pointer| self.must_create || pointer.folder != self.table_folder) {
-            Err(already_exists(&self.name))
-        } else {
-            Ok(pointer.cloned())
-        }
     }
 }
 
 impl Layout {
-    fn of(metadata: TableMetadata) -> Result<Self> {
+    fn of(draft: Draft, metadata: TableMetadata) -> Result<Self> {
         if metadata.format_version() != FormatVersion::V2 {
             return Err(
                 ErrorKind::Unsupported.with("only tables of Iceberg's format version 2 can be written to")
             );
         }
-        Ok(Self { columns: columns_of(&metadata, metadata.current_schema())?, metadata })
+        Ok(Self { columns: columns_of(&metadata, metadata.current_schema())?, metadata, draft })
     }
 }
 

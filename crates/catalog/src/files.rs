@@ -2,6 +2,7 @@
 //!
 //! The `iceberg` crate encodes them in memory, and never touches the store itself.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,9 +12,10 @@ use crossdock_storage::Storage;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::io::FileIO;
 use iceberg::spec::{
-    DataFile, FormatVersion, ManifestFile, ManifestList, ManifestListWriter, ManifestWriterBuilder,
-    PartitionSpec, SchemaRef, Snapshot, TableMetadata,
+    FormatVersion, ManifestEntry, ManifestFile, ManifestList, ManifestListWriter, ManifestMetadata,
+    ManifestStatus, ManifestWriter, ManifestWriterBuilder, PartitionSpec, SchemaRef, Snapshot, TableMetadata,
 };
+use parking_lot::Mutex;
 use uuid::Uuid;
 
 use crate::manifest::Manifest;
@@ -29,28 +31,55 @@ pub(crate) struct Files {
     /// What the ids of the table's files have in common.
     pub version: FileVersion,
     manifests: Arc<Cache<(FileVersion, String), Arc<Manifest>>>,
+    /// If set, what is written stays here, by path. It is how a transaction reads its own writes.
+    memory: Option<Arc<Mutex<HashMap<String, Bytes>>>>,
 }
 
 impl Files {
     pub fn new(storage: Storage, reader: Reader) -> Self {
         let manifests = Cache::new(MANIFEST_CACHE_BYTES, |manifest: &Arc<Manifest>| manifest.memory_bytes());
-        Self { storage, reader, version: FileVersion::Unique, manifests: Arc::new(manifests) }
+        Self { storage, reader, version: FileVersion::Unique, manifests: Arc::new(manifests), memory: None }
+    }
+
+    /// A view of the same files whose writes never reach the store.
+    pub fn writing_to_memory(&self) -> Self {
+        Self { memory: Some(Arc::default()), ..self.clone() }
+    }
+
+    pub fn in_memory(&self, path: &str) -> Option<Bytes> {
+        self.memory.as_ref()?.lock().get(path).cloned()
+    }
+
+    async fn get(&self, path: &str) -> Result<Bytes> {
+        match self.in_memory(path) {
+            Some(bytes) => Ok(bytes),
+            None => self.storage.get(path).await,
+        }
+    }
+
+    pub async fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
+        let Some(memory) = &self.memory else { return self.storage.put(path, bytes).await };
+        memory.lock().insert(path.to_owned(), bytes);
+        Ok(())
     }
 
     /// The whole of a file that a table's metadata names.
     pub async fn read(&self, url: &str) -> Result<Bytes> {
+        if let Some(bytes) = self.storage.path_of(url).and_then(|path| self.in_memory(path)) {
+            return Ok(bytes);
+        }
         let (store, path) = self.storage.resolve(url)?;
         store.get(path).await
     }
 
     pub async fn metadata(&self, path: &str) -> Result<TableMetadata> {
-        serde_json::from_slice(&self.storage.get(path).await?).map_err(|error| damaged(path, error))
+        serde_json::from_slice(&self.get(path).await?).map_err(|error| damaged(path, error))
     }
 
     pub async fn write_metadata(&self, path: &str, metadata: &TableMetadata) -> Result<()> {
         let bytes = serde_json::to_vec(metadata)
             .map_err(|error| ErrorKind::InvalidArgument.with(error.to_string()))?;
-        self.storage.put(path, bytes.into()).await
+        self.put(path, bytes.into()).await
     }
 
     /// For metadata that comes with no snapshot of ours. Returns the new file's path.
@@ -85,7 +114,7 @@ impl Files {
             writer.close().await?;
             memory.new_input(url)?.read().await
         };
-        self.storage.put(path_of(&self.storage, url)?, encode.await.map_err(refused)?).await
+        self.put(path_of(&self.storage, url)?, encode.await.map_err(refused)?).await
     }
 
     pub async fn manifest(&self, url: &str) -> Result<Arc<Manifest>> {
@@ -98,14 +127,39 @@ impl Files {
         self.manifests.get_or_load((self.version.clone(), url.to_owned()), load).await
     }
 
-    /// Its files take their sequence number from whichever snapshot adds it.
+    /// The whole entries of a manifest's live files, with what they inherit from `listed` filled in.
+    /// This is far slower than [`Self::manifest`], and only for rewriting them.
+    pub async fn live_entries(
+        &self,
+        listed: &ManifestFile,
+    ) -> Result<(ManifestMetadata, Vec<ManifestEntry>)> {
+        let url = listed.manifest_path.as_str();
+        let bytes = self.read(url).await?;
+        let decoded = tokio::task::spawn_blocking(move || iceberg::spec::Manifest::parse_avro(&bytes)).await;
+        let decoded = decoded.map_err(|error| damaged(url, error))?;
+        let (entries, metadata) = decoded.map_err(|error| damaged(url, error))?.into_parts();
+        let mut entries: Vec<_> =
+            entries.into_iter().filter(|entry| entry.is_alive()).map(Arc::unwrap_or_clone).collect();
+        for entry in &mut entries {
+            entry.snapshot_id.get_or_insert(listed.added_snapshot_id);
+            let sequence_number = *entry.sequence_number.get_or_insert(listed.sequence_number);
+            entry.file_sequence_number.get_or_insert(sequence_number);
+        }
+        let counts = listed.added_files_count.zip(listed.existing_files_count);
+        if counts.is_some_and(|(added, existing)| added as usize + existing as usize != entries.len()) {
+            return Err(damaged(url, "it names fewer or more files than its list says"));
+        }
+        Ok((metadata, entries))
+    }
+
+    /// Added files take their sequence number from whichever snapshot adds the manifest.
     pub async fn write_manifest(
         &self,
         folder: &str,
         snapshot_id: i64,
         schema: &SchemaRef,
         spec: &PartitionSpec,
-        files: Vec<DataFile>,
+        entries: Vec<ManifestEntry>,
     ) -> Result<ManifestFile> {
         let path = format!("{folder}/manifest-{}.avro", Uuid::new_v4());
         let (memory, url) = (FileIO::new_with_memory(), self.storage.url_of(&path));
@@ -118,14 +172,30 @@ impl Files {
         let runtime = tokio::runtime::Handle::current();
         let encode = async move {
             let mut writer = builder.build_v2_data();
-            files.into_iter().try_for_each(|file| writer.add_file(file, -1))?;
+            entries.into_iter().try_for_each(|entry| add_entry(&mut writer, entry))?;
             Ok((writer.write_manifest_file().await?, memory.new_input(&url)?.read().await?))
         };
         let encoded = tokio::task::spawn_blocking(move || runtime.block_on(encode)).await;
         let (manifest, bytes) =
             encoded.map_err(|error| ErrorKind::Internal.with(error.to_string()))?.map_err(refused)?;
-        self.storage.put(&path, bytes).await?;
+        self.put(&path, bytes).await?;
         Ok(manifest)
+    }
+}
+
+fn add_entry(writer: &mut ManifestWriter, entry: ManifestEntry) -> iceberg::Result<()> {
+    let ManifestEntry { status, snapshot_id, sequence_number, file_sequence_number, data_file } = entry;
+    match (status, snapshot_id.zip(sequence_number)) {
+        (ManifestStatus::Existing, Some((snapshot_id, sequence_number))) => {
+            writer.add_existing_file(data_file, snapshot_id, sequence_number, file_sequence_number)
+        }
+        (ManifestStatus::Deleted, Some((_, sequence_number))) => {
+            writer.add_delete_file(data_file, sequence_number, file_sequence_number)
+        }
+        (ManifestStatus::Added, _) => writer.add_file(data_file, -1),
+        (_, None) => {
+            Err(iceberg::Error::new(iceberg::ErrorKind::DataInvalid, "a file has no sequence number"))
+        }
     }
 }
 

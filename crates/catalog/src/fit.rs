@@ -58,7 +58,7 @@ pub(crate) fn check(footer: &Footer, schema: &Schema, columns: &[TableColumn]) -
 }
 
 /// Iceberg's promotions, which every reader knows.
-fn widens(from: &DataType, to: &DataType) -> bool {
+pub(crate) fn widens(from: &DataType, to: &DataType) -> bool {
     match (from, to) {
         (DataType::Int32, DataType::Int64) | (DataType::Float32, DataType::Float64) => true,
         (DataType::Decimal128(precision, scale), DataType::Decimal128(wider, same)) => {

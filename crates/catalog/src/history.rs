@@ -1,12 +1,64 @@
 //! A table's earlier versions: listing them, and forgetting them. [`crate::expiry`] deletes their files.
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::Result;
+use iceberg::spec::TableMetadata;
 
 use crate::Catalog;
-use crate::layout::built;
+use crate::layout::{built, name_mapping, with_name_mapping};
+use crate::names::{changed_meanwhile, missing, not_a_table};
+use crate::root::Pointer;
+
+/// A table with this property forgets its older versions as it is written to, down to about this many.
+pub const KEEP_VERSIONS: &str = "crossdock.keep-versions";
+/// Versions that were current within this many seconds are kept, however many there are.
+pub const KEEP_SECONDS: &str = "crossdock.keep-seconds";
+
+/// Which versions of a table are kept, besides the current one and those that a branch or a tag names.
+pub(crate) struct Retention {
+    versions: usize,
+    milliseconds: i64,
+}
+
+impl Retention {
+    pub fn of(metadata: &TableMetadata) -> Option<Self> {
+        let number = |key| metadata.properties().get(key)?.parse::<u32>().ok();
+        let milliseconds = number(KEEP_SECONDS).map_or(0, |seconds| i64::from(seconds) * 1000);
+        Some(Self { versions: number(KEEP_VERSIONS)? as usize, milliseconds })
+    }
+
+    /// The snapshots that are to go as one more is added. Finding their files means reading the lists of
+    /// all that stay, so they go in batches of a quarter as many as those.
+    pub fn due(&self, metadata: &TableMetadata) -> Vec<i64> {
+        let expired = Self { versions: self.versions.saturating_sub(1), ..*self }.expired(metadata);
+        if expired.len() * 4 >= metadata.snapshots().len() - expired.len() { expired } else { Vec::new() }
+    }
+
+    fn expired(&self, metadata: &TableMetadata) -> Vec<i64> {
+        let mut snapshots: Vec<_> = metadata.snapshots().collect();
+        if snapshots.len() <= self.versions {
+            return Vec::new();
+        }
+        snapshots
+            .sort_by_key(|snapshot| std::cmp::Reverse((snapshot.sequence_number(), snapshot.timestamp_ms())));
+        let json = serde_json::json!(metadata);
+        let references = json["refs"].as_object().into_iter().flatten();
+        let named: Vec<_> = references.map(|(_, reference)| reference["snapshot-id"].as_i64()).collect();
+        let cutoff = now_ms() - self.milliseconds;
+        let recent = snapshots.iter().take_while(|snapshot| snapshot.timestamp_ms() > cutoff).count();
+        // The one before the recent ones was still current at the cutoff.
+        let kept = if self.milliseconds > 0 { self.versions.max(recent + 1) } else { self.versions };
+        let older = snapshots.iter().skip(kept).map(|snapshot| snapshot.snapshot_id());
+        older.filter(|&id| !named.contains(&Some(id)) && metadata.current_snapshot_id() != Some(id)).collect()
+    }
+}
+
+pub(crate) fn now_ms() -> i64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as i64)
+}
 
 /// One entry of a table's history.
 #[derive(Clone, Debug)]
@@ -47,19 +99,49 @@ impl Catalog {
     pub async fn expire_versions(&self, name: &TableRef, keep: usize) -> Result<usize> {
         let mut expired_count = 0;
         let update = self.update_table(name, |metadata, previous| {
-            let json = serde_json::json!(metadata);
-            let references = json["refs"].as_object().into_iter().flatten();
-            let named: Vec<_> = references.map(|(_, reference)| reference["snapshot-id"].as_i64()).collect();
-            let mut snapshots: Vec<_> = metadata.snapshots().collect();
-            snapshots.sort_by_key(|snapshot| (snapshot.sequence_number(), snapshot.timestamp_ms()));
-            let expired = snapshots.iter().rev().skip(keep).map(|snapshot| snapshot.snapshot_id());
-            let expired: Vec<_> = expired
-                .filter(|&id| !named.contains(&Some(id)) && metadata.current_snapshot_id() != Some(id))
-                .collect();
+            let expired = Retention { versions: keep, milliseconds: 0 }.expired(&metadata);
             expired_count = expired.len();
             built(Ok(metadata.into_builder(Some(previous)).remove_snapshots(&expired)))
         });
         update.await?;
         Ok(expired_count)
+    }
+
+    pub(crate) fn pointer(&self, name: &TableRef) -> Result<Arc<Pointer>> {
+        let root = self.shared.ledger.root();
+        root.entry(name).ok_or_else(|| missing(name))?.pointer().cloned().ok_or_else(|| not_a_table(name))
+    }
+
+    /// Changes a table's history, outside any transaction. `change` is given the current metadata and
+    /// its URL. Returns the new metadata and its path.
+    pub(crate) async fn update_table(
+        &self,
+        name: &TableRef,
+        change: impl FnOnce(TableMetadata, String) -> Result<TableMetadata>,
+    ) -> Result<(String, TableMetadata)> {
+        let files = &self.shared.files;
+        let folder = self.pointer(name)?.folder.clone();
+        let turn = self.shared.ledger.table_turn([folder.clone()].into()).await?;
+        let pointer = self.pointer(name)?;
+        if pointer.folder != folder {
+            return Err(changed_meanwhile(name));
+        }
+        let before = files.metadata(&pointer.metadata).await?;
+        let mut after = change(before.clone(), files.storage.url_of(&pointer.metadata))?;
+        if let Some(known) = name_mapping(&before)? {
+            after = with_name_mapping(after, Some(known))?;
+        }
+        let path = files.write_loose_metadata(&pointer.folder, &after).await?;
+        let has_expired =
+            before.snapshots().any(|snapshot| after.snapshot_by_id(snapshot.snapshot_id()).is_none());
+        let commit = turn.commit(|root| {
+            root.swap_table(name, Some(&pointer), &pointer.folder, &path)?;
+            if has_expired {
+                root.note_expiry(&pointer, &path);
+            }
+            Ok(())
+        });
+        commit.await?;
+        Ok((path, after))
     }
 }

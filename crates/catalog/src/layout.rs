@@ -11,16 +11,20 @@ use iceberg::spec::{
     TableMetadata, TableMetadataBuilder, Transform as IcebergTransform, Type, UnboundPartitionSpec,
 };
 
+use crate::KEEP_VERSIONS;
 use crate::files::refused;
 use crate::types::{from_iceberg, from_literal, to_iceberg};
 
 /// The property that gives field ids to the columns of files that have none.
 const NAME_MAPPING: &str = "schema.name-mapping.default";
+/// The metadata names every version that is kept, and is written anew by every commit.
+const USUAL_VERSIONS_KEPT: usize = 100;
 
 #[derive(Clone, Debug, Default)]
 pub struct TableDefinition {
     pub columns: Vec<NewColumn>,
     pub partitioning: Vec<PartitionKey>,
+    pub properties: HashMap<String, String>,
 }
 
 #[derive(Clone, Debug)]
@@ -54,14 +58,9 @@ impl TableDefinition {
             spec = spec.add_partition_field(key.column as i32 + 1, name, transform).map_err(refused)?;
         }
         let order = SortOrder::unsorted_order();
-        built(TableMetadataBuilder::new(
-            schema,
-            spec.build(),
-            order,
-            location,
-            FormatVersion::V2,
-            HashMap::new(),
-        ))
+        let mut properties = self.properties.clone();
+        properties.entry(KEEP_VERSIONS.to_owned()).or_insert_with(|| USUAL_VERSIONS_KEPT.to_string());
+        built(TableMetadataBuilder::new(schema, spec.build(), order, location, FormatVersion::V2, properties))
     }
 }
 

@@ -6,13 +6,17 @@
 //! under a fresh name, and cached by that name. This crate knows nothing of queries.
 //!
 //! A read goes from [`Catalog::pin`] through `version` to `table`, which prunes by `outline`, `manifest`,
-//! `partitions` and `top`, and finds in `deletes` what has been deleted. A write goes from `append` through `snapshot` to `root`. `sweep` deletes
-//! the files that no version needs.
+//! `partitions` and `top`, and finds in `deletes` what has been deleted. A write goes from `append` into a
+//! `transaction`, which keeps a `draft` of each table, and then through `commit` and `snapshot` to `root`.
+//! `sweep` deletes the files that no version needs.
 
+mod alter;
 mod append;
 mod avro;
+mod commit;
 mod definitions;
 mod deletes;
+mod draft;
 mod entry;
 mod expiry;
 mod files;
@@ -20,6 +24,7 @@ mod fit;
 mod foreign;
 mod history;
 mod layout;
+mod locks;
 mod manifest;
 mod names;
 mod outline;
@@ -30,28 +35,32 @@ mod stores;
 mod sweep;
 mod table;
 mod top;
+mod transaction;
 mod types;
 mod version;
 
 use std::sync::Arc;
 
-pub use append::{Append, Destination};
+pub use alter::{ColumnChange, TableChange};
+pub use append::{Append, Rewrite};
 use crossdock_datafile::{Cache, Reader};
 use crossdock_plan::{AsOf, TableRef};
 use crossdock_protocol::{ClusterId, Epoch, Result};
 use crossdock_resources::AbortOnDropHandle;
 use crossdock_storage::Storage;
 pub use crossdock_storage::TABLES_FOLDER;
-pub use definitions::{ColumnChange, Kind};
+pub use definitions::Kind;
 use files::Files;
 pub use foreign::{ForeignCommit, ForeignCreation, ForeignTable};
 use futures::future::BoxFuture;
-pub use history::PastVersion;
+pub use history::{KEEP_SECONDS, KEEP_VERSIONS, PastVersion};
 pub use layout::{NewColumn, TableDefinition};
-pub use root::EPOCH_TRUSTED_FOR;
-use root::{Entry, Ledger};
+pub use locks::TableLock;
+pub use root::{EPOCH_TRUSTED_FOR, View};
+use root::{Ledger, Pointer};
 pub use table::{ColumnStatistics, Table, TableStatistics};
 pub use top::Top;
+pub use transaction::{TEMPORARY_SCHEMA, Transaction, ValueChange};
 use version::Version;
 
 pub const DEFAULT_SCHEMA: &str = "public";
@@ -73,6 +82,7 @@ struct Shared {
     /// By metadata file, and by the version asked for.
     versions: Cache<(String, Option<AsOf>), Arc<Version>>,
     writers: sweep::Writers,
+    rewrites: locks::TableLocks,
 }
 
 impl Catalog {
@@ -84,6 +94,7 @@ impl Catalog {
             files: Files::new(storage.clone(), Reader::new(storage, READER_CACHE_BYTES)),
             versions: Cache::new(VERSION_CACHE_BYTES, |version| version.memory_bytes()),
             writers: sweep::Writers::default(),
+            rewrites: locks::TableLocks::default(),
         });
         // No write that an earlier coordinator began can commit any more.
         sweep::abort_uploads_in(&shared, &[TABLES_FOLDER]).await;
@@ -140,49 +151,25 @@ impl Catalog {
     }
 
     pub fn tables(&self) -> Vec<TableRef> {
-        self.names(|entry| matches!(entry, Entry::Table(_)))
-    }
-
-    pub fn views(&self) -> Vec<TableRef> {
-        self.names(|entry| matches!(entry, Entry::View(_)))
-    }
-
-    /// A view's query.
-    pub fn view(&self, name: &TableRef) -> Option<String> {
-        match self.shared.ledger.root().entry(name)? {
-            Entry::View(query) => Some(query.clone()),
-            Entry::Table(_) => None,
-        }
+        self.transaction().tables()
     }
 
     /// One version of a table, whose files last for as long as the result is held. It is never
     /// older than a commit that has returned.
     pub fn pin<'a>(&'a self, name: &'a TableRef) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
-        Box::pin(async move {
-            let Some(pointer) = self.shared.ledger.root().table(name).cloned() else {
-                return Ok(None);
-            };
-            let load = async {
-                let metadata = self.shared.files.metadata(&pointer.metadata).await?;
-                Version::load(&self.shared.files, &metadata, name.version.as_ref()).await.map(Arc::new)
-            };
-            let version = self
-                .shared
-                .versions
-                .get_or_load((pointer.metadata.clone(), name.version.clone()), load)
-                .await;
-            let version =
-                version.map_err(|error| error.context(format_args!("table {}", names::quoted(name))))?;
-            Ok(Some(Arc::new(Table { version, files: self.shared.files.clone(), _pointer: pointer })))
-        })
+        Box::pin(async move { self.transaction().pin(name).await })
     }
 
-    fn names(&self, wanted: impl Fn(&Entry) -> bool) -> Vec<TableRef> {
-        let root = self.shared.ledger.root();
-        let names = root.schemas.iter().flat_map(|(schema, entries)| {
-            let entries = entries.iter().filter(|(_, entry)| wanted(entry));
-            entries.map(move |(name, _)| TableRef::current(schema, name))
-        });
-        names.collect()
+    async fn pin_pointer(&self, pointer: Arc<Pointer>, name: &TableRef) -> Result<Arc<Table>> {
+        let files = &self.shared.files;
+        let load = async {
+            let metadata = files.metadata(&pointer.metadata).await?;
+            Version::load(files, &metadata, name.version.as_ref()).await.map(Arc::new)
+        };
+        let version =
+            self.shared.versions.get_or_load((pointer.metadata.clone(), name.version.clone()), load).await;
+        let version =
+            version.map_err(|error| error.context(format_args!("table {}", names::quoted(name))))?;
+        Ok(Arc::new(Table { version, files: files.clone(), _held: pointer }))
     }
 }

@@ -28,3 +28,11 @@ pub(crate) fn quoted(name: &TableRef) -> String {
 pub(crate) fn already_exists(name: &TableRef) -> Error {
     ErrorKind::AlreadyExists.with(format!("{} already exists", quoted(name)))
 }
+
+pub(crate) fn missing_schema(schema: &str) -> Error {
+    ErrorKind::UndefinedObject.with(format!("schema \"{schema}\" does not exist"))
+}
+
+pub(crate) fn changed_meanwhile(name: &TableRef) -> Error {
+    ErrorKind::Conflict.with(format!("{} was changed, dropped or renamed meanwhile", quoted(name)))
+}

@@ -53,9 +53,12 @@ pub(crate) async fn of_snapshot(
     let lineage: Vec<_> = std::iter::successors(Some(snapshot), parent).take(ANCESTORS_TRIED).collect();
     let (mut known, mut is_saved) = (HashMap::new(), false);
     for ancestor in lineage {
-        if let Some(found) =
-            files.storage.get_versioned(&path(files, ancestor)?).await?.and_then(|(bytes, _)| decode(&bytes))
-        {
+        let path = path(files, ancestor)?;
+        let bytes = match files.in_memory(&path) {
+            Some(bytes) => Some(bytes),
+            None => files.storage.get_versioned(&path).await?.map(|(bytes, _)| bytes),
+        };
+        if let Some(found) = bytes.and_then(|bytes| decode(&bytes)) {
             (known, is_saved) = (found, ancestor.snapshot_id() == snapshot.snapshot_id());
             break;
         }
@@ -72,7 +75,7 @@ pub(crate) async fn of_snapshot(
         stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await?;
     if !is_saved && let Ok(mut bytes) = postcard::to_stdvec(&outlines) {
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        if let Err(error) = files.storage.put(&path(files, snapshot)?, bytes.into()).await {
+        if let Err(error) = files.put(&path(files, snapshot)?, bytes.into()).await {
             tracing::warn!(%error, "cannot save a snapshot's outline");
         }
     }

@@ -4,11 +4,14 @@
 //! successor's first act is such a change, so nothing that an older coordinator sends can land after
 //! it, however long that one was paused or its request was delayed.
 //!
+//! Commits are grouped. While one write is on its way, the changes that arrive queue up, and the next
+//! write carries them all.
+//!
 //! Reads come from memory, so the older one may go on answering them for [`EPOCH_TRUSTED_FOR`]. The
 //! successor commits nothing until that has passed, and so none of those answers is out of date.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use crossdock_plan::{Origin, TableRef};
@@ -19,7 +22,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use uuid::Uuid;
 
-use crate::names::{already_exists, quoted};
+use crate::locks::{TableLock, TableLocks};
+use crate::names::{already_exists, changed_meanwhile, missing_schema};
 use crate::sweep::Chore;
 use crate::{DEFAULT_SCHEMA, stores};
 
@@ -51,11 +55,47 @@ pub(crate) struct Root {
     pub chores: BTreeMap<String, Chore>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Entry {
     Table(Arc<Pointer>),
-    View(String),
+    View(Arc<View>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredView")]
+pub struct View {
+    pub query: String,
+    /// By the column's name. The empty name is for the view itself.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub comments: BTreeMap<String, String>,
+}
+
+/// Older roots hold only a view's query.
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum StoredView {
+    Query(String),
+    Whole {
+        query: String,
+        #[serde(default)]
+        comments: BTreeMap<String, String>,
+    },
+}
+
+impl From<StoredView> for View {
+    fn from(stored: StoredView) -> Self {
+        match stored {
+            StoredView::Query(query) => Self { query, ..Self::default() },
+            StoredView::Whole { query, comments } => Self { query, comments },
+        }
+    }
+}
+
+impl View {
+    pub(crate) fn bytes(&self) -> usize {
+        self.query.len() + self.comments.iter().map(|(column, text)| column.len() + text.len()).sum::<usize>()
+    }
 }
 
 /// Whoever holds one keeps the files of that version from being swept.
@@ -66,6 +106,13 @@ pub(crate) struct Pointer {
     pub metadata: String,
     /// The root's revision when this pointer was set.
     pub revision: u64,
+}
+
+impl Pointer {
+    /// Stands for a table that a transaction has created, until it has metadata.
+    pub fn unsaved(folder: &str) -> Self {
+        Self { folder: folder.to_owned(), metadata: String::new(), revision: 0 }
+    }
 }
 
 impl Root {
@@ -87,13 +134,8 @@ impl Root {
         self.schemas.get(&name.schema).filter(|_| name.origin == Origin::Cluster)?.get(&name.name)
     }
 
-    pub fn table(&self, name: &TableRef) -> Option<&Arc<Pointer>> {
-        self.entry(name)?.pointer()
-    }
-
     pub fn schema_mut(&mut self, schema: &str) -> Result<&mut BTreeMap<String, Entry>> {
-        let missing = || ErrorKind::UndefinedObject.with(format!("schema \"{schema}\" does not exist"));
-        self.schemas.get_mut(schema).ok_or_else(missing)
+        self.schemas.get_mut(schema).ok_or_else(|| missing_schema(schema))
     }
 
     /// Points `name` at new metadata, provided that it still has the pointer `expected`.
@@ -108,14 +150,28 @@ impl Root {
             (None, None) => {}
             (Some(Entry::Table(current)), Some(expected)) if **current == *expected => {}
             (Some(_), None) => return Err(already_exists(name)),
-            _ => {
-                return Err(ErrorKind::Conflict.with(format!("table {} was changed meanwhile", quoted(name))));
-            }
+            _ => return Err(changed_meanwhile(name)),
         }
+        self.point(name, folder, metadata)
+    }
+
+    pub fn point(&mut self, name: &TableRef, folder: &str, metadata: &str) -> Result<()> {
         let pointer =
             Pointer { folder: folder.to_owned(), metadata: metadata.to_owned(), revision: self.revision };
         self.schema_mut(&name.schema)?.insert(name.name.clone(), Entry::Table(Arc::new(pointer)));
         Ok(())
+    }
+
+    /// The pointer of the table in `folder`, whatever its name.
+    pub fn pointer_in(&self, folder: &str) -> Option<&Arc<Pointer>> {
+        self.pointers().find(|pointer| pointer.folder == folder)
+    }
+
+    pub fn name_of(&self, folder: &str) -> Option<TableRef> {
+        self.schemas.iter().find_map(|(schema, entries)| {
+            let (name, _) = entries.iter().find(|(_, entry)| entry.is_in(folder))?;
+            Some(TableRef::current(schema, name))
+        })
     }
 
     fn pointers(&self) -> impl Iterator<Item = &Arc<Pointer>> {
@@ -135,32 +191,69 @@ impl Entry {
             Self::View(_) => None,
         }
     }
+
+    pub fn is_in(&self, folder: &str) -> bool {
+        self.pointer().is_some_and(|pointer| pointer.folder == folder)
+    }
+
+    /// A table is the same through all its versions. A view is the same until it is changed.
+    pub fn is_same_object(&self, other: &Self) -> bool {
+        match self {
+            Self::Table(pointer) => other.is_in(&pointer.folder),
+            _ => self == other,
+        }
+    }
 }
 
 /// This coordinator's hold on the root: the copy that reads see, and the way to commit a change.
 pub(crate) struct Ledger {
     store: Storage,
     seen: Mutex<Seen>,
-    /// The stored version of `seen.root`. Held for the whole of a commit.
-    version: tokio::sync::Mutex<Version>,
+    /// Held to add a change to the group, and for the whole of a write. It is granted in order.
+    queue: tokio::sync::Mutex<Queue>,
     /// When any predecessor has stopped answering. `None` in a cluster's first epoch.
     alone_from: Option<Instant>,
-    /// Locked by each [`TableTurn`]. True if the last one's commit may land without our having heard.
-    is_turn_in_doubt: tokio::sync::Mutex<bool>,
+    turns: TableLocks,
+    /// The folders of tables whose last commit may land without our having heard.
+    in_doubt: Mutex<HashSet<String>>,
 }
 
-/// Held from reading a table's metadata to replacing it, so that commits queue rather than race.
+struct Queue {
+    /// The stored version of the root that reads see.
+    version: Version,
+    group: Option<Group>,
+}
+
+/// Changes that go to the store in one write.
+struct Group {
+    root: Root,
+    /// Once the write has begun it may land, so nothing more can be added.
+    is_sent: bool,
+    outcome: Arc<OnceLock<Result<Landing>>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Landing {
+    Landed,
+    /// The write did not land and never can, so its changes are to be made again.
+    Overtaken,
+}
+
+/// Held from reading some tables' metadata to replacing it, so that their commits queue rather than race.
 pub(crate) struct TableTurn<'a> {
     ledger: &'a Ledger,
-    is_in_doubt: tokio::sync::MutexGuard<'a, bool>,
+    folders: BTreeSet<String>,
+    _locks: Vec<TableLock>,
 }
 
 impl TableTurn<'_> {
-    pub async fn commit<T>(mut self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
-        *self.is_in_doubt = true;
-        let result = self.ledger.commit(change).await?;
-        *self.is_in_doubt = false;
-        Ok(result)
+    pub async fn commit<T>(self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
+        self.ledger.in_doubt.lock().extend(self.folders.iter().cloned());
+        let outcome = self.ledger.commit(change).await;
+        if outcome.as_ref().err().is_none_or(|error| error.kind == ErrorKind::Conflict) {
+            self.ledger.in_doubt.lock().retain(|folder| !self.folders.contains(folder));
+        }
+        outcome
     }
 }
 
@@ -183,9 +276,10 @@ impl Ledger {
                     return Ok(Self {
                         store,
                         seen: Mutex::new(seen),
-                        version: version.into(),
+                        queue: Queue { version, group: None }.into(),
                         alone_from,
-                        is_turn_in_doubt: false.into(),
+                        turns: TableLocks::default(),
+                        in_doubt: Mutex::default(),
                     });
                 }
                 Err(error) if error.kind == ErrorKind::Conflict => {}
@@ -239,59 +333,113 @@ impl Ledger {
             .any(|held| held.folder == folder && held.revision < revision)
     }
 
+    /// Whether anyone holds the earlier version of a table that has this metadata.
+    pub fn is_pinned(&self, metadata: &str) -> bool {
+        self.seen.lock().retired.iter().filter_map(Weak::upgrade).any(|held| held.metadata == metadata)
+    }
+
     /// Applies `change` durably and at most once. If the store fails or this future is dropped, the
     /// change may still land, up to the next commit that succeeds.
     pub async fn commit<T>(&self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
         if let Some(moment) = self.alone_from.filter(|&moment| moment > Instant::now()) {
             tokio::time::sleep_until(moment).await;
         }
-        let mut version = self.version.lock().await;
         for _ in 0..TRIES {
-            let mut next = Root::clone(&self.root());
-            next.revision += 1;
-            next.commit = Uuid::new_v4();
-            let result = match change(&mut next) {
-                Ok(result) => result,
+            let mut queue = self.queue.lock().await;
+            let (result, outcome) = match self.join_group(&mut queue, &change).await {
+                Ok(joined) => joined,
                 // "It does not exist" is an answer too, and a successor may know better.
                 Err(refusal) => return self.confirm_current().await.and(Err(refusal)),
             };
-            let failure = match self.store.put_if_unchanged(PATH, next.encode()?, &version).await {
-                Ok(written) => {
-                    *version = written;
-                    self.install(next);
-                    return Ok(result);
-                }
-                Err(failure) => failure,
-            };
-            let known = self.root();
-            let found = read(&self.store).await.map_err(|error| in_doubt(&failure, error))?;
-            let landed = found.as_ref().is_some_and(|(root, _)| root.commit == next.commit);
-            let (found, found_version) = match still_ours(&known, found) {
-                Ok(found) => found,
-                Err(_) if landed => return Ok(result),
-                Err(error) => return Err(in_doubt(&failure, error)),
-            };
-            // Only one of our own abandoned writes can have moved the root, and then this one cannot land.
-            let was_overtaken = std::mem::replace(&mut *version, found_version) != *version;
-            self.install(found);
-            if landed {
+            // Going to the back of the queue lets everyone who is waiting join the group first.
+            drop(queue);
+            let mut queue = self.queue.lock().await;
+            if outcome.get().is_none() {
+                self.write_group(&mut queue).await;
+            }
+            if outcome.get().cloned().transpose()? == Some(Landing::Landed) {
                 return Ok(result);
-            } else if !was_overtaken && failure.kind != ErrorKind::Conflict {
-                return Err(in_doubt(&failure, failure.clone()));
             }
         }
         Err(ErrorKind::Conflict.with("the catalog keeps changing"))
     }
 
-    /// Once this returns, [`Self::root`] has the outcome of every earlier turn.
-    pub async fn table_turn(&self) -> Result<TableTurn<'_>> {
-        let mut is_in_doubt = self.is_turn_in_doubt.lock().await;
-        if *is_in_doubt {
+    /// Returns what `change` returned, and where the outcome of its group's write will be.
+    async fn join_group<T>(
+        &self,
+        queue: &mut Queue,
+        change: impl Fn(&mut Root) -> Result<T>,
+    ) -> Result<(T, Arc<OnceLock<Result<Landing>>>)> {
+        if let Some(group) = queue.group.as_mut().filter(|group| !group.is_sent) {
+            let mut root = group.root.clone();
+            if let Ok(result) = change(&mut root) {
+                group.root = root;
+                return Ok((result, group.outcome.clone()));
+            }
+        }
+        // A group that is still here was dropped in the middle of its write, or made `change` fail.
+        // A refusal must rest on a root that is stored, so the group goes first.
+        self.write_group(queue).await;
+        let mut root = Root::clone(&self.root());
+        root.revision += 1;
+        root.commit = Uuid::new_v4();
+        let result = change(&mut root)?;
+        let group = queue.group.insert(Group { root, is_sent: false, outcome: Arc::default() });
+        Ok((result, group.outcome.clone()))
+    }
+
+    /// If this future is dropped, the group stays, and the next holder of the queue sends it again.
+    async fn write_group(&self, queue: &mut Queue) {
+        let Some(group) = &mut queue.group else { return };
+        group.is_sent = true;
+        let outcome = self.swap(&group.root, &mut queue.version).await;
+        group.outcome.get_or_init(|| outcome);
+        queue.group = None;
+    }
+
+    async fn swap(&self, next: &Root, version: &mut Version) -> Result<Landing> {
+        let failure = match self.store.put_if_unchanged(PATH, next.encode()?, version).await {
+            Ok(written) => {
+                *version = written;
+                self.install(next.clone());
+                return Ok(Landing::Landed);
+            }
+            Err(failure) => failure,
+        };
+        let known = self.root();
+        let found = read(&self.store).await.map_err(|error| in_doubt(&failure, error))?;
+        let landed = found.as_ref().is_some_and(|(root, _)| root.commit == next.commit);
+        let (found, found_version) = match still_ours(&known, found) {
+            Ok(found) => found,
+            Err(_) if landed => return Ok(Landing::Landed),
+            Err(error) => return Err(in_doubt(&failure, error)),
+        };
+        // Only one of our own abandoned writes can have moved the root, and then this one cannot land.
+        let was_overtaken = found_version != *version;
+        *version = found_version;
+        self.install(found);
+        if landed {
+            Ok(Landing::Landed)
+        } else if was_overtaken || failure.kind == ErrorKind::Conflict {
+            Ok(Landing::Overtaken)
+        } else {
+            Err(in_doubt(&failure, failure.clone()))
+        }
+    }
+
+    /// Once this returns, [`Self::root`] has the outcome of every earlier turn at the tables in `folders`.
+    pub async fn table_turn(&self, folders: BTreeSet<String>) -> Result<TableTurn<'_>> {
+        // Everyone takes them in the same order, so there is no deadlock.
+        let mut locks = Vec::new();
+        for folder in &folders {
+            locks.push(self.turns.lock(folder).await);
+        }
+        if self.in_doubt.lock().iter().any(|folder| folders.contains(folder)) {
             // An empty commit either finds that the doubtful one has landed, or shuts it out.
             self.commit(|_| Ok(())).await?;
-            *is_in_doubt = false;
+            self.in_doubt.lock().retain(|folder| !folders.contains(folder));
         }
-        Ok(TableTurn { ledger: self, is_in_doubt })
+        Ok(TableTurn { ledger: self, folders, _locks: locks })
     }
 
     pub async fn confirm_current(&self) -> Result<()> {
@@ -301,7 +449,7 @@ impl Ledger {
 
     fn install(&self, root: Root) {
         let seen = &mut *self.seen.lock();
-        let kept: std::collections::HashSet<_> = root.pointers().map(Arc::as_ptr).collect();
+        let kept: HashSet<_> = root.pointers().map(Arc::as_ptr).collect();
         seen.retired.retain(|pointer| pointer.strong_count() > 0);
         let gone = seen.root.pointers().filter(|pointer| !kept.contains(&Arc::as_ptr(pointer)));
         seen.retired.extend(gone.map(Arc::downgrade));

@@ -1,117 +1,288 @@
-//! Writes the Iceberg files of one append: manifests, a manifest list and the table's next metadata.
+//! Writes the Iceberg snapshot of a draft: its manifests, its manifest list and the table's next metadata.
+//!
+//! Manifests that name a removed file are rewritten. Small ones are merged as they gather, eight of
+//! about one size at a time, so that the list stays short and each entry is rewritten only a few times.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
 
-use crossdock_protocol::Result;
+use crossdock_plan::TableRef;
+use crossdock_protocol::{Error, ErrorKind, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{
-    DataFile, MAIN_BRANCH, ManifestFile, Operation, PartitionSpec, SchemaRef, Snapshot, Summary,
-    TableMetadata,
+    DataFile, MAIN_BRANCH, ManifestContentType, ManifestEntry, ManifestFile, ManifestMetadata,
+    ManifestStatus, Operation, Snapshot, Summary, TableMetadata, TableMetadataBuilder,
 };
 use uuid::Uuid;
 
+use crate::draft::Draft;
 use crate::files::{Files, METADATA_SUFFIX, beside};
+use crate::history::now_ms;
 use crate::layout::built;
+use crate::names::quoted;
 use crate::outline;
-use crate::root::Pointer;
+use crate::version::CONCURRENT_READS;
 
 /// A query that wants one file decodes its whole manifest.
 const FILES_IN_A_MANIFEST: usize = 2000;
 const CONCURRENT_WRITES: usize = 4;
+const MERGED_AT_ONCE: usize = 8;
+/// Manifests with this many files are not merged.
+const LARGE_MANIFEST_FILES: u64 = 512;
+/// In the summary of a snapshot that was made from an exclusive draft.
+const EXCLUSIVE: &str = "crossdock.exclusive";
 
 pub(crate) struct NewSnapshot<'a> {
     files: &'a Files,
-    folder: &'a str,
-    id: i64,
+    snapshot: Snapshot,
+    list_path: String,
     manifests: Vec<ManifestFile>,
+    /// The URLs of those that name the added files.
+    pub added_manifests: Vec<String>,
+}
+
+/// Writes the manifests of one snapshot.
+struct ManifestWriter<'a> {
+    files: &'a Files,
+    folder: &'a str,
+    snapshot_id: i64,
+    removed: &'a HashSet<Arc<str>>,
 }
 
 impl<'a> NewSnapshot<'a> {
-    /// Writes the manifests, which do not depend on what else is committed meanwhile.
-    pub async fn write(
+    /// Writes the manifests with which `draft` follows the current snapshot of `base`.
+    pub async fn of_draft(
         files: &'a Files,
-        folder: &'a str,
-        schema: &SchemaRef,
-        spec: &PartitionSpec,
-        mut added: Vec<DataFile>,
+        draft: &Draft,
+        base: &TableMetadata,
+        name: &TableRef,
+        folder: &str,
     ) -> Result<Self> {
-        let id = (Uuid::new_v4().as_u64_pair().1 >> 2) as i64 + 1;
-        added.sort_by(|left, right| left.file_path().cmp(right.file_path()));
-        let mut added = added.into_iter().filter(|file| file.record_count() > 0).peekable();
-        let mut writes = Vec::new();
-        while added.peek().is_some() {
-            writes.push(files.write_manifest(
-                folder,
-                id,
-                schema,
-                spec,
-                added.by_ref().take(FILES_IN_A_MANIFEST).collect(),
-            ));
-        }
-        let manifests = stream::iter(writes).buffered(CONCURRENT_WRITES).try_collect().await?;
-        Ok(Self { files, folder, id, manifests })
-    }
-
-    pub fn manifest_urls(&self) -> Vec<String> {
-        self.manifests.iter().map(|manifest| manifest.manifest_path.clone()).collect()
-    }
-
-    /// Returns the path of metadata in which this follows the current snapshot of `base`.
-    pub async fn add_to(self, base: TableMetadata, pointer: Option<&Pointer>) -> Result<String> {
-        let Self { files, folder, id, manifests: added } = self;
-        let mut manifests = match base.current_snapshot() {
+        let mut inherited = match base.current_snapshot() {
             Some(parent) => files.manifest_list(parent, base.format_version()).await?,
             None => Vec::new(),
         };
-        let summary = summary_of(&manifests, &added);
+        inherited.retain(|manifest| manifest.has_added_files() || manifest.has_existing_files());
+        check_later_commits(draft, base, &inherited, name)?;
+
+        let snapshot_id = (Uuid::new_v4().as_u64_pair().1 >> 2) as i64 + 1;
+        let writer = ManifestWriter { files, folder, snapshot_id, removed: &draft.removed };
+        let (mut manifests, added) =
+            tokio::try_join!(writer.carry_over(inherited, name), writer.add(draft, base))?;
+        let added_manifests = added.iter().map(|manifest| manifest.manifest_path.clone()).collect();
         manifests.extend(added);
-        let list = format!("{folder}/snapshot-{id}.avro");
-        let now =
-            SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as i64);
+
+        let list_path = format!("{folder}/snapshot-{snapshot_id}.avro");
         let snapshot = Snapshot::builder()
-            .with_snapshot_id(id)
+            .with_snapshot_id(snapshot_id)
             .with_parent_snapshot_id(base.current_snapshot_id())
             .with_sequence_number(base.next_sequence_number())
-            .with_timestamp_ms(now.max(base.last_updated_ms()))
-            .with_manifest_list(files.storage.url_of(&list))
-            .with_summary(summary)
+            .with_timestamp_ms(now_ms().max(base.last_updated_ms()))
+            .with_manifest_list(files.storage.url_of(&list_path))
+            .with_summary(summary_of(draft, &manifests, snapshot_id))
             .with_schema_id(base.current_schema_id())
             .build();
-        let previous = pointer.map(|pointer| files.storage.url_of(&pointer.metadata));
-        let metadata = built(base.into_builder(previous).set_branch_snapshot(snapshot.clone(), MAIN_BRANCH))?;
-        let path = beside(&list, METADATA_SUFFIX);
+        Ok(Self { files, snapshot, list_path, manifests, added_manifests })
+    }
+
+    /// Makes this the current snapshot, and forgets the `expired` ones. Returns the metadata and its path.
+    pub async fn write(
+        &self,
+        base: TableMetadataBuilder,
+        expired: &[i64],
+    ) -> Result<(String, TableMetadata)> {
+        let Self { files, snapshot, list_path, manifests, .. } = self;
+        let mut metadata = built(base.set_branch_snapshot(snapshot.clone(), MAIN_BRANCH))?;
+        // The outline is made from the parent's, which may be among the expired.
+        let with_parent = metadata.clone();
+        if !expired.is_empty() {
+            metadata = built(Ok(metadata.into_builder(None).remove_snapshots(expired)))?;
+        }
+        let path = beside(list_path, METADATA_SUFFIX);
+        let mut live = manifests.clone();
+        live.retain(|manifest| manifest.content == ManifestContentType::Data && live_files(manifest) > 0);
         tokio::try_join!(
-            files.write_manifest_list(&snapshot, manifests.clone()),
+            files.write_manifest_list(snapshot, manifests.clone()),
             files.write_metadata(&path, &metadata),
-            outline::of_snapshot(files, &metadata, &snapshot, &manifests),
+            outline::of_snapshot(files, &with_parent, snapshot, &live),
         )?;
-        Ok(path)
+        Ok((path, metadata))
     }
 }
 
-fn summary_of(kept: &[ManifestFile], added: &[ManifestFile]) -> Summary {
-    let files = |manifests: &[ManifestFile]| -> u64 {
-        manifests
-            .iter()
-            .flat_map(|manifest| [manifest.added_files_count, manifest.existing_files_count])
-            .flatten()
-            .map(u64::from)
-            .sum()
-    };
-    let rows = |manifests: &[ManifestFile]| -> u64 {
-        manifests
-            .iter()
-            .flat_map(|manifest| [manifest.added_rows_count, manifest.existing_rows_count])
-            .flatten()
-            .sum()
-    };
+/// Fails if a commit that the draft did not see would be undone by it, or has made its reasoning false.
+fn check_later_commits(
+    draft: &Draft,
+    base: &TableMetadata,
+    manifests: &[ManifestFile],
+    name: &TableRef,
+) -> Result<()> {
+    let Some(read_sequence) = draft.read_sequence else { return Ok(()) };
+    // Rewriting a file would bring back the rows that a later delete file took from it.
+    let has_later_deletes = manifests.iter().any(|manifest| {
+        manifest.content == ManifestContentType::Deletes && manifest.sequence_number > read_sequence
+    });
+    if has_later_deletes && !draft.removed.is_empty() {
+        return Err(concurrent_update(name));
+    }
+    if draft.is_exclusive {
+        let later: Vec<_> =
+            base.snapshots().filter(|snapshot| snapshot.sequence_number() > read_sequence).collect();
+        let some_have_expired = (later.len() as i64) < base.last_sequence_number() - read_sequence;
+        if some_have_expired
+            || later.iter().any(|snapshot| snapshot.summary().additional_properties.contains_key(EXCLUSIVE))
+        {
+            return Err(concurrent_update(name));
+        }
+    }
+    Ok(())
+}
+
+impl ManifestWriter<'_> {
+    /// Manifests for the draft's new files, which take their sequence number from the snapshot.
+    async fn add(&self, draft: &Draft, base: &TableMetadata) -> Result<Vec<ManifestFile>> {
+        let mut writes = Vec::new();
+        for is_partitioned in [true, false] {
+            let batches = draft.batches.iter().filter(|batch| batch.is_partitioned == is_partitioned);
+            let mut added: Vec<_> = batches.flat_map(|batch| &batch.files).collect();
+            added.sort_by_key(|file| file.file_path());
+            let spec = match is_partitioned {
+                true => Some(base.default_partition_spec()),
+                false => base.partition_specs_iter().find(|spec| spec.fields().is_empty()),
+            };
+            for files in added.chunks(FILES_IN_A_MANIFEST) {
+                let spec = spec.ok_or_else(|| ErrorKind::Internal.with("a partition spec was not added"))?;
+                let entries = files.iter().map(|&file| added_entry(file)).collect();
+                writes.push(self.files.write_manifest(
+                    self.folder,
+                    self.snapshot_id,
+                    base.current_schema(),
+                    spec,
+                    entries,
+                ));
+            }
+        }
+        stream::iter(writes).buffered(CONCURRENT_WRITES).try_collect().await
+    }
+
+    /// The parent's manifests, without the removed files.
+    async fn carry_over(&self, inherited: Vec<ManifestFile>, name: &TableRef) -> Result<Vec<ManifestFile>> {
+        let (data, deletes): (Vec<_>, Vec<_>) =
+            inherited.into_iter().partition(|manifest| manifest.content == ManifestContentType::Data);
+        let counts =
+            stream::iter(data.iter().map(|manifest| self.count_removed(manifest)).collect::<Vec<_>>());
+        let counts: Vec<_> = counts.buffered(CONCURRENT_READS).try_collect().await?;
+        if counts.iter().sum::<usize>() < self.removed.len() {
+            return Err(concurrent_update(name));
+        }
+        let mut kept = Vec::new();
+        let mut rewrites = Vec::new();
+        let mut small_by_size: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (manifest, removed_count) in data.into_iter().zip(counts) {
+            match live_files(&manifest) {
+                _ if removed_count > 0 => rewrites.push(vec![manifest]),
+                count @ 1..LARGE_MANIFEST_FILES => {
+                    let size_class = count.ilog(MERGED_AT_ONCE as u64);
+                    small_by_size.entry((manifest.partition_spec_id, size_class)).or_default().push(manifest);
+                }
+                _ => kept.push(manifest),
+            }
+        }
+        for alike in small_by_size.into_values() {
+            if alike.len() >= MERGED_AT_ONCE { rewrites.push(alike) } else { kept.extend(alike) }
+        }
+        let rewrites = stream::iter(rewrites.iter().map(|group| self.rewrite(group)).collect::<Vec<_>>());
+        kept.extend(rewrites.buffered(CONCURRENT_WRITES).try_concat().await?);
+        // Delete files apply only to data files older than themselves, so they go with the last of those.
+        if kept.iter().any(|manifest| manifest.has_added_files() || manifest.has_existing_files()) {
+            kept.extend(deletes);
+        }
+        kept.sort_by_key(|manifest| manifest.min_sequence_number);
+        Ok(kept)
+    }
+
+    async fn count_removed(&self, manifest: &ManifestFile) -> Result<usize> {
+        if self.removed.is_empty() {
+            return Ok(0);
+        }
+        let manifest = self.files.manifest(&manifest.manifest_path).await?;
+        Ok(manifest.files.iter().filter(|file| self.removed.contains(&file.url)).count())
+    }
+
+    /// Merges manifests of one partition spec, and marks the removed files as deleted. Each entry keeps
+    /// its sequence number, which decides the delete files that apply to it, and the schema of its bounds.
+    async fn rewrite(&self, group: &[ManifestFile]) -> Result<Vec<ManifestFile>> {
+        let reads =
+            stream::iter(group.iter().map(|manifest| self.files.live_entries(manifest)).collect::<Vec<_>>());
+        let mut reads = reads.buffered(CONCURRENT_READS);
+        let mut by_schema: HashMap<i32, (ManifestMetadata, Vec<ManifestEntry>)> = HashMap::new();
+        while let Some((metadata, mut entries)) = reads.try_next().await? {
+            for entry in &mut entries {
+                let is_removed = self.removed.contains(entry.file_path());
+                entry.status = if is_removed { ManifestStatus::Deleted } else { ManifestStatus::Existing };
+            }
+            by_schema
+                .entry(metadata.schema().schema_id())
+                .or_insert((metadata, Vec::new()))
+                .1
+                .extend(entries);
+        }
+        let mut written = Vec::new();
+        for (metadata, entries) in by_schema.into_values() {
+            for entries in entries.chunks(FILES_IN_A_MANIFEST) {
+                let (schema, spec) = (metadata.schema(), metadata.partition_spec());
+                written.push(
+                    self.files
+                        .write_manifest(self.folder, self.snapshot_id, schema, spec, entries.to_vec())
+                        .await?,
+                );
+            }
+        }
+        Ok(written)
+    }
+}
+
+fn added_entry(file: &DataFile) -> ManifestEntry {
+    ManifestEntry::builder().status(ManifestStatus::Added).data_file(file.clone()).build()
+}
+
+fn live_files(manifest: &ManifestFile) -> u64 {
+    [manifest.added_files_count, manifest.existing_files_count].into_iter().flatten().map(u64::from).sum()
+}
+
+fn summary_of(draft: &Draft, manifests: &[ManifestFile], snapshot_id: i64) -> Summary {
+    let data = || manifests.iter().filter(|manifest| manifest.content == ManifestContentType::Data);
+    let ours = || data().filter(|manifest| manifest.added_snapshot_id == snapshot_id);
+    let added_files: u64 = ours().filter_map(|manifest| manifest.added_files_count).map(u64::from).sum();
     let counts = [
-        ("added-data-files", files(added)),
-        ("added-records", rows(added)),
-        ("total-data-files", files(kept) + files(added)),
-        ("total-records", rows(kept) + rows(added)),
+        ("added-data-files", added_files),
+        ("added-records", ours().filter_map(|manifest| manifest.added_rows_count).sum()),
+        ("deleted-data-files", draft.removed.len() as u64),
+        ("deleted-records", ours().filter_map(|manifest| manifest.deleted_rows_count).sum()),
+        ("total-data-files", data().map(live_files).sum()),
+        (
+            "total-records",
+            data()
+                .flat_map(|manifest| [manifest.added_rows_count, manifest.existing_rows_count])
+                .flatten()
+                .sum(),
+        ),
     ];
-    let additional_properties =
+    let mut additional_properties: HashMap<_, _> =
         counts.into_iter().map(|(name, count)| (name.to_owned(), count.to_string())).collect();
-    Summary { operation: Operation::Append, additional_properties }
+    if draft.is_exclusive {
+        additional_properties.insert(EXCLUSIVE.to_owned(), "true".to_owned());
+    }
+    let operation = match (draft.removed.is_empty(), draft.changes_rows, added_files) {
+        (true, ..) => Operation::Append,
+        (false, false, _) => Operation::Replace,
+        (false, true, 0) => Operation::Delete,
+        (false, true, _) => Operation::Overwrite,
+    };
+    Summary { operation, additional_properties }
+}
+
+fn concurrent_update(name: &TableRef) -> Error {
+    let message = format!("could not serialize access due to a concurrent update of table {}", quoted(name));
+    ErrorKind::Conflict.with(message).with_hint("Nothing was changed. Run the transaction again.")
 }

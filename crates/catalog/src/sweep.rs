@@ -7,6 +7,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use crossdock_plan::TableRef;
@@ -18,6 +19,7 @@ use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::expiry::{delete_expired, unless_gone};
+use crate::root::{Pointer, Root};
 use crate::{Shared, TABLES_FOLDER};
 
 const TICK: Duration = Duration::from_secs(1);
@@ -27,12 +29,13 @@ const WATCH: Duration = Duration::from_secs(60 * 60);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10 * 60);
 /// Keeps the root small when writes are frequent: the oldest are then watched for less long.
 const MAX_WATCHED: usize = 256;
+const MAX_UNLISTED: usize = 10_000;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Chore {
-    /// The folder of an append that may yet commit.
-    Open { table: TableRef, table_folder: String, writer: Uuid },
+    /// The folder of an append that may yet commit. `table` is set if it is a load that may create one.
+    Open { table: Option<TableRef>, table_folder: String, writer: Uuid },
     /// The folder of an append. The data files that its manifests leave out are waste.
     Committed { manifests: Vec<String> },
     /// The folder of an append that can no longer commit.
@@ -60,9 +63,42 @@ impl Chore {
 
     pub fn folder_opened_for(&self, name: &TableRef) -> Option<&str> {
         match self {
-            Self::Open { table, table_folder, .. } if table == name => Some(table_folder),
+            Self::Open { table, table_folder, .. } if table.as_ref() == Some(name) => Some(table_folder),
             _ => None,
         }
+    }
+}
+
+impl Root {
+    /// For a table that has just left the root.
+    pub fn leave_to_sweeper(&mut self, pointer: &Pointer) {
+        for chore in self.chores.values_mut() {
+            if matches!(chore, Chore::Open { table_folder, .. } if *table_folder == pointer.folder) {
+                chore.abandon_if_open();
+            }
+        }
+        self.chores.retain(|_, chore| chore.expiry_in(&pointer.folder).is_none());
+        self.chores.insert(pointer.folder.clone(), Chore::Dropped { revision: self.revision });
+    }
+
+    /// For a table that has lost its name. A load could otherwise bring that name back, and two tables
+    /// would share a folder.
+    pub fn abandon_creations_in(&mut self, folder: &str) {
+        for chore in self.chores.values_mut() {
+            if matches!(chore, Chore::Open { table: Some(_), table_folder, .. } if table_folder == folder) {
+                chore.abandon_if_open();
+            }
+        }
+    }
+
+    /// For a table whose metadata at `successor` lacks versions that it had at `before`.
+    pub fn note_expiry(&mut self, before: &Pointer, successor: &str) {
+        let chore = Chore::Expired {
+            table_folder: before.folder.clone(),
+            successor: successor.to_owned(),
+            revision: self.revision,
+        };
+        self.chores.insert(before.metadata.clone(), chore);
     }
 }
 
@@ -73,33 +109,66 @@ pub(crate) struct Writers {
     /// Folders of appends that never tried to commit. These are deleted without a word to the root,
     /// which a full store could not save.
     discarded: Mutex<Vec<String>>,
+    /// Tables' folders, and the URLs of metadata files that those tables no longer list.
+    unlisted: Mutex<Vec<(String, String)>>,
     ended: Notify,
 }
 
-/// Keeps the sweeper away from an open append.
+impl Writers {
+    /// Each metadata file repeats the table's whole history, so keeping them all would take space that
+    /// grows with the square of it. One that is missed here goes when its version expires.
+    pub fn forget_metadata(&self, table_folder: &str, urls: Vec<String>) {
+        let mut unlisted = self.unlisted.lock();
+        let room = MAX_UNLISTED.saturating_sub(unlisted.len());
+        unlisted.extend(urls.into_iter().take(room).map(|url| (table_folder.to_owned(), url)));
+    }
+}
+
+/// Keeps the sweeper away from an open folder.
 pub(crate) struct Writer {
     shared: Arc<Shared>,
     id: Uuid,
-    discard: Option<String>,
+    folder: String,
+    discards_on_drop: AtomicBool,
 }
 
 impl Writer {
-    pub fn new(shared: &Arc<Shared>) -> Self {
+    /// Notes a new folder of a table in the root, so that nothing that is written there can be forgotten.
+    pub async fn open(shared: &Arc<Shared>, table_folder: &str) -> Result<Arc<Self>> {
+        Self::open_where(shared, |_| Ok((table_folder.to_owned(), None))).await
+    }
+
+    /// `choose` returns the table's folder, and its name if the writer may create it.
+    pub async fn open_where(
+        shared: &Arc<Shared>,
+        choose: impl Fn(&Root) -> Result<(String, Option<TableRef>)>,
+    ) -> Result<Arc<Self>> {
         let id = Uuid::new_v4();
         shared.writers.live.lock().insert(id);
-        Self { shared: shared.clone(), id, discard: None }
+        let mut writer =
+            Self { shared: shared.clone(), id, folder: String::new(), discards_on_drop: false.into() };
+        let commit = shared.ledger.commit(|root| {
+            let (table_folder, table) = choose(root)?;
+            let folder = format!("{table_folder}/{}", id.simple());
+            root.chores.insert(folder.clone(), Chore::Open { table, table_folder, writer: id });
+            Ok(folder)
+        });
+        writer.folder = commit.await?;
+        writer.discards_on_drop = true.into();
+        Ok(Arc::new(writer))
     }
 
-    pub fn id(&self) -> Uuid {
-        self.id
+    pub fn folder(&self) -> &str {
+        &self.folder
     }
 
-    pub fn folder_in(&self, table_folder: &str) -> String {
-        format!("{table_folder}/{}", self.id.simple())
+    pub fn table_folder(&self) -> &str {
+        self.folder.rsplit_once('/').map_or("", |(table_folder, _)| table_folder)
     }
 
-    pub fn discard_on_drop(&mut self, folder: Option<String>) {
-        self.discard = folder;
+    /// Call it before trying to commit the folder.
+    pub fn leave_to_root(&self) {
+        self.discards_on_drop.store(false, Ordering::Relaxed);
     }
 }
 
@@ -107,7 +176,9 @@ impl Drop for Writer {
     fn drop(&mut self) {
         let writers = &self.shared.writers;
         writers.live.lock().remove(&self.id);
-        writers.discarded.lock().extend(self.discard.take());
+        if *self.discards_on_drop.get_mut() {
+            writers.discarded.lock().push(std::mem::take(&mut self.folder));
+        }
         writers.ended.notify_one();
     }
 }
@@ -166,6 +237,7 @@ impl Sweeper {
         for folder in discarded {
             self.shared.files.storage.delete_prefix(&folder).await?;
         }
+        self.delete_unlisted_metadata().await?;
         // On a full store this fails, and the rest is then all the more needed.
         let abandoned = self.abandon_orphans().await;
         let chores = self.shared.ledger.root().chores.clone();
@@ -187,6 +259,21 @@ impl Sweeper {
             abort_uploads_in(&self.shared, &swept).await;
         }
         abandoned.and(self.retire().await)
+    }
+
+    async fn delete_unlisted_metadata(&self) -> Result<()> {
+        let Shared { files, ledger, writers, .. } = &*self.shared;
+        let unlisted = std::mem::take(&mut *writers.unlisted.lock());
+        let root = ledger.root();
+        let waste = unlisted.iter().filter_map(|(table_folder, url)| {
+            let path = files.storage.path_of(url)?;
+            let is_ours = path.strip_prefix(table_folder.as_str())?.starts_with('/');
+            let expiry_needs_it = root.chores.iter().any(|(before, chore)| {
+                matches!(chore, Chore::Expired { successor, .. } if before == path || successor == path)
+            });
+            (is_ours && !expiry_needs_it && !ledger.is_pinned(path)).then(|| path.to_owned())
+        });
+        files.delete(waste.collect::<Vec<_>>()).await
     }
 
     /// Settles appends whose writer has gone. Once this commit has landed, theirs cannot.

@@ -1,10 +1,11 @@
 //! A pinned version of a table, and the files that a scan of it must read.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use crossdock_datafile::Footer;
 use crossdock_datafile::prune::{Bounds, Outcomes};
-use crossdock_plan::{DeleteFile, FileSplit, Scan, TableColumn, TableFiles};
+use crossdock_plan::{DeleteFile, FileSplit, PartitionKey, Scan, TableColumn, TableFiles};
 use crossdock_protocol::{ErrorKind, FileId, Result};
 use datafusion_common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,7 +13,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::deletes::DeleteIndex;
 use crate::files::Files;
 use crate::manifest::{File, Manifest};
-use crate::root::Pointer;
 use crate::top::{Containers, Top, narrowed};
 use crate::version::{CONCURRENT_READS, ListedManifest, ManifestList, Version};
 
@@ -26,8 +26,8 @@ const BLIND_SPLIT_BYTES: u64 = 256 << 20;
 pub struct Table {
     pub(crate) version: Arc<Version>,
     pub(crate) files: Files,
-    /// Held to keep the sweeper away.
-    pub(crate) _pointer: Arc<Pointer>,
+    /// Keeps the sweeper away from its files: the table's pointer, and a transaction's open folders.
+    pub(crate) _held: Arc<dyn Send + Sync>,
 }
 
 /// Estimates for planning. No answer may depend on them.
@@ -55,6 +55,19 @@ impl Table {
 
     pub fn is_not_null(&self, column: &TableColumn) -> bool {
         self.version.required.contains(&column.field_id)
+    }
+
+    pub fn comment_on(&self, column: &TableColumn) -> Option<&str> {
+        self.version.comments.get(&column.field_id).map(String::as_str)
+    }
+
+    pub fn properties(&self) -> &HashMap<String, String> {
+        &self.version.properties
+    }
+
+    /// How new files are partitioned. It is empty if they cannot be written.
+    pub fn partitioning(&self) -> &[PartitionKey] {
+        &self.version.partitioning
     }
 
     pub fn statistics(&self) -> &TableStatistics {

@@ -4,12 +4,12 @@ use std::collections::HashMap;
 
 use arrow::buffer::BooleanBuffer;
 use crossdock_datafile::prune::{Bounds, Outcomes};
-use crossdock_plan::{AsOf, Scan, TableColumn};
+use crossdock_plan::{AsOf, PartitionKey, Scan, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
 use iceberg::spec::{ManifestContentType, ManifestFile, SchemaRef, SnapshotRef, TableMetadata};
 
 use crate::files::{Files, refused};
-use crate::layout::{columns_of, key_columns};
+use crate::layout::{columns_of, key_columns, partitioning_of};
 use crate::outline::{self, Outline};
 use crate::partitions::{self, PartitionBounds};
 use crate::{ColumnStatistics, TableStatistics};
@@ -20,6 +20,10 @@ pub(crate) struct Version {
     pub columns: Vec<TableColumn>,
     /// The field ids of the columns that are `NOT NULL`.
     pub required: Vec<i32>,
+    /// By field id.
+    pub comments: HashMap<i32, String>,
+    pub properties: HashMap<String, String>,
+    pub partitioning: Vec<PartitionKey>,
     pub data: ManifestList,
     pub deletes: ManifestList,
     /// By field id, the columns that equality deletes may compare. Empty if there are no delete files.
@@ -73,10 +77,13 @@ impl Version {
                 listed.surviving_rows = outline.rows;
             }
         }
-        let fields = schema.as_struct().fields().iter();
+        let fields = || schema.as_struct().fields().iter();
         Ok(Self {
+            required: fields().filter(|field| field.required).map(|field| field.id).collect(),
+            comments: fields().filter_map(|field| Some((field.id, field.doc.clone()?))).collect(),
+            properties: metadata.properties().clone(),
+            partitioning: partitioning_of(metadata.default_partition_spec(), &columns).unwrap_or_default(),
             columns,
-            required: fields.filter(|field| field.required).map(|field| field.id).collect(),
             data: data_list,
             deletes: ManifestList::of(&deletes, metadata),
             key_columns: if deletes.is_empty() { HashMap::new() } else { key_columns(metadata)? },

@@ -114,6 +114,11 @@ impl Charge {
         self.bytes
     }
 
+    /// Moves all its bytes to a new charge.
+    pub fn take(&mut self) -> Self {
+        Self { allowance: self.allowance.clone(), bytes: std::mem::take(&mut self.bytes) }
+    }
+
     /// Only growing can fail, and then nothing changes.
     pub fn resize(&mut self, bytes: usize) -> Result<()> {
         self.resize_leaving(bytes, |own| if bytes > SMALL_BYTES { own / MARGIN_DIVISOR } else { 0 })

@@ -69,9 +69,9 @@ impl QueryHandle {
         Err(self.coordinator.diagnose(error).await)
     }
 
-    /// Ends a statement that had no plan to run.
-    pub fn succeed(self) {
-        self.coordinator.0.control.end(&self.record, Ok(()));
+    /// Ends a statement that had no plan to run. Fails if it has been cancelled.
+    pub fn succeed(self) -> Result<()> {
+        self.end(Ok(()))
     }
 
     /// Returns the outcome that stands, which is the first.

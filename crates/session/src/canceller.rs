@@ -1,6 +1,7 @@
 //! Reaches the statement that a session is executing, from outside it.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use crossdock_coordinator::QueryControl;
 use crossdock_protocol::Error;
@@ -16,29 +17,50 @@ pub struct Canceller {
 enum Activity {
     #[default]
     Idle,
-    /// With the statement's query, once it has begun one.
-    Executing(Option<QueryControl>),
+    Executing {
+        since: Instant,
+        /// The statement's latest query.
+        query: Option<QueryControl>,
+        /// A statement may run several queries, and an interruption between two must stop the next.
+        interruption: Option<Error>,
+    },
 }
 
 impl Canceller {
     /// Returns whether [`crate::Session::execute`] is under way. If so, await it: it ends soon, and only
     /// it knows whether a write was stopped in time. If not, there is nothing to stop but [`crate::Rows`].
     pub fn interrupt(&self, reason: Error) -> bool {
-        let Activity::Executing(query) = &*self.activity.lock() else { return false };
+        let Activity::Executing { query, interruption, .. } = &mut *self.activity.lock() else {
+            return false;
+        };
         if let Some(query) = query {
-            query.cancel(reason);
+            query.cancel(reason.clone());
         }
+        *interruption = Some(reason);
         true
     }
 
     /// The session counts as executing until the result is dropped.
     pub(crate) fn executing(&self) -> Executing {
-        *self.activity.lock() = Activity::Executing(None);
+        *self.activity.lock() =
+            Activity::Executing { since: Instant::now(), query: None, interruption: None };
         Executing { canceller: self.clone() }
     }
 
-    pub(crate) fn aim_at(&self, query: QueryControl) {
-        *self.activity.lock() = Activity::Executing(Some(query));
+    pub(crate) fn aim_at(&self, next: QueryControl) {
+        let Activity::Executing { query, interruption, .. } = &mut *self.activity.lock() else { return };
+        if let Some(reason) = interruption {
+            next.cancel(reason.clone());
+        }
+        *query = Some(next);
+    }
+
+    /// How long the statement has been executing.
+    pub(crate) fn elapsed(&self) -> Duration {
+        match &*self.activity.lock() {
+            Activity::Idle => Duration::ZERO,
+            Activity::Executing { since, .. } => since.elapsed(),
+        }
     }
 }
 

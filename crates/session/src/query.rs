@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use crate::computing::planning;
 use crate::pg_catalog::{self, Facts};
 use crate::table_builder::TableBuilder;
+use crate::tables::Insertion;
 use crate::{Column, Rows, Session, Statement, blocking, system};
 
 /// Counting those that views read.
@@ -43,10 +44,21 @@ impl Session {
     ) -> Result<Description> {
         self.database.users().refresh(&self.user)?;
         self.check_transaction(statement)?;
+        let qualified = self.qualify_temporaries(statement);
+        let statement = &*qualified;
+        if let Some(ast::Statement::Insert(insert)) = statement.syntax() {
+            let table = self.table(&self.table_of(insert)?).await?;
+            let Insertion { statement, types, .. } = Insertion::of(statement, insert, &table)?;
+            let found = self.describe_query(&statement, declared, Some(types)).await?;
+            return Ok(Description { parameters: found.parameter_types, columns: None });
+        }
         if statement.parsed.query().is_none() {
             let columns = match statement.syntax() {
                 Some(ast::Statement::ShowVariable { variable }) => {
                     Some(Column::all_of(&self.show(variable)?))
+                }
+                Some(ast::Statement::ShowCreate { obj_name, .. }) => {
+                    Some(Column::all_of(&self.show_create(obj_name).await?))
                 }
                 Some(ast::Statement::Fetch { name, .. }) => {
                     self.cursor_columns(&identifier(name)).map(<[_]>::to_vec)
@@ -55,15 +67,7 @@ impl Session {
             };
             return Ok(Description { parameters: Vec::new(), columns });
         }
-        let nulls = declared
-            .iter()
-            .map(|declared| ScalarValue::try_new_null(declared.as_ref().unwrap_or(&DataType::Null)));
-        let (mut context, _, _rows_charge) =
-            self.pin_tables(statement, nulls.collect::<Result<_, _>>()?, Facts::without_relations()).await?;
-        context.result_types = self.inserted_types(statement).await?;
-        let parsed = statement.parsed.clone();
-        let (found, _) =
-            planning(&self.allowance(), move || crossdock_sql::describe(&parsed, &context)).await?;
+        let found = self.describe_query(statement, declared, None).await?;
         let columns = match statement.syntax() {
             Some(ast::Statement::Query(_)) => Some(Column::zip(found.column_names, found.column_types)),
             Some(ast::Statement::Explain { .. }) => {
@@ -72,6 +76,24 @@ impl Session {
             _ => None,
         };
         Ok(Description { parameters: found.parameter_types, columns })
+    }
+
+    async fn describe_query(
+        &self,
+        statement: &Statement,
+        declared: Vec<Option<DataType>>,
+        result_types: Option<Vec<DataType>>,
+    ) -> Result<crossdock_sql::Description> {
+        let nulls = declared
+            .iter()
+            .map(|declared| ScalarValue::try_new_null(declared.as_ref().unwrap_or(&DataType::Null)));
+        let (mut context, _, _rows_charge) =
+            self.pin_tables(statement, nulls.collect::<Result<_, _>>()?, Facts::without_relations()).await?;
+        context.result_types = result_types;
+        let parsed = statement.parsed.clone();
+        let (found, _) =
+            planning(&self.allowance(), move || crossdock_sql::describe(&parsed, &context)).await?;
+        Ok(found)
     }
 
     pub(crate) async fn select(&self, statement: &Statement, parameters: Vec<ScalarValue>) -> Result<Rows> {
@@ -102,12 +124,17 @@ impl Session {
 
     /// From here on the statement shows in `system.queries`, and every kind of cancel reaches it.
     pub(crate) fn begin_query(&self, statement: &Statement) -> Result<(QueryHandle, Deadline)> {
-        let mut handle =
-            self.database.coordinator().begin(&self.user.name, self.user.id, statement.parsed.text())?;
+        self.begin_query_of(statement.parsed.text())
+    }
+
+    pub(crate) fn begin_query_of(&self, sql: &str) -> Result<(QueryHandle, Deadline)> {
+        let mut handle = self.database.coordinator().begin(&self.user.name, self.user.id, sql)?;
         handle.tune(self.settings.tuning());
         self.canceller.aim_at(handle.control());
         let deadline = self.settings.statement_timeout().map(|timeout| {
             let control = handle.control();
+            // A statement may run several queries, and the time is for all of them.
+            let timeout = timeout.saturating_sub(self.canceller.elapsed());
             spawn(async move {
                 tokio::time::sleep(timeout).await;
                 control.cancel(ErrorKind::Cancelled.with("canceling statement due to statement timeout"));
@@ -200,10 +227,10 @@ impl Session {
             })
             .await;
         }
-        if let Some(text) = coordinator.catalog().view(name) {
-            return Ok(Some(Table::View(pg_catalog::restate_view(text)?)));
+        if let Some(view) = self.catalog.view(name) {
+            return Ok(Some(Table::View(pg_catalog::restate_view(view.query.clone())?)));
         }
-        let Some(table) = coordinator.catalog().pin(name).await? else { return Ok(None) };
+        let Some(table) = self.catalog.pin(name).await? else { return Ok(None) };
         let columns = table.statistics().columns.iter().map(|column| ColumnStatistics {
             min: column.min.clone(),
             max: column.max.clone(),

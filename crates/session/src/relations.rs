@@ -1,5 +1,6 @@
 //! Lists every table and view with its columns, for the tools that browse them.
 
+use crossdock_catalog::TEMPORARY_SCHEMA;
 use crossdock_plan::TableRef;
 use crossdock_protocol::Result;
 use futures::StreamExt;
@@ -28,8 +29,9 @@ pub enum RelationKind {
 impl Session {
     /// In order, and with `system` among them.
     pub fn schemas(&self) -> Vec<String> {
-        let mut schemas = self.database.coordinator().catalog().schemas();
+        let mut schemas = self.catalog.schemas();
         schemas.push(system::SCHEMA.into());
+        schemas.extend(self.catalog.has_temporaries().then(|| TEMPORARY_SCHEMA.to_owned()));
         schemas.sort();
         schemas
     }
@@ -37,7 +39,7 @@ impl Session {
     /// In order of schema and name.
     pub async fn relations(&self) -> Result<Vec<Relation>> {
         self.database.coordinator().confirm_epoch().await?;
-        let catalog = self.database.coordinator().catalog();
+        let catalog = &self.catalog;
         let lookups = catalog.tables().into_iter().chain(catalog.views()).map(|name| self.relation(name));
         let lookups: Vec<_> = lookups.collect();
         let mut relations: Vec<_> =
@@ -57,9 +59,10 @@ impl Session {
     }
 
     async fn relation(&self, name: TableRef) -> Relation {
-        let catalog = self.database.coordinator().catalog();
+        let catalog = &self.catalog;
         let mut not_null = Vec::new();
-        let (kind, columns) = if let Some(definition) = catalog.view(&name) {
+        let (kind, columns) = if let Some(view) = catalog.view(&name) {
+            let definition = view.query.clone();
             let columns = self.view_columns(definition.clone()).await.unwrap_or_default();
             (RelationKind::View { definition }, columns)
         } else if let Ok(Some(table)) = catalog.pin(&name).await {
@@ -78,7 +81,7 @@ impl Session {
     }
 
     /// Boxed because a view may read the catalog, which lists the views.
-    fn view_columns(&self, definition: String) -> BoxFuture<'_, Option<Vec<Column>>> {
+    pub(crate) fn view_columns(&self, definition: String) -> BoxFuture<'_, Option<Vec<Column>>> {
         Box::pin(async move {
             let statement = self.parse(definition).await.ok()?.pop()?;
             self.describe(&statement, Vec::new()).await.ok()?.columns

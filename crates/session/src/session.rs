@@ -1,7 +1,11 @@
 //! One client's state, and the dispatch of each kind of statement to the code that runs it.
 
+use std::collections::HashMap;
+
+use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction};
 use crossdock_coordinator::Allowance;
 use crossdock_coordinator::ExplainFormat;
+use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, UserChange, ast, identifier};
 use datafusion_common::ScalarValue;
@@ -9,8 +13,9 @@ use futures::future::BoxFuture;
 
 use crate::cursors::Cursors;
 use crate::settings::Settings;
+use crate::tables::Ingestion;
 use crate::transaction::Block;
-use crate::{Canceller, CopyFormat, Database, Role, Rows, Statement, User, blocking};
+use crate::{Canceller, CopyFormat, Database, Load, Role, Rows, Statement, User, blocking};
 
 /// Shorter text is parsed sooner than another thread would wake.
 const INLINE_PARSE_BYTES: usize = 256;
@@ -19,7 +24,11 @@ pub struct Session {
     pub(crate) database: Database,
     pub(crate) user: User,
     pub(crate) settings: Settings,
-    /// Present between `BEGIN` and its end.
+    /// The catalog, with this session's temporary tables and the changes that it has not committed.
+    pub(crate) catalog: Transaction,
+    /// Inserted rows that are not in `catalog` yet, by table.
+    pub(crate) ingestions: HashMap<TableRef, Ingestion>,
+    /// Present during a transaction.
     pub(crate) block: Option<Block>,
     pub(crate) cursors: Cursors,
     pub(crate) canceller: Canceller,
@@ -29,6 +38,8 @@ pub struct Session {
 pub enum Outcome {
     Rows(Rows),
     Copy(Rows, CopyFormat),
+    /// The client is to send rows. They are a part of a block, which is implicit if there was none.
+    CopyIn(Box<Load>, CopyFormat),
     /// PostgreSQL's command tag, such as `SET` or `INSERT 0 12`.
     Done(String),
     /// Prepared statements belong to the protocol, which should forget this one, or all of them.
@@ -48,6 +59,8 @@ impl Session {
     pub(crate) fn new(database: Database, user: User) -> Self {
         let (settings, canceller) = (Settings::new(&user), Canceller::default());
         Self {
+            catalog: database.coordinator().catalog().transaction(),
+            ingestions: HashMap::new(),
             database,
             user,
             settings,
@@ -90,17 +103,33 @@ impl Session {
             self.warnings.clear();
             self.user = self.database.users().refresh(&self.user)?;
             self.check_transaction(statement)?;
-            match &statement.parsed.kind {
-                StatementKind::Sql(syntax) => self.execute_standard(statement, syntax, parameters).await,
-                StatementKind::CancelQuery(id) => {
-                    if !self.database.cancel(&self.user, id.parse()?)? {
-                        self.warnings.push(format!("query {id} had already ended"));
-                    }
-                    Outcome::done("CANCEL QUERY")
-                }
-                StatementKind::User { name, change } => self.change_user(name, change).await,
+            if !statement.leaves_inserts_gathered() {
+                self.finish_ingestions().await?;
             }
+            if statement.takes_a_snapshot() {
+                self.take_snapshot();
+            }
+            let outcome = self.dispatch(&self.qualify_temporaries(statement), parameters).await;
+            self.release_snapshot();
+            outcome
         })
+    }
+
+    async fn dispatch(&mut self, statement: &Statement, parameters: Vec<ScalarValue>) -> Result<Outcome> {
+        match &statement.parsed.kind {
+            _ if statement.changes_tables() && self.block.is_none() => {
+                self.change_alone(statement, parameters).await
+            }
+            _ if statement.changes_tables() => self.change_tables(statement, parameters).await,
+            StatementKind::Sql(syntax) => self.execute_standard(statement, syntax, parameters).await,
+            StatementKind::CancelQuery(id) => {
+                if !self.database.cancel(&self.user, id.parse()?)? {
+                    self.warnings.push(format!("query {id} had already ended"));
+                }
+                Outcome::done("CANCEL QUERY")
+            }
+            StatementKind::User { name, change } => self.change_user(name, change).await,
+        }
     }
 
     async fn execute_standard(
@@ -120,6 +149,7 @@ impl Session {
                 self.explain(statement, parameters, analyze, format).await.map(Outcome::Rows)
             }
 
+            Sql::Copy { to: false, .. } => self.copy_in(statement, syntax).await,
             Sql::Copy { .. } => {
                 let format = CopyFormat::of(syntax)?;
                 Ok(Outcome::Copy(self.select(statement, parameters).await?, format))
@@ -137,11 +167,15 @@ impl Session {
             Sql::Set(set) => self.set(set),
             Sql::Reset(reset) => self.reset(&reset.reset),
             Sql::ShowVariable { variable } => Ok(Outcome::Rows(Rows::of_batch("SHOW", self.show(variable)?))),
+            Sql::ShowCreate {
+                obj_type: ast::ShowCreateObject::Table | ast::ShowCreateObject::View,
+                obj_name,
+            } => Ok(Outcome::Rows(Rows::of_batch("SHOW", self.show_create(obj_name).await?))),
 
             Sql::StartTransaction { modes, statements, .. } if statements.is_empty() => {
                 self.begin_block(modes)
             }
-            Sql::Commit { chain: false, .. } => self.commit(),
+            Sql::Commit { chain: false, .. } => self.commit().await,
             Sql::Rollback { chain: false, savepoint: None } => self.roll_back(),
             Sql::Rollback { chain: false, savepoint: Some(name) } => self.roll_back_to(&identifier(name)),
             Sql::Savepoint { name } => self.savepoint(identifier(name), statement.charge.clone()),
@@ -156,10 +190,20 @@ impl Session {
             Sql::Discard { object_type: ast::DiscardObject::ALL } => {
                 self.reset(&ast::Reset::ALL)?;
                 self.cursors.close(&ast::CloseCursor::All)?;
+                self.catalog.empty_schema(TEMPORARY_SCHEMA)?;
                 Ok(Outcome::Deallocate { statement: None, tag: "DISCARD ALL" })
             }
+            Sql::Discard { object_type } => {
+                // No plans or sequences are kept, so there are none to discard.
+                if *object_type == ast::DiscardObject::TEMP {
+                    self.catalog.empty_schema(TEMPORARY_SCHEMA)?;
+                }
+                Outcome::done(format!("DISCARD {object_type}"))
+            }
+            // Pools send this to clean a connection. Nobody can listen, so there is nothing to undo.
+            Sql::UNLISTEN { .. } => Outcome::done("UNLISTEN"),
 
-            _ if crate::tables::handles(syntax) => self.change_tables(statement, syntax, parameters).await,
+            Sql::Call(call) => self.call(call).await,
             _ => {
                 let words = statement.parsed.text().split_whitespace().take(2).collect::<Vec<_>>().join(" ");
                 Err(ErrorKind::Unsupported

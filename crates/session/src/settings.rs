@@ -29,6 +29,7 @@ enum Accepts {
     PathToPublic,
     Anything,
     Switch,
+    Isolation,
     Amount(Units),
 }
 
@@ -42,8 +43,6 @@ const fn define(name: &'static str, default: &'static str, accepts: Accepts) -> 
     Definition { name, default, accepts }
 }
 
-const READ_COMMITTED: Accepts = Accepts::Only(&["readcommitted", "readuncommitted"]);
-
 const DEFINITIONS: &[Definition] = &[
     define("application_name", "", Accepts::Anything),
     define("bytea_output", "hex", Accepts::Only(&["hex"])),
@@ -53,7 +52,7 @@ const DEFINITIONS: &[Definition] = &[
     define("crossdock.first_attempt_bytes", "auto", Accepts::Amount(BYTES)),
     define("crossdock.task_bytes", "auto", Accepts::Amount(BYTES)),
     define("DateStyle", "ISO, MDY", Accepts::Only(&["iso", "iso,mdy", "iso,ymd"])),
-    define("default_transaction_isolation", "read committed", READ_COMMITTED),
+    define("default_transaction_isolation", "read committed", Accepts::Isolation),
     define("default_transaction_read_only", "off", Accepts::Switch),
     // Any of these asks PostgreSQL for the shortest text that reads back exactly.
     define("extra_float_digits", "1", Accepts::Only(&["1", "2", "3"])),
@@ -72,7 +71,7 @@ const DEFINITIONS: &[Definition] = &[
     define("standard_conforming_strings", "on", Accepts::Only(&["on", "true"])),
     define("statement_timeout", "0", Accepts::Amount(MILLISECONDS)),
     define("TimeZone", "UTC", Accepts::Only(&["utc", "etc/utc", "gmt", "0", "+00:00"])),
-    define("transaction_isolation", "read committed", READ_COMMITTED),
+    define("transaction_isolation", "read committed", Accepts::Nothing),
     define("transaction_read_only", "off", Accepts::Nothing),
 ];
 
@@ -123,6 +122,14 @@ impl Settings {
 
     pub fn set_read_only_by_default(&mut self, read_only: bool) -> Result<()> {
         self.set("default_transaction_read_only", Some(&read_only.to_string()), false)
+    }
+
+    pub fn repeatable_read_by_default(&self) -> bool {
+        self.get("default_transaction_isolation") == isolation(true)
+    }
+
+    pub fn set_repeatable_read_by_default(&mut self, repeatable_read: bool) -> Result<()> {
+        self.set("default_transaction_isolation", Some(isolation(repeatable_read)), false)
     }
 
     pub fn end_block(&mut self) {
@@ -179,6 +186,7 @@ impl Session {
     fn setting(&self, definition: &Definition) -> &str {
         match definition.name {
             "transaction_read_only" => switch(self.is_read_only()),
+            "transaction_isolation" => isolation(self.is_repeatable_read()),
             name => self.settings.get(name),
         }
     }
@@ -257,6 +265,14 @@ impl Definition {
                 "off" | "false" | "no" | "0" => Some(switch(false).to_owned()),
                 _ => None,
             },
+            Accepts::Isolation => match plain.as_str() {
+                "readcommitted" | "readuncommitted" => Some(isolation(false).to_owned()),
+                "repeatableread" => Some(isolation(true).to_owned()),
+                "serializable" => {
+                    return Err(ErrorKind::Unsupported.with("isolation level SERIALIZABLE is not supported"));
+                }
+                _ => None,
+            },
             Accepts::Amount(_) if plain == self.default => Some(plain),
             Accepts::Amount(units) => parse_amount(&plain, units).map(|amount| format_amount(amount, units)),
         };
@@ -290,6 +306,10 @@ fn text_of(values: &[ast::Expr]) -> Option<String> {
 fn leads_only_to_public(path: &str) -> bool {
     let mut schemas = path.split(',').filter(|schema| !matches!(*schema, "$user" | "pg_catalog")).peekable();
     schemas.peek().is_some() && schemas.all(|schema| schema == "public")
+}
+
+fn isolation(repeatable_read: bool) -> &'static str {
+    if repeatable_read { "repeatable read" } else { "read committed" }
 }
 
 fn switch(on: bool) -> &'static str {

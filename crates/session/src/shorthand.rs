@@ -4,6 +4,8 @@
 use crossdock_protocol::Result;
 use crossdock_sql::{Statement, StatementKind, ast, identifier, table_name};
 
+use crate::tables::declarations::literal;
+
 /// Leaves any other statement, or one of these with clauses that we would have to ignore, as it is.
 pub(crate) fn expand(statement: &mut Statement) -> Result<()> {
     let StatementKind::Sql(syntax) = &statement.kind else { return Ok(()) };
@@ -47,8 +49,4 @@ fn columns_of(name: &ast::ObjectName) -> Result<String> {
         literal(&table.schema),
         literal(&table.name)
     ))
-}
-
-fn literal(text: &str) -> String {
-    format!("'{}'", text.replace('\'', "''"))
 }

@@ -41,8 +41,8 @@ impl Statement {
         }
         shorthand::expand(parsed)?;
         let mut parameter_count = 0;
-        if let Some(query) = parsed.query() {
-            let _: ControlFlow<()> = ast::visit_expressions(query, |expression| {
+        if let StatementKind::Sql(syntax) = &parsed.kind {
+            let _: ControlFlow<()> = ast::visit_expressions(&**syntax, |expression| {
                 parameter_count = parameter_count.max(parameter_number(expression).unwrap_or(0));
                 ControlFlow::Continue(())
             });
@@ -54,6 +54,15 @@ impl Statement {
         Ok(parameter_count)
     }
 
+    /// A query that runs on this statement's behalf. It keeps the text, which the history shows and
+    /// errors point into.
+    pub(crate) fn with_query(&self, query: ast::Query) -> Result<Self> {
+        let mut statement = self.clone();
+        statement.parsed.kind = StatementKind::Sql(Arc::new(ast::Statement::Query(Box::new(query))));
+        pg_catalog::restate(&mut statement.parsed)?;
+        Ok(statement)
+    }
+
     /// The highest `$n` in it.
     pub fn parameter_count(&self) -> usize {
         self.parameter_count
@@ -61,14 +70,66 @@ impl Statement {
 
     /// A statement that returns rows changes no table.
     pub fn returns_rows(&self) -> bool {
-        use ast::Statement::{Explain, Fetch, Query, ShowVariable};
-        matches!(self.syntax(), Some(Query(_) | Explain { .. } | ShowVariable { .. } | Fetch { .. }))
+        use ast::Statement::{Explain, Fetch, Query, ShowCreate, ShowVariable};
+        matches!(
+            self.syntax(),
+            Some(Query(_) | ShowCreate { .. } | Explain { .. } | ShowVariable { .. } | Fetch { .. })
+        )
+    }
+
+    pub fn changes_tables(&self) -> bool {
+        self.syntax().is_some_and(crate::tables::handles)
     }
 
     /// Whether its only effect is on the statements that follow it in the same session.
     pub fn lasts_for_the_session(&self) -> bool {
-        use ast::Statement::{Declare, Set, StartTransaction};
-        matches!(self.syntax(), Some(Set(_) | StartTransaction { .. } | Declare { .. }))
+        use ast::Statement::{CreateTable, CreateView, Declare, Set, StartTransaction};
+        match self.syntax() {
+            Some(CreateTable(create)) => create.temporary,
+            Some(CreateView(create)) => create.temporary,
+            other => matches!(other, Some(Set(_) | StartTransaction { .. } | Declare { .. })),
+        }
+    }
+
+    /// The first that does fixes the snapshot of a `REPEATABLE READ` transaction.
+    pub(crate) fn takes_a_snapshot(&self) -> bool {
+        use ast::Statement::{
+            Commit, ReleaseSavepoint, Reset, Rollback, Savepoint, Set, ShowVariable, StartTransaction,
+        };
+        !matches!(
+            self.syntax(),
+            Some(
+                StartTransaction { .. }
+                    | Commit { .. }
+                    | Rollback { .. }
+                    | Savepoint { .. }
+                    | ReleaseSavepoint { .. }
+                    | Set(_)
+                    | Reset(_)
+                    | ShowVariable { .. }
+            )
+        )
+    }
+
+    pub(crate) fn inserts_only_values(&self) -> bool {
+        matches!(self.syntax(), Some(ast::Statement::Insert(insert)) if !insert.overwrite)
+            && self.reads_no_table()
+    }
+
+    /// Whether it can run without the rows that earlier inserts have gathered being written out first.
+    pub(crate) fn leaves_inserts_gathered(&self) -> bool {
+        use ast::Statement::{Commit, Deallocate, Query, Rollback, Set, ShowVariable};
+        match self.syntax() {
+            Some(Commit { .. } | Rollback { .. } | Set(_) | ShowVariable { .. } | Deallocate { .. }) => true,
+            Some(Query(_)) => self.reads_no_table(),
+            _ => self.inserts_only_values(),
+        }
+    }
+
+    fn reads_no_table(&self) -> bool {
+        self.parsed
+            .query()
+            .is_some_and(|query| ast::visit_relations(query, |_| ControlFlow::Break(())).is_continue())
     }
 
     /// `None` for the statements that are ours alone.
@@ -85,4 +146,22 @@ pub(crate) fn parameter_number(expression: &ast::Expr) -> Option<usize> {
         return None;
     };
     name.strip_prefix('$')?.parse().ok()
+}
+
+/// For text that we wrote or stored ourselves.
+pub(crate) fn parse_query(text: &str) -> Result<ast::Query> {
+    let statements = crossdock_sql::parse(text)?;
+    let query = statements.first().and_then(crossdock_sql::Statement::query).cloned();
+    query.ok_or_else(|| ErrorKind::Internal.with(format!("not a query: {text}")))
+}
+
+pub(crate) fn parse_expression(text: &str) -> Result<ast::Expr> {
+    match parse_query(&format!("SELECT {text}"))?
+        .body
+        .as_select()
+        .and_then(|select| select.projection.first())
+    {
+        Some(ast::SelectItem::UnnamedExpr(expression)) => Ok(expression.clone()),
+        _ => Err(ErrorKind::Internal.with(format!("not an expression: {text}"))),
+    }
 }

@@ -1,19 +1,25 @@
-//! Transaction blocks, which drivers open whether or not their users want one.
+//! Transactions: what `BEGIN`, `COMMIT`, `ROLLBACK` and savepoints do to a session.
 //!
-//! Every statement pins its own table versions, which is exactly `READ COMMITTED`; anything
-//! stricter is refused. Every change commits by itself. So inside a block a change comes with a
-//! warning, and a `ROLLBACK` that ought to undo one fails rather than pretend.
+//! The session's changes gather in its [`crossdock_catalog::Transaction`], and this file decides when
+//! they are committed or undone, and which snapshot each statement reads. As in PostgreSQL, statements
+//! that a client sends together form an implicit block. One that stands alone is a transaction by
+//! itself, and is run again if it loses to another writer.
 
 use std::sync::Arc;
 
+use crossdock_catalog::{Kind, Transaction};
 use crossdock_coordinator::Charge;
+use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::{self, TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
+use datafusion_common::ScalarValue;
 
 use crate::settings::Settings;
 use crate::{Outcome, Role, Session, Statement};
 
 const MAX_SAVEPOINTS: usize = 1000;
+/// Statements that stand alone take turns, so one can lose only to a block, or to a change of columns.
+const MAX_TRIES: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransactionState {
@@ -24,33 +30,71 @@ pub enum TransactionState {
 }
 
 pub(crate) struct Block {
+    /// Whether the protocol began it, and not `BEGIN`.
+    is_implicit: bool,
     failed: bool,
-    pub read_only: bool,
-    changes: u64,
+    read_only: bool,
+    /// Whether all its statements read the snapshot that the first one took.
+    repeatable_read: bool,
+    /// Counts the statements that committed by themselves, such as `CREATE USER`.
+    irreversible: u64,
     start: Mark,
     savepoints: Vec<(String, Mark, Arc<Charge>)>,
+    /// Temporary tables that were created `ON COMMIT DROP`.
+    pub dropped_at_commit: Vec<TableRef>,
 }
 
 /// A moment that a rollback may return to.
 #[derive(Clone)]
 struct Mark {
-    changes: u64,
+    irreversible: u64,
     settings: Settings,
+    catalog: Transaction,
+}
+
+/// What `BEGIN` or `SET TRANSACTION` asks for, where it says.
+#[derive(Default)]
+struct Modes {
+    read_only: Option<bool>,
+    repeatable_read: Option<bool>,
 }
 
 impl Session {
     pub fn transaction_state(&self) -> TransactionState {
         match &self.block {
-            None => TransactionState::Idle,
             Some(block) if block.failed => TransactionState::Failed,
-            Some(_) => TransactionState::Open,
+            Some(block) if !block.is_implicit => TransactionState::Open,
+            _ => TransactionState::Idle,
         }
     }
 
     /// Call this whenever the client is sent an error.
     pub fn fail_transaction(&mut self) {
-        if let Some(block) = &mut self.block {
+        self.ingestions.clear();
+        if let Some(block) = self.block.take_if(|block| block.is_implicit) {
+            self.abort(block);
+        } else if let Some(block) = &mut self.block {
             block.failed = true;
+        }
+    }
+
+    /// Makes one transaction of the statements up to [`Self::end_implicit_block`], unless they are in one.
+    pub fn begin_implicit_block(&mut self) {
+        if self.block.is_none() {
+            self.block = Some(self.new_block());
+        }
+    }
+
+    /// Like a statement, it must be awaited even after a [`crate::Canceller`] has interrupted it.
+    pub async fn end_implicit_block(&mut self) -> Result<()> {
+        let _executing = self.canceller.executing();
+        self.commit_implicit_block().await
+    }
+
+    async fn commit_implicit_block(&mut self) -> Result<()> {
+        match self.block.take_if(|block| block.is_implicit) {
+            Some(block) => self.commit_block(block).await,
+            None => Ok(()),
         }
     }
 
@@ -66,11 +110,63 @@ impl Session {
         Ok(())
     }
 
+    /// A statement reads all its tables in one snapshot, so it never sees half of a transaction.
+    pub(crate) fn take_snapshot(&mut self) {
+        if !(self.is_in_repeatable_block() && self.catalog.has_snapshot()) {
+            self.catalog.take_snapshot();
+        }
+    }
+
+    /// An idle session must not keep old files from being deleted.
+    pub(crate) fn release_snapshot(&mut self) {
+        if !self.is_in_repeatable_block() {
+            self.catalog.release_snapshot();
+        }
+    }
+
+    fn is_in_repeatable_block(&self) -> bool {
+        self.block.as_ref().is_some_and(|block| block.repeatable_read)
+    }
+
+    /// Runs a statement that changes tables, outside any block, and commits it.
+    pub(crate) async fn change_alone(
+        &mut self,
+        statement: &Statement,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Outcome> {
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            self.begin_implicit_block();
+            let attempt = async {
+                let _turn = self.wait_for_rivals(statement).await?;
+                self.catalog.take_snapshot();
+                let outcome = self.change_tables(statement, parameters.clone()).await?;
+                self.commit_implicit_block().await.map(|()| outcome)
+            };
+            let error = match attempt.await {
+                Ok(outcome) => return Ok(outcome),
+                Err(error) => error,
+            };
+            self.fail_transaction();
+            if error.kind != ErrorKind::Conflict || tries == MAX_TRIES {
+                return Err(error);
+            }
+            self.warnings.clear();
+        }
+    }
+
     pub(crate) fn is_read_only(&self) -> bool {
         self.block.as_ref().map_or_else(|| self.settings.read_only_by_default(), |block| block.read_only)
     }
 
-    /// Every statement that changes something starts with this, and ends with [`Self::changed`].
+    pub(crate) fn is_repeatable_read(&self) -> bool {
+        self.block
+            .as_ref()
+            .map_or_else(|| self.settings.repeatable_read_by_default(), |block| block.repeatable_read)
+    }
+
+    /// Every statement that changes something starts with this.
     pub(crate) fn permit_change(&self, role: Role) -> Result<()> {
         self.user.require(role)?;
         if self.is_read_only() {
@@ -81,23 +177,48 @@ impl Session {
         Ok(())
     }
 
+    /// Ends a statement whose change is no part of any transaction.
     pub(crate) fn changed(&mut self, tag: impl Into<String>) -> Result<Outcome> {
         if let Some(block) = &mut self.block {
-            block.changes += 1;
-            self.warnings
-                .push("this statement has committed by itself, and ROLLBACK will not undo it".into());
+            block.irreversible += 1;
+            if !block.is_implicit {
+                self.warnings
+                    .push("this statement has committed by itself, and ROLLBACK will not undo it".into());
+            }
         }
         Outcome::done(tag)
     }
 
-    pub(crate) fn begin_block(&mut self, modes: &[TransactionMode]) -> Result<Outcome> {
-        let read_only = read_only(modes)?.unwrap_or(self.is_read_only());
-        if self.block.is_some() {
-            self.warnings.push("there is already a transaction in progress".into());
-        } else {
-            let start = Mark { changes: 0, settings: self.settings.clone() };
-            self.block = Some(Block { failed: false, read_only, changes: 0, start, savepoints: Vec::new() });
+    fn new_block(&self) -> Block {
+        Block {
+            is_implicit: true,
+            failed: false,
+            read_only: self.is_read_only(),
+            repeatable_read: self.is_repeatable_read(),
+            irreversible: 0,
+            start: self.mark(),
+            savepoints: Vec::new(),
+            dropped_at_commit: Vec::new(),
         }
+    }
+
+    fn mark(&self) -> Mark {
+        let mut catalog = self.catalog.clone();
+        catalog.release_snapshot();
+        let irreversible = self.block.as_ref().map_or(0, |block| block.irreversible);
+        Mark { irreversible, settings: self.settings.clone(), catalog }
+    }
+
+    pub(crate) fn begin_block(&mut self, modes: &[TransactionMode]) -> Result<Outcome> {
+        let modes = Modes::of(modes)?;
+        if self.transaction_state() != TransactionState::Idle {
+            self.warnings.push("there is already a transaction in progress".into());
+            return Outcome::done("BEGIN");
+        }
+        let mut block = self.block.take().unwrap_or_else(|| self.new_block());
+        block.is_implicit = false;
+        block.set(&modes);
+        self.block = Some(block);
         Outcome::done("BEGIN")
     }
 
@@ -106,96 +227,158 @@ impl Session {
         modes: &[TransactionMode],
         for_session: bool,
     ) -> Result<Outcome> {
-        match (read_only(modes)?, &mut self.block) {
-            (Some(read_only), _) if for_session => self.settings.set_read_only_by_default(read_only)?,
-            (Some(read_only), Some(block)) => block.read_only = read_only,
-            (Some(_), None) => return Err(no_block("SET TRANSACTION")),
-            (None, _) => {}
+        let modes = Modes::of(modes)?;
+        if for_session {
+            if let Some(read_only) = modes.read_only {
+                self.settings.set_read_only_by_default(read_only)?;
+            }
+            if let Some(repeatable_read) = modes.repeatable_read {
+                self.settings.set_repeatable_read_by_default(repeatable_read)?;
+            }
+        } else if let Some(block) = &mut self.block {
+            block.set(&modes);
+        } else if modes.read_only.is_some() || modes.repeatable_read == Some(true) {
+            return Err(no_block("SET TRANSACTION"));
         }
         Outcome::done("SET")
     }
 
-    pub(crate) fn commit(&mut self) -> Result<Outcome> {
-        if self.transaction_state() == TransactionState::Failed {
-            return self.roll_back();
+    pub(crate) async fn commit(&mut self) -> Result<Outcome> {
+        match self.transaction_state() {
+            TransactionState::Failed => return self.roll_back(),
+            TransactionState::Idle => self.warnings.push("there is no transaction in progress".into()),
+            TransactionState::Open => {}
         }
-        if self.block.take().is_none() {
-            self.warnings.push("there is no transaction in progress".into());
+        if let Some(block) = self.block.take() {
+            self.commit_block(block).await?;
         }
-        self.settings.end_block();
-        self.cursors.end_block();
         Outcome::done("COMMIT")
     }
 
-    pub(crate) fn roll_back(&mut self) -> Result<Outcome> {
-        let Some(block) = self.block.take() else {
-            self.warnings.push("there is no transaction in progress".into());
-            return Outcome::done("ROLLBACK");
+    /// If this fails, the block has ended all the same, and has been rolled back.
+    async fn commit_block(&mut self, block: Block) -> Result<()> {
+        let commit = async {
+            self.finish_ingestions().await?;
+            self.catalog.drop(Kind::Table, &block.dropped_at_commit, true)?;
+            self.catalog.commit().await
         };
+        if let Err(error) = commit.await {
+            self.abort(block);
+            return Err(error);
+        }
+        self.settings.end_block();
         self.cursors.end_block();
-        self.return_to(block.start, block.changes)
+        Ok(())
+    }
+
+    fn abort(&mut self, block: Block) {
+        self.cursors.end_block();
+        self.catalog.release_snapshot();
+        self.return_to(block.start);
+    }
+
+    pub(crate) fn roll_back(&mut self) -> Result<Outcome> {
+        if self.transaction_state() == TransactionState::Idle {
+            self.warnings.push("there is no transaction in progress".into());
+        }
+        let Some(block) = self.block.take() else { return Outcome::done("ROLLBACK") };
+        let irreversible = block.irreversible;
+        self.abort(block);
+        rolled_back(irreversible)
     }
 
     pub(crate) fn savepoint(&mut self, name: String, charge: Arc<Charge>) -> Result<Outcome> {
-        let block = self.block.as_mut().ok_or_else(|| no_block("SAVEPOINT"))?;
+        let mark = self.mark();
+        let block = self.explicit_block("SAVEPOINT")?;
         if block.savepoints.len() >= MAX_SAVEPOINTS {
             return Err(
                 ErrorKind::TooComplex.with(format!("there may be at most {MAX_SAVEPOINTS} savepoints"))
             );
         }
-        block.savepoints.push((
-            name,
-            Mark { changes: block.changes, settings: self.settings.clone() },
-            charge,
-        ));
+        block.savepoints.push((name, mark, charge));
         Outcome::done("SAVEPOINT")
     }
 
     pub(crate) fn release(&mut self, name: &str) -> Result<Outcome> {
-        let block = self.block.as_mut().ok_or_else(|| no_block("RELEASE SAVEPOINT"))?;
+        let block = self.explicit_block("RELEASE SAVEPOINT")?;
         block.savepoints.truncate(block.find(name)?);
         Outcome::done("RELEASE")
     }
 
     pub(crate) fn roll_back_to(&mut self, name: &str) -> Result<Outcome> {
-        let block = self.block.as_mut().ok_or_else(|| no_block("ROLLBACK TO SAVEPOINT"))?;
+        let block = self.explicit_block("ROLLBACK TO SAVEPOINT")?;
         let index = block.find(name)?;
         block.savepoints.truncate(index + 1);
         block.failed = false;
-        let (mark, changes) = (block.savepoints[index].1.clone(), block.changes);
-        self.return_to(mark, changes)
+        let mark = block.savepoints[index].1.clone();
+        let irreversible = block.irreversible - mark.irreversible;
+        self.return_to(mark);
+        rolled_back(irreversible)
     }
 
-    fn return_to(&mut self, mark: Mark, changes: u64) -> Result<Outcome> {
+    fn explicit_block(&mut self, command: &str) -> Result<&mut Block> {
+        self.block.as_mut().filter(|block| !block.is_implicit).ok_or_else(|| no_block(command))
+    }
+
+    /// Rows that are still being gathered came after the last savepoint, which wrote out those before it.
+    fn return_to(&mut self, mark: Mark) {
+        self.ingestions.clear();
         self.settings = mark.settings;
-        match changes - mark.changes {
-            0 => Outcome::done("ROLLBACK"),
-            count => Err(ErrorKind::Unsupported
-                .with(format!(
-                    "cannot roll back: {count} of this transaction's statements had already committed"
-                ))
-                .with_hint("Each statement that changes something commits by itself.")),
-        }
+        self.catalog.roll_back_to(&mark.catalog);
     }
 }
 
 impl Block {
+    fn set(&mut self, modes: &Modes) {
+        self.read_only = modes.read_only.unwrap_or(self.read_only);
+        self.repeatable_read = modes.repeatable_read.unwrap_or(self.repeatable_read);
+    }
+
     fn find(&self, name: &str) -> Result<usize> {
         let index = self.savepoints.iter().rposition(|(savepoint, ..)| savepoint == name);
         index.ok_or_else(|| ErrorKind::UndefinedObject.with(format!("savepoint \"{name}\" does not exist")))
     }
 }
 
-/// Whether the modes ask for a read-only transaction, if they say. Fails on those that we cannot give.
-fn read_only(modes: &[TransactionMode]) -> Result<Option<bool>> {
-    use TransactionIsolationLevel::{ReadCommitted, ReadUncommitted};
-    modes.iter().try_fold(None, |so_far, mode| match mode {
-        TransactionMode::AccessMode(access) => Ok(Some(*access == TransactionAccessMode::ReadOnly)),
-        TransactionMode::IsolationLevel(ReadCommitted | ReadUncommitted) => Ok(so_far),
-        TransactionMode::IsolationLevel(level) => Err(ErrorKind::Unsupported
-            .with(format!("isolation level {level} is not supported"))
-            .with_hint("Each statement reads one version of each table, as in READ COMMITTED.")),
-    })
+impl Modes {
+    /// Fails on those that we cannot give.
+    fn of(modes: &[TransactionMode]) -> Result<Self> {
+        use TransactionIsolationLevel::{
+            ReadCommitted, ReadUncommitted, RepeatableRead, Serializable, Snapshot,
+        };
+        let mut found = Self::default();
+        for mode in modes {
+            match mode {
+                TransactionMode::AccessMode(access) => {
+                    found.read_only = Some(*access == TransactionAccessMode::ReadOnly)
+                }
+                TransactionMode::IsolationLevel(ReadCommitted | ReadUncommitted) => {
+                    found.repeatable_read = Some(false)
+                }
+                TransactionMode::IsolationLevel(RepeatableRead | Snapshot) => {
+                    found.repeatable_read = Some(true)
+                }
+                TransactionMode::IsolationLevel(Serializable) => {
+                    let error = ErrorKind::Unsupported.with("isolation level SERIALIZABLE is not supported");
+                    return Err(error.with_hint("REPEATABLE READ gives snapshot isolation."));
+                }
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// A `ROLLBACK` that ought to have undone something that it could not fails rather than pretend.
+fn rolled_back(irreversible: u64) -> Result<Outcome> {
+    if irreversible > 0 {
+        let message = format!(
+            "cannot roll back: {irreversible} of this transaction's statements had already committed"
+        );
+        let hint =
+            "Changes to users and the expiry of versions commit by themselves. All else was rolled back.";
+        return Err(ErrorKind::Unsupported.with(message).with_hint(hint));
+    }
+    Outcome::done("ROLLBACK")
 }
 
 fn no_block(command: &str) -> Error {

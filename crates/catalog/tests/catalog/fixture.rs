@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
-use crossdock_catalog::{Append, Catalog, Destination, TABLES_FOLDER};
+use crossdock_catalog::{Append, Catalog, TABLES_FOLDER};
 use crossdock_plan::TableRef;
 use crossdock_storage::Storage;
 
@@ -23,7 +23,7 @@ pub async fn stage(
     table: &str,
     files: impl IntoIterator<Item = Range<i64>>,
 ) -> Append {
-    let mut append = catalog.begin_append(&name(table), Destination::Either).await.unwrap();
+    let mut append = catalog.begin_load(&name(table)).await.unwrap();
     for (number, values) in files.into_iter().enumerate() {
         let rows =
             RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from_iter_values(values)) as ArrayRef)])

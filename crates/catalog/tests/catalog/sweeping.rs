@@ -49,7 +49,7 @@ async fn a_pinned_table_outlasts_its_drop_and_a_namesake_is_another_table() {
     let overtaken = stage(&catalog, &storage, "t", once(9..10)).await;
     catalog.drop(Kind::Table, &[name("t")], false).await.unwrap();
     load(&catalog, &storage, "t", 0..1).await;
-    assert_eq!(overtaken.commit().await.unwrap_err().kind, ErrorKind::UndefinedTable);
+    assert_eq!(overtaken.commit().await.unwrap_err().kind, ErrorKind::Conflict);
     catalog.sweep().await.unwrap();
     assert_eq!(files(&storage, ".parquet").await.len(), 3);
     drop(pinned);

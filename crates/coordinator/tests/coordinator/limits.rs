@@ -71,7 +71,8 @@ async fn the_spool_limit_holds_before_any_attempt_ends() {
 async fn history_keeps_the_latest_and_whatever_is_in_flight() {
     let rig = Rig::start().await;
     let in_flight = rig.coordinator.begin("analyst", UserId(1), "the first").unwrap();
-    (0..3000).for_each(|_| rig.coordinator.begin("analyst", UserId(1), "another").unwrap().succeed());
+    (0..3000)
+        .for_each(|_| rig.coordinator.begin("analyst", UserId(1), "another").unwrap().succeed().unwrap());
     let queries = rig.coordinator.queries();
     assert_eq!((queries.len(), queries[0].id, queries[1].id.number), (1001, in_flight.id(), 2002));
 }

@@ -258,7 +258,9 @@ async fn update(mut session: Session, handle: Handle) -> Result<i64> {
         Outcome::Done(tag) => Ok(tag.rsplit(' ').next().and_then(|count| count.parse().ok()).unwrap_or(-1)),
         Outcome::Rows(rows) => rows.try_for_each(|_| std::future::ready(Ok(()))).await.map(|()| -1),
         Outcome::Deallocate { .. } => Ok(-1),
-        Outcome::Copy(..) => Err(ErrorKind::Unsupported.with("COPY needs a PostgreSQL client")),
+        Outcome::Copy(..) | Outcome::CopyIn(..) => {
+            Err(ErrorKind::Unsupported.with("COPY needs a PostgreSQL client"))
+        }
     }
 }
 

@@ -18,7 +18,7 @@ use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::routing::{post, put};
 use axum::{Extension, Json, Router};
-use crossdock_catalog::{Append, DEFAULT_SCHEMA, Destination};
+use crossdock_catalog::{Append, DEFAULT_SCHEMA};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_session::{Database, Role, User};
@@ -87,11 +87,7 @@ async fn begin(
     if loads.open.lock().len() >= MAX_LOADS {
         return Err(ErrorKind::Overloaded.with(format!("{MAX_LOADS} loads are under way already")).into());
     }
-    let append = database
-        .coordinator()
-        .catalog()
-        .begin_append(&table_name(&request.table)?, Destination::Either)
-        .await?;
+    let append = database.coordinator().catalog().begin_load(&table_name(&request.table)?).await?;
     let id = Uuid::new_v4();
     let greeting = format!("{}\n", json!({"id": id, "columns": append.columns()}));
     let load = Load { user, folder: append.folder(), numbers: Mutex::default(), append: Some(append).into() };

@@ -33,13 +33,21 @@ pub(super) async fn run(
     };
     let mut kept = session.allowance().nothing();
     let mut answer = json!({"tag": ""});
-    for statement in session.parse(text).await? {
-        answer = match session.execute(&statement, Vec::new()).await? {
+    let statements = session.parse(text).await?;
+    for statement in &statements {
+        if statements.len() > 1 {
+            session.begin_implicit_block();
+        }
+        answer = match session.execute(statement, Vec::new()).await? {
             Outcome::Rows(rows) | Outcome::Copy(rows, _) => first_rows(&database, rows, &mut kept).await?,
             Outcome::Done(tag) => json!({"tag": tag, "warnings": session.take_warnings()}),
             Outcome::Deallocate { tag, .. } => json!({ "tag": tag }),
+            Outcome::CopyIn(..) => {
+                return Err(ErrorKind::Unsupported.with("COPY FROM needs a PostgreSQL client").into());
+            }
         };
     }
+    session.end_implicit_block().await?;
     Ok(Json(answer).into_response())
 }
 

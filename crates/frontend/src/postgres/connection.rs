@@ -9,6 +9,7 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQu
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 
 use super::cancel::Cancels;
+use super::copy_in::CopyIn;
 use super::extended::Extended;
 use super::results::{OpenResult, copy_out, describe_rows, wire_columns};
 use super::wire::{Input, Output, Wire};
@@ -17,6 +18,8 @@ pub struct Connection {
     pub session: Session,
     pub output: Output,
     pub extended: Extended,
+    /// Set by a statement that asks for rows, which the client's next messages then bring.
+    copy_in: Option<CopyIn>,
     /// What the client was last told of each setting that it follows.
     reported: HashMap<&'static str, String>,
 }
@@ -25,7 +28,8 @@ impl Connection {
     pub async fn run(wire: Wire, session: Session, mut cancels: Cancels<'_>) -> Result<()> {
         let Wire { mut input, output } = wire;
         input.charge = Some(session.allowance().nothing());
-        let mut this = Self { session, output, extended: Extended::default(), reported: HashMap::new() };
+        let mut this =
+            Self { session, output, extended: Extended::default(), copy_in: None, reported: HashMap::new() };
         this.output.send(BackendKeyData::new(cancels.key.process, SecretKey::I32(cancels.key.secret)))?;
         this.ready()?;
         this.output.flush().await?;
@@ -42,19 +46,29 @@ impl Connection {
                 Request::Flush(_) => true,
                 Request::Sync(_) => {
                     skipping_to_sync = false;
-                    this.ready()?;
+                    this.end_requests(&mut cancels).await?;
                     true
                 }
                 _ if skipping_to_sync => false,
+                // What a client had already sent when its `COPY` failed.
+                Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_) => false,
                 request => {
                     let simple = !request.is_extended_query();
-                    let outcome = this.answer_under_watch(request, &mut input, &mut cancels).await?;
+                    if this.executes_a_change(&request)
+                        && !cancels.ignored_during(input.next_is_sync()).await?
+                    {
+                        this.session.begin_implicit_block();
+                    }
+                    let mut outcome = this.answer_under_watch(request, &mut input, &mut cancels).await?;
+                    if let Some(copy) = this.copy_in.take() {
+                        outcome = this.receive_rows(copy, &mut input, &mut cancels).await?;
+                    }
                     if let Err(error) = &outcome {
                         this.fail(error)?;
                         skipping_to_sync = !simple;
                     }
                     if simple {
-                        this.ready()?;
+                        this.end_requests(&mut cancels).await?;
                     }
                     simple || outcome.is_err()
                 }
@@ -63,6 +77,14 @@ impl Connection {
                 cancels.ignored_during(this.output.flush()).await?;
             }
         }
+    }
+
+    /// Commits the statements that the client sent together, and tells it that we are ready for more.
+    async fn end_requests(&mut self, cancels: &mut Cancels<'_>) -> Result<()> {
+        if let Err(error) = cancels.ignored_during(self.session.end_implicit_block()).await {
+            self.fail(&error)?;
+        }
+        self.ready()
     }
 
     /// The outer error ends the connection; the inner one only the request. Abandoning an answer
@@ -107,8 +129,16 @@ impl Connection {
         if statements.is_empty() {
             self.output.send(EmptyQueryResponse::new())?;
         }
-        for statement in &statements {
-            match self.session.execute(statement, Vec::new()).await? {
+        for (index, statement) in statements.iter().enumerate() {
+            if statements.len() > 1 {
+                self.session.begin_implicit_block();
+            }
+            let outcome = self.session.execute(statement, Vec::new()).await?;
+            // Some clients take the last command tag for proof that all has been committed.
+            if index + 1 == statements.len() && matches!(outcome, Outcome::Done(_)) {
+                self.session.end_implicit_block().await?;
+            }
+            match outcome {
                 Outcome::Rows(rows) => {
                     let columns = wire_columns(rows.columns(), &[])?;
                     self.output.send(describe_rows(&columns))?;
@@ -125,6 +155,11 @@ impl Connection {
         let tag = match outcome {
             Outcome::Done(tag) => tag,
             Outcome::Copy(rows, format) => return copy_out(rows, format, &mut self.output).await,
+            Outcome::CopyIn(load, format) => {
+                self.copy_in =
+                    Some(CopyIn::begin(*load, format, self.session.allowance(), &mut self.output)?);
+                return Ok(());
+            }
             Outcome::Deallocate { statement, tag } => {
                 self.extended.deallocate(statement.as_deref())?;
                 tag.to_owned()

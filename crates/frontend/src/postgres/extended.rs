@@ -6,6 +6,7 @@ use crossdock_coordinator::Charge;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_session::{Column, Outcome, PostgresType, Statement};
 use datafusion_common::ScalarValue;
+use pgwire::messages::PgWireFrontendMessage;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
@@ -192,6 +193,13 @@ impl Connection {
                 Ok(())
             }
         }
+    }
+
+    /// Such a request joins an implicit block if more come before the next `Sync`.
+    pub fn executes_a_change(&self, request: &PgWireFrontendMessage) -> bool {
+        let PgWireFrontendMessage::Execute(execute) = request else { return false };
+        let portal = self.extended.portals.get(execute.name.as_deref().unwrap_or_default());
+        matches!(portal, Some((Portal::Bound { statement, .. }, _)) if statement.changes_tables())
     }
 
     pub fn close(&mut self, close: Close) -> Result<()> {

@@ -11,6 +11,7 @@
 mod binary;
 mod cancel;
 mod connection;
+mod copy_in;
 mod extended;
 mod login;
 mod parameters;

@@ -25,7 +25,7 @@ const INLINE_VALUES: usize = 2048;
 
 const TAG_AND_LENGTH_BYTES: usize = 5;
 /// The signature, no flags and no extension.
-const BINARY_COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
+pub const BINARY_COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 const BINARY_COPY_TRAILER: &[u8] = b"\xff\xff";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -69,6 +69,14 @@ impl Input {
         }
     }
 
+    /// Waits for the next message to begin. A client that wants an answer must send one, be it only `Flush`.
+    pub async fn next_is_sync(&mut self) -> Result<bool> {
+        while self.buffer.is_empty() {
+            self.read().await?;
+        }
+        Ok(self.buffer[0] == pgwire::messages::extendedquery::MESSAGE_TYPE_BYTE_SYNC)
+    }
+
     /// Resolves when the client goes away. What it sends meanwhile is kept for [`Self::next`].
     pub async fn hung_up(&mut self) -> Error {
         while self.buffer.len() < MAX_MESSAGE_BYTES {

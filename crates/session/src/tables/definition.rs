@@ -1,47 +1,199 @@
-//! Reads `CREATE TABLE`. Whatever a table here could not honour, such as a key, is refused.
+//! Reads the columns, keys and options of `CREATE TABLE`. Whatever a table could not honour is refused.
+
+use std::collections::HashMap;
 
 use crossdock_catalog::{NewColumn, TableDefinition};
-use crossdock_plan::{PartitionKey, Transform};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_plan::{PartitionKey, TableColumn, Transform};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::helpers::stmt_create_table::CreateTableBuilder;
 use crossdock_sql::{ast, data_type, identifier};
 
+use super::declarations::{Key, KeyKind, default_property, properties_of};
 use super::unsupported;
+use crate::Session;
 
 /// The columns that `create` declares, which are none if its query is to give them.
 pub(super) fn declared_columns(create: &ast::CreateTable) -> Result<Vec<NewColumn>> {
-    if let Some(constraint) = create.constraints.first() {
-        return Err(unsupported(format_args!("the constraint {constraint}")));
-    }
     // The parser knows dozens of other systems' clauses. Any of them makes the two differ.
     let understood = CreateTableBuilder::new(create.name.clone())
+        .or_replace(create.or_replace)
+        .temporary(create.temporary)
+        .unlogged(create.unlogged)
+        .global(create.global)
         .if_not_exists(create.if_not_exists)
         .columns(create.columns.clone())
+        .constraints(create.constraints.clone())
+        .table_options(create.table_options.clone())
         .partition_by(create.partition_by.clone())
+        .on_commit(create.on_commit.filter(|action| create.temporary && *action != ast::OnCommit::DeleteRows))
         .query(create.query.clone());
     if understood.build().to_string() != create.to_string() {
-        let hint = "The forms are CREATE TABLE [IF NOT EXISTS] name (columns) [PARTITION BY (keys)], and ... AS query.";
+        let hint = "The form is CREATE [OR REPLACE] [TEMPORARY] TABLE [IF NOT EXISTS] name [(columns)] \
+                    [WITH (options)] [PARTITION BY (keys)] [ON COMMIT DROP] [AS query].";
         return Err(unsupported("this form of CREATE TABLE").with_hint(hint));
     }
     create.columns.iter().map(column).collect()
 }
 
+/// Its default and its keys are left to the caller.
 pub(super) fn column(column: &ast::ColumnDef) -> Result<NewColumn> {
+    use ast::ColumnOption::{Default, ForeignKey, NotNull, Null, PrimaryKey, Unique};
     let mut not_null = false;
     for option in &column.options {
         match &option.option {
-            ast::ColumnOption::NotNull => not_null = true,
-            ast::ColumnOption::Null => {}
+            NotNull => not_null = true,
+            Null | Default(_) | PrimaryKey(_) | Unique(_) | ForeignKey(_) => {}
             other => return Err(unsupported(format_args!("{other} on a column"))),
         }
     }
     Ok(NewColumn { name: identifier(&column.name), data_type: data_type(&column.data_type)?, not_null })
 }
 
-pub(super) fn partitioned(
-    columns: Vec<NewColumn>,
-    partition_by: Option<&ast::Expr>,
-) -> Result<TableDefinition> {
+/// A key as a statement declares it.
+pub(super) struct DeclaredKey {
+    pub name: Option<String>,
+    pub kind: KeyKind,
+    pub columns: Vec<String>,
+}
+
+impl DeclaredKey {
+    /// Finds its columns, and names it as PostgreSQL would if it has no name. `others` are the table's keys.
+    pub fn resolve(self, table: &str, columns: &[TableColumn], others: &[Key]) -> Result<Key> {
+        if self.kind == KeyKind::Primary && others.iter().any(|other| other.kind == KeyKind::Primary) {
+            let message = format!("multiple primary keys for table \"{table}\" are not allowed");
+            return Err(ErrorKind::InvalidArgument.with(message));
+        }
+        let field_id = |name: &String| {
+            let column = columns.iter().find(|column| column.name == *name);
+            column.map(|column| column.field_id).ok_or_else(|| no_column(name))
+        };
+        let field_ids = self.columns.iter().map(field_id).collect::<Result<_>>()?;
+        let is_taken = |name: &str| others.iter().any(|other| other.name == name);
+        let name = match self.name {
+            Some(name) if is_taken(&name) => {
+                return Err(ErrorKind::AlreadyExists.with(format!("\"{name}\" already exists")));
+            }
+            Some(name) => name,
+            None => {
+                let stem = match self.kind {
+                    KeyKind::Primary => format!("{table}_pkey"),
+                    KeyKind::Unique => format!("{table}_{}_key", self.columns.join("_")),
+                    KeyKind::Index { .. } => format!("{table}_{}_idx", self.columns.join("_")),
+                    KeyKind::Foreign { .. } => format!("{table}_{}_fkey", self.columns.join("_")),
+                };
+                let numbered = (1..=others.len()).map(|number| format!("{stem}{number}"));
+                std::iter::once(stem.clone()).chain(numbered).find(|name| !is_taken(name)).unwrap_or_default()
+            }
+        };
+        Ok(Key { name, kind: self.kind, field_ids })
+    }
+}
+
+impl Session {
+    /// The table that `create` declares, given its `columns`.
+    pub(super) async fn table_definition(
+        &mut self,
+        create: &ast::CreateTable,
+        table: &str,
+        mut columns: Vec<NewColumn>,
+    ) -> Result<TableDefinition> {
+        let mut properties = match &create.table_options {
+            ast::CreateTableOptions::None => HashMap::new(),
+            ast::CreateTableOptions::With(options) => properties_of(options)?,
+            other => return Err(unsupported(other)),
+        };
+        // A new table numbers its columns from 1.
+        let numbered: Vec<_> = (1..)
+            .zip(&columns)
+            .map(|(id, column)| TableColumn::new(id, &column.name, column.data_type.clone()))
+            .collect();
+        let mut declared = Vec::new();
+        for (column, syntax) in numbered.iter().zip(&create.columns) {
+            for option in &syntax.options {
+                if let ast::ColumnOption::Default(value) = &option.option {
+                    self.default_value(&value.to_string(), column).await?;
+                    properties.insert(default_property(column.field_id), value.to_string());
+                }
+                declared.extend(self.column_key(option, &column.name)?);
+            }
+        }
+        for constraint in &create.constraints {
+            declared.push(self.table_key(constraint)?);
+        }
+        let mut keys = Vec::new();
+        for key in declared {
+            keys.push(key.resolve(table, &numbered, &keys)?);
+        }
+        for key in keys.iter().filter(|key| key.kind == KeyKind::Primary) {
+            key.positions(&numbered).into_iter().for_each(|position| columns[position].not_null = true);
+        }
+        self.warnings.extend(keys.iter().map(Key::warning));
+        properties.extend(keys.iter().map(Key::to_property));
+        let partitioning = partitioning(&columns, create.partition_by.as_deref())?;
+        Ok(TableDefinition { columns, partitioning, properties })
+    }
+
+    fn column_key(&self, option: &ast::ColumnOptionDef, column: &str) -> Result<Option<DeclaredKey>> {
+        let kind = match &option.option {
+            ast::ColumnOption::PrimaryKey(_) => KeyKind::Primary,
+            ast::ColumnOption::Unique(_) => KeyKind::Unique,
+            ast::ColumnOption::ForeignKey(key) => self.foreign_key(key)?,
+            _ => return Ok(None),
+        };
+        Ok(Some(DeclaredKey {
+            name: option.name.as_ref().map(identifier),
+            kind,
+            columns: vec![column.to_owned()],
+        }))
+    }
+
+    pub(super) fn table_key(&self, constraint: &ast::TableConstraint) -> Result<DeclaredKey> {
+        let (name, kind, columns) = match constraint {
+            ast::TableConstraint::PrimaryKey(key) => {
+                (&key.name, KeyKind::Primary, key_columns(&key.columns)?)
+            }
+            ast::TableConstraint::Unique(key) => (&key.name, KeyKind::Unique, key_columns(&key.columns)?),
+            ast::TableConstraint::ForeignKey(key) => {
+                (&key.name, self.foreign_key(key)?, key.columns.iter().map(identifier).collect())
+            }
+            _ => return Err(unsupported(format_args!("the constraint {constraint}"))),
+        };
+        Ok(DeclaredKey { name: name.as_ref().map(identifier), kind, columns })
+    }
+
+    fn foreign_key(&self, key: &ast::ForeignKeyConstraint) -> Result<KeyKind> {
+        use ast::ReferentialAction::{NoAction, Restrict};
+        if let Some(action) = [&key.on_delete, &key.on_update]
+            .into_iter()
+            .flatten()
+            .find(|action| !matches!(action, NoAction | Restrict))
+        {
+            return Err(
+                unsupported(format_args!("{action} on a foreign key")).with_hint("Keys are not enforced.")
+            );
+        }
+        let other = self.resolve(&key.foreign_table)?;
+        Ok(KeyKind::Foreign {
+            schema: other.schema,
+            table: other.name,
+            columns: key.referred_columns.iter().map(identifier).collect(),
+        })
+    }
+}
+
+pub(super) fn key_columns(columns: &[ast::IndexColumn]) -> Result<Vec<String>> {
+    let names = columns.iter().map(|column| match &column.column.expr {
+        ast::Expr::Identifier(name) => Ok(identifier(name)),
+        other => Err(unsupported(format_args!("a key or an index on the expression {other}"))),
+    });
+    names.collect()
+}
+
+pub(super) fn no_column(name: &str) -> Error {
+    ErrorKind::UndefinedColumn.with(format!("column \"{name}\" does not exist"))
+}
+
+fn partitioning(columns: &[NewColumn], partition_by: Option<&ast::Expr>) -> Result<Vec<PartitionKey>> {
     let keys = match partition_by {
         None => &[],
         Some(ast::Expr::Tuple(keys)) => keys.as_slice(),
@@ -55,12 +207,10 @@ pub(super) fn partitioned(
             return Err(unsupported(format_args!("PARTITION BY {key}")).with_hint(hint));
         };
         let name = identifier(name);
-        let column = columns.iter().position(|column| column.name == name);
-        let column = column
-            .ok_or_else(|| ErrorKind::UndefinedColumn.with(format!("column \"{name}\" does not exist")))?;
+        let column = columns.iter().position(|column| column.name == name).ok_or_else(|| no_column(&name))?;
         Ok(PartitionKey { column, transform })
     });
-    Ok(TableDefinition { partitioning: partitioning.collect::<Result<_>>()?, columns })
+    partitioning.collect()
 }
 
 fn transform_of(key: &ast::Expr) -> Option<(&ast::Expr, Transform)> {

@@ -1,13 +1,21 @@
-//! Statements that make, change and drop schemas, tables and views. Each commits by itself.
+//! Statements that make, change and drop schemas, tables and views. Each adds to the session's
+//! transaction, and none commits.
 
+mod alter;
+pub(crate) mod declarations;
 mod definition;
+mod ingest;
+mod show_create;
 mod write;
 
-use crossdock_catalog::{Catalog, ColumnChange, Kind};
+use crossdock_catalog::{Kind, TEMPORARY_SCHEMA, TableLock, View};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier, table_name};
 use datafusion_common::ScalarValue;
+pub(crate) use ingest::Ingestion;
+pub use ingest::{IfExists, Load};
+pub(crate) use write::Insertion;
 
 use crate::computing::planning;
 use crate::pg_catalog::Facts;
@@ -20,10 +28,11 @@ pub(crate) fn handles(syntax: &ast::Statement) -> bool {
         CreateSchema { .. }
             | CreateTable(_)
             | CreateView(_)
+            | CreateIndex(_)
             | Insert(_)
             | AlterTable(_)
+            | Comment { .. }
             | Drop { .. }
-            | Call(_)
     )
 }
 
@@ -31,12 +40,12 @@ impl Session {
     pub(crate) async fn change_tables(
         &mut self,
         statement: &Statement,
-        syntax: &ast::Statement,
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
         use ast::Statement as Sql;
         self.permit_change(Role::Write)?;
-        let tag = match syntax {
+        self.database.coordinator().confirm_epoch().await?;
+        let tag = match statement.syntax().ok_or_else(|| unsupported("this statement"))? {
             Sql::Insert(insert) => format!("INSERT 0 {}", self.insert(statement, insert, parameters).await?),
             Sql::CreateTable(create) => {
                 let outcome = self.create_table(statement, create, parameters).await;
@@ -49,33 +58,41 @@ impl Session {
                 let outcome = self.create_view(statement, create).await;
                 self.unless_it_exists(create.if_not_exists, outcome).map(|_| "CREATE VIEW".into())?
             }
+            Sql::CreateIndex(create) => {
+                let outcome = self.create_index(create).await;
+                self.unless_it_exists(create.if_not_exists, outcome).map(|_| "CREATE INDEX".into())?
+            }
             Sql::CreateSchema {
                 schema_name: ast::SchemaName::Simple(name),
                 if_not_exists,
                 or_replace: false,
                 ..
             } => {
-                let outcome = self.catalog().create_schema(&simple_name(name)?).await;
+                let outcome = self.catalog.create_schema(&simple_name(name)?);
                 self.unless_it_exists(*if_not_exists, outcome).map(|_| "CREATE SCHEMA".into())?
             }
             Sql::Drop { object_type, names, if_exists, cascade, .. } => {
-                self.drop(*object_type, names, *if_exists, *cascade).await?
-            }
-            Sql::AlterTable(alter) => match self.alter_table(alter).await {
-                Err(error) if !(alter.if_exists && error.kind == ErrorKind::UndefinedTable) => {
-                    return Err(error);
+                for name in names {
+                    self.drop(*object_type, name, *if_exists, *cascade).await?;
                 }
-                _ => "ALTER TABLE".into(),
-            },
-            Sql::Call(call) => self.call(call).await.map(|()| "CALL".into())?,
+                format!("DROP {object_type}")
+            }
+            Sql::AlterTable(alter) => self.alter_table(alter).await.map(|()| "ALTER TABLE".into())?,
+            Sql::Comment { object_type, object_name, comment, if_exists: false } => {
+                self.comment(*object_type, object_name, comment.clone()).await.map(|()| "COMMENT".into())?
+            }
             _ => return Err(unsupported("this form of the statement")),
         };
-        tracing::info!(user = %self.user.name, change = tag, "changed the catalog");
-        self.changed(tag)
+        // A batch of inserts would fill the log.
+        if !statement.inserts_only_values() {
+            tracing::info!(user = %self.user.name, change = tag, "changed the catalog");
+        }
+        Outcome::done(tag)
     }
 
-    fn catalog(&self) -> &Catalog {
-        self.database.coordinator().catalog()
+    /// Lets a statement that stands alone wait for others that rewrite the same table.
+    pub(crate) async fn wait_for_rivals(&self, _statement: &Statement) -> Result<Option<TableLock>> {
+        Ok(None)
     }
 
     fn unless_it_exists<T>(&mut self, if_not_exists: bool, outcome: Result<T>) -> Result<Option<T>> {
@@ -89,13 +106,22 @@ impl Session {
     }
 
     /// The view is kept as text, and bound anew by each query that reads it.
-    async fn create_view(&self, statement: &Statement, create: &ast::CreateView) -> Result<()> {
-        if create.materialized || create.temporary || statement.parameter_count() > 0 {
-            return Err(unsupported("a view that is materialized, is temporary or has parameters"));
+    async fn create_view(&mut self, statement: &Statement, create: &ast::CreateView) -> Result<()> {
+        if create.materialized || statement.parameter_count() > 0 {
+            return Err(unsupported("a view that is materialized or has parameters"));
         }
-        let name = table_name(&create.name)?;
-        let mut query =
-            statement.parsed.view_text().ok_or_else(|| unsupported("this form of CREATE VIEW"))?.to_owned();
+        // As in PostgreSQL, a view of a temporary table is temporary itself.
+        let read = crossdock_sql::table_references(&statement.parsed);
+        let reads_temporaries = read.iter().any(|name| name.schema == TEMPORARY_SCHEMA);
+        let name = self.place(&create.name, create.temporary || reads_temporaries)?;
+        let mut query = match reads_temporaries {
+            true => create.query.to_string(),
+            false => statement
+                .parsed
+                .view_text()
+                .ok_or_else(|| unsupported("this form of CREATE VIEW"))?
+                .to_owned(),
+        };
         if !create.columns.is_empty() {
             let names: Vec<_> = create.columns.iter().map(|column| column.name.to_string()).collect();
             query = format!("SELECT * FROM (\n{query}\n) AS renamed ({})", names.join(", "));
@@ -114,60 +140,36 @@ impl Session {
         if let Some([name, _]) = names.array_windows().find(|[left, right]| left == right) {
             return Err(ErrorKind::DuplicateColumn.with(format!("column \"{name}\" is named twice")));
         }
-        self.catalog().create_view(&name, &query, create.or_replace).await
+        let comments = self.catalog.view(&name).map(|old| old.comments.clone()).unwrap_or_default();
+        self.catalog.create_view(&name, View { query, comments }, create.or_replace)
     }
 
     async fn drop(
-        &self,
+        &mut self,
         what: ast::ObjectType,
-        names: &[ast::ObjectName],
+        name: &ast::ObjectName,
         if_exists: bool,
         cascade: bool,
-    ) -> Result<String> {
-        let relations = || names.iter().map(table_name).collect::<Result<Vec<_>>>();
-        match (what, names) {
-            (ast::ObjectType::Table, _) => self.catalog().drop(Kind::Table, &relations()?, if_exists).await?,
-            (ast::ObjectType::View, _) => self.catalog().drop(Kind::View, &relations()?, if_exists).await?,
-            (ast::ObjectType::Schema, [name]) => {
-                match self.catalog().drop_schema(&simple_name(name)?, cascade).await {
-                    Err(error) if if_exists && error.kind == ErrorKind::UndefinedObject => {}
-                    outcome => outcome?,
+    ) -> Result<()> {
+        match what {
+            ast::ObjectType::Table => self.catalog.drop(Kind::Table, &[self.resolve(name)?], if_exists),
+            ast::ObjectType::View => self.catalog.drop(Kind::View, &[self.resolve(name)?], if_exists),
+            ast::ObjectType::Index => self.drop_index(name, if_exists).await,
+            ast::ObjectType::Schema => {
+                let schema = simple_name(name)?;
+                if if_exists && !self.catalog.has_schema(&schema) {
+                    return Ok(());
                 }
+                self.comment_on_schema(&schema, None)?;
+                self.catalog.drop_schema(&schema, cascade)
             }
-            _ => return Err(unsupported(format_args!("this form of DROP {what}"))),
+            _ => Err(unsupported(format_args!("DROP {what}"))),
         }
-        Ok(format!("DROP {what}"))
-    }
-
-    async fn alter_table(&self, alter: &ast::AlterTable) -> Result<()> {
-        use ast::AlterTableOperation::{AddColumn, DropColumn, RenameColumn, RenameTable};
-        let name = table_name(&alter.name)?;
-        if let [RenameTable { table_name: ast::RenameTableNameKind::To(new_name) }] =
-            alter.operations.as_slice()
-        {
-            return self
-                .catalog()
-                .rename(&name, &TableRef { name: simple_name(new_name)?, ..name.clone() })
-                .await;
-        }
-        let changes = alter.operations.iter().map(|operation| match operation {
-            AddColumn { column_def, if_not_exists: false, column_position: None, .. } => {
-                definition::column(column_def).map(ColumnChange::Add)
-            }
-            RenameColumn { old_column_name, new_column_name } => Ok(ColumnChange::Rename {
-                from: identifier(old_column_name),
-                to: identifier(new_column_name),
-            }),
-            DropColumn { column_names, if_exists: false, .. } if column_names.len() == 1 => {
-                Ok(ColumnChange::Drop(identifier(&column_names[0])))
-            }
-            other => Err(unsupported(format_args!("ALTER TABLE ... {other}"))),
-        });
-        self.catalog().change_columns(&name, &changes.collect::<Result<Vec<_>>>()?).await
     }
 
     /// `CALL expire_versions(table, versions_to_keep)` is the only procedure.
-    async fn call(&mut self, call: &ast::Function) -> Result<()> {
+    pub(crate) async fn call(&mut self, call: &ast::Function) -> Result<Outcome> {
+        self.permit_change(Role::Write)?;
         let usage = || {
             let error = ErrorKind::UndefinedFunction.with(format!("procedure {call} does not exist"));
             error.with_hint("To keep a table's newest 3 versions: CALL expire_versions(orders, 3)")
@@ -182,11 +184,16 @@ impl Session {
             _ => return Err(usage()),
         };
         let keep = definition::positive_number(keep).ok_or_else(usage)?;
-        let expired = self.catalog().expire_versions(&table_name(&table.into())?, keep as usize).await?;
+        let expired = self
+            .database
+            .coordinator()
+            .catalog()
+            .expire_versions(&self.resolve(&table.into())?, keep as usize)
+            .await?;
         if expired == 0 {
             self.warnings.push("there was no version to expire".into());
         }
-        Ok(())
+        self.changed("CALL")
     }
 }
 
@@ -199,4 +206,8 @@ fn simple_name(name: &ast::ObjectName) -> Result<String> {
 
 fn unsupported(what: impl std::fmt::Display) -> Error {
     ErrorKind::Unsupported.with(format!("{what} is not supported"))
+}
+
+fn missing(name: &TableRef) -> Error {
+    ErrorKind::UndefinedTable.with(format!("relation \"{}.{}\" does not exist", name.schema, name.name))
 }

@@ -1,178 +1,336 @@
-//! `INSERT` and `CREATE TABLE`: a query whose result is a list of files, and then one commit.
+//! `INSERT` and `CREATE TABLE`: a query whose result is a list of files, which the transaction then takes.
 //!
 //! The result holds only the files of winning attempts, and ends only if the whole query succeeded.
-//! Until it has ended, a cancel stops the write. After that the commit is seen through.
+//! Until it has ended, a cancel stops the write. A commit that has begun is seen through.
 
-use arrow::array::AsArray;
+use std::borrow::Cow;
+
+use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::DataType;
-use crossdock_catalog::{Append, Destination, NewColumn};
+use crossdock_catalog::{Append, Kind, NewColumn, Table};
 use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_datafile::WrittenFile;
+use crossdock_expression::Evaluator;
 use crossdock_plan::{
     Expression, ExpressionKind, Query, Relation, SortKey, TableColumn, TableRef, Transform, WriteTarget,
 };
-use crossdock_protocol::{ErrorKind, Result};
-use crossdock_sql::{Bound, ast, table_name};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_sql::{Bound, ast, identifier};
 use datafusion_common::ScalarValue;
 use futures::TryStreamExt;
 
-use super::{definition, simple_name, unsupported};
+use super::declarations::default_of;
+use super::definition::{self, no_column};
+use super::{simple_name, unsupported};
+use crate::computing::planning;
+use crate::pg_catalog::Facts;
+use crate::statement::parse_expression;
 use crate::{Session, Statement};
 
-/// A write that is ready to run.
-struct PlannedWrite {
-    append: Append,
-    query: Query,
-    pinned: Pinned,
+/// How many tables may have rows gathered for them at once.
+const MAX_INGESTIONS: usize = 16;
+
+/// The query of an `INSERT`, and where its columns go.
+pub(crate) struct Insertion<'a> {
+    pub statement: Cow<'a, Statement>,
+    /// The position in the table of each of the query's columns.
+    given: Vec<usize>,
+    pub types: Vec<DataType>,
 }
 
 impl Session {
     /// Returns the number of rows written.
     pub(super) async fn insert(
-        &self,
+        &mut self,
         statement: &Statement,
         insert: &ast::Insert,
         parameters: Vec<ScalarValue>,
     ) -> Result<u64> {
+        let name = self.table_of(insert)?;
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
-            let append = self.catalog().begin_append(&table_of(insert)?, Destination::Existing).await?;
-            let target = append.target()?;
-            let given = given_columns(insert, &target.columns)?;
-            let types = given.iter().map(|&column| target.columns[column].data_type.clone()).collect();
-            let (bound, pinned) = self.bind(&handle, statement, parameters, Some(types)).await?;
-            Ok(PlannedWrite { query: writing(bound.query, &given, target)?, append, pinned })
+            if self.ingestions.len() >= MAX_INGESTIONS {
+                self.finish_ingestions().await?;
+            }
+            let table = match self.ingestions.get(&name) {
+                Some(ingestion) => ingestion.table.clone(),
+                None => self.table(&name).await?,
+            };
+            let Insertion { statement, given, types } = Insertion::of(statement, insert, &table)?;
+            let (bound, pinned) = self.bind(&handle, &statement, parameters, Some(types)).await?;
+            Ok((table, given, bound.query, pinned))
         });
-        plan.await?.run(handle).await
+        let (table, given, query, pinned) = plan.await?;
+        if let Relation::Values(rows) = &query.root {
+            handle.attend(self.insert_rows(&name, table, &given, &rows.0, &handle)).await?;
+            return handle.succeed().map(|()| rows.0.num_rows() as u64);
+        }
+        let append = self.write(handle, &name, &table, &given, query, pinned).await?;
+        self.catalog.add(append)
     }
 
-    pub(super) async fn create_table(
+    /// Rows that the statement itself holds are gathered with those of the statements around it.
+    async fn insert_rows(
+        &mut self,
+        name: &TableRef,
+        table: std::sync::Arc<Table>,
+        given: &[usize],
+        rows: &RecordBatch,
+        handle: &QueryHandle,
+    ) -> Result<()> {
+        let mut ingestion = match self.ingestions.remove(name) {
+            Some(ingestion) => ingestion,
+            None => self.begin_ingestion(name, table.clone(), handle.id()).await?,
+        };
+        let types: Vec<_> = rows.columns().iter().map(|column| column.data_type().clone()).collect();
+        let values = self.whole_row(&table, given, &types, &mut ingestion.defaults).await?;
+        let arrays = values.iter().map(|value| Evaluator::new(value)?.evaluate(rows));
+        ingestion.push(arrays.collect::<Result<_>>()?).await?;
+        self.ingestions.insert(name.clone(), ingestion);
+        Ok(())
+    }
+
+    /// Has the workers write the query's rows as new files of a table. `given` has the position in the
+    /// table of each of the query's columns.
+    pub(super) async fn write(
         &self,
+        handle: QueryHandle,
+        name: &TableRef,
+        table: &Table,
+        given: &[usize],
+        query: Query,
+        pinned: Pinned,
+    ) -> Result<Append> {
+        let prepare = handle.attend(async {
+            let mut defaults = vec![None; table.columns().len()];
+            let columns = self.whole_row(table, given, &query.root.types(), &mut defaults).await?;
+            let append = self.catalog.begin_append(name).await?;
+            let rows = Relation::Project { columns, input: Box::new(query.root) };
+            Ok((Query { root: writing(rows, append.target()?, Vec::new()), shared: query.shared }, append))
+        });
+        let (query, append) = prepare.await?;
+        run_write(handle, query, pinned, append).await
+    }
+
+    /// Returns the number of rows written.
+    pub(super) async fn create_table(
+        &mut self,
         statement: &Statement,
         create: &ast::CreateTable,
         parameters: Vec<ScalarValue>,
     ) -> Result<u64> {
-        let (name, mut columns) = (table_name(&create.name)?, definition::declared_columns(create)?);
+        let name = self.place(&create.name, create.temporary)?;
+        let mut columns = definition::declared_columns(create)?;
         if create.query.is_none() {
-            let definition = definition::partitioned(columns, create.partition_by.as_deref())?;
-            return self.catalog().begin_append(&name, Destination::New(&definition)).await?.commit().await;
+            return self.define_table(&name, create, columns).await.map(|()| 0);
         }
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
             let declared = (!columns.is_empty())
                 .then(|| columns.iter().map(|column| column.data_type.clone()).collect());
-            let (Bound { query, column_names }, pinned) =
+            // The query is bound first, since it may read the table that is being replaced.
+            let (Bound { query, column_names, .. }, pinned) =
                 self.bind(&handle, statement, parameters, declared).await?;
             if columns.is_empty() {
                 let found = column_names.into_iter().zip(query.root.types());
                 columns =
                     found.map(|(name, data_type)| NewColumn { name, data_type, not_null: false }).collect();
             }
-            let given: Vec<_> = (0..columns.len()).collect();
-            let definition = definition::partitioned(columns, create.partition_by.as_deref())?;
-            let append = self.catalog().begin_append(&name, Destination::New(&definition)).await?;
-            Ok(PlannedWrite { query: writing(query, &given, append.target()?)?, append, pinned })
+            self.define_table(&name, create, columns).await?;
+            Ok((self.table(&name).await?, query, pinned))
         });
-        plan.await?.run(handle).await
+        let (table, query, pinned) = plan.await?;
+        let given: Vec<_> = (0..table.columns().len()).collect();
+        let append = self.write(handle, &name, &table, &given, query, pinned).await?;
+        self.catalog.add(append)
     }
 
-    /// The types that an `INSERT` expects of its query, from which its parameters get theirs.
-    pub(crate) async fn inserted_types(&self, statement: &Statement) -> Result<Option<Vec<DataType>>> {
-        let Some(ast::Statement::Insert(insert)) = statement.syntax() else { return Ok(None) };
-        let Some(table) = self.catalog().pin(&table_of(insert)?).await? else { return Ok(None) };
-        let given = given_columns(insert, table.columns())?;
-        Ok(Some(given.into_iter().map(|column| table.columns()[column].data_type.clone()).collect()))
+    async fn define_table(
+        &mut self,
+        name: &TableRef,
+        create: &ast::CreateTable,
+        columns: Vec<NewColumn>,
+    ) -> Result<()> {
+        let definition = self.table_definition(create, &name.name, columns).await?;
+        if create.or_replace {
+            self.catalog.drop(Kind::Table, std::slice::from_ref(name), true)?;
+        }
+        self.catalog.create_table(name, &definition)?;
+        if let Some(block) = self.block.as_mut().filter(|_| create.on_commit == Some(ast::OnCommit::Drop)) {
+            block.dropped_at_commit.push(name.clone());
+        }
+        Ok(())
     }
-}
 
-impl PlannedWrite {
-    async fn run(self, handle: QueryHandle) -> Result<u64> {
-        let Self { mut append, query, pinned } = self;
-        let (control, coordinator) = (handle.control(), handle.coordinator().clone());
-        let mut results = handle.run(query, pinned);
-        while let Some(batch) = results.try_next().await? {
-            let accept = async {
-                let descriptions = batch.column(0).as_binary_view().iter().flatten();
-                append.add_written_files(descriptions.map(WrittenFile::decode).collect::<Result<_>>()?).await
+    pub(crate) fn table_of(&self, insert: &ast::Insert) -> Result<TableRef> {
+        if insert.on.is_some() {
+            let hint = "Keys are not enforced, so no row conflicts with another. MERGE does the same job.";
+            return Err(unsupported("ON CONFLICT").with_hint(hint));
+        }
+        let is_plain = insert.or.is_none()
+            && insert.returning.is_none()
+            && insert.output.is_none()
+            && insert.partitioned.is_none()
+            && insert.source.is_some()
+            && !(insert.overwrite || insert.ignore || insert.replace_into);
+        match &insert.table {
+            ast::TableObject::TableName(name) if is_plain => self.resolve(name),
+            _ => Err(unsupported("this form of INSERT")
+                .with_hint("The form is INSERT INTO name [(columns)] query.")),
+        }
+    }
+
+    /// An expression for each of the table's columns, over columns of `types` that go to the positions
+    /// `given`. The others get their defaults, which are remembered in `defaults`.
+    pub(super) async fn whole_row(
+        &self,
+        table: &Table,
+        given: &[usize],
+        types: &[DataType],
+        defaults: &mut [Option<Expression>],
+    ) -> Result<Vec<Expression>> {
+        let mut values = Vec::new();
+        for (index, column) in table.columns().iter().enumerate() {
+            let value = match (
+                given.iter().position(|&given| given == index),
+                &defaults[index],
+                default_of(table, column),
+            ) {
+                (Some(position), ..) => Expression::column(position, types[position].clone()),
+                (None, Some(known), _) => known.clone(),
+                (None, None, Some(text)) => {
+                    defaults[index].insert(self.default_value(text, column).await?).clone()
+                }
+                (None, None, None) => Expression::literal(ScalarValue::try_new_null(&column.data_type)?),
             };
-            if let Err(error) = accept.await {
-                control.cancel(error.clone());
-                return Err(coordinator.diagnose(error).await);
+            values.push(converted(value, &column.data_type));
+        }
+        Ok(values)
+    }
+
+    /// Binds the text of a column's default. It may be volatile, and is then computed for each row.
+    pub(super) async fn default_value(&self, text: &str, column: &TableColumn) -> Result<Expression> {
+        let refusal = || unsupported("a default that has a subquery or a parameter");
+        let statement = self.parse(format!("SELECT {text}")).await?.pop().ok_or_else(refusal)?;
+        let (mut context, ..) = self.pin_tables(&statement, Vec::new(), Facts::without_relations()).await?;
+        context.result_types = Some(vec![column.data_type.clone()]);
+        let bound =
+            planning(&self.allowance(), move || crossdock_sql::bind(&statement.parsed, &context)).await;
+        let (bound, _) = bound.map_err(|error| {
+            Error { position: None, ..error }.context(format_args!("the default of \"{}\"", column.name))
+        })?;
+        match bound.query.root {
+            Relation::Values(rows) if rows.0.num_rows() == 1 => {
+                Ok(Expression::literal(ScalarValue::try_from_array(rows.0.column(0), 0)?))
+            }
+            Relation::Project { mut columns, input }
+                if matches!(*input, Relation::Values(_)) && columns[0].columns().is_empty() =>
+            {
+                Ok(columns.remove(0))
+            }
+            _ => Err(refusal()),
+        }
+    }
+}
+
+impl<'a> Insertion<'a> {
+    pub fn of(statement: &'a Statement, insert: &ast::Insert, table: &Table) -> Result<Self> {
+        let names = insert.columns.iter().map(simple_name).collect::<Result<Vec<_>>>()?;
+        let mut given = positions_of(&names, table.columns())?;
+        let mut statement = Cow::Borrowed(statement);
+        if let Some(source) = &insert.source
+            && let ast::SetExpr::Values(values) = &*source.body
+        {
+            // Without a list of names, a short row leaves the last columns to their defaults.
+            if let Some(row) = values.rows.first().filter(|_| names.is_empty()) {
+                given.truncate(row.len());
+            }
+            if values.rows.iter().any(|row| row.iter().any(is_default)) {
+                let mut values = values.clone();
+                for (value, &position) in values.rows.iter_mut().flat_map(|row| row.iter_mut().zip(&given)) {
+                    fill_default(value, table, position)?;
+                }
+                let body = Box::new(ast::SetExpr::Values(values));
+                statement = Cow::Owned(statement.with_query(ast::Query { body, ..*source.clone() })?);
             }
         }
-        append.commit().await
+        let types = given.iter().map(|&position| table.columns()[position].data_type.clone()).collect();
+        Ok(Self { statement, given, types })
     }
 }
 
-fn table_of(insert: &ast::Insert) -> Result<TableRef> {
-    let is_plain = insert.on.is_none()
-        && insert.or.is_none()
-        && insert.returning.is_none()
-        && insert.output.is_none()
-        && insert.partitioned.is_none()
-        && insert.source.is_some()
-        && !(insert.overwrite || insert.ignore || insert.replace_into);
-    match &insert.table {
-        ast::TableObject::TableName(name) if is_plain => table_name(name),
-        _ => {
-            Err(unsupported("this form of INSERT")
-                .with_hint("The form is INSERT INTO name [(columns)] query."))
+fn is_default(value: &ast::Expr) -> bool {
+    matches!(value, ast::Expr::Identifier(word) if word.quote_style.is_none() && identifier(word) == "default")
+}
+
+/// Replaces the word `DEFAULT` by the default of the column at `position`.
+pub(super) fn fill_default(value: &mut ast::Expr, table: &Table, position: usize) -> Result<()> {
+    if is_default(value) {
+        *value = parse_expression(default_of(table, &table.columns()[position]).unwrap_or("NULL"))?;
+    }
+    Ok(())
+}
+
+/// Runs a query whose root is a `Write`, and gives `append` the files.
+pub(super) async fn run_write(
+    handle: QueryHandle,
+    query: Query,
+    pinned: Pinned,
+    mut append: Append,
+) -> Result<Append> {
+    let (control, coordinator) = (handle.control(), handle.coordinator().clone());
+    let mut results = handle.run(query, pinned);
+    while let Some(batch) = results.try_next().await? {
+        let accept = async { append.add_written_files(written_files(&batch)?).await };
+        if let Err(error) = accept.await {
+            control.cancel(error.clone());
+            return Err(coordinator.diagnose(error).await);
         }
     }
+    Ok(append)
 }
 
-/// Which of the table's columns each of the query's goes to.
-fn given_columns(insert: &ast::Insert, columns: &[TableColumn]) -> Result<Vec<usize>> {
-    let mut given = Vec::new();
-    for name in &insert.columns {
-        let name = simple_name(name)?;
-        match columns.iter().position(|column| column.name == name) {
-            None => return Err(ErrorKind::UndefinedColumn.with(format!("column \"{name}\" does not exist"))),
-            Some(column) if given.contains(&column) => {
-                return Err(ErrorKind::DuplicateColumn.with(format!("column \"{name}\" is named twice")));
-            }
-            Some(column) => given.push(column),
+pub(super) fn written_files(result: &RecordBatch) -> Result<Vec<WrittenFile>> {
+    result.column(0).as_binary_view().iter().flatten().map(WrittenFile::decode).collect()
+}
+
+/// Where the columns with these names are in the table. No names stand for all the columns.
+pub(super) fn positions_of(names: &[String], columns: &[TableColumn]) -> Result<Vec<usize>> {
+    let mut positions = Vec::new();
+    for name in names {
+        let position =
+            columns.iter().position(|column| column.name == *name).ok_or_else(|| no_column(name))?;
+        if positions.contains(&position) {
+            return Err(ErrorKind::DuplicateColumn.with(format!("column \"{name}\" is named twice")));
         }
+        positions.push(position);
     }
-    Ok(if given.is_empty() { (0..columns.len()).collect() } else { given })
+    Ok(if positions.is_empty() { (0..columns.len()).collect() } else { positions })
 }
 
-/// Puts the query's columns in the table's order and types, with nulls for the rest, and writes them.
-fn writing(query: Query, given: &[usize], target: WriteTarget) -> Result<Query> {
-    let types = query.root.types();
-    if types.len() != given.len() {
-        return Err(ErrorKind::Syntax.with(format!(
-            "the query has {} columns, and {} are expected",
-            types.len(),
-            given.len()
-        )));
+pub(super) fn converted(value: Expression, data_type: &DataType) -> Expression {
+    if value.data_type == *data_type {
+        return value;
     }
-    let columns = target.columns.iter().enumerate().map(|(index, column)| {
-        let Some(position) = given.iter().position(|&given| given == index) else {
-            return Ok(Expression::literal(ScalarValue::try_new_null(&column.data_type)?));
-        };
-        let value = Expression::column(position, types[position].clone());
-        Ok(match value.data_type == column.data_type {
-            true => value,
-            false => Expression {
-                kind: ExpressionKind::Cast { null_on_failure: false },
-                operands: vec![value],
-                data_type: column.data_type.clone(),
-            },
-        })
-    });
-    let mut rows =
-        Relation::Project { columns: columns.collect::<Result<_>>()?, input: Box::new(query.root) };
+    Expression {
+        kind: ExpressionKind::Cast { null_on_failure: false },
+        operands: vec![value],
+        data_type: data_type.clone(),
+    }
+}
+
+/// Writes `rows`, which have the target's columns. Within a partition they are sorted by `order`.
+pub(super) fn writing(mut rows: Relation, target: WriteTarget, order: Vec<SortKey>) -> Relation {
     // Unsorted, every task would write a sliver of every partition. No order of values gathers a bucket.
     let mut ordered: Vec<_> =
         target.partitioning.iter().filter(|key| !matches!(key.transform, Transform::Bucket(_))).collect();
     ordered.sort_by_key(|key| key.transform != Transform::Identity);
-    if !ordered.is_empty() {
-        let keys = ordered
-            .iter()
-            .map(|key| SortKey { column: key.column, descending: false, nulls_first: true })
-            .collect();
+    // Sorting by the source of a transform gathers its partitions, but leaves no room for another order.
+    ordered.retain(|key| order.is_empty() || key.transform == Transform::Identity);
+    let keys = ordered.iter().map(|key| SortKey { column: key.column, descending: false, nulls_first: true });
+    let keys: Vec<_> = keys.chain(order).collect();
+    if !keys.is_empty() {
         rows = Relation::Sort { input: Box::new(rows), keys, limit: None };
     }
-    Ok(Query { root: Relation::Write { input: Box::new(rows), target }, ..query })
+    Relation::Write { input: Box::new(rows), target }
 }

@@ -1,0 +1,140 @@
+//! Changes to a table's columns and properties, applied to its Iceberg metadata.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use crossdock_plan::type_name;
+use crossdock_protocol::{ErrorKind, Result};
+use iceberg::spec::{NestedField, NestedFieldRef, TableMetadata, UnboundPartitionSpec};
+
+use crate::fit::widens;
+use crate::layout::{NewColumn, built, name_mapping, schema_of, with_name_mapping};
+use crate::types::{from_iceberg, to_iceberg};
+
+/// Properties are in the metadata, which is rewritten by each of the table's commits.
+const LONGEST_TEXT_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Debug)]
+pub enum TableChange {
+    AddColumn(NewColumn),
+    Column {
+        name: String,
+        change: ColumnChange,
+    },
+    /// `None` removes the property.
+    Property {
+        key: String,
+        value: Option<String>,
+    },
+    /// Lets the table hold files whose columns have no ids.
+    MapNames,
+    /// Lets a partitioned table hold files that belong to no partition.
+    AllowUnpartitioned,
+}
+
+#[derive(Clone, Debug)]
+pub enum ColumnChange {
+    Rename(String),
+    Drop,
+    /// Only to a type that every reader can give the existing files.
+    Widen(DataType),
+    AllowNulls,
+    Comment(Option<String>),
+}
+
+impl TableChange {
+    pub(crate) fn apply(&self, metadata: TableMetadata) -> Result<TableMetadata> {
+        let mut fields = metadata.current_schema().as_struct().fields().to_vec();
+        match self {
+            Self::AddColumn(column) if column.not_null => {
+                let message = "an added column is null in older rows, so it cannot be NOT NULL";
+                return Err(ErrorKind::Unsupported.with(message));
+            }
+            Self::AddColumn(column) => {
+                let mut last_id = metadata.last_column_id() + 1;
+                fields.push(column.to_field(last_id, &mut last_id)?);
+            }
+            Self::Column { name, change } => change.apply(name, &mut fields, &metadata)?,
+            Self::Property { key, value: Some(value) } => {
+                check_length(value)?;
+                let property = HashMap::from([(key.clone(), value.clone())]);
+                return built(metadata.into_builder(None).set_properties(property));
+            }
+            Self::Property { key, value: None } => {
+                return built(metadata.into_builder(None).remove_properties(std::slice::from_ref(key)));
+            }
+            Self::MapNames => {
+                let known = name_mapping(&metadata)?;
+                return with_name_mapping(metadata, known);
+            }
+            Self::AllowUnpartitioned => {
+                let spec = UnboundPartitionSpec::builder().build();
+                return built(metadata.into_builder(None).add_partition_spec(spec));
+            }
+        }
+        let known = name_mapping(&metadata)?;
+        let changed = built(metadata.into_builder(None).add_current_schema(schema_of(fields)?))?;
+        if known.is_some() { with_name_mapping(changed, known) } else { Ok(changed) }
+    }
+}
+
+impl ColumnChange {
+    fn apply(&self, name: &str, fields: &mut Vec<NestedFieldRef>, metadata: &TableMetadata) -> Result<()> {
+        let unknown = || ErrorKind::UndefinedColumn.with(format!("column \"{name}\" does not exist"));
+        let index = fields.iter().position(|field| field.name == name).ok_or_else(unknown)?;
+        let mut field = NestedField::clone(&fields[index]);
+        match self {
+            Self::Rename(new_name) => field.name = new_name.clone(),
+            Self::AllowNulls => field.required = false,
+            Self::Comment(text) => {
+                text.as_deref().map_or(Ok(()), check_length)?;
+                field.doc = text.clone();
+            }
+            Self::Widen(wider) => widen(&mut field, wider, metadata)?,
+            Self::Drop => {
+                refuse_partition_source(&field, metadata)?;
+                fields.remove(index);
+                return Ok(());
+            }
+        }
+        fields[index] = Arc::new(field);
+        Ok(())
+    }
+}
+
+fn widen(field: &mut NestedField, wider: &DataType, metadata: &TableMetadata) -> Result<()> {
+    let stored = to_iceberg(wider, &mut 0)?;
+    let old_type = from_iceberg(&field.field_type)?;
+    let new_type = from_iceberg(&stored)?;
+    if old_type == new_type {
+        return Ok(());
+    }
+    if !widens(&old_type, &new_type) {
+        let (from, to) = (type_name(&old_type), type_name(wider));
+        let message = format!("column \"{}\" cannot be changed from {from} to {to}", field.name);
+        let hint = "A column can only be widened: integer to bigint, real to double precision, or numeric to \
+                    more digits of the same scale. For anything else, use CREATE OR REPLACE TABLE ... AS.";
+        return Err(ErrorKind::Unsupported.with(message).with_hint(hint));
+    }
+    refuse_partition_source(field, metadata)?;
+    *field.field_type = stored;
+    Ok(())
+}
+
+fn refuse_partition_source(field: &NestedField, metadata: &TableMetadata) -> Result<()> {
+    let mut keys = metadata.partition_specs_iter().flat_map(|spec| spec.fields());
+    if keys.any(|key| key.source_id == field.id) {
+        let message = format!("the table is partitioned by column \"{}\"", field.name);
+        return Err(ErrorKind::HasDependents.with(message));
+    }
+    Ok(())
+}
+
+fn check_length(text: &str) -> Result<()> {
+    if text.len() > LONGEST_TEXT_BYTES {
+        let message = format!("a comment or a setting may have at most {LONGEST_TEXT_BYTES} bytes");
+        return Err(ErrorKind::TooComplex.with(message));
+    }
+    Ok(())
+}

@@ -1,0 +1,211 @@
+//! Commits a transaction: writes each table's next metadata, and then changes the root once.
+//!
+//! Isolation is by snapshot, and the first to commit wins. The other gets `Conflict` if both changed
+//! the same name or removed the same file, or if one changed a table's columns under the other's write.
+//! A `Conflict` always means that nothing was committed, so the work may safely be repeated.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use crossdock_plan::TableRef;
+use crossdock_protocol::{ErrorKind, Result};
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::draft::{Applied, Draft};
+use crate::names::{already_exists, changed_meanwhile};
+use crate::root::{Entry, Pointer, Root};
+use crate::sweep::{Chore, Writer};
+use crate::transaction::Changes;
+use crate::{Catalog, TEMPORARY_SCHEMA, Transaction};
+
+const CONCURRENT_TABLES: usize = 16;
+/// While a long query holds up the deletion of expired versions, no more of them expire.
+const MAX_PENDING_EXPIRIES: usize = 2;
+
+/// A table whose next metadata is in the store, and not yet in the root.
+struct Prepared {
+    name: TableRef,
+    folder: String,
+    base: Option<Arc<Pointer>>,
+    applied: Applied,
+    /// Those of all the folders that hold its new files.
+    writers: Vec<Arc<Writer>>,
+}
+
+impl Transaction {
+    /// Makes every change that is not temporary durable and visible. Whatever the outcome, those
+    /// changes and the snapshot are then gone from this value, which may be used again.
+    pub fn commit(&mut self) -> BoxFuture<'static, Result<()>> {
+        self.release_snapshot();
+        let (catalog, changes) = (self.catalog.clone(), self.take_lasting_changes());
+        Box::pin(async move {
+            let Some(changes) = changes else { return Ok(()) };
+            let outcome = catalog.commit(&changes).await;
+            if outcome
+                .as_ref()
+                .is_err_and(|error| matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Conflict))
+            {
+                // A successor deletes its predecessor's unfinished writes. Then nothing is damaged,
+                // and nobody else got there first: we were replaced.
+                catalog.confirm_epoch().await?;
+            }
+            outcome
+        })
+    }
+
+    fn take_lasting_changes(&mut self) -> Option<Changes> {
+        let mut lasting = Arc::unwrap_or_clone(std::mem::take(&mut self.changes));
+        let mut temporary = Changes::default();
+        temporary.names.extend(lasting.names.extract_if(.., |(schema, _), _| schema == TEMPORARY_SCHEMA));
+        for pointer in temporary.names.values().filter_map(|change| change.after.as_ref()?.pointer()) {
+            temporary.drafts.extend(lasting.drafts.remove_entry(&pointer.folder));
+        }
+        self.changes = Arc::new(temporary);
+        let Changes { schemas, names, drafts, values } = &lasting;
+        let is_empty = schemas.is_empty() && names.is_empty() && drafts.is_empty() && values.is_empty();
+        (!is_empty).then_some(lasting)
+    }
+}
+
+impl Catalog {
+    async fn commit(&self, changes: &Changes) -> Result<()> {
+        let ledger = &self.shared.ledger;
+        let turn = ledger.table_turn(changes.drafts.keys().cloned().collect()).await?;
+        let root = ledger.root();
+        let preparations = changes.drafts.values().map(|draft| self.prepare(draft, changes, &root));
+        let preparations = stream::iter(preparations.collect::<Vec<_>>()).buffered(CONCURRENT_TABLES);
+        let tables: Vec<_> = preparations.try_collect().await?;
+        drop(root);
+
+        // From here on only the root can say whether the files are wanted.
+        tables.iter().flat_map(|table| &table.writers).for_each(|writer| writer.leave_to_root());
+        let commit = turn.commit(|root| {
+            tables.iter().try_for_each(|table| table.settle_folders(root))?;
+            changes.apply_to(root, &tables)
+        });
+        commit.await?;
+        for table in tables {
+            self.shared.writers.forget_metadata(&table.folder, table.applied.unlisted_metadata);
+        }
+        Ok(())
+    }
+
+    async fn prepare(&self, draft: &Draft, changes: &Changes, root: &Root) -> Result<Prepared> {
+        let folder = draft.folder.clone();
+        let Some(name) = changes.name_of(&folder).or_else(|| root.name_of(&folder)) else {
+            return Err(ErrorKind::Conflict.with("a table that was written to has been dropped meanwhile"));
+        };
+        let mut writers: Vec<_> = draft.batches.iter().map(|batch| batch.writer.clone()).collect();
+        if writers.is_empty() {
+            writers.push(Writer::open(&self.shared, &folder).await?);
+        }
+        let base = root.pointer_in(&folder).cloned();
+        let may_expire =
+            root.chores.values().filter_map(|chore| chore.expiry_in(&folder)).count() < MAX_PENDING_EXPIRIES;
+        let files = &self.shared.files;
+        let applied = draft.apply(files, base.as_deref(), &name, writers[0].folder(), may_expire).await?;
+        Ok(Prepared { name, folder, base, applied, writers })
+    }
+}
+
+impl Prepared {
+    /// Turning the folders from open to committed, in the same swap that moves the table's pointer, is
+    /// what makes a write happen at most once.
+    fn settle_folders(&self, root: &mut Root) -> Result<()> {
+        if root.pointer_in(&self.folder) != self.base.as_ref() {
+            return Err(changed_meanwhile(&self.name));
+        }
+        for writer in &self.writers {
+            let committed = Chore::Committed { manifests: self.applied.added_manifests.clone() };
+            let before = root.chores.insert(writer.folder().to_owned(), committed);
+            if !matches!(before, Some(Chore::Open { .. })) {
+                return Err(changed_meanwhile(&self.name));
+            }
+        }
+        if let Some(base) = self.base.as_ref().filter(|_| self.applied.has_expired_versions) {
+            root.note_expiry(base, &self.applied.path);
+        }
+        Ok(())
+    }
+}
+
+impl Changes {
+    fn name_of(&self, folder: &str) -> Option<TableRef> {
+        let mut names = self.names.iter();
+        let found = names.find(|(_, change)| change.after.as_ref().is_some_and(|entry| entry.is_in(folder)));
+        found.map(|((schema, name), _)| TableRef::current(schema, name))
+    }
+
+    fn apply_to(&self, root: &mut Root, tables: &[Prepared]) -> Result<()> {
+        for (schema, change) in &self.schemas {
+            if root.schemas.contains_key(schema) != change.before {
+                return Err(schema_changed(schema));
+            }
+            if change.after {
+                root.schemas.entry(schema.clone()).or_default();
+            }
+        }
+        self.move_names(root)?;
+        for table in tables {
+            let name = root.name_of(&table.folder).ok_or_else(|| changed_meanwhile(&table.name))?;
+            root.point(&name, &table.folder, &table.applied.path)?;
+        }
+        for (schema, _) in self.schemas.iter().filter(|(_, change)| !change.after) {
+            if root.schemas.remove(schema).is_some_and(|entries| !entries.is_empty()) {
+                return Err(schema_changed(schema));
+            }
+        }
+        for (key, change) in &self.values {
+            let value = change(root.values.get(key).map(String::as_str))?;
+            root.values.insert(key.clone(), value);
+        }
+        Ok(())
+    }
+
+    /// Takes every changed name out of the root, and then puts in what each means now. A table keeps
+    /// its latest pointer under its new name. One that is left without a name has been dropped.
+    fn move_names(&self, root: &mut Root) -> Result<()> {
+        let mut unnamed = HashMap::new();
+        let mut renamed = HashSet::new();
+        for ((schema, name), change) in &self.names {
+            let entries = root.schemas.get_mut(schema).ok_or_else(|| schema_changed(schema))?;
+            let current = entries.remove(name);
+            let is = |expected: &Option<Entry>| match (&current, expected) {
+                (Some(current), Some(expected)) => current.is_same_object(expected),
+                (current, expected) => current.is_none() && expected.is_none(),
+            };
+            // Loads that race to create a table share its folder, so the second finds its own table there.
+            let is_shared =
+                change.before.is_none() && matches!(current, Some(Entry::Table(_))) && is(&change.after);
+            if !is(&change.before) && !is_shared {
+                let name = TableRef::current(schema, name);
+                return Err(match change.before {
+                    None => crossdock_protocol::Error { kind: ErrorKind::Conflict, ..already_exists(&name) },
+                    Some(_) => changed_meanwhile(&name),
+                });
+            }
+            if let Some(Entry::Table(pointer)) = current {
+                renamed.extend((!is_shared).then(|| pointer.folder.clone()));
+                unnamed.insert(pointer.folder.clone(), pointer);
+            }
+        }
+        for ((schema, name), change) in &self.names {
+            let entry = match &change.after {
+                Some(Entry::Table(named)) => {
+                    Entry::Table(unnamed.remove(&named.folder).unwrap_or_else(|| named.clone()))
+                }
+                Some(entry) => entry.clone(),
+                None => continue,
+            };
+            root.schema_mut(schema)?.insert(name.clone(), entry);
+        }
+        renamed.iter().for_each(|folder| root.abandon_creations_in(folder));
+        unnamed.values().for_each(|pointer| root.leave_to_sweeper(pointer));
+        Ok(())
+    }
+}
+
+fn schema_changed(schema: &str) -> crossdock_protocol::Error {
+    ErrorKind::Conflict.with(format!("schema \"{schema}\" was changed meanwhile"))
+}

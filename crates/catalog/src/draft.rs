@@ -1,0 +1,234 @@
+//! What a transaction has done to one table: the files it added and removed, and its changes of layout.
+//!
+//! A draft is not tied to the version that it began from. It is applied to whichever is current, in
+//! memory when the transaction reads its own writes and in the store when it commits. Applying it is
+//! also where a conflict with another transaction shows.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use crossdock_plan::TableRef;
+use crossdock_protocol::{ErrorKind, Result};
+use iceberg::spec::{DataFile, PartitionSpecRef, SchemaRef, TableMetadata};
+use parking_lot::Mutex;
+
+use crate::files::{Files, METADATA_SUFFIX};
+use crate::history::Retention;
+use crate::names::{changed_meanwhile, quoted};
+use crate::root::Pointer;
+use crate::snapshot::NewSnapshot;
+use crate::sweep::Writer;
+use crate::version::Version;
+use crate::{Catalog, Table, TableChange, Transaction};
+
+/// Each has a folder, which is noted in the root.
+const MAX_BATCHES: usize = 2000;
+
+#[derive(Clone)]
+pub(crate) struct Draft {
+    pub folder: String,
+    /// The first metadata of a table that this transaction created.
+    created: Option<Arc<TableMetadata>>,
+    /// The columns and partitioning that the table had when the draft began.
+    base_schema: SchemaRef,
+    base_spec: PartitionSpecRef,
+    pub changes: Vec<TableChange>,
+    /// Whether the draft makes a new version, which a change of layout alone does not.
+    pub has_snapshot: bool,
+    pub batches: Vec<Arc<Batch>>,
+    /// The URLs of committed files.
+    pub removed: Arc<HashSet<Arc<str>>>,
+    /// The table's sequence number when its rows were first read in order to change them.
+    pub read_sequence: Option<i64>,
+    /// Whether any row is added, changed or deleted, as opposed to moved by a compaction.
+    pub changes_rows: bool,
+    /// Whether the draft relied on the absence of rows. See [`crate::Rewrite::Exclusive`].
+    pub is_exclusive: bool,
+    preview: Arc<Mutex<Option<Preview>>>,
+}
+
+/// The files of one statement.
+pub(crate) struct Batch {
+    /// The sweeper deletes the files when the last holder lets go of this, unless they were committed.
+    pub writer: Arc<Writer>,
+    pub files: Vec<DataFile>,
+    /// Loaded files are not cut up, so they belong to no partition.
+    pub is_partitioned: bool,
+}
+
+struct Preview {
+    base: Option<Arc<Pointer>>,
+    table: Arc<Table>,
+}
+
+/// A table's next metadata, which has been written with everything that it names.
+pub(crate) struct Applied {
+    pub path: String,
+    /// The URLs of the manifests that name the added files.
+    pub added_manifests: Vec<String>,
+    pub has_expired_versions: bool,
+    /// The URLs of earlier metadata files that the new one no longer lists.
+    pub unlisted_metadata: Vec<String>,
+}
+
+impl Transaction {
+    /// A copy of the table's draft, which may be empty, and the metadata that it applies to now.
+    pub(crate) async fn draft_of(&self, name: &TableRef) -> Result<(Draft, TableMetadata)> {
+        let (folder, pointer) = self.locate(name)?;
+        let files = &self.catalog.shared.files;
+        if let Some(draft) = self.changes.drafts.get(&folder) {
+            return Ok((Draft::clone(draft), draft.base(files, pointer.as_deref(), name).await?));
+        }
+        let base = files.metadata(&pointer.ok_or_else(|| changed_meanwhile(name))?.metadata).await?;
+        Ok((Draft::new(folder, &base), base))
+    }
+
+    pub(crate) fn keep(&mut self, mut draft: Draft) -> Result<()> {
+        if draft.batches.len() > MAX_BATCHES {
+            let message = format!("a table may have at most {MAX_BATCHES} writes that are not committed");
+            return Err(ErrorKind::TooComplex
+                .with(message)
+                .with_hint("Commit, or run OPTIMIZE on the table."));
+        }
+        draft.preview = Arc::default();
+        self.changes_mut()?.drafts.insert(draft.folder.clone(), Arc::new(draft));
+        Ok(())
+    }
+}
+
+impl Draft {
+    pub fn new(folder: String, base: &TableMetadata) -> Self {
+        Self {
+            folder,
+            created: None,
+            base_schema: base.current_schema().clone(),
+            base_spec: base.default_partition_spec().clone(),
+            changes: Vec::new(),
+            has_snapshot: false,
+            batches: Vec::new(),
+            removed: Arc::default(),
+            read_sequence: None,
+            changes_rows: false,
+            is_exclusive: false,
+            preview: Arc::default(),
+        }
+    }
+
+    pub fn of_new_table(folder: String, metadata: TableMetadata) -> Self {
+        let empty = Self::new(folder, &metadata);
+        Self { created: Some(Arc::new(metadata)), has_snapshot: true, ..empty }
+    }
+
+    pub fn is_of_new_table(&self) -> bool {
+        self.created.is_some()
+    }
+
+    /// Takes files out of the table, whether they were committed or are this draft's own.
+    pub fn remove(&mut self, mut urls: HashSet<Arc<str>>) {
+        for batch in &mut self.batches {
+            if batch.files.iter().any(|file| urls.contains(file.file_path())) {
+                let mut files = batch.files.clone();
+                files.retain(|file| !urls.remove(file.file_path()));
+                *batch = Arc::new(Batch { writer: batch.writer.clone(), files, ..**batch });
+            }
+        }
+        // The last one's folder can take the metadata, which saves opening another.
+        let last = self.batches.pop();
+        self.batches.retain(|batch| !batch.files.is_empty());
+        self.batches.extend(last);
+        Arc::make_mut(&mut self.removed).extend(urls);
+    }
+
+    /// The metadata that the draft applies to, given the table's committed pointer.
+    async fn base(&self, files: &Files, pointer: Option<&Pointer>, name: &TableRef) -> Result<TableMetadata> {
+        let base = match (pointer, &self.created) {
+            (Some(pointer), _) => files.metadata(&pointer.metadata).await?,
+            (None, Some(created)) => TableMetadata::clone(created),
+            (None, None) => return Err(changed_meanwhile(name)),
+        };
+        if !has_same_columns(base.current_schema(), &self.base_schema)
+            || *base.default_partition_spec() != self.base_spec
+        {
+            let message = format!("the columns of {} were changed meanwhile", quoted(name));
+            return Err(ErrorKind::Conflict.with(message));
+        }
+        Ok(base)
+    }
+
+    /// `base`, with the columns and properties that this draft gives the table.
+    pub fn layout_on(&self, base: TableMetadata) -> Result<TableMetadata> {
+        self.changes.iter().try_fold(base, |metadata, change| change.apply(metadata))
+    }
+
+    /// Writes the table's next metadata, and what that names, into `folder`.
+    pub async fn apply(
+        &self,
+        files: &Files,
+        pointer: Option<&Pointer>,
+        name: &TableRef,
+        folder: &str,
+        may_expire: bool,
+    ) -> Result<Applied> {
+        let base = self.base(files, pointer, name).await?;
+        let mut listed: Vec<_> =
+            base.metadata_log().iter().map(|entry| entry.metadata_file.clone()).collect();
+        let layout = self.layout_on(base)?;
+        let snapshot = match self.has_snapshot {
+            true => Some(NewSnapshot::of_draft(files, self, &layout, name, folder).await?),
+            false => None,
+        };
+        let retention = Retention::of(&layout).filter(|_| may_expire && self.has_snapshot);
+        let expired = retention.map_or_else(Vec::new, |retention| retention.due(&layout));
+
+        let previous = pointer.map(|pointer| files.storage.url_of(&pointer.metadata));
+        let builder = layout.into_builder(previous);
+        let (path, metadata) = match &snapshot {
+            Some(snapshot) => snapshot.write(builder, &expired).await?,
+            None => {
+                let path = format!("{folder}/{}.{METADATA_SUFFIX}", uuid::Uuid::new_v4().simple());
+                let metadata = crate::layout::built(Ok(builder))?;
+                files.write_metadata(&path, &metadata).await?;
+                (path, metadata)
+            }
+        };
+        listed.retain(|url| !metadata.metadata_log().iter().any(|entry| entry.metadata_file == *url));
+        Ok(Applied {
+            path,
+            added_manifests: snapshot.map_or_else(Vec::new, |snapshot| snapshot.added_manifests),
+            has_expired_versions: !expired.is_empty(),
+            unlisted_metadata: listed,
+        })
+    }
+
+    /// The table as it would be if the draft were committed on `base`. Its metadata is only in memory.
+    pub async fn preview(
+        &self,
+        catalog: &Catalog,
+        base: Option<Arc<Pointer>>,
+        name: &TableRef,
+    ) -> Result<Arc<Table>> {
+        if name.version.is_some() {
+            let message = format!("table {} has no versions, since it has not been committed", quoted(name));
+            return Err(ErrorKind::UndefinedObject.with(message));
+        }
+        if let Some(preview) = self.preview.lock().as_ref().filter(|preview| preview.base == base) {
+            return Ok(preview.table.clone());
+        }
+        let files = catalog.shared.files.writing_to_memory();
+        let applied = self.apply(&files, base.as_deref(), name, &self.folder, false).await?;
+        let version = Arc::new(Version::load(&files, &files.metadata(&applied.path).await?, None).await?);
+        let table = Arc::new(Table { version, files, _held: Arc::new((base.clone(), self.batches.clone())) });
+        *self.preview.lock() = Some(Preview { base, table: table.clone() });
+        Ok(table)
+    }
+}
+
+/// Comments do not count, since no file depends on them.
+fn has_same_columns(left: &SchemaRef, right: &SchemaRef) -> bool {
+    let (left, right) = (left.as_struct().fields(), right.as_struct().fields());
+    left.len() == right.len()
+        && left.iter().zip(right).all(|(left, right)| {
+            (left.id, &left.name, left.required, &left.field_type)
+                == (right.id, &right.name, right.required, &right.field_type)
+        })
+}

@@ -1,0 +1,222 @@
+//! A private view of the catalog with changes of its own, which become visible together or not at all.
+//!
+//! A transaction is a plain value: what each name it changed used to mean and means now, and a
+//! [`Draft`] for each table it wrote to. It takes no locks, and `commit` checks whether anyone else
+//! got there first. A clone is a savepoint, and dropping it is a rollback.
+//!
+//! Temporary tables and views are changes that are never committed. Their files lie in folders that
+//! stay open, so the sweeper deletes them when the value is dropped or the coordinator is replaced.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use crossdock_plan::{Origin, TableRef};
+use crossdock_protocol::{ErrorKind, Result};
+use futures::future::BoxFuture;
+
+use crate::draft::Draft;
+use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
+use crate::root::{Entry, Pointer, Root, View};
+use crate::{Catalog, Table};
+
+/// Holds the temporary tables and views of whoever names it.
+pub const TEMPORARY_SCHEMA: &str = "pg_temp";
+
+/// Names, tables and values together. Temporary ones count too.
+const MAX_CHANGES: usize = 10_000;
+
+/// Clones share their drafts until one of them changes.
+#[derive(Clone)]
+pub struct Transaction {
+    pub(crate) catalog: Catalog,
+    /// The root that reads see. Without one, each read sees the latest.
+    snapshot: Option<Arc<Root>>,
+    pub(crate) changes: Arc<Changes>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Changes {
+    /// Whether each schema exists.
+    pub schemas: BTreeMap<String, Change<bool>>,
+    /// By schema and name.
+    pub names: BTreeMap<(String, String), Change<Option<Entry>>>,
+    /// By the table's folder, which a rename leaves alone.
+    pub drafts: BTreeMap<String, Arc<Draft>>,
+    pub values: Vec<(String, ValueChange)>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Change<T> {
+    pub before: T,
+    pub after: T,
+}
+
+/// Makes a value of the catalog from the one before. It may run many times.
+pub type ValueChange = Arc<dyn Fn(Option<&str>) -> Result<String> + Send + Sync>;
+
+impl Catalog {
+    pub fn transaction(&self) -> Transaction {
+        Transaction { catalog: self.clone(), snapshot: None, changes: Arc::default() }
+    }
+}
+
+impl Transaction {
+    /// From now on, reads see the commits that have returned so far and no later ones. The files of
+    /// every table's current version are kept until the snapshot is released.
+    pub fn take_snapshot(&mut self) {
+        self.snapshot = Some(self.catalog.shared.ledger.root());
+    }
+
+    pub fn release_snapshot(&mut self) {
+        self.snapshot = None;
+    }
+
+    pub fn has_snapshot(&self) -> bool {
+        self.snapshot.is_some()
+    }
+
+    /// Undoes every change since `savepoint` was cloned from this transaction. The snapshot stays.
+    pub fn roll_back_to(&mut self, savepoint: &Self) {
+        self.changes = savepoint.changes.clone();
+    }
+
+    /// The temporary schema is not among them.
+    pub fn schemas(&self) -> Vec<String> {
+        let root = self.root();
+        let candidates: BTreeSet<_> = root.schemas.keys().chain(self.changes.schemas.keys()).collect();
+        candidates.into_iter().filter(|schema| self.has_schema(schema)).cloned().collect()
+    }
+
+    pub fn has_schema(&self, schema: &str) -> bool {
+        match self.changes.schemas.get(schema) {
+            Some(change) => change.after,
+            None => schema == TEMPORARY_SCHEMA || self.root().schemas.contains_key(schema),
+        }
+    }
+
+    pub fn tables(&self) -> Vec<TableRef> {
+        self.names(|entry| matches!(entry, Entry::Table(_)))
+    }
+
+    pub fn views(&self) -> Vec<TableRef> {
+        self.names(|entry| matches!(entry, Entry::View(_)))
+    }
+
+    pub fn has_temporaries(&self) -> bool {
+        self.changes.names.keys().any(|(schema, _)| schema == TEMPORARY_SCHEMA)
+    }
+
+    /// Whether a table or a view has this name.
+    pub fn contains(&self, name: &TableRef) -> bool {
+        self.entry(name).is_some()
+    }
+
+    pub fn view(&self, name: &TableRef) -> Option<Arc<View>> {
+        match self.entry(name)? {
+            Entry::View(view) => Some(view),
+            Entry::Table(_) => None,
+        }
+    }
+
+    /// One version of a table with this transaction's changes to it. Its files last for as long as
+    /// the result is held.
+    pub fn pin<'a>(&'a self, name: &'a TableRef) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
+        Box::pin(async move {
+            let Some(Entry::Table(named)) = self.entry(name) else { return Ok(None) };
+            let base = self.committed_pointer(name, &named);
+            let table = match (self.changes.drafts.get(&named.folder), base) {
+                (Some(draft), None) => draft.preview(&self.catalog, None, name).await,
+                (Some(draft), base) if name.version.is_none() => {
+                    draft.preview(&self.catalog, base, name).await
+                }
+                (_, Some(base)) => self.catalog.pin_pointer(base, name).await,
+                (None, None) => Err(changed_meanwhile(name)),
+            };
+            table.map(Some)
+        })
+    }
+
+    pub fn value(&self, key: &str) -> Result<Option<String>> {
+        let mut value = self.root().values.get(key).cloned();
+        for (_, change) in self.changes.values.iter().filter(|(changed, _)| changed == key) {
+            value = Some(change(value.as_deref())?);
+        }
+        Ok(value)
+    }
+
+    /// At the commit, `change` is applied to whatever the value is then.
+    pub fn update_value(&mut self, key: &str, change: ValueChange) -> Result<()> {
+        change(self.value(key)?.as_deref())?;
+        self.changes_mut()?.values.push((key.to_owned(), change));
+        Ok(())
+    }
+
+    pub(crate) fn root(&self) -> Arc<Root> {
+        self.snapshot.clone().unwrap_or_else(|| self.catalog.shared.ledger.root())
+    }
+
+    pub(crate) fn entry(&self, name: &TableRef) -> Option<Entry> {
+        match self.changes.names.get(&key_of(name)) {
+            Some(change) if name.origin == Origin::Cluster => change.after.clone(),
+            _ => self.root().entry(name).cloned(),
+        }
+    }
+
+    /// The folder of the table `name`, and its pointer unless this transaction created it.
+    pub(crate) fn locate(&self, name: &TableRef) -> Result<(String, Option<Arc<Pointer>>)> {
+        let entry = self.entry(name).ok_or_else(|| missing(name))?;
+        let named = entry.pointer().ok_or_else(|| not_a_table(name))?;
+        Ok((named.folder.clone(), self.committed_pointer(name, named)))
+    }
+
+    /// A name that this transaction has changed may hold a pointer that is old, or only a folder.
+    fn committed_pointer(&self, name: &TableRef, named: &Arc<Pointer>) -> Option<Arc<Pointer>> {
+        match self.changes.names.contains_key(&key_of(name)) {
+            true => self.root().pointer_in(&named.folder).cloned(),
+            false => Some(named.clone()),
+        }
+    }
+
+    /// Gives `name` a new meaning, or none.
+    pub(crate) fn bind(&mut self, name: &TableRef, after: Option<Entry>) -> Result<()> {
+        if name.origin != Origin::Cluster {
+            return Err(ErrorKind::Unsupported.with(format!("{} is in another catalog", quoted(name))));
+        }
+        if !self.has_schema(&name.schema) {
+            return Err(crate::names::missing_schema(&name.schema));
+        }
+        let before = self.entry(name);
+        let names = &mut self.changes_mut()?.names;
+        let before = names.remove(&key_of(name)).map_or(before, |earlier| earlier.before);
+        if before.is_some() || after.is_some() {
+            names.insert(key_of(name), Change { before, after });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn changes_mut(&mut self) -> Result<&mut Changes> {
+        let Changes { schemas, names, drafts, values } = &*self.changes;
+        if schemas.len() + names.len() + drafts.len() + values.len() > MAX_CHANGES {
+            let message = format!("a transaction may change at most {MAX_CHANGES} objects");
+            return Err(ErrorKind::TooComplex.with(message));
+        }
+        Ok(Arc::make_mut(&mut self.changes))
+    }
+
+    pub(crate) fn names(&self, wanted: impl Fn(&Entry) -> bool) -> Vec<TableRef> {
+        let root = self.root();
+        let mut entries = BTreeMap::new();
+        for (schema, names) in &root.schemas {
+            entries.extend(names.iter().map(|(name, entry)| ((schema, name), Some(entry))));
+        }
+        for ((schema, name), change) in &self.changes.names {
+            entries.insert((schema, name), change.after.as_ref());
+        }
+        entries.retain(|_, entry| entry.is_some_and(&wanted));
+        entries.into_keys().map(|(schema, name)| TableRef::current(schema, name)).collect()
+    }
+}
+
+fn key_of(name: &TableRef) -> (String, String) {
+    (name.schema.clone(), name.name.clone())
+}

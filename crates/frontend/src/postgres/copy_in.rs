@@ -1,0 +1,308 @@
+//! Receives the rows of `COPY ... FROM STDIN`.
+//!
+//! A client's messages end anywhere. Their bytes are cut again at the ends of rows, into runs that are
+//! parsed side by side off the I/O threads and then handed to the load in order. Only a few are ever
+//! ahead, so a slow store slows the client.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use bytes::{Buf, Bytes, BytesMut};
+use crossdock_coordinator::{Allowance, Charge};
+use crossdock_expression::cast;
+use crossdock_plan::{batch_of, schema_of};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_resources::AbortOnDropHandle;
+use crossdock_session::{BadRow, Column, CopyFormat, LineFormat, Load, PostgresType};
+use datafusion_common::ScalarValue;
+use pgwire::messages::PgWireFrontendMessage as Request;
+use pgwire::messages::copy::CopyInResponse;
+use pgwire::messages::response::CommandComplete;
+
+use super::cancel::Cancels;
+use super::connection::Connection;
+use super::parameters;
+use super::results::{BINARY_COPY_HEADER, Format};
+use super::wire::{Input, Output};
+
+const RUN_BYTES: usize = 512 << 10;
+const RUNS_AHEAD: usize = 8;
+const MAX_ROW_BYTES: usize = 64 << 20;
+/// A run is held as bytes, as texts and as values.
+const COPIES_OF_A_RUN: usize = 8;
+
+type Parsing = AbortOnDropHandle<Result<RecordBatch, BadRow>>;
+
+pub struct CopyIn {
+    load: Load,
+    format: Arc<CopyFormat>,
+    columns: Arc<[Column]>,
+    allowance: Allowance,
+    /// Bytes that are not yet part of a run.
+    received: BytesMut,
+    received_charge: Charge,
+    /// How many are gathered before they are cut. It grows while one row is longer.
+    wanted_bytes: usize,
+    awaits_header: bool,
+    /// Whether the data has marked its own end. What follows is ignored.
+    has_ended: bool,
+    parsing: VecDeque<(Parsing, Charge)>,
+    /// Those before the first run in `parsing`, with the header.
+    lines: usize,
+}
+
+impl Connection {
+    /// The outer error ends the connection; the inner one only the statement.
+    pub async fn receive_rows(
+        &mut self,
+        mut copy: CopyIn,
+        input: &mut Input,
+        cancels: &mut Cancels<'_>,
+    ) -> Result<Result<()>> {
+        cancels.ignored_during(self.output.flush()).await?;
+        let received = tokio::select! {
+            received = copy.receive(input) => received?,
+            () = cancels.next() => Err(ErrorKind::Cancelled.with("canceling statement due to user request")),
+        };
+        if let Err(error) = received {
+            return Ok(Err(copy.load.fail(error).await));
+        }
+        let finish = async {
+            let rows = self.session.finish_load(copy.load).await?;
+            self.output.send(CommandComplete::new(format!("COPY {rows}")))
+        };
+        Ok(cancels.ignored_during(finish).await)
+    }
+}
+
+impl CopyIn {
+    pub fn begin(load: Load, format: CopyFormat, allowance: Allowance, output: &mut Output) -> Result<Self> {
+        let (code, awaits_header) = match &format {
+            CopyFormat::Lines(format) => (Format::Text, format.has_header()),
+            CopyFormat::Binary => (Format::Binary, true),
+        };
+        let count = load.columns().len();
+        output.send(CopyInResponse::new(code as i8, count as i16, vec![code as i16; count]))?;
+        Ok(Self {
+            columns: load.columns().into(),
+            load,
+            format: Arc::new(format),
+            received: BytesMut::new(),
+            received_charge: allowance.nothing(),
+            allowance,
+            wanted_bytes: RUN_BYTES,
+            awaits_header,
+            has_ended: false,
+            parsing: VecDeque::new(),
+            lines: 0,
+        })
+    }
+
+    async fn receive(&mut self, input: &mut Input) -> Result<Result<()>> {
+        loop {
+            let request = tokio::select! {
+                biased;
+                request = input.next() => request?,
+                error = self.load.cancelled() => return Ok(Err(error)),
+            };
+            let outcome = match request {
+                Request::CopyData(data) => self.take(&data.data).await,
+                Request::CopyDone(_) => return Ok(self.finish().await),
+                Request::CopyFail(failure) => {
+                    Err(ErrorKind::Cancelled.with(format!("COPY from stdin failed: {}", failure.message)))
+                }
+                // Drivers send these after every statement, not knowing that it is a `COPY`.
+                Request::Flush(_) | Request::Sync(_) => Ok(()),
+                _ => Err(ErrorKind::Protocol.with("that message is out of place during COPY")),
+            };
+            if outcome.is_err() {
+                return Ok(outcome);
+            }
+        }
+    }
+
+    async fn take(&mut self, bytes: &[u8]) -> Result<()> {
+        if self.has_ended {
+            return Ok(());
+        }
+        self.received.extend_from_slice(bytes);
+        while self.received.len() >= self.wanted_bytes {
+            self.received_charge.resize(2 * self.received.len())?;
+            let run = self.cut_run()?;
+            self.wanted_bytes =
+                if run.is_empty() { RUN_BYTES.max(2 * self.received.len()) } else { RUN_BYTES };
+            if self.wanted_bytes > 2 * MAX_ROW_BYTES {
+                return Err(
+                    ErrorKind::TooComplex.with(format!("a row may have at most {} MiB", MAX_ROW_BYTES >> 20))
+                );
+            }
+            self.parse(run).await?;
+        }
+        Ok(())
+    }
+
+    async fn finish(&mut self) -> Result<()> {
+        if matches!(*self.format, CopyFormat::Lines(_))
+            && self.received.last().is_some_and(|&last| last != b'\n')
+        {
+            self.received.extend_from_slice(b"\n");
+        }
+        while let run = self.cut_run()?
+            && !run.is_empty()
+        {
+            self.parse(run).await?;
+        }
+        // A row that is cut short is parsed too, for the error that says what it lacks.
+        let rest = self.received.split().freeze();
+        self.parse(rest).await?;
+        while !self.parsing.is_empty() {
+            self.load_oldest().await?;
+        }
+        Ok(())
+    }
+
+    /// Takes about a run's worth of whole rows from what has been received. There may be none yet.
+    fn cut_run(&mut self) -> Result<Bytes> {
+        if self.awaits_header {
+            let Some(length) = self.header_length()? else { return Ok(Bytes::new()) };
+            self.received.advance(length);
+            self.awaits_header = false;
+            self.lines += usize::from(matches!(*self.format, CopyFormat::Lines(_)));
+        }
+        let mut end = 0;
+        while end < RUN_BYTES {
+            let rest = &self.received[end..];
+            let (length, is_last) = match &*self.format {
+                CopyFormat::Binary => (binary_row_length(rest), rest.starts_with(&(-1i16).to_be_bytes())),
+                CopyFormat::Lines(format) => {
+                    let length = format.line_length(rest);
+                    (length, length.is_some_and(|length| LineFormat::is_end_marker(&rest[..length])))
+                }
+            };
+            if is_last {
+                self.has_ended = true;
+                self.received.truncate(end);
+            }
+            let Some(length) = length.filter(|_| !is_last) else { break };
+            end += length;
+        }
+        Ok(self.received.split_to(end).freeze())
+    }
+
+    fn header_length(&self) -> Result<Option<usize>> {
+        if let CopyFormat::Lines(format) = &*self.format {
+            return Ok(format.line_length(&self.received));
+        }
+        // The signature and the flags are followed by the length of an extension, which is skipped.
+        let (expected, _) = BINARY_COPY_HEADER.split_at(BINARY_COPY_HEADER.len() - 4);
+        let extension = self.received.strip_prefix(expected).and_then(|mut rest| rest.try_get_u32().ok());
+        let length = extension.map(|extension| BINARY_COPY_HEADER.len() + extension as usize);
+        let length = length.filter(|&length| length <= self.received.len());
+        length.map(Some).ok_or_else(|| ErrorKind::BadFile.with("COPY file signature not recognized"))
+    }
+
+    async fn parse(&mut self, run: Bytes) -> Result<()> {
+        if run.is_empty() {
+            return Ok(());
+        }
+        let charge = loop {
+            match self.allowance.charge(COPIES_OF_A_RUN * run.len()) {
+                Ok(charge) if self.parsing.len() < RUNS_AHEAD => break charge,
+                Err(refusal) if self.parsing.is_empty() => return Err(refusal),
+                _ => {}
+            }
+            self.load_oldest().await?;
+        };
+        let (format, columns) = (self.format.clone(), self.columns.clone());
+        let parsing = tokio::task::spawn_blocking(move || match &*format {
+            CopyFormat::Lines(format) => format.read_rows(&run, &columns),
+            CopyFormat::Binary => read_binary_rows(&run, &columns),
+        });
+        self.parsing.push_back((AbortOnDropHandle::new(parsing), charge));
+        Ok(())
+    }
+
+    async fn load_oldest(&mut self) -> Result<()> {
+        let Some((parsing, charge)) = self.parsing.pop_front() else { return Ok(()) };
+        let parsed = parsing.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
+        let batch = parsed.map_err(|BadRow { row, error }| {
+            error.context(format_args!("COPY, line {}", self.lines + row + 1))
+        })?;
+        drop(charge);
+        self.lines += batch.num_rows();
+        self.load.push(&batch).await
+    }
+}
+
+/// `None` if the row has not all come.
+fn binary_row_length(bytes: &[u8]) -> Option<usize> {
+    let mut rest = bytes;
+    for _ in 0..rest.try_get_i16().ok()? {
+        binary_value(&mut rest)?;
+    }
+    Some(bytes.len() - rest.len())
+}
+
+/// The inner `None` is a null.
+fn binary_value<'a>(bytes: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
+    match usize::try_from(bytes.try_get_i32().ok()?) {
+        Ok(length) => bytes.split_off(..length).map(Some),
+        Err(_) => Some(None),
+    }
+}
+
+fn read_binary_rows(mut bytes: &[u8], columns: &[Column]) -> Result<RecordBatch, BadRow> {
+    let mut values = vec![Vec::new(); columns.len()];
+    let mut row = 0;
+    while !bytes.is_empty() {
+        read_binary_row(&mut bytes, columns, &mut values).map_err(|error| BadRow { row, error })?;
+        row += 1;
+    }
+    let arrays = values
+        .into_iter()
+        .zip(columns)
+        .map(|(values, column)| cast(&ScalarValue::iter_to_array(values)?, &column.data_type));
+    let schema = schema_of(columns.iter().map(|column| column.data_type.clone()));
+    let batch = arrays.collect::<Result<_>>().and_then(|arrays| batch_of(&schema, arrays, row));
+    batch.map_err(|error| BadRow { row: 0, error })
+}
+
+fn read_binary_row(bytes: &mut &[u8], columns: &[Column], values: &mut [Vec<ScalarValue>]) -> Result<()> {
+    let cut_short = || ErrorKind::BadFile.with("unexpected EOF in COPY data");
+    let count = bytes.try_get_i16().map_err(|_| cut_short())?;
+    if usize::try_from(count) != Ok(columns.len()) {
+        return Err(
+            ErrorKind::BadFile.with(format!("row field count is {count}, expected {}", columns.len()))
+        );
+    }
+    for (column, values) in columns.iter().zip(values) {
+        let value = binary_value(bytes).ok_or_else(cut_short)?;
+        let value = decode(value, column)
+            .map_err(|error: Error| error.context(format_args!("column \"{}\"", column.name)))?;
+        values.push(value);
+    }
+    Ok(())
+}
+
+/// All the values of a column come out with one type, which can be cast to the column's.
+fn decode(bytes: Option<&[u8]>, column: &Column) -> Result<ScalarValue> {
+    use arrow::datatypes::DataType::{Decimal128, Int32, List};
+    let oid = match (&column.data_type, bytes) {
+        // A `smallint` column is stored as `integer`, which a client that created it may not know.
+        (Int32, Some(&[high, low])) => {
+            return Ok(ScalarValue::Int32(Some(i16::from_be_bytes([high, low]).into())));
+        }
+        (Decimal128(..) | List(_), None) => return Ok(ScalarValue::try_new_null(&column.data_type)?),
+        (data_type, _) => PostgresType::of(data_type).oid(),
+    };
+    match parameters::decode(bytes, oid, Format::Binary)? {
+        // Each of these has a scale of its own.
+        value @ (ScalarValue::Decimal128(..) | ScalarValue::List(_))
+            if value.data_type() != column.data_type =>
+        {
+            Ok(ScalarValue::try_from_array(&cast(&value.to_array()?, &column.data_type)?, 0)?)
+        }
+        value => Ok(value),
+    }
+}

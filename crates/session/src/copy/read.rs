@@ -1,0 +1,193 @@
+//! Reads the rows of `COPY ... FROM STDIN` in PostgreSQL's text format or its dialect of CSV.
+//!
+//! A CSV library would not do: here an empty field is null only if it has no quotes, and quotes may
+//! open and close anywhere in a field. The bytes are cut into runs of whole lines, which are then
+//! parsed side by side.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, StringViewBuilder};
+use crossdock_expression::cast;
+use crossdock_plan::{batch_of, schema_of};
+use crossdock_protocol::{Error, ErrorKind};
+
+use super::LineFormat;
+use crate::Column;
+
+/// A line that ends the data, from before the protocol could say so.
+const END_MARKER: &[u8] = b"\\.";
+
+/// An error in a run of rows.
+#[derive(Debug)]
+pub struct BadRow {
+    /// Counts from the run's first row, which is 0.
+    pub row: usize,
+    pub error: Error,
+}
+
+impl LineFormat {
+    pub fn has_header(&self) -> bool {
+        self.header
+    }
+
+    /// The length of the first line with its line break, if it has ended.
+    pub fn line_length(&self, bytes: &[u8]) -> Option<usize> {
+        let (quote, escape) = (self.quote() as u8, self.escape() as u8);
+        let mut is_quoted = false;
+        let mut index = 0;
+        while let Some(&byte) = bytes.get(index) {
+            index += 1;
+            match byte {
+                b'\n' if !is_quoted => return Some(index),
+                b'\\' if !self.csv => index += 1,
+                _ if !self.csv => {}
+                _ if byte == quote => is_quoted = !is_quoted,
+                _ if byte == escape && is_quoted => index += 1,
+                _ => {}
+            }
+        }
+        None
+    }
+
+    pub fn is_end_marker(line: &[u8]) -> bool {
+        without_line_break(line) == END_MARKER
+    }
+
+    /// `bytes` are whole lines, of which the last may lack its line break.
+    pub fn read_rows(&self, mut bytes: &[u8], columns: &[Column]) -> Result<RecordBatch, BadRow> {
+        let mut builders: Vec<_> = columns.iter().map(|_| StringViewBuilder::new()).collect();
+        let mut unescaped = Vec::new();
+        let mut row = 0;
+        while !bytes.is_empty() {
+            let (line, rest) = bytes.split_at(self.line_length(bytes).unwrap_or(bytes.len()));
+            let read = self.read_line(without_line_break(line), columns, &mut builders, &mut unescaped);
+            read.map_err(|error| BadRow { row, error })?;
+            bytes = rest;
+            row += 1;
+        }
+        let texts = builders.iter_mut().map(|builder| Arc::new(builder.finish()) as ArrayRef);
+        let arrays = texts.zip(columns).map(|(texts, column)| parse_column(&texts, column));
+        let schema = schema_of(columns.iter().map(|column| column.data_type.clone()));
+        batch_of(&schema, arrays.collect::<Result<_, _>>()?, row).map_err(|error| BadRow { row: 0, error })
+    }
+
+    fn read_line(
+        &self,
+        line: &[u8],
+        columns: &[Column],
+        builders: &mut [StringViewBuilder],
+        unescaped: &mut Vec<u8>,
+    ) -> Result<(), Error> {
+        let mut rest = Some(line);
+        for (column, builder) in columns.iter().zip(builders) {
+            let missing = || ErrorKind::BadFile.with(format!("missing data for column \"{}\"", column.name));
+            let bytes = rest.ok_or_else(missing)?;
+            let (length, is_plain) =
+                if self.csv { self.csv_field(bytes, unescaped)? } else { self.text_field(bytes, unescaped) };
+            let raw = &bytes[..length];
+            rest = bytes.get(length + 1..);
+            let value = if is_plain { raw } else { unescaped.as_slice() };
+            let is_null = match (self.csv, is_plain) {
+                (false, _) => raw == self.null().as_bytes(),
+                (true, true) => raw == self.null().as_bytes() && !self.force_not_null.contains(&column.name),
+                (true, false) => value == self.null().as_bytes() && self.force_null.contains(&column.name),
+            };
+            if is_null {
+                builder.append_null();
+            } else {
+                let invalid = |_| {
+                    ErrorKind::InvalidText.with(format!(
+                        "column \"{}\": invalid byte sequence for encoding \"UTF8\"",
+                        column.name
+                    ))
+                };
+                builder.append_value(str::from_utf8(value).map_err(invalid)?);
+            }
+        }
+        rest.map_or(Ok(()), |_| Err(ErrorKind::BadFile.with("extra data after last expected column")))
+    }
+
+    /// Returns the length of the first field, and whether it stands for itself. If it does not, its
+    /// value is left in `unescaped`.
+    fn text_field(&self, bytes: &[u8], unescaped: &mut Vec<u8>) -> (usize, bool) {
+        let delimiter = self.delimiter() as u8;
+        let mut index =
+            bytes.iter().position(|&byte| byte == delimiter || byte == b'\\').unwrap_or(bytes.len());
+        if bytes.get(index) != Some(&b'\\') {
+            return (index, true);
+        }
+        unescaped.clear();
+        unescaped.extend(&bytes[..index]);
+        while let Some(&byte) = bytes.get(index).filter(|&&byte| byte != delimiter) {
+            let (value, length) = if byte == b'\\' { unescape(&bytes[index + 1..]) } else { (byte, 0) };
+            unescaped.push(value);
+            index += 1 + length;
+        }
+        (index, false)
+    }
+
+    /// As [`Self::text_field`].
+    fn csv_field(&self, bytes: &[u8], unescaped: &mut Vec<u8>) -> Result<(usize, bool), Error> {
+        let (delimiter, quote, escape) = (self.delimiter() as u8, self.quote() as u8, self.escape() as u8);
+        let mut index =
+            bytes.iter().position(|&byte| byte == delimiter || byte == quote).unwrap_or(bytes.len());
+        if bytes.get(index) != Some(&quote) {
+            return Ok((index, true));
+        }
+        unescaped.clear();
+        unescaped.extend(&bytes[..index]);
+        let mut is_quoted = false;
+        while let Some(&byte) = bytes.get(index).filter(|&&byte| is_quoted || byte != delimiter) {
+            index += 1;
+            match bytes.get(index) {
+                Some(&next) if is_quoted && byte == escape && (next == quote || next == escape) => {
+                    unescaped.push(next);
+                    index += 1;
+                }
+                _ if byte == quote => is_quoted = !is_quoted,
+                _ => unescaped.push(byte),
+            }
+        }
+        if is_quoted {
+            Err(ErrorKind::BadFile.with("unterminated CSV quoted field"))
+        } else {
+            Ok((index, false))
+        }
+    }
+}
+
+fn without_line_break(line: &[u8]) -> &[u8] {
+    line.strip_suffix(b"\r\n").or(line.strip_suffix(b"\n")).unwrap_or(line)
+}
+
+/// The byte that a backslash followed by `bytes` stands for, and how many of `bytes` that takes.
+fn unescape(bytes: &[u8]) -> (u8, usize) {
+    let number = |digits: &[u8], radix: u32, most: usize| {
+        let digits = digits.iter().take(most).map_while(|&digit| char::from(digit).to_digit(radix));
+        digits.fold((0u8, 0), |(value, count), digit| {
+            (value.wrapping_mul(radix as u8).wrapping_add(digit as u8), count + 1)
+        })
+    };
+    match bytes {
+        [] => (b'\\', 0),
+        [b'0'..=b'7', ..] => number(bytes, 8, 3),
+        [b'x', digit, ..] if digit.is_ascii_hexdigit() => {
+            let (value, count) = number(&bytes[1..], 16, 2);
+            (value, count + 1)
+        }
+        [b'b', ..] => (8, 1),
+        [b'f', ..] => (12, 1),
+        [b'n', ..] => (b'\n', 1),
+        [b'r', ..] => (b'\r', 1),
+        [b't', ..] => (b'\t', 1),
+        [b'v', ..] => (11, 1),
+        [other, ..] => (*other, 1),
+    }
+}
+
+fn parse_column(texts: &ArrayRef, column: &Column) -> Result<ArrayRef, BadRow> {
+    cast(texts, &column.data_type).map_err(|error| {
+        let row = (0..texts.len()).position(|row| cast(&texts.slice(row, 1), &column.data_type).is_err());
+        BadRow { row: row.unwrap_or(0), error: error.context(format_args!("column \"{}\"", column.name)) }
+    })
+}

@@ -1,0 +1,234 @@
+//! `ALTER TABLE`, `COMMENT ON` and indexes. None of them reads or writes a data file.
+
+use std::sync::Arc;
+
+use crossdock_catalog::{ColumnChange, Table, TableChange, View};
+use crossdock_plan::{TableColumn, TableRef};
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_sql::{ast, data_type, identifier};
+
+use super::declarations::{COMMENT, Key, KeyKind, default_property, properties_of};
+use super::definition::{self, DeclaredKey, key_columns, no_column};
+use super::{missing, simple_name, unsupported};
+use crate::Session;
+
+/// The key of the catalog's value that holds a schema's comment. An empty one is none.
+pub(crate) fn schema_comment_key(schema: &str) -> String {
+    format!("comment on schema {schema}")
+}
+
+impl Session {
+    /// Each operation sees the table as the one before left it.
+    pub(super) async fn alter_table(&mut self, alter: &ast::AlterTable) -> Result<()> {
+        let name = self.resolve(&alter.name)?;
+        if alter.if_exists && !self.catalog.contains(&name) {
+            return Ok(());
+        }
+        if let [
+            ast::AlterTableOperation::RenameTable { table_name: ast::RenameTableNameKind::To(new_name) },
+        ] = alter.operations.as_slice()
+        {
+            return self.catalog.rename(&name, &TableRef { name: simple_name(new_name)?, ..name.clone() });
+        }
+        for operation in &alter.operations {
+            let table = self.table(&name).await?;
+            let changes = self.changes_for(operation, &name, &table).await?;
+            self.catalog.alter_table(&name, changes).await?;
+        }
+        Ok(())
+    }
+
+    async fn changes_for(
+        &mut self,
+        operation: &ast::AlterTableOperation,
+        name: &TableRef,
+        table: &Table,
+    ) -> Result<Vec<TableChange>> {
+        use ast::AlterTableOperation::{
+            AddColumn, AddConstraint, AlterColumn, DropColumn, DropConstraint, RenameColumn, SetOptionsParens,
+        };
+        let exists = |name: &ast::Ident| column_of(table, name).is_ok();
+        let of_column = |name: &ast::Ident, change| TableChange::Column { name: identifier(name), change };
+        Ok(match operation {
+            AddColumn { column_def, if_not_exists: true, .. } if exists(&column_def.name) => Vec::new(),
+            AddColumn { column_def, column_position: None, .. } => vec![added_column(column_def)?],
+            RenameColumn { old_column_name, new_column_name } => {
+                vec![of_column(old_column_name, ColumnChange::Rename(identifier(new_column_name)))]
+            }
+            DropColumn { column_names, if_exists, .. } => {
+                let names = column_names.iter().filter(|name| !if_exists || exists(name));
+                names.map(|name| of_column(name, ColumnChange::Drop)).collect()
+            }
+            AlterColumn { column_name, op } => {
+                vec![self.altered_column(column_of(table, column_name)?, op).await?]
+            }
+            AddConstraint { constraint, .. } => {
+                vec![self.added_key(self.table_key(constraint)?, name, table)?]
+            }
+            DropConstraint { name, if_exists, .. } => {
+                let name = identifier(name);
+                if !if_exists && !Key::all_of(table).iter().any(|key| key.name == name) {
+                    return Err(
+                        ErrorKind::UndefinedObject.with(format!("constraint \"{name}\" does not exist"))
+                    );
+                }
+                vec![TableChange::Property { key: Key::property(&name), value: None }]
+            }
+            SetOptionsParens { options } => properties_of(options)?
+                .into_iter()
+                .map(|(key, value)| TableChange::Property { key, value: Some(value) })
+                .collect(),
+            other => return Err(unsupported(format_args!("ALTER TABLE ... {other}"))),
+        })
+    }
+
+    async fn altered_column(
+        &self,
+        column: &TableColumn,
+        operation: &ast::AlterColumnOperation,
+    ) -> Result<TableChange> {
+        use ast::AlterColumnOperation::{DropDefault, DropNotNull, SetDataType, SetDefault};
+        let change = |change| TableChange::Column { name: column.name.clone(), change };
+        let key = default_property(column.field_id);
+        Ok(match operation {
+            SetDataType { data_type: wider, using: None, .. } => {
+                change(ColumnChange::Widen(data_type(wider)?))
+            }
+            DropNotNull => change(ColumnChange::AllowNulls),
+            DropDefault => TableChange::Property { key, value: None },
+            SetDefault { value } => {
+                self.default_value(&value.to_string(), column).await?;
+                TableChange::Property { key, value: Some(value.to_string()) }
+            }
+            other => return Err(unsupported(format_args!("ALTER COLUMN ... {other}"))),
+        })
+    }
+
+    fn added_key(&mut self, key: DeclaredKey, name: &TableRef, table: &Table) -> Result<TableChange> {
+        let key = key.resolve(&name.name, table.columns(), &Key::all_of(table))?;
+        self.warnings.push(key.warning());
+        let (key, value) = key.to_property();
+        Ok(TableChange::Property { key, value: Some(value) })
+    }
+
+    pub(super) async fn create_index(&mut self, create: &ast::CreateIndex) -> Result<()> {
+        if create.predicate.is_some() {
+            return Err(unsupported("a partial index"));
+        }
+        let name = self.resolve(&create.table_name)?;
+        let key = DeclaredKey {
+            name: create.name.as_ref().map(simple_name).transpose()?,
+            kind: KeyKind::Index { is_unique: create.unique },
+            columns: key_columns(&create.columns)?,
+        };
+        let table = self.table(&name).await?;
+        let change = self.added_key(key, &name, &table)?;
+        self.catalog.alter_table(&name, vec![change]).await
+    }
+
+    pub(super) async fn drop_index(&mut self, index: &ast::ObjectName, if_exists: bool) -> Result<()> {
+        let index = self.resolve(index)?;
+        for name in self.catalog.tables().iter().filter(|name| name.schema == index.schema) {
+            let Ok(table) = self.table(name).await else { continue };
+            let mut keys = Key::all_of(&table).into_iter();
+            if keys.any(|key| key.name == index.name && matches!(key.kind, KeyKind::Index { .. })) {
+                let change = TableChange::Property { key: Key::property(&index.name), value: None };
+                return self.catalog.alter_table(name, vec![change]).await;
+            }
+        }
+        if if_exists {
+            Ok(())
+        } else {
+            Err(ErrorKind::UndefinedObject.with(format!("index \"{}\" does not exist", index.name)))
+        }
+    }
+
+    pub(super) async fn comment(
+        &mut self,
+        kind: ast::CommentObject,
+        name: &ast::ObjectName,
+        text: Option<String>,
+    ) -> Result<()> {
+        use ast::CommentObject::{Column, MaterializedView, Schema, Table, View};
+        let text = text.filter(|text| !text.is_empty());
+        let (relation, column) = match (kind, name.0.split_last()) {
+            (Schema, _) => return self.comment_on_schema(&simple_name(name)?, text),
+            (Table | View | MaterializedView, _) => (self.resolve(name)?, None),
+            (Column, Some((ast::ObjectNamePart::Identifier(column), relation))) if !relation.is_empty() => {
+                (self.resolve(&ast::ObjectName(relation.to_vec()))?, Some(identifier(column)))
+            }
+            _ => return Err(unsupported(format_args!("COMMENT ON {kind} {name}"))),
+        };
+        if let Some(view) = self.catalog.view(&relation) {
+            return self.comment_on_view(&relation, &view, column, text).await;
+        }
+        let change = match column {
+            Some(name) => TableChange::Column { name, change: ColumnChange::Comment(text) },
+            None => TableChange::Property { key: COMMENT.into(), value: text },
+        };
+        self.catalog.alter_table(&relation, vec![change]).await
+    }
+
+    async fn comment_on_view(
+        &mut self,
+        name: &TableRef,
+        view: &View,
+        column: Option<String>,
+        text: Option<String>,
+    ) -> Result<()> {
+        if let Some(column) = &column {
+            let columns = self.view_columns(view.query.clone()).await.unwrap_or_default();
+            columns.iter().find(|found| found.name == *column).ok_or_else(|| no_column(column))?;
+        }
+        let mut view = view.clone();
+        match text {
+            Some(text) => view.comments.insert(column.unwrap_or_default(), text),
+            None => view.comments.remove(&column.unwrap_or_default()),
+        };
+        self.catalog.create_view(name, view, true)
+    }
+
+    pub(super) fn comment_on_schema(&mut self, schema: &str, text: Option<String>) -> Result<()> {
+        /// It is kept in the catalog's root, which every commit rewrites.
+        const LONGEST_BYTES: usize = 4096;
+        let text = text.unwrap_or_default();
+        if !self.catalog.has_schema(schema) {
+            return Err(ErrorKind::UndefinedObject.with(format!("schema \"{schema}\" does not exist")));
+        }
+        if text.len() > LONGEST_BYTES {
+            return Err(ErrorKind::TooComplex
+                .with(format!("a schema's comment may have at most {LONGEST_BYTES} bytes")));
+        }
+        let key = schema_comment_key(schema);
+        if self.catalog.value(&key)?.unwrap_or_default() == text {
+            return Ok(());
+        }
+        self.catalog.update_value(&key, Arc::new(move |_| Ok(text.clone())))
+    }
+
+    /// The table as this transaction sees it. Anything else under that name is an error.
+    pub(crate) async fn table(&self, name: &TableRef) -> Result<Arc<Table>> {
+        match self.catalog.pin(name).await? {
+            Some(table) => Ok(table),
+            None if self.catalog.contains(name) => Err(ErrorKind::WrongObjectType
+                .with(format!("\"{}.{}\" is a view, not a table", name.schema, name.name))),
+            None => Err(missing(name)),
+        }
+    }
+}
+
+fn added_column(column: &ast::ColumnDef) -> Result<TableChange> {
+    let mut options = column.options.iter().map(|option| &option.option);
+    if let Some(option) =
+        options.find(|option| !matches!(option, ast::ColumnOption::Null | ast::ColumnOption::NotNull))
+    {
+        let hint = "Add the column first. Then give it a default or a key, and UPDATE the older rows.";
+        return Err(unsupported(format_args!("{option} on an added column")).with_hint(hint));
+    }
+    definition::column(column).map(TableChange::AddColumn)
+}
+
+fn column_of<'a>(table: &'a Table, name: &ast::Ident) -> Result<&'a TableColumn> {
+    let name = identifier(name);
+    table.columns().iter().find(|column| column.name == name).ok_or_else(|| no_column(&name))
+}

@@ -1,0 +1,168 @@
+//! What a table declares besides its columns: defaults, keys, a comment and its options.
+//!
+//! All of it is kept as properties of the Iceberg table, where other tools pass it by. Keys and
+//! indexes are only remembered, for the tools that insist on them. They are never enforced, and the
+//! optimiser never hears of them.
+
+use std::collections::HashMap;
+
+use crossdock_catalog::{KEEP_SECONDS, KEEP_VERSIONS, Table};
+use crossdock_plan::TableColumn;
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_sql::{ast, identifier};
+use serde::{Deserialize, Serialize};
+
+use super::unsupported;
+
+/// The property that Spark and Trino use too.
+pub(crate) const COMMENT: &str = "comment";
+/// Followed by the key's name.
+const KEY: &str = "crossdock.key.";
+/// Followed by the column's field id.
+const DEFAULT: &str = "crossdock.default.";
+
+/// Each option of `WITH (...)`, and its property.
+pub(super) const OPTIONS: [(&str, &str); 2] =
+    [("keep_versions", KEEP_VERSIONS), ("keep_seconds", KEEP_SECONDS)];
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Key {
+    #[serde(skip)]
+    pub name: String,
+    pub kind: KeyKind,
+    pub field_ids: Vec<i32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum KeyKind {
+    Primary,
+    Unique,
+    Index {
+        is_unique: bool,
+    },
+    /// The other table is not checked, and may not even exist.
+    Foreign {
+        schema: String,
+        table: String,
+        columns: Vec<String>,
+    },
+}
+
+impl Key {
+    /// Those whose columns all still exist, in order of name.
+    pub fn all_of(table: &Table) -> Vec<Self> {
+        let keys = table.properties().iter().filter_map(|(property, json)| {
+            let name = property.strip_prefix(KEY)?.to_owned();
+            Some(Self { name, ..serde_json::from_str(json).ok()? })
+        });
+        let mut keys: Vec<_> =
+            keys.filter(|key| key.positions(table.columns()).len() == key.field_ids.len()).collect();
+        keys.sort_by(|left, right| left.name.cmp(&right.name));
+        keys
+    }
+
+    /// Where its columns are among the table's.
+    pub fn positions(&self, columns: &[TableColumn]) -> Vec<usize> {
+        self.field_ids
+            .iter()
+            .filter_map(|&id| columns.iter().position(|column| column.field_id == id))
+            .collect()
+    }
+
+    /// As it would be written in `CREATE TABLE`. An index has only its list of columns.
+    pub fn definition(&self, columns: &[TableColumn]) -> String {
+        let names = quoted_list(self.positions(columns).into_iter().map(|position| &columns[position].name));
+        match &self.kind {
+            KeyKind::Primary => format!("PRIMARY KEY ({names})"),
+            KeyKind::Unique => format!("UNIQUE ({names})"),
+            KeyKind::Index { .. } => format!("({names})"),
+            KeyKind::Foreign { schema, table, columns } if columns.is_empty() => {
+                format!("FOREIGN KEY ({names}) REFERENCES {}.{}", quoted(schema), quoted(table))
+            }
+            KeyKind::Foreign { schema, table, columns } => {
+                format!(
+                    "FOREIGN KEY ({names}) REFERENCES {}.{}({})",
+                    quoted(schema),
+                    quoted(table),
+                    quoted_list(columns)
+                )
+            }
+        }
+    }
+
+    pub fn property(name: &str) -> String {
+        format!("{KEY}{name}")
+    }
+
+    pub fn to_property(&self) -> (String, String) {
+        (Self::property(&self.name), serde_json::json!(self).to_string())
+    }
+
+    /// What whoever declares it should know.
+    pub fn warning(&self) -> String {
+        match self.kind {
+            KeyKind::Index { is_unique: false } => {
+                format!(
+                    "index \"{}\" is recorded, but not built: files are skipped by their bounds instead",
+                    self.name
+                )
+            }
+            _ => format!("key \"{}\" is recorded, but not enforced", self.name),
+        }
+    }
+}
+
+pub(super) fn default_property(field_id: i32) -> String {
+    format!("{DEFAULT}{field_id}")
+}
+
+/// The text of a column's default value.
+pub(crate) fn default_of<'a>(table: &'a Table, column: &TableColumn) -> Option<&'a str> {
+    table.properties().get(&default_property(column.field_id)).map(String::as_str)
+}
+
+/// The properties that the options of `WITH (...)` or `SET (...)` stand for.
+pub(super) fn properties_of(options: &[ast::SqlOption]) -> Result<HashMap<String, String>> {
+    let properties = options.iter().map(|option| {
+        let unknown = || {
+            unsupported(format_args!("the option {option}"))
+                .with_hint("The options are keep_versions and keep_seconds.")
+        };
+        let ast::SqlOption::KeyValue { key, value } = option else { return Err(unknown()) };
+        let (name, property) =
+            OPTIONS.iter().find(|(name, _)| *name == identifier(key)).ok_or_else(unknown)?;
+        let least = u32::from(*property == KEEP_VERSIONS);
+        let number =
+            value.to_string().trim_matches('\'').parse::<u32>().ok().filter(|&number| number >= least);
+        let invalid = || {
+            ErrorKind::InvalidArgument.with(format!("{name} must be a whole number, and at least {least}"))
+        };
+        Ok((property.to_string(), number.ok_or_else(invalid)?.to_string()))
+    });
+    properties.collect()
+}
+
+/// A name as SQL, in double quotes only if it needs them.
+pub(crate) fn quoted(name: &str) -> String {
+    let is_plain = name.starts_with(|first: char| first.is_ascii_lowercase() || first == '_')
+        && name.chars().all(|letter| letter.is_ascii_lowercase() || letter.is_ascii_digit() || letter == '_')
+        && !RESERVED_WORDS.split(' ').any(|word| word == name);
+    if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
+pub(crate) fn quoted_list(names: impl IntoIterator<Item = impl AsRef<str>>) -> String {
+    names.into_iter().map(|name| quoted(name.as_ref())).collect::<Vec<_>>().join(", ")
+}
+
+pub(crate) fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+const RESERVED_WORDS: &str = "all analyse analyze and any array as asc asymmetric authorization binary both case cast check \
+    collate collation column concurrently constraint create cross current_catalog current_date current_role current_schema \
+    current_time current_timestamp current_user default deferrable desc distinct do else end except false fetch for foreign \
+    freeze from full grant group having ilike in initially inner intersect into is isnull join lateral leading left like limit \
+    localtime localtimestamp natural not notnull null offset on only or order outer overlaps placing primary qualify references \
+    returning right select session_user similar some symmetric table tablesample then to trailing true union unique user using \
+    variadic verbose when where window with";

@@ -1,0 +1,309 @@
+//! Rows that a client sends: `INSERT ... VALUES`, `COPY ... FROM STDIN` and Flight's ingestion.
+//!
+//! They are on the coordinator already, so it writes their files itself. They are gathered first,
+//! across the statements of a transaction too, so that a thousand inserts of one row make one file.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::compute::concat_batches;
+use arrow::datatypes::{DataType, Schema};
+use crossdock_catalog::{Append, Kind, NewColumn, Table, TableDefinition};
+use crossdock_coordinator::{Charge, QueryHandle};
+use crossdock_datafile::WrittenFile;
+use crossdock_expression::{Evaluator, canonical_type, cast};
+use crossdock_plan::{Expression, TableRef, WriteTarget, batch_of, schema_of, type_name};
+use crossdock_protocol::{AttemptId, Error, ErrorKind, QueryId, Result, StageId, TaskId};
+use crossdock_resources::{AbortOnDropHandle, Resources, Scratch, spawn};
+use crossdock_storage::Storage;
+use tokio::sync::Semaphore;
+
+use super::missing;
+use super::write::{positions_of, written_files};
+use crate::query::Deadline;
+use crate::{Column, Role, Session, blocking};
+
+/// How much is gathered for one file, if the user's allowance has room.
+const FILE_ROWS_BYTES: usize = 96 << 20;
+/// Batches of a few rows are mostly overhead, so they are joined whenever this many have come.
+const MAX_SMALL_BATCHES: usize = 256;
+const ENCODER_MEMORY_BYTES: usize = 128 << 20;
+/// Encoders' memory is no user's, so it is bounded by their number.
+static ENCODERS: Semaphore = Semaphore::const_new(4);
+
+/// The rows for one table.
+pub(crate) struct Ingestion {
+    pub table: Arc<Table>,
+    /// For each of the table's columns, once it has been needed.
+    pub defaults: Vec<Option<Expression>>,
+    append: Append,
+    target: WriteTarget,
+    storage: Storage,
+    /// Names the next files.
+    task: TaskId,
+    gathered: Vec<RecordBatch>,
+    /// How many of `gathered` have been joined already.
+    joined: usize,
+    /// For `gathered`.
+    charge: Charge,
+    /// One lot of rows is written while the next is gathered.
+    writing: Option<AbortOnDropHandle<Result<Vec<WrittenFile>>>>,
+}
+
+/// A stream of rows into a table. [`Session::finish_load`] keeps them, and dropping it does not.
+pub struct Load {
+    columns: Vec<Column>,
+    /// Makes each of the table's columns from those that are sent.
+    evaluators: Vec<Evaluator>,
+    ingestion: Ingestion,
+    handle: QueryHandle,
+    rows: u64,
+    _deadline: Deadline,
+}
+
+/// What to do about a table that is already there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IfExists {
+    Fail,
+    Append,
+    Replace,
+}
+
+impl Session {
+    pub(super) async fn begin_ingestion(
+        &self,
+        name: &TableRef,
+        table: Arc<Table>,
+        query: QueryId,
+    ) -> Result<Ingestion> {
+        let append = self.catalog.begin_append(name).await?;
+        Ok(Ingestion {
+            defaults: vec![None; table.columns().len()],
+            table,
+            target: append.target()?,
+            append,
+            storage: self.database.coordinator().storage().clone(),
+            task: TaskId { stage: StageId { query, number: 0 }, number: 0 },
+            gathered: Vec::new(),
+            joined: 0,
+            charge: self.allowance().nothing(),
+            writing: None,
+        })
+    }
+
+    /// Writes out the rows that earlier statements have gathered, so that the transaction can read them.
+    pub(crate) async fn finish_ingestions(&mut self) -> Result<()> {
+        let writes = self.ingestions.drain().map(|(_, ingestion)| ingestion.finish());
+        for append in futures::future::try_join_all(writes.collect::<Vec<_>>()).await? {
+            self.catalog.add(append)?;
+        }
+        Ok(())
+    }
+
+    /// With no `columns`, all the table's are sent, in order.
+    pub(crate) async fn begin_load(
+        &mut self,
+        name: &TableRef,
+        columns: &[String],
+        sql: &str,
+    ) -> Result<Load> {
+        let (handle, deadline) = self.begin_query_of(sql)?;
+        let prepare = handle.attend(async {
+            let table = self.table(name).await?;
+            let given = positions_of(columns, table.columns())?;
+            let sent = given.iter().map(|&position| &table.columns()[position]);
+            let sent: Vec<_> = sent
+                .map(|column| Column { name: column.name.clone(), data_type: column.data_type.clone() })
+                .collect();
+            let mut ingestion = self.begin_ingestion(name, table.clone(), handle.id()).await?;
+            let types: Vec<_> = sent.iter().map(|column| column.data_type.clone()).collect();
+            let values = self.whole_row(&table, &given, &types, &mut ingestion.defaults).await?;
+            Ok((sent, values.iter().map(Evaluator::new).collect::<Result<_>>()?, ingestion))
+        });
+        let (columns, evaluators, ingestion) = prepare.await?;
+        Ok(Load { columns, evaluators, ingestion, handle, rows: 0, _deadline: deadline })
+    }
+
+    /// Begins a load of Arrow batches, whose columns are matched by name. It is a part of the implicit
+    /// block that this opens, and so is the table if this creates it.
+    pub async fn begin_arrow_load(
+        &mut self,
+        name: &TableRef,
+        schema: &Schema,
+        may_create: bool,
+        if_exists: IfExists,
+    ) -> Result<Load> {
+        self.permit_change(Role::Write)?;
+        self.database.coordinator().confirm_epoch().await?;
+        self.begin_implicit_block();
+        self.take_snapshot();
+        let exists = self.catalog.contains(name);
+        if !exists && !may_create {
+            return Err(missing(name));
+        }
+        if !exists || if_exists != IfExists::Append {
+            if if_exists == IfExists::Replace {
+                self.catalog.drop(Kind::Table, std::slice::from_ref(name), true)?;
+            }
+            let columns = schema.fields().iter().map(|field| NewColumn {
+                name: field.name().clone(),
+                data_type: field.data_type().clone(),
+                not_null: false,
+            });
+            self.catalog.create_table(
+                name,
+                &TableDefinition { columns: columns.collect(), ..TableDefinition::default() },
+            )?;
+        }
+        let names: Vec<_> = schema.fields().iter().map(|field| field.name().clone()).collect();
+        let load = self
+            .begin_load(name, &names, &format!("-- ingestion into {}.{}", name.schema, name.name))
+            .await?;
+        self.release_snapshot();
+        for (field, column) in schema.fields().iter().zip(load.columns()) {
+            check_assignable(&canonical_type(field.data_type()), column)?;
+        }
+        Ok(load)
+    }
+
+    /// Adds the rows to the transaction, and returns their number.
+    pub async fn finish_load(&mut self, load: Load) -> Result<u64> {
+        let append = load.handle.attend(load.ingestion.finish()).await?;
+        load.handle.succeed()?;
+        self.catalog.add(append).map(|_| load.rows)
+    }
+}
+
+impl Load {
+    /// The columns that each batch must have.
+    pub fn columns(&self) -> &[Column] {
+        &self.columns
+    }
+
+    /// Columns of other types than [`Self::columns`] are converted.
+    pub async fn push(&mut self, batch: &RecordBatch) -> Result<()> {
+        let Self { columns, evaluators, ingestion, handle, rows, .. } = self;
+        let push = handle.attend(async {
+            if batch.num_columns() != columns.len() {
+                return Err(ErrorKind::Protocol.with("a batch has the wrong number of columns"));
+            }
+            let arrays = batch.columns().iter().zip(&*columns).map(|(array, column)| {
+                cast(array, &column.data_type)
+                    .map_err(|error| error.context(format_args!("column \"{}\"", column.name)))
+            });
+            let schema = schema_of(columns.iter().map(|column| column.data_type.clone()));
+            let sent = batch_of(&schema, arrays.collect::<Result<_>>()?, batch.num_rows())?;
+            let arrays = evaluators.iter().map(|evaluator| evaluator.evaluate(&sent));
+            ingestion.push(arrays.collect::<Result<_>>()?).await
+        });
+        push.await?;
+        *rows += batch.num_rows() as u64;
+        Ok(())
+    }
+
+    /// Records why the load ends, and returns the error to report.
+    pub async fn fail(self, error: Error) -> Error {
+        self.handle.attend(async { Err::<(), _>(error.clone()) }).await.err().unwrap_or(error)
+    }
+
+    /// Resolves if the load is cancelled or runs out of time.
+    pub async fn cancelled(&self) -> Error {
+        self.handle.control().failed().await
+    }
+}
+
+impl Ingestion {
+    /// Takes one array for each of the table's columns.
+    pub async fn push(&mut self, arrays: Vec<ArrayRef>) -> Result<()> {
+        for (array, column) in arrays.iter().zip(self.table.columns()) {
+            if array.logical_null_count() > 0 && self.table.is_not_null(column) {
+                let message =
+                    format!("null value in column \"{}\" violates its NOT NULL constraint", column.name);
+                return Err(ErrorKind::NotNull.with(message));
+            }
+        }
+        let schema = schema_of(self.target.columns.iter().map(|column| column.data_type.clone()));
+        let rows = arrays.first().map_or(0, |array| array.len());
+        let batch = batch_of(&schema, arrays, rows)?;
+        let bytes = batch.get_array_memory_size();
+        if self.charge.bytes() + bytes > FILE_ROWS_BYTES || !self.try_to_hold(bytes) {
+            self.start_writing().await?;
+            if !self.try_to_hold(bytes) {
+                self.await_writing().await?;
+                self.charge.resize(bytes)?;
+            }
+        }
+        self.gathered.push(batch);
+        if self.gathered.len() - self.joined >= MAX_SMALL_BATCHES {
+            let recent = self.gathered.split_off(self.joined);
+            self.gathered.push(concat_batches(&schema, &recent)?);
+            self.joined = self.gathered.len();
+            self.charge.resize(self.gathered.iter().map(RecordBatch::get_array_memory_size).sum())?;
+        }
+        Ok(())
+    }
+
+    fn try_to_hold(&mut self, more_bytes: usize) -> bool {
+        self.charge.resize(self.charge.bytes() + more_bytes).is_ok()
+    }
+
+    async fn start_writing(&mut self) -> Result<()> {
+        self.await_writing().await?;
+        if self.gathered.is_empty() {
+            return Ok(());
+        }
+        let batches = std::mem::take(&mut self.gathered);
+        let charge = self.charge.take();
+        self.joined = 0;
+        self.task.number += 1;
+        let attempt = AttemptId { task: self.task, number: 0 };
+        let (target, storage) = (self.target.clone(), self.storage.clone());
+        self.writing = Some(spawn(async move {
+            let turn = ENCODERS.acquire().await;
+            let no_scratch = Scratch::new(std::env::temp_dir(), 0);
+            let resources =
+                Resources::new(ENCODER_MEMORY_BYTES, no_scratch, tokio::runtime::Handle::current());
+            let write = blocking(move || {
+                let _held_until_written = (turn, charge);
+                let rows = Box::new(batches.into_iter().map(Ok));
+                let results = crossdock_datafile::write(rows, &target, attempt, storage, resources)?;
+                results.map(|result| written_files(&result?)).collect::<Result<Vec<_>>>()
+            });
+            Ok(write.await?.concat())
+        }));
+        Ok(())
+    }
+
+    async fn await_writing(&mut self) -> Result<()> {
+        let Some(writing) = self.writing.take() else { return Ok(()) };
+        let files = writing.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))??;
+        self.append.add_written_files(files).await
+    }
+
+    async fn finish(mut self) -> Result<Append> {
+        self.start_writing().await?;
+        self.await_writing().await?;
+        Ok(self.append)
+    }
+}
+
+/// As in an `INSERT`, numbers may become other numbers, and moments other moments.
+fn check_assignable(sent: &DataType, column: &Column) -> Result<()> {
+    let wanted = &column.data_type;
+    let is_alike = |test: fn(&DataType) -> bool| test(sent) && test(wanted);
+    if sent == wanted
+        || sent.is_null()
+        || is_alike(DataType::is_numeric)
+        || is_alike(DataType::is_temporal)
+        || is_alike(DataType::is_nested)
+    {
+        return Ok(());
+    }
+    let message = format!(
+        "column \"{}\" is of type {} but the data is of type {}",
+        column.name,
+        type_name(wanted),
+        type_name(sent)
+    );
+    Err(ErrorKind::TypeMismatch.with(message))
+}

@@ -1,0 +1,96 @@
+//! `SHOW CREATE TABLE` and `SHOW CREATE VIEW`: the statements that would make the same object again.
+
+use arrow::array::RecordBatch;
+use crossdock_catalog::{TEMPORARY_SCHEMA, Table, View};
+use crossdock_plan::{PartitionKey, TableRef, Transform, type_name};
+use crossdock_protocol::Result;
+use crossdock_sql::ast;
+
+use super::declarations::{COMMENT, Key, KeyKind, OPTIONS, default_of, literal, quoted};
+use crate::Session;
+use crate::table_builder::TableBuilder;
+
+impl Session {
+    /// One row, whose statements end in semicolons.
+    pub(crate) async fn show_create(&self, name: &ast::ObjectName) -> Result<RecordBatch> {
+        self.database.coordinator().confirm_epoch().await?;
+        let name = self.resolve(name)?;
+        let statements = match self.catalog.view(&name) {
+            Some(view) => view_statements(&name, &view),
+            None => table_statements(&name, &*self.table(&name).await?),
+        };
+        TableBuilder::new(&[statements.join(";\n") + ";"]).text("create_statement", String::clone).finish()
+    }
+}
+
+fn full_name(name: &TableRef) -> String {
+    format!("{}.{}", quoted(&name.schema), quoted(&name.name))
+}
+
+fn view_statements(name: &TableRef, view: &View) -> Vec<String> {
+    let name = full_name(name);
+    let comments = view.comments.iter().map(|(column, text)| match column.as_str() {
+        "" => format!("COMMENT ON VIEW {name} IS {}", literal(text)),
+        _ => format!("COMMENT ON COLUMN {name}.{} IS {}", quoted(column), literal(text)),
+    });
+    std::iter::once(format!("CREATE VIEW {name} AS\n{}", view.query)).chain(comments).collect()
+}
+
+fn table_statements(name: &TableRef, table: &Table) -> Vec<String> {
+    let temporary = if name.schema == TEMPORARY_SCHEMA { "TEMPORARY " } else { "" };
+    let name = full_name(name);
+    let mut members = Vec::new();
+    let mut later = Vec::new();
+    later.extend(
+        table.properties().get(COMMENT).map(|text| format!("COMMENT ON TABLE {name} IS {}", literal(text))),
+    );
+    for column in table.columns() {
+        let column_name = quoted(&column.name);
+        let not_null = if table.is_not_null(column) { " NOT NULL" } else { "" };
+        let default = default_of(table, column).map_or_else(String::new, |text| format!(" DEFAULT {text}"));
+        members.push(format!("{column_name} {}{not_null}{default}", type_name(&column.data_type)));
+        later.extend(
+            table
+                .comment_on(column)
+                .map(|text| format!("COMMENT ON COLUMN {name}.{column_name} IS {}", literal(text))),
+        );
+    }
+    for key in Key::all_of(table) {
+        let (key_name, definition) = (quoted(&key.name), key.definition(table.columns()));
+        match key.kind {
+            KeyKind::Index { is_unique: true } => {
+                later.push(format!("CREATE UNIQUE INDEX {key_name} ON {name} {definition}"))
+            }
+            KeyKind::Index { is_unique: false } => {
+                later.push(format!("CREATE INDEX {key_name} ON {name} {definition}"))
+            }
+            _ => members.push(format!("CONSTRAINT {key_name} {definition}")),
+        }
+    }
+    let mut create = format!("CREATE {temporary}TABLE {name} (\n    {}\n)", members.join(",\n    "));
+    let keys: Vec<_> = table.partitioning().iter().map(|key| partition_key(key, table)).collect();
+    if !keys.is_empty() {
+        create += &format!(" PARTITION BY ({})", keys.join(", "));
+    }
+    let options = OPTIONS
+        .iter()
+        .filter_map(|(option, property)| Some(format!("{option} = {}", table.properties().get(*property)?)));
+    let options: Vec<_> = options.collect();
+    if !options.is_empty() {
+        create += &format!(" WITH ({})", options.join(", "));
+    }
+    std::iter::once(create).chain(later).collect()
+}
+
+fn partition_key(key: &PartitionKey, table: &Table) -> String {
+    let column = quoted(&table.columns()[key.column].name);
+    match key.transform {
+        Transform::Identity => column,
+        Transform::Year => format!("year({column})"),
+        Transform::Month => format!("month({column})"),
+        Transform::Day => format!("day({column})"),
+        Transform::Hour => format!("hour({column})"),
+        Transform::Bucket(count) => format!("bucket({count}, {column})"),
+        Transform::Truncate(width) => format!("truncate({width}, {column})"),
+    }
+}
