@@ -11,10 +11,12 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
 use arrow::datatypes::DataType;
 use crossdock_protocol::{ErrorKind, Result};
+use itertools::Itertools;
 
 use crate::cast::{cast, try_cast};
-use crate::kernels::{self, Room, choose::choose};
+use crate::kernels::{self, Room, choose::choose, text::variable_bytes};
 use crate::program::{Node, NodeId, Operation, Program};
+use crate::repeats::Repeats;
 use crate::stop;
 use crate::value::Value;
 
@@ -85,9 +87,44 @@ impl<'a> Evaluation<'a> {
             _ => {}
         }
         let operands = node.operands.iter().map(|&id| self.value(id)).collect::<Result<Vec<_>>>()?;
+        match self.apply_to_distinct_values(node, &operands)? {
+            Some(value) => Ok(value),
+            None => self.apply(node, &operands, self.rows),
+        }
+    }
+
+    /// `None` unless the operation is costly, and its only varying operand has few distinct values.
+    fn apply_to_distinct_values(&self, node: &Node, operands: &[Value]) -> Result<Option<Value>> {
+        let Ok(varying) = operands.iter().positions(|operand| !operand.constant).exactly_one() else {
+            return Ok(None);
+        };
+        let is_costly = match &node.operation {
+            Operation::Call(call) => !call.is_volatile(),
+            Operation::Like { .. } => true,
+            Operation::Cast { .. } => operands[0].data_type().is_string() != node.data_type.is_string(),
+            _ => false,
+        };
+        if !is_costly || node.data_type.is_nested() {
+            return Ok(None);
+        }
+        let Some(repeats) = Repeats::of(&operands[varying].array)? else { return Ok(None) };
+        let input_bytes = variable_bytes(&operands[varying], self.rows);
+        let mut operands = operands.to_vec();
+        operands[varying] = Value::column(repeats.values.clone());
+        let results = self.apply(node, &operands, repeats.values.len())?;
+        if results.constant {
+            return Ok(Some(results));
+        }
+        let value = Value::column(repeats.spread(&results.array)?);
+        // Rows share their strings here, but whoever stores them will make copies.
+        self.room.take(variable_bytes(&value, self.rows).saturating_sub(input_bytes), "an expression")?;
+        Ok(Some(value))
+    }
+
+    fn apply(&self, node: &Node, operands: &[Value], rows: usize) -> Result<Value> {
         let data_type = &node.data_type;
         stop::check()?;
-        match (&node.operation, operands.as_slice()) {
+        match (&node.operation, operands) {
             (Operation::Unary(operator), [operand]) => operand.map(|array| kernels::unary(*operator, array)),
             (Operation::Binary(operator), [left, right]) => {
                 kernels::binary(*operator, left, right, data_type, self.room)
@@ -102,7 +139,7 @@ impl<'a> Evaluation<'a> {
                 others.iter().try_fold(first.clone(), |best, other| {
                     stop::check()?;
                     let beaten = kernels::binary(*relation, other, &best, &DataType::Boolean, self.room)?;
-                    let replaced = &beaten.rows_that_are(true, self.rows) | &!&best.valid(self.rows);
+                    let replaced = &beaten.rows_that_are(true, rows) | &!&best.valid(rows);
                     overlay(Some(best.map(|array| cast(array, data_type))?), &replaced, other.clone(), node)
                 })
             }
@@ -110,7 +147,7 @@ impl<'a> Evaluation<'a> {
             (Operation::Like { ignore_case }, [text, pattern]) => {
                 kernels::text::like(text, pattern, *ignore_case)
             }
-            (Operation::Call(call), operands) => call.invoke(operands, self.rows, self.room),
+            (Operation::Call(call), operands) => call.invoke(operands, rows, self.room),
             _ => Err(ErrorKind::Internal.with("an expression does not fit its operands or its input")),
         }
     }

@@ -15,12 +15,14 @@ mod evaluator;
 mod functions;
 mod kernels;
 mod program;
+mod repeats;
 mod stop;
 mod value;
 
 pub use cast::{canonical_type, cast, shown, write_date, write_timestamp};
 pub use evaluator::{Evaluator, Projection, fold};
-pub use functions::{Functions, functions};
+pub use functions::{Functions, ORDER_BUCKET, functions};
 pub use kernels::membership::pack_long_list;
+pub use kernels::places::places;
 pub use kernels::temporal::interval_nanoseconds;
 pub use stop::{StopCheck, check as check_for_stop, stoppable};

@@ -8,12 +8,13 @@ use std::collections::VecDeque;
 use arrow::array::{Array, BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{concat, filter_record_batch};
+use crossdock_expression::places;
 use crossdock_plan::{BATCH_ROWS, Batches, Shortlist, SortKey};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 
 use crate::batch;
-use crate::join::{Index, places};
+use crate::join::Index;
 use crate::pipeline::stream;
 
 /// The rows that are compared with each other. More would not stay in the cache.

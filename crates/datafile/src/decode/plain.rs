@@ -215,30 +215,38 @@ impl Plain {
         Ok((views, bytes))
     }
 
-    fn string_array(&self, views: Vec<u128>, bytes: Vec<u8>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+    fn string_array(
+        &self,
+        views: Vec<u128>,
+        mut bytes: Vec<u8>,
+        nulls: Option<NullBuffer>,
+    ) -> Result<ArrayRef> {
         let is_text = self.data_type == DataType::Utf8View;
-        let is_valid = is_text && is_all_text(&bytes, &views);
+        if is_text && !is_all_text(&mut bytes, &views) {
+            return Err(damaged("a string is not valid UTF-8"));
+        }
         let (views, buffers) = (views.into(), Arc::from([Buffer::from_vec(bytes)]));
-        if is_valid {
+        if is_text {
             // SAFETY: `add_views` made each view from bytes that lie within the buffer, the view of a
             // null is all zeros, and every string has just been checked.
             return Ok(Arc::new(unsafe { StringViewArray::new_unchecked(views, buffers, nulls) }));
         }
         // SAFETY: as above, and these need not be text.
-        let binary = unsafe { BinaryViewArray::new_unchecked(views, buffers, nulls) };
-        if !is_text {
-            return Ok(Arc::new(binary));
-        }
-        Ok(Arc::new(binary.to_string_view().map_err(|_| damaged("a string is not valid UTF-8"))?))
+        Ok(Arc::new(unsafe { BinaryViewArray::new_unchecked(views, buffers, nulls) }))
     }
 }
 
-/// Checks all the strings in one pass, if the lengths between them are ASCII: a character then cannot
-/// reach from one string into the next.
-fn is_all_text(bytes: &[u8], views: &[u128]) -> bool {
-    bytes.is_ascii()
-        || (views.iter().fold(0, |lengths, &view| lengths | view as u32) & 0x8080_8080 == 0
-            && simdutf8::basic::from_utf8(bytes).is_ok())
+/// Checks all the strings in one pass. That is sound if the lengths between them are ASCII, since a
+/// character then cannot reach from one string into the next, so any other length is wiped first.
+fn is_all_text(bytes: &mut [u8], views: &[u128]) -> bool {
+    const NOT_ASCII: u32 = 0x8080_8080;
+    if views.iter().fold(0, |lengths, &view| lengths | view as u32) & NOT_ASCII != 0 {
+        for view in views.iter().filter(|&&view| view as u32 & NOT_ASCII != 0) {
+            let start = (view >> 96) as usize;
+            bytes[start - LENGTH_BYTES..start].fill(0);
+        }
+    }
+    simdutf8::basic::from_utf8(bytes).is_ok()
 }
 
 /// Adds views until there are `count`, or the next string is not all in `bytes`, which ends with

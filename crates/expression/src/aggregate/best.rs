@@ -164,7 +164,11 @@ impl Function for ExtremeBytes {
 
     fn results(&mut self, _: Words, groups: Range<usize>) -> Result<ArrayRef> {
         let values = self.best.array(groups);
-        Ok(if self.is_text { Arc::new(values.to_string_view()?) } else { Arc::new(values) })
+        if !self.is_text {
+            return Ok(Arc::new(values));
+        }
+        // SAFETY: each is a whole string of the text argument, or of a state that holds such strings.
+        Ok(Arc::new(unsafe { values.to_string_view_unchecked() }))
     }
 
     fn clear(&mut self) {

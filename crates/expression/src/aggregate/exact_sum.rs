@@ -6,6 +6,7 @@
 
 use std::ops::{Mul, Sub};
 
+use arrow::datatypes::i256;
 use crossdock_protocol::{ErrorKind, Result};
 use num_bigint::{BigInt, Sign};
 
@@ -157,6 +158,40 @@ impl ExactSum {
     }
 }
 
+/// The double nearest to the variance of `count` values, without allocating. `None` if the sums of the
+/// values and of their squares are too wide for that.
+pub(super) fn narrow_variance(
+    values: &ExactSum,
+    squares: &ExactSum,
+    count: i64,
+    sample: bool,
+) -> Option<f64> {
+    if [values, squares].iter().any(|sum| sum.special != 0 || sum.rest.is_some()) {
+        return None;
+    }
+    let divisor = u128::from(u64::try_from(count.checked_mul(count - i64::from(sample))?).ok()?);
+    let exponent = squares.exponent.min(2 * values.exponent);
+    let aligned = |integer: i256, own_exponent: i32| {
+        let shift = u8::try_from(own_exponent - exponent).ok()?;
+        (u32::from(shift) < integer.leading_zeros()).then(|| integer << shift)
+    };
+    let scaled_squares =
+        aligned(i256::from_i128(squares.value).wrapping_mul(count.into()), squares.exponent)?;
+    let sum = i256::from_i128(values.value);
+    let dividend = scaled_squares.checked_sub(aligned(sum.wrapping_mul(sum), 2 * values.exponent)?)?;
+    if dividend <= i256::ZERO {
+        return (dividend == i256::ZERO).then_some(0.0);
+    }
+    // The dividend's first 128 bits give a quotient of at least 64. Its lowest bit records whether
+    // anything is left over, which settles a tie.
+    let zeros = dividend.leading_zeros();
+    let (dropped, first) = (dividend << zeros as u8).to_parts();
+    let first = first as u128;
+    let is_inexact = dropped != 0 || !first.is_multiple_of(divisor);
+    let quotient = (first / divisor) | u128::from(is_inexact);
+    Some(times_power_of_two(quotient as f64, exponent + 128 - zeros as i32))
+}
+
 impl Digits {
     fn add(&mut self, integer: i128, exponent: i32) {
         let (position, shift) = (exponent >> 6, exponent & 63);
@@ -231,5 +266,34 @@ impl Sub for Exact {
         let integer =
             (self.integer << (self.exponent - exponent)) - (other.integer << (other.exponent - exponent));
         Self { integer, exponent }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn the_narrow_variance_is_the_one_that_big_integers_give() {
+        let mut random = StdRng::seed_from_u64(1);
+        let mut narrow = 0;
+        for _ in 0..5000 {
+            let count = random.random_range(2..9);
+            let scale = 2_f64.powi(random.random_range(-60..60));
+            let [mut values, mut squares] = [ExactSum::default(), ExactSum::default()];
+            for _ in 0..count {
+                let value = f64::from(random.random_range(-3000..3000)) / 100.0 * scale;
+                values.add(value);
+                squares.add_product(value, value);
+            }
+            let Some(variance) = narrow_variance(&values, &squares, count, true) else { continue };
+            let (values, squares) = (values.exact().unwrap(), squares.exact().unwrap());
+            let dividend = &Exact::from(count) * &squares - &values * &values;
+            assert_eq!(variance, dividend.over(&Exact::from(count * (count - 1))));
+            narrow += 1;
+        }
+        assert!(narrow > 4000, "{narrow}");
     }
 }

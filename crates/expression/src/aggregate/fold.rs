@@ -149,14 +149,21 @@ where
     ) -> Result<()> {
         let input = cast(&inputs[0], &self.held_as)?;
         let (input, empty) = (&input.as_primitive::<T>().values()[..], self.empty);
-        for_each_row(groups, wanted_rows(&inputs[..1], filter).as_ref(), |row, group| {
+        let wanted = wanted_rows(&inputs[..1], filter);
+        let takes_all = words.has_one_group() && wanted.is_none() && !input.is_empty();
+        let mut add = |group: usize, value| {
             let words = words.several(group, T::Native::WORDS);
-            let value = (self.combine)(T::Native::load(words), input[row]);
+            let value = (self.combine)(T::Native::load(words), value);
             value.store(words);
             if value.is_eq(empty) {
                 mark(&mut self.only_look_empty, group);
             }
-        });
+        };
+        if takes_all {
+            add(0, input.iter().fold(empty, |result, &value| (self.combine)(result, value)));
+        } else {
+            for_each_row(groups, wanted.as_ref(), |row, group| add(group, input[row]));
+        }
         Ok(())
     }
 

@@ -4,6 +4,7 @@
 //! whose meaning is that of an arbitrary order.
 
 mod best;
+mod bulk_sum;
 mod collected;
 mod count;
 mod exact_sum;

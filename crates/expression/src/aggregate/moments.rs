@@ -6,14 +6,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BinaryViewBuilder, Float64Array};
+use arrow::array::{ArrayRef, AsArray, BinaryViewBuilder, BooleanArray, Float64Array};
 use arrow::buffer::BooleanBuffer;
+use arrow::compute::filter;
 use arrow::datatypes::{DataType, Float64Type};
 use crossdock_protocol::Result;
 use num_bigint::Sign;
 
+use super::bulk_sum::{add_products, add_values};
 use super::count::Count;
-use super::exact_sum::{Exact, ExactSum};
+use super::exact_sum::{Exact, ExactSum, narrow_variance};
 use super::words::{Words, prefetch_states};
 use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
 use crate::cast::cast;
@@ -45,6 +47,9 @@ enum Paired {
 
 /// What is summed: an argument, or the product of two. Each statistic needs the first few.
 const TERMS: [(usize, Option<usize>); 5] = [(0, None), (0, Some(0)), (1, None), (1, Some(1)), (0, Some(1))];
+
+/// Fewer rows than this are added one by one.
+const BULK_ROWS: usize = 256;
 
 pub(super) fn float_sum(average: bool) -> Box<dyn Function> {
     Box::new(Moments::new(if average { Statistic::Average } else { Statistic::Sum }))
@@ -94,6 +99,21 @@ impl Moments {
         Self { statistic, count: Count { arguments }, sums, heap_bytes: 0 }
     }
 
+    fn add_to_the_only_group(&mut self, inputs: &[ArrayRef], wanted: Option<BooleanBuffer>) -> Result<()> {
+        let wanted = wanted.map(BooleanArray::from);
+        let only_wanted =
+            |input: &ArrayRef| wanted.as_ref().map_or(Ok(input.clone()), |wanted| filter(input, wanted));
+        let inputs = inputs.iter().map(only_wanted).collect::<Result<Vec<_>, _>>()?;
+        let values = |argument: usize| &inputs[argument].as_primitive::<Float64Type>().values()[..];
+        for (sums, (left, right)) in self.sums.iter_mut().zip(TERMS) {
+            self.heap_bytes += match right {
+                None => add_values(&mut sums[0], values(left)),
+                Some(right) => add_products(&mut sums[0], values(left), values(right)),
+            };
+        }
+        Ok(())
+    }
+
     fn result(&self, group: usize, count: i64) -> Result<Option<f64>> {
         let sum = || self.sums[0][group].rounded().ok_or_else(|| out_of_range(&DataType::Float64));
         let exact = || self.sums.iter().map(|sums| sums[group].exact()).collect::<Option<Vec<_>>>();
@@ -108,10 +128,15 @@ impl Moments {
             {
                 None
             }
-            Statistic::Variance { sample, root } => Some(exact().map_or(f64::NAN, |sums| {
-                let variance = (&Exact::from(count) * &sums[1] - &sums[0] * &sums[0]).over(&pairs(sample));
-                if root { variance.sqrt() } else { variance }
-            })),
+            Statistic::Variance { sample, root } => {
+                let of_any_size = || {
+                    let sums = exact()?;
+                    Some((&Exact::from(count) * &sums[1] - &sums[0] * &sums[0]).over(&pairs(sample)))
+                };
+                let variance = narrow_variance(&self.sums[0][group], &self.sums[1][group], count, sample);
+                let variance = variance.or_else(of_any_size).unwrap_or(f64::NAN);
+                Some(if root { variance.sqrt() } else { variance })
+            }
             Statistic::Paired(statistic) => {
                 exact().map_or(Some(f64::NAN), |sums| paired(statistic, count, &sums))
             }
@@ -166,6 +191,10 @@ impl Function for Moments {
         let inputs = inputs[..self.count.arguments].iter().map(|input| cast(input, &DataType::Float64));
         let inputs = inputs.collect::<Result<Vec<_>>>()?;
         let wanted = wanted_rows(&inputs, filter);
+        if self.sums[0].len() == 1 && groups.len() >= BULK_ROWS {
+            self.add_to_the_only_group(&inputs, wanted)?;
+            return self.count.update(words, &inputs, groups, filter);
+        }
         let values = |argument: usize| &inputs[argument].as_primitive::<Float64Type>().values()[..];
         let mut grown = 0;
         for (sums, (left, right)) in self.sums.iter_mut().zip(TERMS) {

@@ -98,16 +98,25 @@ impl Sum {
         groups: &[u32],
         wanted: Option<&BooleanBuffer>,
     ) {
+        if words.has_one_group() && wanted.is_none() && size_of::<T>() <= size_of::<i64>() {
+            return values
+                .chunks(1 << 20)
+                .for_each(|values| self.add_one(words.first(0), 0, total_of_words(values)));
+        }
         for_each_row(groups, wanted, |row, group| {
-            let (word, value) = (words.first(group), values[row].into());
-            let before = std::hint::select_unpredictable(*word == EMPTY, 0, *word);
-            let (sum, wrapped) = before.overflowing_add(value as i64);
-            *word = sum;
-            if wrapped | (sum == EMPTY) | (i128::from(value as i64) != value) {
-                *word = 0;
-                self.set_aside(group, i256::from(before) + i256::from_i128(value));
-            }
+            self.add_one(words.first(group), group, values[row].into())
         });
+    }
+
+    #[inline(always)]
+    fn add_one(&mut self, word: &mut i64, group: usize, value: i128) {
+        let before = std::hint::select_unpredictable(*word == EMPTY, 0, *word);
+        let (sum, wrapped) = before.overflowing_add(value as i64);
+        *word = sum;
+        if wrapped | (sum == EMPTY) | (i128::from(value as i64) != value) {
+            *word = 0;
+            self.set_aside(group, i256::from(before) + i256::from_i128(value));
+        }
     }
 
     #[cold]
@@ -155,6 +164,16 @@ impl Sum {
             false => Err(out_of_range(sums.data_type())),
         }
     }
+}
+
+/// Sums fewer than 2^31 values of at most 64 bits. Their halves are summed apart, in a loop that can be
+/// vectorised because it cannot overflow.
+fn total_of_words<T: Copy + Into<i128>>(values: &[T]) -> i128 {
+    let (low, high) = values.iter().fold((0_i64, 0_i64), |(low, high), &value| {
+        let value: i128 = value.into();
+        (low.wrapping_add(i64::from(value as u32)), high.wrapping_add((value >> 32) as i64))
+    });
+    i128::from(low) + (i128::from(high) << 32)
 }
 
 impl Function for Sum {

@@ -125,6 +125,16 @@ impl Automaton {
         Ok(groups.get_match().map(|found| found.start()))
     }
 
+    /// Where the match ends, which is found without its groups.
+    pub fn end(&mut self, input: &Input) -> Result<Option<usize>> {
+        if self.has_time_for(input.get_span().len()) {
+            return Ok(self.library.search_half(input).map(|found| found.offset()));
+        }
+        let mut groups = self.create_captures();
+        self.search_with_checks(input, &mut groups)?;
+        Ok(groups.get_match().map(|found| found.end()))
+    }
+
     /// The `input` must reach to the end of its text.
     #[inline]
     pub fn search(&mut self, input: &Input, groups: &mut Captures) -> Result<()> {

@@ -43,6 +43,10 @@ impl Call {
         Ok(Self { function, parameters, result, volatile })
     }
 
+    pub fn is_volatile(&self) -> bool {
+        self.volatile
+    }
+
     pub fn invoke(&self, arguments: &[Value], rows: usize, room: &Room) -> Result<Value> {
         let constant = !self.volatile && arguments.iter().all(|argument| argument.constant);
         let rows = if constant { 1 } else { rows };

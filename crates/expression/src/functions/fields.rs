@@ -1,6 +1,8 @@
 //! The fields of dates, times and intervals: `extract`, `date_part` and `date_trunc`.
 
-use arrow::array::ArrayRef;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
     Time64MicrosecondType, TimestampMicrosecondType,
@@ -16,6 +18,8 @@ use super::builtin::{Arguments, Compiled, Returns, builtin, overload};
 use super::calendar::{date_of, midnight, overflow};
 use crate::cast::cast;
 use crate::kernels::temporal::DAY_MICROSECONDS;
+use crate::repeats::Repeats;
+use crate::value::Value;
 
 const SECOND: i64 = 1_000_000;
 
@@ -163,7 +167,34 @@ fn exact_type(types: &[DataType], constants: &[Option<&ScalarValue>]) -> DataTyp
     }
 }
 
+/// A field of the calendar is the same all day, so `kernel` need only see each day of a batch once.
+fn once_for_each_day(arguments: &Arguments, kernel: fn(&Arguments) -> Result<ArrayRef>) -> Result<ArrayRef> {
+    let (name, source) = (&arguments.values[0], &arguments.values[1]);
+    let is_daily = name.constant
+        && !name.is_null_constant()
+        && Field::parse(arguments.text(0)(0))
+            .is_ok_and(|field| !matches!(field, Field::Clock(_) | Field::Epoch));
+    let Some(timestamps) = source.array.as_primitive_opt::<TimestampMicrosecondType>().filter(|_| is_daily)
+    else {
+        return kernel(arguments);
+    };
+    let midnight = |timestamp: i64| timestamp.saturating_sub(timestamp.rem_euclid(DAY_MICROSECONDS));
+    let midnights =
+        timestamps.unary::<_, TimestampMicrosecondType>(midnight).with_data_type(source.data_type().clone());
+    let Some(days) = Repeats::of(&(Arc::new(midnights) as ArrayRef))? else { return kernel(arguments) };
+    days.spread(&kernel(&Arguments {
+        values: vec![name.clone(), Value::column(days.values.clone())],
+        rows: days.values.len(),
+        nulls: days.values.logical_nulls(),
+        result: arguments.result.clone(),
+    })?)
+}
+
 fn extract(arguments: &Arguments) -> Result<ArrayRef> {
+    once_for_each_day(arguments, extract_from_each)
+}
+
+fn extract_from_each(arguments: &Arguments) -> Result<ArrayRef> {
     match arguments.values[1].data_type() {
         DataType::Date32 => {
             let date = arguments.read::<Date32Type>(1);
@@ -216,6 +247,10 @@ fn extract_with(
 }
 
 fn truncate_timestamps(arguments: &Arguments) -> Result<ArrayRef> {
+    once_for_each_day(arguments, truncate_each_timestamp)
+}
+
+fn truncate_each_timestamp(arguments: &Arguments) -> Result<ArrayRef> {
     let (name, value, mut fields) =
         (arguments.text(0), arguments.read::<TimestampMicrosecondType>(1), Compiled::new());
     let first_of = |year, month| NaiveDate::from_ymd_opt(year, month, 1).map(midnight).ok_or_else(overflow);

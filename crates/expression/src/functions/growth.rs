@@ -36,13 +36,22 @@ pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> 
             }
             _ => length(text, row),
         }),
-        ("regexp_replace", [text, _, to, options @ ..]) => total(&|row| {
-            let everywhere =
-                options.len() > 1 || options.iter().any(|flags| string(flags, row).contains('g'));
-            let (matches, references) = (length(text, row) + 1, string(to, row).matches(['\\', '$']).count());
-            length(text, row) * (1 + references as i128)
-                + length(to, row) * if everywhere { matches } else { 1 }
-        }),
+        ("regexp_replace", [text, _, to, options @ ..]) => {
+            let copies = |row| {
+                let everywhere =
+                    options.len() > 1 || options.iter().any(|flags| string(flags, row).contains('g'));
+                (1 + string(to, row).matches(['\\', '$']).count() as i128, everywhere)
+            };
+            // Rows that all have the same replacement can be measured as one long text.
+            let bytes = |row, text_bytes: i128, rows: i128| {
+                let (of_text, everywhere) = copies(row);
+                text_bytes * of_text + length(to, row) * if everywhere { text_bytes + rows } else { rows }
+            };
+            match to.constant && options.iter().all(|option| option.constant) {
+                true => bytes(0, variable_bytes(text, rows) as i128, rows as i128),
+                false => total(&|row| bytes(row, length(text, row), 1)),
+            }
+        }
         ("regexp_match" | "regexp_matches", [text, pattern, flags @ ..]) => total(&|row| {
             let everywhere = flags.iter().any(|flags| string(flags, row).contains('g'));
             let groups = string(pattern, row).matches('(').count().max(1) as i128;

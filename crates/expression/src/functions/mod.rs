@@ -12,6 +12,7 @@ mod effort;
 mod fields;
 mod greed;
 mod growth;
+mod internal;
 mod matching;
 mod math;
 mod number_format;
@@ -24,6 +25,7 @@ use std::sync::{Arc, LazyLock};
 
 pub(crate) use call::Call;
 use datafusion_expr::{AggregateUDF, ScalarUDF, WindowUDF};
+pub use internal::ORDER_BUCKET;
 pub(crate) use pattern::Pattern;
 
 /// The library's functions that give PostgreSQL's answers, and a few harmless ones that it lacks.
@@ -61,6 +63,7 @@ pub fn functions() -> &'static Functions {
             calendar::all,
             date_format::all,
             fields::all,
+            internal::all,
             matching::all,
             math::all,
             series::all,

@@ -5,9 +5,10 @@ use std::ops::Range;
 use std::str::Chars;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
-use regex_automata::util::{captures::Captures, syntax};
+use regex_automata::util::{captures::Captures, primitives::NonMaxUsize, syntax};
 use regex_automata::{Anchored, Input, MatchKind, PatternID};
 use regex_syntax::ast::parse::ParserBuilder;
+use regex_syntax::ast::{AssertionKind, Ast, RepetitionKind};
 
 use super::automaton::{Automaton, invalid};
 use super::greed::{self, Greed};
@@ -25,6 +26,8 @@ enum Ending {
     First,
     Longest(Box<Automaton>),
     Shortest,
+    /// The pattern ends in a `.*` that takes all the rest of the text. This is what comes before that.
+    WithTheRest(Box<Automaton>),
     /// We can tell only whether there is a match.
     Unknown,
 }
@@ -52,6 +55,9 @@ impl Pattern {
         let has_choices = ["|", "?", ")*", ")+", "){"].iter().any(|choice| text.contains(choice));
         let ending = match has_choices.then(|| parser.parse(&text).ok()).flatten() {
             Some(tree) if has_groups && greed::has_mixed_group(&tree) => Ending::Unknown,
+            _ if let Some(head) = before_the_rest(&text, syntax) => {
+                Ending::WithTheRest(Box::new(Automaton::new(head, syntax, MatchKind::LeftmostFirst)?))
+            }
             Some(tree) if greed::of(&tree) == Some(Greed::Longest) => longest()?,
             // All its matches end in one place.
             Some(_) if text.ends_with('$') && !syntax.get_multi_line() => Ending::First,
@@ -93,8 +99,18 @@ impl Pattern {
         match &mut self.ending {
             Ending::First => self.first.search(&input, &mut self.groups)?,
             Ending::Longest(longest) => {
-                let Some(start) = self.first.start(&input)? else { return Ok(None) };
-                longest.search(&from(start), &mut self.groups)?
+                // Only a slow engine finds the groups of the longest match, and that is usually the first.
+                self.first.search(&input, &mut self.groups)?;
+                let Some(first) = self.groups.get_match() else { return Ok(None) };
+                if first.end() < text.len() && longest.end(&from(first.start()))? != Some(first.end()) {
+                    longest.search(&from(first.start()), &mut self.groups)?
+                }
+            }
+            Ending::WithTheRest(head) => {
+                head.search(&input, &mut self.groups)?;
+                if self.groups.is_match() {
+                    self.groups.slots_mut()[1] = NonMaxUsize::new(text.len());
+                }
             }
             Ending::Shortest => {
                 let Some(start) = self.first.start(&input)? else { return Ok(None) };
@@ -133,6 +149,26 @@ impl Pattern {
         let count = self.groups.group_info().group_len(PatternID::ZERO);
         usize::from(count > 1)..count
     }
+}
+
+/// The rest of a pattern that ends in `.*$`, or in `.*` if it is greedy as a whole. That ending always
+/// matches, and up to the text's end, so there is no need to walk it.
+fn before_the_rest(text: &str, syntax: syntax::Config) -> Option<&str> {
+    if !syntax.get_dot_matches_new_line() || syntax.get_multi_line() || syntax.get_ignore_whitespace() {
+        return None;
+    }
+    let tree = text.contains(".*").then(|| ParserBuilder::new().build().parse(text).ok())??;
+    let Ast::Concat(sequence) = &tree else { return None };
+    let rest = match &sequence.asts[..] {
+        parts if parts.iter().any(|part| matches!(part, Ast::Flags(_))) => return None,
+        [_, .., rest, Ast::Assertion(end)] if end.kind == AssertionKind::EndLine => rest,
+        [_, .., rest] if greed::of(&tree) == Some(Greed::Longest) => rest,
+        _ => return None,
+    };
+    let Ast::Repetition(rest) = rest else { return None };
+    let takes_all =
+        rest.greedy && rest.op.kind == RepetitionKind::ZeroOrMore && matches!(*rest.ast, Ast::Dot(_));
+    takes_all.then(|| &text[..rest.span.start.offset])
 }
 
 /// No automaton can match these, and backtracking could not be stopped in time.

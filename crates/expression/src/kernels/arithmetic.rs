@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, downcast_integer};
+use arrow::array::{ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, downcast_integer};
 use arrow::compute::kernels::numeric;
-use arrow::datatypes::{DataType, Float64Type};
+use arrow::datatypes::{DataType, Float64Type, Int32Type, Int64Type};
 use arrow::error::ArrowError;
 use crossdock_plan::BinaryOperator::{self, *};
 use crossdock_plan::type_name;
@@ -12,7 +12,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::{decimal, division_by_zero, out_of_range, temporal};
 use crate::cast::cast;
-use crate::value::Pair;
+use crate::value::{Pair, Value};
 
 pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Result<ArrayRef> {
     if pair.left.data_type().is_temporal() || pair.right.data_type().is_temporal() {
@@ -37,8 +37,35 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Re
             Divide => floats(pair, |left, right| left / right),
             _ => floats(pair, |left, right| left % right),
         },
+        DataType::Int32 => integers::<Int32Type>(operator, pair, result),
+        DataType::Int64 => integers::<Int64Type>(operator, pair, result),
         _ => by_arrow(operator, pair, result),
     }
+}
+
+/// A loop that checks each result cannot be vectorised, so the operands' sizes are checked instead.
+fn integers<T>(operator: BinaryOperator, pair: Pair, result: &DataType) -> Result<ArrayRef>
+where
+    T: ArrowPrimitiveType<Native: Into<i64>>,
+{
+    // No value is further from zero than two to the power of this.
+    let bits = |operand: &Value| -> Result<u32> {
+        let values = operand.values::<T>()?.iter().map(|&value| Into::<i64>::into(value));
+        Ok(i64::BITS - values.fold(0, |all, value| all | (value ^ (value >> 63))).leading_zeros())
+    };
+    let room = 8 * size_of::<T::Native>() as u32 - 1;
+    Ok(Arc::new(match operator {
+        Add if bits(pair.left)?.max(bits(pair.right)?) + 1 < room => {
+            pair.map_all::<T>(T::Native::add_wrapping)?
+        }
+        Subtract if bits(pair.left)?.max(bits(pair.right)?) + 1 < room => {
+            pair.map_all::<T>(T::Native::sub_wrapping)?
+        }
+        Multiply if bits(pair.left)? + bits(pair.right)? < room => {
+            pair.map_all::<T>(T::Native::mul_wrapping)?
+        }
+        _ => return by_arrow(operator, pair, result),
+    }))
 }
 
 /// Arrow's own kernels, which check for overflow.

@@ -5,6 +5,7 @@ pub mod choose;
 mod compare;
 pub mod decimal;
 pub mod membership;
+pub mod places;
 pub mod temporal;
 pub mod text;
 

@@ -1,52 +1,112 @@
 //! Numbers the distinct long strings among a table's keys, so that every key has a fixed width.
+//!
+//! A large dictionary is mostly outside the cache. So strings are looked up many at a time, in passes
+//! that each ask for the memory that the next will need: first the slots, then the stored strings.
 
-use std::hash::BuildHasher;
+use crossdock_keys::prefetch;
+use xxhash_rust::xxh3::xxh3_64;
 
-use hashbrown::{DefaultHashBuilder, HashTable};
+/// How many strings to look up at once.
+pub(super) const PASS_STRINGS: usize = 128;
+
+/// Strings are stored at multiples of this, so that a 32-bit number can address 32 GiB of them.
+const ALIGNMENT: usize = 8;
+const LENGTH_BYTES: usize = size_of::<u32>();
+const LEAST_SLOTS: usize = 1 << 10;
+
+/// A table is emptied before it takes this much, which keeps numbers within 32 bits.
+pub(super) const MAX_BYTES: usize = 32 << 30;
 
 #[derive(Default)]
 pub(super) struct Dictionary {
+    /// Each string after its length. A string's number says where it is, counting from one.
     bytes: Vec<u8>,
-    /// Each string's hash, and its place in `bytes`.
-    entries: HashTable<Entry>,
-    hasher: DefaultHashBuilder,
+    /// Open addressing with linear probing, at most half full. The length is a power of two.
+    slots: Vec<Slot>,
+    len: usize,
     pub longest_bytes: usize,
 }
 
-struct Entry {
+#[derive(Clone, Copy, Default)]
+struct Slot {
     hash: u32,
-    length: u32,
-    start: usize,
-}
-
-/// The table wants well-mixed bits at both ends of a hash.
-fn widen(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
+    /// Zero if the slot is free.
+    number: u32,
 }
 
 impl Dictionary {
+    /// Calls `found` with the position and the number of each of at most [`PASS_STRINGS`] strings.
     /// Equal strings get the same number.
-    #[inline]
-    pub fn number(&mut self, string: &[u8]) -> usize {
-        self.longest_bytes = self.longest_bytes.max(string.len());
-        let (hash, bytes) = (self.hasher.hash_one(string) as u32, &mut self.bytes);
-        let matches =
-            |entry: &Entry| entry.hash == hash && bytes[entry.start..][..entry.length as usize] == *string;
-        let entry = self.entries.entry(widen(hash), matches, |entry| widen(entry.hash));
-        let add = || {
-            bytes.extend_from_slice(string);
-            Entry { hash, length: string.len() as u32, start: bytes.len() - string.len() }
-        };
-        entry.or_insert_with(add).get().start
+    pub fn number_all(&mut self, strings: &[&[u8]], mut found: impl FnMut(usize, u32)) {
+        self.make_room(self.len + strings.len());
+        let mask = self.slots.len() - 1;
+        let mut hashes = [0; PASS_STRINGS];
+        for (string, hash) in strings.iter().zip(&mut hashes) {
+            *hash = xxh3_64(string) as u32;
+            prefetch(&self.slots, *hash as usize & mask);
+        }
+        for (string, &hash) in strings.iter().zip(&hashes) {
+            let slot = self.slots[hash as usize & mask];
+            if slot.hash == hash && slot.number != 0 {
+                prefetch(&self.bytes, start_of(slot.number));
+                prefetch(&self.bytes, start_of(slot.number) + string.len().min(64));
+            }
+        }
+        for (position, (string, &hash)) in strings.iter().zip(&hashes).enumerate() {
+            found(position, self.find_or_add(string, hash));
+        }
     }
 
-    pub fn string(&self, number: usize, length: usize) -> &[u8] {
-        &self.bytes[number..][..length]
+    #[inline]
+    fn find_or_add(&mut self, string: &[u8], hash: u32) -> u32 {
+        let mask = self.slots.len() - 1;
+        let mut index = hash as usize & mask;
+        while self.slots[index].number != 0 {
+            let slot = self.slots[index];
+            if slot.hash == hash && self.string(slot.number) == string {
+                return slot.number;
+            }
+            index = (index + 1) & mask;
+        }
+        let number = u32::try_from(self.bytes.len() / ALIGNMENT + 1).expect("a full table has been emptied");
+        self.bytes.extend_from_slice(&(string.len() as u32).to_le_bytes());
+        self.bytes.extend_from_slice(string);
+        self.bytes.resize(self.bytes.len().next_multiple_of(ALIGNMENT), 0);
+        self.slots[index] = Slot { hash, number };
+        self.len += 1;
+        self.longest_bytes = self.longest_bytes.max(string.len());
+        number
+    }
+
+    fn make_room(&mut self, strings: usize) {
+        if 2 * strings < self.slots.len() {
+            return;
+        }
+        let count = (2 * strings + 1).next_power_of_two().max(LEAST_SLOTS);
+        let old = std::mem::replace(&mut self.slots, vec![Slot::default(); count]);
+        for slot in old.into_iter().filter(|slot| slot.number != 0) {
+            let mut index = slot.hash as usize & (count - 1);
+            while self.slots[index].number != 0 {
+                index = (index + 1) & (count - 1);
+            }
+            self.slots[index] = slot;
+        }
+    }
+
+    #[inline]
+    pub fn string(&self, number: u32) -> &[u8] {
+        let (length, rest) =
+            self.bytes[start_of(number)..].split_first_chunk::<LENGTH_BYTES>().expect("a length comes first");
+        &rest[..u32::from_le_bytes(*length) as usize]
     }
 
     /// Includes the room that each part needs to double into.
     pub fn memory_bytes(&self) -> usize {
         self.bytes.capacity().max(2 * self.bytes.len())
-            + self.entries.allocation_size().max(3 * size_of::<Entry>() * self.entries.len())
+            + size_of::<Slot>() * self.slots.len().max(6 * self.len)
     }
+}
+
+fn start_of(number: u32) -> usize {
+    (number as usize - 1) * ALIGNMENT
 }

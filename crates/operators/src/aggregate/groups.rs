@@ -9,6 +9,7 @@ use crossdock_plan::{Aggregate, AggregatePhase, batch_of, schema_of};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 
+use super::dictionary;
 use super::input::Chunk;
 use super::key_table::KeyTable;
 use super::memo::Memo;
@@ -169,7 +170,7 @@ impl Groups {
 
     /// Whether the states, which may have grown, still fit.
     pub fn fit(&mut self) -> bool {
-        self.memory.try_resize(self.memory_bytes())
+        self.memory_bytes() < dictionary::MAX_BYTES && self.memory.try_resize(self.memory_bytes())
     }
 
     /// For groups that cannot be divided any further.

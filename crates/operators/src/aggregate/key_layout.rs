@@ -7,16 +7,15 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, BinaryViewArray, BinaryViewBuilder, BooleanArray, make_array,
-    new_null_array,
+    Array, ArrayData, ArrayRef, AsArray, BinaryViewArray, BooleanArray, make_array, make_view, new_null_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::row::{RowConverter, SortField};
 use crossdock_keys::normalize;
-use crossdock_protocol::Result;
+use crossdock_protocol::{ErrorKind, Result};
 
-use super::dictionary::Dictionary;
+use super::dictionary::{Dictionary, PASS_STRINGS};
 
 const LONGEST_INLINE_STRING: u32 = 12;
 
@@ -116,15 +115,21 @@ impl KeyLayout {
                     }
                 }
                 Kind::String => match column.as_string_view_opt() {
-                    Some(text) => {
-                        put_strings(rows, &text.clone().to_binary_view(), place, &mut self.dictionary)
+                    Some(text) => put_strings(
+                        keys,
+                        self.words,
+                        &text.clone().to_binary_view(),
+                        place,
+                        &mut self.dictionary,
+                    ),
+                    None => {
+                        put_strings(keys, self.words, column.as_binary_view(), place, &mut self.dictionary)
                     }
-                    None => put_strings(rows, column.as_binary_view(), place, &mut self.dictionary),
                 },
                 Kind::Nested(converter) => {
                     let encoded = converter.convert_columns(&[column])?;
                     let strings = BinaryViewArray::from_iter_values(encoded.iter().map(|row| row.data()));
-                    put_strings(rows, &strings, place, &mut self.dictionary);
+                    put_strings(keys, self.words, &strings, place, &mut self.dictionary);
                     continue;
                 }
             }
@@ -172,11 +177,13 @@ impl KeyLayout {
                 return Ok(Arc::new(BooleanArray::new(bits, nulls())));
             }
             Kind::String if field.data_type.is_string() => {
-                return Ok(Arc::new(self.strings(keys, word).to_string_view()?));
+                let strings = self.strings(keys, word)?;
+                // SAFETY: each is a whole string of a text column, which `pack` copied.
+                return Ok(Arc::new(unsafe { strings.to_string_view_unchecked() }));
             }
-            Kind::String => return Ok(Arc::new(self.strings(keys, word))),
+            Kind::String => return Ok(Arc::new(self.strings(keys, word)?)),
             Kind::Nested(converter) => {
-                let (strings, parser) = (self.strings(keys, word), converter.parser());
+                let (strings, parser) = (self.strings(keys, word)?, converter.parser());
                 return Ok(converter
                     .convert_rows(strings.iter().flatten().map(|bytes| parser.parse(bytes)))?
                     .swap_remove(0));
@@ -197,21 +204,31 @@ impl KeyLayout {
         Ok(make_array(data.build()?))
     }
 
-    fn strings(&self, keys: &[u64], word: usize) -> BinaryViewArray {
-        let mut builder = BinaryViewBuilder::with_capacity(keys.len() / self.words);
-        for key in keys.chunks_exact(self.words) {
-            let view = u128::from(key[word]) | u128::from(key[word + 1]) << 64;
-            match key[word] as u32 {
-                u32::MAX => builder.append_null(),
-                length @ ..=LONGEST_INLINE_STRING => {
-                    builder.append_value(&view.to_le_bytes()[4..][..length as usize])
-                }
-                length => {
-                    builder.append_value(self.dictionary.string(key[word + 1] as usize, length as usize))
-                }
-            }
+    /// A short string's words are its view already. A long one is copied out of the dictionary.
+    fn strings(&self, keys: &[u64], word: usize) -> Result<BinaryViewArray> {
+        let keys = keys.chunks_exact(self.words);
+        let is_long = |length: u64| length != NULL_STRING && length as u32 > LONGEST_INLINE_STRING;
+        let long_bytes: u64 = keys.clone().map(|key| key[word]).filter(|&length| is_long(length)).sum();
+        if long_bytes > u64::from(u32::MAX) {
+            return Err(ErrorKind::OutOfMemory.with("the keys of one batch of groups exceed 4 GiB"));
         }
-        builder.finish()
+        let mut buffer = Vec::with_capacity(long_bytes as usize);
+        let views = keys.clone().map(|key| match key[word] {
+            NULL_STRING => 0,
+            length if is_long(length) => {
+                let string = self.dictionary.string(key[word + 1] as u32);
+                let view = make_view(string, 0, buffer.len() as u32);
+                buffer.extend_from_slice(string);
+                view
+            }
+            low => u128::from(low) | u128::from(key[word + 1]) << 64,
+        });
+        let views: Vec<_> = views.collect();
+        let nulls = NullBuffer::from_iter(keys.map(|key| key[word] != NULL_STRING));
+        let nulls = (nulls.null_count() > 0).then_some(nulls);
+        let buffers: Vec<_> = (!buffer.is_empty()).then(|| Buffer::from_vec(buffer)).into_iter().collect();
+        // SAFETY: a short view is a copy of a valid one, and a long one was made for its place in the buffer.
+        Ok(unsafe { BinaryViewArray::new_unchecked(views.into(), buffers.into(), nulls) })
     }
 }
 
@@ -241,9 +258,16 @@ fn put<T: ArrowNativeType>(keys: KeysMut, column: &ArrayRef, place: Place, bits:
     keys.zip(data.buffer::<T>(0)).for_each(|(key, &value)| key[place.word] |= bits(value) << place.shift);
 }
 
-fn put_strings(keys: KeysMut, strings: &BinaryViewArray, place: Place, dictionary: &mut Dictionary) {
+/// `keys` has `words` words for each row.
+fn put_strings(
+    keys: &mut [u64],
+    words: usize,
+    strings: &BinaryViewArray,
+    place: Place,
+    dictionary: &mut Dictionary,
+) {
     let views = &strings.views()[..];
-    let slots = keys.map(|key| &mut key[place.word..place.word + 2]);
+    let slots = keys.chunks_exact_mut(words).map(|key| &mut key[place.word..place.word + 2]);
     if views.iter().fold(0, |longest, &view| longest.max(view as u32)) <= LONGEST_INLINE_STRING {
         return slots
             .zip(views)
@@ -251,18 +275,35 @@ fn put_strings(keys: KeysMut, strings: &BinaryViewArray, place: Place, dictionar
     }
     // Rows from one dictionary of a file have the same views, so most strings need not be hashed.
     let mut recent = [(0, 0); RECENT_VIEWS];
-    for (row, (key, &view)) in slots.zip(views).enumerate() {
-        key.copy_from_slice(&match view as u32 {
-            ..=LONGEST_INLINE_STRING => [view as u64, (view >> 64) as u64],
-            _ if strings.is_null(row) => [NULL_STRING, 0],
-            length => {
-                let known = &mut recent
-                    [((view >> 96) as usize).wrapping_mul(0x9e37_79b9) / 0x100_0000 % RECENT_VIEWS];
-                if known.0 != view {
-                    *known = (view, dictionary.number(strings.value(row)) as u64);
+    let place_in_recent =
+        |view: u128| ((view >> 96) as usize).wrapping_mul(0x9e37_79b9) / 0x100_0000 % RECENT_VIEWS;
+    let mut unknown_rows = Vec::with_capacity(PASS_STRINGS);
+    let mut unknown_strings = Vec::with_capacity(PASS_STRINGS);
+    for first in (0..views.len()).step_by(PASS_STRINGS) {
+        for row in first..views.len().min(first + PASS_STRINGS) {
+            let view = views[row];
+            keys[row * words + place.word..][..2].copy_from_slice(&match view as u32 {
+                ..=LONGEST_INLINE_STRING => [view as u64, (view >> 64) as u64],
+                _ if strings.is_null(row) => [NULL_STRING, 0],
+                length => {
+                    let (recent_view, number) = recent[place_in_recent(view)];
+                    if recent_view != view {
+                        unknown_rows.push(row);
+                        unknown_strings.push(strings.value(row));
+                    }
+                    [length.into(), number]
                 }
-                [length.into(), known.1]
-            }
+            });
+        }
+        if unknown_rows.is_empty() {
+            continue;
+        }
+        dictionary.number_all(&unknown_strings, |position, number| {
+            let row = unknown_rows[position];
+            keys[row * words + place.word + 1] = number.into();
+            recent[place_in_recent(views[row])] = (views[row], number.into());
         });
+        unknown_rows.clear();
+        unknown_strings.clear();
     }
 }

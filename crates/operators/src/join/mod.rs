@@ -31,7 +31,6 @@ use crossdock_resources::{Reservation, Resources};
 
 use self::build::BuildRows;
 pub(crate) use self::index::Index;
-pub(crate) use self::places::places;
 use self::probe::{Chunk, Probe};
 use self::shape::{Shape, Source, matchable};
 use crate::batch;

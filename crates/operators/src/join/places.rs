@@ -3,15 +3,10 @@
 //! Values that differ may share a place, but their order is never turned round. So comparing places
 //! lets some pairs through that do not match, which the residual then drops, and loses none that do.
 
-use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, RecordBatch};
-use arrow::datatypes::{
-    DataType, Decimal128Type, Float32Type, Float64Type, IntervalMonthDayNanoType, IntervalUnit,
-};
-use crossdock_expression::{Evaluator, interval_nanoseconds};
+use arrow::array::{Array, ArrayRef, RecordBatch};
+use crossdock_expression::{Evaluator, places};
 use crossdock_plan::{Inequality, Margin, Side};
 use crossdock_protocol::Result;
-
-use super::words::integers;
 
 /// The place of a build row that can match nothing. Its negation is that of such a probe row.
 pub(super) const NOWHERE: f64 = f64::INFINITY;
@@ -65,7 +60,8 @@ impl Line {
         if let Some(margin) = self.margin.filter(|_| side != self.lesser) {
             for place in &mut places {
                 let error = margin.abs() * MARGIN_ERROR + place.abs() * PLACE_ERROR;
-                *place = finite(*place + margin + error);
+                let moved = *place + margin + error;
+                *place = if moved.is_nan() { f64::MAX } else { moved.clamp(f64::MIN, f64::MAX) };
             }
         }
         places.iter_mut().for_each(|place| *place *= sign);
@@ -74,42 +70,4 @@ impl Line {
         }
         places
     }
-}
-
-/// Numbers stand for themselves, dates for days, and timestamps and intervals for microseconds.
-pub(crate) fn places(values: &ArrayRef) -> Option<Vec<f64>> {
-    fn each<T: ArrowPrimitiveType>(values: &ArrayRef, place: impl Fn(T::Native) -> f64) -> Vec<f64> {
-        values.as_primitive::<T>().values().iter().map(|&value| place(value)).collect()
-    }
-    Some(match values.data_type() {
-        DataType::Float32 => each::<Float32Type>(values, |value| finite(value.into())),
-        DataType::Float64 => each::<Float64Type>(values, finite),
-        DataType::Decimal128(_, scale) => {
-            let unit = 10_i128.checked_pow(u32::try_from(*scale).ok()?)? as f64;
-            each::<Decimal128Type>(values, |value| match i64::try_from(value) {
-                Ok(narrow) => narrow as f64 / unit,
-                Err(_) => wide_float(value) / unit,
-            })
-        }
-        DataType::Interval(IntervalUnit::MonthDayNano) => {
-            each::<IntervalMonthDayNanoType>(values, |value| interval_nanoseconds(value) as f64 / 1e3)
-        }
-        DataType::Utf8View => values.as_string_view().bytes_iter().map(first_bytes).collect(),
-        _ => integers(values)?.iter().map(|&value| value as f64).collect(),
-    })
-}
-
-/// Out of line, or the compiler uses this slow conversion for narrow values too.
-#[inline(never)]
-fn wide_float(value: i128) -> f64 {
-    value as f64
-}
-
-/// NaN is the greatest number.
-fn finite(value: f64) -> f64 {
-    if value.is_nan() { f64::MAX } else { value.clamp(f64::MIN, f64::MAX) }
-}
-
-fn first_bytes(text: &[u8]) -> f64 {
-    u64::from_be_bytes(std::array::from_fn(|index| text.get(index).copied().unwrap_or(0))) as f64
 }

@@ -9,7 +9,7 @@ use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind, Share
 use datafusion_common::ScalarValue;
 
 use crate::ColumnStatistics;
-use crate::tree::{Column, ColumnSet, Node, Operator, Scalar, Source};
+use crate::tree::{Column, ColumnSet, Node, Operator, Scalar, Source, Tree};
 
 /// The share of rows that pass a condition about which nothing is known.
 const UNKNOWN_SHARE: f64 = 0.3;
@@ -32,7 +32,7 @@ pub struct Spread {
     pub domain: f64,
     /// The rows of the table or aggregation that the column comes from, before any filter.
     pub source_rows: f64,
-    range: Option<(f64, f64)>,
+    pub range: Option<(f64, f64)>,
     null_share: f64,
 }
 
@@ -175,6 +175,13 @@ impl Estimator {
     pub fn rows_from_scratch(&mut self, node: &Node) -> f64 {
         let inputs: Vec<_> = node.inputs.iter().map(|input| self.rows_from_scratch(input)).collect();
         self.rows(node, &inputs)
+    }
+
+    /// Estimates a shared definition, for those that read it.
+    pub fn learn_definition(&mut self, tree: &Tree, id: SharedId) {
+        let output = &tree.shared[id.0].output;
+        let rows = self.rows_from_scratch(&output.node);
+        self.shared.insert(id, (rows, output.columns.clone()));
     }
 
     fn read(&mut self, source: &Source, columns: &[(Column, usize)]) -> f64 {

@@ -8,11 +8,13 @@ mod existence;
 mod filters;
 mod first_rows;
 mod join_order;
+mod large_partitions;
 mod ordered_sets;
 mod outer_rows;
 mod prune;
 mod sharing;
 mod simplify;
+mod two_passes;
 
 use crossdock_protocol::Result;
 
@@ -31,9 +33,11 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     filters::push_down(tree);
     crossdock_expression::check_for_stop()?;
     each_output(tree, existence::keep_deciding_rows);
-    each_output(tree, ordered_sets::find_deciding_rows);
+    large_partitions::group_whole_partitions(tree);
+    ordered_sets::find_deciding_rows(tree);
     each_output(tree, distinct::count_first_appearances);
     each_output(tree, distinct::split_distinct_calls);
+    large_partitions::cut_into_ranges(tree);
     prune::prune(tree, Definitions::Final);
     each_output(tree, |node, _| first_rows::limit_inputs(node));
     join_order::order_joins(tree);

@@ -2,7 +2,9 @@
 //!
 //! As aggregates they keep every row of a group in memory. A window, which can spill, finds the
 //! one or two rows that decide the result, and the aggregate then sees only those. Equal values are
-//! counted first, so the window sorts each only once.
+//! counted first, so the window sorts each only once. Large groups are not sorted at all: see `selection`.
+
+mod selection;
 
 use arrow::datatypes::DataType::{self, Float64, Int64};
 use crossdock_expression::fold;
@@ -14,42 +16,66 @@ use crossdock_plan::{
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
+use super::two_passes::{self, Rewriter};
 use crate::sugar::partial::{Calls, Levels, can_combine};
-use crate::tree::{Column, Columns, Node, Operator, ranking, scalar};
+use crate::tree::{Column, Columns, Node, Operator, Tree, ranking, scalar};
+
+const ORDERED_SETS: [&str; 4] = ["median", "mode", "percentile_cont", "percentile_disc"];
 
 /// Each fraction costs a test of every row.
 const MAX_FRACTIONS: usize = 128;
 
-pub fn find_deciding_rows(node: Node, columns: &mut Columns) -> Node {
-    node.rewrite(&mut |mut node| {
-        let mut results = Vec::new();
-        match &mut node.operator {
-            Operator::Aggregate { keys, calls } => {
-                results = split_lists(calls, columns);
-                let mut rows = Input::new(&mut node.inputs[0], keys, columns);
-                results.extend(rows.merge_equal_values(calls).into_iter().flatten());
-                for (_, call) in calls.iter_mut().filter(|(_, call)| !call.distinct) {
-                    match fraction(call) {
-                        Some(fraction) => rows.narrow_percentile(call, fraction),
-                        None if call.function == "mode" => rows.replace_mode(call),
-                        None => {}
-                    }
-                }
-            }
-            Operator::Window { partition: keys, calls, .. } => {
-                let mut rows = Input::new(&mut node.inputs[0], keys, columns);
-                for call in calls.iter_mut().filter_map(|(_, window)| of_whole_partition(window)) {
-                    if let Some(fraction) = fraction(call) {
-                        rows.narrow_percentile(call, fraction);
-                        // A window's call is never descending, and ranks its own values.
-                        call.order.clear();
-                    }
-                }
-            }
-            _ => {}
+pub fn find_deciding_rows(tree: &mut Tree) {
+    let is_concerned = |operator: &Operator| {
+        let is_ordered_set = |call: &AggregateCall| ORDERED_SETS.contains(&call.function.as_str());
+        match operator {
+            Operator::Aggregate { calls, .. } => calls.iter().any(|(_, call)| is_ordered_set(call)),
+            Operator::Window { calls, .. } => calls
+                .iter()
+                .any(|(_, window)| matches!(&window.function, WindowFunction::Aggregate(call) if is_ordered_set(call))),
+            _ => false,
         }
-        node.map(results)
-    })
+    };
+    two_passes::rewrite(tree, is_concerned, |node, rewriter| {
+        node.rewrite(&mut |node| rewrite(node, rewriter))
+    });
+}
+
+fn rewrite(mut node: Node, rewriter: &mut Rewriter) -> Node {
+    match &mut node.operator {
+        Operator::Aggregate { calls, .. } => {
+            let lists = split_lists(calls, &mut rewriter.tree.columns);
+            let selected = selection::select(&mut node, rewriter);
+            selected.unwrap_or_else(|| by_sorting(node, &mut rewriter.tree.columns)).map(lists)
+        }
+        Operator::Window { partition: keys, calls, .. } => {
+            let mut rows = Input::new(&mut node.inputs[0], keys, &mut rewriter.tree.columns);
+            for call in calls.iter_mut().filter_map(|(_, window)| of_whole_partition(window)) {
+                if let Some(fraction) = fraction(call) {
+                    rows.narrow_percentile(call, fraction);
+                    // A window's call is never descending, and ranks its own values.
+                    call.order.clear();
+                }
+            }
+            node
+        }
+        _ => node,
+    }
+}
+
+/// Rewrites an aggregation so that all its rows, or all their distinct values, are sorted.
+fn by_sorting(mut node: Node, columns: &mut Columns) -> Node {
+    let Operator::Aggregate { keys, calls } = &mut node.operator else { return node };
+    let mut rows = Input::new(&mut node.inputs[0], keys, columns);
+    let results = rows.merge_equal_values(calls).unwrap_or_default();
+    for (_, call) in calls.iter_mut().filter(|(_, call)| !call.distinct) {
+        match fraction(call) {
+            Some(fraction) => rows.narrow_percentile(call, fraction),
+            None if call.function == "mode" => rows.replace_mode(call),
+            None => {}
+        }
+    }
+    node.map(results)
 }
 
 fn of_whole_partition(window: &mut WindowCall) -> Option<&mut AggregateCall> {
