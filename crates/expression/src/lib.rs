@@ -21,7 +21,7 @@ mod value;
 
 pub use cast::{canonical_type, cast, shown, write_date, write_timestamp};
 pub use evaluator::{Evaluator, Projection, fold};
-pub use functions::{Functions, ORDER_BUCKET, functions};
+pub use functions::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, Functions, ORDER_BUCKET, functions};
 pub use kernels::membership::pack_long_list;
 pub use kernels::places::places;
 pub use kernels::temporal::interval_nanoseconds;

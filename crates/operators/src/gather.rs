@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, ArrowPrimitiveType, AsArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN, PrimitiveArray,
-    RecordBatch, downcast_primitive,
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN,
+    PrimitiveArray, RecordBatch, downcast_primitive,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::compute::interleave;
@@ -59,6 +59,7 @@ pub(crate) fn column(arrays: &[&dyn Array], places: &[impl Place]) -> Result<Arr
     let data_type = arrays[0].data_type();
     Ok(downcast_primitive! {
         data_type => (primitive),
+        DataType::Boolean => booleans(arrays, places),
         DataType::Utf8View => views::<StringViewType>(arrays, places),
         DataType::BinaryView => views::<BinaryViewType>(arrays, places),
         _ => interleave(arrays, &places.iter().map(|place| place.locate()).collect::<Vec<_>>())?,
@@ -70,6 +71,23 @@ fn primitives<T: ArrowPrimitiveType>(arrays: &[&dyn Array], places: &[impl Place
         arrays.iter().map(|array| &**array.as_primitive::<T>().values()).collect();
     let gathered = PrimitiveArray::<T>::new(values(&sources, places).into(), nulls(arrays, places));
     Arc::new(gathered.with_data_type(arrays[0].data_type().clone()))
+}
+
+fn booleans(arrays: &[&dyn Array], places: &[impl Place]) -> ArrayRef {
+    let sources: Vec<_> = arrays.iter().map(|array| array.as_boolean().values()).collect();
+    Arc::new(BooleanArray::new(bits(&sources, places), nulls(arrays, places)))
+}
+
+fn bits(sources: &[&BooleanBuffer], places: &[impl Place]) -> BooleanBuffer {
+    let sources: Vec<_> = sources.iter().map(|source| (source.values(), source.offset())).collect();
+    let word = |places: &[_]| {
+        places.iter().rev().fold(0, |word, place| {
+            let (array, row) = Place::locate(*place);
+            let (bytes, offset) = sources[array];
+            word << 1 | u64::from(bytes[(offset + row) / 8] >> ((offset + row) % 8) & 1)
+        })
+    };
+    BooleanBuffer::new(places.chunks(64).map(word).collect::<Vec<u64>>().into(), 0, places.len())
 }
 
 fn views<T: ByteViewType>(arrays: &[&dyn Array], places: &[impl Place]) -> ArrayRef {
@@ -144,6 +162,10 @@ pub(crate) fn prefetched<'a, P: Copy, T: Copy + 'a>(
 fn nulls(arrays: &[&dyn Array], places: &[impl Place]) -> Option<NullBuffer> {
     if arrays.iter().all(|array| array.null_count() == 0) {
         return None;
+    }
+    if let Some(sources) = arrays.iter().map(|array| Some(array.nulls()?.inner())).collect::<Option<Vec<_>>>()
+    {
+        return Some(NullBuffer::new(bits(&sources, places)));
     }
     let sources: Vec<_> = arrays.iter().map(|array| array.nulls()).collect();
     let valid = BooleanBuffer::collect_bool(places.len(), |position| {

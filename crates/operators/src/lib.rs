@@ -43,6 +43,12 @@ pub trait Leaves: Send + Sync {
 
     fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches>;
 
+    /// A number that is the same for two tasks of a stage only if `source` gives them the same rows in
+    /// the same order. They then share what a join builds from those. `None` shares nothing.
+    fn fingerprint(&self, _source: SourceId) -> Option<u128> {
+        None
+    }
+
     fn write(&self, rows: Batches, target: &WriteTarget) -> Result<Batches>;
 }
 

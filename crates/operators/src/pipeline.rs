@@ -26,12 +26,12 @@ pub(crate) struct PromisedFilter {
 
 #[derive(Clone)]
 pub(crate) struct Pipeline {
-    leaves: Arc<dyn Leaves>,
+    pub leaves: Arc<dyn Leaves>,
     pub resources: Resources,
     previous_round: Option<Arc<RowStore>>,
     /// The position in the task's profile of the node that this opens. `None` for a plan that an
     /// operator runs for itself, whose work is charged to that operator.
-    position: Option<usize>,
+    pub position: Option<usize>,
 }
 
 impl Pipeline {

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use crossdock_protocol::{ErrorKind, Piece, Result};
+use crossdock_protocol::{ErrorKind, Piece, Result, StageId};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{FileSplit, Relation, SortKey, SourceId};
 
@@ -45,6 +46,13 @@ pub enum Partitioning {
     /// equal size, and their first keys are reported. From those the planner picks the ranges of a
     /// distributed sort, with no pass to sample the data.
     Sorted { keys: Vec<SortKey>, count: u32 },
+}
+
+impl Source {
+    /// A digest of exactly which rows this gives a task of `stage`.
+    pub fn fingerprint(&self, stage: StageId) -> Option<u128> {
+        postcard::to_stdvec(&(stage, self)).ok().map(|bytes| xxh3_128(&bytes))
+    }
 }
 
 impl Task {

@@ -16,6 +16,8 @@ pub(crate) struct Flow {
     pub spread: Spread,
     /// Shared out among the tasks.
     pub work_bytes: u64,
+    /// What its costlier operators add to that, in the same unit.
+    pub compute_cost: u64,
     /// Repeated by every task.
     pub broadcast_bytes: u64,
     /// Held in memory by the tasks together, if nothing spills.
@@ -55,7 +57,7 @@ pub(crate) struct HashedInput {
 impl Flow {
     pub fn single(work_bytes: u64) -> Self {
         let (spread, notes) = (Spread::Single, Vec::new());
-        Self { spread, work_bytes, broadcast_bytes: 0, held_bytes: 0, ordered: false, notes }
+        Self { spread, work_bytes, compute_cost: 0, broadcast_bytes: 0, held_bytes: 0, ordered: false, notes }
     }
 
     pub fn reading(source: SourceId, leaf: &Leaf) -> Self {
@@ -78,10 +80,16 @@ impl Flow {
         Self { spread: Spread::Single, work_bytes, broadcast_bytes: 0, ..self }
     }
 
+    pub fn with_cost(self, cost: u64) -> Self {
+        Self { compute_cost: self.compute_cost.saturating_add(cost), ..self }
+    }
+
     /// About how many tasks this is worth.
     pub fn tasks(&self, shape: &ClusterShape) -> u64 {
         let worthwhile = self.work_bytes / self.broadcast_bytes.saturating_mul(8).max(1);
         let wanted = shape.tasks_for(self.work_bytes).min(worthwhile.max(shape.cores.into()));
+        let to_share_the_cost = self.work_bytes.saturating_add(self.compute_cost) / shape.least_task_bytes();
+        let wanted = wanted.max(to_share_the_cost.min(shape.cores.into()));
         match &self.spread {
             Spread::Single => 1,
             Spread::Scattered(leaves)

@@ -14,6 +14,7 @@
 //! The planner does no I/O and knows nothing of workers or attempts. A stage never changes once
 //! it has been handed out, so every attempt at a task reads the same input.
 
+mod cost;
 mod description;
 mod division;
 mod estimate;

@@ -64,6 +64,10 @@ impl Leaves for TaskLeaves {
         Ok(crossdock_exchange::read(pieces.clone(), range.clone(), types, storage, self.resources.clone()))
     }
 
+    fn fingerprint(&self, source: SourceId) -> Option<u128> {
+        self.sources.get(&source)?.fingerprint(self.attempt.task.stage)
+    }
+
     fn write(&self, rows: Batches, target: &WriteTarget) -> Result<Batches> {
         crossdock_datafile::write(
             rows,

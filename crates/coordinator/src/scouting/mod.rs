@@ -4,11 +4,13 @@
 //! Its stages are as fault-tolerant as any. The plan that follows is an ordinary one over fewer files.
 //!
 //! - `first_rows`: how far does a filtered scan have to read for `ORDER BY ... LIMIT`?
+//! - `late_materialization`: which values of the first key do the rows of a wide top-N have?
 //! - `values`: what is the value of a subquery that a scan's column is compared with?
 //! - `trial`: do a few row groups give all the rows that a `LIMIT` wants of a join or a `DISTINCT`?
 
 mod descent;
 mod first_rows;
+mod late_materialization;
 mod trial;
 mod values;
 
@@ -49,6 +51,7 @@ pub(crate) async fn plan(
 ) -> Result<StageGraph> {
     let mut scouts = Scouts { driver, tables, shape, files, narrowed: HashMap::new(), stages: 0 };
     scouts.find_first_rows(&query).await?;
+    scouts.materialize_late(&mut query).await?;
     scouts.find_values(&mut query).await?;
     scouts.try_few_splits(&query).await?;
     Ok(StageGraph::new(driver.query(), query, scouts.files, shape).after_stages(scouts.stages))

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch};
+use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::FilterBuilder;
 use crossdock_plan::{BATCH_ROWS, FileSplit, batch_of};
@@ -281,10 +281,20 @@ fn narrowed(wanted: Option<&BooleanBuffer>, passed: &BooleanArray) -> BooleanBuf
         return passed.values().clone();
     };
     debug_assert_eq!(wanted.count_set_bits(), passed.len());
-    let mut narrowed = BooleanBufferBuilder::new(wanted.len());
-    narrowed.append_n(wanted.len(), false);
-    for (row, _) in wanted.set_indices().zip(passed.values()).filter(|(_, passed)| *passed) {
-        narrowed.set_bit(row, true);
+    let mut wanted_words = wanted.bit_chunks().iter_padded().enumerate();
+    let mut words = vec![0_u64; wanted.len() / 64 + 1];
+    // The word that is being filled, what is left of its wanted rows, and how many wanted rows came before those.
+    let (mut index, mut rest, mut before) = (0, 0_u64, 0);
+    for place in passed.values().set_indices() {
+        while before + rest.count_ones() as usize <= place {
+            before += rest.count_ones() as usize;
+            (index, rest) = wanted_words.next().expect("there is a wanted row for each flag");
+        }
+        for _ in before..place {
+            rest &= rest - 1;
+        }
+        before = place;
+        words[index] |= rest & rest.wrapping_neg();
     }
-    narrowed.finish()
+    BooleanBuffer::new(words.into(), 0, wanted.len())
 }

@@ -1,12 +1,14 @@
 //! Functions that the optimiser and the planner put into plans. They are not meant for queries.
 
-use arrow::array::{Array, ArrayRef, Int64Array};
-use arrow::datatypes::{DataType, Float64Type, Int64Type};
-use crossdock_protocol::{ErrorKind, Result};
-use datafusion_expr::ScalarUDF;
 use std::sync::Arc;
 
-use super::builtin::Parameter::{Any, Float, Integer};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
+use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use crossdock_keys::hash_columns;
+use crossdock_protocol::{ErrorKind, Result};
+use datafusion_expr::ScalarUDF;
+
+use super::builtin::Parameter::{Any, Float, Integer, Rest};
 use super::builtin::{Arguments, Returns, builtin, overload};
 use crate::kernels::places::places;
 
@@ -15,11 +17,49 @@ use crate::kernels::places::places;
 /// suit both even and very skewed values.
 pub const ORDER_BUCKET: &str = "_order_bucket";
 
+/// `(words, keys...)`: where a row's keys belong in a Bloom filter of that many 64-bit words.
+pub const BLOOM_PLACE: &str = "_bloom_place";
+/// `(place)`: the number of its word.
+pub const BLOOM_WORD: &str = "_bloom_word";
+/// `(place)`: its three bits within that word.
+pub const BLOOM_BITS: &str = "_bloom_bits";
+
+const BLOOM_SEED: u64 = 0x3c6e_f372_fe94_f82b;
+
+/// The low bits of a place, six for each of its three bits. The word's number lies above them.
+const BLOOM_PLACE_BITS: u32 = 18;
+
 pub(super) fn all() -> Vec<ScalarUDF> {
-    vec![builtin(
-        ORDER_BUCKET,
-        [overload(&[Any, Float, Integer], Returns::Always(DataType::Int64), order_bucket)],
-    )]
+    const BIGINT: Returns = Returns::Always(DataType::Int64);
+    vec![
+        builtin(ORDER_BUCKET, [overload(&[Any, Float, Integer], BIGINT, order_bucket)]),
+        builtin(BLOOM_PLACE, [overload(&[Integer, Any, Rest], BIGINT, bloom_place)]),
+        builtin(
+            BLOOM_WORD,
+            [overload(&[Integer], BIGINT, |place| map_places(place, |place| place >> BLOOM_PLACE_BITS))],
+        ),
+        builtin(BLOOM_BITS, [overload(&[Integer], BIGINT, |place| map_places(place, bloom_bits))]),
+    ]
+}
+
+fn bloom_place(arguments: &Arguments) -> Result<ArrayRef> {
+    let words = u64::from(arguments.read::<Int64Type>(0)(0) as u32);
+    let keys = arguments.values[1..].iter().map(|key| key.clone().into_array(arguments.rows));
+    let mut hashes = Vec::new();
+    hash_columns(&keys.collect::<Result<Vec<_>>>()?, BLOOM_SEED, &mut hashes)?;
+    let place = |hash: u64| {
+        ((((hash >> 32) * words) >> 32 << BLOOM_PLACE_BITS) | (hash % (1 << BLOOM_PLACE_BITS))) as i64
+    };
+    Ok(Arc::new(Int64Array::from_iter_values(hashes.into_iter().map(place))))
+}
+
+fn bloom_bits(place: i64) -> i64 {
+    (1 << (place & 63)) | (1 << (place >> 6 & 63)) | (1 << (place >> 12 & 63))
+}
+
+fn map_places(arguments: &Arguments, kernel: impl Fn(i64) -> i64) -> Result<ArrayRef> {
+    let places = arguments.values[0].clone().into_array(arguments.rows)?;
+    Ok(Arc::new(places.as_primitive::<Int64Type>().unary::<_, Int64Type>(kernel)))
 }
 
 fn order_bucket(arguments: &Arguments) -> Result<ArrayRef> {

@@ -25,7 +25,7 @@ use std::sync::{Arc, LazyLock};
 
 pub(crate) use call::Call;
 use datafusion_expr::{AggregateUDF, ScalarUDF, WindowUDF};
-pub use internal::ORDER_BUCKET;
+pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, ORDER_BUCKET};
 pub(crate) use pattern::Pattern;
 
 /// The library's functions that give PostgreSQL's answers, and a few harmless ones that it lacks.

@@ -1,5 +1,7 @@
 //! Collects the build side within its reservation, and lays each column out in one piece.
 
+use std::sync::Arc;
+
 use arrow::array::{Array, ArrayRef, RecordBatch, new_empty_array};
 use arrow::compute::concat;
 use crossdock_plan::{Side, batch_of};
@@ -24,6 +26,7 @@ pub(super) struct BuildRows {
 }
 
 /// An indexed build side.
+#[derive(Clone)]
 pub(super) struct Build {
     pub side: Side,
     pub rows: RecordBatch,
@@ -99,7 +102,7 @@ impl BuildRows {
         let rows = batch_of(schema, columns.collect::<Result<_>>()?, self.rows)?;
         let mut index = Index::new(&shape.keys(side, &rows), &shape.nulls_match, self.rows, resources)?;
         let ranges = match &mut index.groups {
-            Some(groups) => Ranges::new(&shape.lines, side, &rows, groups, resources)?,
+            Some(groups) => Ranges::new(&shape.lines, side, &rows, Arc::make_mut(groups), resources)?,
             None => None,
         };
         Ok(Build { side, rows, index, ranges, bytes: self.bytes })

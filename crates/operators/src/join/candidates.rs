@@ -4,6 +4,7 @@
 //! a key that is frequent on both sides would cost the product of its two counts.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::index::{Groups, Hits};
 
@@ -42,7 +43,7 @@ impl Candidates {
     }
 
     /// At most `limit` pairs, in the order of their probe rows, or `None` when there are no more.
-    pub fn next(&mut self, groups: Option<&mut Groups>, wanted: Wanted, limit: usize) -> Option<Pairs> {
+    pub fn next(&mut self, groups: Option<&mut Arc<Groups>>, wanted: Wanted, limit: usize) -> Option<Pairs> {
         let Some(groups) = groups else { return self.next_unique(limit) };
         if let (true, Wanted::OfUnmatchedProbeRows(matched)) = (self.is_at_end(), wanted) {
             self.start_round(groups, matched);
@@ -55,7 +56,7 @@ impl Candidates {
             let first = self.hits.first[self.next_hit];
             let end = self.round.end.min(self.next_member + limit - pairs.build.len());
             if let Wanted::OfUnmatchedBuildRows(matched) = wanted {
-                remove_matched(groups, first, self.next_member..end, matched);
+                remove_matched(Arc::make_mut(groups), first, self.next_member..end, matched);
             }
             let members = groups.of(first);
             pairs.build.extend_from_slice(&members[self.next_member..end.min(members.len())]);

@@ -4,8 +4,11 @@
 //! by side, so that a key with a million rows is read in order rather than along a chain.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, DynComparator, make_comparator};
+use arrow::array::{
+    Array, ArrayRef, AsArray, DynComparator, MAX_INLINE_VIEW_LEN, StringViewArray, make_comparator,
+};
 use arrow::compute::SortOptions;
 use crossdock_keys::{hash_columns, normalize, prefetch};
 use crossdock_plan::BATCH_ROWS;
@@ -24,10 +27,12 @@ const SMALL_TABLE_WORDS: u64 = 1 << 14;
 
 const TABLE_BYTES_PER_ROW: usize = Slots::BYTES_PER_ROW + size_of::<u64>();
 
+/// A clone shares the table and the groups.
+#[derive(Clone)]
 pub(crate) struct Index {
-    table: Table,
+    table: Arc<Table>,
     /// `None` if no key repeats.
-    pub(super) groups: Option<Groups>,
+    pub(super) groups: Option<Arc<Groups>>,
     // Buffers for a lookup.
     words: Vec<u64>,
     hashes: Vec<u64>,
@@ -43,6 +48,7 @@ enum Table {
     Columns { keys: Vec<ArrayRef>, slots: Slots },
 }
 
+#[derive(Clone)]
 pub(super) struct Groups {
     /// For the first row of each key, where in `members` that key's rows are.
     pub spans: Vec<Range<u32>>,
@@ -70,12 +76,12 @@ impl Index {
             table.insert(&keys, nulls_match, start as u32..(start + count) as u32, &mut firsts)?;
         }
         let repeats = firsts.iter().zip(0..).any(|(&first, row)| first != row && first != NO_ROW);
-        let groups = repeats.then(|| Groups::new(&firsts, resources)).transpose()?;
-        Ok(Self { table, groups, words: Vec::new(), hashes: Vec::new() })
+        let groups = repeats.then(|| Groups::new(&firsts, resources).map(Arc::new)).transpose()?;
+        Ok(Self { table: Arc::new(table), groups, words: Vec::new(), hashes: Vec::new() })
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let table = match &self.table {
+        let table = match &*self.table {
             Table::Direct { rows, .. } => size_of_val(rows.as_slice()),
             Table::Words { words, slots, .. } => size_of_val(words.as_slice()) + slots.memory_bytes(),
             Table::Columns { keys, slots } => keys[0].len() * size_of::<f64>() + slots.memory_bytes(),
@@ -93,7 +99,7 @@ impl Index {
     /// The first build row with each row's key, or `NO_ROW`.
     pub fn find(&mut self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
         let Self { words: wanted, hashes, .. } = self;
-        Ok(match &self.table {
+        Ok(match &*self.table {
             Table::Direct { packing, rows: places } => {
                 packing.pack(keys, rows, wanted);
                 prefetched(wanted, |word| (places, (word as usize).min(places.len() - 1)))
@@ -102,12 +108,17 @@ impl Index {
                 packing.pack(keys, rows, wanted);
                 hashes.clear();
                 hashes.extend(wanted.iter().map(|&word| hash_word(word)));
-                slots.find(hashes, |position, row| wanted[position] == words[row as usize])
+                let ask_for = |rows: &[u32]| rows.iter().for_each(|&row| prefetch(words, row as usize));
+                slots.find(hashes, ask_for, |position, row| wanted[position] == words[row as usize])
             }
             Table::Columns { keys: held, slots } => {
                 hash_columns(keys, SEED, hashes)?;
                 let equality = Equality::new(keys, held)?;
-                slots.find(hashes, |position, row| equality.holds(position, row))
+                slots.find(
+                    hashes,
+                    |rows| equality.prefetch(rows),
+                    |position, row| equality.holds(position, row),
+                )
             }
         })
     }
@@ -182,17 +193,54 @@ impl Table {
 }
 
 /// Compares the keys of a batch with the build side's. Null equals null.
-struct Equality(Vec<DynComparator>);
+struct Equality(Vec<KeyEquality>);
+
+enum KeyEquality {
+    Text { probed: Box<StringViewArray>, held: Box<StringViewArray> },
+    Other(DynComparator),
+}
 
 impl Equality {
     fn new(keys: &[ArrayRef], held: &[ArrayRef]) -> Result<Self> {
-        let comparator =
-            |(key, held): (_, &ArrayRef)| make_comparator(&normalize(key), held, SortOptions::default());
-        Ok(Self(keys.iter().zip(held).map(comparator).collect::<Result<_, _>>()?))
+        let of_key = |(key, held): (&ArrayRef, &ArrayRef)| match key.as_string_view_opt() {
+            Some(text) => Ok(KeyEquality::Text {
+                probed: text.clone().into(),
+                held: held.as_string_view().clone().into(),
+            }),
+            None => make_comparator(&normalize(key), held, SortOptions::default()).map(KeyEquality::Other),
+        };
+        Ok(Self(keys.iter().zip(held).map(of_key).collect::<Result<_, _>>()?))
     }
 
+    /// Asks for the text of build rows that are about to be compared: first their views, then their bytes.
+    fn prefetch(&self, rows: &[u32]) {
+        for key in &self.0 {
+            let KeyEquality::Text { held, .. } = key else { continue };
+            rows.iter().for_each(|&row| prefetch(held.views(), row as usize));
+            for &view in rows.iter().filter_map(|&row| held.views().get(row as usize)) {
+                if view as u32 > MAX_INLINE_VIEW_LEN
+                    && let Some(buffer) = held.data_buffers().get((view >> 64) as u32 as usize)
+                {
+                    prefetch(buffer, (view >> 96) as usize);
+                    prefetch(buffer, (view >> 96) as usize + (view as u32 as usize - 1).min(64));
+                }
+            }
+        }
+    }
+
+    #[inline]
     fn holds(&self, position: usize, row: u32) -> bool {
-        self.0.iter().all(|compare| compare(position, row as usize).is_eq())
+        let row = row as usize;
+        self.0.iter().all(|key| match key {
+            KeyEquality::Text { probed, held } if probed.is_null(position) || held.is_null(row) => {
+                probed.is_null(position) && held.is_null(row)
+            }
+            KeyEquality::Text { probed, held } => match probed.views()[position] {
+                view if view as u32 <= MAX_INLINE_VIEW_LEN => view == held.views()[row],
+                _ => probed.value(position) == held.value(row),
+            },
+            KeyEquality::Other(compare) => compare(position, row).is_eq(),
+        })
     }
 }
 

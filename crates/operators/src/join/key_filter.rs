@@ -5,6 +5,7 @@
 //! a few in case the data changes.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{Array, ArrayRef, BooleanArray};
@@ -37,8 +38,21 @@ pub(super) struct BuildKeys {
     bounds: Option<(ScalarValue, ScalarValue)>,
     /// With it, `words` has a bit for each value from this one on. Without, it is a Bloom filter.
     bitmap_start: Option<i64>,
-    words: Vec<u64>,
+    words: Arc<Vec<u64>>,
     rows_to_rest: AtomicUsize,
+}
+
+/// A clone shares the bits, but decides for itself when to rest.
+impl Clone for BuildKeys {
+    fn clone(&self) -> Self {
+        let rows_to_rest = AtomicUsize::new(0);
+        Self {
+            bounds: self.bounds.clone(),
+            bitmap_start: self.bitmap_start,
+            words: self.words.clone(),
+            rows_to_rest,
+        }
+    }
 }
 
 impl BuildKeys {
@@ -58,7 +72,7 @@ impl BuildKeys {
         let mut filter = Self {
             bounds: range.map(|range| bounds(keys, range)).transpose()?,
             bitmap_start: narrow.map(|range| *range.start()),
-            words: vec![0; bits / 64 + 1],
+            words: Arc::new(vec![0; bits / 64 + 1]),
             rows_to_rest: AtomicUsize::new(0),
         };
         for start in (0..keys.len()).step_by(BATCH_ROWS) {
@@ -74,10 +88,11 @@ impl BuildKeys {
 
     /// Whatever lies under a null may be inserted too, which is harmless.
     fn insert(&mut self, keys: &ArrayRef) -> Result<()> {
-        let length = self.words.len();
+        let words = Arc::make_mut(&mut self.words);
+        let length = words.len();
         match self.bitmap_start.zip(integers(keys)) {
-            Some((start, values)) => set_all(&mut self.words, &values, |value| bitmap_place(value, start)),
-            None => set_all(&mut self.words, &hashes(keys)?, |hash| bloom_place(hash, length)),
+            Some((start, values)) => set_all(words, &values, |value| bitmap_place(value, start)),
+            None => set_all(words, &hashes(keys)?, |hash| bloom_place(hash, length)),
         }
         Ok(())
     }

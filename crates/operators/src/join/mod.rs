@@ -7,6 +7,7 @@
 //! sides or there are no keys, the build side is taken a chunk at a time.
 //!
 //! Where many build rows share a key, or there are no keys, inequalities narrow them further: see `ranges`.
+//! Tasks that have the same build side build it only once: see `shared`.
 
 mod build;
 mod candidates;
@@ -16,6 +17,7 @@ mod places;
 mod probe;
 mod ranges;
 mod shape;
+mod shared;
 mod slots;
 mod swaps;
 mod words;
@@ -29,10 +31,12 @@ use crossdock_plan::{Batches, Join, Side};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 
-use self::build::BuildRows;
+use self::build::{Build, BuildRows};
 pub(crate) use self::index::Index;
+use self::key_filter::BuildKeys;
 use self::probe::{Chunk, Probe};
 use self::shape::{Shape, Source, matchable};
+use self::shared::{Built, SharedTable, State, TableKey};
 use crate::batch;
 use crate::pipeline::{Pipeline, PromisedFilter, move_filters, stream};
 use crate::spill::{Partitions, Spill};
@@ -91,12 +95,15 @@ pub(crate) fn open(
         build: open_side(build_side, inherited(build_side))?,
         probe: open_side(probe_side, probe_filters)?,
         promises,
+        // A search among ranges changes its table.
+        table_key: if shape.lines.is_empty() { table_key(plan, pipeline) } else { None },
     };
     let mut join = HashJoin {
         memory: pipeline.resources.reservation("join"),
         resources: pipeline.resources.clone(),
         shape,
         inputs: Some(inputs),
+        shared: None,
         pending: Vec::new(),
         pair: None,
         probe: None,
@@ -105,11 +112,18 @@ pub(crate) fn open(
     Ok(stream(move || join.next()))
 }
 
+fn table_key(plan: &Join, pipeline: &Pipeline) -> Option<TableKey> {
+    let rows = pipeline.leaves.fingerprint(shared::only_source(plan.side(plan.build))?)?;
+    Some(TableKey::new(rows, pipeline.position?, plan.build))
+}
+
 struct HashJoin {
     shape: Arc<Shape>,
     resources: Resources,
     memory: Reservation,
     inputs: Option<Inputs>,
+    /// Keeps the table that is being probed available to other tasks.
+    shared: Option<Arc<SharedTable>>,
     /// Partitions on disk that are yet to be joined.
     pending: Vec<Pair>,
     /// The pair whose build side is being taken in chunks, and its first block not yet taken.
@@ -124,6 +138,8 @@ struct Inputs {
     probe: Batches,
     /// Filters for the probe side, each with the build column that it is to be made from.
     promises: Vec<(usize, PromisedFilter)>,
+    /// Set if other tasks may need the same table.
+    table_key: Option<TableKey>,
 }
 
 /// The rows of both sides that have some range of hashes.
@@ -165,11 +181,25 @@ impl HashJoin {
         }
     }
 
-    fn start(&mut self, Inputs { build_side, mut build, probe, promises }: Inputs) -> Result<()> {
+    fn start(&mut self, Inputs { build_side, mut build, probe, promises, table_key }: Inputs) -> Result<()> {
+        let shared = table_key.map(SharedTable::find_or_add);
+        let mut state = shared.as_ref().map(|shared| shared.lock(&self.resources)).transpose()?;
+        if let Some(State::Built(built)) = state.as_deref()
+            && self.memory.try_resize(built.memory_bytes())
+        {
+            self.shared = shared.clone();
+            return self.start_probing(Built::clone(built), probe, &promises);
+        }
+        // From here on the lock is held only by a task that is building the table for the others.
+        state.take_if(|state| !matches!(**state, State::Unbuilt));
+
         let mut rows = BuildRows::new(&self.shape);
         rows.keep_spare(self.partition_buffer_bytes());
         while let Some(batch) = build.next().transpose()? {
             if !rows.try_push(&batch, &mut self.memory)? {
+                if let Some(mut state) = state.take() {
+                    *state = State::TooLarge;
+                }
                 let build = rows.into_batches().into_iter().chain([batch]).map(Ok).chain(build);
                 let count = if self.shape.nulls_match.is_empty() { 1 } else { FAN_OUT };
                 return self.partition(build_side, Box::new(build), probe, count, 0, usize::MAX);
@@ -178,21 +208,41 @@ impl HashJoin {
         if rows.is_empty() && !self.shape.kind.keeps_unmatched(build_side.other()) {
             return Ok(());
         }
-        let build = rows.finish(&self.shape, build_side, &self.resources)?;
-        let mut bytes = build.memory_bytes();
+        let built = self.with_filters(rows.finish(&self.shape, build_side, &self.resources)?, &promises)?;
+        if let Some(mut state) = state {
+            *state = State::Built(Box::new(built.clone()));
+            self.shared = shared.clone();
+        }
+        self.start_probing(built, probe, &promises)
+    }
+
+    /// Makes the runtime filters for which there is room.
+    fn with_filters(&self, build: Build, promises: &[(usize, PromisedFilter)]) -> Result<Built> {
+        let mut built = Built { build, filters: Vec::new() };
         // A promise that nobody else holds did not reach a scan.
-        for (column, promise) in promises.iter().filter(|(_, promise)| Arc::strong_count(&promise.filter) > 1)
-        {
-            let keys = build.rows.column(*column);
-            let room = self.memory.available().saturating_sub(bytes);
-            if let Some(filter) = key_filter::BuildKeys::new(keys, room, &self.resources)? {
-                bytes += filter.memory_bytes();
-                promise.filter.get_or_init(|| Arc::new(filter));
+        for &(column, _) in promises.iter().filter(|(_, promise)| Arc::strong_count(&promise.filter) > 1) {
+            let room = self.memory.available().saturating_sub(built.memory_bytes());
+            let filter = BuildKeys::new(built.build.rows.column(column), room, &self.resources)?;
+            built.filters.extend(filter.map(|filter| (column, filter)));
+        }
+        Ok(built)
+    }
+
+    fn start_probing(
+        &mut self,
+        built: Built,
+        probe: Batches,
+        promises: &[(usize, PromisedFilter)],
+    ) -> Result<()> {
+        for (column, promise) in promises {
+            if let Some((_, filter)) = built.filters.iter().find(|(other, _)| other == column) {
+                promise.filter.get_or_init(|| Arc::new(filter.clone()));
             }
         }
-        let with_output = bytes + self.shape.usual_output_bytes().min(batch::batch_bytes(&self.resources));
-        self.memory.resize(with_output.min(self.memory.available()))?;
-        self.probe = Some(Probe::new(self.shape.clone(), build, probe, Chunk::whole_side(), &self.resources));
+        let output_bytes = self.shape.usual_output_bytes().min(batch::batch_bytes(&self.resources));
+        self.memory.resize((built.memory_bytes() + output_bytes).min(self.memory.available()))?;
+        self.probe =
+            Some(Probe::new(self.shape.clone(), built.build, probe, Chunk::whole_side(), &self.resources));
         Ok(())
     }
 

@@ -25,6 +25,7 @@ const FAN_OUT: usize = 16;
 const MAX_SORTED_AT_ONCE: usize = 1 << 20;
 
 /// Each array is in the order of the groups' members.
+#[derive(Clone)]
 pub(super) struct Ranges {
     firsts: Vec<f64>,
     /// The second places, and above them the least of every `FAN_OUT` in the level below.

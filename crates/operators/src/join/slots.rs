@@ -13,6 +13,9 @@ pub(super) const MAX_ROWS: usize = (1 << 28) - 1;
 
 pub(super) const NO_ROW: u32 = u32::MAX;
 
+/// Few enough that their keys stay in the nearest cache until they are compared.
+const COMPARED_ROWS: usize = 128;
+
 pub(super) struct Slots {
     slots: Vec<u32>,
     /// All ones, and greater than any row's number.
@@ -49,7 +52,13 @@ impl Slots {
     }
 
     /// The row that has each hash's key, or `NO_ROW`. `same_key` takes a position in `hashes` and a row.
-    pub fn find(&self, hashes: &[u64], same_key: impl Fn(usize, u32) -> bool) -> Vec<u32> {
+    /// `ask_for` is told of rows, and of `NO_ROW`s, shortly before their keys are compared.
+    pub fn find(
+        &self,
+        hashes: &[u64],
+        ask_for: impl Fn(&[u32]),
+        same_key: impl Fn(usize, u32) -> bool,
+    ) -> Vec<u32> {
         let mut found = prefetched(hashes, |hash| (&self.slots, self.home(hash)));
         let mut unsettled = vec![0_u32; hashes.len()];
         let mut count = 0;
@@ -68,9 +77,12 @@ impl Slots {
                 count += usize::from(self.inspect(self.slots[slot], hash, &mut found[position]));
             }
         }
-        for (position, row) in found.iter_mut().enumerate() {
-            if *row != NO_ROW && !same_key(position, *row) {
-                *row = self.search(hashes[position], |row| same_key(position, row)).1;
+        for (rows, first) in found.chunks_mut(COMPARED_ROWS).zip((0..).step_by(COMPARED_ROWS)) {
+            ask_for(rows);
+            for (row, position) in rows.iter_mut().zip(first..) {
+                if *row != NO_ROW && !same_key(position, *row) {
+                    *row = self.search(hashes[position], |row| same_key(position, row)).1;
+                }
             }
         }
         found

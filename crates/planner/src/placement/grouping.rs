@@ -10,6 +10,7 @@ use crate::flow::Flow;
 impl StageGraph {
     pub(super) fn place_aggregate(&mut self, aggregate: &mut Aggregate) -> Option<Flow> {
         let flow = self.place(&mut aggregate.input)?;
+        let flow = flow.with_cost(self.grouping_cost(&aggregate.input, &aggregate.keys, &aggregate.calls));
         let states = aggregate.calls.iter().map(state_types).collect::<Option<Vec<_>>>();
         let states = states.filter(|_| aggregate.phase == AggregatePhase::Complete);
 
@@ -52,7 +53,7 @@ impl StageGraph {
         }
         // This sort is for the window's sake, so each task sorts only its own rows.
         if let Relation::Sort { input, limit: None, .. } = &mut window.input {
-            let flow = self.place(input)?;
+            let flow = self.place(input)?.with_cost(self.sorting_cost(input));
             let flow = self.cluster(input, flow, &window.partition)?;
             let held_bytes = flow.held_bytes.saturating_add(self.bytes(input));
             return Some(Flow { held_bytes, ordered: false, ..flow });

@@ -4,6 +4,7 @@
 //! perhaps one that the call has just started. A walk changes the tree only to start a stage, and
 //! the next walk must find nothing more to do at that spot than to read the stage's output.
 
+mod bloom;
 mod grouping;
 mod join;
 mod order;
@@ -19,6 +20,11 @@ use crate::leaf::{Leaf, Series};
 
 impl StageGraph {
     pub(crate) fn place(&mut self, relation: &mut Relation) -> Option<Flow> {
+        let flow = self.place_operator(relation)?;
+        Some(flow.with_cost(self.own_cost(relation)))
+    }
+
+    fn place_operator(&mut self, relation: &mut Relation) -> Option<Flow> {
         match relation {
             Relation::Scan(Scan { source, .. }) | Relation::Exchange { source, .. } => {
                 self.leaves.get(source).map(|leaf| Flow::reading(*source, leaf))
@@ -117,6 +123,7 @@ impl StageGraph {
 fn side_by_side(flows: &[Flow]) -> Flow {
     flows.iter().fold(Flow::single(0), |mut total, flow| {
         total.work_bytes = total.work_bytes.saturating_add(flow.work_bytes);
+        total.compute_cost = total.compute_cost.saturating_add(flow.compute_cost);
         total.broadcast_bytes = total.broadcast_bytes.saturating_add(flow.broadcast_bytes);
         total.held_bytes = total.held_bytes.saturating_add(flow.held_bytes);
         total.notes.extend_from_slice(&flow.notes);

@@ -16,6 +16,7 @@ impl StageGraph {
     pub(super) fn place_sort(&mut self, relation: &mut Relation) -> Option<Flow> {
         let Relation::Sort { input, keys, limit } = relation else { return None };
         let flow = self.place(input)?;
+        let flow = if limit.is_none() { flow.with_cost(self.sorting_cost(input)) } else { flow };
         let runs = self.output_behind(input).filter(|(_, output)| {
             matches!(&output.partitioning, Partitioning::Sorted { keys: run_keys, .. } if run_keys == keys)
         });

@@ -1,12 +1,13 @@
 //! Filters one side of a join by the other side's keys, before it is grouped or moved.
 //!
 //! The filter is an ordinary semi join, placed as near the scan as the keys can be followed. Its
-//! keys come from a finished stage's winners, so it can never be incomplete. A join whose build side
+//! keys come from a finished stage's winners, so it can never be incomplete. Keys that are too many to
+//! broadcast are replaced by a Bloom filter of them (`bloom`). A join whose build side
 //! is in the same task as its scan needs none of this: the operator passes its keys down itself.
 
 use crossdock_plan::{Expression, Join, JoinKey, JoinKind, Relation, Side};
 
-use super::take;
+use super::{bloom, take};
 use crate::StageGraph;
 
 /// A side that keeps more of its table than this drops too little to pay for a second join.
@@ -18,6 +19,8 @@ pub(super) struct Target {
     columns: Vec<usize>,
     /// Whether there is likely an exchange on the way.
     pub is_behind_exchange: bool,
+    /// The size of the Bloom filter, if the keys themselves are too large.
+    bloom_words: Option<u64>,
 }
 
 impl StageGraph {
@@ -29,8 +32,12 @@ impl StageGraph {
         if join.keys.is_empty() || join.kind.keeps_unmatched(other) || size.kept > MAX_KEPT || already_done {
             return None;
         }
-        let mut target =
-            Target { path: Vec::new(), columns: join.key_columns(other), is_behind_exchange: false };
+        let mut target = Target {
+            path: Vec::new(),
+            columns: join.key_columns(other),
+            is_behind_exchange: false,
+            bloom_words: None,
+        };
         let mut relation = join.side(other);
         while let Some((input, columns)) = follow(relation, &target.columns) {
             target.is_behind_exchange |= self.needs_exchange(relation, input);
@@ -41,7 +48,11 @@ impl StageGraph {
         let key_bytes = size
             .bytes(&join.key_columns(selective).iter().map(|&key| types[key].clone()).collect::<Vec<_>>());
         let copies = self.shape.tasks_for(bytes).min(self.shape.cores.into());
-        let pays = key_bytes <= self.shape.broadcast_bytes / 2 && key_bytes.saturating_mul(copies) <= bytes;
+        let pays = |sent: u64| sent <= self.shape.broadcast_bytes / 2 && sent.saturating_mul(copies) <= bytes;
+        target.bloom_words = (!pays(key_bytes)).then(|| bloom::words_for(size.rows));
+        // A Bloom filter takes two more stages to build, so it must save more.
+        let pays =
+            target.bloom_words.is_none_or(|words| pays(words.saturating_mul(2 * bloom::BYTES_PER_WORD)));
         let has_moved = matches!(relation, Relation::Exchange { .. } | Relation::Shared { .. });
         (pays && bytes > self.shape.task_bytes && !has_moved).then_some(target)
     }
@@ -51,6 +62,14 @@ impl StageGraph {
         self.reducers.insert(self.output_behind(join.side(selective))?.0);
         let whole = self.reopen(join.side(selective))?;
         let (types, key_columns) = (whole.types(), join.key_columns(selective));
+        let join_keys = join.keys.clone();
+        let place = target.path.iter().fold(join.side_mut(selective.other()), |relation, &input| {
+            relation.inputs_mut().swap_remove(input)
+        });
+        if let Some(words) = target.bloom_words {
+            *place = bloom::filtered(take(place), &target.columns, whole, &key_columns, words);
+            return Some(());
+        }
         let right = if key_columns.iter().copied().eq(0..types.len()) {
             whole
         } else {
@@ -59,11 +78,7 @@ impl StageGraph {
             Relation::Project { input: Box::new(whole), columns }
         };
         let key = |(right, key): (usize, &JoinKey)| JoinKey { left: target.columns[right], right, ..*key };
-        let keys = join.keys.iter().enumerate().map(key).collect();
-
-        let place = target.path.iter().fold(join.side_mut(selective.other()), |relation, &input| {
-            relation.inputs_mut().swap_remove(input)
-        });
+        let keys = join_keys.iter().enumerate().map(key).collect();
         let (output, left) = ((0..place.types().len()).collect(), take(place));
         *place = Relation::Join(Box::new(Join {
             left,

@@ -1,4 +1,6 @@
-"""Windows and percentiles over groups so large that the optimiser reads their input twice. The answers are DuckDB's."""
+"""Plans that only large inputs get: windows, percentiles and top-N in two passes, and Bloom filters. The answers are DuckDB's."""
+import json
+
 import duckdb
 import pytest
 
@@ -7,7 +9,8 @@ from harness import Reference, check_answer
 ROWS = """SELECT i AS id, nullif(i % 3, 2) AS part, CASE WHEN i % 11 > 0 THEN (hash(i) % 200000)::INT - 50000 END AS number,
                  CASE WHEN i % 3 < 2 AND i % 7 > 0 THEN exp((hash(i, 1) % 100000) / 5000) END AS skewed,
                  ((hash(i, 2) % 5000) / 100)::DECIMAL(9, 2) AS price, 'kind ' || i % 40 AS kind,
-                 TIMESTAMP '2026-01-01' + to_seconds(hash(i, 3) % 400000) AS seen
+                 TIMESTAMP '2026-01-01' + to_seconds(hash(i, 3) % 400000) AS seen,
+                 'label ' || i AS label, 'note ' || i % 999 AS note, 'tag ' || i % 9 AS tag
           FROM range(800000) t(i)"""
 
 
@@ -15,7 +18,8 @@ ROWS = """SELECT i AS id, nullif(i % 3, 2) AS part, CASE WHEN i % 11 > 0 THEN (h
 def large(cluster, tmp_path_factory):
     folder = tmp_path_factory.mktemp("large")
     (folder / "large_groups").mkdir()
-    duckdb.execute(f"COPY ({ROWS}) TO '{folder}/large_groups/rows.parquet'")
+    for part in range(8):
+        duckdb.execute(f"COPY (FROM ({ROWS}) WHERE id // 100000 = {part}) TO '{folder}/large_groups/{part}.parquet'")
     cluster.query("DROP TABLE IF EXISTS large_groups")
     cluster.load_folders(folder)
     return Reference(folder)
@@ -63,3 +67,38 @@ def test_a_running_total_is_cut_into_ranges(cluster, large, call, source):
 def test_percentiles_of_large_groups_are_selected(cluster, large, sql):
     assert "_order_bucket" in plan_of(cluster, sql)
     check_answer(large, sql, cluster.query(sql))
+
+
+def operators_of(connection, sql):
+    [(document,)] = connection.execute(f"EXPLAIN (ANALYZE, FORMAT JSON) {sql}").fetchall()
+    return [operator | {"tasks": stage["tasks"]} for stage in json.loads(document)["stages"] for operator in stage["operators"]]
+
+
+@pytest.mark.parametrize("rest", ["ORDER BY skewed DESC NULLS LAST, id LIMIT 10", "ORDER BY number NULLS FIRST, id LIMIT 5",
+                                  "WHERE price = 1 ORDER BY seen, id LIMIT 500 OFFSET 20", "WHERE id % 2 < 0 ORDER BY seen LIMIT 1"])
+def test_a_top_n_of_wide_rows_reads_its_key_first(cluster, large, rest):
+    sql = f"SELECT * FROM large_groups {rest}"
+    with cluster.connect() as connection:
+        scans = [each["description"] for each in operators_of(connection, sql) if each["description"].startswith("Scan")]
+    assert len(scans) == 2 and "kind" not in scans[0], scans
+    check_answer(large, sql, cluster.query(sql))
+
+
+def test_keys_that_are_too_many_to_broadcast_make_a_bloom_filter(cluster, large):
+    sql = "SELECT count(*), sum(a.number), max(a.note) FROM large_groups a JOIN large_groups b ON a.label = b.label WHERE b.kind = 'kind 7'"
+    with cluster.connect() as connection:
+        connection.execute("SET crossdock.broadcast_bytes = '256kB'; SET crossdock.task_bytes = '8MB'")
+        [tested] = [each for each in operators_of(connection, sql) if each["description"].startswith("Semi join") and "_bloom" in each["description"]]
+        assert 20_000 <= tested["rows"] < 80_000
+        check_answer(large, sql, connection.execute(sql).fetchall())
+
+
+def test_the_tasks_on_a_worker_share_a_broadcast_hash_table(start_cluster):
+    cluster = start_cluster(workers=1, cores=4)
+    sql = """SELECT count(*), sum(n) FROM generate_series(1, 40000000) a(i)
+             JOIN (SELECT j * 3 AS j, max(j) AS n FROM generate_series(1, 300000) s(j) GROUP BY 1) b ON i = j"""
+    with cluster.connect() as connection:
+        assert connection.execute(sql).fetchall() == [(300_000, 300_000 * 300_001 // 2)]
+        operators = operators_of(connection, sql)
+    build_side = max((each for each in operators if each["description"].startswith("Stage")), key=lambda each: each["tasks"])
+    assert build_side["tasks"] >= 4 and 300_000 <= build_side["rows"] < 300_000 * build_side["tasks"]

@@ -1,0 +1,73 @@
+//! Guesses at the CPU time that operators add to that of reading their input.
+//!
+//! Reading a decoded byte takes about a nanosecond, so these are in the unit of a flow's `work_bytes`.
+//! They only make a small stage spread over idle cores, so being wrong by half does little harm.
+
+use crossdock_plan::{AggregateCall, Expression, ExpressionKind, Relation};
+
+use crate::StageGraph;
+
+const SORT_PER_ROW: f64 = 60.0;
+const WINDOW_CALL_PER_ROW: f64 = 30.0;
+const FIXED_KEY_PER_ROW: f64 = 4.0;
+const TEXT_KEY_PER_ROW: f64 = 15.0;
+const AGGREGATE_CALL_PER_ROW: f64 = 1.0;
+
+/// An operator that is cheaper than this is not worth an estimate of its rows.
+const LEAST_PER_ROW: f64 = 8.0;
+
+impl StageGraph {
+    /// What the top operator of `relation` costs, in nanoseconds.
+    pub(crate) fn own_cost(&self, relation: &Relation) -> u64 {
+        let per_row = match relation {
+            Relation::Scan(scan) => {
+                let per_row: f64 = scan.filter.iter().map(expression_cost).sum();
+                return (per_row * self.leaf_size(scan.source).rows) as u64;
+            }
+            Relation::Filter { predicate, .. } => expression_cost(predicate),
+            Relation::Project { columns, .. } => columns.iter().map(expression_cost).sum(),
+            Relation::Window(window) => WINDOW_CALL_PER_ROW * window.calls.len() as f64,
+            _ => 0.0,
+        };
+        self.cost_for_each_row(relation, per_row)
+    }
+
+    /// What grouping `input` by its columns `keys` costs.
+    pub(crate) fn grouping_cost(&self, input: &Relation, keys: &[usize], calls: &[AggregateCall]) -> u64 {
+        let types = input.types();
+        let of_key =
+            |&key: &usize| if types[key].is_primitive() { FIXED_KEY_PER_ROW } else { TEXT_KEY_PER_ROW };
+        let values = calls.iter().flat_map(|call| call.arguments.iter().chain(&call.filter));
+        let of_calls = values.map(expression_cost).sum::<f64>() + AGGREGATE_CALL_PER_ROW * calls.len() as f64;
+        self.cost_for_each_row(input, keys.iter().map(of_key).sum::<f64>() + of_calls)
+    }
+
+    pub(crate) fn sorting_cost(&self, input: &Relation) -> u64 {
+        self.cost_for_each_row(input, SORT_PER_ROW)
+    }
+
+    fn cost_for_each_row(&self, relation: &Relation, per_row: f64) -> u64 {
+        if per_row < LEAST_PER_ROW { 0 } else { (per_row * self.estimate(relation).rows) as u64 }
+    }
+}
+
+/// For each row.
+fn expression_cost(expression: &Expression) -> f64 {
+    let has_text = || expression.operands.iter().chain([expression]).any(|value| value.data_type.is_string());
+    let own = match &expression.kind {
+        ExpressionKind::Column(_) | ExpressionKind::Literal(_) => 0.0,
+        ExpressionKind::Call { function, .. }
+            if ["regexp", "md5", "sha"].iter().any(|name| function.starts_with(name)) =>
+        {
+            150.0
+        }
+        ExpressionKind::Call { .. } | ExpressionKind::Cast { .. } | ExpressionKind::Like { .. }
+            if has_text() =>
+        {
+            25.0
+        }
+        ExpressionKind::Call { .. } => 5.0,
+        _ => 0.5,
+    };
+    own + expression.operands.iter().map(expression_cost).sum::<f64>()
+}
