@@ -1,9 +1,18 @@
 """Bits flip in stored files. Each read then gives the right answer, or XX001 with the file's name."""
+import os
+import random
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
 import duckdb
+import psycopg
 import pyarrow.parquet as pq
 import pytest
 
 ROWS = "SELECT n AS id, md5(n::text) AS name, n % 7 AS kind, ARRAY[n, n + 1] AS pair FROM generate_series(1, 30000) AS s(n)"
+# Each test of random flips makes this many. Any seed must pass, so each run has a new one.
+FLIPS = int(os.environ.get("FLIPS", 120))
+SEED = int(os.environ.get("SEED", random.randrange(1 << 32)))
 
 
 def flip(path, bit):
@@ -12,6 +21,72 @@ def flip(path, bit):
         byte = file.read(1)[0]
         file.seek(bit // 8)
         file.write(bytes([byte ^ 1 << bit % 8]))
+
+
+def flip_at_random(path, rng):
+    """Returns the bit. A third of the flips go to the last kilobyte, where a Parquet file has its footer."""
+    bits = path.stat().st_size * 8
+    bit = rng.randrange(max(0, bits - 8192) if rng.random() < 1 / 3 else 0, bits)
+    flip(path, bit)
+    return bit
+
+
+def restart_without_caches(cluster):
+    for node in cluster.coordinator, *cluster.workers:
+        node.kill(wipe_disk=node is not cluster.coordinator)
+    return cluster.restore()
+
+
+def test_flipped_bits_in_data_and_metadata_give_no_wrong_answer(start_cluster, tmp_path):
+    cluster, rng, outcomes = start_cluster(workers=1), random.Random(SEED), Counter()
+    rows = ROWS.replace("30000", "3000")
+    duckdb.execute(f"COPY ({rows}) TO '{tmp_path}/0.parquet' (COMPRESSION zstd)")
+    pq.write_table(duckdb.sql(rows).to_arrow_table(), tmp_path / "1.parquet", compression="none", write_page_index=True)
+    duckdb.execute(f"COPY (SELECT id, name, kind, pair::text AS pair FROM ({rows})) TO '{tmp_path}/2.csv'")
+    sources = [*sorted(tmp_path.iterdir()), None]
+    # Caches would hide a flip, so each round damages many tables at once, and then restarts the nodes.
+    files = {}
+    for number in range(40):
+        table, source, before = f"t{number}", sources[number % len(sources)], cluster.table_files()
+        cluster.load(table, source) if source else cluster.query(f"CREATE TABLE {table} AS {rows}")
+        files[table] = sorted(cluster.table_files() - before)
+    questions = ["SELECT * FROM {} ORDER BY id", "SELECT count(*), max(id) FROM {} WHERE id > 2500"]
+    answers = {(table, sql): cluster.query(sql.format(table)) for table in files for sql in questions}
+
+    def outcome_of(table, damaged):
+        outcome = "exact"
+        for sql in questions:
+            try:
+                assert cluster.query(sql.format(table)) == answers[table, sql], (SEED, damaged)
+            except psycopg.errors.DataCorrupted as error:
+                assert damaged.name in str(error), (SEED, damaged)
+                outcome = "XX001"
+        return damaged.suffix, outcome
+
+    for _ in range(0, FLIPS, len(files)):
+        victims = {table: rng.choices(paths, [4 if path.suffix == ".parquet" else 1 for path in paths])[0] for table, paths in files.items()}
+        bits = {table: flip_at_random(path, rng) for table, path in victims.items()}
+        restart_without_caches(cluster)
+        with ThreadPoolExecutor(len(files)) as threads:
+            outcomes.update(threads.map(outcome_of, victims, victims.values()))
+        for table, path in victims.items():
+            flip(path, bits[table])
+    print(sorted(outcomes.items()))
+    assert outcomes[".parquet", "XX001"] and outcomes[".avro", "XX001"] + outcomes[".json", "XX001"]
+
+
+def test_a_flipped_bit_in_the_catalogs_root_stops_the_coordinator(start_cluster):
+    cluster, rng = start_cluster(workers=0), random.Random(SEED)
+    cluster.query("CREATE VIEW price AS SELECT 1234567 AS cents")
+    cluster.coordinator.kill()
+    root = cluster.stores[0].dir / "objects/catalog/root.json"
+    after_the_checksums_name = range(8 * root.read_bytes().index(b":"), 8 * root.stat().st_size)
+    for bit in [8 * root.read_bytes().index(b"1234567"), *rng.sample(after_the_checksums_name, FLIPS // 40)]:
+        flip(root, bit)
+        assert cluster.coordinator.start().wait() != 0
+        assert "root.json is damaged" in cluster.coordinator.log().splitlines()[-1], (SEED, bit)
+        flip(root, bit)
+    assert cluster.restore().value("SELECT cents FROM price") == 1234567
 
 
 def test_other_readers_accept_our_files_and_their_page_crcs(start_cluster, tmp_path):

@@ -1,5 +1,8 @@
 """No lock-in: PyIceberg reads our tables and we read its tables, through the REST catalog."""
+import contextlib
 import datetime
+import http.client
+import urllib.parse
 from decimal import Decimal
 
 import boto3
@@ -210,3 +213,37 @@ def test_the_catalog_and_its_files_keep_to_a_users_role(cluster):
             output.write(b"mine")
     with pytest.raises(OSError):
         writer.new_input("s3://crossdock/catalog/root.json").open()
+
+
+def test_no_writer_can_change_what_a_version_holds(start_cluster):
+    cluster = start_cluster(workers=1)
+    table = catalog_of(cluster).create_table("public.ledger", pa.schema([("amount", pa.int64())]))
+    table.append(pa.table({"amount": [1, 2, 3]}))
+    table.overwrite(pa.table({"amount": [4]}))
+    cluster.query("ALTER TABLE ledger ADD COLUMN note text")
+    table.refresh()
+    settings = table.io.properties
+    bucket = boto3.client("s3", "us-east-1", endpoint_url=cluster.http_url, aws_access_key_id=settings["s3.access-key-id"],
+                          aws_secret_access_key=settings["s3.secret-access-key"])
+    key_of = lambda url: url.removeprefix("s3://crossdock/")
+    first = min(table.snapshots(), key=lambda snapshot: snapshot.sequence_number)
+    [manifest] = first.manifests(table.io)
+    [entry] = manifest.fetch_manifest_entry(table.io)
+    for url in table.metadata_location, first.manifest_list, manifest.manifest_path, entry.data_file.file_path:
+        with pytest.raises(bucket.exceptions.ClientError, match="AccessDenied"):
+            bucket.delete_object(Bucket="crossdock", Key=key_of(url))
+    assert cluster.value("SELECT sum(amount) FROM ledger FOR VERSION AS OF 1") == 6
+
+    # An upload that began while the key was free must not replace one that ended first.
+    place = {"Bucket": "crossdock", "Key": f"{key_of(table.location())}/data/raced.parquet"}
+    url = urllib.parse.urlsplit(bucket.generate_presigned_url("put_object", place))
+    with contextlib.closing(http.client.HTTPConnection(url.netloc)) as slow:
+        slow.request("PUT", f"{url.path}?{url.query}", b"l", {"Content-Length": "4", "Expect": "100-continue"})
+        assert slow.sock.recv(100).startswith(b"HTTP/1.1 100")
+        bucket.put_object(**place, Body=b"first")
+        slow.send(b"ate")
+        assert slow.getresponse().status == 412
+    assert bucket.get_object(**place)["Body"].read() == b"first"
+    # No version has that file, so it may go.
+    bucket.delete_object(**place)
+    assert not any(path.name == "raced.parquet" for path in cluster.table_files())

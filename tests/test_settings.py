@@ -78,7 +78,7 @@ def test_logs_can_be_json_and_hold_no_secret(start_cluster):
 def test_a_worker_remembers_its_cluster_across_a_restart(start_cluster):
     cluster = start_cluster(workers=1)
     [worker] = cluster.workers
-    old_id = (worker.dir / "cluster-id").read_text().strip()
+    old_id = (worker.dir / "cluster-id").read_text().split()[0]
     for node in cluster.nodes:
         node.kill(wipe_disk=node is not worker)
     for node in cluster.nodes:

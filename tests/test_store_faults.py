@@ -142,6 +142,36 @@ def test_a_full_disk_fails_the_query_that_needs_it_and_frees_its_space(start_clu
     assert cluster.value("SELECT count(DISTINCT order_id) FROM orders") == 60_000
 
 
+def test_tables_can_be_dropped_and_a_coordinator_started_on_a_disk_that_is_wholly_full(start_cluster, small_disk):
+    cluster = start_cluster(start=False, workers=1)
+    cluster.stores[0].dir = small_disk / "store"
+    cluster.restore().query("CREATE TABLE kept AS SELECT 1 AS n; INSERT INTO kept VALUES (2)")
+    cluster.query("CREATE TABLE large AS SELECT md5(n::text) FROM generate_series(1, 300000) AS s(n)")
+    with pytest.raises(OSError), open(small_disk / "another program's", "wb", buffering=0) as file:
+        while True:
+            file.write(bytes(4096))
+    with pytest.raises(psycopg.errors.DiskFull):
+        cluster.query("INSERT INTO kept VALUES (3)")
+    cluster.stores[0].restart()
+    cluster.coordinator.restart()
+    cluster.restore().query("CALL expire_versions(kept, 1); DROP TABLE large")
+    wait_until(lambda: shutil.disk_usage(small_disk).free > 4 << 20, "the dropped table's files to go")
+    cluster.query("INSERT INTO kept VALUES (3)")
+    assert cluster.value("SELECT sum(n) FROM kept") == 6
+
+
+def test_a_runaway_write_leaves_room_for_small_ones(start_cluster, small_disk):
+    cluster = start_cluster(start=False)
+    cluster.stores[0].dir = small_disk / "store"
+    cluster.restore().query("CREATE TABLE notes (n bigint)")
+    endless = "CREATE TABLE runaway AS SELECT md5(n::text) FROM generate_series(1, 100000000) AS s(n)"
+    runaway = Running(cluster, endless, {"crossdock.task_bytes": 1 << 20})
+    while not runaway.is_done():
+        cluster.query("INSERT INTO notes VALUES (1); CALL expire_versions(notes, 1)")
+    with pytest.raises(psycopg.errors.DiskFull):
+        runaway.rows()
+
+
 def test_one_query_cannot_spool_without_limit(start_cluster):
     cluster = start_cluster(coordinator_options=["--spool-limit", "32MiB"])
     # No task of this would ever end.

@@ -3,14 +3,14 @@ import shutil
 import socket
 import ssl
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import adbc_driver_manager as adbc
-import boto3
 import psycopg
 import pytest
 from harness import require, wait_until
 from harness.clients import Wire, flight, http, message, new_user, silent_query, state_of, wait_for_state
-from harness.cluster import preloading
+from harness.clock import ShiftedClock
 from psycopg import errors
 
 
@@ -53,6 +53,24 @@ def test_users_may_change_their_own_password_and_nothing_else(cluster):
     assert with_token() == 401
     with pytest.raises(psycopg.OperationalError):
         cluster.connect(name, password)
+
+
+def test_a_new_password_ends_the_sessions_and_queries_of_the_old_one(cluster):
+    name, password = new_user(cluster, "write")
+    sql = silent_query()
+    with cluster.connect(name, password) as thief, cluster.connect(name, password) as busy, \
+            cluster.connect(name, password) as owner, ThreadPoolExecutor() as threads:
+        running = threads.submit(busy.execute, sql)
+        wait_for_state(cluster, sql, "running")
+        owner.execute(f"ALTER USER {name} PASSWORD 'a new one'")
+        try:
+            assert isinstance(running.exception(timeout=30), errors.QueryCanceled)
+        finally:
+            busy.cancel()
+        for attempt in "SELECT 1", f"ALTER USER {name} PASSWORD '{password}'":
+            with pytest.raises(errors.InvalidPassword, match="has been changed"):
+                thief.execute(attempt)
+        assert owner.execute("SELECT 1").fetchone() == (1,)
 
 
 def test_a_change_reaches_sessions_that_are_open(cluster):
@@ -179,34 +197,14 @@ def test_a_store_that_requires_tls(start_cluster, harrowgate, reference):
     assert "refused a client without TLS" in cluster.stores[0].log()
 
 
-# Moves the time of day on by as many hours as a file has bytes.
-SHIFTED_CLOCK = """
-#include <stdlib.h>
-#include <sys/stat.h>
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t clock, struct timespec *time) {
-    struct stat file;
-    int outcome = syscall(SYS_clock_gettime, clock, time);
-    if (clock == CLOCK_REALTIME && stat(getenv("HOURS"), &file) == 0) time->tv_sec += 3600 * file.st_size;
-    return outcome;
-}
-"""
-
-
-def test_a_token_ends_after_a_day_or_with_its_coordinator(start_cluster, moto, tmp_path):
-    """Our own stores would refuse a coordinator whose clock is a day ahead."""
-    hours = tmp_path / "hours"
-    boto3.client("s3", "us-east-1", endpoint_url=moto, aws_access_key_id="key", aws_secret_access_key="secret").create_bucket(Bucket="tokens")
-    cluster = start_cluster(workers=0, store_urls=["s3://tokens"], environment={
-        "AWS_ENDPOINT_URL": moto, "AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret",
-        "HOURS": str(hours), **preloading(tmp_path, SHIFTED_CLOCK)})
+def test_a_token_ends_after_a_day_or_with_its_coordinator(start_cluster, tmp_path):
+    clock = ShiftedClock(tmp_path)
+    cluster = start_cluster(workers=0, environment=clock.environment)
     new_token = lambda: http(f"{cluster.http_url}/api/login", ("admin", cluster.password), "")[1]["token"]
     status_with = lambda token: http(f"{cluster.http_url}/api/workers", headers={"Authorization": f"Bearer {token}"})[0]
     token = new_token()
     for passed, status in (23, 200), (24, 401):
-        hours.write_bytes(bytes(passed))
+        clock.move_to(minutes=60 * passed)
         assert status_with(token) == status
     assert status_with(token := new_token()) == 200
     cluster.coordinator.restart()

@@ -54,6 +54,11 @@ def token_of(cluster, login):
     return clients.http(f"{cluster.http_url}/api/login", login, "")[1]["token"]
 
 
+def s3_key_of(cluster, login):
+    config = clients.http(cluster.http_url + TABLE, login)[1]["config"]
+    return config["s3.access-key-id"], config["s3.secret-access-key"]
+
+
 def data_file(cluster):
     [path] = [path for path in cluster.table_files() if path.suffix == ".parquet"]
     return str(path.relative_to(cluster.stores[0].dir / "objects"))
@@ -96,8 +101,16 @@ def test_buckets_without_a_true_signature(target):
                 client = s3(f"http://{host}:{port}", "crossdock", secret, signature)
                 refused(client.get_object, Key=key)
                 refused(client.delete_object, Key=key)
-    token = token_of(target, ("admin", target.password))
-    refused(s3(target.store_urls[0], token, token).get_object, Key=key)
+    refused(s3(target.store_urls[0], *s3_key_of(target, ("admin", target.password))).get_object, Key=key)
+
+
+def test_a_presigned_url_gives_away_no_login_and_no_key(target):
+    key_id, secret = s3_key_of(target, ("admin", target.password))
+    url = s3(target.http_url, key_id, secret).generate_presigned_url("get_object", {"Bucket": "crossdock", "Key": data_file(target)})
+    assert key_id in url and secret not in url and clients.open_http(url).status == 200
+    refused(s3(target.http_url, key_id, key_id).get_object, Key=data_file(target))
+    for token in key_id, secret, f"{key_id}.{secret}":
+        assert ask(target.host, target.http_port, "GET", "/api/queries", Authorization=f"Bearer {token}")[0] == 401
 
 
 def test_a_stranger_cannot_make_a_node_hold_an_upload(target):
@@ -170,8 +183,7 @@ def test_a_reader_changes_nothing_and_reads_no_file(target):
 def test_the_tables_bucket_leads_nowhere_else(target):
     key = data_file(target)
     for role in "read", "write":
-        token = token_of(target, new_user(target, role))
-        bucket = s3(target.http_url, token, token)
+        bucket = s3(target.http_url, *s3_key_of(target, new_user(target, role)))
         assert bucket.get_object(Bucket="crossdock", Key=key)["Body"].read(4) == b"PAR1"
         for path in OUTSIDE:
             refused(bucket.get_object, Key=path)

@@ -9,7 +9,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use iceberg::spec::{NestedField, NestedFieldRef, TableMetadata, UnboundPartitionSpec};
 
 use crate::fit::widens;
-use crate::layout::{NewColumn, built, name_mapping, schema_of, with_name_mapping};
+use crate::layout::{NewColumn, built, changing, name_mapping, schema_of, with_name_mapping};
 use crate::types::{from_iceberg, to_iceberg};
 
 /// Properties are in the metadata, which is rewritten by each of the table's commits.
@@ -59,10 +59,10 @@ impl TableChange {
             Self::Property { key, value: Some(value) } => {
                 check_length(value)?;
                 let property = HashMap::from([(key.clone(), value.clone())]);
-                return built(metadata.into_builder(None).set_properties(property));
+                return built(changing(metadata, None)?.set_properties(property));
             }
             Self::Property { key, value: None } => {
-                return built(metadata.into_builder(None).remove_properties(std::slice::from_ref(key)));
+                return built(changing(metadata, None)?.remove_properties(std::slice::from_ref(key)));
             }
             Self::MapNames => {
                 let known = name_mapping(&metadata)?;
@@ -70,11 +70,11 @@ impl TableChange {
             }
             Self::AllowUnpartitioned => {
                 let spec = UnboundPartitionSpec::builder().build();
-                return built(metadata.into_builder(None).add_partition_spec(spec));
+                return built(changing(metadata, None)?.add_partition_spec(spec));
             }
         }
         let known = name_mapping(&metadata)?;
-        let changed = built(metadata.into_builder(None).add_current_schema(schema_of(fields)?))?;
+        let changed = built(changing(metadata, None)?.add_current_schema(schema_of(fields)?))?;
         if known.is_some() { with_name_mapping(changed, known) } else { Ok(changed) }
     }
 }

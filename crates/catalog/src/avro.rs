@@ -67,10 +67,10 @@ fn decompress(codec: &[u8], block: &[u8], content: &mut Vec<u8>) -> Result<()> {
         b"deflate" => Box::new(flate2::bufread::DeflateDecoder::new(block)),
         b"zstandard" => Box::new(zstd::Decoder::with_buffer(block)?),
         b"snappy" => {
-            // A checksum follows the compressed bytes.
-            let (block, _) = block.split_last_chunk::<4>().ok_or_else(damaged)?;
+            let (block, crc) = block.split_last_chunk::<4>().ok_or_else(damaged)?;
             let fits = snap::raw::decompress_len(block).is_ok_and(|length| length < LARGEST_CONTENT_BYTES);
             let whole = fits.then(|| snap::raw::Decoder::new().decompress_vec(block).ok()).flatten();
+            let whole = whole.filter(|whole| crc32fast::hash(whole).to_be_bytes() == *crc);
             Box::new(std::io::Cursor::new(whole.ok_or_else(damaged)?))
         }
         _ => {

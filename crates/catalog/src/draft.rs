@@ -181,7 +181,7 @@ impl Draft {
         let expired = retention.map_or_else(Vec::new, |retention| retention.due(&layout));
 
         let previous = pointer.map(|pointer| files.storage.url_of(&pointer.metadata));
-        let builder = layout.into_builder(previous);
+        let builder = crate::layout::changing(layout, previous)?;
         let (path, metadata) = match &snapshot {
             Some(snapshot) => snapshot.write(builder, &expired).await?,
             None => {

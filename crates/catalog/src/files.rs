@@ -14,13 +14,17 @@ use iceberg::io::FileIO;
 use iceberg::spec::{
     FormatVersion, ManifestEntry, ManifestFile, ManifestList, ManifestListWriter, ManifestMetadata,
     ManifestStatus, ManifestWriter, ManifestWriterBuilder, PartitionSpec, SchemaRef, Snapshot, TableMetadata,
+    Type,
 };
 use parking_lot::Mutex;
 use uuid::Uuid;
 
+use crate::checksum;
 use crate::manifest::Manifest;
 
 pub(crate) const METADATA_SUFFIX: &str = "metadata.json";
+/// Deeper types make JSON that we could write but not read back.
+const DEEPEST_TYPE: usize = 32;
 const CONCURRENT_DELETIONS: usize = 16;
 const MANIFEST_CACHE_BYTES: usize = 1 << 30;
 
@@ -69,17 +73,24 @@ impl Files {
             return Ok(bytes);
         }
         let (store, path) = self.storage.resolve(url)?;
-        store.get(path).await
+        checksum::verify(url, store.get(path).await?)
     }
 
     pub async fn metadata(&self, path: &str) -> Result<TableMetadata> {
-        serde_json::from_slice(&self.get(path).await?).map_err(|error| damaged(path, error))
+        serde_json::from_slice(&checksum::verify(path, self.get(path).await?)?)
+            .map_err(|error| damaged(path, error))
     }
 
     pub async fn write_metadata(&self, path: &str, metadata: &TableMetadata) -> Result<()> {
+        let mut fields = metadata.schemas_iter().flat_map(|schema| schema.as_struct().fields());
+        if fields.any(|field| depth_of(&field.field_type) > DEEPEST_TYPE) {
+            return Err(
+                ErrorKind::TooComplex.with(format!("a column may be nested at most {DEEPEST_TYPE} deep"))
+            );
+        }
         let bytes = serde_json::to_vec(metadata)
             .map_err(|error| ErrorKind::InvalidArgument.with(error.to_string()))?;
-        self.put(path, bytes.into()).await
+        self.put(path, checksum::add(&bytes)).await
     }
 
     /// For metadata that comes with no snapshot of ours. Returns the new file's path.
@@ -114,7 +125,7 @@ impl Files {
             writer.close().await?;
             memory.new_input(url)?.read().await
         };
-        self.put(path_of(&self.storage, url)?, encode.await.map_err(refused)?).await
+        self.put(path_of(&self.storage, url)?, checksum::add(&encode.await.map_err(refused)?)).await
     }
 
     pub async fn manifest(&self, url: &str) -> Result<Arc<Manifest>> {
@@ -176,8 +187,10 @@ impl Files {
             Ok((writer.write_manifest_file().await?, memory.new_input(&url)?.read().await?))
         };
         let encoded = tokio::task::spawn_blocking(move || runtime.block_on(encode)).await;
-        let (manifest, bytes) =
+        let (mut manifest, bytes): (ManifestFile, Bytes) =
             encoded.map_err(|error| ErrorKind::Internal.with(error.to_string()))?.map_err(refused)?;
+        let bytes = checksum::add(&bytes);
+        manifest.manifest_length = bytes.len() as i64;
         self.put(&path, bytes).await?;
         Ok(manifest)
     }
@@ -196,6 +209,17 @@ fn add_entry(writer: &mut ManifestWriter, entry: ManifestEntry) -> iceberg::Resu
         (_, None) => {
             Err(iceberg::Error::new(iceberg::ErrorKind::DataInvalid, "a file has no sequence number"))
         }
+    }
+}
+
+fn depth_of(stored: &Type) -> usize {
+    1 + match stored {
+        Type::Struct(members) => {
+            members.fields().iter().map(|member| depth_of(&member.field_type)).max().unwrap_or(0)
+        }
+        Type::List(list) => depth_of(&list.element_field.field_type),
+        Type::Map(map) => depth_of(&map.key_field.field_type).max(depth_of(&map.value_field.field_type)),
+        _ => 0,
     }
 }
 

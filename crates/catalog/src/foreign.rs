@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::Catalog;
 use crate::append::new_table_folder;
 use crate::files::path_of;
-use crate::layout::built;
+use crate::layout::{built, changing};
 use crate::names::check_name;
 
 #[derive(Deserialize)]
@@ -96,7 +96,7 @@ impl Catalog {
                 commit
                     .updates
                     .into_iter()
-                    .try_fold(before.into_builder(Some(previous)), |builder, update| update.apply(builder)),
+                    .try_fold(changing(before, Some(previous))?, |builder, update| update.apply(builder)),
             )?;
             if after.location() != location {
                 return Err(ErrorKind::Unsupported.with("a table cannot be moved"));

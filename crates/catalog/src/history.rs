@@ -8,7 +8,7 @@ use crossdock_protocol::Result;
 use iceberg::spec::TableMetadata;
 
 use crate::Catalog;
-use crate::layout::{built, name_mapping, with_name_mapping};
+use crate::layout::{built, changing, name_mapping, with_name_mapping};
 use crate::names::{changed_meanwhile, missing, not_a_table};
 use crate::root::Pointer;
 
@@ -101,7 +101,7 @@ impl Catalog {
         let update = self.update_table(name, |metadata, previous| {
             let expired = Retention { versions: keep, milliseconds: 0 }.expired(&metadata);
             expired_count = expired.len();
-            built(Ok(metadata.into_builder(Some(previous)).remove_snapshots(&expired)))
+            built(Ok(changing(metadata, Some(previous))?.remove_snapshots(&expired)))
         });
         update.await?;
         Ok(expired_count)

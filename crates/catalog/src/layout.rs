@@ -2,13 +2,15 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{Literal, PartitionKey, TableColumn, Transform};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use iceberg::spec::{
-    FormatVersion, MappedField, NameMapping, NestedField, NestedFieldRef, PartitionSpec, Schema, SortOrder,
-    TableMetadata, TableMetadataBuilder, Transform as IcebergTransform, Type, UnboundPartitionSpec,
+    FormatVersion, MappedField, NameMapping, NestedField, NestedFieldRef, Operation, PartitionSpec, Schema,
+    Snapshot, SortOrder, Summary, TableMetadata, TableMetadataBuilder, Transform as IcebergTransform, Type,
+    UnboundPartitionSpec,
 };
 
 use crate::KEEP_VERSIONS;
@@ -62,6 +64,25 @@ impl TableDefinition {
         properties.entry(KEEP_VERSIONS.to_owned()).or_insert_with(|| USUAL_VERSIONS_KEPT.to_string());
         built(TableMetadataBuilder::new(schema, spec.build(), order, location, FormatVersion::V2, properties))
     }
+}
+
+/// Begins a change to `metadata`, whose own URL is `previous`.
+///
+/// The `iceberg` crate dates a change by this machine's clock, and then refuses it if the table's last change
+/// is more than a minute later. Adding a snapshot and removing it again is the only way to give it another date.
+pub(crate) fn changing(metadata: TableMetadata, previous: Option<String>) -> Result<TableMetadataBuilder> {
+    let last_change = UNIX_EPOCH + Duration::from_millis(metadata.last_updated_ms().max(0) as u64);
+    if last_change <= SystemTime::now() {
+        return Ok(metadata.into_builder(previous));
+    }
+    let placeholder = Snapshot::builder()
+        .with_snapshot_id(i64::MAX)
+        .with_sequence_number(metadata.last_sequence_number())
+        .with_timestamp_ms(metadata.last_updated_ms())
+        .with_manifest_list("")
+        .with_summary(Summary { operation: Operation::Append, additional_properties: HashMap::new() });
+    let builder = metadata.into_builder(previous).add_snapshot(placeholder.build()).map_err(refused)?;
+    Ok(builder.remove_snapshots(&[i64::MAX]))
 }
 
 pub(crate) fn built(builder: iceberg::Result<TableMetadataBuilder>) -> Result<TableMetadata> {
@@ -194,7 +215,7 @@ pub(crate) fn with_name_mapping(
     let known = known.map_or_else(Vec::new, |known| known.fields().to_vec());
     let mapped = with_names(known, metadata.current_schema().as_struct().fields().iter().collect())?;
     let property = (NAME_MAPPING.to_owned(), serde_json::json!(NameMapping::new(mapped)).to_string());
-    built(metadata.into_builder(None).set_properties(HashMap::from([property])))
+    built(changing(metadata, None)?.set_properties(HashMap::from([property])))
 }
 
 fn with_names(mut mapped: Vec<MappedField>, fields: Vec<&NestedFieldRef>) -> Result<Vec<MappedField>> {

@@ -8,11 +8,13 @@
 //! A read goes from [`Catalog::pin`] through `version` to `table`, which prunes by `outline`, `manifest`,
 //! `partitions` and `top`, and finds in `deletes` what has been deleted. A write goes from `append` into a
 //! `transaction`, which keeps a `draft` of each table, and then through `commit` and `snapshot` to `root`.
-//! `sweep` deletes the files that no version needs.
+//! `sweep` deletes the files that no version needs. `checksum` and `rollback` make sure that what is read
+//! is what was last written.
 
 mod alter;
 mod append;
 mod avro;
+mod checksum;
 mod commit;
 mod definitions;
 mod deletes;
@@ -22,6 +24,7 @@ mod expiry;
 mod files;
 mod fit;
 mod foreign;
+mod foreign_files;
 mod history;
 mod layout;
 mod locks;
@@ -29,6 +32,7 @@ mod manifest;
 mod names;
 mod outline;
 mod partitions;
+mod rollback;
 mod root;
 mod snapshot;
 mod stores;
@@ -45,14 +49,16 @@ pub use alter::{ColumnChange, TableChange};
 pub use append::{Append, Rewrite};
 use crossdock_datafile::{Cache, Reader};
 use crossdock_plan::{AsOf, TableRef};
-use crossdock_protocol::{ClusterId, Epoch, Result};
-use crossdock_resources::AbortOnDropHandle;
+use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Result};
+use crossdock_resources::{AbortOnDropHandle, essential};
 use crossdock_storage::Storage;
 pub use crossdock_storage::TABLES_FOLDER;
 pub use definitions::Kind;
 use files::Files;
 pub use foreign::{ForeignCommit, ForeignCreation, ForeignTable};
-use futures::future::BoxFuture;
+use foreign_files::LiveFiles;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join};
 pub use history::{KEEP_SECONDS, KEEP_VERSIONS, PastVersion};
 pub use layout::{NewColumn, TableDefinition};
 pub use locks::TableLock;
@@ -66,6 +72,7 @@ use version::Version;
 pub const DEFAULT_SCHEMA: &str = "public";
 
 const VERSION_CACHE_BYTES: usize = 128 << 20;
+const LIVE_FILES_CACHE_BYTES: usize = 64 << 20;
 /// Only the part of a reader's cache that is for footers is used here.
 const READER_CACHE_BYTES: usize = 512 << 20;
 
@@ -73,7 +80,7 @@ const READER_CACHE_BYTES: usize = 512 << 20;
 #[derive(Clone)]
 pub struct Catalog {
     shared: Arc<Shared>,
-    _sweeper: Arc<AbortOnDropHandle<()>>,
+    _background: Arc<AbortOnDropHandle<()>>,
 }
 
 struct Shared {
@@ -81,25 +88,29 @@ struct Shared {
     files: Files,
     /// By metadata file, and by the version asked for.
     versions: Cache<(String, Option<AsOf>), Arc<Version>>,
+    /// By metadata file.
+    live_files: Cache<String, Arc<LiveFiles>>,
     writers: sweep::Writers,
     rewrites: locks::TableLocks,
 }
 
 impl Catalog {
     /// Takes the next epoch, after which no earlier coordinator can commit. Stores that are not
-    /// those of the `remembered` cluster are refused with `Configuration`.
-    pub async fn open(storage: Storage, remembered: Option<ClusterId>) -> Result<Self> {
+    /// those of the `remembered` cluster, or are older, are refused with `Configuration`.
+    pub async fn open(storage: Storage, remembered: Option<Checkpoint>) -> Result<Self> {
         let shared = Arc::new(Shared {
             ledger: Ledger::take_over(&storage, remembered).await?,
             files: Files::new(storage.clone(), Reader::new(storage, READER_CACHE_BYTES)),
             versions: Cache::new(VERSION_CACHE_BYTES, |version| version.memory_bytes()),
+            live_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
             writers: sweep::Writers::default(),
             rewrites: locks::TableLocks::default(),
         });
         // No write that an earlier coordinator began can commit any more.
         sweep::abort_uploads_in(&shared, &[TABLES_FOLDER]).await;
-        let sweeper = crossdock_resources::spawn(sweep::run(shared.clone()));
-        Ok(Self { shared, _sweeper: Arc::new(sweeper) })
+        let background = join(sweep::run(shared.clone()), rollback::keep_marks_current(shared.clone()));
+        let background = crossdock_resources::spawn(essential(background.map(drop)));
+        Ok(Self { shared, _background: Arc::new(background) })
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -114,7 +125,14 @@ impl Catalog {
     /// `Configuration` if a store has lost its data.
     pub async fn confirm_current(&self) -> Result<()> {
         self.confirm_epoch().await?;
-        stores::check(&self.shared.files.storage, self.cluster()).await
+        let Shared { ledger, files, .. } = &*self.shared;
+        stores::check(
+            &files.storage,
+            self.cluster(),
+            ledger.progress.marked_revision(),
+            ledger.root().revision,
+        )
+        .await
     }
 
     /// The part of [`Self::confirm_current`] that asks only the store which holds the root.

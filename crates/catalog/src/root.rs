@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use crossdock_plan::{Origin, TableRef};
-use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, Result};
+use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result};
 use crossdock_storage::{Storage, Version};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -24,8 +24,9 @@ use uuid::Uuid;
 
 use crate::locks::{TableLock, TableLocks};
 use crate::names::{already_exists, changed_meanwhile, missing_schema};
+use crate::rollback::{self, Progress};
 use crate::sweep::Chore;
-use crate::{DEFAULT_SCHEMA, stores};
+use crate::{DEFAULT_SCHEMA, checksum, stores};
 
 /// On the first store, whichever way other objects are spread.
 const PATH: &str = "catalog/root.json";
@@ -45,6 +46,9 @@ pub(crate) struct Root {
     /// Zero until every store has been marked as this cluster's.
     pub epoch: Epoch,
     pub revision: u64,
+    /// Every other store's mark has reached this revision.
+    #[serde(default)]
+    pub marked_revision: u64,
     /// Names the last commit, so that its author can tell whether a write landed. A successor leaves it.
     commit: Uuid,
     /// Makes rivals' documents differ even when they take the same epoch from the same root.
@@ -122,11 +126,21 @@ impl Root {
             cluster: ClusterId(Uuid::new_v4()),
             epoch: Epoch(0),
             revision: 0,
+            marked_revision: 0,
             commit: Uuid::nil(),
             coordinator: Uuid::nil(),
             schemas: BTreeMap::from([(DEFAULT_SCHEMA.to_owned(), BTreeMap::new())]),
             values: BTreeMap::new(),
             chores: BTreeMap::new(),
+        }
+    }
+
+    fn checkpoint(&self) -> Checkpoint {
+        Checkpoint {
+            cluster: self.cluster,
+            epoch: self.epoch,
+            revision: self.revision,
+            coordinator: self.coordinator,
         }
     }
 
@@ -180,7 +194,7 @@ impl Root {
 
     fn encode(&self) -> Result<bytes::Bytes> {
         let failed = |error| ErrorKind::Internal.with(format!("cannot encode the catalog: {error}"));
-        serde_json::to_vec(self).map(Into::into).map_err(failed)
+        serde_json::to_vec(self).map(|json| checksum::add(&json)).map_err(failed)
     }
 }
 
@@ -208,6 +222,7 @@ impl Entry {
 /// This coordinator's hold on the root: the copy that reads see, and the way to commit a change.
 pub(crate) struct Ledger {
     store: Storage,
+    pub progress: Progress,
     seen: Mutex<Seen>,
     /// Held to add a change to the group, and for the whole of a write. It is granted in order.
     queue: tokio::sync::Mutex<Queue>,
@@ -264,17 +279,18 @@ struct Seen {
 }
 
 impl Ledger {
-    pub async fn take_over(storage: &Storage, remembered: Option<ClusterId>) -> Result<Self> {
-        let store =
-            storage.each_store().next().ok_or_else(|| ErrorKind::Internal.with("there is no store"))?;
+    pub async fn take_over(storage: &Storage, remembered: Option<Checkpoint>) -> Result<Self> {
+        let store = first_store(storage)?;
         for _ in 0..TRIES {
             match Self::try_to_take_over(storage, &store, remembered).await {
                 Ok((root, version)) => {
                     let alone_from =
                         (root.epoch > Epoch(1)).then(|| Instant::now() + EPOCH_TRUSTED_FOR + CLOCK_ALLOWANCE);
+                    let progress = Progress::new(root.checkpoint(), root.marked_revision);
                     let seen = Seen { root: Arc::new(root), retired: Vec::new() };
                     return Ok(Self {
                         store,
+                        progress,
                         seen: Mutex::new(seen),
                         queue: Queue { version, group: None }.into(),
                         alone_from,
@@ -292,26 +308,33 @@ impl Ledger {
     async fn try_to_take_over(
         storage: &Storage,
         store: &Storage,
-        remembered: Option<ClusterId>,
+        remembered: Option<Checkpoint>,
     ) -> Result<(Root, Version)> {
         // Marks are read first: they are written after the root, so marks without a root mean a loss.
-        let marked = stores::any_cluster(storage).await?;
-        let (mut root, version) = match (read(store).await?, remembered.or(marked)) {
-            (Some(found), _) => found,
-            (None, Some(cluster)) => return Err(stores::lost(0, cluster)),
-            (None, None) => {
-                let root = Root::first();
-                let version = store.put_if_absent(PATH, root.encode()?).await?;
-                (root, version)
-            }
-        };
-        if let Some(cluster) = remembered.filter(|&cluster| cluster != root.cluster) {
+        let marked = stores::survey(storage).await?;
+        let cluster = remembered.map(|remembered| remembered.cluster);
+        let (mut root, version) =
+            match (read(store).await?, cluster.or(marked.as_ref().map(|marked| marked.cluster))) {
+                (Some(found), _) => found,
+                (None, Some(cluster)) => return Err(stores::lost(0, cluster)),
+                (None, None) => {
+                    let root = Root::first();
+                    let version = store.put_if_absent(PATH, root.encode()?).await?;
+                    (root, version)
+                }
+            };
+        if let Some(cluster) = cluster.filter(|&cluster| cluster != root.cluster) {
             return Err(stores::foreign(0, root.cluster, cluster));
         }
         if root.epoch == Epoch(0) {
             stores::mark(storage, root.cluster).await?;
         }
-        stores::check(storage, root.cluster).await?;
+        stores::check(storage, root.cluster, root.marked_revision, root.revision).await?;
+        let latest =
+            remembered.map(|remembered| remembered.revision).max(marked.map(|marked| marked.latest_revision));
+        if let Some(latest) = latest.filter(|&latest| latest > root.revision) {
+            return Err(rollback::refusal(0, root.revision, latest, root.revision));
+        }
         root.epoch.0 += 1;
         root.revision += 1;
         root.coordinator = Uuid::new_v4();
@@ -382,6 +405,7 @@ impl Ledger {
         self.write_group(queue).await;
         let mut root = Root::clone(&self.root());
         root.revision += 1;
+        root.marked_revision = self.progress.marked_revision();
         root.commit = Uuid::new_v4();
         let result = change(&mut root)?;
         let group = queue.group.insert(Group { root, is_sent: false, outcome: Arc::default() });
@@ -448,6 +472,7 @@ impl Ledger {
     }
 
     fn install(&self, root: Root) {
+        self.progress.record(root.checkpoint());
         let seen = &mut *self.seen.lock();
         let kept: HashSet<_> = root.pointers().map(Arc::as_ptr).collect();
         seen.retired.retain(|pointer| pointer.strong_count() > 0);
@@ -455,6 +480,24 @@ impl Ledger {
         seen.retired.extend(gone.map(Arc::downgrade));
         seen.root = Arc::new(root);
     }
+}
+
+fn first_store(storage: &Storage) -> Result<Storage> {
+    storage.each_store().next().ok_or_else(|| ErrorKind::Internal.with("there is no store"))
+}
+
+/// Changes the stored root without taking over, if it is at `revision`.
+pub(crate) async fn rewrite_at(
+    storage: &Storage,
+    revision: u64,
+    change: impl FnOnce(&mut Root),
+) -> Result<()> {
+    let store = first_store(storage)?;
+    if let Some((mut root, version)) = read(&store).await?.filter(|(root, _)| root.revision == revision) {
+        change(&mut root);
+        store.put_if_unchanged(PATH, root.encode()?, &version).await?;
+    }
+    Ok(())
 }
 
 async fn read(store: &Storage) -> Result<Option<(Root, Version)>> {
@@ -465,6 +508,7 @@ async fn read(store: &Storage) -> Result<Option<(Root, Version)>> {
     let Some((bytes, version)) = store.get_versioned(PATH).await? else {
         return Ok(None);
     };
+    let bytes = checksum::verify(PATH, bytes)?;
     let damaged = |error| ErrorKind::Corrupt.with(format!("{PATH} is damaged: {error}"));
     let Header { format } = serde_json::from_slice(&bytes).map_err(damaged)?;
     if format != FORMAT {
@@ -485,7 +529,7 @@ fn still_ours(known: &Root, found: Option<(Root, Version)>) -> Result<(Root, Ver
             format!("this coordinator (epoch {}) has been replaced by epoch {}", known.epoch, root.epoch);
         Err(ErrorKind::Superseded.with(message))
     } else if root.revision < known.revision || root.coordinator != known.coordinator {
-        Err(ErrorKind::Configuration.with("the first store has gone back to an older copy of the catalog"))
+        Err(rollback::refusal(0, root.revision, known.revision, root.revision))
     } else {
         Ok((root, version))
     }

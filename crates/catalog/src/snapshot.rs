@@ -18,7 +18,7 @@ use uuid::Uuid;
 use crate::draft::Draft;
 use crate::files::{Files, METADATA_SUFFIX, beside};
 use crate::history::now_ms;
-use crate::layout::built;
+use crate::layout::{built, changing};
 use crate::names::quoted;
 use crate::outline;
 use crate::version::CONCURRENT_READS;
@@ -96,7 +96,7 @@ impl<'a> NewSnapshot<'a> {
         // The outline is made from the parent's, which may be among the expired.
         let with_parent = metadata.clone();
         if !expired.is_empty() {
-            metadata = built(Ok(metadata.into_builder(None).remove_snapshots(expired)))?;
+            metadata = built(Ok(changing(metadata, None)?.remove_snapshots(expired)))?;
         }
         let path = beside(list_path, METADATA_SUFFIX);
         let mut live = manifests.clone();

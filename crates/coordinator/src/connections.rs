@@ -12,16 +12,16 @@ use crossdock_planner::Stage;
 use crossdock_protocol::messages::{
     Assignment, Registration, Stores, ToCoordinator, ToWorker, Usage, Welcome,
 };
-use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, Result, Secret, WorkerId};
+use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result, Secret, WorkerId};
+use crossdock_resources::essential;
 use crossdock_scheduler::TICK;
 use tokio::runtime::Runtime;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::control::Control;
-use crate::identity::Identity;
 
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -30,6 +30,9 @@ const FIRST_WORKER_WAIT: Duration = Duration::from_millis(500);
 
 /// Encoding a task recurses through its plan. Only the pages that are used cost memory.
 const STACK_BYTES: usize = 64 << 20;
+
+/// However fast commits come, each worker hears of the latest no more often than this.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 
 const MESSAGES_AT_ONCE: usize = 16;
 
@@ -79,10 +82,9 @@ impl ControlThreads {
         control: Arc<Control>,
         catalog: Catalog,
         stores: Stores,
-        identity: Identity,
     ) {
-        self.runtime().spawn(keep_time(control.clone()));
-        self.runtime().spawn(reception.serve(Arc::new(Host { control, catalog, stores, identity })));
+        self.runtime().spawn(essential(keep_time(control.clone())));
+        self.runtime().spawn(essential(reception.serve(Arc::new(Host { control, catalog, stores }))));
     }
 }
 
@@ -118,17 +120,17 @@ impl Reception {
         self.listener.address()
     }
 
-    /// A coordinator with an empty disk cannot tell new stores from emptied ones, but a worker can.
-    pub(crate) async fn ask_first_worker(mut self) -> (Option<ClusterId>, Self) {
+    /// A coordinator whose own disk is empty or old cannot tell that the stores' are too, but a worker can.
+    pub(crate) async fn ask_first_worker(mut self) -> (Option<Checkpoint>, Self) {
         let first = async { registration(self.listener.accept().await).await };
         self.early = timeout(FIRST_WORKER_WAIT, first).await.ok().flatten();
-        (self.early.as_ref().and_then(|(_, registration)| registration.cluster), self)
+        (self.early.as_ref().and_then(|(_, registration)| registration.checkpoint), self)
     }
 
     async fn serve(mut self, host: Arc<Host>) {
         let mut workers = JoinSet::new();
         if let Some((connection, registration)) = self.early.take() {
-            workers.spawn(host.clone().attend(connection, registration));
+            workers.spawn(essential(host.clone().attend(connection, registration)));
         }
         loop {
             tokio::select! {
@@ -136,7 +138,7 @@ impl Reception {
                     let host = host.clone();
                     workers.spawn(async move {
                         if let Some((connection, registration)) = registration(connection).await {
-                            host.attend(connection, registration).await;
+                            essential(host.attend(connection, registration)).await;
                         }
                     });
                 }
@@ -159,43 +161,54 @@ struct Host {
     control: Arc<Control>,
     catalog: Catalog,
     stores: Stores,
-    identity: Identity,
 }
 
 impl Host {
     /// Lasts as long as the worker's registration.
     async fn attend(self: Arc<Self>, connection: Connection, registration: Registration) {
         let Connection { mut sender, receiver, peer } = connection;
-        let (cluster, epoch) = (self.catalog.cluster(), self.catalog.epoch());
-        if let Some(other) = registration.cluster.filter(|&other| other != cluster) {
-            let refusal = another_cluster(cluster, other);
+        if let Some(remembered) = registration.checkpoint
+            && let Err(refusal) = self.check_remembered(remembered).await
+        {
             tracing::error!(%peer, %refusal, "refused a worker");
             // Whether or not it hears why, the worker is not let in.
             sender.send(&ToWorker::Refused(refusal.clone())).await.ok();
-            return self.doubt_the_stores(other, refusal);
+            return self.doubt_the_stores(remembered, refusal);
         }
         // Room for a start and a stop in every slot, and for the leases of a worker that is not reading.
         let (outbox, outgoing) = mpsc::channel(256 + 16 * registration.cores.min(4096) as usize);
         let expelled = CancellationToken::new();
-        let welcome = |worker| Welcome { worker, cluster, epoch, stores: self.stores.clone() };
-        let worker = self.control.join(registration, outbox, expelled.clone(), welcome);
+        let mut checkpoints = self.catalog.checkpoints();
+        let checkpoint = *checkpoints.borrow_and_update();
+        let welcome = |worker| Welcome { worker, checkpoint, stores: self.stores.clone() };
+        let worker = self.control.join(registration, outbox.clone(), expelled.clone(), welcome);
         tracing::info!(%worker, %peer, "a worker joined");
         let reason = tokio::select! {
             error = self.listen(worker, receiver) => error,
             error = self.speak(worker, sender, outgoing) => error,
+            () = tell_of_commits(checkpoints, outbox) => expulsion(),
             () = expelled.cancelled() => expulsion(),
         };
         self.control.leave(worker);
         tracing::warn!(%worker, %peer, %reason, "a worker left");
     }
 
-    /// If this coordinator founded the cluster and nothing has been saved since, the worker's memory
-    /// is the better evidence: the stores were not new, but emptied.
-    fn doubt_the_stores(&self, remembered: ClusterId, refusal: Error) {
-        if self.catalog.epoch() == Epoch(1) && self.catalog.tables().is_empty() {
-            if let Err(error) = self.identity.remember(remembered) {
-                tracing::warn!(%error, "cannot record the cluster's id");
+    async fn check_remembered(&self, remembered: Checkpoint) -> Result<()> {
+        if remembered.cluster != self.catalog.cluster() {
+            return Err(another_cluster(self.catalog.cluster(), remembered.cluster));
+        }
+        self.catalog.check_remembered(remembered).await
+    }
+
+    /// Stops this coordinator if the refused worker's memory is better evidence than the stores.
+    fn doubt_the_stores(&self, remembered: Checkpoint, refusal: Error) {
+        if remembered.cluster == self.catalog.cluster() {
+            if refusal.kind == ErrorKind::Configuration {
+                self.control.close(refusal);
             }
+        } else if self.catalog.epoch() == Epoch(1) && self.catalog.tables().is_empty() {
+            // We founded the cluster and nothing has been saved since: the stores were not new, but emptied.
+            self.catalog.record_last_checkpoint(remembered);
             self.control.close(refusal);
         }
     }
@@ -249,6 +262,14 @@ impl Host {
                 filled.map(ToWorker::Start).map_err(fail).ok()
             }
         }
+    }
+}
+
+async fn tell_of_commits(mut checkpoints: watch::Receiver<Checkpoint>, outbox: mpsc::Sender<Outgoing>) {
+    while checkpoints.changed().await.is_ok() {
+        let latest = *checkpoints.borrow_and_update();
+        outbox.send(Outgoing::Message(ToWorker::Remember(latest))).await.ok();
+        tokio::time::sleep(CHECKPOINT_INTERVAL).await;
     }
 }
 

@@ -1,40 +1,37 @@
-//! Which cluster this is. The stores say so too, and remembering it elsewhere is what tells stores
-//! that have lost their data from new ones.
+//! Opens the catalog, once the stores answer and are known to be ours and up to date.
 
-use std::fs;
-use std::io::ErrorKind::NotFound;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
-use crossdock_protocol::{ClusterId, Error, ErrorKind, Result};
+use crossdock_catalog::Catalog;
+use crossdock_protocol::{Checkpoint, ErrorKind, Result};
+use crossdock_resources::CheckpointFile;
 use crossdock_storage::Storage;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const PROBES_BETWEEN_REMINDERS: u64 = 200;
 
-/// A file in the coordinator's folder. Losing it loses only this check.
-pub(crate) struct Identity {
-    path: PathBuf,
-}
-
-impl Identity {
-    pub(crate) fn in_folder(folder: &Path) -> Result<Self> {
-        fs::create_dir_all(folder).map_err(|error| Error::from(error).context(folder.display()))?;
-        Ok(Self { path: folder.join("cluster") })
-    }
-
-    pub(crate) fn recall(&self) -> Result<Option<ClusterId>> {
-        match fs::read_to_string(&self.path) {
-            Ok(text) => Ok(text.trim().parse().ok().map(ClusterId)),
-            Err(error) if error.kind() == NotFound => Ok(None),
-            Err(error) => Err(Error::from(error).context(self.path.display())),
+/// Takes over. The stores must hold all that this node's folder and the first worker to call remember,
+/// unless `restore_revision` says that they were put back on purpose.
+pub(crate) async fn open_catalog(
+    storage: &Storage,
+    folder: &Path,
+    from_worker: Option<Checkpoint>,
+    restore_revision: Option<u64>,
+) -> Result<Catalog> {
+    let file = CheckpointFile::in_folder(folder);
+    let remembered = match (file.read()?, from_worker) {
+        (Some(own), Some(other)) if other.cluster == own.cluster && other.revision > own.revision => {
+            Some(other)
         }
+        (own, other) => own.or(other),
+    };
+    if let Some(revision) = restore_revision {
+        Catalog::restore(storage, revision, remembered).await?;
     }
-
-    pub(crate) fn remember(&self, cluster: ClusterId) -> Result<()> {
-        let written = fs::write(&self.path, format!("{cluster}\n"));
-        written.map_err(|error| Error::from(error).context(self.path.display()))
-    }
+    let catalog = Catalog::open(storage.clone(), remembered).await?;
+    catalog.record_checkpoints_in(file);
+    Ok(catalog)
 }
 
 /// Nodes start in any order, so this waits for as long as it takes.

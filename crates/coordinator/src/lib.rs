@@ -46,12 +46,11 @@ use crossdock_catalog::{Catalog, Table};
 use crossdock_plan::TableRef;
 use crossdock_protocol::messages::Stores;
 use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, QueryId, Result, Secret, UserId};
-use crossdock_resources::{AbortOnDropHandle, Scratch};
+use crossdock_resources::{AbortOnDropHandle, Scratch, essential};
 pub use crossdock_scheduler::{AttemptCause, AttemptState, WorkerState};
 use crossdock_storage::Storage;
 pub use explain::ExplainFormat;
 pub use handle::{QueryControl, QueryHandle, Results};
-use identity::Identity;
 use janitor::Janitor;
 pub use meter::Meter;
 pub use status::{
@@ -74,6 +73,8 @@ pub struct CoordinatorConfig {
     pub spool_limit_bytes: Option<u64>,
     /// What all clients' messages, statements, plans and unread rows may take together.
     pub client_memory_bytes: usize,
+    /// The revision of a backup that the stores were put back to.
+    pub restore_revision: Option<u64>,
 }
 
 /// The version of each table that a query reads.
@@ -112,28 +113,31 @@ struct Parts {
 impl Coordinator {
     /// Waits for the stores, takes the next epoch, and starts listening for workers.
     pub async fn start(config: CoordinatorConfig) -> Result<Self> {
-        let CoordinatorConfig { address, folder, stores, secret, spool_limit_bytes, client_memory_bytes } =
-            config;
+        let CoordinatorConfig {
+            address,
+            folder,
+            stores,
+            secret,
+            spool_limit_bytes,
+            client_memory_bytes,
+            restore_revision,
+        } = config;
         // Nobody else can take over what is done here, so it waits for a store as long as a task may.
         let storage = Storage::connect_with_patience(&stores, &secret, crossdock_scheduler::STORE_PATIENCE)?;
-        let identity = Identity::in_folder(&folder)?;
+        std::fs::create_dir_all(&folder).map_err(|error| Error::from(error).context(folder.display()))?;
         let threads = ControlThreads::new()?;
-        let mut reception = threads.run(Reception::open(address, secret)).await??;
+        let reception = threads.run(Reception::open(address, secret)).await??;
         let address = reception.address();
 
-        let mut remembered = identity.recall()?;
         identity::wait_for_stores(&storage).await?;
-        if remembered.is_none() {
-            (remembered, reception) = threads.run(reception.ask_first_worker()).await?;
-        }
-        let catalog = Catalog::open(storage.clone(), remembered).await?;
-        identity.remember(catalog.cluster())?;
+        let (from_worker, reception) = threads.run(reception.ask_first_worker()).await?;
+        let catalog = identity::open_catalog(&storage, &folder, from_worker, restore_revision).await?;
         tracing::info!(cluster = %catalog.cluster(), epoch = %catalog.epoch(), %address, "coordinating");
 
         let (chores, to_do) = janitor::chores();
         let control = Arc::new(Control::new(catalog.epoch(), chores, storage.clone()));
         let stores = Stores { urls: stores, identities: storage.identities() };
-        threads.serve(reception, control.clone(), catalog.clone(), stores, identity);
+        threads.serve(reception, control.clone(), catalog.clone(), stores);
         let tenure = Arc::new(Tenure::new(catalog.clone(), control.clone()));
         let janitor = Janitor {
             control: control.clone(),
@@ -143,7 +147,7 @@ impl Coordinator {
         };
         Ok(Self(Arc::new(Parts {
             catalog,
-            _watching: crossdock_resources::spawn(storage.clone().watch()),
+            _watching: crossdock_resources::spawn(essential(storage.clone().watch())),
             storage,
             address,
             spool_limit_bytes,
@@ -151,8 +155,8 @@ impl Coordinator {
             control,
             scratch: Scratch::new(folder, local::SPILL_BYTES),
             local_slots: Arc::new(Semaphore::new(local::SLOTS)),
-            _cleaning: crossdock_resources::spawn(janitor.clone().work(to_do)),
-            _renewing: crossdock_resources::spawn(tenure.clone().keep_renewing()),
+            _cleaning: crossdock_resources::spawn(essential(janitor.clone().work(to_do))),
+            _renewing: crossdock_resources::spawn(essential(tenure.clone().keep_renewing())),
             tenure,
             janitor,
             _threads: threads,

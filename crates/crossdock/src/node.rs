@@ -84,6 +84,9 @@ pub struct CoordinatorOptions {
     /// What clients' statements and unread rows may take together, and one user half of [default: half of the machine's]
     #[arg(long, env = "CROSSDOCK_CLIENT_MEMORY", value_name = "SIZE", value_parser = parse_bytes)]
     client_memory: Option<u64>,
+    /// Accept stores that were put back to a backup, and give up later writes. The refusal without it names the revision
+    #[arg(long, env = "CROSSDOCK_RESTORE_REVISION", value_name = "NUMBER")]
+    restore_revision: Option<u64>,
 }
 
 #[derive(Args)]
@@ -138,6 +141,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         stores: options.store,
         secret: node.secret.clone(),
         spool_limit_bytes: options.spool_limit,
+        restore_revision: options.restore_revision,
         client_memory_bytes: options.client_memory.unwrap_or_else(|| process::memory_bytes() / 2) as usize,
     };
     let tls_files = options.tls_certificate.zip(options.tls_key);

@@ -2,6 +2,7 @@
 //!
 //! This crate is plain data. It does no I/O and knows nothing about plans or how they run.
 
+mod checkpoint;
 mod error;
 mod files;
 #[cfg(feature = "columnar")]
@@ -13,6 +14,7 @@ mod profile;
 mod secret;
 mod size;
 
+pub use checkpoint::Checkpoint;
 pub use error::{Error, ErrorKind, Result};
 pub use files::{Access, FileId, FileVersion, Grant};
 pub use ids::{AttemptId, ClusterId, Epoch, QueryId, SegmentId, StageId, TaskId, UserId, WorkerId};

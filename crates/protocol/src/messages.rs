@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, ClusterId, Epoch, Error, Manifest, Profile, StageId, WorkerId};
+use crate::{AttemptId, Checkpoint, Error, Manifest, Profile, StageId, WorkerId};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -35,6 +35,8 @@ pub enum ToCoordinator {
 pub enum ToWorker {
     Welcome(Welcome),
     Refused(Error),
+    /// The catalog has moved on. The worker shows the latest of these to the next coordinator.
+    Remember(Checkpoint),
     Lease {
         heartbeat: u64,
     },
@@ -58,15 +60,14 @@ pub struct Registration {
     pub budget_bytes: u64,
     /// The part of the budget that the coordinator may grant to attempts.
     pub grantable_bytes: u64,
-    /// The cluster that this worker last served.
-    pub cluster: Option<ClusterId>,
+    /// The latest state of the catalog that this worker has heard of.
+    pub checkpoint: Option<Checkpoint>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Welcome {
     pub worker: WorkerId,
-    pub cluster: ClusterId,
-    pub epoch: Epoch,
+    pub checkpoint: Checkpoint,
     pub stores: Stores,
 }
 

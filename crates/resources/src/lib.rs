@@ -4,6 +4,8 @@
 //! allocating it, checks for a stop between batches, and waits for I/O only through
 //! [`Resources::wait`], so a stop reaches it wherever it is. This crate knows nothing of plans.
 
+mod checkpoint_file;
+mod essential;
 mod memory;
 mod profiler;
 mod scratch;
@@ -13,7 +15,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+pub use checkpoint_file::CheckpointFile;
 use crossdock_protocol::{Error, ErrorKind, Profile, Result, messages::Usage};
+pub use essential::{abort_on_panic, essential};
 pub use memory::Reservation;
 use memory::Share;
 use parking_lot::Mutex;

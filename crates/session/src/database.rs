@@ -57,6 +57,14 @@ impl Database {
         let reason = format!("canceling statement at the request of {}", user.name);
         Ok(self.coordinator.cancel(id, ErrorKind::Cancelled.with(reason)))
     }
+
+    /// For a user whose logins have just become void.
+    pub(crate) fn cancel_all_of(&self, user: &User) {
+        let reason = format!("canceling statement because the login of {} has been revoked", user.name);
+        for query in self.coordinator.queries().iter().filter(|query| query.user_id == user.id) {
+            self.coordinator.cancel(query.id, ErrorKind::Cancelled.with(reason.as_str()));
+        }
+    }
 }
 
 fn sees(user: &User, query: &QueryStatus) -> bool {

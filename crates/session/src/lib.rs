@@ -39,5 +39,5 @@ pub use statement::Statement;
 pub use tables::{IfExists, Load};
 pub use transaction::TransactionState;
 pub use types::{PostgresType, ScalarType};
-pub use users::{Role, User, Users, wrong_password};
+pub use users::{Role, S3Key, User, Users, wrong_password};
 pub use verifier::Verifier;

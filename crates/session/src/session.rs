@@ -217,6 +217,7 @@ impl Session {
         let own_password = name == &*self.user.name && matches!(change, UserChange::Alter { role: None, .. });
         self.permit_change(if own_password { Role::Read } else { Role::Administer })?;
         let users = self.database.users();
+        let before = users.find(name);
         let tag = match change {
             UserChange::Create { password, role } => {
                 let role = role.as_deref().map_or(Ok(Role::Read), str::parse)?;
@@ -228,6 +229,13 @@ impl Session {
             }
             UserChange::Drop { if_exists } => users.remove(name, *if_exists).await.map(|()| "DROP ROLE"),
         }?;
+        if let Some(before) = before.filter(|before| users.refresh(before).is_err()) {
+            self.database.cancel_all_of(&before);
+        }
+        // The session that changed its own password is the only one to outlast the change.
+        if let Some(current) = users.find(name).filter(|current| current.id == self.user.id) {
+            self.user = current;
+        }
         tracing::info!(by = %self.user.name, user = name, change = tag, "changed a user");
         self.changed(tag)
     }

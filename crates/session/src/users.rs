@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::hmac;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use chrono::Utc;
@@ -62,6 +63,8 @@ pub struct User {
     pub name: Arc<str>,
     pub role: Role,
     pub(crate) id: UserId,
+    /// That of the password which they logged in with.
+    verifier: Option<Secret>,
 }
 
 impl User {
@@ -72,6 +75,28 @@ impl User {
         }
         Ok(())
     }
+}
+
+/// Credentials for the tables' files, and for nothing else.
+pub struct S3Key {
+    pub id: String,
+    pub secret: Secret,
+    pub user: User,
+}
+
+/// What a signature is good for.
+#[derive(Debug)]
+enum Purpose {
+    Token,
+    S3,
+}
+
+fn new_claim(user: &User) -> String {
+    BASE64_URL_SAFE_NO_PAD.encode(format!("{}:{}", Utc::now().timestamp() + TOKEN_SECONDS, user.name))
+}
+
+fn expired() -> Error {
+    ErrorKind::Authentication.with("this login has expired")
 }
 
 /// Says the same whether or not the user exists.
@@ -139,31 +164,63 @@ impl Users {
 
     /// Stands in for a password for a day, or until the password changes or the coordinator restarts.
     pub fn issue_token(&self, user: &User) -> String {
-        let claim = format!("{}:{}", Utc::now().timestamp() + TOKEN_SECONDS, user.name);
-        let signature =
-            hmac::sign(&self.token_key, format!("{claim}:{}", self.challenge(&user.name).1).as_bytes());
-        [claim.as_bytes(), signature.as_ref()].map(|part| BASE64_URL_SAFE_NO_PAD.encode(part)).join(".")
+        let claim = new_claim(user);
+        format!("{claim}.{}", self.sign(Purpose::Token, &claim, user))
     }
 
     pub fn redeem_token(&self, token: &str) -> Result<User> {
-        let redeem = || {
-            let (claim, signature) = token.split_once('.')?;
-            let [claim, signature] = [claim, signature].map(|part| BASE64_URL_SAFE_NO_PAD.decode(part).ok());
-            let claim = String::from_utf8(claim?).ok()?;
-            let (expiry, name) = claim.split_once(':')?;
-            let (user, verifier) = self.challenge(name);
-            hmac::verify(&self.token_key, format!("{claim}:{verifier}").as_bytes(), &signature?).ok()?;
-            user.filter(|_| expiry.parse().is_ok_and(|expiry: i64| Utc::now().timestamp() < expiry))
-        };
-        redeem().ok_or_else(|| ErrorKind::Authentication.with("this login has expired"))
+        let (claim, signature) = token.split_once('.').ok_or_else(expired)?;
+        let user = self.claimant(claim).ok_or_else(expired)?;
+        let expected = self.sign(Purpose::Token, claim, &user);
+        verify_slices_are_equal(expected.as_bytes(), signature.as_bytes()).map_err(|_| expired())?;
+        Ok(user)
     }
 
-    /// The same user with the role that they have now. Fails if they have been dropped.
+    /// Lasts as long as a token. Its id appears in URLs and logs, so it proves nothing without the secret.
+    pub fn issue_s3_key(&self, user: &User) -> S3Key {
+        self.s3_key_of(new_claim(user), user.clone())
+    }
+
+    /// The key that a request must be signed with if it gives this id.
+    pub fn s3_key(&self, id: &str) -> Result<S3Key> {
+        // An id that nobody was given has a secret that nobody knows.
+        Ok(self.s3_key_of(id.to_owned(), self.claimant(id).ok_or_else(expired)?))
+    }
+
+    fn s3_key_of(&self, id: String, user: User) -> S3Key {
+        S3Key { secret: Secret::new(&self.sign(Purpose::S3, &id, &user)), id, user }
+    }
+
+    fn sign(&self, purpose: Purpose, claim: &str, user: &User) -> String {
+        let verifier = user.verifier.as_ref().map_or("", Secret::reveal);
+        let message = format!("{purpose:?}:{claim}:{}:{verifier}", user.id.0);
+        BASE64_URL_SAFE_NO_PAD.encode(hmac::sign(&self.token_key, message.as_bytes()))
+    }
+
+    /// Whom an unexpired claim names. Nothing is proved yet.
+    fn claimant(&self, claim: &str) -> Option<User> {
+        let claim = String::from_utf8(BASE64_URL_SAFE_NO_PAD.decode(claim).ok()?).ok()?;
+        let (expiry, name) = claim.split_once(':')?;
+        self.challenge(name)
+            .0
+            .filter(|_| expiry.parse().is_ok_and(|expiry: i64| Utc::now().timestamp() < expiry))
+    }
+
+    /// The same user with the role that they have now. Fails if they have been dropped, or have another password.
     pub fn refresh(&self, user: &User) -> Result<User> {
-        match self.directory.read().accounts.get(&*user.name) {
-            Some(account) if account.id == user.id => Ok(User { role: account.role, ..user.clone() }),
-            _ => Err(ErrorKind::Authentication.with(format!("user \"{}\" has been dropped", user.name))),
+        let Some(current) = self.find(&user.name).filter(|current| current.id == user.id) else {
+            return Err(ErrorKind::Authentication.with(format!("user \"{}\" has been dropped", user.name)));
+        };
+        if current.verifier.as_ref().map(Secret::reveal) != user.verifier.as_ref().map(Secret::reveal) {
+            let error =
+                ErrorKind::Authentication.with(format!("the password of \"{}\" has been changed", user.name));
+            return Err(error.with_hint("Connect again with the new one."));
         }
+        Ok(current)
+    }
+
+    pub(crate) fn find(&self, name: &str) -> Option<User> {
+        self.directory.read().accounts.get(name).map(|account| account.user(name))
     }
 
     /// Everyone, for those who administer. Others see only themselves.
@@ -252,7 +309,12 @@ impl Directory {
 
 impl Account {
     fn user(&self, name: &str) -> User {
-        User { name: name.into(), role: self.role, id: self.id }
+        User {
+            name: name.into(),
+            role: self.role,
+            id: self.id,
+            verifier: self.verifier.as_deref().map(Secret::new),
+        }
     }
 }
 

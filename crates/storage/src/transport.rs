@@ -154,6 +154,9 @@ fn refusal(status: StatusCode, body: &str) -> Option<Error> {
         StatusCode::GONE => wrong_identity(),
         StatusCode::INSUFFICIENT_STORAGE => ErrorKind::DiskFull.with(detail),
         StatusCode::RANGE_NOT_SATISFIABLE => ErrorKind::Corrupt.with("the object is shorter than expected"),
+        // Nothing is wrong with the settings. Other nodes can do this one's work until its clock is put right.
+        _ if code == "RequestTimeTooSkewed" => ErrorKind::StoreUnavailable
+            .with("this machine's clock is more than 15 minutes from the service's"),
         StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => wrong_credentials(detail),
         StatusCode::TOO_MANY_REQUESTS => ErrorKind::Overloaded.with(detail),
         // A load balancer with nothing behind it also says 503, but not in S3's XML. The answer to a HEAD has no body.

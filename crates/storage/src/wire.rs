@@ -159,7 +159,7 @@ pub fn decode<T: DeserializeOwned>(buffer: &[u8]) -> io::Result<T> {
 pub fn wrong_credentials(detail: &str) -> Error {
     ErrorKind::Configuration
         .with(format!("the credentials were refused: {detail}"))
-        .with_hint("All nodes need the same CROSSDOCK_SECRET, and clocks within 15 minutes of each other.")
+        .with_hint("All nodes need the same CROSSDOCK_SECRET.")
 }
 
 /// Where one of our stores `has_answered` before, the secret is right, and the store is away.

@@ -36,7 +36,7 @@ const CONNECTION_BUFFER_BYTES: usize = 512 << 10;
 pub(crate) const CLIENT_PATIENCE: Duration = Duration::from_secs(20);
 const USUAL_CLOCK_SKEW_SECONDS: u32 = 15 * 60;
 const TLS_HANDSHAKE_BYTE: u8 = 0x16;
-const UPLOAD_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+const TIDY_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub(crate) struct Server {
@@ -79,7 +79,7 @@ impl Server {
     pub async fn run(self, listener: TcpListener, shutdown: CancellationToken) {
         crossdock_storage::wire::send_unpaced(&listener);
         let mut tasks = JoinSet::new();
-        tasks.spawn(expire_uploads(self.disk.clone()));
+        tasks.spawn(tidy(self.disk.clone()));
         tasks.spawn(self.bulk.traffic.clone().report());
         loop {
             tokio::select! {
@@ -181,11 +181,14 @@ pub(crate) fn tune(socket: &TcpStream) -> std::io::Result<()> {
     )
 }
 
-async fn expire_uploads(disk: Arc<Disk>) {
+async fn tidy(disk: Arc<Disk>) {
     loop {
         if let Err(error) = disk.run(|disk| disk.expire_uploads()).await {
             tracing::warn!(%error, "cannot remove abandoned uploads");
         }
-        tokio::time::sleep(UPLOAD_SWEEP_INTERVAL).await;
+        if let Err(error) = disk.run(|disk| disk.restore_ballast()).await {
+            tracing::warn!(%error, "cannot hold room back for the catalog");
+        }
+        tokio::time::sleep(TIDY_INTERVAL).await;
     }
 }

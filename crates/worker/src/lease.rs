@@ -137,6 +137,7 @@ impl Lease<'_> {
             ToWorker::Discard { stages } => {
                 stages.into_iter().for_each(|stage| self.stores.copies().discard(stage))
             }
+            ToWorker::Remember(checkpoint) => _ = self.worker.checkpoint.send_replace(Some(checkpoint)),
             ToWorker::Refused(error) => return Err(error),
             ToWorker::Welcome(_) => return Err(ErrorKind::Protocol.with("a second welcome")),
         }

@@ -28,10 +28,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use crossdock_datafile::{PageCache, TableCache};
-use crossdock_protocol::{Error, Result, Secret};
+use crossdock_protocol::{Checkpoint, Error, Result, Secret};
 use crossdock_resources::Scratch;
 pub use memory::{Allocator, MINIMUM_MEMORY_BYTES};
 use tokio::runtime::{Builder, Handle};
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::{attempts::Attempts, memory::Budget};
@@ -76,6 +77,8 @@ struct Worker {
     cache: TableCache,
     pages: PageCache,
     io: Handle,
+    /// The latest state of the catalog that any coordinator has told of.
+    checkpoint: watch::Sender<Option<Checkpoint>>,
     /// Cancelled when the worker should finish what it has and leave.
     drain: CancellationToken,
 }
@@ -109,6 +112,7 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
         pages,
         copies_limit_bytes,
         io: io.handle().clone(),
+        checkpoint: watch::Sender::new(None),
         drain: drain.child_token(),
     };
     let _watchdog = watchdog::start(&worker)?;

@@ -1,11 +1,11 @@
 //! Finds the coordinator, and finds it again whenever it is lost.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
 use crossdock_link::Connection;
 use crossdock_protocol::messages::{LEASE, Registration, ToCoordinator, ToWorker, Welcome};
-use crossdock_protocol::{ClusterId, Error, ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_resources::{AbortOnDropHandle, CheckpointFile};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Worker, lease, stores::Stores};
@@ -24,14 +24,16 @@ pub(crate) struct Registered {
 /// Returns once drained, or with an error that only an operator can put right.
 pub(crate) async fn serve(worker: &Worker) -> Result<()> {
     let mut registrar = Registrar::new(worker);
+    let _recording = keep_checkpoint_on_disk(worker)?;
     loop {
         let Some(registered) = worker.drain.run_until_cancelled(registrar.register()).await else {
             return Ok(());
         };
         let registered = registered?;
         let stores = Stores::connect(worker, &registered.welcome.stores)?;
-        let Welcome { worker: id, epoch, .. } = registered.welcome;
-        tracing::info!(worker = %id, %epoch, "registered");
+        let Welcome { worker: id, checkpoint, .. } = registered.welcome;
+        worker.checkpoint.send_replace(Some(checkpoint));
+        tracing::info!(worker = %id, epoch = %checkpoint.epoch, "registered");
         match lease::hold(worker, registered, &stores).await {
             Ok(()) => tracing::info!(worker = %id, "drained"),
             Err(error) => {
@@ -45,16 +47,12 @@ pub(crate) async fn serve(worker: &Worker) -> Result<()> {
 struct Registrar<'a> {
     worker: &'a Worker,
     incarnation: u64,
-    /// Kept on disk too, so that stores which come back empty are noticed even after a restart.
-    cluster: Option<ClusterId>,
     has_served: bool,
 }
 
 impl<'a> Registrar<'a> {
     fn new(worker: &'a Worker) -> Self {
-        let text = std::fs::read_to_string(cluster_file(worker)).unwrap_or_default();
-        let cluster = text.trim().parse().ok().map(ClusterId);
-        Self { worker, incarnation: rand::random(), cluster, has_served: false }
+        Self { worker, incarnation: rand::random(), has_served: false }
     }
 
     async fn register(&mut self) -> Result<Registered> {
@@ -64,14 +62,13 @@ impl<'a> Registrar<'a> {
         let mut last_error = None;
         loop {
             let error = match crossdock_link::connect(&config.coordinator, &config.secret).await {
-                // At the start, a wrong secret or version is this worker's mistake. Later it is the
+                // At the start, a wrong secret or build is this worker's mistake. Later it is the
                 // coordinator's, and the worker must still be there when that is put right.
                 Err(error) if !self.has_served && is_mismatch(&error) => return Err(error),
                 Err(error) => error,
                 Ok(connection) => match self.introduce(connection).await {
                     Ok(registered) => {
                         self.has_served = true;
-                        self.remember(registered.welcome.cluster);
                         return Ok(registered);
                     }
                     Err(error) => error,
@@ -93,7 +90,7 @@ impl<'a> Registrar<'a> {
             cores: config.cores,
             budget_bytes: config.memory_bytes,
             grantable_bytes: budget.grantable_bytes,
-            cluster: self.cluster,
+            checkpoint: *self.worker.checkpoint.borrow(),
         };
         let asked_at = Instant::now();
         connection.sender.send(&ToCoordinator::Register(registration)).await?;
@@ -104,20 +101,23 @@ impl<'a> Registrar<'a> {
             Err(_) => Err(ErrorKind::Io.with("the coordinator did not answer the registration")),
         }
     }
-
-    fn remember(&mut self, cluster: ClusterId) {
-        if self.cluster.replace(cluster) != Some(cluster)
-            && let Err(error) = std::fs::write(cluster_file(self.worker), format!("{cluster}\n"))
-        {
-            tracing::warn!(%error, "cannot record the cluster's id");
-        }
-    }
 }
 
 fn is_mismatch(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::Authentication | ErrorKind::Configuration)
 }
 
-fn cluster_file(worker: &Worker) -> PathBuf {
-    worker.config.folder.join("cluster-id")
+/// So stores that come back empty or older are noticed even after a restart. The file is written
+/// on another thread, because a slow disk must not delay a heartbeat.
+fn keep_checkpoint_on_disk(worker: &Worker) -> Result<AbortOnDropHandle<()>> {
+    let file = CheckpointFile::in_folder(&worker.config.folder);
+    worker.checkpoint.send_replace(file.read()?);
+    let mut checkpoints = worker.checkpoint.subscribe();
+    Ok(crossdock_resources::spawn(async move {
+        while checkpoints.changed().await.is_ok() {
+            let Some(latest) = *checkpoints.borrow_and_update() else { continue };
+            let file = file.clone();
+            tokio::task::spawn_blocking(move || file.write(latest)).await.ok();
+        }
+    }))
 }

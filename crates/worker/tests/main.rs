@@ -10,12 +10,17 @@ use crossdock_protocol::messages::{
     Assignment, Heartbeat, Priority, Registration, Stores, ToCoordinator, ToWorker, Welcome,
 };
 use crossdock_protocol::{
-    AttemptId, ClusterId, Epoch, ErrorKind, Manifest, QueryId, Result, Secret, WorkerId,
+    AttemptId, Checkpoint, ClusterId, Epoch, ErrorKind, Manifest, QueryId, Result, Secret, WorkerId,
 };
 use crossdock_worker::{Ending, WorkerConfig};
 use tokio_util::sync::CancellationToken;
 
-const CLUSTER: ClusterId = ClusterId(uuid::Uuid::from_u128(7));
+const CHECKPOINT: Checkpoint = Checkpoint {
+    cluster: ClusterId(uuid::Uuid::from_u128(7)),
+    epoch: Epoch(1),
+    revision: 1,
+    coordinator: uuid::Uuid::nil(),
+};
 
 struct Rig {
     listener: Listener<ToWorker, ToCoordinator>,
@@ -52,13 +57,7 @@ impl Rig {
         let mut link = Link(self.listener.accept().await);
         let Ok(ToCoordinator::Register(registration)) = link.0.receiver.receive().await else { panic!() };
         let stores = Stores { urls: vec!["http://127.0.0.1:1".into()], identities: vec![None] };
-        link.send(ToWorker::Welcome(Welcome {
-            worker: WorkerId(1),
-            cluster: CLUSTER,
-            epoch: Epoch(1),
-            stores,
-        }))
-        .await;
+        link.send(ToWorker::Welcome(Welcome { worker: WorkerId(1), checkpoint: CHECKPOINT, stores })).await;
         (link, registration)
     }
 }
@@ -167,7 +166,7 @@ async fn old_leases_renew_nothing_and_the_next_registration_hears_of_no_old_atte
     };
     let returned = tokio::time::timeout(std::time::Duration::from_secs(50), lapse).await;
     let (mut link, second) = returned.expect("the worker stops its attempt and registers again");
-    assert_eq!((first.cluster, second.cluster), (None, Some(CLUSTER)));
+    assert_eq!((first.checkpoint, second.checkpoint), (None, Some(CHECKPOINT)));
     assert_eq!(first.incarnation, second.incarnation);
     link.start(2, encode(series(1))).await;
     link.outcome_of(2).await.unwrap();

@@ -25,7 +25,7 @@ async fn a_successor_has_every_table_and_value_and_its_predecessor_commits_nothi
     old.update_value("users", |_| Ok("ada".into())).await.unwrap();
     let pending = stage(&old, &storage, "t", once(10..20)).await;
 
-    let new = Catalog::open(storage.clone(), Some(old.cluster())).await.unwrap();
+    let new = Catalog::open(storage.clone(), Some(checkpoint(&old))).await.unwrap();
     assert_eq!((old.epoch(), new.epoch()), (Epoch(1), Epoch(2)));
     let refusals = [
         pending.commit().await.unwrap_err(),
@@ -72,7 +72,7 @@ async fn an_emptied_foreign_added_removed_or_moved_store_is_refused() {
         assert_eq!(error.kind, ErrorKind::Configuration, "{error}");
     }
     for store in [&empty, &foreign] {
-        let error = Catalog::open(store.storage(), Some(catalog.cluster())).await.err().unwrap();
+        let error = Catalog::open(store.storage(), Some(checkpoint(&catalog))).await.err().unwrap();
         assert_eq!(error.kind, ErrorKind::Configuration, "{error}");
     }
     assert!(empty.storage().list("catalog").await.unwrap().is_empty());

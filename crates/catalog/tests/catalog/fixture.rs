@@ -53,3 +53,7 @@ pub async fn files(storage: &Storage, suffix: &str) -> Vec<String> {
     let objects = storage.list(TABLES_FOLDER).await.unwrap();
     objects.into_iter().map(|object| object.path).filter(|path| path.ends_with(suffix)).collect()
 }
+
+pub fn checkpoint(catalog: &Catalog) -> crossdock_protocol::Checkpoint {
+    *catalog.checkpoints().borrow()
+}

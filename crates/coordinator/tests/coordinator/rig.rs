@@ -13,7 +13,7 @@ use crossdock_plan::{Batches, Query, Relation, Scan, SortKey, Source, SourceId, 
 use crossdock_protocol::messages::{
     Assignment, HEARTBEAT_INTERVAL, Heartbeat, Registration, ToCoordinator, ToWorker, Usage,
 };
-use crossdock_protocol::{AttemptId, ClusterId, Manifest, Result, UserId};
+use crossdock_protocol::{AttemptId, Checkpoint, Manifest, Result, UserId};
 use crossdock_resources::{AbortOnDropHandle, Resources, spawn};
 use crossdock_storage::Storage;
 use crossdock_store::TestStore;
@@ -31,6 +31,7 @@ pub struct Rig {
 
 pub fn config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig {
     CoordinatorConfig {
+        restore_revision: None,
         address: (store.address().ip(), 0).into(),
         folder: folder.path().into(),
         stores: vec![store.url()],
@@ -107,7 +108,7 @@ fn fresh_number() -> u64 {
     LAST.fetch_add(1, Relaxed) + 1
 }
 
-pub fn registration(cluster: Option<ClusterId>) -> Registration {
+pub fn registration(checkpoint: Option<Checkpoint>) -> Registration {
     let bytes = 1 << 30;
     Registration {
         host: "puppet".into(),
@@ -115,7 +116,7 @@ pub fn registration(cluster: Option<ClusterId>) -> Registration {
         cores: 2,
         budget_bytes: bytes,
         grantable_bytes: bytes,
-        cluster,
+        checkpoint,
     }
 }
 
@@ -146,7 +147,7 @@ impl Puppet {
                     _ = beats.tick() => is_muted.load(Relaxed) || link.sender.send(&heartbeat(Vec::new())).await.is_ok(),
                     Some(message) = outgoing.recv() => link.sender.send(&message).await.is_ok(),
                     order = link.receiver.receive() => match order {
-                        Ok(ToWorker::Lease { .. }) => true,
+                        Ok(ToWorker::Lease { .. } | ToWorker::Remember(_)) => true,
                         Ok(order) => inbox.send(order).await.is_ok(),
                         Err(_) => false,
                     },

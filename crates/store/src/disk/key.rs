@@ -29,6 +29,11 @@ impl Key {
         self.0.strip_prefix(SPOOL)?.strip_prefix('/')?.split('/').next()
     }
 
+    /// Whether it is among the few objects that must be written to drop a table or to expire its versions.
+    pub fn is_catalog(&self) -> bool {
+        self.0.starts_with("catalog/") || self.0.ends_with(".metadata.json")
+    }
+
     pub fn must_last(&self) -> bool {
         self.spool_owner().is_none()
     }

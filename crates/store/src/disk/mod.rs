@@ -4,6 +4,7 @@
 //! objects/KEY      one file for each object; a folder exists only while it holds one
 //! incoming/        files being written, which a rename publishes; emptied at start
 //! uploads/ID/N     the parts of multipart uploads
+//! ballast          empty room, which is given up when the catalog needs it
 //! identity         a random number, chosen when the folder is first used
 //! ```
 
@@ -90,6 +91,10 @@ impl Disk {
         };
         disk.recover()?;
         Ok(disk)
+    }
+
+    pub fn restore_ballast(&self) -> Outcome<()> {
+        Ok(self.space.restore_ballast()?)
     }
 
     pub fn identity(&self) -> u64 {

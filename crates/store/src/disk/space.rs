@@ -1,18 +1,26 @@
-//! Keeps the spool from filling the disk, and one query from filling the spool.
+//! Keeps the disk from filling up, and one query from filling the spool.
 //!
-//! The spool may not use the last of the disk, so tables can still be committed and a coordinator
-//! can still start. Of the room that it has, one query may take most but not all, so a runaway
-//! query is refused while the others can go on.
+//! Each kind of object must leave some of the disk free, and the more is needed to get out of trouble,
+//! the less it leaves. Large table files stop first, then the spool, then small table files. The
+//! catalog may take the rest, so a table can always be dropped and a coordinator can always start. In
+//! case another program fills the disk, a file holds some room back for the catalog.
+//!
+//! Of the spool's room, one query may take most but not all, so a runaway query is refused while the
+//! others can go on.
 
 use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::{Failure, Key, Outcome};
+use super::{Failure, Key, Outcome, ignore_missing};
 
 const MAX_RESERVED_BYTES: u64 = 512 << 20;
+const MAX_BALLAST_BYTES: u64 = 16 << 20;
+const SMALL_OBJECT_BYTES: u64 = 1 << 20;
 /// A query may hold this many times what it leaves free.
 const GREED: u64 = 7;
 
@@ -30,16 +38,22 @@ pub struct Claim {
     bytes: u64,
 }
 
+/// In bytes.
+struct Room {
+    free: u64,
+    /// What the spool must leave free.
+    reserved: u64,
+}
+
 impl Space {
     pub fn new(folder: PathBuf, limit_bytes: u64) -> Arc<Self> {
         Arc::new(Self { folder, limit_bytes, held: Mutex::default() })
     }
 
     pub fn claim(self: &Arc<Self>, key: &Key, bytes: u64) -> Outcome<Claim> {
+        let Room { free, reserved } = self.room()?;
         if let Some(owner) = key.spool_owner() {
-            let disk = rustix::fs::statvfs(&self.folder).map_err(std::io::Error::from)?;
-            let reserved = (disk.f_blocks * disk.f_frsize / 20).min(MAX_RESERVED_BYTES);
-            let free = (disk.f_bavail * disk.f_frsize).saturating_sub(reserved);
+            let free = free.saturating_sub(reserved);
             let mut held = self.held.lock();
             let free = free.min(self.limit_bytes.saturating_sub(held.values().sum()));
             let own = held.get(owner).copied().unwrap_or(0);
@@ -50,8 +64,44 @@ impl Space {
                 )));
             }
             add(&mut held, owner, bytes);
+        } else if key.is_catalog() {
+            if free < bytes.saturating_add(reserved / 8) {
+                ignore_missing(fs::remove_file(self.ballast()))?;
+            }
+        } else {
+            let left_free = if bytes > SMALL_OBJECT_BYTES { reserved + reserved / 2 } else { reserved / 2 };
+            if free < bytes.saturating_add(left_free) {
+                let message =
+                    format!("its disk is too full for more table files: {} MiB are free", free >> 20);
+                return Err(Failure::Full(message));
+            }
         }
         Ok(Claim { space: self.clone(), key: key.clone(), bytes })
+    }
+
+    /// Holds room back for the catalog, unless that is done already or the disk is nearly full.
+    pub fn restore_ballast(&self) -> io::Result<()> {
+        let Room { free, reserved } = self.room()?;
+        if free > reserved && !self.ballast().try_exists()? {
+            let bytes = (reserved / 2).min(MAX_BALLAST_BYTES);
+            rustix::fs::fallocate(
+                File::create(self.ballast())?,
+                rustix::fs::FallocateFlags::empty(),
+                0,
+                bytes,
+            )?;
+        }
+        Ok(())
+    }
+
+    fn ballast(&self) -> PathBuf {
+        self.folder.join("ballast")
+    }
+
+    fn room(&self) -> io::Result<Room> {
+        let disk = rustix::fs::statvfs(&self.folder)?;
+        let reserved = (disk.f_blocks * disk.f_frsize / 20).min(MAX_RESERVED_BYTES);
+        Ok(Room { free: disk.f_bavail * disk.f_frsize, reserved })
     }
 
     /// Counts an object that is there already.

@@ -180,11 +180,11 @@ fn with_credentials(
     let mut answer = json!(table);
     let host = headers.get(header::HOST).and_then(|host| host.to_str().ok());
     if let Some(host) = host.filter(|_| objects::serves(database.coordinator().storage())) {
-        let token = database.users().issue_token(user);
+        let key = database.users().issue_s3_key(user);
         answer["config"] = json!({
             "s3.endpoint": format!("{}://{host}", scheme.0),
-            "s3.access-key-id": token,
-            "s3.secret-access-key": token,
+            "s3.access-key-id": key.id,
+            "s3.secret-access-key": key.secret.reveal(),
             "s3.path-style-access": "true",
             "s3.region": "us-east-1",
             "client.region": "us-east-1",

@@ -1,9 +1,12 @@
 //! The tables' files as an S3 bucket, for clients of the Iceberg catalog.
 //!
 //! Clients cannot go to our stores themselves: the files are spread over several, and a store's key
-//! opens the spool and the users' records too. Here both keys are the user's login token. Readers
-//! read any table's files. Writers may also add files, and delete them, where Iceberg clients keep
-//! theirs. No file is ever replaced, since every cache relies on that.
+//! opens the spool and the users' records too. Here each user has a key of their own. Readers
+//! read any table's files. Writers may also add files where Iceberg clients keep theirs, and delete
+//! those that no version needs. No file is ever replaced, since every cache relies on that.
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use axum::Router;
@@ -21,7 +24,7 @@ use s3s::auth::{S3Auth, SecretKey};
 use s3s::dto::*;
 use s3s::service::S3ServiceBuilder;
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use uuid::Uuid;
 
 use crate::http::load::SILENCE_LIMIT;
@@ -44,8 +47,10 @@ pub(super) fn routes(database: &Database) -> Router<Database> {
         database: database.clone(),
         storage,
         uploads: Semaphore::new(MAX_UPLOADS),
+        key_locks: (0..4 * MAX_UPLOADS).map(|_| Arc::default()).collect(),
+        key_hasher: RandomState::new(),
     });
-    service.set_auth(Tokens(database.clone()));
+    service.set_auth(Keys(database.clone()));
     let service = service.build();
     let serve = any(async move |request: Request| {
         if !may_be_parsed(request.headers(), request.method()) {
@@ -60,12 +65,12 @@ pub(super) fn routes(database: &Database) -> Router<Database> {
     paths.iter().fold(Router::new(), |router, path| router.route(path, serve.clone()))
 }
 
-struct Tokens(Database);
+struct Keys(Database);
 
 #[async_trait]
-impl S3Auth for Tokens {
-    async fn get_secret_key(&self, token: &str) -> S3Result<SecretKey> {
-        self.0.users().redeem_token(token).map(|_| token.into()).map_err(failure)
+impl S3Auth for Keys {
+    async fn get_secret_key(&self, id: &str) -> S3Result<SecretKey> {
+        self.0.users().s3_key(id).map(|key| key.secret.reveal().into()).map_err(failure)
     }
 }
 
@@ -73,6 +78,9 @@ struct Bucket {
     database: Database,
     storage: Storage,
     uploads: Semaphore,
+    /// By the hash of a key. Held from seeing that the key is free until the new file is there.
+    key_locks: Vec<Arc<Mutex<()>>>,
+    key_hasher: RandomState,
 }
 
 #[async_trait]
@@ -135,13 +143,17 @@ impl S3 for Bucket {
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
         self.check_writable(&request, &request.input.key)?;
         self.check_absent(&request.input.key).await?;
-        self.receive(&request.input.key, request.input.body).await?;
+        let _turn = self.uploads.acquire().await;
+        let upload = self.receive(&request.input.key, request.input.body).await?;
+        self.finish_if_absent(&request.input.key, upload).await?;
         Ok(S3Response::new(PutObjectOutput { e_tag: tag(), ..Default::default() }))
     }
 
     async fn delete_object(&self, request: S3Request<DeleteObjectInput>) -> Answer<DeleteObjectOutput> {
         self.check_writable(&request, &request.input.key)?;
-        self.storage.delete(&request.input.key).await.map_err(failure)?;
+        let key = &request.input.key;
+        let catalog = self.database.coordinator().catalog();
+        catalog.delete_foreign_file(&table_folder(key), key).await.map_err(failure)?;
         Ok(S3Response::new(DeleteObjectOutput::default()))
     }
 
@@ -158,11 +170,9 @@ impl S3 for Bucket {
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Answer<UploadPartOutput> {
         self.check_writable(&request, &request.input.key)?;
         let input = request.input;
-        self.receive(
-            &format!("{}/{}", parts_folder(&input.key, &input.upload_id)?, input.part_number),
-            input.body,
-        )
-        .await?;
+        let path = format!("{}/{}", parts_folder(&input.key, &input.upload_id)?, input.part_number);
+        let _turn = self.uploads.acquire().await;
+        self.receive(&path, input.body).await?.finish().await.map_err(failure)?;
         Ok(S3Response::new(UploadPartOutput { e_tag: tag(), ..Default::default() }))
     }
 
@@ -179,7 +189,7 @@ impl S3 for Bucket {
             let part = self.find(&format!("{folder}/{}", part.part_number.unwrap_or_default())).await?;
             copy(self.read(part.path, 0..part.bytes), &mut upload).await?;
         }
-        upload.finish().await.map_err(failure)?;
+        self.finish_if_absent(&key, upload).await?;
         self.storage.delete_prefix(&folder).await.map_err(failure)?;
         Ok(S3Response::new(CompleteMultipartUploadOutput {
             bucket: Some(bucket),
@@ -208,12 +218,8 @@ impl Bucket {
     }
 
     fn check_writable<T>(&self, request: &S3Request<T>, key: &str) -> S3Result<()> {
-        let token = request.credentials.as_ref().map_or("", |credentials| &credentials.access_key);
-        self.database
-            .users()
-            .redeem_token(token)
-            .and_then(|user| user.require(Role::Write))
-            .map_err(failure)?;
+        let id = request.credentials.as_ref().map_or("", |credentials| &credentials.access_key);
+        self.database.users().s3_key(id).and_then(|key| key.user.require(Role::Write)).map_err(failure)?;
         match check_readable(key)?.split('/').collect::<Vec<_>>()[..] {
             [_tables, _table, "data" | "metadata", _, ..] => Ok(()),
             _ => {
@@ -242,12 +248,24 @@ impl Bucket {
         stream::iter(reads).buffered(2)
     }
 
-    async fn receive(&self, path: &str, body: Option<StreamingBlob>) -> S3Result<()> {
-        let _turn = self.uploads.acquire().await;
+    async fn receive(&self, path: &str, body: Option<StreamingBlob>) -> S3Result<Upload> {
         let mut upload = self.storage.upload(path).map_err(failure)?;
         let broken = |error| ErrorKind::Protocol.with(format!("the upload broke off: {error}"));
         copy(stream::iter(body).flatten().map_err(broken), &mut upload).await?;
-        upload.finish().await.map(drop).map_err(failure)
+        Ok(upload)
+    }
+
+    /// Another upload of `key` may have ended while this one was being received.
+    async fn finish_if_absent(&self, key: &str, upload: Upload) -> S3Result<()> {
+        let lock = &self.key_locks[self.key_hasher.hash_one(key) as usize % self.key_locks.len()];
+        let guard = lock.clone().lock_owned().await;
+        self.check_absent(key).await?;
+        // If the client hangs up, the write may land all the same, so the lock is kept until it has.
+        let finishing = tokio::runtime::Handle::current().spawn(async move {
+            let _guard = guard;
+            upload.finish().await
+        });
+        finishing.await.map_err(|_| s3_error!(InternalError))?.map(drop).map_err(failure)
     }
 }
 
@@ -272,7 +290,11 @@ fn check_readable(key: &str) -> S3Result<&str> {
 /// Parts arrive in any order, so each waits as an object of its own, in the table's folder.
 fn parts_folder(key: &str, upload_id: &str) -> S3Result<String> {
     let id = Uuid::parse_str(upload_id).map_err(|_| s3_error!(NoSuchUpload))?;
-    Ok(format!("{}/uploads/{id}", key.split('/').take(2).collect::<Vec<_>>().join("/")))
+    Ok(format!("{}/uploads/{id}", table_folder(key)))
+}
+
+fn table_folder(key: &str) -> String {
+    key.split('/').take(2).collect::<Vec<_>>().join("/")
 }
 
 /// A path never has two contents, so one tag serves all.
