@@ -11,9 +11,9 @@ use arrow::ipc::{reader::StreamReader, writer::StreamWriter};
 use crossdock_plan::{batch_of, schema_of};
 use crossdock_protocol::Result;
 
-use super::column::{ValueDecoder, ValueEncoder};
+use super::column::{Validity, ValueDecoder, ValueEncoder};
 use super::damaged;
-use super::wire::{Input, Parts, put_number};
+use super::wire::{Input, put_number};
 
 pub fn encoder(data_type: &DataType) -> Box<dyn ValueEncoder> {
     Box::new(Arrays::of(data_type))
@@ -39,9 +39,8 @@ impl Arrays {
         Self { schema: schema_of([data_type.clone()]), arrays: Vec::new(), bytes: 0 }
     }
 
-    fn take_all(&mut self) -> Result<ArrayRef> {
-        self.bytes = 0;
-        match std::mem::take(&mut self.arrays).as_slice() {
+    fn joined(&self) -> Result<ArrayRef> {
+        match self.arrays.as_slice() {
             [] => Ok(new_empty_array(self.schema.field(0).data_type())),
             arrays => Ok(concat(&arrays.iter().map(AsRef::as_ref).collect::<Vec<_>>())?),
         }
@@ -63,16 +62,27 @@ impl ValueEncoder for Arrays {
         Ok(())
     }
 
-    fn encode(&mut self, blocks: &[&[u32]], parts: &mut Parts) -> Result<()> {
-        let (all, mut outcome) = (self.take_all()?, Ok(()));
-        parts.add_round(blocks, |rows, output| match self.stream_of(&all, rows) {
-            Ok(stream) => {
-                put_number(output, stream.len() as u64);
-                output.extend_from_slice(&stream);
-            }
-            Err(error) => outcome = Err(error),
-        });
-        outcome
+    fn prepare(&mut self, _: usize) -> Result<()> {
+        if self.arrays.len() != 1 {
+            self.arrays = vec![self.joined()?];
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, rows: &[u32], output: &mut Vec<u8>) -> Result<()> {
+        let stream = self.stream_of(&self.arrays[0], rows)?;
+        put_number(output, stream.len() as u64);
+        output.extend_from_slice(&stream);
+        Ok(())
+    }
+
+    fn clear(&mut self) {
+        self.arrays.clear();
+        self.bytes = 0;
+    }
+
+    fn staged_bytes(&self) -> usize {
+        self.bytes
     }
 
     /// Joining the arrays will copy them.
@@ -82,17 +92,19 @@ impl ValueEncoder for Arrays {
 }
 
 impl ValueDecoder for Arrays {
-    fn push(&mut self, input: &mut Input, rows: usize) -> Result<usize> {
+    fn push(&mut self, input: &mut Input, validity: Validity) -> Result<usize> {
         let length = input.number()? as usize;
         let batch = StreamReader::try_new(input.take(length)?, None).map_err(damaged)?.next();
         let batch = batch.ok_or_else(|| damaged("a column has no rows"))?.map_err(damaged)?;
-        let batch = batch_of(&self.schema, batch.columns().to_vec(), rows).map_err(damaged)?;
+        let batch = batch_of(&self.schema, batch.columns().to_vec(), validity.rows).map_err(damaged)?;
         self.arrays.push(batch.column(0).clone());
         Ok(length)
     }
 
     fn finish(&mut self, _: Option<NullBuffer>) -> Result<ArrayRef> {
-        self.take_all()
+        let all = self.joined();
+        self.arrays.clear();
+        all
     }
 }
 

@@ -4,26 +4,23 @@
 //! width: u8, base: zigzag LEB128, step: LEB128, then the bits, least significant first
 //! ```
 //!
-//! The step finds whole seconds among microseconds, and whole units among decimals. A lane of
-//! equal values has no bits at all.
+//! The step finds whole seconds among microseconds, and whole units among decimals. A lane of equal values has no step
+//! and no bits. If the width's top bit is set, the bits are `skewed` codes of up to that width.
 
 use crossdock_protocol::Result;
 
 use super::damaged;
+use super::skewed::{self, Classes};
 use super::wire::{Input, put_number, put_signed};
 
 /// Values are moved with 8-byte loads and stores, so a block ends with this much padding.
 pub const SLACK_BYTES: usize = 8;
 /// A wider value might not fit one load, at a bit offset of up to 7. It takes all 64 bits instead.
-const WIDEST_PACKED: u32 = 56;
+pub const WIDEST_PACKED: u32 = 56;
 const STEP_SAMPLES: usize = 16;
+const SKEWED: u8 = 0x80;
 
-pub trait Integer: Copy + Default + Ord + Into<i64> {}
-
-impl Integer for i32 {}
-impl Integer for i64 {}
-
-/// How the values of a chunk are packed, in all its blocks.
+/// How the values of a lane are turned into codes.
 pub struct Packing {
     base: i64,
     step: Divisor,
@@ -33,30 +30,35 @@ pub struct Packing {
 }
 
 impl Packing {
-    pub fn of(values: &[impl Integer]) -> Self {
+    pub fn of(values: &[i64]) -> Self {
         let (least, greatest) = bounds(values);
         let offset = |value: i64| value.wrapping_sub(least) as u64;
-        let offsets = || values.iter().map(|&value| offset(value.into()));
-        let samples =
-            values.iter().step_by(values.len() / STEP_SAMPLES + 1).map(|&value| offset(value.into()));
-        let mut step = Divisor::new(samples.fold(offset(greatest), greatest_common_divisor).max(1));
+        let mut common = offset(greatest);
+        for &value in values.iter().step_by(values.len() / STEP_SAMPLES + 1) {
+            if common <= 1 {
+                return Self::new(least, greatest, Divisor::ONE);
+            }
+            common = greatest_common_divisor(common, offset(value));
+        }
+        let mut step = Divisor::new(common.max(1));
         // Evenly spaced samples of a steady clock share factors that the rows between them lack.
         while step.value > 1
-            && let Some(other) = offsets().find(|&offset| !step.divides(offset))
+            && let Some(&other) = values.iter().find(|&&value| !step.divides(offset(value)))
         {
-            step = Divisor::new(greatest_common_divisor(step.value, other));
+            step = Divisor::new(greatest_common_divisor(step.value, offset(other)));
         }
         Self::new(least, greatest, step)
     }
 
-    pub fn between(least: i64, greatest: i64) -> Self {
-        Self::new(least, greatest, Divisor::ONE)
+    /// Whether any one of its values can be subtracted from any other without overflow.
+    pub fn has_differences(&self) -> bool {
+        i64::try_from(self.span).is_ok()
     }
 
-    /// For distances between this packing's values, which share its step unless they overflow.
-    pub fn of_distances(&self, distances: &[i64]) -> Option<Self> {
-        let (least, greatest) = bounds(distances);
-        i64::try_from(self.span).is_ok().then(|| Self::new(least, greatest, self.step))
+    /// For differences between this packing's values, which share its step.
+    pub fn for_differences(&self, differences: &[i64]) -> Self {
+        let (least, greatest) = bounds(differences);
+        Self::new(least, greatest, self.step)
     }
 
     fn new(base: i64, greatest: i64, step: Divisor) -> Self {
@@ -69,53 +71,70 @@ impl Packing {
         self.width as usize
     }
 
-    /// Appends a lane of the values of `rows`.
-    pub fn write(&self, rows: &[u32], value: impl Fn(usize) -> i64, output: &mut Vec<u8>) {
-        output.push(self.width as u8);
-        put_signed(output, self.base);
-        put_number(output, self.step.value);
-        let (base, step) = (self.base, self.step);
-        let offset = |row: u32| value(row as usize).wrapping_sub(base) as u64;
+    /// The width that would do for these of its values.
+    pub fn width_of(&self, values: &[i64]) -> usize {
+        Self::new(self.base, bounds(values).1, self.step).width()
+    }
+
+    /// Appends a lane of the values, and leaves them changed.
+    pub fn write(&self, values: &mut [i64], output: &mut Vec<u8>) {
+        let Self { base, step, width, .. } = *self;
+        if width == 0 {
+            output.push(0);
+            return put_signed(output, base);
+        }
+        let codes: &mut [u64] = bytemuck::cast_slice_mut(values);
         match step.value {
-            1 => pack(rows, offset, self.width, output),
-            _ => pack(rows, |row| step.divide(offset(row)), self.width, output),
+            1 => codes.iter_mut().for_each(|code| *code = code.wrapping_sub(base as u64)),
+            _ => codes.iter_mut().for_each(|code| *code = step.divide(code.wrapping_sub(base as u64))),
+        }
+        let classes = Classes::choose(codes, width);
+        output.push(if classes.is_some() { width as u8 | SKEWED } else { width as u8 });
+        put_signed(output, base);
+        put_number(output, step.value);
+        match classes {
+            Some(classes) => classes.write(codes, output),
+            None => pack(codes, width, output),
         }
     }
 }
 
-fn bounds(values: &[impl Integer]) -> (i64, i64) {
+fn bounds(values: &[i64]) -> (i64, i64) {
     let first = values.first().copied().unwrap_or_default();
-    let (least, greatest) =
-        values.iter().fold((first, first), |(low, high), &value| (low.min(value), high.max(value)));
-    (least.into(), greatest.into())
+    // Several bounds side by side, so that one comparison need not wait for the last.
+    let (groups, rest) = values.as_chunks::<16>();
+    let (mut least, mut greatest) = ([first; 16], [first; 16]);
+    for group in groups {
+        least = std::array::from_fn(|index| least[index].min(group[index]));
+        greatest = std::array::from_fn(|index| greatest[index].max(group[index]));
+    }
+    let widen = |(low, high): (i64, i64), &value: &i64| (low.min(value), high.max(value));
+    least.iter().chain(&greatest).chain(rest).fold((first, first), widen)
 }
 
-/// Appends the bits alone. Every code must fit `width`.
-pub fn pack(rows: &[u32], code: impl Fn(u32) -> u64, width: u32, output: &mut Vec<u8>) {
-    let (start, length) = (output.len(), (rows.len() * width as usize).div_ceil(8));
+/// Appends the bits alone. Every code must fit `width`, which is not zero.
+pub fn pack(codes: &[u64], width: u32, output: &mut Vec<u8>) {
+    if width > WIDEST_PACKED {
+        return output.extend(codes.iter().flat_map(|code| code.to_le_bytes()));
+    }
+    let start = output.len();
+    let length = (codes.len() * width as usize).div_ceil(8);
     output.resize(start + length + SLACK_BYTES, 0);
     let packed = &mut output[start..];
     // Narrow codes are joined several to a word first, which takes fewer steps than one at a time.
     match width {
-        0 => {}
-        1..=7 => pack_groups::<8>(rows, code, width, packed),
-        8..=14 => pack_groups::<4>(rows, code, width, packed),
-        15..=28 => pack_groups::<2>(rows, code, width, packed),
-        29..=WIDEST_PACKED => pack_groups::<1>(rows, code, width, packed),
-        _ => packed
-            .as_chunks_mut()
-            .0
-            .iter_mut()
-            .zip(rows)
-            .for_each(|(word, &row)| *word = code(row).to_le_bytes()),
+        ..=7 => pack_groups::<8>(codes, width, packed),
+        8..=14 => pack_groups::<4>(codes, width, packed),
+        15..=28 => pack_groups::<2>(codes, width, packed),
+        _ => pack_groups::<1>(codes, width, packed),
     }
     output.truncate(start + length);
 }
 
 #[inline(never)]
-fn pack_groups<const GROUP: usize>(rows: &[u32], code: impl Fn(u32) -> u64, width: u32, packed: &mut [u8]) {
-    let join = |rows: &[u32]| rows.iter().rev().fold(0, |word, &row| (word << width) | code(row));
-    let (groups, rest) = rows.as_chunks::<GROUP>();
+fn pack_groups<const GROUP: usize>(codes: &[u64], width: u32, packed: &mut [u8]) {
+    let join = |codes: &[u64]| codes.iter().rev().fold(0, |word, &code| (word << width) | code);
+    let (groups, rest) = codes.as_chunks::<GROUP>();
     let (mut pending, mut pending_bits, mut position) = (0, 0, 0);
     for group in groups {
         pending |= join(group) << pending_bits;
@@ -128,59 +147,66 @@ fn pack_groups<const GROUP: usize>(rows: &[u32], code: impl Fn(u32) -> u64, widt
     packed[position..position + 8].copy_from_slice(&(pending | join(rest) << pending_bits).to_le_bytes());
 }
 
-/// A lane being read.
-pub struct Lane<'a> {
-    base: i64,
-    step: u64,
-    width: usize,
-    rows: usize,
-    /// With the slack after them.
-    bits: &'a [u8],
+/// Appends the `count` values of a lane.
+pub fn read<T: Copy>(
+    input: &mut Input,
+    count: usize,
+    values: &mut Vec<T>,
+    convert: impl Fn(i64) -> T,
+) -> Result<()> {
+    let kind = input.byte()?;
+    let base = input.signed()?;
+    if kind == 0 {
+        values.resize(values.len() + count, convert(base));
+        return Ok(());
+    }
+    let step = input.number()?;
+    let width = u32::from(kind & !SKEWED);
+    let value_of = move |code: u64| base.wrapping_add(code.wrapping_mul(step) as i64);
+    match step {
+        _ if kind & SKEWED != 0 => skewed::read(input, count, width, values, |code| convert(value_of(code))),
+        1 => unpack(input, count, width, values, |code| convert(base.wrapping_add(code as i64))),
+        _ => unpack(input, count, width, values, |code| convert(value_of(code))),
+    }
 }
 
-impl<'a> Lane<'a> {
-    pub fn read(input: &mut Input<'a>, rows: usize) -> Result<Self> {
-        let (width, base, step) = (u32::from(input.byte()?), input.signed()?, input.number()?);
-        if width > WIDEST_PACKED && width != u64::BITS {
-            return Err(damaged("a lane has an unknown width"));
-        }
-        let length = (rows * width as usize).div_ceil(8);
-        let bits = Input(input.0).take(length + SLACK_BYTES)?;
-        input.take(length)?;
-        Ok(Self { base, step, width: width as usize, rows, bits })
+/// The inverse of [`pack`].
+pub fn unpack<T>(
+    input: &mut Input,
+    count: usize,
+    width: u32,
+    values: &mut Vec<T>,
+    convert: impl Fn(u64) -> T,
+) -> Result<()> {
+    let bits = input.take_with_slack((count * width as usize).div_ceil(8))?;
+    match width {
+        1..=7 => unpack_groups::<8, T>(bits, count, width as usize, values, convert),
+        8..=14 => unpack_groups::<4, T>(bits, count, width as usize, values, convert),
+        15..=28 => unpack_groups::<2, T>(bits, count, width as usize, values, convert),
+        29..=WIDEST_PACKED | u64::BITS => unpack_groups::<1, T>(bits, count, width as usize, values, convert),
+        _ => return Err(damaged("a lane has an unknown width")),
     }
+    Ok(())
+}
 
-    pub fn unpack<T: Copy>(&self, output: &mut Vec<T>, convert: impl Fn(i64) -> T) {
-        let (base, step) = (self.base, self.step);
-        match step {
-            _ if self.width == 0 => output.resize(output.len() + self.rows, convert(base)),
-            1 => self.unpack_codes(output, |code| convert(base.wrapping_add(code as i64))),
-            _ => self.unpack_codes(output, |code| convert(base.wrapping_add(code.wrapping_mul(step) as i64))),
-        }
-    }
-
-    fn unpack_codes<T>(&self, output: &mut Vec<T>, convert: impl Fn(u64) -> T) {
-        match self.width {
-            ..=7 => self.unpack_groups::<8, T>(output, convert),
-            8..=14 => self.unpack_groups::<4, T>(output, convert),
-            15..=28 => self.unpack_groups::<2, T>(output, convert),
-            _ => self.unpack_groups::<1, T>(output, convert),
-        }
-    }
-
-    /// One load brings in a whole group.
-    #[inline(never)]
-    fn unpack_groups<const GROUP: usize, T>(&self, output: &mut Vec<T>, convert: impl Fn(u64) -> T) {
-        let Self { width, rows, bits, .. } = *self;
-        let (mask, end) = (u64::MAX >> (64 - width), output.len() + rows);
-        output.extend((0..rows.div_ceil(GROUP)).flat_map(move |group| {
-            let bit = group * GROUP * width;
-            let word =
-                u64::from_le_bytes(bits[bit / 8..bit / 8 + 8].try_into().expect("eight bytes")) >> (bit % 8);
-            std::array::from_fn::<T, GROUP, _>(|index| convert((word >> (index * width)) & mask))
-        }));
-        output.truncate(end);
-    }
+/// One load brings in a whole group.
+#[inline(never)]
+fn unpack_groups<const GROUP: usize, T>(
+    bits: &[u8],
+    count: usize,
+    width: usize,
+    values: &mut Vec<T>,
+    convert: impl Fn(u64) -> T,
+) {
+    let mask = u64::MAX >> (64 - width);
+    let end = values.len() + count;
+    values.extend((0..count.div_ceil(GROUP)).flat_map(move |group| {
+        let bit = group * GROUP * width;
+        let word =
+            u64::from_le_bytes(bits[bit / 8..bit / 8 + 8].try_into().expect("eight bytes")) >> (bit % 8);
+        std::array::from_fn::<T, GROUP, _>(|index| convert((word >> (index * width)) & mask))
+    }));
+    values.truncate(end);
 }
 
 /// Exact division as a multiplication by the inverse modulo 2^64 (Granlund and Montgomery, 1994).

@@ -5,23 +5,28 @@
 //! those that cost a few instructions a value, since anything heavier takes longer than sending
 //! the bytes that it saves (`journal/the-block-format.md`):
 //!
-//! - whatever has a fixed width is bit-packed as offsets from the least value (`numbers`, `lane`),
-//!   or from the row before (`differences`);
-//! - strings are codes into a dictionary if few are distinct, or integers if they are serial numbers.
-//!   Others lose their common prefix and, if they are hexadecimal, half of each byte (`strings`);
-//! - in both, a run of equal values is stored once (`runs`);
+//! - nulls are a bitmap, and take no room among the values (`column`);
+//! - whatever has a fixed width (`numbers`) becomes `integers`: runs, deltas, and bit-packed offsets from the least
+//!   value (`lane`), which are of varying width if most are small (`skewed`). Partition keys first lose what their
+//!   partition implies (`quotients`), and `doubles` become the decimals that they were written as;
+//! - `strings` are codes into a dictionary if few are distinct, or integers if they are serial numbers or UUIDs.
+//!   Others lose their common prefix, and are then packed as hexadecimal digits or compressed with FSST;
 //! - any other type is Arrow IPC (`ipc`).
 //!
 //! Neither side makes an Arrow array for a block. The encoder picks rows straight from a chunk into
 //! packed form, and the decoder unpacks many blocks into one batch, so small blocks stay cheap.
+//! The same rows, in the same batches and chunks, always give the same bytes.
 
 mod column;
-mod differences;
+mod doubles;
 pub(crate) mod frame;
+mod integers;
 mod ipc;
 mod lane;
 mod numbers;
+mod quotients;
 mod runs;
+mod skewed;
 mod strings;
 mod wire;
 
@@ -35,10 +40,20 @@ use crossdock_plan::batch_of;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use frame::{Frame, Place};
 pub use ipc::own_strings;
+pub(crate) use quotients::Partitioner;
 use wire::{Input, Parts};
 
-/// How many rows a block needs before its fixed costs stop mattering.
-pub(crate) const EFFICIENT_ROWS: usize = 512;
+/// A block gains little from more rows than this. Each doubling saves a bit of a sorted key, and finds more equal keys.
+pub(crate) const EFFICIENT_ROWS: usize = 8192;
+
+/// What a column's encoder is told about its blocks.
+#[derive(Clone, Copy, Default)]
+struct Hints {
+    /// The blocks will cross the network, which makes it worth compressing text.
+    is_sent: bool,
+    /// The column is the key, and all rows of a block are in one of this partitioner's partitions.
+    partitioner: Option<Partitioner>,
+}
 
 /// Appends `batch` to `output`. Only its own rows are written, whatever buffers it shares.
 pub fn encode(batch: &RecordBatch, output: &mut Vec<u8>) -> Result<()> {
@@ -89,8 +104,22 @@ pub struct Encoder {
 }
 
 impl Encoder {
+    /// For blocks that stay on this machine.
     pub fn new(schema: &SchemaRef) -> Self {
-        let columns = schema.fields().iter().map(|field| ColumnEncoder::new(field.data_type()));
+        Self::with_hints(schema, |_| Hints::default())
+    }
+
+    /// If a `key` column is given, the rows of each block must all be in one of its partitioner's partitions.
+    pub(crate) fn for_exchange(schema: &SchemaRef, key: Option<(usize, Partitioner)>) -> Self {
+        Self::with_hints(schema, |column| {
+            let partitioner = key.filter(|&(key, _)| key == column).map(|(_, partitioner)| partitioner);
+            Hints { is_sent: true, partitioner }
+        })
+    }
+
+    fn with_hints(schema: &SchemaRef, hints_for: impl Fn(usize) -> Hints) -> Self {
+        let fields = schema.fields().iter().enumerate();
+        let columns = fields.map(|(column, field)| ColumnEncoder::new(field.data_type(), hints_for(column)));
         Self { columns: columns.collect(), parts: Parts::default() }
     }
 
@@ -104,11 +133,31 @@ impl Encoder {
         self.columns.iter().map(ColumnEncoder::memory_bytes).sum::<usize>() + self.parts.memory_bytes()
     }
 
+    /// What the rows take here. They take about as much again at most once encoded.
+    pub(crate) fn staged_bytes(&self) -> usize {
+        self.columns.iter().map(ColumnEncoder::staged_bytes).sum()
+    }
+
+    /// The size of a block of these rows. Call it only after the last push.
+    pub(crate) fn measure(&mut self, rows: &[u32]) -> Result<usize> {
+        self.write_parts(&[rows])?;
+        Ok(self.parts.bytes())
+    }
+
+    /// Rows are picked at random, so one column at a time, while it is in cache.
+    fn write_parts(&mut self, blocks: &[&[u32]]) -> Result<()> {
+        self.parts.clear();
+        for column in &mut self.columns {
+            column.prepare(blocks.len())?;
+            self.parts.add_column(blocks, |rows, output| column.write(rows, output))?;
+        }
+        Ok(())
+    }
+
     /// Appends one block for each list of row numbers, says where each lies, and forgets the rows.
     pub fn encode(&mut self, blocks: &[&[u32]], output: &mut Vec<u8>) -> Result<Vec<Range<usize>>> {
-        // Rows are picked at random, so one column at a time, while it is in cache.
-        self.parts.clear();
-        self.columns.iter_mut().try_for_each(|column| column.encode(blocks, &mut self.parts))?;
+        self.write_parts(blocks)?;
+        self.columns.iter_mut().for_each(ColumnEncoder::clear);
         output.reserve(self.parts.bytes() + blocks.len() * (frame::HEADER_BYTES + lane::SLACK_BYTES));
         let assemble = |(number, rows): (usize, &&[u32])| {
             let start = frame::begin(output);

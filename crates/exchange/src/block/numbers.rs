@@ -1,18 +1,24 @@
-//! Values of a fixed width, as one lane of their bits. Those of 128 bits may have a second lane for
-//! what the first does not imply, so a decimal that fits 64 bits costs no more than an integer.
+//! Values of a fixed width, as `integers`. Up to 64 bits, a first byte says whether those are the values' own bits,
+//! `quotients` or `doubles`. Values of 128 bits may have a second list for what the first does not imply, so a decimal
+//! that fits 64 bits costs no more than an integer.
 
 use arrow::array::{Array, ArrayData, ArrayRef, AsArray, make_array};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use crossdock_protocol::Result;
 
-use super::column::{ValueDecoder, ValueEncoder, for_each_null};
-use super::lane::{Integer, Packing};
-use super::wire::{Growing, Input, Parts, capacity_bytes};
-use super::{damaged, differences, runs};
+use super::column::{Validity, ValueDecoder, ValueEncoder};
+use super::doubles::{self, Decimals};
+use super::quotients::{self, Partitioner};
+use super::wire::{Growing, Input, capacity_bytes};
+use super::{Hints, damaged, integers};
+
+const PLAIN: u8 = 0;
+const QUOTIENTS: u8 = 1;
+const DOUBLES: u8 = 2;
 
 /// `None` for a type that is not ours. The same goes for [`decoder`].
-pub fn encoder(data_type: &DataType) -> Option<Box<dyn ValueEncoder>> {
+pub fn encoder(data_type: &DataType, hints: Hints) -> Option<Box<dyn ValueEncoder>> {
     let widen: Widen = match (width_of(data_type)?, data_type.is_unsigned_integer()) {
         _ if *data_type == DataType::Boolean => {
             |array, values| values.add(|| array.as_boolean().values().iter().map(i64::from))
@@ -26,7 +32,13 @@ pub fn encoder(data_type: &DataType) -> Option<Box<dyn ValueEncoder>> {
         (8, _) => widen::<i64>,
         _ => return Some(Box::new(WideEncoder::default())),
     };
-    Some(Box::new(NarrowEncoder { widen, values: Staged::default() }))
+    let is_double = *data_type == DataType::Float64;
+    Some(Box::new(NarrowEncoder {
+        widen,
+        is_double,
+        partitioner: hints.partitioner,
+        values: Staged::default(),
+    }))
 }
 
 pub fn decoder(data_type: &DataType) -> Option<Box<dyn ValueDecoder>> {
@@ -66,102 +78,96 @@ fn bytes_of(data: &ArrayData, width: usize) -> &[u8] {
 /// The values of a chunk. They outgrow a core's cache, so they take 32 bits each for as long as all fit.
 #[derive(Default)]
 struct Staged {
-    small: Values<i32>,
-    large: Values<i64>,
+    small: Vec<i32>,
+    large: Vec<i64>,
     /// Stays set from one chunk to the next.
     is_large: bool,
+    /// The values of the block being written.
+    gathered: Vec<i64>,
 }
 
 impl Staged {
     fn len(&self) -> usize {
-        self.small.values.len() + self.large.values.len()
+        self.small.len() + self.large.len()
     }
 
     fn add<I: Iterator<Item = i64>>(&mut self, values: impl Fn() -> I) {
         if !self.is_large {
-            let (start, mut misfits) = (self.len(), 0);
-            self.small.values.extend(values().map(|value| {
+            let start = self.len();
+            let mut misfits = 0;
+            self.small.extend(values().map(|value| {
                 misfits |= value.wrapping_sub(i32::MIN.into()) as u64 >> 32;
                 value as i32
             }));
             if misfits == 0 {
                 return;
             }
-            let Values { values, has_valid } = std::mem::take(&mut self.small);
-            self.large =
-                Values { values: values[..start].iter().map(|&value| value.into()).collect(), has_valid };
+            self.large = std::mem::take(&mut self.small)[..start].iter().map(|&value| value.into()).collect();
             self.is_large = true;
         }
-        self.large.values.extend(values());
+        self.large.extend(values());
     }
 
-    fn hide_nulls(&mut self, start: usize, nulls: Option<&NullBuffer>) {
-        if self.is_large { self.large.hide_nulls(start, nulls) } else { self.small.hide_nulls(start, nulls) }
+    fn gather(&mut self, rows: &[u32]) -> &mut Vec<i64> {
+        let (small, large) = (self.small.as_slice(), self.large.as_slice());
+        self.gathered.clear();
+        match self.is_large {
+            true => self.gathered.extend(rows.iter().map(move |&row| large[row as usize])),
+            false => self.gathered.extend(rows.iter().map(move |&row| i64::from(small[row as usize]))),
+        }
+        &mut self.gathered
     }
 
-    fn encode(&mut self, blocks: &[&[u32]], parts: &mut Parts) {
-        if self.is_large { self.large.encode(blocks, parts) } else { self.small.encode(blocks, parts) }
+    fn clear(&mut self) {
+        self.small.clear();
+        self.large.clear();
+    }
+
+    fn staged_bytes(&self) -> usize {
+        size_of_val(&self.small[..]) + size_of_val(&self.large[..])
     }
 
     fn memory_bytes(&self) -> usize {
-        capacity_bytes(&self.small.values) + capacity_bytes(&self.large.values)
+        capacity_bytes(&self.small) + capacity_bytes(&self.large) + capacity_bytes(&self.gathered)
     }
-}
-
-/// A null takes the value of another row, so that it never widens the lane.
-#[derive(Default)]
-struct Values<T> {
-    values: Vec<T>,
-    has_valid: bool,
-}
-
-impl<T: Integer> Values<T> {
-    /// The values from `start` on have just been added.
-    fn hide_nulls(&mut self, start: usize, nulls: Option<&NullBuffer>) {
-        if !self.has_valid {
-            let first_valid = nulls.map_or(Some(0), |nulls| nulls.valid_indices().next());
-            let filler = first_valid.and_then(|row| self.values.get(start + row)).copied();
-            self.has_valid = filler.is_some();
-            let leading_nulls = first_valid.map_or(self.values.len(), |row| start + row);
-            self.values[..leading_nulls].fill(filler.unwrap_or_default());
-        }
-        if let Some(nulls) = nulls {
-            let (filler, added) = (self.values[0], &mut self.values[start..]);
-            for_each_null(nulls, |row| added[row] = filler);
-        }
-    }
-
-    fn encode(&mut self, blocks: &[&[u32]], parts: &mut Parts) {
-        write(&self.values, blocks, parts);
-        self.values.clear();
-        self.has_valid = false;
-    }
-}
-
-/// Writes each block's rows of `values`, as `runs` of `differences`.
-pub fn write(values: &[impl Integer], blocks: &[&[u32]], parts: &mut Parts) {
-    let packing = Packing::of(values);
-    let blocks =
-        runs::collapse(blocks, packing.width(), move |row, other| values[row] == values[other], parts);
-    differences::write(&blocks, values, &packing, parts);
 }
 
 struct NarrowEncoder {
     widen: Widen,
+    is_double: bool,
+    partitioner: Option<Partitioner>,
     values: Staged,
 }
 
 impl ValueEncoder for NarrowEncoder {
-    fn push(&mut self, array: &ArrayRef, nulls: Option<&NullBuffer>) -> Result<()> {
-        let start = self.values.len();
+    fn push(&mut self, array: &ArrayRef, _: Option<&NullBuffer>) -> Result<()> {
         (self.widen)(array, &mut self.values);
-        self.values.hide_nulls(start, nulls);
         Ok(())
     }
 
-    fn encode(&mut self, blocks: &[&[u32]], parts: &mut Parts) -> Result<()> {
-        self.values.encode(blocks, parts);
+    fn write(&mut self, rows: &[u32], output: &mut Vec<u8>) -> Result<()> {
+        let values = self.values.gather(rows);
+        if let Some(partitioner) = self.partitioner {
+            output.push(QUOTIENTS);
+            partitioner.write(values, output);
+        } else if self.is_double
+            && let Some(decimals) = Decimals::of(values)
+        {
+            output.push(DOUBLES);
+            decimals.write(output);
+        } else {
+            output.push(PLAIN);
+            integers::write(values, output);
+        }
         Ok(())
+    }
+
+    fn clear(&mut self) {
+        self.values.clear();
+    }
+
+    fn staged_bytes(&self) -> usize {
+        self.values.staged_bytes()
     }
 
     fn memory_bytes(&self) -> usize {
@@ -174,38 +180,44 @@ impl ValueEncoder for NarrowEncoder {
 struct WideEncoder {
     low: Staged,
     /// Only up to the last batch in which any was not zero.
-    high: Values<i64>,
+    high: Vec<i64>,
 }
 
 impl ValueEncoder for WideEncoder {
-    fn push(&mut self, array: &ArrayRef, nulls: Option<&NullBuffer>) -> Result<()> {
-        let (data, start) = (array.to_data(), self.low.len());
+    fn push(&mut self, array: &ArrayRef, _: Option<&NullBuffer>) -> Result<()> {
+        let data = array.to_data();
         let halves =
             || bytes_of(&data, 16).as_chunks().0.iter().map(|&bytes| split(i128::from_ne_bytes(bytes)));
-        let any_high = halves().fold(0, |any, (_, high)| any | high);
+        if halves().fold(0, |any, (_, high)| any | high) != 0 {
+            self.high.resize(self.low.len(), 0);
+            self.high.extend(halves().map(|(_, high)| high));
+        }
         self.low.add(|| halves().map(|(low, _)| low));
-        self.low.hide_nulls(start, nulls);
-        if any_high != 0 {
-            self.high.values.resize(start, 0);
-            self.high.values.extend(halves().map(|(_, high)| high));
-            nulls.into_iter().for_each(|nulls| for_each_null(nulls, |row| self.high.values[start + row] = 0));
+        Ok(())
+    }
+
+    fn write(&mut self, rows: &[u32], output: &mut Vec<u8>) -> Result<()> {
+        integers::write(self.low.gather(rows), output);
+        let highs = || rows.iter().map(|&row| self.high.get(row as usize).copied().unwrap_or(0));
+        let has_high = !self.high.is_empty() && highs().any(|high| high != 0);
+        output.push(has_high.into());
+        if has_high {
+            integers::write(&mut highs().collect(), output);
         }
         Ok(())
     }
 
-    fn encode(&mut self, blocks: &[&[u32]], parts: &mut Parts) -> Result<()> {
-        let (rows, has_high) = (self.low.len(), !self.high.values.is_empty());
-        self.low.encode(blocks, parts);
-        parts.add_round(blocks, |_, output| output.push(has_high.into()));
-        if has_high {
-            self.high.values.resize(rows, 0);
-            self.high.encode(blocks, parts);
-        }
-        Ok(())
+    fn clear(&mut self) {
+        self.low.clear();
+        self.high.clear();
+    }
+
+    fn staged_bytes(&self) -> usize {
+        self.low.staged_bytes() + size_of_val(&self.high[..])
     }
 
     fn memory_bytes(&self) -> usize {
-        self.low.memory_bytes() + capacity_bytes(&self.high.values)
+        self.low.memory_bytes() + capacity_bytes(&self.high)
     }
 }
 
@@ -222,7 +234,7 @@ macro_rules! narrow {
     ($($native:ty),*) => {$(
         impl Native for $native {
             fn unpack(input: &mut Input, rows: usize, values: &mut Vec<Self>) -> Result<()> {
-                unpack(input, rows, values, |value| value as Self)
+                read_narrow(input, rows, values, |value| value as Self)
             }
         }
     )*};
@@ -233,23 +245,28 @@ narrow!(i8, i16, i32, i64);
 impl Native for i128 {
     fn unpack(input: &mut Input, rows: usize, values: &mut Vec<Self>) -> Result<()> {
         let start = values.len();
-        unpack(input, rows, values, i128::from)?;
+        integers::read(input, rows, values, i128::from)?;
         if input.byte()? != 0 {
-            let mut highs = Vec::new();
-            unpack(input, rows, &mut highs, |high| i128::from(high) << 64)?;
-            values[start..].iter_mut().zip(highs).for_each(|(value, high)| *value = value.wrapping_add(high));
+            for (value, high) in values[start..].iter_mut().zip(integers::read_new(input, rows)?) {
+                *value = value.wrapping_add(i128::from(high) << 64);
+            }
         }
         Ok(())
     }
 }
 
-fn unpack<T: Copy>(
+fn read_narrow<T: Copy>(
     input: &mut Input,
     rows: usize,
     values: &mut Vec<T>,
     convert: impl Fn(i64) -> T,
 ) -> Result<()> {
-    runs::expand(input, rows, values, |input, rows, values| differences::read(input, rows, values, convert))
+    match input.byte()? {
+        PLAIN => integers::read(input, rows, values, convert),
+        QUOTIENTS => quotients::read(input, rows, values, convert),
+        DOUBLES => doubles::read(input, rows, values, convert),
+        _ => Err(damaged("numbers have an unknown encoding")),
+    }
 }
 
 struct NumberDecoder<T> {
@@ -258,8 +275,10 @@ struct NumberDecoder<T> {
 }
 
 impl<T: Native> ValueDecoder for NumberDecoder<T> {
-    fn push(&mut self, input: &mut Input, rows: usize) -> Result<usize> {
-        T::unpack(input, rows, self.values.get()).map(|()| rows * size_of::<T>())
+    fn push(&mut self, input: &mut Input, validity: Validity) -> Result<usize> {
+        T::unpack(input, validity.valid_rows, self.values.get())?;
+        validity.spread(self.values.get());
+        Ok(validity.rows * size_of::<T>())
     }
 
     fn finish(&mut self, nulls: Option<NullBuffer>) -> Result<ArrayRef> {

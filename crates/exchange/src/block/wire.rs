@@ -3,8 +3,9 @@
 use crossdock_protocol::Result;
 
 use super::damaged;
+use super::lane::SLACK_BYTES;
 
-/// What the columns have written for a chunk. Each round adds one part to every block.
+/// What the columns have written for a chunk. Each column adds one part to every block.
 #[derive(Default)]
 pub struct Parts {
     bytes: Vec<u8>,
@@ -13,11 +14,16 @@ pub struct Parts {
 
 impl Parts {
     /// `write` appends the part for a block with the given rows.
-    pub fn add_round(&mut self, blocks: &[impl AsRef<[u32]>], mut write: impl FnMut(&[u32], &mut Vec<u8>)) {
+    pub fn add_column(
+        &mut self,
+        blocks: &[&[u32]],
+        mut write: impl FnMut(&[u32], &mut Vec<u8>) -> Result<()>,
+    ) -> Result<()> {
         for rows in blocks {
-            write(rows.as_ref(), &mut self.bytes);
+            write(rows, &mut self.bytes)?;
             self.ends.push(self.bytes.len());
         }
+        Ok(())
     }
 
     pub fn of_block(&self, number: usize, blocks: usize) -> impl Iterator<Item = &[u8]> {
@@ -63,6 +69,22 @@ impl<'a> Input<'a> {
         self.0.split_off(..length).ok_or_else(|| damaged("it ends early"))
     }
 
+    /// Takes `length` bytes, but also returns the `SLACK_BYTES` after them.
+    pub fn take_with_slack(&mut self, length: usize) -> Result<&'a [u8]> {
+        let with_slack = Input(self.0).take(length.saturating_add(SLACK_BYTES))?;
+        self.take(length)?;
+        Ok(with_slack)
+    }
+
+    /// A bitmap of `rows` bits, and how many of them are set.
+    pub fn bitmap(&mut self, rows: usize) -> Result<(&'a [u8], usize)> {
+        let bitmap = self.take(rows.div_ceil(8))?;
+        if bitmap.get(rows / 8).is_some_and(|last| last >> (rows % 8) != 0) {
+            return Err(damaged("a bitmap has too many rows"));
+        }
+        Ok((bitmap, words_of(bitmap).map(|word| word.count_ones() as usize).sum()))
+    }
+
     pub fn byte(&mut self) -> Result<u8> {
         Ok(self.take(1)?[0])
     }
@@ -82,6 +104,14 @@ impl<'a> Input<'a> {
         }
         Err(damaged("a number is too long"))
     }
+}
+
+/// The last word is filled up with zeros.
+pub fn words_of(bitmap: &[u8]) -> impl DoubleEndedIterator<Item = u64> + ExactSizeIterator {
+    bitmap.chunks(8).map(|bytes| match bytes.try_into() {
+        Ok(whole) => u64::from_le_bytes(whole),
+        Err(_) => bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+    })
 }
 
 pub fn capacity_bytes<T>(vector: &Vec<T>) -> usize {

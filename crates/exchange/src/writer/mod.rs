@@ -1,10 +1,11 @@
 //! Turns one attempt's rows into segments, within a bounded amount of memory.
 //!
 //! Rows pass three buffers. They are gathered until a *chunk* has enough for every extent to get a
-//! block of useful size, while still fitting a cache. The chunk is then encoded into the open
+//! block of useful size. The chunk is then encoded into the open
 //! *segment*. A full segment is uploaded while the next one fills. When memory is short, each step
 //! happens sooner, so segments get smaller and nothing spills.
 
+mod clustering;
 mod routing;
 mod segment;
 
@@ -69,14 +70,15 @@ impl Writer {
         resources: Resources,
     ) -> Result<Self> {
         let schema = schema_of(types.iter().cloned());
+        let router = Router::new(partitioning, types)?;
         Ok(Self {
             attempt,
             inline_bytes: inline_bytes as usize,
             storage,
             reservation: resources.reservation("the exchange's writer"),
             resources,
-            router: Router::new(partitioning, types)?,
-            chunk: Encoder::new(&schema),
+            chunk: Encoder::for_exchange(&schema, router.invertible_key()),
+            router,
             chunk_bytes: 0,
             schema,
             segment: OpenSegment::default(),
@@ -117,7 +119,7 @@ impl Writer {
     fn add(&mut self, batch: &RecordBatch) -> Result<()> {
         self.resources.check()?;
         let (rows, bytes) = (batch.num_rows(), block::decoded_bytes(batch));
-        if rows > 2 * BATCH_ROWS || (rows > 1 && bytes > self.chunk_limit_bytes()) {
+        if rows > 2 * BATCH_ROWS || (rows > 1 && bytes > self.chunk_limit_bytes() / 2) {
             self.add(&batch.slice(0, rows / 2))?;
             return self.add(&batch.slice(rows / 2, rows - rows / 2));
         }
@@ -131,7 +133,13 @@ impl Writer {
 
     /// Gathering and encoding a chunk can take about three times this.
     fn chunk_limit_bytes(&self) -> usize {
-        (self.resources.memory_bytes() / 24).min(MAX_CHUNK_BYTES)
+        (self.resources.memory_bytes() / 10).min(MAX_CHUNK_BYTES)
+    }
+
+    /// Strings that are staged as codes or integers may yet have to be spelled out, so their decoded size counts too.
+    fn has_full_chunk(&self) -> bool {
+        let bytes = self.chunk.staged_bytes().max(self.chunk_bytes * 2 / 5);
+        self.router.has_full_chunk() || bytes >= self.chunk_limit_bytes()
     }
 
     fn segment_limit_bytes(&self) -> usize {
@@ -143,7 +151,7 @@ impl Writer {
         if self.upload.as_ref().is_some_and(|upload| upload.task.is_finished()) {
             self.finish_upload()?;
         }
-        if self.router.has_full_chunk() || self.chunk_bytes >= self.chunk_limit_bytes() {
+        if self.has_full_chunk() {
             self.encode_chunk()?;
         }
         if self.segment.memory_bytes() >= self.segment_limit_bytes()
@@ -156,7 +164,7 @@ impl Writer {
         }
         if !self.reservation.try_resize(self.memory_bytes()) {
             self.encode_chunk()?;
-            self.chunk = Encoder::new(&self.schema);
+            self.chunk = Encoder::for_exchange(&self.schema, self.router.invertible_key());
             // Small segments burden the coordinator and every consumer, so the segment goes last.
             if self.segment.memory_bytes() > self.reservation.available() / 2 {
                 self.start_upload()?;
@@ -168,7 +176,12 @@ impl Writer {
 
     fn memory_bytes(&self) -> usize {
         let uploading = self.upload.as_ref().map_or(0, |upload| upload.bytes);
-        self.router.memory_bytes() + self.chunk.memory_bytes() + self.segment.memory_bytes() + uploading
+        let encoding = self.chunk.staged_bytes();
+        self.router.memory_bytes()
+            + self.chunk.memory_bytes()
+            + encoding
+            + self.segment.memory_bytes()
+            + uploading
     }
 
     fn encode_chunk(&mut self) -> Result<()> {
@@ -176,7 +189,7 @@ impl Writer {
             return Ok(());
         }
         self.manifest.decoded_bytes += self.chunk_bytes as u64;
-        let (rows, labels) = self.router.cut(std::mem::take(&mut self.chunk_bytes));
+        let (rows, labels) = self.router.cut(std::mem::take(&mut self.chunk_bytes), &mut self.chunk)?;
         let mut bytes = Vec::new();
         let spans = self.chunk.encode(&rows, &mut bytes)?;
         self.segment.add(bytes, spans, labels);

@@ -1,14 +1,15 @@
 //! Decides which rows of a chunk go into which block.
 
-use arrow::array::{RecordBatch, UInt32Array};
-use arrow::compute::take;
-use arrow::datatypes::DataType;
+use arrow::array::{AsArray, RecordBatch, UInt32Array};
+use arrow::compute::{cast, take};
+use arrow::datatypes::{DataType, Int64Type};
 use bytes::Bytes;
 use crossdock_keys::{KeyEncoder, hash_columns, prefetch};
 use crossdock_plan::{BATCH_ROWS, Partitioning, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 
-use crate::block::EFFICIENT_ROWS;
+use super::clustering::cluster;
+use crate::block::{EFFICIENT_ROWS, Encoder, Partitioner};
 
 /// A fence is a sort key cut to this length. As range bounds are fences too, a key is on the same
 /// side of any bound as its own fence is.
@@ -18,6 +19,8 @@ pub const FENCE_BYTES: usize = 64;
 const SEED: u64 = 0x6578_6368_616e_6765;
 /// A reader cannot make a batch smaller than a block.
 const MAX_BLOCK_BYTES: usize = 1 << 20;
+/// Rows are picked from a chunk at random, which gets slow once a column is far larger than the cache.
+const MAX_CHUNK_ROWS: usize = 1 << 20;
 const MIN_SORTED_BLOCK_ROWS: usize = 32;
 const ROWS_IN_A_CACHE_LINE: usize = 16;
 
@@ -48,7 +51,11 @@ pub enum Rule {
 pub struct Hashed {
     columns: Vec<usize>,
     pub count: usize,
+    /// Takes the place of hashing if the key is one integer.
+    partitioner: Option<Partitioner>,
     hashes: Vec<u64>,
+    /// One for each row of the chunk: its key's quotient, or else some bits of its hash.
+    ranks: Vec<u64>,
     /// One for each row of the chunk.
     partitions: Vec<u16>,
 }
@@ -74,12 +81,23 @@ impl Router {
             Partitioning::Hash { columns, count } => Rule::Hash(Hashed {
                 columns: columns.clone(),
                 count: checked(*count)?,
+                partitioner: Partitioner::new(*count as u16)
+                    .filter(|_| matches!(columns[..], [key] if types[key].is_signed_integer())),
                 hashes: Vec::new(),
+                ranks: Vec::new(),
                 partitions: Vec::new(),
             }),
             Partitioning::Sorted { keys, count } => Rule::Sorted(Sorted::new(keys, checked(*count)?, types)?),
         };
         Ok(Self { rule, rows: 0, order: Vec::new() })
+    }
+
+    /// The key column and its partitioner, if the partition of a block tells something about its keys.
+    pub fn invertible_key(&self) -> Option<(usize, Partitioner)> {
+        match &self.rule {
+            Rule::Hash(hashed) => hashed.partitioner.map(|partitioner| (hashed.columns[0], partitioner)),
+            Rule::Whole | Rule::Sorted(_) => None,
+        }
     }
 
     /// The most that a segment can have.
@@ -96,13 +114,13 @@ impl Router {
 
     pub fn has_full_chunk(&self) -> bool {
         match &self.rule {
-            Rule::Hash(hashed) => self.rows >= (hashed.count * EFFICIENT_ROWS).max(2 * BATCH_ROWS),
+            Rule::Hash(hashed) => self.rows >= (hashed.count * EFFICIENT_ROWS).min(MAX_CHUNK_ROWS),
             Rule::Whole | Rule::Sorted(_) => self.rows >= BATCH_ROWS / 2,
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.rows.max(self.order.capacity()) * (size_of::<u32>() + size_of::<u16>())
+        self.rows.max(self.order.capacity()) * (size_of::<u32>() + size_of::<u16>() + size_of::<u64>())
     }
 
     /// Takes note of rows that are about to join the chunk. There is at least one.
@@ -117,7 +135,7 @@ impl Router {
     }
 
     /// Ends the chunk, whose rows take `decoded_bytes`, and returns each block's rows and its label. No block is empty.
-    pub fn cut(&mut self, decoded_bytes: usize) -> (Vec<&[u32]>, Vec<Label>) {
+    pub fn cut(&mut self, decoded_bytes: usize, chunk: &mut Encoder) -> Result<(Vec<&[u32]>, Vec<Label>)> {
         let rows = std::mem::take(&mut self.rows);
         let run = |partition, rows, first| Label { partition, rows, first, last: None };
         // Hashing overwrites every number, and the other rules leave them in order.
@@ -125,12 +143,12 @@ impl Router {
         self.order.extend(self.order.len() as u32..rows as u32);
         let runs: Vec<Label> = match &mut self.rule {
             Rule::Whole => vec![run(0, rows, None)],
-            Rule::Hash(hashed) => hashed
-                .sort(&mut self.order)
-                .into_iter()
-                .zip(0..)
-                .map(|(rows, number)| run(number, rows, None))
-                .collect(),
+            Rule::Hash(hashed) => {
+                let sizes = hashed.sort(&mut self.order);
+                cluster(&mut self.order, &sizes, &hashed.ranks, chunk)?;
+                hashed.ranks.clear();
+                sizes.into_iter().zip(0..).map(|(rows, number)| run(number, rows, None)).collect()
+            }
             Rule::Sorted(sorted) => {
                 let starts = std::mem::take(&mut sorted.starts);
                 let ends = starts.iter().skip(1).map(|(start, _)| *start).chain([rows]);
@@ -153,7 +171,7 @@ impl Router {
         if let (Rule::Sorted(sorted), Some(label)) = (&mut self.rule, labels.last_mut()) {
             label.last = sorted.last.take();
         }
-        (blocks, labels)
+        Ok((blocks, labels))
     }
 }
 
@@ -161,13 +179,37 @@ impl Hashed {
     fn route(&mut self, batch: &RecordBatch) -> Result<()> {
         if self.count == 1 || self.columns.is_empty() {
             self.partitions.resize(self.partitions.len() + batch.num_rows(), 0);
+            self.ranks.resize(self.partitions.len(), 0);
             return Ok(());
+        }
+        if let Some(partitioner) = self.partitioner {
+            return self.route_integers(batch, partitioner);
         }
         let keys: Vec<_> = self.columns.iter().map(|&column| batch.column(column).clone()).collect();
         hash_columns(&keys, SEED, &mut self.hashes)?;
         let count = self.count as u32;
         let partition_of = |hash: &u64| (((hash >> 32) * u64::from(count)) >> 32) as u16;
         self.partitions.extend(self.hashes.iter().map(partition_of));
+        self.ranks.extend(self.hashes.iter().map(|&hash| u64::from(hash as u32)));
+        Ok(())
+    }
+
+    fn route_integers(&mut self, batch: &RecordBatch, partitioner: Partitioner) -> Result<()> {
+        let keys = cast(batch.column(self.columns[0]), &DataType::Int64)?;
+        let start = self.partitions.len();
+        self.partitions.resize(start + keys.len(), 0);
+        self.ranks.resize(start + keys.len(), 0);
+        let (partitions, ranks) = (&mut self.partitions[start..], &mut self.ranks[start..]);
+        for ((partition, rank), &key) in
+            partitions.iter_mut().zip(&mut *ranks).zip(keys.as_primitive::<Int64Type>().values())
+        {
+            (*partition, *rank) = partitioner.split(key);
+        }
+        if let Some(nulls) = keys.nulls() {
+            // Nulls go with an arbitrary key.
+            let place = partitioner.split(-1);
+            (!nulls.inner()).set_indices().for_each(|row| (partitions[row], ranks[row]) = place);
+        }
         Ok(())
     }
 

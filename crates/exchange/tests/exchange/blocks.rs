@@ -73,7 +73,16 @@ fn the_decoder_survives_any_bytes_that_have_a_good_checksum() {
         let random = &mut SmallRng::seed_from_u64(seed);
         let serials = text((0..70).map(|_| Some(format!("ID-{:016x}", random.random::<u64>()))));
         let columns = columns::flat(random, [1, 9, 70][seed as usize % 3]);
-        for column in columns.into_iter().chain(serials.columns().to_vec()) {
+        let uuids = text(
+            (0..70).map(|_| Some(format!("{:08x}-0000-4000-8000-00000000000a", random.random::<u32>()))),
+        );
+        let skewed = (0..70).map(|_| (random.random::<u32>() >> random.random_range(0..32)) as f64 / 100.0);
+        let others = [
+            serials.column(0).clone(),
+            uuids.column(0).clone(),
+            Arc::new(Float64Array::from_iter_values(skewed)),
+        ];
+        for column in columns.into_iter().chain(others) {
             let written = batch(vec![column]);
             let sound = encoded(&written);
             for _ in 0..40 {
@@ -131,7 +140,7 @@ fn common_shapes_take_few_bits() {
         ),
         (Arc::new(Int64Array::from_iter_values((0..8000).map(|row| (row / 49i64).pow(7)))), 1),
         (Arc::new(TimestampMicrosecondArray::from_iter_values(seconds)), 12),
-        (Arc::new(Decimal128Array::from_iter(prices)), 10 + 1),
+        (Arc::new(Decimal128Array::from_iter(prices)), 9 + 1),
         (Arc::new(StringViewArray::from_iter_values(statuses)), 2),
         (Arc::new(StringViewArray::from_iter_values(codes)), 64),
     ];

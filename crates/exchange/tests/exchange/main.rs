@@ -4,6 +4,7 @@ mod blocks;
 mod columns;
 mod damage;
 mod partitions;
+mod sizes;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::concat_batches;

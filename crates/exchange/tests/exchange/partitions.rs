@@ -36,7 +36,7 @@ fn whole_output_keeps_its_order_across_segments() {
 #[test]
 fn hashing_keeps_every_row_once_and_equal_keys_together() {
     for (seed, (count, hot_share, memory)) in
-        [(1, 0.0, ROOMY), (7, 0.15, 8 << 20), (256, 0.15, ROOMY), (256, 1.0, 8 << 20), (4096, 0.0, 8 << 20)]
+        [(1, 0.0, ROOMY), (7, 0.15, 6 << 20), (256, 0.15, ROOMY), (256, 1.0, 6 << 20), (4096, 0.0, 8 << 20)]
             .into_iter()
             .enumerate()
     {

@@ -122,6 +122,26 @@ fn a_column_that_is_only_tested_travels_as_a_boolean() {
 }
 
 #[test]
+fn a_value_that_only_a_filtered_aggregate_reads_is_blanked_below_the_join() {
+    for has_other_reader in [false, true] {
+        let mut tables = Tables::default();
+        let flagged = Relation::Project {
+            input: Box::new(unique(&mut tables, 2000)),
+            columns: vec![column(0), column(1), column(0)],
+        };
+        let pairs = joined(join(flagged, JoinKind::Inner, unique(&mut tables, 1000), &[(0, 0)]));
+        let mut calls =
+            vec![AggregateCall { filter: Some(less(column(1), number(3))), ..call("max", vec![column(2)]) }];
+        calls.extend(has_other_reader.then(|| call("min", vec![column(2)])));
+        let run = run(&tables, aggregate(pairs, vec![4], calls), tiny_shape(8, 0));
+        assert_eq!(
+            run.stages.iter().any(|stage| format!("{:?}", stage.fragment).contains("Case")),
+            !has_other_reader
+        );
+    }
+}
+
+#[test]
 fn an_empty_table_still_counts_to_zero() {
     let mut tables = Tables::default();
     let root = aggregate(unique(&mut tables, 0), vec![], vec![call("count", vec![])]);

@@ -3,14 +3,19 @@
 //! Strings that came from a dictionary, as in Parquet, have identical views, and so have all equal
 //! short strings. So a row is looked up by its view, and by its bytes only if the view is new.
 
+use arrow::array::make_view;
+use arrow::buffer::Buffer;
+use crossdock_plan::BATCH_ROWS;
 use crossdock_protocol::Result;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::list::List;
-use super::{NULL, SERIALS, Views};
+use super::fsst::Symbols;
+use super::list::{List, Scratch};
+use super::{NULL, Views};
+use crate::block::integers;
 use crate::block::wire::capacity_bytes;
 
-const MAX_ENTRIES: usize = SERIALS as usize - 1;
+const MAX_ENTRIES: usize = u8::MAX as usize;
 /// If most of the first rows are distinct, there is no point in going on.
 const TRIAL_ENTRIES: usize = 48;
 const SLOT_BITS: u32 = 10;
@@ -58,22 +63,35 @@ impl Dictionary {
         }
     }
 
-    /// The entries and the rows' codes, unless a copy of the entries in every block would outweigh
-    /// half of the rows.
-    pub fn if_worth_repeating(&self, blocks: usize) -> Option<(&List, &[u8])> {
+    /// False if a copy of the entries in every block would outweigh half of the rows.
+    pub fn is_worth_repeating(&self, blocks: usize) -> bool {
         let is_worth = !self.codes.is_empty() && 2 * self.entries.len() * blocks <= self.codes.len();
         // A rare entry may be far longer than the common ones.
         let row_bytes = || self.codes.iter().map(|&code| self.entries.get(code.into()).len()).sum::<usize>();
         let repeated_bytes = self.entries.bytes() * blocks;
-        (is_worth && (repeated_bytes <= 16 * self.codes.len() || repeated_bytes <= row_bytes()))
-            .then_some((&self.entries, &self.codes))
+        is_worth && (repeated_bytes <= 16 * self.codes.len() || repeated_bytes <= row_bytes())
     }
 
-    pub fn move_into(&mut self, list: &mut List) -> Result<()> {
-        for &code in &self.codes {
-            list.add_one((Some(code) != self.null_code).then(|| self.entries.get(code.into())))?;
+    /// Appends the number of entries, a `list` of them, and the rows' codes as `integers`.
+    pub fn write(&self, rows: &[u32], scratch: &mut Scratch, output: &mut Vec<u8>) {
+        output.push(self.entries.len() as u8);
+        self.entries.write(&Vec::from_iter(0..self.entries.len() as u32), &Symbols::Unused, scratch, output);
+        integers::write(&mut rows.iter().map(|&row| self.codes[row as usize].into()).collect(), output);
+    }
+
+    /// Gives all the rows to `add`, some at a time.
+    pub fn spell_out(&self, mut add: impl FnMut(Views) -> Result<()>) -> Result<()> {
+        let view_of = |code: usize| match Some(code as u8) == self.null_code {
+            true => NULL,
+            false => make_view(self.entries.get(code), code as u32, 0),
+        };
+        let entries: Vec<u128> = (0..self.entries.len()).map(view_of).collect();
+        let buffers: Vec<Buffer> =
+            (0..self.entries.len()).map(|code| self.entries.get(code).into()).collect();
+        for codes in self.codes.chunks(BATCH_ROWS) {
+            let views: Vec<u128> = codes.iter().map(|&code| entries[usize::from(code)]).collect();
+            add(Views { views: &views, buffers: &buffers })?;
         }
-        self.clear();
         Ok(())
     }
 
@@ -82,6 +100,10 @@ impl Dictionary {
         self.codes_by_value.clear();
         self.null_code = None;
         self.codes.clear();
+    }
+
+    pub fn staged_bytes(&self) -> usize {
+        self.entries.bytes() + self.codes.len()
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -1,21 +1,20 @@
-//! The bytes of a list of strings. Identifiers, hashes and numbers are often all decimal or
+//! Identifiers, hashes and numbers are often all decimal or
 //! hexadecimal digits, and are then stored two to a byte.
 //!
-//! The first byte is `RAW`, or the letter that stands for ten. Digit `i` shares its byte with digit
+//! The first byte is the letter that stands for ten. Digit `i` shares its byte with digit
 //! `i + half`, not with its neighbour, so that packing needs no shuffles and is vectorised anywhere.
 //! An odd last digit follows as it is.
 
 use crossdock_protocol::Result;
 
-use crate::block::damaged;
 use crate::block::wire::Input;
 
-const RAW: u8 = 0;
 pub const TENS: [u8; 2] = [b'A', b'a'];
 /// Most text shows within a few bytes that it is not digits.
 const PROBE_BYTES: usize = 32;
 
-pub fn write(bytes: &[u8], output: &mut Vec<u8>) {
+/// Appends `bytes` and returns true, if they are all digits.
+pub fn try_write(bytes: &[u8], output: &mut Vec<u8>) -> bool {
     let (start, probe) = (output.len(), &bytes[..bytes.len().min(PROBE_BYTES)]);
     for ten in TENS.into_iter().filter(|&ten| probe.iter().all(|&byte| digit_of(value_of(byte), ten) == byte))
     {
@@ -23,12 +22,12 @@ pub fn write(bytes: &[u8], output: &mut Vec<u8>) {
         output.push(ten);
         output.resize(start + 1 + low.len(), 0);
         if pack(low, high, ten, &mut output[start + 1..]) {
-            return output.extend_from_slice(&high[low.len()..]);
+            output.extend_from_slice(&high[low.len()..]);
+            return true;
         }
         output.truncate(start);
     }
-    output.push(RAW);
-    output.extend_from_slice(bytes);
+    false
 }
 
 /// Returns whether all were digits.
@@ -41,23 +40,14 @@ fn pack(low: &[u8], high: &[u8], ten: u8, packed: &mut [u8]) -> bool {
     wrong == 0
 }
 
-/// Gives back exactly `length` bytes.
-pub fn read<'a, 'block: 'a>(
-    input: &mut Input<'block>,
-    length: usize,
-    scratch: &'a mut Vec<u8>,
-) -> Result<&'a [u8]> {
-    let ten = match input.byte()? {
-        RAW => return input.take(length),
-        ten if TENS.contains(&ten) => ten,
-        _ => return Err(damaged("strings have an unknown encoding")),
-    };
+/// Replaces `digits` by exactly `length` bytes. `ten` is the first byte, which has been read.
+pub fn read(input: &mut Input, ten: u8, length: usize, digits: &mut Vec<u8>) -> Result<()> {
     let (packed, odd) = (input.take(length / 2)?, input.take(length % 2)?);
-    scratch.clear();
-    scratch.extend(packed.iter().map(move |byte| digit_of(byte & 15, ten)));
-    scratch.extend(packed.iter().map(move |byte| digit_of(byte >> 4, ten)));
-    scratch.extend_from_slice(odd);
-    Ok(scratch)
+    digits.clear();
+    digits.extend(packed.iter().map(move |byte| digit_of(byte & 15, ten)));
+    digits.extend(packed.iter().map(move |byte| digit_of(byte >> 4, ten)));
+    digits.extend_from_slice(odd);
+    Ok(())
 }
 
 /// Some number below 16, even for a byte that is no digit.

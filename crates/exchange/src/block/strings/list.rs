@@ -1,17 +1,22 @@
 //! Strings one after another, less the prefix that they share:
 //!
 //! ```text
-//! prefix length: u8, prefix, a lane of the remaining lengths, the remaining bytes (see `hexadecimal`)
+//! prefix length: u8, prefix, the remaining lengths as `integers`, the remaining bytes
 //! ```
+//!
+//! Those bytes are raw, `hexadecimal` or `fsst`, as the byte before them says.
 
 use arrow::array::MAX_INLINE_VIEW_LEN;
 use crossdock_protocol::Result;
 
-use super::{NULL, Views, check_size, hexadecimal};
-use crate::block::damaged;
-use crate::block::lane::{Lane, Packing};
+use super::fsst::{self, Symbols};
+use super::hexadecimal::{self, TENS};
+use super::{NULL, Text, Views, check_size};
 use crate::block::wire::{Input, capacity_bytes};
+use crate::block::{damaged, integers};
 
+const RAW: u8 = 0;
+const FSST: u8 = 1;
 const MAX_PREFIX_BYTES: usize = 16;
 /// A short string is copied as this many bytes, which is one instruction where its exact length
 /// would be a call. Every buffer that is copied into has this much room after its last string.
@@ -31,8 +36,8 @@ pub struct List {
 /// Buffers that [`List::write`] uses again for each block.
 #[derive(Default)]
 pub struct Scratch {
-    starts: Vec<u32>,
-    lengths: Vec<u32>,
+    /// Each string's start and length.
+    spans: Vec<(usize, usize)>,
     gathered: Vec<u8>,
 }
 
@@ -52,18 +57,20 @@ impl List {
         self.offsets[self.len()] as usize
     }
 
+    /// All the strings, one after another.
+    pub fn text(&self) -> &[u8] {
+        &self.bytes[..self.bytes()]
+    }
+
     pub fn memory_bytes(&self) -> usize {
         capacity_bytes(&self.bytes) + capacity_bytes(&self.offsets)
     }
 
     pub fn get(&self, row: usize) -> &[u8] {
-        match self.common_length() {
-            Some(length) => &self.bytes[row * length..][..length],
-            None => &self.bytes[self.offsets[row] as usize..self.offsets[row + 1] as usize],
-        }
+        let (start, length) = self.span_of(row);
+        &self.bytes[start..start + length]
     }
 
-    /// A null equals an empty string. Beside one of those there is no prefix, so both are stored alike.
     #[inline]
     pub fn are_equal(&self, row: usize, other: usize) -> bool {
         let (left, right) = (self.get(row), self.get(other));
@@ -111,38 +118,33 @@ impl List {
         Ok(())
     }
 
-    /// Appends the given rows as a list, given [`Self::prefix`]. A null comes back as the prefix.
-    pub fn write(&self, rows: &[u32], prefix: &[u8], scratch: &mut Scratch, output: &mut Vec<u8>) {
+    /// Appends the given rows as a list. A null comes back as an empty string.
+    pub fn write(&self, rows: &[u32], symbols: &Symbols, scratch: &mut Scratch, output: &mut Vec<u8>) {
+        let Scratch { spans, gathered } = scratch;
+        spans.clear();
+        spans.extend(rows.iter().map(|&row| self.span_of(row as usize)));
+        let prefix = self.prefix(spans);
         output.push(prefix.len() as u8);
         output.extend_from_slice(prefix);
-        let prefix = prefix.len();
-        let Scratch { starts, lengths, gathered } = scratch;
-        let gathered = if let Some(length) = self.common_length() {
-            let rest = length - prefix;
-            Packing::between(rest as i64, rest as i64).write(rows, |_| rest as i64, output);
-            let spans = rows.iter().map(move |&row| (row as usize * length + prefix, rest));
-            gather(&self.bytes, spans, rest * rows.len(), gathered)
-        } else {
-            self.find(rows, prefix as u32, starts, lengths);
-            // The block's own bounds: a few nulls elsewhere in the chunk should not widen its lane.
-            let (shortest, longest) = (lengths.iter().copied().min(), lengths.iter().copied().max());
-            let packing = Packing::between(shortest.unwrap_or(0).into(), longest.unwrap_or(0).into());
-            packing.write(lengths, |length| length as i64, output);
-            let spans =
-                starts.iter().zip(&*lengths).map(|(&start, &length)| (start as usize, length as usize));
-            gather(&self.bytes, spans, lengths.iter().sum::<u32>() as usize, gathered)
-        };
-        hexadecimal::write(gathered, output);
+        let rests = spans.iter().map(|&(start, length)| (start + prefix.len(), length - prefix.len()));
+        integers::write(&mut rests.clone().map(|(_, length)| length as i64).collect(), output);
+        let text = gather(&self.bytes, rests.clone(), rests.map(|(_, length)| length).sum(), gathered);
+        if hexadecimal::try_write(text, output) {
+            return;
+        }
+        output.push(FSST);
+        if !symbols.try_write(text, output) {
+            output.pop();
+            output.push(RAW);
+            output.extend_from_slice(text);
+        }
     }
 
-    /// Where the rows' strings lie, less the prefix.
-    fn find(&self, rows: &[u32], prefix: u32, starts: &mut Vec<u32>, lengths: &mut Vec<u32>) {
-        starts.resize(rows.len(), 0);
-        lengths.resize(rows.len(), 0);
-        let offsets = self.offsets.as_slice();
-        for ((&row, start), length) in rows.iter().zip(starts).zip(lengths) {
-            let span = &offsets[row as usize..row as usize + 2];
-            (*start, *length) = (span[0] + prefix, (span[1] - span[0]).saturating_sub(prefix));
+    /// A string's start and length.
+    fn span_of(&self, row: usize) -> (usize, usize) {
+        match self.common_length() {
+            Some(length) => (row * length, length),
+            None => (self.offsets[row] as usize, (self.offsets[row + 1] - self.offsets[row]) as usize),
         }
     }
 
@@ -151,17 +153,14 @@ impl List {
         (self.shortest == self.longest && !self.any_null).then_some(self.longest)
     }
 
-    /// What every string that is not null begins with: only ASCII, so that it is valid text by itself.
-    /// This reads all the strings in order, which also brings them into the cache for `write`.
-    pub fn prefix(&self) -> &[u8] {
-        let mut starts =
-            self.offsets.windows(2).filter(|span| span[0] < span[1]).map(|span| span[0] as usize);
-        let Some(first) = starts.next() else { return &[] };
+    /// What all these strings begin with. Finding it also brings them into the cache, many at a time.
+    fn prefix(&self, spans: &[(usize, usize)]) -> &[u8] {
+        let Some(&(first, _)) = spans.first() else { return &[] };
         // A head may run into the next string, but the prefix is no longer than the shortest.
+        let shortest = spans.iter().map(|&(_, length)| length).min().unwrap_or(0);
         let head = head_at(&self.bytes, first);
-        let not_ascii = head & u128::from_le_bytes([0x80; MAX_PREFIX_BYTES]);
-        let unusable = starts.fold(not_ascii, |bits, start| bits | (head ^ head_at(&self.bytes, start)));
-        &self.bytes[first..][..(unusable.trailing_zeros() as usize / 8).min(self.shortest)]
+        let differing = spans.iter().fold(0, |bits, &(start, _)| bits | (head ^ head_at(&self.bytes, start)));
+        &self.bytes[first..][..(differing.trailing_zeros() as usize / 8).min(shortest)]
     }
 
     /// For strings of these lengths, which are about to be added. `None` is a null.
@@ -188,23 +187,23 @@ pub struct ListDecoder {
 }
 
 impl ListDecoder {
-    /// Appends the strings to `bytes`, and views of them, with `bytes` as buffer 0, to `views`.
-    /// Returns the longest one's length.
+    /// Appends the strings to `text`, and views of them to `views`.
     pub fn read(
         &mut self,
         input: &mut Input,
         rows: usize,
         views: &mut Vec<u128>,
-        bytes: &mut Vec<u8>,
-    ) -> Result<usize> {
+        text: &mut Text,
+    ) -> Result<()> {
+        let bytes = text.bytes.get();
         let (mut head, prefix) = ([0; MAX_PREFIX_BYTES], usize::from(input.byte()?));
         head.get_mut(..prefix)
             .ok_or_else(|| damaged("a prefix is too long"))?
             .copy_from_slice(input.take(prefix)?);
         self.lengths.clear();
-        Lane::read(input, rows)?.unpack(&mut self.lengths, |length| length as u32);
+        integers::read(input, rows, &mut self.lengths, |length| length as u32)?;
         let total: usize = self.lengths.iter().map(|&length| length as usize).sum();
-        let mut rests = hexadecimal::read(input, total, &mut self.scratch)?;
+        let mut rests = read_bytes(input, total, &mut self.scratch)?;
 
         let (start, end) = (bytes.len(), bytes.len() + total + rows * prefix);
         check_size(end)?;
@@ -227,8 +226,25 @@ impl ListDecoder {
             view_of(head_at(written, offset), length, offset as u32)
         }));
         bytes.truncate(end);
-        Ok(self.lengths.iter().copied().max().map_or(0, |longest| longest as usize + prefix))
+        let longest = self.lengths.iter().copied().max().map_or(0, |longest| longest as usize + prefix);
+        text.note(&views[views.len() - rows..], longest);
+        Ok(())
     }
+}
+
+/// Gives back exactly `length` bytes.
+fn read_bytes<'a, 'block: 'a>(
+    input: &mut Input<'block>,
+    length: usize,
+    scratch: &'a mut Vec<u8>,
+) -> Result<&'a [u8]> {
+    match input.byte()? {
+        RAW => return input.take(length),
+        FSST => fsst::read(input, length, scratch)?,
+        ten if TENS.contains(&ten) => hexadecimal::read(input, ten, length, scratch)?,
+        _ => return Err(damaged("strings have an unknown encoding")),
+    }
+    Ok(scratch)
 }
 
 /// `spans` are starts and lengths, and the lengths add up to `total`.

@@ -1,0 +1,115 @@
+//! A partition function for integer keys that can be inverted, so that a block need not store what its partition implies.
+//!
+//! With `count` partitions, a key is split into `quotient * count + remainder`, and goes to partition
+//! `(remainder + hash(quotient)) % count`. Keys with the same quotient never meet, and others meet at random, so this
+//! spreads keys at least as evenly as a plain hash. Within one partition the quotient determines the key, which saves
+//! `log2(count)` bits in each row. Quotient filters store their keys in the same way.
+//!
+//! ```text
+//! count: LEB128, partition: LEB128, the quotients as `integers`
+//! ```
+
+use crossdock_protocol::Result;
+
+use super::wire::{Input, put_number};
+use super::{damaged, integers};
+
+/// Flipping this bit turns signed keys into unsigned ones in the same order.
+const SIGN: u64 = 1 << 63;
+
+#[derive(Clone, Copy)]
+pub struct Partitioner {
+    count: u64,
+    /// `2^64 / count`, rounded down, for dividing by multiplication.
+    reciprocal: u64,
+}
+
+impl Partitioner {
+    /// `None` for fewer than two partitions.
+    pub fn new(count: u16) -> Option<Self> {
+        (count >= 2)
+            .then(|| Self { count: count.into(), reciprocal: ((1u128 << 64) / u128::from(count)) as u64 })
+    }
+
+    /// The key's partition, and its quotient. Quotients are in the order of their keys.
+    pub fn split(self, key: i64) -> (u16, u64) {
+        let key = key as u64 ^ SIGN;
+        // This is the quotient, or one less.
+        let estimate = ((u128::from(key) * u128::from(self.reciprocal)) >> 64) as u64;
+        let quotient = estimate + u64::from(key - estimate * self.count >= self.count);
+        let remainder = key - quotient * self.count;
+        (self.wrap(remainder + self.rotation(quotient)) as u16, quotient)
+    }
+
+    fn join(self, partition: u16, quotient: u64) -> i64 {
+        let remainder = self.wrap(u64::from(partition) + self.count - self.rotation(quotient));
+        (quotient.wrapping_mul(self.count).wrapping_add(remainder) ^ SIGN) as i64
+    }
+
+    /// A hash of the quotient, below `count`.
+    fn rotation(self, quotient: u64) -> u64 {
+        let product = u128::from(quotient ^ 0x6578_6368_616e_6765) * 0x9e37_79b9_7f4a_7c15;
+        let hash = (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xd6e8_feb8_6659_fd93);
+        ((hash >> 32) * self.count) >> 32
+    }
+
+    /// The remainder of a number that is less than twice `count`.
+    fn wrap(self, number: u64) -> u64 {
+        number.min(number.wrapping_sub(self.count))
+    }
+
+    /// Appends `keys`, which must all be of one partition, and leaves them changed.
+    pub fn write(self, keys: &mut Vec<i64>, output: &mut Vec<u8>) {
+        let partition = keys.first().map_or(0, |&key| self.split(key).0);
+        debug_assert!(keys.iter().all(|&key| self.split(key).0 == partition));
+        put_number(output, self.count);
+        put_number(output, partition.into());
+        // Counting from the quotient of zero keeps the numbers in the lane's header short.
+        let origin = self.split(0).1;
+        keys.iter_mut().for_each(|key| *key = self.split(*key).1.wrapping_sub(origin) as i64);
+        integers::write(keys, output);
+    }
+}
+
+/// Appends `count` keys.
+pub fn read<T>(input: &mut Input, count: usize, keys: &mut Vec<T>, convert: impl Fn(i64) -> T) -> Result<()> {
+    let partitioner =
+        Partitioner::new(input.number()? as u16).ok_or_else(|| damaged("it has no partitions"))?;
+    let partition = input.number()? as u16;
+    let origin = partitioner.split(0).1;
+    let key_of = |&quotient: &i64| convert(partitioner.join(partition, origin.wrapping_add(quotient as u64)));
+    keys.extend(integers::read_new(input, count)?.iter().map(key_of));
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_key_is_recovered_from_its_partition_and_quotient() {
+        for count in [2, 3, 4, 197, 4096, u16::MAX] {
+            let partitioner = Partitioner::new(count).unwrap();
+            for start in [i64::MIN, -70_000, 1 << 40, i64::MAX - 140_000] {
+                for key in start..=start + 140_000 {
+                    let (partition, quotient) = partitioner.split(key);
+                    assert!(partition < count);
+                    assert_eq!(partitioner.join(partition, quotient), key);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn keys_with_any_stride_are_spread_evenly() {
+        for count in [4, 64, 197] {
+            let partitioner = Partitioner::new(count).unwrap();
+            for stride in [1, 2, 64, 197, 1000, 86_400_000_000, 1 << 32, 1 << 45] {
+                let mut sizes = vec![0; count.into()];
+                (0..1000 * i64::from(count))
+                    .for_each(|row| sizes[usize::from(partitioner.split(row * stride).0)] += 1);
+                assert!(sizes.iter().all(|size| (850..1150).contains(size)), "{count}, {stride}: {sizes:?}");
+            }
+        }
+    }
+}
