@@ -17,6 +17,7 @@ mod limits;
 mod memory;
 pub mod prune;
 mod scan;
+mod values;
 mod write;
 
 use std::sync::Arc;

@@ -13,9 +13,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::BatchCoalescer;
 use arrow::datatypes::SchemaRef;
 use crossdock_expression::Evaluator;
-use crossdock_plan::{
-    BATCH_ROWS, Expression, ExpressionKind, FileSplit, KeyFilter, Scan, TableColumn, UnaryOperator, schema_of,
-};
+use crossdock_plan::{BATCH_ROWS, Expression, FileSplit, KeyFilter, Scan, TableColumn, schema_of};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use group::{Group, Selected};
@@ -87,9 +85,7 @@ impl Scanner {
         let (columns, output) = (scan.columns.clone(), scan.output.clone());
         let kind = match &reader.pages {
             Some(_) => ScanKind::Short,
-            None if scan.filter.iter().flat_map(Expression::conjuncts).any(is_selective) => {
-                ScanKind::Filtered
-            }
+            None if scan.filter.is_some() => ScanKind::Filtered,
             None => ScanKind::Full,
         };
         let blocks = Blocks::new(reader, resources.clone(), kind);
@@ -134,11 +130,6 @@ impl Scanner {
         }
         Ok(self.remnants.finish_buffered_batch()?)
     }
-}
-
-/// The optimizer adds `IS NOT NULL` to the scans of a join, though they read whole tables.
-fn is_selective(predicate: &Expression) -> bool {
-    predicate.kind != ExpressionKind::Unary(UnaryOperator::IsNotNull)
 }
 
 impl Iterator for Scanner {

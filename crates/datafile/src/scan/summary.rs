@@ -4,7 +4,7 @@
 //! scan also puts each chunk's values in a filter, which goes into the table cache. Later lookups, of any
 //! value, skip nearly every row group. A summary describes stored bytes, and nothing about a query.
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef};
 use arrow::datatypes::DataType;
 use datafusion_common::ScalarValue;
 use parquet::bloom_filter::Sbbf;
@@ -14,6 +14,7 @@ use super::group::Selected;
 use crate::cache::{Found, Key};
 use crate::footer::range_of;
 use crate::memory::Held;
+use crate::values::for_each_value;
 
 /// About 1% of absent values pass a filter with this many bits for each row.
 const BITS_PER_ROW: usize = 10;
@@ -106,18 +107,4 @@ fn is_equal_by_bytes(data_type: &DataType) -> bool {
     use DataType::*;
     data_type.is_integer()
         || matches!(data_type, Date32 | Timestamp(..) | Decimal128(..) | Utf8View | BinaryView)
-}
-
-/// Whatever lies under a null is visited too, which can only let more values pass.
-fn for_each_value(array: &ArrayRef, mut visit: impl FnMut(&[u8])) {
-    match array.data_type() {
-        DataType::Utf8View => array.as_string_view().bytes_iter().for_each(visit),
-        DataType::BinaryView => array.as_binary_view().bytes_iter().for_each(visit),
-        other => {
-            let width = other.primitive_width().expect("only primitives and strings are summarised");
-            let data = array.to_data();
-            let bytes = &data.buffers()[0][data.offset() * width..][..data.len() * width];
-            bytes.chunks_exact(width).for_each(&mut visit);
-        }
-    }
 }

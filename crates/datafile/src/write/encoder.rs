@@ -3,6 +3,7 @@
 //! The `parquet` crate checks page CRCs but does not write them. It does hand over each page that
 //! it has encoded, so the pages of a column are collected here, given their CRCs, and then appended.
 
+use std::collections::HashMap;
 use std::io::Write;
 use std::sync::Arc;
 
@@ -21,6 +22,7 @@ use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 
+use super::bloom::{BloomFilter, FILTER_BYTES, MAX_FILTERS};
 use crate::ChecksumWriter;
 
 const ROW_GROUP_ROWS: usize = 500_000;
@@ -38,6 +40,8 @@ pub struct ParquetWriter<W: Write + Send> {
     pages: Arc<PagesOfColumns>,
     /// One for each leaf of the row group that is being filled. Empty between row groups.
     columns: Vec<ArrowColumnWriter>,
+    /// For some of those leaves, by their number.
+    filters: HashMap<usize, BloomFilter>,
     group_rows: usize,
 }
 
@@ -50,7 +54,7 @@ impl<W: Write + Send> ParquetWriter<W> {
             .with_page_store_factory(pages.clone());
         let writer = ArrowWriter::try_new_with_options(ChecksumWriter::new(output), schema.clone(), options);
         let (file, factory) = writer.and_then(ArrowWriter::into_serialized_writer).map_err(cannot_encode)?;
-        Ok(Self { file, schema, factory, pages, columns: Vec::new(), group_rows: 0 })
+        Ok(Self { file, schema, factory, pages, columns: Vec::new(), filters: HashMap::new(), group_rows: 0 })
     }
 
     pub fn write(&mut self, batch: &RecordBatch) -> Result<()> {
@@ -81,7 +85,8 @@ impl<W: Write + Send> ParquetWriter<W> {
 
     /// What the row group that is being filled takes.
     pub fn memory_bytes(&self) -> usize {
-        self.columns.iter().map(ArrowColumnWriter::memory_size).sum()
+        self.columns.iter().map(ArrowColumnWriter::memory_size).sum::<usize>()
+            + self.filters.len() * FILTER_BYTES
     }
 
     pub fn bytes_written(&self) -> usize {
@@ -96,10 +101,16 @@ impl<W: Write + Send> ParquetWriter<W> {
         if self.columns.is_empty() {
             self.columns = self.factory.create_column_writers(self.file.flushed_row_groups().len())?;
         }
-        let mut writers = self.columns.iter_mut();
+        let mut writers = self.columns.iter_mut().enumerate();
         for (field, column) in self.schema.fields().iter().zip(batch.columns()) {
-            for (leaf, writer) in compute_leaves(field, column)?.iter().zip(&mut writers) {
+            for (leaf, (number, writer)) in compute_leaves(field, column)?.iter().zip(&mut writers) {
                 writer.write(leaf)?;
+                if self.group_rows == 0 && self.filters.len() < MAX_FILTERS {
+                    self.filters.extend(BloomFilter::for_column(column).map(|filter| (number, filter)));
+                }
+                if let Some(filter) = self.filters.get_mut(&number) {
+                    filter.add(column);
+                }
             }
         }
         self.group_rows += batch.num_rows();
@@ -110,12 +121,13 @@ impl<W: Write + Send> ParquetWriter<W> {
         if self.group_rows == 0 {
             return Ok(());
         }
-        self.group_rows = 0;
+        let rows = std::mem::take(&mut self.group_rows);
         let pages = std::mem::take(&mut *self.pages.0.lock());
         assert_eq!(pages.len(), self.columns.len(), "each leaf has its own pages");
         let mut group = self.file.next_row_group()?;
-        for (column, pages) in self.columns.drain(..).zip(pages) {
-            let description = column.close()?.close().clone();
+        for (number, (column, pages)) in self.columns.drain(..).zip(pages).enumerate() {
+            let mut description = column.close()?.close().clone();
+            description.bloom_filter = self.filters.remove(&number).and_then(|filter| filter.finish(rows));
             let pages = std::mem::take(&mut pages.0.lock().blobs);
             let (chunk, description) = with_page_crcs(pages, description)?;
             group.append_column(&chunk, description)?;

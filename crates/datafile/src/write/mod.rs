@@ -3,6 +3,7 @@
 //! A file is named after the attempt that wrote it, and counts only if that attempt wins and its
 //! description is committed. The catalog deletes all others.
 
+mod bloom;
 mod encoder;
 mod partition;
 

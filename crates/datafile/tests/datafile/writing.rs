@@ -5,11 +5,13 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::compute::{concat_batches, sort_to_indices, take_record_batch};
 use crossdock_datafile::{Reader, WrittenFile, transform, write};
+use crossdock_plan::BinaryOperator::Equal;
 use crossdock_plan::{FileSplit, PartitionKey, Transform, WriteTarget};
 use crossdock_protocol::{Epoch, QueryId};
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
 use datafusion_common::ScalarValue;
+use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::file::properties::WriterProperties;
 
 use crate::fixture::*;
@@ -98,4 +100,39 @@ fn transforms_give_the_examples_of_the_iceberg_specification() {
     }
     assert_eq!(of(just_before_1970(), Transform::Day), ScalarValue::Date32(Some(-1)));
     assert!(transform(&(Arc::new(Float64Array::from(vec![1.0])) as ArrayRef), Transform::Day).is_err());
+}
+
+#[test]
+fn columns_that_look_like_ids_get_bloom_filters_that_lose_no_row() {
+    let scattered = |row: i64| row * 2_654_435_761 % (1 << 40);
+    let code = |row: i64| format!("{:x}", scattered(row)).repeat(1 + row as usize % 2);
+    let rows = || 0..30_000;
+    let columns: [(&str, ArrayRef); 5] = [
+        ("sorted", Arc::new(Int64Array::from_iter_values(rows()))),
+        ("few", Arc::new(Int64Array::from_iter_values(rows().map(|row| scattered(row) % 7)))),
+        ("prose", Arc::new(StringViewArray::from_iter_values(rows().map(|row| format!("a {}", code(row)))))),
+        ("id", Arc::new(Int64Array::from_iter(rows().map(|row| (row % 9 > 0).then(|| scattered(row)))))),
+        ("code", Arc::new(StringViewArray::from_iter_values(rows().map(code)))),
+    ];
+    let rows = RecordBatch::try_from_iter(columns).unwrap();
+    let mut writer = crossdock_datafile::parquet_writer(Vec::new(), rows.schema()).unwrap();
+    for start in (0..30_000).step_by(5000) {
+        writer.write(&rows.slice(start, 5000)).unwrap();
+        if start % 10_000 > 0 {
+            writer.end_row_group().unwrap();
+        }
+    }
+    writer.finish().unwrap();
+    let bytes = std::mem::take(writer.output());
+
+    let footer = ParquetMetaDataReader::new().parse_and_finish(&bytes::Bytes::from(bytes.clone())).unwrap();
+    let has_filter = footer.row_group(1).columns().iter().map(|chunk| chunk.bloom_filter_offset().is_some());
+    assert_eq!(has_filter.collect::<Vec<_>>(), [false, false, false, true, true]);
+    let file = File::new(&rows, bytes);
+    let mut rows_read = 0;
+    for row in (1..30_000).step_by(999) {
+        rows_read += file.check(&file.scan(Some(compare(file.column("id"), Equal, scattered(row)))));
+        rows_read += file.check(&file.scan(Some(compare(file.column("code"), Equal, code(row).as_str()))));
+    }
+    assert!(rows_read < 62 * 12_000);
 }
