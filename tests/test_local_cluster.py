@@ -98,6 +98,18 @@ def test_the_remote_benchmark_checks_each_row_as_it_arrives(cluster):
     assert "WRONG ANSWER: row 1 " in bench(seed=2).stderr
 
 
+def test_the_heavier_mix_drives_a_remote_cluster_as_several_users_and_checks_its_lookups(cluster):
+    def bench(seed):
+        return cluster.command("bench", "remote-mix", "--url", cluster.url(), "--orders", 60_000, "--seed", seed,
+                               "--heavier", "--users", 3, "--rates", 100, "--seconds", 1, *["--alone"] * (seed != 1))
+
+    assert "WRONG ANSWER to SELECT order_id" in bench(seed=2).stderr
+    done = bench(seed=1)
+    assert "late_by_carrier" in done.stdout, done.stderr
+    [point] = json.loads(done.stdout.splitlines()[-1])["curve"]
+    assert point["queries"] == 100 and point["job_s"] and point["hit_rate"] > 0.5
+
+
 def test_the_generators_shares_add_up_to_the_definition(tmp_path):
     for share in range(3):
         succeed("generate", tmp_path / f"share{share}", "--orders", 30_011, "--seed", 7, "--share", f"{share}/3")

@@ -56,6 +56,12 @@ impl Client {
         Self::connect(self.config.clone()).await
     }
 
+    pub async fn reconnect_as(&self, user: &str, password: &str) -> Result<Self> {
+        let mut config = self.config.clone();
+        config.user(user).password(password);
+        Self::connect(config).await
+    }
+
     /// Succeeds only if the end-of-result record came.
     pub async fn rows(&self, sql: &str) -> Result<Vec<SimpleQueryRow>> {
         let messages = self.postgres.simple_query(sql).await?.into_iter();

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::DataSet;
 use crate::rows::{DEPOTS, FIRST_SECOND, zipf};
-use crate::tables::SEGMENTS;
+use crate::tables::{SEGMENTS, tracking_text};
 
 const BURST_EVERY_SECONDS: usize = 20;
 /// A burst's queries arrive within one second.
@@ -17,13 +17,17 @@ const BURST_QUERIES: usize = 300;
 /// Analysts rerun their own queries.
 const REPEAT_PROBABILITY: f64 = 0.5;
 
+/// A name, a weight, and SQL with placeholders.
+type Template = (&'static str, f64, &'static str);
+
 macro_rules! templates {
-    ($($name:literal: $weight:literal,)*) => {
-        [$(($name, $weight, include_str!(concat!("../../../benchmarks/harrowgate/queries/interactive/", $name, ".sql")))),*]
+    ($folder:literal; $($name:literal: $weight:literal,)*) => {
+        &[$(($name, $weight, include_str!(concat!("../../../benchmarks/harrowgate/queries/", $folder, "/", $name, ".sql")))),*]
     };
 }
 
-const TEMPLATES: [(&str, f64, &str); 6] = templates! {
+const USUAL: &[Template] = templates! {
+    "interactive";
     "depot_day": 45.0,
     "segment_size": 15.0,
     "dearest_orders": 15.0,
@@ -32,16 +36,29 @@ const TEMPLATES: [(&str, f64, &str); 6] = templates! {
     "quarter_by_region": 0.5,
 };
 
+/// Added to the usual ones, these make a third of the traffic.
+const HEAVIER: &[Template] = templates! {
+    "heavier_mix";
+    "order_by_tracking": 15.0,
+    "order_history": 12.0,
+    "customer_month": 10.0,
+    "address_search": 9.0,
+    "late_by_carrier": 4.0,
+};
+
 #[derive(Clone, Debug)]
 pub struct Request {
     /// When it is sent, from the start, however the earlier ones are faring.
     pub due: Duration,
     pub template: &'static str,
     pub sql: String,
+    /// A line for each row, if the definition of the rows gives that at once.
+    pub answer: Option<String>,
 }
 
 pub struct Mix {
     data: DataSet,
+    templates: Vec<Template>,
     random: StdRng,
 }
 
@@ -50,7 +67,12 @@ impl Mix {
     pub const CONNECTIONS: usize = 300;
 
     pub fn new(data: DataSet, seed: u64) -> Self {
-        Self { data, random: StdRng::seed_from_u64(seed) }
+        Self { data, templates: USUAL.to_vec(), random: StdRng::seed_from_u64(seed) }
+    }
+
+    /// With lookups by ids that no table is sorted by, text search and month-wide joins.
+    pub fn heavier(data: DataSet, seed: u64) -> Self {
+        Self { templates: [USUAL, HEAVIER].concat(), ..Self::new(data, seed) }
     }
 
     /// `per_second` queries a second and the bursts besides, in the order of their arrival.
@@ -63,27 +85,32 @@ impl Mix {
             let due = Duration::from_secs_f64(self.random.random_range(window));
             let earlier =
                 requests.choose(&mut self.random).filter(|_| self.random.random_bool(REPEAT_PROBABILITY));
-            let (template, sql) =
-                earlier.map_or_else(|| self.draw(), |earlier| (earlier.template, earlier.sql.clone()));
-            requests.push(Request { due, template, sql });
+            let request = earlier.cloned().unwrap_or_else(|| self.draw());
+            requests.push(Request { due, ..request });
         }
         requests.sort_by_key(|request| request.due);
         requests
     }
 
     /// Recent days and busy depots are asked about most.
-    fn draw(&mut self) -> (&'static str, String) {
+    fn draw(&mut self) -> Request {
         let random = &mut self.random;
         let &(name, _, text) =
-            TEMPLATES.choose_weighted(random, |template| template.1).expect("weights are positive");
+            self.templates.choose_weighted(random, |template| template.1).expect("weights are positive");
         let day = 365 - zipf(random.random(), 365);
         let date = DateTime::from_timestamp(FIRST_SECOND + day * 86_400, 0).unwrap_or_default().date_naive();
         let order = (day as f64 + random.random::<f64>()) * self.data.orders as f64 / 365.0;
+        let order = self.data.order(order as i64);
         let sql = text
             .replace("{day}", &date.to_string())
             .replace("{depot}", &zipf(random.random(), DEPOTS).to_string())
             .replace("{segment}", SEGMENTS[random.random_range(0..SEGMENTS.len())])
-            .replace("{order_id}", &self.data.order(order as i64).id().to_string());
-        (name, sql)
+            .replace("{order_id}", &order.id().to_string())
+            .replace("{tracking_ref}", &tracking_text(order.tracking()))
+            .replace("{customer}", &order.customer().to_string())
+            .replace("{unit}", &(1000 + order.tracking() % 8000).to_string());
+        let answer = (name == "order_by_tracking")
+            .then(|| format!("{}, {}, {}\n", order.id(), order.customer(), order.service_level()));
+        Request { due: Duration::ZERO, template: name, sql, answer }
     }
 }

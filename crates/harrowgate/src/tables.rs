@@ -130,7 +130,7 @@ fn depots(rows: &[Row]) -> Columns {
     ]
 }
 
-fn tracking_text(tracking: u64) -> String {
+pub(crate) fn tracking_text(tracking: u64) -> String {
     format!("HG{tracking:016X}")
 }
 

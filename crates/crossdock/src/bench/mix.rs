@@ -1,22 +1,24 @@
-//! The interactive latency curve.
+//! The interactive latency curve, on a local cluster or on one that is already running.
 //!
-//! Traffic is open-loop: a query's latency counts from when it was due, so a slow cluster cannot
-//! hide behind clients that wait. Answers are not checked here; `benchmarks/soak.py` does that.
+//! Traffic is open-loop: a query's latency counts from when it was due, so a slow cluster cannot hide behind
+//! clients that wait. A lookup's answer is checked against the definition of the rows. Any other query must
+//! give the same answer each time that it is asked, and `benchmarks/soak.py` checks those against DuckDB.
 
 use std::cell::Cell;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
-use crossdock_harrowgate::{Mix, Request};
+use crossdock_harrowgate::{DataSet, Mix, Request};
 use crossdock_resources::spawn;
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::job::{MainJob, random_moment};
+use super::job::values;
 use super::{percentile, seconds};
 use crate::client::Client;
 
@@ -31,85 +33,117 @@ pub(super) struct Traffic {
     /// At each rate. The first burst comes after 10 s, and then one every 20 s
     #[arg(long, default_value_t = 20, value_parser = value_parser!(u32).range(1..=3600))]
     seconds: u32,
-    /// Without the reconciliation, which otherwise runs again and again and loses a worker each time
+    /// Add lookups by ids that no table is sorted by, text search and month-wide joins
     #[arg(long)]
-    alone: bool,
+    heavier: bool,
+    /// Send the queries as this many users, who are created first and dropped afterwards [default: send all as one]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=1000))]
+    users: Option<u32>,
+    /// Without the reconciliation, which otherwise runs again and again
+    #[arg(long)]
+    pub alone: bool,
     /// The share of queries that are cancelled or abandoned on the way. They are left out of the latencies
     #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = value_parser!(u32).range(0..=90))]
     give_up: u32,
 }
 
-pub(super) async fn curve(job: &mut MainJob, traffic: &Traffic) -> Result<Value> {
-    let mut analysts = Vec::new();
-    for _ in 0..Mix::CONNECTIONS {
-        analysts.push(job.cluster.connect().await?);
-    }
-    let analysts: Arc<[Client]> = analysts.into();
-    let calm = job.run().await?.elapsed.min(job.run().await?.elapsed);
-    println!("The reconciliation alone: {:.2} s", seconds(calm));
-    println!(
-        "{:>9} {:>8} {:>8} {:>8} {:>8} {:>8} {:>15}",
-        "a second", "queries", "p50 s", "p90 s", "p99 s", "worst s", "reconciliation"
-    );
-    let (mut mix, mut points) = (Mix::new(job.data, 1), Vec::new());
+/// A query that was answered.
+struct Served {
+    request: Request,
+    latency: Duration,
+    /// A line for each row.
+    answer: String,
+}
+
+/// `run_job` runs the reconciliation once, and returns how long it took.
+pub(super) async fn curve(
+    admin: &Client,
+    data: DataSet,
+    traffic: &Traffic,
+    mut run_job: impl AsyncFnMut() -> Result<Duration>,
+) -> Result<Value> {
+    let analysts: Arc<[Client]> = connect_analysts(admin, traffic.users).await?.into();
+    let mut mix = if traffic.heavier { Mix::heavier(data, 1) } else { Mix::new(data, 1) };
+    let mut answers = HashMap::new();
+    let mut points = Vec::new();
     for &rate in &traffic.rates {
-        let requests = mix.schedule(rate, traffic.seconds);
         let is_over = Cell::new(traffic.alone);
         // On a task of their own, or the analysts would stand still while the job's answer is checked.
-        let sending = spawn(send(analysts.clone(), requests, traffic.give_up));
+        let sending = spawn(send(analysts.clone(), mix.schedule(rate, traffic.seconds), traffic.give_up));
         let interactive = async {
-            let latencies = sending.await;
+            let served = sending.await;
             is_over.set(true);
-            latencies?
+            served?
         };
         let nightly = async {
             let mut times = Vec::new();
             while !is_over.get() {
-                times.push(job.run_with_kill(random_moment(calm)).await?.0.elapsed);
+                times.push(run_job().await?);
             }
             Ok(times)
         };
-        let (latencies, jobs) = tokio::try_join!(interactive, nightly)?;
-        let [p50, p90, p99, worst] =
-            [50, 90, 99, 100].map(|percent| seconds(percentile(&latencies, percent)));
-        let job_seconds = (!jobs.is_empty()).then(|| seconds(percentile(&jobs, 50)));
-        let (queries, beside) =
-            (latencies.len(), job_seconds.map_or("-".into(), |time| format!("{time:.2} s")));
-        println!("{rate:9} {queries:8} {p50:8.3} {p90:8.3} {p99:8.3} {worst:8.3} {beside:>15}");
-        points.push(
-            json!({"rate": rate, "queries": queries, "p50_s": p50, "p99_s": p99, "job_s": job_seconds}),
-        );
+        let (served, jobs) = tokio::try_join!(interactive, nightly)?;
+        check_answers(&served, &mut answers)?;
+        points.push(report(rate, &served, &jobs, hit_rate(admin).await?));
     }
-    Ok(json!({"job_alone_s": seconds(calm), "curve": points}))
+    for number in 0..traffic.users.unwrap_or(0) {
+        admin.rows(&format!("DROP USER {}", user_name(number))).await?;
+    }
+    Ok(points.into())
+}
+
+async fn connect_analysts(admin: &Client, users: Option<u32>) -> Result<Vec<Client>> {
+    let password = format!("{:032x}", rand::random::<u128>());
+    for number in 0..users.unwrap_or(0) {
+        let name = user_name(number);
+        admin.rows(&format!("DROP USER IF EXISTS {name}; CREATE USER {name} PASSWORD '{password}'")).await?;
+    }
+    let mut analysts = Vec::new();
+    for number in 0..users.unwrap_or(0).max(Mix::CONNECTIONS as u32) {
+        analysts.push(match users {
+            Some(users) => admin.reconnect_as(&user_name(number % users), &password).await?,
+            None => admin.reconnect().await?,
+        });
+    }
+    Ok(analysts)
+}
+
+fn user_name(number: u32) -> String {
+    format!("bench_analyst_{number}")
 }
 
 /// Each analyst takes the next request as soon as it is free. Any error ends the benchmark.
-async fn send(
-    analysts: Arc<[Client]>,
-    requests: Vec<Request>,
-    give_up_percent: u32,
-) -> Result<Vec<Duration>> {
-    let (started, taken) = (Instant::now(), AtomicUsize::new(0));
+async fn send(analysts: Arc<[Client]>, requests: Vec<Request>, give_up_percent: u32) -> Result<Vec<Served>> {
+    let started = Instant::now();
+    let taken = AtomicUsize::new(0);
     let next = &|| {
         let number = taken.fetch_add(1, Relaxed);
         Some((number as u32, requests.get(number)?))
     };
     let served = analysts.iter().map(|analyst| async move {
-        let mut latencies = Vec::new();
-        while let Some((number, Request { due, template, sql })) = next() {
-            sleep_until(started + *due).await;
+        let mut served = Vec::new();
+        while let Some((number, request)) = next() {
+            sleep_until(started + request.due).await;
             // Those that are given up are spread evenly: one each time that their share reaches a whole query.
             let given_up_among = |requests: u32| requests * give_up_percent / 100;
             if given_up_among(number + 1) > given_up_among(number) {
-                give_up(analyst, sql).await?;
+                give_up(analyst, &request.sql).await?;
                 continue;
             }
-            analyst.rows(sql).await.with_context(|| format!("{template} failed"))?;
-            latencies.push((started + *due).elapsed());
+            let rows =
+                analyst.rows(&request.sql).await.with_context(|| format!("{} failed", request.template))?;
+            let latency = (started + request.due).elapsed();
+            let line =
+                |row| values(row).map(|value| value.unwrap_or("NULL")).collect::<Vec<_>>().join(", ") + "\n";
+            served.push(Served {
+                request: request.clone(),
+                latency,
+                answer: rows.iter().map(line).collect(),
+            });
         }
-        anyhow::Ok(latencies)
+        anyhow::Ok(served)
     });
-    Ok(try_join_all(served.collect::<Vec<_>>()).await?.concat())
+    Ok(try_join_all(served.collect::<Vec<_>>()).await?.into_iter().flatten().collect())
 }
 
 /// On a connection of its own, since a cancel that came late could hit the analyst's next query.
@@ -120,4 +154,44 @@ async fn give_up(analyst: &Client, sql: &str) -> Result<()> {
         Err(_) if rand::random() => client.cancel().await,
         Err(_) => Ok(()),
     }
+}
+
+/// `earlier` has the first answer that each statement got.
+fn check_answers(served: &[Served], earlier: &mut HashMap<String, String>) -> Result<()> {
+    for Served { request, answer, .. } in served {
+        let first = earlier.entry(request.sql.clone()).or_insert_with(|| answer.clone());
+        let expected = request.answer.as_ref().unwrap_or(first);
+        ensure!(answer == expected, "WRONG ANSWER to {}:\n{answer}It should be:\n{expected}", request.sql);
+    }
+    Ok(())
+}
+
+/// The share of table data that came from caches, over the analysts' queries that the history still holds.
+async fn hit_rate(admin: &Client) -> Result<Option<f64>> {
+    const SQL: &str = "SELECT round(sum(cached_bytes) / nullif(sum(cached_bytes + fetched_bytes), 0), 3) \
+        FROM system.queries WHERE sql NOT LIKE '%mislabelled%'";
+    Ok(admin.rows(SQL).await?.first().and_then(|row| row.get(0)?.parse().ok()))
+}
+
+/// Prints one point of the curve, and returns its figures.
+fn report(rate: u32, served: &[Served], jobs: &[Duration], hit_rate: Option<f64>) -> Value {
+    let mut by_template = BTreeMap::<_, Vec<_>>::new();
+    for query in served {
+        by_template.entry(query.request.template).or_default().push(query.latency);
+    }
+    let all: Vec<_> = served.iter().map(|query| query.latency).collect();
+    let heading = format!("{rate} a second");
+    println!("{heading:20} {:>8} {:>8} {:>8} {:>8} {:>8}", "queries", "p50 s", "p90 s", "p99 s", "worst s");
+    for (name, latencies) in by_template.iter().chain([(&"all", &all)]) {
+        let [p50, p90, p99, worst] = [50, 90, 99, 100].map(|percent| seconds(percentile(latencies, percent)));
+        println!("  {name:18} {:8} {p50:8.3} {p90:8.3} {p99:8.3} {worst:8.3}", latencies.len());
+    }
+    let job_seconds = (!jobs.is_empty()).then(|| seconds(percentile(jobs, 50)));
+    if let Some(time) = job_seconds {
+        println!("  The reconciliation beside them: {time:.2} s, the median of {}", jobs.len());
+    }
+    json!({
+        "rate": rate, "queries": all.len(), "p50_s": seconds(percentile(&all, 50)),
+        "p99_s": seconds(percentile(&all, 99)), "job_s": job_seconds, "hit_rate": hit_rate,
+    })
 }

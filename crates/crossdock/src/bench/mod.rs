@@ -13,7 +13,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand, value_parser};
 use crossdock_harrowgate::{DataSet, MAX_ORDERS};
 pub use job::{MainJob, Run};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::local::{Home, LocalCluster, Purpose, ShapeOptions};
 use crate::process;
@@ -43,6 +43,13 @@ enum Workload {
     },
     /// The reconciliation on a cluster that is already running and loaded; every answer is checked
     Remote(remote::Options),
+    /// Like `mix`, on a cluster that is already running and loaded. Give a rate twice to see its caches warm up
+    RemoteMix {
+        #[command(flatten)]
+        cluster: remote::Cluster,
+        #[command(flatten)]
+        traffic: mix::Traffic,
+    },
 }
 
 #[derive(Args)]
@@ -62,13 +69,14 @@ pub fn run(options: Options) -> Result<()> {
     process::run_until_signal(async {
         let (mut figures, job) = match options.workload {
             Workload::Remote(options) => return remote::run(options).await,
+            Workload::RemoteMix { cluster, traffic } => return remote::run_mix(cluster, traffic).await,
             Workload::Job { setup, runs } => {
                 let mut job = setup.start().await?;
                 (job::compare(&mut job, runs).await?, job)
             }
             Workload::Mix { setup, traffic } => {
                 let mut job = setup.start().await?;
-                (mix::curve(&mut job, &traffic).await?, job)
+                (mix_beside(&mut job, &traffic).await?, job)
             }
         };
         figures["orders"] = json!(job.data.orders);
@@ -76,6 +84,16 @@ pub fn run(options: Options) -> Result<()> {
         println!("{figures}");
         Ok(())
     })
+}
+
+/// Each run of the job beside the mix loses a worker.
+async fn mix_beside(job: &mut MainJob, traffic: &mix::Traffic) -> Result<Value> {
+    let calm = job.run().await?.elapsed.min(job.run().await?.elapsed);
+    println!("The reconciliation alone: {:.2} s", seconds(calm));
+    let admin = job.cluster.connect().await?;
+    let data = job.data;
+    let run_job = async || Ok(job.run_with_kill(job::random_moment(calm)).await?.0.elapsed);
+    Ok(json!({"job_alone_s": seconds(calm), "curve": mix::curve(&admin, data, traffic, run_job).await?}))
 }
 
 impl Setup {

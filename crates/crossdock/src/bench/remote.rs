@@ -1,23 +1,26 @@
-//! The main job on a cluster that someone else runs, and harms.
+//! The main job, or the mix, on a cluster that someone else runs, and harms.
 //!
 //! Runs start on the beat of the wall clock, so that a script on another machine can time a fault
 //! without talking to this one.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use clap::{Args, value_parser};
 use crossdock_harrowgate::{Answer, DataSet, MAX_ORDERS, MAX_SEED, RECONCILIATION};
+use crossdock_resources::spawn;
 use futures::TryStreamExt;
+use serde_json::json;
 use tokio_postgres::{Config, SimpleQueryMessage};
 
 use super::job::{values, work_out_answer};
-use super::seconds;
+use super::{mix, seconds};
 use crate::client::Client;
 
 #[derive(Args)]
-pub struct Options {
+pub struct Cluster {
     /// Such as postgresql://admin@10.0.0.1:5432/crossdock. The password comes from CROSSDOCK_PASSWORD
     #[arg(long, env = "CROSSDOCK_URL", hide_env_values = true)]
     url: String,
@@ -26,6 +29,12 @@ pub struct Options {
     orders: i64,
     #[arg(long, default_value_t = 1, value_parser = value_parser!(i64).range(0..=MAX_SEED))]
     seed: i64,
+}
+
+#[derive(Args)]
+pub struct Options {
+    #[command(flatten)]
+    cluster: Cluster,
     /// No run starts until this many workers are active
     #[arg(long)]
     workers: usize,
@@ -36,11 +45,33 @@ pub struct Options {
     every: u64,
 }
 
+impl Cluster {
+    fn data(&self) -> DataSet {
+        DataSet { orders: self.orders, seed: self.seed, without_hot_keys: false }
+    }
+}
+
+pub(super) async fn run_mix(cluster: Cluster, traffic: mix::Traffic) -> Result<()> {
+    let admin = Client::connect(crate::client::config_for(&cluster.url)?).await?;
+    let answer = if traffic.alone { None } else { Some(Arc::new(work_out_answer(cluster.data()).await?)) };
+    let run_job = async || {
+        let answer = answer.clone().context("the job was not meant to run")?;
+        let client = admin.reconnect().await?;
+        let started = Instant::now();
+        // Checking millions of rows takes a core, which the analysts' connections must not wait for.
+        spawn(async move { reconcile(&client, &answer).await })
+            .await?
+            .context("the reconciliation failed")?;
+        Ok(started.elapsed())
+    };
+    let curve = mix::curve(&admin, cluster.data(), &traffic, run_job).await?;
+    println!("{}", json!({"orders": cluster.orders, "curve": curve}));
+    Ok(())
+}
+
 pub(super) async fn run(options: Options) -> Result<()> {
-    let config = crate::client::config_for(&options.url)?;
-    let answer =
-        work_out_answer(DataSet { orders: options.orders, seed: options.seed, without_hot_keys: false })
-            .await?;
+    let config = crate::client::config_for(&options.cluster.url)?;
+    let answer = work_out_answer(options.cluster.data()).await?;
     println!("Waiting for {} workers", options.workers);
     for _ in 0..options.runs {
         let (client, beat, workers) = wait_for_a_beat(&config, &options).await?;
