@@ -12,11 +12,11 @@ LAST_DAY = "seen > (SELECT max(seen) FROM log) - INTERVAL '1 day'"
 
 @pytest.fixture(scope="session")  # as long as the shared cluster, or coming back to this file would make its tables twice
 def log(cluster, tmp_path_factory):
-    """`log` has a row a minute, in order. Only its first half has `early` kinds, and one row has no time."""
+    """`log` has a row a minute, in order. Only its first half has `early` kinds that exist, and one row has no time."""
     reference, folder = Reference(), tmp_path_factory.mktemp("log")
     reference.db.execute(f"""
         CREATE TABLE log AS SELECT n AS id, TIMESTAMP '2026-01-01' + to_minutes(nullif(n, 5)) AS seen, n * 7 % 100 AS kind,
-            CASE WHEN n < {ROWS // 2} THEN n % 100 END AS early FROM range({ROWS}) r(n);
+            CASE WHEN n < {ROWS // 2} THEN n % 100 ELSE n % 2 * 200 - 50 END AS early FROM range({ROWS}) r(n);
         CREATE TABLE kinds AS SELECT n AS kind, 'kind ' || n AS name FROM range(90) r(n)""")
     for number in range(FILES):
         reference.db.execute(f"COPY (FROM log WHERE id * {FILES} // {ROWS} = {number}) TO '{folder}/{number:02}.parquet'")
@@ -53,6 +53,23 @@ def log(cluster, tmp_path_factory):
 ])
 def test_few_rows_are_read(log, sql):
     assert log(sql) < 0.25
+
+
+@pytest.mark.parametrize("sql, tasks", [
+    ("SELECT count(*), sum(id) FROM log JOIN (SELECT kind * 800 AS at_ FROM kinds WHERE name LIKE 'kind 4_') k ON id = at_", 12),
+    ("SELECT count(*), sum(id) FROM log WHERE id IN (SELECT kind FROM kinds WHERE name = 'kind 7')", 8),
+    ("SELECT count(*), sum(id) FROM log WHERE id IN (SELECT kind FROM kinds WHERE name LIKE '%none%')", 8),
+    # Rows without a partner count here, so nothing may be ruled out.
+    ("SELECT count(*), count(name) FROM log LEFT JOIN kinds ON id = kinds.kind AND name = 'kind 7'", None),
+    ("SELECT count(*) FROM log WHERE NOT EXISTS (SELECT 1 FROM kinds WHERE kind = id AND name = 'kind 7')", None),
+])
+def test_tasks_are_cut_from_the_files_that_a_joins_keys_leave(log, cluster, sql, tasks):
+    log(sql)
+    with cluster.connect() as connection:
+        connection.execute("SET crossdock.task_bytes = 65536")  # a task for each file
+        connection.execute(f"{sql} -- small tasks")
+    started = cluster.value("SELECT tasks FROM system.queries WHERE sql = %s", [f"{sql} -- small tasks"])
+    assert started <= tasks if tasks else started >= FILES
 
 
 @pytest.mark.parametrize("sql", [

@@ -81,25 +81,9 @@ impl Table {
 
     /// The parts of files that may hold rows for `scan`. With `tops`, only for the first rows in those orders.
     pub async fn splits(&self, scan: &Scan, mut tops: Vec<Top>) -> Result<Vec<FileSplit>> {
-        // Each level of metadata tightens the tops, so that less of the next has to be read.
-        let listed = &self.version.data;
-        for top in &mut tops {
-            let rows = listed.manifests.iter().map(|manifest| manifest.surviving_rows).collect();
-            top.tighten(scan, [containers(scan, rows, |column| listed.bounds(column))].into_iter());
-        }
-        let wanted = narrowed(scan, &tops);
-        let (manifests, delete_manifests) =
-            tokio::try_join!(self.manifests(listed, &wanted), self.manifests(&self.version.deletes, scan))?;
+        let (manifests, delete_manifests) = self.manifests_for(scan, &mut tops).await?;
         let deletes = DeleteIndex::new(self, &delete_manifests)?;
-        for top in &mut tops {
-            let files = manifests.iter().map(|(listed, manifest)| {
-                let entries = (0..manifest.files.len()).map(|position| Entry { listed, manifest, position });
-                let rows = entries.map(|entry| deletes.surviving_rows(entry)).collect();
-                containers(scan, rows, |column| manifest.bounds(column))
-            });
-            top.tighten(scan, files);
-        }
-
+        tighten_by_files(&mut tops, scan, &manifests, &deletes);
         let entries = entries_for(&manifests, &narrowed(scan, &tops));
         if entries.len() > MAX_FOOTERS {
             let files = entries.iter().map(|&entry| self.whole(entry, scan, &deletes));
@@ -151,11 +135,29 @@ impl Table {
         Ok(splits)
     }
 
-    async fn manifests<'a>(
-        &self,
-        list: &'a ManifestList,
-        scan: &Scan,
-    ) -> Result<Vec<(&'a ListedManifest, Arc<Manifest>)>> {
+    /// How many files [`Self::splits`] would choose, without the memory that listing them takes.
+    pub async fn count_files(&self, scan: &Scan, mut tops: Vec<Top>) -> Result<u64> {
+        let (manifests, delete_manifests) = self.manifests_for(scan, &mut tops).await?;
+        if !tops.is_empty() {
+            tighten_by_files(&mut tops, scan, &manifests, &DeleteIndex::new(self, &delete_manifests)?);
+        }
+        let wanted = narrowed(scan, &tops);
+        Ok(manifests.iter().map(|(_, manifest)| manifest.files_for(&wanted).len() as u64).sum())
+    }
+
+    /// The manifests of data files, and those of delete files.
+    async fn manifests_for(&self, scan: &Scan, tops: &mut [Top]) -> Result<(Manifests<'_>, Manifests<'_>)> {
+        // Each level of metadata tightens the tops, so that less of the next has to be read.
+        let listed = &self.version.data;
+        for top in &mut *tops {
+            let rows = listed.manifests.iter().map(|manifest| manifest.surviving_rows).collect();
+            top.tighten(scan, [containers(scan, rows, |column| listed.bounds(column))].into_iter());
+        }
+        let wanted = narrowed(scan, tops);
+        tokio::try_join!(self.manifests(listed, &wanted), self.manifests(&self.version.deletes, scan))
+    }
+
+    async fn manifests<'a>(&self, list: &'a ManifestList, scan: &Scan) -> Result<Manifests<'a>> {
         let wanted = list.may_match(scan);
         let reads = wanted.set_indices().map(|index| async move {
             let listed = &list.manifests[index];
@@ -223,6 +225,19 @@ impl<'a> Entry<'a> {
     /// Iceberg's data sequence number, which says whether a delete came after the file's rows.
     pub fn sequence(&self) -> i64 {
         self.file().sequence.unwrap_or(self.listed.sequence)
+    }
+}
+
+type Manifests<'a> = Vec<(&'a ListedManifest, Arc<Manifest>)>;
+
+fn tighten_by_files(tops: &mut [Top], scan: &Scan, manifests: &Manifests, deletes: &DeleteIndex) {
+    for top in tops {
+        let files = manifests.iter().map(|(listed, manifest)| {
+            let entries = (0..manifest.files.len()).map(|position| Entry { listed, manifest, position });
+            let rows = entries.map(|entry| deletes.surviving_rows(entry)).collect();
+            containers(scan, rows, |column| manifest.bounds(column))
+        });
+        top.tighten(scan, files);
     }
 }
 

@@ -14,6 +14,7 @@ use crossdock_resources::Resources;
 use crossdock_scheduler::Capacity;
 use tokio::runtime::Handle;
 
+use crate::admission::{FEW_FILES, Turn};
 use crate::driver::Driver;
 use crate::rows::Rows;
 use crate::run::{Delivery, Run};
@@ -35,6 +36,7 @@ const TASKS_AT_ONCE: u32 = 8;
 
 /// The stages that would run if every estimate came true.
 pub(crate) async fn preview(handle: &QueryHandle, query: Query, tables: &Pinned) -> Result<Vec<Arc<Stage>>> {
+    let _turn = wait_for_turn(handle, &query, tables).await?;
     let files = scouting::files(&query, tables).await?;
     let (mut graph, mut stages) = (StageGraph::new(handle.id(), query, files, shape(handle)), Vec::new());
     while !graph.is_planned() {
@@ -48,6 +50,7 @@ pub(crate) async fn preview(handle: &QueryHandle, query: Query, tables: &Pinned)
 /// Returns once the last stage has been planned.
 pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> Result<Delivering> {
     handle.coordinator.confirm_epoch().await?;
+    let turn = wait_for_turn(handle, &query, &tables).await?;
     let (files, shape) = (scouting::files(&query, &tables).await?, shape(handle));
     let plan_bytes = files.values().map(|splits| size_of_val(splits.as_slice()) as u64).sum();
     let usual_limit = (u64::from(shape.cores) * SPOOL_BYTES_PER_CORE).max(MIN_SPOOL_BYTES);
@@ -70,8 +73,19 @@ pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> R
         next_task: 0,
         read_bytes: 0,
         reading: None,
+        turn,
         _tables: tables,
     })
+}
+
+/// `None` for a query that is small enough to need no turn.
+async fn wait_for_turn(handle: &QueryHandle, query: &Query, tables: &Pinned) -> Result<Option<Turn>> {
+    let files = scouting::count_files(query, tables).await?;
+    if files <= FEW_FILES {
+        return Ok(None);
+    }
+    handle.record.set_queued(true);
+    Ok(Some(handle.coordinator.0.admission.wait_for_turn(handle.record.user_id, files).await))
 }
 
 fn shape(handle: &QueryHandle) -> ClusterShape {
@@ -93,6 +107,8 @@ pub(crate) struct Delivering {
     next_task: u32,
     read_bytes: u64,
     reading: Option<Reading>,
+    /// It ends at the first rows. From then on the client sets the pace, and must not keep others waiting.
+    turn: Option<Turn>,
     /// Keeps the files of the pinned versions from being deleted.
     _tables: Pinned,
 }
@@ -113,6 +129,7 @@ impl Delivering {
             let delivery =
                 self.driver.until(|run| run.take_results(self.stage, self.next_task, TASKS_AT_ONCE));
             let Delivery::Outputs(outputs) = delivery.await? else { return Ok(None) };
+            self.turn = None;
             self.next_task += outputs.len() as u32;
             self.charge_for(&outputs).await?;
             let rows = read(&self.driver, &outputs, &self.types);

@@ -167,6 +167,9 @@ fn json(stages: &[StageStatus], status: Option<&QueryStatus>) -> Value {
         query["elapsed_seconds"] = status.elapsed.as_secs_f64().into();
         query["queued_seconds"] = status.queued.as_secs_f64().into();
         query["cpu_seconds"] = status.usage.cpu.as_secs_f64().into();
+        query["network_wait_seconds"] = status.usage.network_wait.as_secs_f64().into();
+        query["cached_bytes"] = status.usage.cached_bytes.into();
+        query["fetched_bytes"] = status.usage.fetched_bytes.into();
         query["spooled_bytes"] = status.spooled_bytes.into();
         query["spilled_bytes"] = status.usage.spilled_bytes.into();
     }

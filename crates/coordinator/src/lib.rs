@@ -13,6 +13,7 @@
 //! `identity` and `tenure` make sure that these are our stores, and that we are their coordinator.
 //! Nothing that must last is kept on this node's disk. This crate never knows a client protocol.
 
+mod admission;
 mod allowance;
 mod connections;
 mod control;
@@ -98,6 +99,7 @@ struct Parts {
     storage: Storage,
     address: SocketAddr,
     spool_limit_bytes: Option<u64>,
+    admission: admission::Admission,
     client_memory: Arc<allowance::Pool>,
     control: Arc<Control>,
     scratch: Arc<Scratch>,
@@ -151,6 +153,7 @@ impl Coordinator {
             storage,
             address,
             spool_limit_bytes,
+            admission: admission::Admission::new(),
             client_memory: allowance::Pool::new(client_memory_bytes),
             control,
             scratch: Scratch::new(folder, local::SPILL_BYTES),

@@ -17,6 +17,9 @@ pub struct Totals {
     pub attempts: u64,
     pub committed_tasks: u64,
     pub input_bytes: u64,
+    pub cached_bytes: u64,
+    pub fetched_bytes: u64,
+    pub network_wait: Duration,
     pub spooled_bytes: u64,
     pub spilled_bytes: u64,
     pub result_rows: u64,
@@ -41,6 +44,9 @@ impl Totals {
         self.attempts += u64::from(query.attempts);
         self.committed_tasks += u64::from(query.committed_tasks);
         self.input_bytes += query.usage.input_bytes;
+        self.cached_bytes += query.usage.cached_bytes;
+        self.fetched_bytes += query.usage.fetched_bytes;
+        self.network_wait += query.usage.network_wait;
         self.spooled_bytes += query.spooled_bytes;
         self.spilled_bytes += query.usage.spilled_bytes;
         self.result_rows += query.result_rows;

@@ -28,6 +28,13 @@ export const plural = (number, noun) => `${number.toLocaleString("en")} ${noun}$
 
 export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
 
+// The share of these queries' table data that workers' caches supplied.
+export function hitRate(queries) {
+  const cached = sum(queries, query => query.cached_bytes);
+  const all = cached + sum(queries, query => query.fetched_bytes);
+  return all ? `${Math.floor(100 * cached / all)}%` : "–";
+}
+
 export const exact = number => number.toLocaleString("en");
 
 export const withoutComments = sql => sql.replace(/--.*$/gm, "").trim() || sql;

@@ -2,7 +2,7 @@
 
 import { call, cancel } from "./api.js";
 import { empty, figures, h, meter, panel, render, state, table } from "./dom.js";
-import { bytes, count, duration, moment, plural, exact, sum, withoutComments } from "./format.js";
+import { bytes, count, duration, hitRate, moment, plural, exact, sum, withoutComments } from "./format.js";
 
 const COMMON_COLUMNS = [
   ["State", query => state(query.state), "status"],
@@ -22,6 +22,8 @@ const IN_FLIGHT_COLUMNS = [
 const ENDED_COLUMNS = [
   ...COMMON_COLUMNS,
   ["Read", query => bytes(query.input_bytes), "number minor"],
+  ["From cache", query => hitRate([query]), "number minor"],
+  ["Network wait", query => duration(query.network_wait), "number minor"],
   ["Rows", query => query.error ? "–" : count(query.result_rows), "number minor"],
 ];
 
@@ -46,6 +48,7 @@ export function queriesPage(root) {
         ["Queued", queued.length],
         ["Active workers", active.length, active.length === 0],
         ["Attempts running", `${exact(sum(workers, worker => worker.attempts))} on ${plural(sum(active, worker => worker.cores), "core")}`],
+        ["Recent cache hits", hitRate(queries.ended)],
         ["Workers' memory", `${bytes(sum(workers, worker => worker.resident_bytes))} of ${bytes(sum(workers, worker => worker.budget_bytes))}`]),
       panel("In flight", null,
         queries.in_flight.length ? table(IN_FLIGHT_COLUMNS, [...running, ...queued]) : idle()),

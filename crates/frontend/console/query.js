@@ -2,7 +2,7 @@
 
 import { cancel, isInFlight, queryDetail } from "./api.js";
 import { empty, figures, h, meter, panel, problem, render, state, table } from "./dom.js";
-import { bytes, count, duration, moment, plural, withoutComments } from "./format.js";
+import { bytes, count, duration, hitRate, moment, plural, withoutComments } from "./format.js";
 import { stageGraph } from "./graph.js";
 import { operatorTree } from "./profile.js";
 import { causeOf, drawTimeline, legend } from "./timeline.js";
@@ -40,6 +40,8 @@ const summary = (query, retries) => figures(
   ["Elapsed", duration(query.elapsed)],
   ["Queued", duration(query.queued)],
   ["CPU", duration(query.cpu)],
+  ["Network wait", duration(query.network_wait)],
+  ["From cache", hitRate([query])],
   ["Tasks done", `${count(query.committed_tasks)} of ${count(query.tasks)}`],
   ["Retries", retries.length, retries.length > 0],
   ["Spooled", bytes(query.spooled_bytes)],

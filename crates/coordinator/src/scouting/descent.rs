@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 
 use arrow::datatypes::DataType;
 use crossdock_expression::fold;
-use crossdock_plan::{BinaryOperator, Expression, Join, JoinKind, Query, Relation, Scan, Side};
+use crossdock_plan::{
+    BinaryOperator, Expression, ExpressionKind, Join, JoinKind, Query, Relation, Scan, Side, UnaryOperator,
+};
 use datafusion_common::ScalarValue;
 
 /// A condition is followed no further once projections have made it this large.
@@ -20,6 +22,24 @@ pub(super) fn narrowed_scans(query: &Query, row_of: RowOf) -> Vec<Scan> {
     let mut descent = Descent { query, row_of, scans: Vec::new() };
     query.shared.iter().chain([&query.root]).for_each(|relation| descent.visit(relation, Vec::new()));
     descent.scans
+}
+
+/// The scans that a column of `relation` is copied from, each with its column there. If rows of `relation`
+/// may be dropped by the value of that column, then so may rows of those scans.
+pub(super) fn scanned_columns(query: &Query, relation: &Relation, column: usize) -> Vec<(Scan, usize)> {
+    // Any test of the column will do to find that out.
+    let operand = Expression::column(column, relation.types().swap_remove(column));
+    let kind = ExpressionKind::Unary(UnaryOperator::IsNotNull);
+    let test = Expression { kind, operands: vec![operand], data_type: DataType::Boolean };
+    let mut descent = Descent { query, row_of: &|_| None, scans: Vec::new() };
+    descent.visit(relation, vec![Condition { test: test.clone(), is_new: true }]);
+    let tested_column = |narrowed: &Scan| {
+        let added = *narrowed.filter.as_ref()?.conjuncts().last()?;
+        let original = query.scans().find(|scan| scan.source == narrowed.source)?;
+        let is_ours = added.kind == test.kind && narrowed.filter != original.filter;
+        Some((original.clone(), added.operands.first().filter(|_| is_ours)?.as_column()?))
+    };
+    descent.scans.iter().filter_map(tested_column).collect()
 }
 
 /// What `relation` computes its columns from.

@@ -6,10 +6,12 @@
 //! - `first_rows`: how far does a filtered scan have to read for `ORDER BY ... LIMIT`?
 //! - `late_materialization`: which values of the first key do the rows of a wide top-N have?
 //! - `values`: what is the value of a subquery that a scan's column is compared with?
+//! - `key_ranges`: between which values do the keys of a join's small side lie?
 //! - `trial`: do a few row groups give all the rows that a `LIMIT` wants of a join or a `DISTINCT`?
 
 mod descent;
 mod first_rows;
+mod key_ranges;
 mod late_materialization;
 mod trial;
 mod values;
@@ -24,6 +26,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use futures::future::try_join_all;
 
 use crate::Pinned;
+use crate::admission::FEW_FILES;
 use crate::driver::Driver;
 
 pub(crate) type Files = HashMap<SourceId, Vec<FileSplit>>;
@@ -34,6 +37,18 @@ pub(crate) async fn files(query: &Query, tables: &Pinned) -> Result<Files> {
         Ok((scan.source, table_of(scan, tables)?.splits(scan, Top::of(scan, query)).await?))
     });
     try_join_all(scans.collect::<Vec<_>>()).await.map(Files::from_iter)
+}
+
+/// About how many files [`files`] would list. Scans of small tables are not counted.
+pub(crate) async fn count_files(query: &Query, tables: &Pinned) -> Result<u64> {
+    let mut count = 0;
+    for scan in query.scans() {
+        let table = table_of(scan, tables)?;
+        if table.statistics().files > FEW_FILES {
+            count += table.count_files(scan, Top::of(scan, query)).await?;
+        }
+    }
+    Ok(count)
 }
 
 fn table_of<'a>(scan: &Scan, tables: &'a Pinned) -> Result<&'a Table> {
@@ -53,6 +68,7 @@ pub(crate) async fn plan(
     scouts.find_first_rows(&query).await?;
     scouts.materialize_late(&mut query).await?;
     scouts.find_values(&mut query).await?;
+    scouts.find_key_ranges(&query).await?;
     scouts.try_few_splits(&query).await?;
     Ok(StageGraph::new(driver.query(), query, scouts.files, shape).after_stages(scouts.stages))
 }
@@ -62,7 +78,7 @@ struct Scouts<'a> {
     tables: &'a Pinned,
     shape: ClusterShape,
     files: Files,
-    /// Scans with what the values of subqueries add to their filters. These serve only for pruning.
+    /// Scans with what scouts have found added to their filters. These serve only for pruning.
     narrowed: HashMap<SourceId, Scan>,
     /// How many the scouts have run.
     stages: u32,

@@ -67,6 +67,13 @@ impl Page {
             ("attempts_total", "Attempts of ended queries.", &totals.attempts),
             ("committed_tasks_total", "Those attempts that won their task.", &totals.committed_tasks),
             ("input_bytes_total", "Read from tables and exchanges by ended queries.", &totals.input_bytes),
+            ("cache_hit_bytes_total", "Table data that workers' caches supplied.", &totals.cached_bytes),
+            ("cache_miss_bytes_total", "Table data that came from the store.", &totals.fetched_bytes),
+            (
+                "network_wait_seconds_total",
+                "Time that attempts waited for the network.",
+                &totals.network_wait.as_secs_f64(),
+            ),
             ("spooled_bytes_total", "Written to the spool by ended queries.", &totals.spooled_bytes),
             ("spilled_bytes_total", "Spilled to workers' disks by ended queries.", &totals.spilled_bytes),
             ("result_rows_total", "Rows that ended queries returned.", &totals.result_rows),

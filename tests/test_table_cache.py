@@ -1,0 +1,71 @@
+"""Workers cache table data on disk. That saves reading the store, and can never cost an answer or a query."""
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from harness import Reference, require, wait_until
+
+SQL = "SELECT count(DISTINCT scanned_ref), sum(order_id % 1000), max(occurred_at) FROM events WHERE depot_id > 1"
+
+
+@pytest.fixture
+def events(start_cluster, large_harrowgate):
+    """A cluster of one worker, and a function that checks the query and returns what it took from the store."""
+    cluster, reference = start_cluster(workers=1), Reference(large_harrowgate)
+    cluster.load("events", large_harrowgate / "events")
+
+    def fetched_bytes():
+        reference.check(SQL, cluster.query(SQL))
+        return cluster.value("SELECT fetched_bytes FROM system.queries WHERE sql = %s ORDER BY submitted_at DESC LIMIT 1", [SQL])
+
+    return cluster, fetched_bytes
+
+
+def restart(cluster):
+    cluster.workers[0].kill()
+    cluster.wait_for_workers(0)
+    cluster.restore()
+
+
+def test_the_cache_outlasts_a_crash_and_its_damage_costs_only_reads(events):
+    cluster, fetched_bytes = events
+    folder, cold_bytes = cluster.workers[0].dir / "cache", fetched_bytes()
+
+    def is_all_on_disk():
+        restart(cluster)
+        return fetched_bytes() == 0
+
+    wait_until(is_all_on_disk, "a new process to find all on disk")
+    for entry in folder.iterdir():
+        with open(entry, "r+b") as file:
+            file.seek(entry.stat().st_size // 2)
+            file.write(b"rot" * 4)
+    restart(cluster)
+    assert fetched_bytes() > 0.9 * cold_bytes
+    assert "does not match its checksum" in cluster.workers[0].log()
+
+    shutil.rmtree(folder)
+    folder.write_text("not a folder")
+    restart(cluster)
+    assert fetched_bytes() > 0.9 * cold_bytes
+    assert "will not be cached on disk" in cluster.workers[0].log()
+
+
+def test_the_cache_gives_its_disk_up_to_whatever_else_needs_it(events):
+    cluster, fetched_bytes = events
+    worker = cluster.workers[0]
+    worker.kill()
+    require(subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400M", "none", worker.dir]).returncode == 0, "the right to mount")
+    try:
+        restart(cluster)
+        fetched_bytes()
+        wait_until(lambda: os.listdir(worker.dir / "cache"), "the cache to fill")
+        with open(worker.dir / "ballast", "wb") as ballast:
+            os.posix_fallocate(ballast.fileno(), 0, 200 << 20)
+        wait_until(lambda: not os.listdir(worker.dir / "cache"), "the cache to give way")
+        fetched_bytes()
+        assert not os.listdir(worker.dir / "cache")
+    finally:
+        subprocess.run(["umount", "--lazy", worker.dir])
