@@ -3,7 +3,11 @@ import shutil
 import socket
 import ssl
 import subprocess
+import time
+from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from http.client import HTTPConnection
 
 import adbc_driver_manager as adbc
 import psycopg
@@ -53,6 +57,30 @@ def test_users_may_change_their_own_password_and_nothing_else(cluster):
     assert with_token() == 401
     with pytest.raises(psycopg.OperationalError):
         cluster.connect(name, password)
+
+
+def test_guessing_is_slowed_and_the_real_user_is_not(start_cluster):
+    cluster = start_cluster(workers=0)
+
+    def status_from(address, password):
+        with closing(HTTPConnection(cluster.host, cluster.http_port, 60, (address, 0))) as link:
+            link.request("POST", "/api/login", headers={"Authorization": "Basic " + b64encode(f"admin:{password}".encode()).decode()})
+            return link.getresponse().status
+
+    assert status_from("127.9.9.1", cluster.password) == 200
+    began = time.monotonic()
+    with ThreadPoolExecutor(16) as threads:
+        # Neither many connections nor many addresses help.
+        guesses = [threads.submit(status_from, f"127.9.8.{1 + number % 4}", number) for number in range(16)]
+        wait_until(lambda: sum(guess.done() for guess in guesses) >= 10, "the first guesses")
+        assert status_from("127.9.9.1", cluster.password) == 200 and not all(guess.done() for guess in guesses)
+        assert status_from("127.9.9.2", cluster.password) == 200
+    assert {guess.result() for guess in guesses} == {401} and time.monotonic() - began > 3
+    began = time.monotonic()
+    for _ in range(10):
+        with pytest.raises(psycopg.OperationalError):
+            cluster.connect("admin", "wrong")
+    assert time.monotonic() - began > 0.3
 
 
 def test_a_new_password_ends_the_sessions_and_queries_of_the_old_one(cluster):

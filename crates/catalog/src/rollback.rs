@@ -77,7 +77,14 @@ impl Catalog {
             return Ok(());
         }
         // It may as well have heard from our successor.
-        self.confirm_epoch().await?;
+        let Ok(confirmed) = tokio::time::timeout(RETRY_PAUSE, self.confirm_epoch()).await else {
+            let message = format!(
+                "this coordinator cannot reach the first store, and a worker has seen epoch {}",
+                remembered.epoch
+            );
+            return Err(ErrorKind::Superseded.with(message));
+        };
+        confirmed?;
         let current = self.shared.ledger.root().revision;
         // Our own commits may have carried the root past what the node remembers, without being what it remembers.
         let revision = remembered.revision.max(current + 1);

@@ -122,8 +122,14 @@ impl Reception {
 
     /// A coordinator whose own disk is empty or old cannot tell that the stores' are too, but a worker can.
     pub(crate) async fn ask_first_worker(mut self) -> (Option<Checkpoint>, Self) {
-        let first = async { registration(self.listener.accept().await).await };
-        self.early = timeout(FIRST_WORKER_WAIT, first).await.ok().flatten();
+        let first = async {
+            loop {
+                if let Some(early) = registration(self.listener.accept().await, None).await {
+                    return early;
+                }
+            }
+        };
+        self.early = timeout(FIRST_WORKER_WAIT, first).await.ok();
         (self.early.as_ref().and_then(|(_, registration)| registration.checkpoint), self)
     }
 
@@ -137,7 +143,8 @@ impl Reception {
                 connection = self.listener.accept() => {
                     let host = host.clone();
                     workers.spawn(async move {
-                        if let Some((connection, registration)) = registration(connection).await {
+                        let checkpoint = Some(*host.catalog.checkpoints().borrow());
+                        if let Some((connection, registration)) = registration(connection, checkpoint).await {
                             essential(host.attend(connection, registration)).await;
                         }
                     });
@@ -150,9 +157,17 @@ impl Reception {
     }
 }
 
-async fn registration(mut connection: Connection) -> Option<(Connection, Registration)> {
+/// A worker that only inquires is told of `checkpoint`, if the catalog is open.
+async fn registration(
+    mut connection: Connection,
+    checkpoint: Option<Checkpoint>,
+) -> Option<(Connection, Registration)> {
     match timeout(REGISTRATION_TIMEOUT, connection.receiver.receive()).await {
         Ok(Ok(ToCoordinator::Register(registration))) => Some((connection, registration)),
+        Ok(Ok(ToCoordinator::Inquire)) => {
+            connection.sender.send(&ToWorker::Remember(checkpoint?)).await.ok();
+            None
+        }
         _ => None,
     }
 }
@@ -203,7 +218,7 @@ impl Host {
     /// Stops this coordinator if the refused worker's memory is better evidence than the stores.
     fn doubt_the_stores(&self, remembered: Checkpoint, refusal: Error) {
         if remembered.cluster == self.catalog.cluster() {
-            if refusal.kind == ErrorKind::Configuration {
+            if matches!(refusal.kind, ErrorKind::Configuration | ErrorKind::Superseded) {
                 self.control.close(refusal);
             }
         } else if self.catalog.epoch() == Epoch(1) && self.catalog.tables().is_empty() {
@@ -220,7 +235,9 @@ impl Host {
                 Ok(ToCoordinator::Finished { attempt, outcome, usage, profile }) => {
                     self.control.finish(worker, attempt, outcome, usage, profile);
                 }
-                Ok(ToCoordinator::Register(_)) => return ErrorKind::Protocol.with("it registered twice"),
+                Ok(ToCoordinator::Register(_) | ToCoordinator::Inquire) => {
+                    return ErrorKind::Protocol.with("it registered twice");
+                }
                 Err(error) => return error,
             }
         }

@@ -11,6 +11,7 @@
 //! `allowance` bounds the memory that clients hold here, and `meter` measures what nothing reserves.
 //! `record` and `registry` remember what happened, and `janitor` deletes what is no longer needed.
 //! `identity` and `tenure` make sure that these are our stores, and that we are their coordinator.
+//! `standby` decides when one coordinator takes over from another.
 //! Nothing that must last is kept on this node's disk. This crate never knows a client protocol.
 
 mod admission;
@@ -30,6 +31,7 @@ mod registry;
 mod rows;
 mod run;
 mod scouting;
+mod standby;
 mod status;
 mod tenure;
 mod totals;
@@ -54,6 +56,7 @@ pub use explain::ExplainFormat;
 pub use handle::{QueryControl, QueryHandle, Results};
 use janitor::Janitor;
 pub use meter::Meter;
+pub use standby::{ClientAddresses, Lease};
 pub use status::{
     AttemptStatus, OperatorStatus, QueryDetail, QueryState, QueryStatus, StageStatus, WorkerStatus,
 };

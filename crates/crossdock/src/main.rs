@@ -5,6 +5,7 @@
 
 mod bench;
 mod client;
+mod coordinate;
 mod demo;
 mod generate;
 mod load;

@@ -1,20 +1,24 @@
 //! The three kinds of node. Each is one process in the foreground, which logs to standard error,
 //! writes only under its folder, and leaves in good order on SIGTERM.
 
+use std::ffi::OsStr;
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use crossdock_coordinator::{Coordinator, CoordinatorConfig};
-use crossdock_frontend::{FrontendConfig, Tls};
-use crossdock_protocol::Secret;
+use crossdock_coordinator::CoordinatorConfig;
+use crossdock_frontend::{FrontendConfig, Handover, Tls};
+use crossdock_link::RUNNING_EXECUTABLE;
+use crossdock_protocol::{Error, ErrorKind, Secret};
 use crossdock_store::StoreConfig;
 use crossdock_worker::{Ending, WorkerConfig};
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
+use crate::coordinate;
 use crate::process::{self, LogFormat};
 use crate::settings::{self, parse_bytes};
 
@@ -84,6 +88,12 @@ pub struct CoordinatorOptions {
     /// What clients' statements and unread rows may take together, and one user half of [default: half of the machine's]
     #[arg(long, env = "CROSSDOCK_CLIENT_MEMORY", value_name = "SIZE", value_parser = parse_bytes)]
     client_memory: Option<u64>,
+    /// Serve only while holding a lease in the store, and otherwise stand by to take over. Give it to every coordinator
+    #[arg(long, env = "CROSSDOCK_STANDBY")]
+    standby: bool,
+    /// With --standby, how long SIGTERM lets statements and transactions go on before a standby takes over
+    #[arg(long, env = "CROSSDOCK_DRAIN_SECONDS", value_name = "SECONDS", default_value_t = 25)]
+    drain_seconds: u64,
     /// Accept stores that were put back to a backup, and give up later writes. The refusal without it names the revision
     #[arg(long, env = "CROSSDOCK_RESTORE_REVISION", value_name = "NUMBER")]
     restore_revision: Option<u64>,
@@ -94,9 +104,16 @@ pub struct CoordinatorOptions {
 pub struct WorkerOptions {
     #[command(flatten)]
     node: NodeOptions,
-    /// The coordinator's port for workers, such as 10.0.0.1:7400
-    #[arg(long, env = "CROSSDOCK_COORDINATOR", value_name = "HOST:PORT", value_parser = parse_host_and_port)]
-    coordinator: String,
+    /// The coordinator's port for workers, such as 10.0.0.1:7400, and those of its standbys
+    #[arg(
+        long,
+        env = "CROSSDOCK_COORDINATOR",
+        value_name = "HOST:PORT,...",
+        value_delimiter = ',',
+        required = true
+    )]
+    #[arg(value_parser = parse_host_and_port)]
+    coordinator: Vec<String>,
     /// The ceiling on this process's resident memory
     #[arg(long, env = "CROSSDOCK_MEMORY", value_name = "SIZE", default_value = "2GiB", value_parser = parse_bytes)]
     memory: u64,
@@ -153,34 +170,30 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         flight_port,
         admin_password: settings::password(),
         tls,
+        token_secret: options.standby.then(|| node.secret.clone()),
+        handover: Handover::default(),
     };
     let runtime =
         Builder::new_multi_thread().enable_all().thread_stack_size(COORDINATOR_STACK_BYTES).build()?;
-    let outcome = runtime.block_on(coordinate(config, frontend, &node.shutdown));
+    if !options.standby {
+        let outcome = runtime.block_on(coordinate::alone(config, frontend, &node.shutdown));
+        runtime.shutdown_background();
+        return outcome;
+    }
+    let lease_thread =
+        Builder::new_multi_thread().worker_threads(1).thread_name("lease").enable_all().build()?;
+    let drain_limit = Duration::from_secs(options.drain_seconds);
+    let life =
+        coordinate::with_standbys(config, frontend, drain_limit, lease_thread.handle(), &node.shutdown);
+    let outcome = runtime.block_on(life);
     runtime.shutdown_background();
-    outcome
-}
-
-async fn coordinate(
-    config: CoordinatorConfig,
-    frontend: FrontendConfig,
-    shutdown: &CancellationToken,
-) -> Result<()> {
-    let Some(coordinator) = shutdown.run_until_cancelled(Coordinator::start(config)).await.transpose()?
-    else {
-        return Ok(());
-    };
-    // Clients are still served during the shutdown, so that they hear why their queries failed.
-    let leave = async {
-        if let Some(error) = shutdown.run_until_cancelled(coordinator.deposed()).await {
-            return Err(error.into());
+    lease_thread.shutdown_background();
+    match outcome.as_ref().err().and_then(|error| error.downcast_ref::<Error>()) {
+        Some(error) if error.kind == ErrorKind::Superseded && !node.shutdown.is_cancelled() => {
+            tracing::warn!(%error, "restarting as a standby");
+            restart(RUNNING_EXECUTABLE)
         }
-        coordinator.shut_down().await;
-        Ok(())
-    };
-    tokio::select! {
-        outcome = leave => outcome,
-        outcome = crossdock_frontend::serve(frontend, coordinator.clone()) => Ok(outcome?),
+        _ => outcome,
     }
 }
 
@@ -189,7 +202,7 @@ pub fn worker(options: WorkerOptions) -> Result<()> {
     let config = WorkerConfig {
         host: options.node.host.to_string(),
         folder: options.node.dir,
-        coordinator: options.coordinator,
+        coordinators: options.coordinator,
         memory_bytes: options.memory,
         spill_bytes: options.spill_limit,
         cache_bytes: options.cache_limit,
@@ -198,16 +211,19 @@ pub fn worker(options: WorkerOptions) -> Result<()> {
     };
     match crossdock_worker::run(config, &node.shutdown)? {
         Ending::Drained => Ok(()),
-        Ending::MustRestart => restart(),
+        Ending::MustRestart => restart(RUNNING_EXECUTABLE),
+        Ending::MustUpgrade => {
+            tracing::info!("the coordinator runs another build: restarting as the one that is installed now");
+            restart(std::env::args_os().next().unwrap_or_default())
+        }
     }
 }
 
-/// Replaces this process with a fresh copy under the same id, so no supervisor is needed.
-fn restart() -> Result<()> {
+/// Replaces this process with `program` under the same id, so no supervisor is needed.
+fn restart(program: impl AsRef<OsStr>) -> Result<()> {
     let mut arguments = std::env::args_os();
     let name = arguments.next().unwrap_or_default();
-    // Unlike the program's path, this still leads to our own version during an upgrade.
-    let error = std::process::Command::new("/proc/self/exe").arg0(name).args(arguments).exec();
+    let error = std::process::Command::new(program).arg0(name).args(arguments).exec();
     Err(error).context("cannot restart")
 }
 

@@ -5,6 +5,7 @@
 
 mod bodies;
 mod flight;
+mod handover;
 mod http;
 mod postgres;
 mod presence;
@@ -16,6 +17,7 @@ use crossdock_coordinator::Coordinator;
 use crossdock_protocol::{Result, Secret};
 use crossdock_session::Database;
 use futures::future::BoxFuture;
+pub use handover::Handover;
 pub use sockets::Tls;
 
 pub struct FrontendConfig {
@@ -27,24 +29,28 @@ pub struct FrontendConfig {
     pub admin_password: Option<Secret>,
     /// With a certificate, every port requires TLS.
     pub tls: Option<Tls>,
+    /// Coordinators that share one accept each other's tokens. Without it, tokens end with this process.
+    pub token_secret: Option<Secret>,
+    pub handover: Handover,
 }
 
-/// Serves until it is dropped, which closes every connection and so cancels their queries.
+/// Serves until the handover closes its ports, or until it is dropped, which closes every connection and so cancels their queries.
 ///
 /// Boxed, as at a few other doors between crates: an `async fn` is compiled again, with all that it
 /// awaits, in each crate that awaits it.
 pub fn serve(config: FrontendConfig, coordinator: Coordinator) -> BoxFuture<'static, Result<()>> {
     Box::pin(async move {
-        let database = Database::open(coordinator, config.admin_password.as_ref()).await?;
+        let database =
+            Database::open(coordinator, config.admin_password.as_ref(), config.token_secret.as_ref()).await?;
         let listen = |port| crossdock_link::listen(SocketAddr::new(config.host, port));
         let (postgres, http) = (listen(config.postgres_port).await?, listen(config.http_port).await?);
         let flight = listen(config.flight_port).await?;
-        let FrontendConfig { host, postgres_port, http_port, flight_port, tls, .. } = config;
+        let FrontendConfig { host, postgres_port, http_port, flight_port, tls, handover, .. } = config;
         tracing::info!(%host, postgres_port, http_port, flight_port, tls = tls.is_some(), "serving clients");
         tokio::join!(
-            postgres::serve(postgres, database.clone(), tls.clone()),
-            flight::serve(flight, database.clone(), tls.clone()),
-            http::serve(http, database, tls),
+            postgres::serve(postgres, database.clone(), tls.clone(), &handover.postgres),
+            flight::serve(flight, database.clone(), tls.clone(), &handover.flight),
+            http::serve(http, database, tls, &handover),
         );
         Ok(())
     })

@@ -1,6 +1,6 @@
 //! Accepting clients' connections, and encrypting them.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
+use crate::handover::Gate;
 use crate::presence::{keep_asking, while_present};
 
 /// The answer to a cancel cannot pass rows that are queued for the client, so few are. With the
@@ -37,12 +38,13 @@ pub(crate) async fn serve_each<Attending: Future<Output = Result<()>> + Send>(
     listener: TcpListener,
     tls: Option<Tls>,
     protocol: &'static [u8],
-    attend: impl Fn(Socket) -> Attending + Clone + Send + 'static,
+    gate: &Gate,
+    attend: impl Fn(Socket, IpAddr) -> Attending + Clone + Send + 'static,
 ) {
     let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     let mut connections = JoinSet::new();
     while let Ok(place) = places.clone().acquire_owned().await {
-        let (socket, peer) = accept(&listener).await;
+        let Some((socket, peer, serving)) = gate.admit(&listener).await else { return };
         while connections.try_join_next().is_some() {}
         let (tls, attend) = (tls.clone(), attend.clone());
         let attending = while_present(socket, move |socket| async move {
@@ -50,13 +52,13 @@ pub(crate) async fn serve_each<Attending: Future<Output = Result<()>> + Send>(
                 Some(tls) => tls.encrypt(Box::new(socket), protocol).await?,
                 None => Box::new(socket),
             };
-            attend(socket).await
+            attend(socket, peer.ip()).await
         });
         connections.spawn(async move {
             if let Err(error) = attending.await {
                 tracing::debug!(%peer, %error, "a connection ended");
             }
-            drop(place);
+            drop((place, serving));
         });
     }
 }

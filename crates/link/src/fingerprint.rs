@@ -5,10 +5,15 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use crossdock_protocol::{Error, Result};
 use xxhash_rust::xxh3::Xxh3Default;
+
+/// Unlike the program's path, this still leads to the running build after an upgrade has replaced it.
+pub const RUNNING_EXECUTABLE: &str = "/proc/self/exe";
 
 /// Such as `0.1.0+5f0c1e9a77b2d340`. The first call reads the whole executable.
 pub fn build_fingerprint() -> Result<&'static str> {
@@ -21,9 +26,20 @@ pub fn build_fingerprint() -> Result<&'static str> {
     fingerprint.as_deref().map_err(Error::clone)
 }
 
+/// Whether the command that started this process would now start another file.
+pub fn is_outdated() -> bool {
+    let identity = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
+    let command = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    let installed = match command.components().count() {
+        1 => std::env::split_paths(&std::env::var_os("PATH").unwrap_or_default())
+            .find_map(|folder| identity(&folder.join(&command))),
+        _ => identity(&command),
+    };
+    installed.is_some() && installed != identity(Path::new(RUNNING_EXECUTABLE))
+}
+
 fn hash_executable() -> io::Result<u64> {
-    // Unlike the program's path, this still leads to the running build after an upgrade has replaced it.
-    let mut file = File::open("/proc/self/exe")?;
+    let mut file = File::open(RUNNING_EXECUTABLE)?;
     let mut hasher = Xxh3Default::new();
     let mut buffer = vec![0; 256 << 10];
     loop {

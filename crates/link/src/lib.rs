@@ -13,7 +13,7 @@ use std::marker::PhantomData;
 use std::net::SocketAddr;
 
 use crossdock_protocol::{Error, ErrorKind, Result, Secret};
-pub use fingerprint::build_fingerprint;
+pub use fingerprint::{RUNNING_EXECUTABLE, build_fingerprint, is_outdated};
 pub use frames::{MAX_MESSAGE_BYTES, Receiver, Sender};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;

@@ -18,8 +18,10 @@ pub const LEASE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToCoordinator {
-    /// Always first.
+    /// Always first, but for an `Inquire`.
     Register(Registration),
+    /// From a worker that serves another coordinator. The answer is a `Remember`, and then the connection closes.
+    Inquire,
     Heartbeat(Heartbeat),
     /// Sent once for every `Start`, stopped or not, after the attempt has given back its memory.
     /// Success means that the output is durable.

@@ -13,9 +13,14 @@ pub struct Database {
 }
 
 impl Database {
-    /// `admin_password` is needed, and used, only by a cluster's first coordinator.
-    pub async fn open(coordinator: Coordinator, admin_password: Option<&Secret>) -> Result<Self> {
-        let users = Users::open(coordinator.catalog().clone(), admin_password).await?;
+    /// `admin_password` is needed, and used, only by a cluster's first coordinator. Tokens outlast
+    /// this process only if there is a `token_secret`.
+    pub async fn open(
+        coordinator: Coordinator,
+        admin_password: Option<&Secret>,
+        token_secret: Option<&Secret>,
+    ) -> Result<Self> {
+        let users = Users::open(coordinator.catalog().clone(), admin_password, token_secret).await?;
         Ok(Self { coordinator, users })
     }
 

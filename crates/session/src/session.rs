@@ -234,7 +234,7 @@ impl Session {
         }
         // The session that changed its own password is the only one to outlast the change.
         if let Some(current) = users.find(name).filter(|current| current.id == self.user.id) {
-            self.user = current;
+            self.user = User { address: self.user.address, ..current };
         }
         tracing::info!(by = %self.user.name, user = name, change = tag, "changed a user");
         self.changed(tag)

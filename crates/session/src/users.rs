@@ -2,6 +2,7 @@
 //! coordinator and a replaced coordinator cannot change them.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use crossdock_protocol::{Error, ErrorKind, Result, Secret, UserId};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
+use crate::throttle::Throttle;
 use crate::{Verifier, blocking};
 
 const CATALOG_KEY: &str = "users";
@@ -63,8 +65,10 @@ pub struct User {
     pub name: Arc<str>,
     pub role: Role,
     pub(crate) id: UserId,
+    /// Where they logged in from.
+    pub address: Option<IpAddr>,
     /// That of the password which they logged in with.
-    verifier: Option<Secret>,
+    pub(crate) verifier: Option<Secret>,
 }
 
 impl User {
@@ -100,7 +104,7 @@ fn expired() -> Error {
 }
 
 /// Says the same whether or not the user exists.
-pub fn wrong_password(name: &str) -> Error {
+fn wrong_password(name: &str) -> Error {
     ErrorKind::Authentication.with(format!("password authentication failed for user \"{name}\""))
 }
 
@@ -126,14 +130,27 @@ pub struct Users {
     /// The catalog's value, already parsed.
     directory: Arc<RwLock<Directory>>,
     token_key: Arc<hmac::Key>,
+    throttle: Arc<Throttle>,
 }
 
 impl Users {
-    pub(crate) async fn open(catalog: Catalog, admin_password: Option<&Secret>) -> Result<Self> {
+    pub(crate) async fn open(
+        catalog: Catalog,
+        admin_password: Option<&Secret>,
+        token_secret: Option<&Secret>,
+    ) -> Result<Self> {
         let directory = Directory::parse(catalog.value(CATALOG_KEY).as_deref())?;
         let is_new = directory.accounts.is_empty();
-        let token_key = Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &rand::random::<[u8; 32]>()));
-        let users = Self { catalog, directory: Arc::new(RwLock::new(directory)), token_key };
+        let seed = token_secret
+            .map_or_else(|| rand::random::<u128>().to_string(), |secret| secret.reveal().to_owned());
+        let token_key =
+            Arc::new(hmac::Key::new(hmac::HMAC_SHA256, format!("crossdock tokens:{seed}").as_bytes()));
+        let users = Self {
+            catalog,
+            directory: Arc::new(RwLock::new(directory)),
+            token_key,
+            throttle: Arc::new(Throttle::new()),
+        };
         if is_new {
             let password = admin_password.ok_or_else(|| {
                 let error =
@@ -156,24 +173,30 @@ impl Users {
     }
 
     /// For protocols that send the password itself.
-    pub async fn log_in(&self, name: &str, password: Secret) -> Result<User> {
+    pub async fn log_in(&self, name: &str, password: Secret, address: IpAddr) -> Result<User> {
         let (user, verifier) = self.challenge(name);
         let accepted = blocking(move || Ok(verifier.accepts(password.reveal()))).await?;
-        user.filter(|_| accepted).ok_or_else(|| wrong_password(name))
+        self.conclude_login(name, user.filter(|_| accepted), address).await
     }
 
-    /// Stands in for a password for a day, or until the password changes or the coordinator restarts.
+    /// Every check of a password ends here. `proved` is the user of [`Self::challenge`] if the password was right.
+    pub async fn conclude_login(&self, name: &str, proved: Option<User>, address: IpAddr) -> Result<User> {
+        self.throttle.wait_for_verdict(name, address, proved.is_some()).await;
+        Ok(User { address: Some(address), ..proved.ok_or_else(|| wrong_password(name))? })
+    }
+
+    /// Stands in for a password for a day, or until the password changes.
     pub fn issue_token(&self, user: &User) -> String {
         let claim = new_claim(user);
         format!("{claim}.{}", self.sign(Purpose::Token, &claim, user))
     }
 
-    pub fn redeem_token(&self, token: &str) -> Result<User> {
+    pub fn redeem_token(&self, token: &str, address: IpAddr) -> Result<User> {
         let (claim, signature) = token.split_once('.').ok_or_else(expired)?;
         let user = self.claimant(claim).ok_or_else(expired)?;
         let expected = self.sign(Purpose::Token, claim, &user);
         verify_slices_are_equal(expected.as_bytes(), signature.as_bytes()).map_err(|_| expired())?;
-        Ok(user)
+        Ok(User { address: Some(address), ..user })
     }
 
     /// Lasts as long as a token. Its id appears in URLs and logs, so it proves nothing without the secret.
@@ -216,7 +239,7 @@ impl Users {
                 ErrorKind::Authentication.with(format!("the password of \"{}\" has been changed", user.name));
             return Err(error.with_hint("Connect again with the new one."));
         }
-        Ok(current)
+        Ok(User { address: user.address, ..current })
     }
 
     pub(crate) fn find(&self, name: &str) -> Option<User> {
@@ -313,6 +336,7 @@ impl Account {
             name: name.into(),
             role: self.role,
             id: self.id,
+            address: None,
             verifier: self.verifier.as_deref().map(Secret::new),
         }
     }

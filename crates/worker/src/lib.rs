@@ -14,6 +14,7 @@
 //! It holds nothing that cannot be lost, and never sees SQL text or the catalog.
 
 mod attempts;
+mod coordinators;
 mod copies;
 mod lease;
 mod memory;
@@ -42,8 +43,8 @@ pub struct WorkerConfig {
     /// How the worker is shown to operators, and where it listens if it has copies to serve.
     pub host: String,
     pub folder: PathBuf,
-    /// `host:port`
-    pub coordinator: String,
+    /// Each is `host:port`. At most one of them serves at a time.
+    pub coordinators: Vec<String>,
     /// The ceiling on the process's resident memory. It holds only if [`Allocator`] is installed.
     pub memory_bytes: u64,
     /// What all spill files may hold together. By default, most of the disk's free space.
@@ -66,6 +67,8 @@ pub enum Ending {
     Drained,
     /// An attempt's thread cannot be stopped. Only replacing the process gets rid of it.
     MustRestart,
+    /// The coordinator runs another build, and the program's file has been replaced since this process started.
+    MustUpgrade,
 }
 
 /// What the parts of a worker share for its whole life.
@@ -120,7 +123,7 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
     let outcome = control.block_on(registration::serve(&worker));
     io.shutdown_background();
     let must_restart = worker.attempts.any_abandoned() && !drain.is_cancelled();
-    outcome.map(|()| if must_restart { Ending::MustRestart } else { Ending::Drained })
+    outcome.map(|ending| if must_restart { Ending::MustRestart } else { ending })
 }
 
 /// Returns its disk's free bytes.

@@ -1,40 +1,46 @@
 //! Finds the coordinator, and finds it again whenever it is lost.
 
-use std::time::Duration;
-
-use crossdock_link::Connection;
 use crossdock_protocol::messages::{LEASE, Registration, ToCoordinator, ToWorker, Welcome};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, CheckpointFile};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
-use crate::{Worker, lease, stores::Stores};
+use crate::coordinators::{self, Connection, Dialer};
+use crate::{Ending, Worker, lease, stores::Stores};
 
-/// The mean pause between tries. It is jittered, so that workers do not return all at once.
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// Each failure is logged once, unless there are more kinds than this.
+const MAX_REMEMBERED_FAILURES: usize = 16;
 
 /// An accepted registration.
 pub(crate) struct Registered {
-    pub(crate) connection: Connection<ToCoordinator, ToWorker>,
+    pub(crate) connection: Connection,
     pub(crate) welcome: Welcome,
     /// The welcome is the first lease, and counts from when it was asked for.
     pub(crate) asked_at: Instant,
 }
 
-/// Returns once drained, or with an error that only an operator can put right.
-pub(crate) async fn serve(worker: &Worker) -> Result<()> {
+/// Returns once drained or outdated, or with an error that only an operator can put right.
+pub(crate) async fn serve(worker: &Worker) -> Result<Ending> {
     let mut registrar = Registrar::new(worker);
     let _recording = keep_checkpoint_on_disk(worker)?;
     loop {
         let Some(registered) = worker.drain.run_until_cancelled(registrar.register()).await else {
-            return Ok(());
+            return Ok(Ending::Drained);
         };
-        let registered = registered?;
+        let Some(registered) = registered? else { return Ok(Ending::MustUpgrade) };
         let stores = Stores::connect(worker, &registered.welcome.stores)?;
         let Welcome { worker: id, checkpoint, .. } = registered.welcome;
         worker.checkpoint.send_replace(Some(checkpoint));
         tracing::info!(worker = %id, epoch = %checkpoint.epoch, "registered");
-        match lease::hold(worker, registered, &stores).await {
+        let connected = registered.connection.peer;
+        let outcome = tokio::select! {
+            outcome = lease::hold(worker, registered, &stores) => outcome,
+            later = coordinators::successor(&worker.config, connected, checkpoint) => {
+                worker.checkpoint.send_replace(Some(later));
+                Err(ErrorKind::Superseded.with(format!("the coordinator has been replaced by epoch {}", later.epoch)))
+            }
+        };
+        match outcome {
             Ok(()) => tracing::info!(worker = %id, "drained"),
             Err(error) => {
                 tracing::warn!(worker = %id, %error, "no longer registered: stopping every attempt")
@@ -55,34 +61,43 @@ impl<'a> Registrar<'a> {
         Self { worker, incarnation: rand::random(), has_served: false }
     }
 
-    async fn register(&mut self) -> Result<Registered> {
-        let config = &self.worker.config;
+    /// `None` if the coordinator runs another build, and a new one has been installed here too.
+    async fn register(&mut self) -> Result<Option<Registered>> {
         // The next coordinator will grant all of our memory again, so it must be free.
         self.worker.attempts.all_ended().await;
-        let mut last_error = None;
+        let mut dialer = Dialer::new(&self.worker.config);
+        let mut logged = Vec::new();
         loop {
-            let error = match crossdock_link::connect(&config.coordinator, &config.secret).await {
-                // At the start, a wrong secret or build is this worker's mistake. Later it is the
-                // coordinator's, and the worker must still be there when that is put right.
-                Err(error) if !self.has_served && is_mismatch(&error) => return Err(error),
+            let error = match dialer.next().await {
+                Err(error) if error.kind == ErrorKind::Configuration && crossdock_link::is_outdated() => {
+                    return Ok(None);
+                }
+                Err(error) if self.is_own_mistake(&error, dialer.address_count) => return Err(error),
                 Err(error) => error,
                 Ok(connection) => match self.introduce(connection).await {
                     Ok(registered) => {
                         self.has_served = true;
-                        return Ok(registered);
+                        return Ok(Some(registered));
                     }
                     Err(error) => error,
                 },
             };
-            if last_error.as_ref() != Some(&error) {
+            if !logged.contains(&error) {
                 tracing::warn!(%error, hint = error.hint, "waiting for the coordinator");
-                last_error = Some(error);
+                logged.truncate(MAX_REMEMBERED_FAILURES - 1);
+                logged.push(error);
             }
-            sleep(RETRY_PAUSE.mul_f64(rand::random_range(0.5..1.5))).await;
         }
     }
 
-    async fn introduce(&self, mut connection: Connection<ToCoordinator, ToWorker>) -> Result<Registered> {
+    /// At the start, a wrong secret or build is this worker's mistake. Later it is the coordinator's, and the worker
+    /// must still be there when that is put right. With several coordinators, a worker of a new build waits for its own.
+    fn is_own_mistake(&self, error: &Error, coordinator_count: usize) -> bool {
+        let is_other_build = error.kind == ErrorKind::Configuration && coordinator_count == 1;
+        !self.has_served && (error.kind == ErrorKind::Authentication || is_other_build)
+    }
+
+    async fn introduce(&self, mut connection: Connection) -> Result<Registered> {
         let Worker { config, budget, .. } = self.worker;
         let registration = Registration {
             host: config.host.clone(),
@@ -101,10 +116,6 @@ impl<'a> Registrar<'a> {
             Err(_) => Err(ErrorKind::Io.with("the coordinator did not answer the registration")),
         }
     }
-}
-
-fn is_mismatch(error: &Error) -> bool {
-    matches!(error.kind, ErrorKind::Authentication | ErrorKind::Configuration)
 }
 
 /// So stores that come back empty or older are noticed even after a restart. The file is written

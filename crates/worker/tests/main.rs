@@ -40,7 +40,7 @@ impl Rig {
         let config = WorkerConfig {
             host: "here".into(),
             folder: folder.path().into(),
-            coordinator: listener.address().to_string(),
+            coordinators: vec![listener.address().to_string()],
             memory_bytes: 1 << 30,
             spill_bytes: None,
             cache_bytes: None,

@@ -9,6 +9,7 @@ mod metadata;
 mod results;
 mod service;
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -22,10 +23,12 @@ use crossdock_session::Database;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
 use tonic::{Code, Status};
 
 use self::service::Service;
 use crate::bodies;
+use crate::handover::Gate;
 use crate::http::authenticate;
 use crate::sockets::{Socket, Tls, serve_each, too_late_to_log_in};
 
@@ -35,24 +38,37 @@ const MAX_CALLS_A_CONNECTION: u32 = 64;
 /// One connection's door. Every call passes it before its body is read.
 struct Door {
     database: Database,
+    peer: IpAddr,
     has_logged_in: AtomicBool,
 }
 
 /// Serves until dropped, which closes every connection.
-pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>) {
-    serve_each(listener, tls, b"h2", move |socket| attend(socket, database.clone())).await;
+pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, gate: &Gate) {
+    let closing = gate.closing.clone();
+    serve_each(listener, tls, b"h2", gate, move |socket, peer| {
+        attend(socket, peer, database.clone(), closing.clone())
+    })
+    .await;
 }
 
-async fn attend(socket: Socket, database: Database) -> Result<()> {
+async fn attend(socket: Socket, peer: IpAddr, database: Database, closing: CancellationToken) -> Result<()> {
     let service =
         FlightServiceServer::new(Service::new(database.clone())).max_decoding_message_size(MAX_REQUEST_BYTES);
-    let door = Arc::new(Door { database, has_logged_in: AtomicBool::new(false) });
+    let door = Arc::new(Door { database, peer, has_logged_in: AtomicBool::new(false) });
     let router = Router::new().fallback_service(service).layer(from_fn_with_state(door.clone(), admit));
     let connection = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
         .max_concurrent_streams(MAX_CALLS_A_CONNECTION)
         .serve_connection(TokioIo::new(socket), TowerToHyperService::new(router));
+    let mut connection = std::pin::pin!(connection);
+    let serving = async {
+        if let Some(ended) = closing.run_until_cancelled(connection.as_mut()).await {
+            return ended;
+        }
+        connection.as_mut().graceful_shutdown();
+        connection.await
+    };
     tokio::select! {
-        ended = connection => Ok(ended.map_err(std::io::Error::other)?),
+        ended = serving => Ok(ended.map_err(std::io::Error::other)?),
         error = door.stays_shut() => Err(error),
     }
 }
@@ -69,7 +85,7 @@ impl Door {
 }
 
 async fn admit(State(door): State<Arc<Door>>, mut request: Request, next: Next) -> Response {
-    match authenticate(request.headers(), &door.database).await {
+    match authenticate(request.headers(), door.peer, &door.database).await {
         Ok(user) => {
             door.has_logged_in.store(true, Relaxed);
             let allowance = door.database.allowance(&user);

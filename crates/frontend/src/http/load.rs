@@ -27,6 +27,8 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
+use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 use uuid::Uuid;
 
 use super::{HttpError, LoggedIn};
@@ -55,6 +57,8 @@ struct Load {
 struct Lease {
     loads: Arc<Loads>,
     id: Uuid,
+    /// Keeps a handover waiting.
+    _under_way: TaskTrackerToken,
 }
 
 impl Drop for Lease {
@@ -80,6 +84,7 @@ struct Begin {
 async fn begin(
     State(database): State<Database>,
     Extension(loads): Extension<Arc<Loads>>,
+    Extension(under_way): Extension<TaskTracker>,
     LoggedIn(user): LoggedIn,
     Query(request): Query<Begin>,
 ) -> Result<Body, HttpError> {
@@ -92,7 +97,7 @@ async fn begin(
     let greeting = format!("{}\n", json!({"id": id, "columns": append.columns()}));
     let load = Load { user, folder: append.folder(), numbers: Mutex::default(), append: Some(append).into() };
     loads.open.lock().insert(id, Arc::new(load));
-    let pulses = stream::unfold(Lease { loads, id }, async |lease| {
+    let pulses = stream::unfold(Lease { loads, id, _under_way: under_way.token() }, async |lease| {
         tokio::time::sleep(PULSE).await;
         Some(("\n".to_owned(), lease))
     });

@@ -1,6 +1,7 @@
 //! Who is making an HTTP request, or a Flight one. There are no cookies: a request proves itself
 //! in its `Authorization` header, which another site's page has no way to fill in.
 
+use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
 use axum::Json;
@@ -21,6 +22,10 @@ use super::HttpError;
 use crate::bodies;
 
 pub(crate) struct LoggedIn(pub User);
+
+/// The address that a request came from.
+#[derive(Clone, Copy)]
+pub(super) struct Peer(pub IpAddr);
 
 /// Who is charged for the answer to a request, once that is known.
 #[derive(Clone, Default)]
@@ -48,7 +53,8 @@ impl FromRequestParts<Database> for LoggedIn {
         if request.headers.get("sec-fetch-site").is_some_and(|site| site != "same-origin" && site != "none") {
             return Err(ErrorKind::Forbidden.with("requests from other sites are refused").into());
         }
-        let user = authenticate(&request.headers, database).await?;
+        let Peer(peer) = *request.extensions.get().expect("every connection says where it is from");
+        let user = authenticate(&request.headers, peer, database).await?;
         if let Some(Payer(payer)) = request.extensions.get() {
             // This fails for one who has left too many answers unread.
             payer.get_or_init(|| database.allowance(&user)).charge(1)?;
@@ -58,16 +64,16 @@ impl FromRequestParts<Database> for LoggedIn {
 }
 
 /// Takes a name and password, or a token that was issued for them.
-pub(crate) async fn authenticate(headers: &HeaderMap, database: &Database) -> Result<User> {
+pub(crate) async fn authenticate(headers: &HeaderMap, peer: IpAddr, database: &Database) -> Result<User> {
     let header = headers.get(AUTHORIZATION).and_then(|header| header.to_str().ok()).unwrap_or_default();
     if let Some(token) = header.strip_prefix("Bearer ") {
-        return database.users().redeem_token(token);
+        return database.users().redeem_token(token, peer);
     }
     let (name, password) = basic_credentials(header).ok_or_else(|| {
         ErrorKind::Authentication.with("a login is required").with_hint("Use HTTP Basic authentication.")
     })?;
-    let user = database.users().log_in(&name, password).await;
-    user.inspect_err(|error| tracing::warn!(error = ?error.message, "refused a login"))
+    let user = database.users().log_in(&name, password, peer).await;
+    user.inspect_err(|error| tracing::warn!(%peer, error = ?error.message, "refused a login"))
 }
 
 pub(super) async fn issue_token(State(database): State<Database>, LoggedIn(user): LoggedIn) -> Json<Value> {

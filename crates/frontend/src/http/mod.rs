@@ -10,23 +10,30 @@ mod metrics;
 mod sql;
 mod status;
 
+use std::net::IpAddr;
 use std::time::Duration;
 
-use axum::Router;
 use axum::extract::State;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderValue, Request, StatusCode, header};
 use axum::middleware::{from_fn, map_response};
 use axum::response::Response;
 use axum::routing::{get, post};
+use axum::{Extension, Router};
 use crossdock_coordinator::WorkerState;
+use crossdock_protocol::Result;
 use crossdock_session::Database;
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::error::HttpError;
+use self::login::Peer;
 pub(crate) use self::login::{LoggedIn, authenticate};
-use crate::sockets::{Tls, serve_each};
+use crate::Handover;
+use crate::sockets::{Socket, Tls, serve_each};
 
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -56,16 +63,31 @@ fn router(database: Database, has_tls: bool) -> Router {
 }
 
 /// Serves until dropped, which closes every connection.
-pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>) {
-    let router = router(database, tls.is_some());
-    serve_each(listener, tls, b"http/1.1", move |socket| {
-        let connection = hyper::server::conn::http1::Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(HEADER_TIMEOUT)
-            .serve_connection(TokioIo::new(socket), TowerToHyperService::new(router.clone()));
-        async { Ok(connection.await.map_err(std::io::Error::other)?) }
-    })
-    .await;
+pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, handover: &Handover) {
+    let router = router(database, tls.is_some()).layer(Extension(handover.loads.clone()));
+    let closing = handover.http.closing.clone();
+    let attend = move |socket, peer| attend(socket, peer, router.clone(), closing.clone());
+    serve_each(listener, tls, b"http/1.1", &handover.http, attend).await;
+}
+
+async fn attend(socket: Socket, peer: IpAddr, router: Router, closing: CancellationToken) -> Result<()> {
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(Peer(peer));
+        TowerToHyperService::new(router.clone()).call(request)
+    });
+    let connection = hyper::server::conn::http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .serve_connection(TokioIo::new(socket), service);
+    let mut connection = std::pin::pin!(connection);
+    let ended = match closing.run_until_cancelled(connection.as_mut()).await {
+        Some(ended) => ended,
+        None => {
+            connection.as_mut().graceful_shutdown();
+            connection.await
+        }
+    };
+    Ok(ended.map_err(std::io::Error::other)?)
 }
 
 async fn ready(State(database): State<Database>) -> (StatusCode, &'static str) {

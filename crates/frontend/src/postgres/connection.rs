@@ -8,6 +8,8 @@ use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 
+use tokio_util::sync::CancellationToken;
+
 use super::cancel::Cancels;
 use super::copy_in::CopyIn;
 use super::extended::Extended;
@@ -25,7 +27,13 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub async fn run(wire: Wire, session: Session, mut cancels: Cancels<'_>) -> Result<()> {
+    /// Once `closing` is cancelled, the connection ends between two transactions.
+    pub async fn run(
+        wire: Wire,
+        session: Session,
+        mut cancels: Cancels<'_>,
+        closing: &CancellationToken,
+    ) -> Result<()> {
         let Wire { mut input, output } = wire;
         input.charge = Some(session.allowance().nothing());
         let mut this =
@@ -36,11 +44,18 @@ impl Connection {
 
         // After an error, the extended protocol ignores every request until the next `Sync`.
         let mut skipping_to_sync = false;
+        let mut is_idle = true;
         loop {
-            let request = match cancels.ignored_during(input.next()).await {
+            let request = tokio::select! {
+                biased;
+                () = closing.cancelled(), if is_idle => Err(handed_over()),
+                request = cancels.ignored_during(input.next()) => request,
+            };
+            let request = match request {
                 Ok(request) => request,
                 Err(error) => return this.output.refuse(error).await,
             };
+            let ends_requests = matches!(request, Request::Query(_) | Request::Sync(_));
             let must_flush = match request {
                 Request::Terminate(_) => return Ok(()),
                 Request::Flush(_) => true,
@@ -73,6 +88,7 @@ impl Connection {
                     simple || outcome.is_err()
                 }
             };
+            is_idle = ends_requests && this.session.transaction_state() == TransactionState::Idle;
             if must_flush || this.output.is_full() {
                 cancels.ignored_during(this.output.flush()).await?;
             }
@@ -193,4 +209,10 @@ impl Connection {
         }
         self.output.send(ReadyForQuery::new(status))
     }
+}
+
+fn handed_over() -> Error {
+    let error =
+        ErrorKind::Superseded.with("terminating connection because another coordinator is taking over");
+    error.with_hint("Connect again. No statement was interrupted, and one that was just sent has not run.")
 }

@@ -1,10 +1,11 @@
 //! The start of a connection: encryption, then either a cancel request or a SCRAM login.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_session::{DATABASE_NAME, Session, User, wrong_password};
+use crossdock_session::{DATABASE_NAME, Session, User};
 use pgwire::api::auth::sasl::scram::{ScramSecret, ScramServerAuth};
 use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion, PasswordMessageFamily, Startup};
 use pgwire::messages::{PgWireFrontendMessage as Request, SslNegotiationMetaMessage as Encryption};
@@ -23,6 +24,7 @@ pub enum Greeting {
 }
 
 pub async fn greet(server: &Server, socket: TcpStream) -> Result<Greeting> {
+    let peer = socket.peer_addr()?.ip();
     let (mut wire, encrypted) = negotiate_encryption(server, socket).await?;
     let session = match wire.input.next().await {
         Ok(Request::CancelRequest(request)) => {
@@ -32,7 +34,7 @@ pub async fn greet(server: &Server, socket: TcpStream) -> Result<Greeting> {
         Ok(Request::Startup(_)) if server.tls.is_some() && !encrypted => Err(ErrorKind::Authentication
             .with("this server requires TLS")
             .with_hint("Set sslmode=verify-full.")),
-        Ok(Request::Startup(startup)) => start_session(server, &mut wire, startup).await,
+        Ok(Request::Startup(startup)) => start_session(server, &mut wire, peer, startup).await,
         Ok(_) => Err(ErrorKind::Protocol.with("expected a startup message")),
         Err(error) => Err(error),
     };
@@ -65,7 +67,7 @@ async fn negotiate_encryption(server: &Server, socket: TcpStream) -> Result<(Wir
     Ok((wire, encrypted))
 }
 
-async fn start_session(server: &Server, wire: &mut Wire, startup: Startup) -> Result<Session> {
+async fn start_session(server: &Server, wire: &mut Wire, peer: IpAddr, startup: Startup) -> Result<Session> {
     const VERSION_3_0: i32 = 3 << 16;
     wire.input.context.awaiting_frontend_startup = false;
     let parameters = startup.parameters;
@@ -76,7 +78,7 @@ async fn start_session(server: &Server, wire: &mut Wire, startup: Startup) -> Re
     }
 
     let name = parameters.get("user").ok_or_else(|| ErrorKind::Protocol.with("no user name was given"))?;
-    let user = authenticate(server, wire, name).await?;
+    let user = authenticate(server, wire, name, peer).await?;
     if let Some(database) = parameters.get("database").filter(|database| *database != DATABASE_NAME) {
         let error = ErrorKind::UndefinedDatabase.with(format!("database \"{database}\" does not exist"));
         return Err(error.with_hint(format!("The database is called {DATABASE_NAME}.")));
@@ -105,7 +107,7 @@ fn options(text: &str) -> impl Iterator<Item = (&str, &str)> {
     words.filter_map(|word| word.trim_start_matches("-c").trim_start_matches("--").split_once('='))
 }
 
-async fn authenticate(server: &Server, wire: &mut Wire, name: &str) -> Result<User> {
+async fn authenticate(server: &Server, wire: &mut Wire, name: &str, peer: IpAddr) -> Result<User> {
     let mut scram = ScramServerAuth::new();
     let mut mechanisms = vec!["SCRAM-SHA-256".to_owned()];
     if server.tls.as_ref().is_some_and(|tls| scram.configure_certificate(tls.certificate_pem()).is_ok()) {
@@ -124,10 +126,10 @@ async fn authenticate(server: &Server, wire: &mut Wire, name: &str) -> Result<Us
     let (challenge, scram) = scram.on_client_first_message_with_secret(&first, secret).map_err(malformed)?;
     let proof = ask(wire, Authentication::SASLContinue(challenge.into())).await?;
     let proof = proof.into_sasl_response().map_err(malformed)?.data;
-    let (Ok(signature), Some(user)) = (scram.on_client_final_message(&proof), user) else {
-        return Err(wrong_password(name));
-    };
-    wire.output.send(Authentication::SASLFinal(signature.into()))?;
+    let signature = scram.on_client_final_message(&proof).ok();
+    let user =
+        server.database.users().conclude_login(name, user.filter(|_| signature.is_some()), peer).await?;
+    wire.output.send(Authentication::SASLFinal(signature.unwrap_or_default().into()))?;
     wire.output.send(Authentication::Ok)?;
     Ok(user)
 }

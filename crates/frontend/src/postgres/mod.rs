@@ -27,12 +27,14 @@ use crossdock_session::Database;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 
 use self::cancel::CancelKeys;
 use self::connection::Connection;
 use self::login::Greeting;
+use crate::handover::Gate;
 use crate::presence::while_present;
-use crate::sockets::{Tls, accept, too_late_to_log_in};
+use crate::sockets::{Tls, too_late_to_log_in};
 
 const MAX_SESSIONS: usize = 4096;
 
@@ -44,19 +46,27 @@ struct Server {
     tls: Option<Tls>,
     cancel_keys: CancelKeys,
     sessions: Semaphore,
+    closing: CancellationToken,
 }
 
 /// Serves until dropped, which closes every connection.
-pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>) {
+pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, gate: &Gate) {
     let sessions = Semaphore::new(MAX_SESSIONS);
-    let server = Arc::new(Server { database, tls, cancel_keys: CancelKeys::default(), sessions });
+    let server = Arc::new(Server {
+        database,
+        tls,
+        cancel_keys: CancelKeys::default(),
+        sessions,
+        closing: gate.closing.clone(),
+    });
     let logins = Arc::new(Semaphore::new(MAX_LOGINS));
     let mut connections = JoinSet::new();
     while let Ok(login) = logins.clone().acquire_owned().await {
-        let (socket, peer) = accept(&listener).await;
+        let Some((socket, peer, serving)) = gate.admit(&listener).await else { return };
         while connections.try_join_next().is_some() {}
         let server = server.clone();
         connections.spawn(async move {
+            let _serving = serving;
             match while_present(socket, |socket| server.attend(socket, login)).await {
                 Err(error) if error.kind == ErrorKind::Authentication => {
                     tracing::warn!(%peer, error = ?error.message, "refused a login")
@@ -85,6 +95,6 @@ impl Server {
             return wire.output.refuse(ErrorKind::Overloaded.with("too many clients already")).await;
         };
         drop(login);
-        Connection::run(wire, *session, self.cancel_keys.register()).await
+        Connection::run(wire, *session, self.cancel_keys.register(), &self.closing).await
     }
 }

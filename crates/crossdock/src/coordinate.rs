@@ -1,0 +1,115 @@
+//! A coordinator's life as a process: standing by, serving, and leaving or handing over.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use crossdock_coordinator::{ClientAddresses, Coordinator, CoordinatorConfig, Lease};
+use crossdock_frontend::FrontendConfig;
+use crossdock_resources::{AbortOnDropHandle, essential};
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+/// How long a coordinator that has let its lease go waits to hear who has it.
+const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Serves as the only coordinator, deposing any other. On `shutdown`, queries in flight fail.
+pub async fn alone(
+    config: CoordinatorConfig,
+    frontend: FrontendConfig,
+    shutdown: &CancellationToken,
+) -> Result<()> {
+    let Some(coordinator) = shutdown.run_until_cancelled(Coordinator::start(config)).await.transpose()?
+    else {
+        return Ok(());
+    };
+    // Clients are still served during the shutdown, so that they hear why their queries failed.
+    let leave = async {
+        if let Some(error) = shutdown.run_until_cancelled(coordinator.deposed()).await {
+            return Err(error.into());
+        }
+        coordinator.shut_down().await;
+        Ok(())
+    };
+    tokio::select! {
+        outcome = leave => outcome,
+        outcome = crossdock_frontend::serve(frontend, coordinator.clone()) => Ok(outcome?),
+    }
+}
+
+/// Serves whenever it holds the lease. On `shutdown` it drains for up to `drain_limit`, and hands over.
+/// The lease is renewed on `lease_thread`, where no client's work can hold it up.
+pub async fn with_standbys(
+    config: CoordinatorConfig,
+    frontend: FrontendConfig,
+    drain_limit: Duration,
+    lease_thread: &Handle,
+    shutdown: &CancellationToken,
+) -> Result<()> {
+    let acquire = {
+        let (stores, secret) = (config.stores.clone(), config.secret.clone());
+        let addresses = addresses_of(&frontend);
+        AbortOnDropHandle::new(
+            lease_thread.spawn(async move { Lease::acquire(&stores, &secret, addresses).await }),
+        )
+    };
+    let Some(lease) = shutdown.run_until_cancelled(acquire).await else { return Ok(()) };
+    let release = CancellationToken::new();
+    let mut holding = AbortOnDropHandle::new(lease_thread.spawn(essential(hold(lease??, release.clone()))));
+    let coordinator = tokio::select! {
+        coordinator = Coordinator::start(config) => coordinator?,
+        lost = &mut holding => return lost?.map(drop),
+        () = shutdown.cancelled() => return Ok(()),
+    };
+
+    let handover = frontend.handover.clone();
+    let drain = async {
+        shutdown.cancelled().await;
+        tracing::info!("draining before a handover");
+        if tokio::time::timeout(drain_limit, handover.drain()).await.is_err() {
+            tracing::warn!("the time to drain is up: failing the queries that are left");
+        }
+    };
+    let leave = async {
+        tokio::select! {
+            error = coordinator.deposed() => return Err(error.into()),
+            lost = &mut holding => return lost?.map(drop),
+            () = drain => {}
+        }
+        coordinator.shut_down().await;
+        release.cancel();
+        if let Some(successor) = holding.await?? {
+            tracing::info!(successor = successor.postgres, "handed over");
+            handover.forward_to(successor).await;
+            // The ports have closed, so serving is about to end.
+            std::future::pending::<()>().await;
+        }
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        outcome = leave => return outcome,
+        outcome = crossdock_frontend::serve(frontend, coordinator.clone()) => outcome?,
+    }
+    drop(coordinator);
+    handover.finish().await;
+    Ok(())
+}
+
+/// Fails if the lease is lost. Once told to `release` it, returns the addresses of whoever took it.
+async fn hold(mut lease: Lease, release: CancellationToken) -> Result<Option<ClientAddresses>> {
+    match release.run_until_cancelled(lease.keep()).await {
+        Some(lost) => Err(lost.into()),
+        None => Ok(lease.release(SUCCESSOR_PATIENCE).await),
+    }
+}
+
+fn addresses_of(frontend: &FrontendConfig) -> ClientAddresses {
+    let address = |port| match frontend.host.is_unspecified() {
+        true => format!("{}:{port}", rustix::system::uname().nodename().to_string_lossy()),
+        false => std::net::SocketAddr::new(frontend.host, port).to_string(),
+    };
+    ClientAddresses {
+        postgres: address(frontend.postgres_port),
+        flight: address(frontend.flight_port),
+        http: address(frontend.http_port),
+    }
+}

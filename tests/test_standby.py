@@ -1,0 +1,190 @@
+"""A standby takes over when the coordinator crashes, pauses, is cut off or hands over, and at no other time."""
+import itertools
+import mmap
+import os
+import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import psycopg
+import pytest
+from harness import BINARY, Reading, Relay, wait_until
+from harness.clients import flight, http
+
+FAILOVERS = int(os.environ.get("FAILOVERS", 3))
+
+
+class Pair:
+    """Two coordinators with --standby. If `relayed`, each reaches the store through a relay of its own, which can be cut."""
+
+    def __init__(self, start_cluster, binary=BINARY, relayed=False):
+        self.cluster = cluster = start_cluster(start=False, workers=0)
+        cluster.coordinator.options.append("--standby")
+        self.coordinators = [cluster.coordinator, cluster.add_node("coordinator", list(cluster.coordinator.options))]
+        self.relays = {node: Relay(cluster.stores[0].host, cluster.store_port) for node in self.coordinators if relayed}
+        for node, relay in self.relays.items():
+            node.options[1] = f"http://{relay.address}"
+        self.connect_timeout = 60
+        for _ in range(2):
+            cluster.add_worker(",".join(f"{node.host}:{cluster.worker_port}" for node in self.coordinators))
+        for node in cluster.nodes:
+            node.binary = binary
+        for node in cluster.stores + [cluster.coordinator] + cluster.workers:
+            node.start()
+        cluster.wait_for_workers(2)
+        self.stand_by(self.coordinators[1].start())
+
+    def stand_by(self, node):
+        wait_until(lambda: "standing by" in node.log().rpartition("starting role")[2], f"{node.name} to stand by")
+
+    def connect(self):
+        """As any libpq client would, with a list of hosts."""
+        hosts = ",".join(node.host for node in self.coordinators)
+        return psycopg.connect(host=hosts, port=self.cluster.postgres_port, user="admin", password=self.cluster.password,
+                               dbname="crossdock", autocommit=True, connect_timeout=self.connect_timeout)
+
+    def serving(self):
+        """Also points the cluster's other helpers at it."""
+        with self.connect() as connection:
+            self.cluster.host = connection.info.host
+        self.cluster.http_url = f"http://{self.cluster.host}:{self.cluster.http_port}"
+        return next(node for node in self.coordinators if node.host == self.cluster.host)
+
+
+class Ledger:
+    """Writers insert numbers and readers check them, each statement on a new connection."""
+
+    def __init__(self, pair):
+        self.pair, self.numbers, self.acknowledged, self.errors = pair, itertools.count(), set(), []
+        self.is_over, self.longest_wait_s = threading.Event(), 0
+        pair.cluster.query("CREATE TABLE ledger (n bigint)")
+
+    def write(self):
+        number = next(self.numbers)
+        with self.pair.connect() as connection:
+            connection.execute(f"INSERT INTO ledger SELECT n FROM generate_series({number}, {number}) AS s(n)")
+        self.acknowledged.add(number)
+
+    def read(self):
+        earlier = set(self.acknowledged)
+        with self.pair.connect() as connection:
+            found = [number for number, in connection.execute("SELECT n FROM ledger")]
+        assert earlier <= set(found) and len(found) == len(set(found))
+
+    def repeat(self, step):
+        while not self.is_over.wait(0.05):
+            began = time.monotonic()
+            try:
+                step()
+            except psycopg.Error as error:
+                self.errors.append(error)
+            self.longest_wait_s = max(self.longest_wait_s, time.monotonic() - began)
+
+    @contextmanager
+    def load(self):
+        with ThreadPoolExecutor(4) as threads:
+            clients = [threads.submit(self.repeat, step) for step in [self.write, self.read] * 2]
+            try:
+                self.wait_for_a_write()
+                yield
+            finally:
+                self.is_over.set()
+        for client in clients:
+            client.result()
+        self.read()
+
+    def wait_for_a_write(self):
+        first = next(self.numbers)
+        wait_until(lambda: any(number > first for number in list(self.acknowledged)), "a new write to be acknowledged")
+
+
+def seconds_until_a_write(pair, node):
+    """Asks only that node, so that the time is the cluster's and not that of a client's timeout."""
+    began = time.monotonic()
+
+    def writes():
+        try:
+            with psycopg.connect(pair.cluster.url().replace(pair.cluster.host, node.host), autocommit=True) as connection:
+                return connection.execute("INSERT INTO probes SELECT n FROM generate_series(1, 1) AS s(n)")
+        except psycopg.OperationalError:
+            return False
+
+    wait_until(writes, f"{node.name} to take over")
+    return time.monotonic() - began
+
+
+def test_failovers_under_load_lose_no_write_and_give_no_stale_read(start_cluster):
+    pair = Pair(start_cluster, relayed=True)
+    pair.connect_timeout, ledger, gaps = 2, Ledger(pair), []
+    pair.cluster.query("CREATE TABLE probes (n bigint)")
+    with ledger.load():
+        for fault in itertools.islice(itertools.cycle(["kill", "pause", "cut"]), FAILOVERS):
+            old = pair.serving()
+            [new] = set(pair.coordinators) - {old}
+            lives = old.log().count("starting role")
+            harm, heal = {"kill": (lambda: old.kill(wipe_disk=True), old.start), "pause": (old.pause, old.resume),
+                          "cut": (pair.relays[old].cut, pair.relays[old].heal)}[fault]
+            harm()
+            gaps.append((round(seconds_until_a_write(pair, new), 2), fault))
+            heal()
+            wait_until(lambda: old.log().count("starting role") > lives, "the old coordinator to start again")
+            pair.stand_by(old)
+            ledger.wait_for_a_write()
+    print("seconds from each fault to the next acknowledged write:", sorted(gaps))
+
+
+@pytest.mark.parametrize("harm, heal", [("kill", "start"), ("pause", "resume")])
+def test_an_outage_of_the_store_is_not_a_failover(start_cluster, harm, heal):
+    pair = Pair(start_cluster)
+    client = Reading(pair.cluster, "SELECT n, md5(n::text) FROM generate_series(1, 2000000) AS series(n)")
+    client.read_some()
+    getattr(pair.cluster.stores[0], harm)()
+    time.sleep(6)  # More than twice as long as the lease.
+    getattr(pair.cluster.stores[0], heal)()
+    assert client.read_all().complete and len(client.rows) == 2000000
+    time.sleep(3)
+    assert pair.serving() is pair.coordinators[0] and "coordinating" not in pair.coordinators[1].log()
+
+
+def test_an_upgrade_to_another_build_fails_no_statement(start_cluster, tmp_path):
+    installed = tmp_path / "crossdock"
+    installed.symlink_to(BINARY)
+    pair = Pair(start_cluster, installed)
+    cluster, ledger, (old, new) = pair.cluster, Ledger(pair), pair.coordinators
+    shutil.copy(BINARY, tmp_path / "newer")
+    with open(tmp_path / "newer", "r+b") as file, mmap.mmap(file.fileno(), 0) as program:
+        program[program.find(b"waiting for the coordinator")] = ord("W")
+    token = http(f"{cluster.http_url}/api/login", ("admin", cluster.password), "")[1]["token"]
+
+    with ledger.load(), pair.connect() as in_transaction, pair.connect() as idle:
+        (tmp_path / "newer").rename(installed)
+        new.terminate(), new.wait()
+        pair.stand_by(new.start())
+        in_transaction.execute("BEGIN; INSERT INTO ledger VALUES (-1)")
+        long_result = Reading(cluster, "SELECT n, md5(n::text) FROM generate_series(1, 1000000) AS series(n)")
+        long_result.read_some()
+        old.terminate()
+        wait_until(lambda: "draining" in old.log(), "the drain to begin")
+        with ThreadPoolExecutor() as threads:
+            def ask_over_flight():
+                with flight(cluster) as connection, connection.cursor() as cursor:
+                    cursor.execute("SELECT count(*) FROM ledger WHERE n = -1")
+                    return cursor.fetchall()
+
+            # It knows only the old address, and waits there.
+            latecomer = threads.submit(ask_over_flight)
+            with pytest.raises(psycopg.errors.AdminShutdown):
+                wait_until(lambda: not idle.execute("SELECT 1"), "the idle connection to be closed")
+            assert long_result.read_all().complete and "coordinating" not in new.log()
+            in_transaction.execute("COMMIT")
+            assert latecomer.result() == [(1,)]
+        assert old.wait() == 0
+        ledger.wait_for_a_write()
+    print(f"the longest wait was {ledger.longest_wait_s:.1f} s")
+    assert not ledger.errors and pair.serving() is new
+    cluster.wait_for_workers(2)
+    assert all("another build" in worker.log() for worker in cluster.workers)
+    assert http(f"{cluster.http_url}/api/workers", headers={"Authorization": f"Bearer {token}"})[0] == 200
+    installed.unlink()
