@@ -117,7 +117,6 @@ def test_where_duckdb_differs_the_answer_is_postgresqls(engines, sql, expected):
     ("SELECT pair IS NULL FROM (SELECT (a, parent) AS pair FROM k) x", "row"),
     ("SELECT rank(a) WITHIN GROUP (ORDER BY parent) FROM k GROUP BY ROLLUP (a)", "hypothetical"),
     ("SELECT DISTINCT ON (parent) generate_series(1, a) FROM k", "DISTINCT ON"),
-    ("SELECT a AS x, a AS y FROM k GROUP BY x, ROLLUP (y)", "two names"),
     ("SELECT day + INTERVAL '5' DAYS FROM t", "DAYS"),
     ("SELECT 'ab'::\"char\"", "char"),
     ("SELECT pg_typeof('a'::VARCHAR)", "VARCHAR"),

@@ -243,18 +243,40 @@ def test_transactions_promise_no_more_than_they_give(connection):
 def test_settings(cluster):
     with cluster.connect(options="-c statement_timeout=120000 -c TimeZone=Asia/Tokyo") as connection:
         show = lambda name: connection.execute(f"SHOW {name}").fetchone()[0]
-        assert (show("statement_timeout"), connection.info.parameter_status("TimeZone")) == ("2min", "UTC")
+        assert (show("statement_timeout"), connection.info.parameter_status("TimeZone")) == ("2min", "Asia/Tokyo")
         connection.execute("SET statement_timeout TO '1.5h'; BEGIN; SET LOCAL statement_timeout = 70000")
         assert connection.execute("SELECT current_setting('statement_timeout')").fetchone() == ("70s",)
         connection.execute("COMMIT")
         assert show("statement_timeout") == "90min"
         connection.execute("RESET ALL; SET application_name = 'nightly'")
         assert (show("statement_timeout"), connection.info.parameter_status("application_name")) == ("2min", "nightly")
-        for sql, error in [("SET TIME ZONE 'Asia/Tokyo'", errors.FeatureNotSupported),
+        for sql, error in [("SET TIME ZONE 'Asia/Atlantis'", errors.InvalidParameterValue),
                            ("SET work_mem = '1GB'", errors.UndefinedObject),
                            ("SET statement_timeout = -1", errors.InvalidParameterValue)]:
             with pytest.raises(error):
                 connection.execute(sql)
+
+
+def test_a_date_style_that_would_be_ignored_is_refused_at_login(cluster):
+    with pytest.raises(psycopg.OperationalError, match="DateStyle"):
+        cluster.connect(options="-c DateStyle=ISO,DMY")
+
+
+def test_the_time_zone_decides_how_moments_are_read_and_shown(cluster):
+    with cluster.connect(options="-c TimeZone=America/New_York") as connection:
+        texts = lambda sql, *values: [row[0] for row in connection.execute(sql, values)]
+        connection.execute("CREATE TABLE zoned AS SELECT timestamptz '2024-03-01 02:00+00' AS at")
+        connection.execute("INSERT INTO zoned VALUES ('2024-07-01 12:00')")
+        connection.execute("INSERT INTO zoned VALUES (%s)", ["2024-07-02 12:00"])
+        with connection.cursor().copy("COPY zoned FROM STDIN") as copy:
+            copy.write("2024-07-03 12:00\n")
+        shown = connection.execute("SELECT at FROM zoned ORDER BY 1").pgresult
+        assert shown.get_value(0, 0) == b"2024-02-29 21:00:00-05"
+        assert texts("SELECT at::date::text FROM zoned WHERE at::date < '2024-03-01'") == ["2024-02-29"]
+        assert texts("SELECT count(*) FROM zoned WHERE at = %s", "2024-07-01 12:00") == [1]
+        connection.execute("SET TIME ZONE 5.5")
+        assert texts("SELECT DISTINCT at::time::text FROM zoned WHERE at > '2024-06-01'") == ["21:30:00"]
+        connection.execute("DROP TABLE zoned")
 
 
 def test_the_system_tables_tell_of_a_query(connection):

@@ -23,8 +23,10 @@ pub(crate) fn to_iceberg(data_type: &DataType, last_id: &mut i32) -> Result<Type
         let id = *last_id;
         Ok(Arc::new(NestedField::new(id, name, to_iceberg(data_type, last_id)?, required)))
     };
-    let unsupported =
-        || ErrorKind::Unsupported.with(format!("a table cannot hold values of type {data_type}"));
+    let unsupported = || {
+        ErrorKind::Unsupported
+            .with(format!("a table cannot hold values of type {}", crossdock_plan::type_name(data_type)))
+    };
     Ok(Type::Primitive(match canonical_type(data_type) {
         DataType::Boolean => PrimitiveType::Boolean,
         DataType::Int8 | DataType::Int16 | DataType::Int32 | DataType::UInt8 | DataType::UInt16 => {

@@ -14,14 +14,17 @@ mod evaluation;
 mod evaluator;
 mod functions;
 mod kernels;
+pub mod keywords;
 mod program;
 mod repeats;
 mod stop;
 mod value;
 
-pub use cast::{canonical_type, cast, shown, write_date, write_timestamp};
+pub use cast::{canonical_type, cast, shown, write_date, write_timestamp, zone_label};
 pub use evaluator::{Evaluator, Projection, fold};
-pub use functions::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, Functions, ORDER_BUCKET, functions};
+pub use functions::{
+    BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, Function, Functions, ORDER_BUCKET, Resolved, functions,
+};
 pub use kernels::membership::pack_long_list;
 pub use kernels::places::places;
 pub use kernels::temporal::interval_nanoseconds;

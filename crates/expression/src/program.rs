@@ -159,11 +159,11 @@ fn operation(expression: &Expression) -> Result<Operation> {
         ExpressionKind::Cast { null_on_failure } => Operation::Cast { null_on_failure: *null_on_failure },
         ExpressionKind::Case => Operation::Case,
         ExpressionKind::Like { ignore_case } => Operation::Like { ignore_case: *ignore_case },
-        ExpressionKind::Call { function, volatile } => match function.as_str() {
+        ExpressionKind::Call { function, .. } => match function.as_str() {
             "coalesce" => Operation::Coalesce,
             "greatest" => Operation::Extreme(BinaryOperator::Greater),
             "least" => Operation::Extreme(BinaryOperator::Less),
-            _ => Operation::Call(Call::new(function, &expression.operands, *volatile)?),
+            _ => Operation::Call(Call::new(function, expression)?),
         },
         ExpressionKind::InSet(list) => match (&expression.operands[..], list.elements()) {
             ([needle], Some(values)) => Operation::InSet(ValueSet::new(&needle.data_type, &values)?),

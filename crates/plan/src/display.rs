@@ -358,6 +358,15 @@ pub fn type_name(data_type: &DataType) -> String {
         Timestamp(_, Some(_)) => "timestamp with time zone",
         Interval(_) => "interval",
         List(element) => return format!("{}[]", type_name(element.data_type())),
+        Struct(members) => {
+            let members =
+                members.iter().map(|member| format!("{} {}", member.name(), type_name(member.data_type())));
+            return format!("struct({})", members.format(", "));
+        }
+        Map(entries, _) if let Struct(pair) = entries.data_type() => {
+            return format!("map({})", pair.iter().map(|part| type_name(part.data_type())).format(", "));
+        }
+        Null => "unknown",
         other => return other.to_string(),
     };
     name.to_owned()

@@ -172,7 +172,8 @@ impl Session {
         mut facts: Facts,
     ) -> Result<(Context, Pinned, Charge)> {
         let (now, user) = (chrono::Utc::now(), self.user.name.to_string());
-        let mut context = Context { parameters, now, user, ..Context::default() };
+        let mut context =
+            Context { parameters, now, user, time_zone: self.time_zone(), ..Context::default() };
         let (mut pinned, mut rows_charge) = (Pinned::new(), self.allowance().nothing());
         let mut pending = crossdock_sql::table_references(&statement.parsed);
         while let Some(name) = pending.pop() {

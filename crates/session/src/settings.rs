@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use crossdock_coordinator::Tuning;
+use crossdock_expression::zone_label;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier};
 
@@ -27,6 +28,7 @@ enum Accepts {
     Only(&'static [&'static str]),
     /// A search path by which every name means what it does without one.
     PathToPublic,
+    TimeZone,
     Anything,
     Switch,
     Isolation,
@@ -51,7 +53,7 @@ const DEFINITIONS: &[Definition] = &[
     define("crossdock.broadcast_bytes", "auto", Accepts::Amount(BYTES)),
     define("crossdock.first_attempt_bytes", "auto", Accepts::Amount(BYTES)),
     define("crossdock.task_bytes", "auto", Accepts::Amount(BYTES)),
-    define("DateStyle", "ISO, MDY", Accepts::Only(&["iso", "iso,mdy", "iso,ymd"])),
+    define("DateStyle", "ISO, MDY", Accepts::Only(&["iso", "mdy", "us", "iso,mdy", "mdy,iso", "iso,us"])),
     define("default_transaction_isolation", "read committed", Accepts::Isolation),
     define("default_transaction_read_only", "off", Accepts::Switch),
     // Any of these asks PostgreSQL for the shortest text that reads back exactly.
@@ -70,7 +72,7 @@ const DEFINITIONS: &[Definition] = &[
     define("session_authorization", "", Accepts::Nothing),
     define("standard_conforming_strings", "on", Accepts::Only(&["on", "true"])),
     define("statement_timeout", "0", Accepts::Amount(MILLISECONDS)),
-    define("TimeZone", "UTC", Accepts::Only(&["utc", "etc/utc", "gmt", "0", "+00:00"])),
+    define("TimeZone", "UTC", Accepts::TimeZone),
     define("transaction_isolation", "read committed", Accepts::Nothing),
     define("transaction_read_only", "off", Accepts::Nothing),
 ];
@@ -106,6 +108,11 @@ impl Settings {
 
     pub fn statement_timeout(&self) -> Option<Duration> {
         self.amount("statement_timeout", MILLISECONDS).filter(|&amount| amount > 0).map(Duration::from_millis)
+    }
+
+    /// As a timestamp's type spells it.
+    pub fn time_zone(&self) -> Option<String> {
+        zone_label(self.get("TimeZone"))
     }
 
     pub fn tuning(&self) -> Tuning {
@@ -168,11 +175,16 @@ impl Session {
         let definition = definition(name)?;
         match definition.check(value) {
             Ok(value) => drop(self.settings.at_login.insert(definition.name, value)),
-            // Drivers send their machine's time zone and locale unasked, then follow what we report.
-            Err(_) if REPORTED.contains(&definition.name) => {}
+            // Drivers send their machine's encoding unasked, then follow what we report.
+            Err(_) if definition.name == "client_encoding" => {}
             Err(error) => return Err(error),
         }
         Ok(())
+    }
+
+    /// The zone in which a timestamp's text is read, if it names none. `None` stands for UTC.
+    pub fn time_zone(&self) -> Option<String> {
+        self.settings.time_zone()
     }
 
     pub fn reported_settings(&self) -> impl Iterator<Item = (&'static str, &str)> {
@@ -197,7 +209,8 @@ impl Session {
                 (variable.to_string(), text_of(values), *scope == Some(ast::ContextModifier::Local))
             }
             ast::Set::SetTimeZone { local, value } => {
-                ("TimeZone".into(), text_of(std::slice::from_ref(value)), *local)
+                let zone = text_of(std::slice::from_ref(value)).filter(|zone| zone != "local");
+                ("TimeZone".into(), zone, *local)
             }
             ast::Set::SetNames { charset_name, .. } => {
                 ("client_encoding".into(), Some(charset_name.value.clone()), false)
@@ -259,6 +272,7 @@ impl Definition {
                 let message = format!("{} can only be \"{}\" in Crossdock", self.name, self.default);
                 return Err(ErrorKind::Unsupported.with(message));
             }
+            Accepts::TimeZone => zone_name(value),
             Accepts::Anything => Some(value[..value.floor_char_boundary(MAX_VALUE_BYTES)].replace('\0', "")),
             Accepts::Switch => match plain.as_str() {
                 "on" | "true" | "yes" | "1" => Some(switch(true).to_owned()),
@@ -301,6 +315,21 @@ fn text_of(values: &[ast::Expr]) -> Option<String> {
         other => Some(other.to_string()),
     });
     Some(texts.collect::<Option<Vec<_>>>()?.join(", "))
+}
+
+/// A number of hours or an interval counts east of Greenwich. Any other offset is POSIX's, and counts west.
+fn zone_name(value: &str) -> Option<String> {
+    let interval = value.to_ascii_lowercase().strip_prefix("interval '").and_then(|rest| {
+        let (hours, minutes) = rest.split('\'').next()?.split_once(':')?;
+        Some(hours.parse::<f64>().ok()? + (minutes.parse::<f64>().ok()? / 60.0).copysign(hours.parse().ok()?))
+    });
+    let Some(hours) = interval.or_else(|| value.parse().ok()) else {
+        return zone_label(value)
+            .map(|label| if label.starts_with(['+', '-']) { value.to_uppercase() } else { label });
+    };
+    let minutes = (hours.abs() * 60.0).round() as u32;
+    let name = format!("GMT{}{:02}:{:02}", if hours > 0.0 { '-' } else { '+' }, minutes / 60, minutes % 60);
+    zone_label(&name).map(|label| if minutes == 0 { label } else { name })
 }
 
 fn leads_only_to_public(path: &str) -> bool {

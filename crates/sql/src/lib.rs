@@ -26,7 +26,8 @@ pub use sqlparser::ast;
 pub use context::{ColumnStatistics, Context, Table, TableStatistics};
 pub use references::{DATABASE_NAME, identifier, table_name, table_references};
 pub use syntax::{Statement, StatementKind, UserChange, parse, parse_within};
-pub use typing::names::data_type;
+pub use typing::names::column_type as data_type;
+pub use typing::zone::in_zone;
 
 #[derive(Clone, Debug)]
 pub struct Bound {
@@ -45,7 +46,8 @@ pub struct Description {
 /// Plans [`Statement::query`].
 pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
     limits::with_deep_stack(|| {
-        let (mut tree, column_names) = bind::bind(statement, context)?;
+        let (mut tree, column_names) =
+            typing::zone::within(context.time_zone.as_deref(), || bind::bind(statement, context))?;
         optimize::optimize(&mut tree)?;
         Ok(Bound { query: lower::lower(tree)?, column_names })
     })
@@ -55,5 +57,7 @@ pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
 /// the client has declared is given in the context as a null of that type; any other is left out,
 /// or given as `ScalarValue::Null`.
 pub fn describe(statement: &Statement, context: &Context) -> Result<Description> {
-    limits::with_deep_stack(|| bind::describe(statement, context))
+    limits::with_deep_stack(|| {
+        typing::zone::within(context.time_zone.as_deref(), || bind::describe(statement, context))
+    })
 }

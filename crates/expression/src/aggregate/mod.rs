@@ -192,7 +192,7 @@ fn streaming(call: &AggregateCall, types: &[DataType]) -> Result<Box<dyn Functio
             fold::bitwise(function, argument)
         }
         ("first_value" | "last_value" | "any_value", Some(_)) => Some(best::positional(call, types)?),
-        _ => moments::statistic(function),
+        (_, Some(argument)) => moments::statistic(function, argument),
     };
     accumulator.ok_or_else(|| {
         let argument = types.first().map(type_name).unwrap_or_default();

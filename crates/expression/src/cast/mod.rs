@@ -9,7 +9,7 @@ mod zone;
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, ListArray, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, StructArray, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
     DataType, Date32Type, DurationMicrosecondType, Field, Float64Type, IntervalMonthDayNano,
@@ -20,7 +20,8 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 pub use moment_text::{write_date, write_timestamp};
 pub(crate) use parse::{parse_escaped_bytes, parse_hex};
 pub use text::shown;
-pub(crate) use zone::Zone;
+pub use zone::zone_label;
+pub(crate) use zone::{Zone, offset_text};
 
 use crate::kernels::out_of_range;
 use crate::kernels::temporal::{DAY_MICROSECONDS, interval_of_microseconds};
@@ -100,6 +101,20 @@ fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result
             let values = convert(&values, element.data_type(), on_failure)?;
             Arc::new(ListArray::try_new(element.clone(), offsets, values, nulls)?)
         }
+        (Struct(from), Struct(to)) if from.len() == to.len() => {
+            let structs = array.as_struct();
+            let members = structs
+                .columns()
+                .iter()
+                .zip(to)
+                .map(|(member, field)| convert(member, field.data_type(), on_failure));
+            Arc::new(StructArray::try_new_with_length(
+                to.clone(),
+                members.collect::<Result<_>>()?,
+                structs.nulls().cloned(),
+                structs.len(),
+            )?)
+        }
         _ if *source != canonical_type(source) => via(&canonical_type(source))?,
         _ if *target != canonical_type(target) => {
             by_arrow(&convert(array, &canonical_type(target), on_failure)?, target, on_failure)?
@@ -109,6 +124,22 @@ fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result
         _ if source.is_numeric() && target.is_numeric() => {
             on_failure
                 .check(array, number::convert(array, target)?, |row| unfit(&array.slice(row, 1), target))?
+        }
+        (Timestamp(_, from), Timestamp(_, to)) => {
+            let timestamps = array.as_primitive::<TimestampMicrosecondType>();
+            let moved = match (Zone::of(source), Zone::of(target)) {
+                (zone, _) if to.is_none() && zone != Zone::UTC => {
+                    timestamps.unary(|instant| zone.local(instant))
+                }
+                (_, zone) if from.is_none() && zone != Zone::UTC => {
+                    timestamps.unary(|local| zone.instant(local))
+                }
+                _ => timestamps.clone(),
+            };
+            Arc::new(moved.with_data_type(target.clone()))
+        }
+        (Timestamp(_, Some(_)), Date32 | Time64(_)) | (Date32, Timestamp(_, Some(_))) => {
+            convert(&convert(array, &Timestamp(MICROSECOND, None), on_failure)?, target, on_failure)?
         }
         (Timestamp(_, None), Date32) => {
             let timestamps = array.as_primitive::<TimestampMicrosecondType>();

@@ -161,11 +161,11 @@ impl<'a> Scanner<'a> {
             .ok_or(OutOfRange)
     }
 
-    /// The rest of the text, as seconds east of Greenwich.
-    fn zone(mut self, local: NaiveDateTime) -> Result<i64, Failure> {
+    /// The rest of the text, as seconds east of Greenwich. If there is none, the time is in the `usual` zone.
+    fn zone(mut self, local: NaiveDateTime, usual: Zone) -> Result<i64, Failure> {
         self.skip_spaces();
         if self.0.is_empty() {
-            return Ok(0);
+            return Ok(usual.offset_of_local_time(local));
         }
         let Some(sign) = self.sign() else {
             let unknown = || if Zone::is_refused(self.0) { Unsupported } else { Malformed };
@@ -181,16 +181,25 @@ impl<'a> Scanner<'a> {
     }
 }
 
-/// Microseconds since 1970. A zone in the text is checked, but counts only if `zoned`.
-pub(super) fn parse_timestamp(text: &str, zoned: bool) -> Result<i64, Failure> {
-    match usual_timestamp(text, zoned, false) {
-        Err(Malformed | OutOfRange) if let Some(outcome) = unusual_timestamp(text, zoned) => outcome,
+/// Which parts of a timestamp's text count. The others are still checked.
+#[derive(Clone, Copy)]
+pub(super) enum Reading {
+    Date,
+    Local,
+    /// With the zone of a text that names none.
+    Instant(Zone),
+}
+
+/// Microseconds since 1970.
+pub(super) fn parse_timestamp(text: &str, reading: Reading) -> Result<i64, Failure> {
+    match usual_timestamp(text, reading, false) {
+        Err(Malformed | OutOfRange) if let Some(outcome) = unusual_timestamp(text, reading) => outcome,
         outcome => outcome,
     }
 }
 
 /// `None` if the text is in none of the rarer spellings.
-fn unusual_timestamp(text: &str, zoned: bool) -> Option<Result<i64, Failure>> {
+fn unusual_timestamp(text: &str, reading: Reading) -> Option<Result<i64, Failure>> {
     let text = text.to_ascii_lowercase();
     let mut words: Vec<_> = text.split_ascii_whitespace().collect();
     let is_number = |word: &str| !word.is_empty() && word.bytes().all(|byte| byte.is_ascii_digit());
@@ -209,17 +218,17 @@ fn unusual_timestamp(text: &str, zoned: bool) -> Option<Result<i64, Failure>> {
         }
         _ if let Some(era) = words.iter().position(|word| matches!(*word, "ad" | "bc")) => {
             let is_bc = words.remove(era) == "bc";
-            usual_timestamp(&words.join(" "), zoned, is_bc)
+            usual_timestamp(&words.join(" "), reading, is_bc)
         }
         // As the `date` command writes it.
         [ref day @ .., time, zone, year] if time.contains(':') && is_number(year) => {
-            usual_timestamp(&format!("{} {year} {time} {zone}", day.join(" ")), zoned, false)
+            usual_timestamp(&format!("{} {year} {time} {zone}", day.join(" ")), reading, false)
         }
         _ => return None,
     })
 }
 
-fn usual_timestamp(text: &str, zoned: bool, is_bc: bool) -> Result<i64, Failure> {
+fn usual_timestamp(text: &str, reading: Reading, is_bc: bool) -> Result<i64, Failure> {
     let mut scanner = Scanner(text);
     let mut time = None;
     let midnight = NaiveDateTime::from(scanner.date(&mut time, is_bc)?);
@@ -231,16 +240,23 @@ fn usual_timestamp(text: &str, zoned: bool, is_bc: bool) -> Result<i64, Failure>
         time = Some(scanner.time()?);
     }
     let local = midnight + TimeDelta::microseconds(time.unwrap_or(0));
-    Ok(local.and_utc().timestamp_micros() - scanner.zone(local)? * SECOND * i64::from(zoned))
+    let microseconds = |moment: NaiveDateTime| moment.and_utc().timestamp_micros();
+    match reading {
+        Reading::Date => scanner.zone(local, Zone::UTC).map(|_| microseconds(midnight)),
+        Reading::Local => scanner.zone(local, Zone::UTC).map(|_| microseconds(local)),
+        Reading::Instant(zone) => {
+            scanner.zone(local, zone).map(|offset| microseconds(local) - offset * SECOND)
+        }
+    }
 }
 
 pub(super) fn parse_time(text: &str) -> Result<i64, Failure> {
     let mut scanner = Scanner(text.strip_prefix('T').unwrap_or(text));
     match scanner.time() {
         Err(Malformed) if text.contains(':') => {
-            parse_timestamp(text, false).map(|moment| moment.rem_euclid(DAY_MICROSECONDS))
+            parse_timestamp(text, Reading::Local).map(|moment| moment.rem_euclid(DAY_MICROSECONDS))
         }
-        time => time.and_then(|time| scanner.zone(NaiveDateTime::default()).map(|_| time)),
+        time => time.and_then(|time| scanner.zone(NaiveDateTime::default(), Zone::UTC).map(|_| time)),
     }
 }
 
@@ -316,6 +332,14 @@ pub(super) fn parse_interval(text: &str) -> Result<IntervalMonthDayNano, Failure
         if is_iso && (scanner.0.starts_with(['-', ':', 'e', 'T']) || scanner.0.is_empty()) {
             // Fields that have no letters after them, or an exponent.
             return Err(Unsupported);
+        } else if let Some((seconds, _)) = scanner.0.strip_prefix(':').and_then(|rest| rest.split_once('.'))
+            && seconds.bytes().all(|byte| byte.is_ascii_digit())
+        {
+            // With a fraction, `1:02.5` is minutes and seconds.
+            scanner.eat(":");
+            let seconds =
+                Some(scanner.number()?).filter(|&seconds| seconds <= 60 && whole < 60).ok_or(OutOfRange)?;
+            span.add(amount * 60 + sign * (i128::from(seconds) * ONE + scanner.fine_fraction()), "seconds")?;
         } else if scanner.0.starts_with(':') {
             span.add(amount, "hours")?;
             span.add(sign * i128::from(scanner.within_the_hour()?) * ONE, "microseconds")?;

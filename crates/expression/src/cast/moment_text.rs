@@ -8,12 +8,15 @@ pub fn write_date(days: i32, out: &mut Vec<u8>) {
     out.extend_from_slice(era);
 }
 
-pub fn write_timestamp(microseconds: i64, zoned: bool, out: &mut Vec<u8>) {
+/// Writes a local time, and its offset in seconds east of Greenwich if it has one.
+pub fn write_timestamp(microseconds: i64, offset: Option<i64>, out: &mut Vec<u8>) {
     let era = calendar_date(microseconds.div_euclid(DAY_MICROSECONDS), out);
     out.push(b' ');
     time(microseconds.rem_euclid(DAY_MICROSECONDS) as u64, out);
-    if zoned {
-        out.extend_from_slice(b"+00");
+    match offset {
+        None => {}
+        Some(0) => out.extend_from_slice(b"+00"),
+        Some(seconds) => out.extend_from_slice(super::offset_text(seconds).as_bytes()),
     }
     out.extend_from_slice(era);
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, BinaryViewArray, BooleanArray, Decimal128Array, Float32Array, Float64Array,
+    ArrayRef, BinaryViewArray, BooleanArray, Date32Array, Decimal128Array, Float32Array, Float64Array,
     IntervalMonthDayNanoArray, ListBuilder, StringViewArray, StringViewBuilder, Time64MicrosecondArray,
     TimestampMicrosecondArray,
 };
@@ -11,10 +11,10 @@ use arrow::datatypes::DataType;
 use crossdock_plan::type_name;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
-use super::moment::{Failure, parse_interval, parse_time, parse_timestamp};
+use super::moment::{Failure, Reading, parse_interval, parse_time, parse_timestamp};
 use super::{OnFailure, by_arrow, convert};
 use crate::kernels::decimal::Shape;
-use crate::kernels::temporal::TIMESTAMP;
+use crate::kernels::temporal::DAY_MICROSECONDS;
 
 pub(super) fn from_text(
     text: &StringViewArray,
@@ -42,11 +42,17 @@ pub(super) fn from_text(
             Arc::new(trimmed().map(|text| parse_time(text?).ok()).collect::<Time64MicrosecondArray>())
         }
         DataType::Timestamp(_, zone) => {
+            let reading =
+                if zone.is_some() { Reading::Instant(super::Zone::of(target)) } else { Reading::Local };
             let timestamps: TimestampMicrosecondArray =
-                trimmed().map(|text| parse_timestamp(text?, zone.is_some()).ok()).collect();
+                trimmed().map(|text| parse_timestamp(text?, reading).ok()).collect();
             Arc::new(timestamps.with_data_type(target.clone()))
         }
-        DataType::Date32 => convert(&from_text(text, &TIMESTAMP, OnFailure::Null)?, target, on_failure)?,
+        DataType::Date32 => {
+            let day =
+                |text| Some(parse_timestamp(text, Reading::Date).ok()?.div_euclid(DAY_MICROSECONDS) as i32);
+            Arc::new(trimmed().map(|text| day(text?)).collect::<Date32Array>())
+        }
         DataType::BinaryView => {
             Arc::new(text.iter().map(|text| parse_bytes(text?)).collect::<BinaryViewArray>())
         }
@@ -76,7 +82,7 @@ fn invalid(text: &str, target: &DataType) -> Error {
     let failure = match target {
         DataType::Interval(_) => parse_interval(text).err(),
         DataType::Time64(_) => parse_time(text).err(),
-        _ => parse_timestamp(text, false).err().filter(|_| target.is_temporal()),
+        _ => parse_timestamp(text, Reading::Local).err().filter(|_| target.is_temporal()),
     };
     if failure == Some(Failure::Unsupported) || is_unsupported(text, target) {
         return ErrorKind::Unsupported

@@ -38,14 +38,18 @@ pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
             let dates = array.as_primitive::<Date32Type>();
             each_in_ascii(array, |row, text| write_date(dates.value(row), text))
         }
-        DataType::Timestamp(_, zone) => {
+        DataType::Timestamp(_, label) => {
+            let zone = super::Zone::of(array.data_type());
             let timestamps = array.as_primitive::<TimestampMicrosecondType>();
             each_in_ascii(array, |row, text| match timestamps.value(row) {
                 // Other systems store their infinities as values far beyond any calendar.
                 timestamp if timestamp_us_to_datetime(timestamp).is_none() => {
                     text.extend_from_slice(if timestamp < 0 { b"-infinity" } else { b"infinity" })
                 }
-                timestamp => write_timestamp(timestamp, zone.is_some(), text),
+                timestamp => {
+                    let local = zone.local(timestamp);
+                    write_timestamp(local, label.as_ref().map(|_| (local - timestamp) / 1_000_000), text)
+                }
             })
         }
         DataType::Interval(_) => each(array, |row, text| {

@@ -1,6 +1,7 @@
 //! Time zones, by the names that PostgreSQL knows them by.
 
-use chrono::{Datelike, NaiveDateTime, Offset, TimeDelta, TimeZone};
+use arrow::datatypes::DataType;
+use chrono::{DateTime, Datelike, NaiveDateTime, Offset, TimeDelta, TimeZone};
 use chrono_tz::{TZ_VARIANTS, Tz};
 
 /// The commonest, by their minutes east of Greenwich. None of them moves in summer.
@@ -42,14 +43,72 @@ const REFUSED_ABBREVIATIONS: &str = "\
 /// The library's tables of summer time end soon after this year.
 const MAX_TABULATED_YEAR: i32 = 2095;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Zone {
     /// Seconds east of Greenwich.
     Fixed(i64),
     Place(Tz),
 }
 
+/// The spelling of a zone in a timestamp's type, which is Arrow's: a place, or an offset east of Greenwich.
+pub fn zone_label(name: &str) -> Option<String> {
+    Some(match Zone::named(name)? {
+        Zone::Fixed(0) | Zone::Place(Tz::UTC | Tz::Etc__UTC | Tz::Etc__GMT) => "UTC".to_owned(),
+        Zone::Fixed(seconds) if seconds.abs() >= 24 * 3600 => return None,
+        Zone::Fixed(seconds) => {
+            let minutes = seconds.abs() / 60;
+            format!("{}{:02}:{:02}", if seconds < 0 { '-' } else { '+' }, minutes / 60, minutes % 60)
+        }
+        Zone::Place(place) => place.name().to_owned(),
+    })
+}
+
 impl Zone {
+    pub const UTC: Self = Self::Fixed(0);
+
+    /// The zone in which values of a type are read, shown and taken apart. It is UTC if the type has none.
+    pub fn of(data_type: &DataType) -> Self {
+        match data_type {
+            DataType::Timestamp(_, Some(label)) if &**label != "UTC" => match Self::named(label) {
+                Some(Self::Fixed(seconds)) if label.starts_with(['+', '-']) => Self::Fixed(-seconds),
+                zone => zone.unwrap_or(Self::UTC),
+            },
+            _ => Self::UTC,
+        }
+    }
+
+    /// What clocks here show at an instant. Both are in microseconds.
+    #[inline]
+    pub fn local(self, instant: i64) -> i64 {
+        instant.saturating_add(self.offset(instant, Self::offset_at) * 1_000_000)
+    }
+
+    /// The instant at which clocks here show a time.
+    #[inline]
+    pub fn instant(self, local: i64) -> i64 {
+        local.saturating_sub(self.offset(local, Self::offset_of_local_time) * 1_000_000)
+    }
+
+    #[inline]
+    fn offset(self, microseconds: i64, look_up: fn(Self, NaiveDateTime) -> i64) -> i64 {
+        match self {
+            Self::Fixed(seconds) => seconds,
+            Self::Place(_) => DateTime::from_timestamp_micros(microseconds)
+                .map_or(0, |moment| look_up(self, moment.naive_utc())),
+        }
+    }
+
+    /// Such as `CEST`.
+    pub fn abbreviation(self, instant: i64) -> String {
+        match (self, DateTime::from_timestamp_micros(instant)) {
+            (Self::Place(place), Some(moment)) => {
+                place.offset_from_utc_datetime(&tabulated(moment.naive_utc())).to_string()
+            }
+            (Self::Fixed(seconds), _) if seconds != 0 => offset_text(seconds),
+            _ => "UTC".to_owned(),
+        }
+    }
+
     /// As in POSIX, `UTC+2` and `+02` are two hours west of Greenwich.
     pub fn named(name: &str) -> Option<Self> {
         let is_named = |names: &str| names.split(' ').any(|known| known.eq_ignore_ascii_case(name));
@@ -108,4 +167,12 @@ fn tabulated(moment: NaiveDateTime) -> NaiveDateTime {
     }
     let mut earlier = (1970..=MAX_TABULATED_YEAR).rev().filter_map(|year| moment.with_year(year));
     earlier.find(|other| other.weekday() == moment.weekday()).unwrap_or(moment)
+}
+
+/// Such as `+02` or `-03:30`.
+pub(crate) fn offset_text(seconds: i64) -> String {
+    let parts = [seconds.abs() / 3600, seconds.abs() / 60 % 60, seconds.abs() % 60];
+    let shown = parts.iter().rposition(|&part| part != 0).unwrap_or(0);
+    let parts: Vec<_> = parts[..=shown].iter().map(|part| format!("{part:02}")).collect();
+    format!("{}{}", if seconds < 0 { '-' } else { '+' }, parts.join(":"))
 }

@@ -1,81 +1,100 @@
-//! Declares the aggregate functions whose types differ from the library's, or that it lacks.
-//! They are computed in [`crate::aggregate`].
+//! The signatures of aggregate and window functions. The first are computed in [`crate::aggregate`], and the
+//! second by the window operator.
 
-use arrow::datatypes::DataType::{self, *};
-use crossdock_plan::type_name;
-use crossdock_protocol::ErrorKind;
-use datafusion_common::{Result, internal_err};
-use datafusion_expr::function::AccumulatorArgs;
-use datafusion_expr::utils::AggregateOrderSensitivity;
-use datafusion_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility};
-use itertools::Itertools;
+use arrow::datatypes::DataType::{self, Decimal128, Float64, Int64, List, UInt64, Utf8View};
+use datafusion_common::ScalarValue;
 
-use crate::cast::canonical_type;
+use super::signature::Parameter::{self, *};
+use super::signature::{Function, Returns, builtin, declared};
 
 /// The digits after the point in an average of exact numbers, as in PostgreSQL.
 const AVERAGE_SCALE: i8 = 16;
+const SAME: Returns = Returns::SameAs(0);
+const DOUBLE: Returns = Returns::Always(Float64);
+const BIGINT: Returns = Returns::Always(Int64);
 
-pub(super) fn all() -> impl Iterator<Item = AggregateUDF> {
-    let arities =
-        [("sum", 1), ("avg", 1), ("median", 1), ("mode", 1), ("percentile_cont", 2), ("percentile_disc", 2)];
-    arities.into_iter().map(|(name, arity)| {
-        AggregateUDF::from(Declaration { name, signature: Signature::any(arity, Volatility::Immutable) })
-    })
+/// Functions that have the same overloads are separated by commas, and one function's names by spaces.
+fn declare(functions: &'static str, overloads: &[(&'static [Parameter], Returns)]) -> Vec<Function> {
+    let overloads = || overloads.iter().map(|(parameters, returns)| declared(parameters, returns.clone()));
+    functions.split(", ").map(|names| builtin(names, overloads().collect::<Vec<_>>())).collect()
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct Declaration {
-    name: &'static str,
-    signature: Signature,
-}
-
-fn result_type(name: &str, arguments: &[DataType]) -> Option<DataType> {
-    let value = canonical_type(arguments.first()?);
-    let result = match (name, &value) {
-        ("mode" | "percentile_disc", _) | (_, Interval(_)) => value,
-        (_, Null | Float32 | Float64) => Float64,
-        ("sum", Int64 | UInt64) => Decimal128(38, 0),
-        ("sum", Decimal128(_, scale)) => Decimal128(38, *scale),
-        ("sum", integer) if integer.is_integer() => Int64,
-        ("avg", Decimal128(_, scale)) => Decimal128(38, AVERAGE_SCALE.max(*scale)),
-        ("avg", integer) if integer.is_integer() => Decimal128(38, AVERAGE_SCALE),
-        ("median" | "percentile_cont", number) if number.is_numeric() => Float64,
-        _ => return None,
-    };
-    Some(match arguments.get(1) {
-        Some(List(_)) => DataType::new_list(result, true),
-        _ => result,
-    })
-}
-
-impl AggregateUDFImpl for Declaration {
-    fn name(&self) -> &str {
-        self.name
-    }
-
-    fn signature(&self) -> &Signature {
-        &self.signature
-    }
-
-    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
-        result_type(self.name, arguments).ok_or_else(|| {
-            let (name, arguments) = (self.name, arguments.iter().map(type_name).join(", "));
-            ErrorKind::UndefinedFunction.with(format!("function {name}({arguments}) does not exist")).into()
-        })
-    }
-
-    fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        internal_err!("{} has no library accumulator", self.name)
-    }
-
-    fn supports_within_group_clause(&self) -> bool {
-        matches!(self.name, "mode" | "percentile_cont" | "percentile_disc")
-    }
-
-    fn order_sensitivity(&self) -> AggregateOrderSensitivity {
-        match self.supports_within_group_clause() {
-            true => AggregateOrderSensitivity::HardRequirement,
-            false => AggregateOrderSensitivity::Insensitive,
+/// An approximation would depend on how rows were divided, so each `approx_` function gives the exact answer.
+/// The binder makes `approx_distinct` count distinct values.
+pub(super) fn aggregates() -> impl Iterator<Item = Function> {
+    const PAIRED: &str = "corr, covar_samp covar, covar_pop, regr_slope, regr_intercept, regr_r2, regr_avgx, \
+        regr_avgy, regr_sxx, regr_syy, regr_sxy";
+    let percentile = Returns::Computed(percentile_type);
+    let interpolated = Returns::Computed(|types, constants| match types {
+        [number, fractions] if number.is_numeric() => {
+            percentile_type(&[Float64, fractions.clone()], constants)
         }
+        _ => percentile_type(types, constants),
+    });
+    let groups = [
+        declare("count approx_distinct approx_count_distinct", &[(&[], BIGINT), (&[Any], BIGINT)]),
+        // The binder restates these three as calls of `count` and `first_value`.
+        declare("count_if countif", &[(&[Boolean], BIGINT)]),
+        declare("arg_max max_by, arg_min min_by", &[(&[Any, Any], SAME)]),
+        declare("grouping", &[(&[Rest], Returns::Always(DataType::Int32))]),
+        declare("sum", &[(&[Number], Returns::Computed(sum_type)), (&[Interval], SAME)]),
+        declare("avg mean", &[(&[Number], Returns::Computed(average_type)), (&[Interval], SAME)]),
+        declare("min, max, mode, any_value, first_value, last_value", &[(&[Any], SAME)]),
+        declare("bool_and every, bool_or", &[(&[Boolean], SAME)]),
+        declare("bit_and, bit_or, bit_xor", &[(&[SizedInteger], SAME)]),
+        declare(
+            "array_agg",
+            &[(&[Any], Returns::Computed(|types, _| DataType::new_list(types[0].clone(), true)))],
+        ),
+        declare("string_agg", &[(&[Text, Text], Returns::Always(Utf8View))]),
+        declare("var variance var_samp, var_pop, stddev stddev_samp, stddev_pop", &[(&[Number], DOUBLE)]),
+        declare(PAIRED, &[(&[Float, Float], DOUBLE)]),
+        declare("regr_count", &[(&[Float, Float], BIGINT)]),
+        declare("median approx_median", &[(&[Number], DOUBLE), (&[Interval], SAME)]),
+        declare("percentile_disc", &[(&[Any, Float], SAME), (&[Any, Parameter::List], percentile)]),
+        declare(
+            "percentile_cont approx_percentile_cont approx_percentile approx_quantile quantile_cont",
+            &[
+                (&[Number, Float], DOUBLE),
+                (&[Interval, Float], SAME),
+                (&[Number, Parameter::List], interpolated.clone()),
+                (&[Interval, Parameter::List], interpolated),
+            ],
+        ),
+    ];
+    groups.into_iter().flatten()
+}
+
+pub(super) fn windows() -> impl Iterator<Item = Function> {
+    let groups = [
+        declare("row_number, rank, dense_rank", &[(&[], BIGINT)]),
+        declare("percent_rank, cume_dist", &[(&[], DOUBLE)]),
+        declare("ntile", &[(&[Integer], BIGINT)]),
+        declare("first_value, last_value", &[(&[Any], SAME)]),
+        declare("nth_value", &[(&[Any, Integer], SAME)]),
+        declare("lag, lead", &[(&[Any], SAME), (&[Any, Integer], SAME), (&[Any, Integer, Any], SAME)]),
+    ];
+    groups.into_iter().flatten()
+}
+
+fn sum_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
+    match &types[0] {
+        Int64 | UInt64 => Decimal128(38, 0),
+        Decimal128(_, scale) => Decimal128(38, *scale),
+        integer if integer.is_integer() => Int64,
+        _ => Float64,
     }
+}
+
+fn average_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
+    match &types[0] {
+        Decimal128(_, scale) => Decimal128(38, AVERAGE_SCALE.max(*scale)),
+        integer if integer.is_integer() => Decimal128(38, AVERAGE_SCALE),
+        _ => Float64,
+    }
+}
+
+/// A list of fractions gives a list of values.
+fn percentile_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
+    if matches!(types[1], List(_)) { DataType::new_list(types[0].clone(), true) } else { types[0].clone() }
 }

@@ -11,11 +11,11 @@ use arrow::compute::{SortOptions, interleave};
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
-use datafusion_expr::ScalarUDF;
 use itertools::Itertools;
 
-use super::builtin::Parameter::{Any, Integer, List, Rest, Text};
-use super::builtin::{Arguments, Returns, builtin, overload};
+use super::arguments::Arguments;
+use super::signature::Parameter::{Any, Integer, List, Rest, Text};
+use super::signature::{Function, Returns, builtin, overload};
 use crate::cast::shown;
 use crate::kernels::out_of_range;
 use crate::stop;
@@ -31,7 +31,7 @@ const LIST_OF_FIRST: Returns =
 /// Between checks for a stop.
 const SORTED_AT_ONCE: usize = 1 << 16;
 
-pub(super) fn all() -> Vec<ScalarUDF> {
+pub(super) fn all() -> Vec<Function> {
     let positions = Returns::Always(DataType::new_list(DataType::Int32, true));
     vec![
         builtin("make_array", [overload(&[Rest], LIST_OF_FIRST, make)]),

@@ -7,10 +7,10 @@ use arrow::datatypes::DataType;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use crossdock_protocol::{Error, ErrorKind, Result};
-use datafusion_expr::ScalarUDF;
 
-use super::builtin::Parameter::{Bytes, Text};
-use super::builtin::{Arguments, Returns, builtin, overload};
+use super::arguments::Arguments;
+use super::signature::Parameter::{Bytes, Text};
+use super::signature::{Function, Returns, builtin, overload};
 use crate::cast::{parse_escaped_bytes, parse_hex};
 
 const TEXT: Returns = Returns::Always(DataType::Utf8View);
@@ -18,7 +18,7 @@ const BYTES: Returns = Returns::Always(DataType::BinaryView);
 /// These make a line of 76 characters.
 const BASE64_LINE_BYTES: usize = 57;
 
-pub(super) fn all() -> Vec<ScalarUDF> {
+pub(super) fn all() -> Vec<Function> {
     vec![
         builtin("encode", [overload(&[Bytes, Text], TEXT, encode)]),
         builtin("decode", [overload(&[Text, Text], BYTES, decode)]),

@@ -1,6 +1,7 @@
 //! Functions that build, shift and convert dates, timestamps and intervals.
 //!
-//! Every session is in UTC, so a timestamp with a zone differs from one without only in its type.
+//! A timestamp with a zone is an instant, and its type names the zone in which it is taken apart. The
+//! binder gives the session's zone to the arguments and the result of each call.
 
 use arrow::array::ArrayRef;
 
@@ -8,13 +9,13 @@ use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano,
     IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
-use chrono::{DateTime, Datelike, NaiveDate};
+use chrono::{Datelike, NaiveDate};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
-use datafusion_expr::ScalarUDF;
 
-use super::builtin::Parameter::{Float, Integer, Interval, Text, Time, Timestamp};
-use super::builtin::{Arguments, Compiled, Returns, builtin, overload};
+use super::arguments::{Arguments, Compiled};
+use super::signature::Parameter::{Float, Integer, Interval, Text, Time, Timestamp};
+use super::signature::{Function, Returns, builtin, overload};
 use crate::cast::Zone;
 use crate::kernels::temporal::{
     DAY_MICROSECONDS, DAY_NANOSECONDS, INTERVAL, TIMESTAMP, interval_nanoseconds, interval_of_microseconds,
@@ -25,9 +26,9 @@ const AN_INTERVAL: Returns = Returns::Always(INTERVAL);
 /// 1970-01-01, counted from the first day of the year 1.
 const EPOCH_DAY: i32 = 719_163;
 
-pub(super) fn all() -> Vec<ScalarUDF> {
+pub(super) fn all() -> Vec<Function> {
     let time = Returns::Always(DataType::Time64(TimeUnit::Microsecond));
-    const INTERVAL_PARTS: &[super::builtin::Parameter] =
+    const INTERVAL_PARTS: &[super::signature::Parameter] =
         &[Integer, Integer, Integer, Integer, Integer, Integer, Float];
     vec![
         builtin("age", [overload(&[Timestamp, Timestamp], AN_INTERVAL, age)]),
@@ -138,7 +139,8 @@ fn time_from_parts(arguments: &Arguments, first: usize) -> impl Fn(usize) -> Res
 
 fn make_timestamp(arguments: &Arguments) -> Result<ArrayRef> {
     let (date, time) = (date_from_parts(arguments), time_from_parts(arguments, 3));
-    arguments.map::<TimestampMicrosecondType>(|row| Ok(midnight(date(row)?) + time(row)?))
+    let zone = Zone::of(&arguments.result);
+    arguments.map::<TimestampMicrosecondType>(|row| Ok(zone.instant(midnight(date(row)?) + time(row)?)))
 }
 
 fn interval(months: i128, days: i128, nanoseconds: i128) -> Result<IntervalMonthDayNano> {
@@ -185,8 +187,24 @@ fn justify(arguments: &Arguments, hours: bool, days: bool) -> Result<ArrayRef> {
     })
 }
 
+/// Reads a timestamp argument as the clocks in its zone show it.
+pub(super) fn local_times(arguments: &Arguments, index: usize) -> impl Fn(usize) -> i64 {
+    let zone = Zone::of(arguments.values[index].data_type());
+    let value = arguments.read::<TimestampMicrosecondType>(index);
+    move |row| zone.local(value(row))
+}
+
+pub(super) fn named_zone(name: &str) -> Result<Zone> {
+    Zone::named(name).ok_or_else(|| match Zone::is_refused(name) {
+        true => ErrorKind::Unsupported
+            .with(format!("the time zone \"{name}\" is not supported"))
+            .with_hint("Give the zone's full name, such as Europe/Moscow."),
+        false => ErrorKind::InvalidArgument.with(format!("time zone \"{name}\" not recognized")),
+    })
+}
+
 fn age(arguments: &Arguments) -> Result<ArrayRef> {
-    let [end, start] = [0, 1].map(|index| arguments.read::<TimestampMicrosecondType>(index));
+    let [end, start] = [0, 1].map(|index| local_times(arguments, index));
     arguments.map::<IntervalMonthDayNanoType>(|row| {
         let (earlier, later) = (start(row).min(end(row)), start(row).max(end(row)));
         let (from, to) = (date_of(earlier)?, date_of(later)?);
@@ -225,26 +243,12 @@ fn other_kind(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
 /// `AT TIME ZONE`: what clocks there show at a moment, or the moment at which they show a time.
 fn timezone(arguments: &Arguments) -> Result<ArrayRef> {
     let (value, mut zones) = (arguments.read::<TimestampMicrosecondType>(1), Compiled::new());
-    let unknown = |name| match Zone::is_refused(name) {
-        true => ErrorKind::Unsupported
-            .with(format!("the time zone \"{name}\" is not supported"))
-            .with_hint("Give the zone's full name, such as Europe/Moscow."),
-        false => ErrorKind::InvalidArgument.with(format!("time zone \"{name}\" not recognized")),
-    };
     arguments.map::<TimestampMicrosecondType>(|row| {
         let zone = match arguments.values[0].data_type() {
-            DataType::Utf8View => {
-                *zones.get(arguments.text(0)(row), |name| Zone::named(name).ok_or_else(|| unknown(name)))?
-            }
+            DataType::Utf8View => *zones.get(arguments.text(0)(row), named_zone)?,
             _ => fixed_zone(arguments.read::<IntervalMonthDayNanoType>(0)(row))?,
         };
-        let moment = DateTime::from_timestamp_micros(value(row)).ok_or_else(overflow)?.naive_utc();
-        let seconds = if arguments.result == TIMESTAMP {
-            zone.offset_at(moment)
-        } else {
-            -zone.offset_of_local_time(moment)
-        };
-        Ok(value(row) + seconds * 1_000_000)
+        Ok(if arguments.result == TIMESTAMP { zone.local(value(row)) } else { zone.instant(value(row)) })
     })
 }
 
@@ -263,7 +267,11 @@ fn rounded(microseconds: i64, digits: i64) -> i64 {
 
 fn round_seconds<T: ArrowPrimitiveType<Native = i64>>(arguments: &Arguments) -> Result<ArrayRef> {
     let (value, digits) = (arguments.read::<T>(0), arguments.read::<Int64Type>(1));
-    arguments.map::<T>(|row| Ok(rounded(value(row), digits(row))))
+    // PostgreSQL counts timestamps from the year 2000, and rounds a half away from there.
+    let origin =
+        if matches!(arguments.result, DataType::Timestamp(..)) { 10_957 * DAY_MICROSECONDS } else { 0 };
+    arguments
+        .map::<T>(|row| Ok(rounded(value(row).saturating_sub(origin), digits(row)).saturating_add(origin)))
 }
 
 fn round_interval(arguments: &Arguments) -> Result<ArrayRef> {

@@ -1,74 +1,113 @@
-//! Calls a scalar function of the registry.
-//!
-//! Plans hold only the engine's canonical types, and a library function may want others, such as
-//! `Utf8` or nanoseconds. So its arguments are matched to its signature once more here.
+//! Calls a scalar function of the registry, within the memory and the time that a call may take.
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::datatypes::{Field, FieldRef};
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{DataType, Field, FieldRef};
 use crossdock_plan::Expression;
 use crossdock_protocol::{ErrorKind, Result};
-use datafusion_common::{ScalarValue, config::ConfigOptions};
+use datafusion_common::ScalarValue;
+use datafusion_common::config::ConfigOptions;
 use datafusion_expr::type_coercion::functions::fields_with_udf;
 use datafusion_expr::{ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF};
 
+use super::arguments::Arguments;
+use super::signature::{Function, Kernel, Overload, Parameter};
 use super::{effort, functions, growth};
-use crate::cast::cast;
 use crate::kernels::Room;
-use crate::stop;
 use crate::value::Value;
+use crate::{cast, stop};
+
+/// A string of this length is worth looking for in all of a column's rows.
+const LONG_STRING_BYTES: u32 = 256;
 
 pub(crate) struct Call {
-    function: Arc<ScalarUDF>,
+    function: &'static Function,
+    overload: &'static Overload,
     parameters: Vec<FieldRef>,
     result: FieldRef,
-    volatile: bool,
+}
+
+fn field(data_type: DataType) -> FieldRef {
+    Arc::new(Field::new("", data_type, true))
 }
 
 impl Call {
-    pub fn new(name: &str, arguments: &[Expression], volatile: bool) -> Result<Self> {
+    pub fn new(name: &str, call: &Expression) -> Result<Self> {
         let unknown = || ErrorKind::UndefinedFunction.with(format!("function {name} does not exist"));
-        let function = functions().scalar.get(name).ok_or_else(unknown)?.clone();
-        let field = |argument: &Expression| Arc::new(Field::new("", argument.data_type.clone(), true));
-        let parameters =
-            fields_with_udf(&arguments.iter().map(field).collect::<Vec<_>>(), function.as_ref())?;
-        let constants: Vec<_> = (arguments.iter().zip(&parameters))
-            .map(|(argument, parameter)| argument.as_literal()?.cast_to(parameter.data_type()).ok())
-            .collect();
-        let constants: Vec<_> = constants.iter().map(Option::as_ref).collect();
-        let result = function.return_field_from_args(ReturnFieldArgs {
-            arg_fields: &parameters,
-            scalar_arguments: &constants,
-        })?;
-        Ok(Self { function, parameters, result, volatile })
+        let function = functions().scalar.get(name).ok_or_else(unknown)?;
+        let types: Vec<_> = call.operands.iter().map(|operand| operand.data_type.clone()).collect();
+        let resolved = function.resolve(&types).ok_or_else(unknown)?;
+        let mut parameters: Vec<_> = resolved.parameters.into_iter().map(field).collect();
+        let mut result = field(call.data_type.clone());
+        // The library may want other types than the engine's canonical ones, such as `Utf8`.
+        if let Kernel::Library(library) = &resolved.overload.kernel {
+            parameters = fields_with_udf(&parameters, library.as_ref())?;
+            let scalar_arguments = &vec![None; parameters.len()];
+            result = library
+                .return_field_from_args(ReturnFieldArgs { arg_fields: &parameters, scalar_arguments })?;
+        }
+        Ok(Self { function, overload: resolved.overload, parameters, result })
     }
 
     pub fn is_volatile(&self) -> bool {
-        self.volatile
+        self.function.is_volatile
     }
 
     pub fn invoke(&self, arguments: &[Value], rows: usize, room: &Room) -> Result<Value> {
-        let constant = !self.volatile && arguments.iter().all(|argument| argument.constant);
+        let arguments: Vec<_> = arguments.iter().map(constant_if_repeated).collect();
+        let constant = !self.function.is_volatile && arguments.iter().all(|argument| argument.constant);
         let rows = if constant { 1 } else { rows };
-        let steps = |arguments: &[Value], rows| effort::steps(self.function.name(), arguments, rows);
-        stop::in_slices(arguments, rows, &steps, &|arguments, rows| {
-            effort::check(self.function.name(), arguments, rows)?;
-            room.take(growth::result_bytes(self.function.name(), arguments, rows)?, self.function.name())?;
-            self.invoke_at_once(arguments, rows, constant)
+        let name = self.function.name();
+        let steps = |arguments: &[Value], rows| effort::steps(name, arguments, rows);
+        stop::in_slices(&arguments, rows, &steps, &|arguments, rows| {
+            effort::check(name, arguments, rows)?;
+            room.take(growth::result_bytes(name, arguments, rows)?, name)?;
+            let converted = arguments.iter().zip(&self.parameters);
+            let converted =
+                converted.map(|(value, parameter)| value.map(|array| cast(array, parameter.data_type())));
+            let converted = converted.collect::<Result<_>>()?;
+            match &self.overload.kernel {
+                Kernel::Own(kernel) => Ok(Value { array: self.run(*kernel, converted, rows)?, constant }),
+                Kernel::Library(library) => self.run_borrowed(library, converted, rows, constant),
+                Kernel::None => Err(ErrorKind::Internal.with(format!("{name} is not a scalar function"))),
+            }
         })
     }
 
-    fn invoke_at_once(&self, arguments: &[Value], rows: usize, constant: bool) -> Result<Value> {
+    fn run(
+        &self,
+        kernel: fn(&Arguments) -> Result<ArrayRef>,
+        values: Vec<Value>,
+        rows: usize,
+    ) -> Result<ArrayRef> {
+        let strict = values.iter().zip(self.overload.parameters);
+        let strict = strict.filter(|(_, parameter)| !matches!(parameter, Parameter::Rest | Parameter::Any));
+        let nulls = strict
+            .fold(None, |nulls, (value, _)| NullBuffer::union(nulls.as_ref(), value.nulls(rows).as_ref()));
+        kernel(&Arguments { values, rows, nulls, result: self.result.data_type().clone() })
+    }
+
+    fn run_borrowed(
+        &self,
+        library: &ScalarUDF,
+        values: Vec<Value>,
+        rows: usize,
+        constant: bool,
+    ) -> Result<Value> {
         static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
-        let convert = |(argument, parameter): (&Value, &FieldRef)| {
-            let array = cast(&argument.array, parameter.data_type())?;
-            Ok(match argument.constant {
-                true => ColumnarValue::Scalar(ScalarValue::try_from_array(&array, 0)?),
-                false => ColumnarValue::Array(array),
+        if values.iter().any(Value::is_null_constant) {
+            return Ok(Value::null(self.result.data_type()));
+        }
+        let convert = |value: Value| {
+            Ok(match value.constant {
+                true => ColumnarValue::Scalar(ScalarValue::try_from_array(&value.array, 0)?),
+                false => ColumnarValue::Array(value.array),
             })
         };
-        let result = self.function.invoke_with_args(ScalarFunctionArgs {
-            args: arguments.iter().zip(&self.parameters).map(convert).collect::<Result<_>>()?,
+        let result = library.invoke_with_args(ScalarFunctionArgs {
+            args: values.into_iter().map(convert).collect::<Result<_>>()?,
             arg_fields: self.parameters.clone(),
             number_rows: rows,
             return_field: self.result.clone(),
@@ -78,5 +117,18 @@ impl Call {
             ColumnarValue::Array(array) => Value { array, constant },
             ColumnarValue::Scalar(scalar) => Value::constant(scalar.to_array()?),
         })
+    }
+}
+
+/// A join with a single row repeats that row's string in every row, and a function need read it only once.
+fn constant_if_repeated(value: &Value) -> Value {
+    let views = value.array.as_string_view_opt().filter(|strings| strings.null_count() == 0);
+    match views.map(|strings| &strings.views()[..]) {
+        Some([first, rest @ ..])
+            if *first as u32 >= LONG_STRING_BYTES && rest.iter().all(|view| view == first) =>
+        {
+            Value::constant(value.array.slice(0, 1))
+        }
+        _ => value.clone(),
     }
 }

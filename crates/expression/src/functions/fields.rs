@@ -4,18 +4,19 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{
-    DataType, Date32Type, Decimal128Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    DataType, Date32Type, Decimal128Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
     Time64MicrosecondType, TimestampMicrosecondType,
 };
 use chrono::{Datelike, NaiveDate};
 use crossdock_plan::type_name;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
-use datafusion_expr::ScalarUDF;
 
-use super::builtin::Parameter::{Date, Interval, Text, Time, Timestamp};
-use super::builtin::{Arguments, Compiled, Returns, builtin, overload};
-use super::calendar::{date_of, midnight, overflow};
+use super::arguments::{Arguments, Compiled};
+use super::calendar::{date_of, midnight, named_zone, overflow};
+use super::signature::Parameter::{Date, Interval, Text, Time, Timestamp};
+use super::signature::{Function, Returns, builtin, overload};
+use crate::cast::Zone;
 use crate::cast::cast;
 use crate::kernels::temporal::DAY_MICROSECONDS;
 use crate::repeats::Repeats;
@@ -38,11 +39,12 @@ enum Field {
     DayOfWeek,
     IsoDayOfWeek,
     DayOfYear,
-    Zone,
+    /// The offset from UTC, in units of this many seconds.
+    Zone(i64),
 }
 
-pub(super) fn all() -> Vec<ScalarUDF> {
-    const SOURCES: [&[super::builtin::Parameter]; 4] =
+pub(super) fn all() -> Vec<Function> {
+    const SOURCES: [&[super::signature::Parameter]; 4] =
         [&[Text, Timestamp], &[Text, Time], &[Text, Interval], &[Text, Date]];
     let [timestamp, time, interval, date] = SOURCES;
     vec![
@@ -57,9 +59,13 @@ pub(super) fn all() -> Vec<ScalarUDF> {
                 .map(|source| overload(source, Returns::Always(DataType::Float64), extract)),
         ),
         builtin(
+            "date_diff datediff",
+            [overload(&[Text, Timestamp, Timestamp], Returns::Always(DataType::Int64), difference)],
+        ),
+        builtin(
             "date_trunc datetrunc",
             [
-                overload(timestamp, Returns::SameAs(1), truncate_timestamps),
+                overload(&[Text, Timestamp, Text], Returns::SameAs(1), truncate_timestamps).optional(1),
                 overload(interval, Returns::SameAs(1), truncate_intervals),
             ],
         ),
@@ -88,7 +94,9 @@ impl Field {
             "dow" => Self::DayOfWeek,
             "isodow" => Self::IsoDayOfWeek,
             "doy" => Self::DayOfYear,
-            "timezone" | "timezone_hour" | "timezone_minute" => Self::Zone,
+            "timezone" => Self::Zone(1),
+            "timezone_minute" => Self::Zone(60),
+            "timezone_hour" => Self::Zone(3600),
             "julian" => return Err(ErrorKind::Unsupported.with("unit \"julian\" is not supported")),
             _ => return Err(ErrorKind::InvalidArgument.with(format!("unit \"{name}\" not recognized"))),
         })
@@ -115,12 +123,13 @@ impl Field {
     }
 
     #[inline]
-    fn of_timestamp(self, timestamp: i64) -> Result<Option<i64>> {
+    fn of_timestamp(self, instant: i64, zone: Zone) -> Result<Option<i64>> {
+        let timestamp = zone.local(instant);
         let date = date_of(timestamp)?;
         // There is no year zero: the one before 1 is -1.
         let common_era = |year: i32| if year > 0 { year } else { year - 1 };
         Ok(Some(match self {
-            Self::Epoch => timestamp,
+            Self::Epoch => instant,
             Self::Clock(_) => return Ok(self.of_time(timestamp.rem_euclid(DAY_MICROSECONDS))),
             Self::Years(1) => common_era(date.year()).into(),
             Self::Years(10) => date.year().div_euclid(10).into(),
@@ -133,7 +142,8 @@ impl Field {
             Self::DayOfWeek => date.weekday().num_days_from_sunday().into(),
             Self::IsoDayOfWeek => date.weekday().number_from_monday().into(),
             Self::DayOfYear => date.ordinal().into(),
-            Self::Zone => 0,
+            Self::Zone(60) => (timestamp - instant) / SECOND / 60 % 60,
+            Self::Zone(unit) => (timestamp - instant) / SECOND / unit,
         }))
     }
 
@@ -170,7 +180,9 @@ fn exact_type(types: &[DataType], constants: &[Option<&ScalarValue>]) -> DataTyp
 /// A field of the calendar is the same all day, so `kernel` need only see each day of a batch once.
 fn once_for_each_day(arguments: &Arguments, kernel: fn(&Arguments) -> Result<ArrayRef>) -> Result<ArrayRef> {
     let (name, source) = (&arguments.values[0], &arguments.values[1]);
-    let is_daily = name.constant
+    let is_in_utc = arguments.values.len() == 2 && Zone::of(source.data_type()) == Zone::UTC;
+    let is_daily = is_in_utc
+        && name.constant
         && !name.is_null_constant()
         && Field::parse(arguments.text(0)(0))
             .is_ok_and(|field| !matches!(field, Field::Clock(_) | Field::Epoch));
@@ -200,9 +212,9 @@ fn extract_from_each(arguments: &Arguments) -> Result<ArrayRef> {
             let date = arguments.read::<Date32Type>(1);
             extract_with(arguments, |field, row| match field {
                 Field::Epoch => Ok(Some(i128::from(date(row)) * 86_400)),
-                Field::Clock(_) | Field::Zone => Ok(None),
+                Field::Clock(_) | Field::Zone(_) => Ok(None),
                 _ => Ok(field
-                    .of_timestamp(i64::from(date(row)).saturating_mul(DAY_MICROSECONDS))?
+                    .of_timestamp(i64::from(date(row)).saturating_mul(DAY_MICROSECONDS), Zone::UTC)?
                     .map(i128::from)),
             })
         }
@@ -216,7 +228,10 @@ fn extract_from_each(arguments: &Arguments) -> Result<ArrayRef> {
         }
         _ => {
             let timestamp = arguments.read::<TimestampMicrosecondType>(1);
-            extract_with(arguments, |field, row| Ok(field.of_timestamp(timestamp(row))?.map(i128::from)))
+            let zone = Zone::of(arguments.values[1].data_type());
+            extract_with(arguments, |field, row| {
+                Ok(field.of_timestamp(timestamp(row), zone)?.map(i128::from))
+            })
         }
     }
 }
@@ -250,24 +265,61 @@ fn truncate_timestamps(arguments: &Arguments) -> Result<ArrayRef> {
     once_for_each_day(arguments, truncate_each_timestamp)
 }
 
+/// A third argument names the zone, in place of the type's.
 fn truncate_each_timestamp(arguments: &Arguments) -> Result<ArrayRef> {
-    let (name, value, mut fields) =
-        (arguments.text(0), arguments.read::<TimestampMicrosecondType>(1), Compiled::new());
+    let [name, zone_name] = [0, 2].map(|index| arguments.text(index));
+    let value = arguments.read::<TimestampMicrosecondType>(1);
+    let own_zone = (arguments.values.len() == 2).then(|| Zone::of(&arguments.result));
+    let mut fields = Compiled::new();
+    let mut zones = Compiled::new();
     let first_of = |year, month| NaiveDate::from_ymd_opt(year, month, 1).map(midnight).ok_or_else(overflow);
     arguments.map::<TimestampMicrosecondType>(|row| {
-        let (timestamp, date) = (value(row), date_of(value(row))?);
-        match *fields.get(name(row), Field::parse)? {
-            Field::Clock(unit) => Ok(timestamp - timestamp.rem_euclid(unit)),
-            Field::Day => Ok(midnight(date)),
+        let zone = match own_zone {
+            Some(zone) => zone,
+            None => *zones.get(zone_name(row), named_zone)?,
+        };
+        let local = zone.local(value(row));
+        let date = date_of(local)?;
+        Ok(zone.instant(match *fields.get(name(row), Field::parse)? {
+            // The offset stays as it was, so the hour that comes twice each autumn makes two results.
+            Field::Clock(unit) => return Ok(value(row) - local.rem_euclid(unit)),
+            Field::Day => midnight(date),
             Field::Week => {
-                Ok(midnight(date) - i64::from(date.weekday().num_days_from_monday()) * DAY_MICROSECONDS)
+                midnight(date) - i64::from(date.weekday().num_days_from_monday()) * DAY_MICROSECONDS
             }
-            Field::Month => first_of(date.year(), date.month()),
-            Field::Quarter => first_of(date.year(), date.quarter() * 3 - 2),
-            Field::Years(years @ ..=10) => first_of(date.year().div_euclid(years) * years, 1),
-            Field::Years(years) => first_of((date.year() - 1).div_euclid(years) * years + 1, 1),
-            _ => Err(unsupported(name(row), &arguments.result)),
-        }
+            Field::Month => first_of(date.year(), date.month())?,
+            Field::Quarter => first_of(date.year(), date.quarter() * 3 - 2)?,
+            Field::Years(years @ ..=10) => first_of(date.year().div_euclid(years) * years, 1)?,
+            Field::Years(years) => first_of((date.year() - 1).div_euclid(years) * years + 1, 1)?,
+            _ => return Err(unsupported(name(row), &arguments.result)),
+        }))
+    })
+}
+
+/// `date_diff(unit, start, end)`, as in DuckDB and Snowflake: how many of the unit's boundaries lie between the two.
+fn difference(arguments: &Arguments) -> Result<ArrayRef> {
+    let name = arguments.text(0);
+    let instants = [1, 2].map(|index| arguments.read::<TimestampMicrosecondType>(index));
+    let zones = [1, 2].map(|index| Zone::of(arguments.values[index].data_type()));
+    let mut fields = Compiled::new();
+    arguments.map::<Int64Type>(|row| {
+        let field = *fields.get(name(row), Field::parse)?;
+        let count = |side: usize| {
+            let local = zones[side].local(instants[side](row));
+            let date = date_of(local)?;
+            let months = i64::from(date.year()) * 12 + i64::from(date.month0());
+            Ok(match field {
+                Field::Clock(unit) => (instants[side](row) - local.rem_euclid(unit)).div_euclid(unit),
+                Field::Day => local.div_euclid(DAY_MICROSECONDS),
+                // A week begins on a Monday, and 1970 began on a Thursday.
+                Field::Week => (local.div_euclid(DAY_MICROSECONDS) + 3).div_euclid(7),
+                Field::Month => months,
+                Field::Quarter => months.div_euclid(3),
+                Field::Years(years) => months.div_euclid(12 * i64::from(years)),
+                _ => return Err(unsupported(name(row), arguments.values[1].data_type())),
+            })
+        };
+        count(1)?.checked_sub(count(0)?).ok_or_else(overflow)
     })
 }
 

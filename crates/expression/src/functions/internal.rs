@@ -6,10 +6,10 @@ use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use crossdock_keys::hash_columns;
 use crossdock_protocol::{ErrorKind, Result};
-use datafusion_expr::ScalarUDF;
 
-use super::builtin::Parameter::{Any, Float, Integer, Rest};
-use super::builtin::{Arguments, Returns, builtin, overload};
+use super::arguments::Arguments;
+use super::signature::Parameter::{Any, Float, Integer, Rest};
+use super::signature::{Function, Returns, builtin, overload};
 use crate::kernels::places::places;
 
 /// `(value, origin, bits)`: the number of a range that holds the value. A greater value never gets a
@@ -29,7 +29,7 @@ const BLOOM_SEED: u64 = 0x3c6e_f372_fe94_f82b;
 /// The low bits of a place, six for each of its three bits. The word's number lies above them.
 const BLOOM_PLACE_BITS: u32 = 18;
 
-pub(super) fn all() -> Vec<ScalarUDF> {
+pub(super) fn all() -> Vec<Function> {
     const BIGINT: Returns = Returns::Always(DataType::Int64);
     vec![
         builtin(ORDER_BUCKET, [overload(&[Any, Float, Integer], BIGINT, order_bucket)]),

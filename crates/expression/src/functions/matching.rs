@@ -6,17 +6,17 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BooleanArray, ListBuilder, StringViewArray, StringViewBuilder};
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use crossdock_protocol::{ErrorKind, Result};
-use datafusion_expr::ScalarUDF;
 
-use super::builtin::Parameter::{Any, Integer, Text};
-use super::builtin::{Arguments, Compiled, Returns, builtin, overload};
+use super::arguments::{Arguments, Compiled};
 use super::pattern::{self, Pattern};
+use super::signature::Parameter::{Any, Integer, Text};
+use super::signature::{Function, Returns, builtin, overload};
 use super::strings::skip_characters;
 
 const TEXT: Returns = Returns::Always(DataType::Utf8View);
 const COUNT: Returns = Returns::Always(DataType::Int32);
 
-pub(super) fn all() -> Vec<ScalarUDF> {
+pub(super) fn all() -> Vec<Function> {
     let texts = || DataType::new_list(DataType::Utf8View, true);
     let (list, lists) = (|| Returns::Always(texts()), Returns::Always(DataType::new_list(texts(), true)));
     let replacements = [

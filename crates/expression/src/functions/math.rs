@@ -1,6 +1,6 @@
 //! Numeric functions. An argument outside a function's domain is an error, not a NaN.
 
-use std::f64::consts::{LN_2, LN_10};
+use std::f64::consts::LN_2;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, PrimitiveArray, downcast_integer_array};
@@ -8,10 +8,11 @@ use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, Int32
 use crossdock_plan::BinaryOperator;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
-use datafusion_expr::ScalarUDF;
 
-use super::builtin::Parameter::{Float, Integer, Numeric, Real, SizedInteger};
-use super::builtin::{Arguments, Returns, builtin, overload};
+use super::arguments::Arguments;
+use super::powers;
+use super::signature::Parameter::{Decimal, Float, Integer, Numeric, Real, SizedInteger};
+use super::signature::{Function, Returns, builtin, overload};
 use crate::cast::cast;
 use crate::kernels::decimal::{Shape, power_of_ten, rounded_quotient};
 use crate::kernels::{self, Room, division_by_zero, out_of_range};
@@ -23,16 +24,16 @@ const WHOLE: Returns = Returns::Always(DataType::Decimal128(38, 0));
 /// A double holds the powers of ten up to this one exactly.
 const MAX_EXACT_POWER: i64 = 22;
 
-pub(super) fn all() -> Vec<ScalarUDF> {
+pub(super) fn all() -> Vec<Function> {
     [roundings(), signs(), quotients(), powers(), angles()].into_iter().flatten().collect()
 }
 
 /// A function of one double.
-fn of_one(names: &'static str, kernel: fn(&Arguments) -> Result<ArrayRef>) -> ScalarUDF {
+fn of_one(names: &'static str, kernel: fn(&Arguments) -> Result<ArrayRef>) -> Function {
     builtin(names, [overload(&[Float], DOUBLE, kernel)])
 }
 
-fn signs() -> Vec<ScalarUDF> {
+fn signs() -> Vec<Function> {
     let sign = [
         overload(&[Numeric], Returns::Always(DataType::Decimal128(1, 0)), |arguments| {
             let value = arguments.read::<Decimal128Type>(0);
@@ -56,7 +57,7 @@ fn signs() -> Vec<ScalarUDF> {
     vec![builtin("sign signum", sign), builtin("abs", abs)]
 }
 
-fn quotients() -> Vec<ScalarUDF> {
+fn quotients() -> Vec<Function> {
     let modulo = [
         overload(&[SizedInteger, SizedInteger], Returns::Always(DataType::Int64), remainder),
         overload(&[Numeric, Numeric], Returns::Computed(remainder_type), remainder),
@@ -73,25 +74,33 @@ fn quotients() -> Vec<ScalarUDF> {
     ]
 }
 
-fn powers() -> Vec<ScalarUDF> {
+fn powers() -> Vec<Function> {
     let log = [
-        overload(&[Numeric], DOUBLE, |arguments| {
-            decimals(arguments, common_logarithm, |ln, _| Ok(ln / LN_10))
-        }),
-        overload(&[Float], DOUBLE, |arguments| doubles(arguments, common_logarithm)),
-        overload(&[Numeric, Float], DOUBLE, |arguments| {
-            decimals(arguments, logarithm, |ln, value| Ok(positive(value)?.ln() / ln))
-        }),
+        overload(&[Decimal], powers::LOGARITHM, powers::log),
+        overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(positive(value)?.log10()))),
+        overload(&[Numeric, Numeric], powers::RESULT, powers::log),
         overload(&[Float, Float], DOUBLE, |arguments| doubles(arguments, logarithm)),
     ];
     let ln = [
-        overload(&[Numeric], DOUBLE, |arguments| decimals(arguments, natural_logarithm, |ln, _| Ok(ln))),
-        overload(&[Float], DOUBLE, |arguments| doubles(arguments, natural_logarithm)),
+        overload(&[Decimal], powers::LOGARITHM, powers::ln),
+        overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(positive(value)?.ln()))),
+    ];
+    let exp = [
+        overload(&[Decimal], powers::RESULT, powers::exp),
+        overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(value.exp()))),
+    ];
+    let sqrt = [
+        overload(&[Decimal], powers::RESULT, powers::sqrt),
+        overload(&[Float], DOUBLE, |arguments| {
+            doubles(arguments, |value, _| match value < 0.0 {
+                true => Err(ErrorKind::InvalidPower.with("cannot take square root of a negative number")),
+                false => Ok(value.sqrt()),
+            })
+        }),
     ];
     let powers = [
-        overload(&[Numeric, Float], DOUBLE, |arguments| {
-            decimals(arguments, power, |ln, exponent| Ok((ln * exponent).exp()))
-        }),
+        overload(&[Decimal, Numeric], powers::RESULT, powers::power),
+        overload(&[Numeric, Decimal], powers::RESULT, powers::power),
         overload(&[Float, Float], DOUBLE, |arguments| doubles(arguments, power)),
     ];
     vec![
@@ -99,18 +108,13 @@ fn powers() -> Vec<ScalarUDF> {
         builtin("power pow", powers),
         builtin("log log10", log),
         builtin("ln", ln),
-        of_one("exp", |arguments| doubles(arguments, |value, _| Ok(value.exp()))),
+        builtin("exp", exp),
         of_one("log2", |arguments| doubles(arguments, |value, _| Ok(positive(value)?.log2()))),
-        of_one("sqrt", |arguments| {
-            doubles(arguments, |value, _| match value < 0.0 {
-                true => Err(ErrorKind::InvalidPower.with("cannot take square root of a negative number")),
-                false => Ok(value.sqrt()),
-            })
-        }),
+        builtin("sqrt", sqrt),
     ]
 }
 
-fn angles() -> Vec<ScalarUDF> {
+fn angles() -> Vec<Function> {
     vec![
         of_one("asin", |arguments| doubles(arguments, |value, _| Ok(within_one(value)?.asin()))),
         of_one("acos", |arguments| doubles(arguments, |value, _| Ok(within_one(value)?.acos()))),
@@ -169,7 +173,7 @@ fn factorial(arguments: &Arguments) -> Result<ArrayRef> {
     })
 }
 
-fn roundings() -> Vec<ScalarUDF> {
+fn roundings() -> Vec<Function> {
     let round = [
         overload(&[Numeric, Integer], ROUNDED, |arguments| {
             round_decimals(arguments, |value, unit| rounded_quotient(value, unit).unwrap_or(0))
@@ -263,40 +267,6 @@ fn doubles(arguments: &Arguments, kernel: impl Fn(f64, f64) -> Result<f64>) -> R
         }
         result => Ok(result),
     })
-}
-
-/// Like [`doubles`], for a first argument that is a decimal. Close to 1, a double keeps few of the digits
-/// that decide a power or a logarithm, so there `near_one` is given the decimal's own natural logarithm.
-fn decimals(
-    arguments: &Arguments,
-    kernel: impl Fn(f64, f64) -> Result<f64>,
-    near_one: impl Fn(f64, f64) -> Result<f64>,
-) -> Result<ArrayRef> {
-    let (exact, second) = (arguments.read::<Decimal128Type>(0), arguments.read::<Float64Type>(1));
-    let one = 10_i128.pow(Shape::of(arguments.values[0].data_type())?.scale as u32);
-    let rounded = arguments.values[0].map(|array| cast(array, &DataType::Float64))?;
-    let (first, near) = (rounded.values::<Float64Type>()?, one - one / 1000..one + one / 1000);
-    arguments.map::<Float64Type>(|row| {
-        let result = match exact(row) {
-            value if near.contains(&value) && value != one => {
-                near_one(((value - one) as f64 / one as f64).ln_1p(), second(row))?
-            }
-            _ => kernel(first[rounded.index(row)], second(row))?,
-        };
-        if result.is_infinite() && second(row).is_finite() {
-            Err(out_of_range(&DataType::Float64))
-        } else {
-            Ok(result)
-        }
-    })
-}
-
-fn natural_logarithm(value: f64, _: f64) -> Result<f64> {
-    Ok(positive(value)?.ln())
-}
-
-fn common_logarithm(value: f64, _: f64) -> Result<f64> {
-    Ok(positive(value)?.log10())
 }
 
 fn power(base: f64, exponent: f64) -> Result<f64> {

@@ -1,13 +1,15 @@
 //! Every function that a plan may name. The binder and the workers share this one registry.
 
 mod aggregates;
+mod arguments;
 mod arrays;
 mod automaton;
-mod builtin;
+mod borrowed;
 mod bytes;
 mod calendar;
 mod call;
 mod date_format;
+mod date_reading;
 mod effort;
 mod fields;
 mod greed;
@@ -17,48 +19,33 @@ mod matching;
 mod math;
 mod number_format;
 mod pattern;
+mod powers;
 mod series;
+mod signature;
 mod strings;
+mod structs;
 
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 pub(crate) use call::Call;
-use datafusion_expr::{AggregateUDF, ScalarUDF, WindowUDF};
 pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, ORDER_BUCKET};
 pub(crate) use pattern::Pattern;
 
-/// The library's functions that give PostgreSQL's answers, and a few harmless ones that it lacks.
-/// Many others share a name with one of PostgreSQL's and mean something else.
-const BORROWED: &str = "ascii atan atan2 btrim cbrt chr coalesce contains cos cosh cot degrees ends_with gcd get_field \
-    greatest initcap isnan lcm least left levenshtein lower ltrim md5 overlay pi radians random repeat replace \
-    reverse right rtrim sha224 sha256 sha384 sha512 sin sinh split_part starts_with struct tan tanh \
-    translate upper uuid";
-
-/// An approximation would depend on how rows were divided, so the exact answer is given instead.
-/// The binder makes `approx_distinct` count distinct values.
-const AGGREGATE_ALIASES: [(&str, &str); 5] = [
-    ("variance", "var"),
-    ("every", "bool_and"),
-    ("approx_distinct", "count"),
-    ("approx_median", "median"),
-    ("approx_percentile_cont", "percentile_cont"),
-];
+pub use signature::{Function, Resolved};
 
 /// Functions by their names and their aliases, in lower case.
-#[derive(Default)]
 pub struct Functions {
-    pub scalar: HashMap<String, Arc<ScalarUDF>>,
-    pub aggregate: HashMap<String, Arc<AggregateUDF>>,
-    pub window: HashMap<String, Arc<WindowUDF>>,
+    pub scalar: HashMap<String, Arc<Function>>,
+    pub aggregate: HashMap<String, Arc<Function>>,
+    pub window: HashMap<String, Arc<Function>>,
 }
 
 pub fn functions() -> &'static Functions {
     static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| {
-        let mut all = Functions::default();
-        let library = datafusion_functions::all_default_functions().into_iter();
-        let ours = [
+        let scalar = [
             arrays::all,
+            borrowed::all,
             bytes::all,
             calendar::all,
             date_format::all,
@@ -68,37 +55,24 @@ pub fn functions() -> &'static Functions {
             math::all,
             series::all,
             strings::all,
+            structs::all,
         ];
-        for function in library
-            .filter(|function| BORROWED.split(' ').any(|name| name == function.name()))
-            .chain(ours.into_iter().flat_map(|all| all()).map(Arc::new))
-        {
-            register(&mut all.scalar, function.name(), function.aliases(), &function);
+        Functions {
+            scalar: by_name(scalar.into_iter().flat_map(|all| all())),
+            aggregate: by_name(aggregates::aggregates()),
+            window: by_name(aggregates::windows()),
         }
-        let library = datafusion_functions_aggregate::all_default_aggregate_functions().into_iter();
-        let library = library
-            .filter(|function| !function.name().starts_with("approx_") && function.name() != "nth_value");
-        for function in library.chain(aggregates::all().map(Arc::new)) {
-            register(&mut all.aggregate, function.name(), function.aliases(), &function);
-        }
-        add_aliases(&mut all.scalar, &[("gen_random_uuid", "uuid")]);
-        add_aliases(&mut all.aggregate, &AGGREGATE_ALIASES);
-        for function in datafusion_functions_window::all_default_window_functions() {
-            register(&mut all.window, function.name(), function.aliases(), &function);
-        }
-        all
     });
     &FUNCTIONS
 }
 
-fn register<T>(registry: &mut HashMap<String, Arc<T>>, name: &str, aliases: &[String], function: &Arc<T>) {
-    for name in aliases.iter().map(String::as_str).chain([name]) {
-        registry.insert(name.to_owned(), function.clone());
+fn by_name(functions: impl Iterator<Item = Function>) -> HashMap<String, Arc<Function>> {
+    let mut registry = HashMap::new();
+    for function in functions.map(Arc::new) {
+        for name in function.names.split(' ') {
+            let earlier = registry.insert(name.to_owned(), function.clone());
+            assert!(earlier.is_none(), "two functions are called {name}");
+        }
     }
-}
-
-fn add_aliases<T>(registry: &mut HashMap<String, Arc<T>>, aliases: &[(&str, &str)]) {
-    for (alias, name) in aliases {
-        registry.extend(registry.get(*name).cloned().map(|function| (alias.to_string(), function)));
-    }
+    registry
 }

@@ -5,7 +5,7 @@ use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
-use super::builtin::{Arguments, Compiled};
+use super::arguments::{Arguments, Compiled};
 use super::date_format::{in_case_of, ordinal_suffix};
 use crate::cast::cast;
 

@@ -4,21 +4,21 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, PrimitiveArray};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Decimal128Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    ArrowPrimitiveType, DataType, Decimal128Type, Int64Type, IntervalMonthDayNanoType,
     TimestampMicrosecondType,
 };
-use chrono::Months;
-use crossdock_protocol::{ErrorKind, Result};
-use datafusion_expr::ScalarUDF;
 
-use super::builtin::Parameter::{Integer, Interval, Numeric, Timestamp};
-use super::builtin::{Arguments, Returns, builtin, overload};
-use super::calendar::{date_of, midnight};
-use crate::kernels::temporal::{DAY_MICROSECONDS, interval_nanoseconds};
+use crossdock_protocol::{ErrorKind, Result};
+
+use super::arguments::Arguments;
+use super::signature::Parameter::{Integer, Interval, Numeric, Timestamp};
+use super::signature::{Function, Returns, builtin, overload};
+use crate::cast::Zone;
+use crate::kernels::temporal::{interval_nanoseconds, later_by};
 
 const LIST: Returns = Returns::Computed(|types, _| DataType::new_list(types[0].clone(), true));
 
-pub(super) fn all() -> Vec<ScalarUDF> {
+pub(super) fn all() -> Vec<Function> {
     let overloads = [
         overload(&[Integer, Integer, Integer], LIST, |arguments| {
             let step = arguments.read::<Int64Type>(2);
@@ -31,18 +31,13 @@ pub(super) fn all() -> Vec<ScalarUDF> {
         overload(&[Timestamp, Timestamp, Interval], LIST, |arguments| {
             let step = arguments.read::<IntervalMonthDayNanoType>(2);
             let length = |row| interval_nanoseconds(step(row));
-            series::<TimestampMicrosecondType>(arguments, length, |value, row| shifted(value, step(row)))
+            let zone = Zone::of(arguments.values[0].data_type());
+            series::<TimestampMicrosecondType>(arguments, length, |value, row| {
+                later_by(value, step(row), zone)
+            })
         }),
     ];
     vec![builtin("generate_series", overloads)]
-}
-
-fn shifted(timestamp: i64, step: IntervalMonthDayNano) -> Option<i64> {
-    let (date, months) = (date_of(timestamp).ok()?, Months::new(step.months.unsigned_abs()));
-    let later =
-        if step.months < 0 { date.checked_sub_months(months) } else { date.checked_add_months(months) };
-    let rest = i64::from(step.days).checked_mul(DAY_MICROSECONDS)?.checked_add(step.nanoseconds / 1000)?;
-    (midnight(later?) + timestamp - midnight(date)).checked_add(rest)
 }
 
 fn series<T: ArrowPrimitiveType<Native: Ord>>(

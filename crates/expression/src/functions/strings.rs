@@ -3,12 +3,12 @@
 use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use crossdock_protocol::{ErrorKind, Result};
-use datafusion_expr::ScalarUDF;
 use memchr::memmem::Finder;
 
-use super::builtin::Parameter::{Bytes, Integer, Rest, SizedInteger, Text};
-use super::builtin::{Arguments, Compiled, Returns, builtin, overload};
+use super::arguments::{Arguments, Compiled};
 use super::matching;
+use super::signature::Parameter::{Bytes, Integer, Rest, SizedInteger, Text};
+use super::signature::{Function, Returns, builtin, overload};
 use crate::cast::{cast, shown};
 use crate::kernels::out_of_range;
 use crate::value::Value;
@@ -16,14 +16,24 @@ use crate::value::Value;
 const TEXT: Returns = Returns::Always(DataType::Utf8View);
 const COUNT: Returns = Returns::Always(DataType::Int32);
 
-/// The commonest of the words that cannot name a column unless they are quoted.
-const RESERVED: &str = "all and any as asc case check column create default desc distinct else end false for from \
-    group having in into is join like limit not null offset on or order select table then to true union user using when where with";
-
-pub(super) fn all() -> Vec<ScalarUDF> {
+pub(super) fn all() -> Vec<Function> {
     vec![
+        builtin("substr", [overload(&[Text, Integer, Integer], TEXT, substring).optional(1)]),
         builtin(
-            "substring substr",
+            "upper",
+            [overload(&[Text], TEXT, |arguments| {
+                change_case(arguments, str::make_ascii_uppercase, char::to_uppercase)
+            })],
+        ),
+        builtin(
+            "lower",
+            [overload(&[Text], TEXT, |arguments| {
+                change_case(arguments, str::make_ascii_lowercase, char::to_lowercase)
+            })],
+        ),
+        builtin("numeric_text", [overload(&[Text], TEXT, numeric_text)]),
+        builtin(
+            "substring",
             [
                 overload(&[Text, Integer, Integer], TEXT, substring).optional(1),
                 overload(&[Text, Text, Text], TEXT, matching::substring).optional(1),
@@ -77,6 +87,42 @@ pub(super) fn skip_characters(text: &str, count: usize) -> usize {
     } else {
         text.char_indices().nth(count).map_or(text.len(), |(at, _)| at)
     }
+}
+
+/// As in PostgreSQL, a letter is always changed to one letter, so `ß` has no capital.
+fn change_case<Letters: ExactSizeIterator<Item = char>>(
+    arguments: &Arguments,
+    change_ascii: impl Fn(&mut str),
+    change: impl Fn(char) -> Letters,
+) -> Result<ArrayRef> {
+    let text = arguments.text(0);
+    let simple = |letter: char| match change(letter) {
+        mut changed if changed.len() == 1 || letter == 'İ' => changed.next().unwrap_or(letter),
+        _ => letter,
+    };
+    arguments.map_text(|row, result| {
+        if text(row).is_ascii() {
+            result.push_str(text(row));
+            change_ascii(result);
+        } else {
+            result.extend(text(row).chars().map(simple));
+        }
+        Ok(true)
+    })
+}
+
+/// `text::numeric::text`, which keeps as many digits after the point as were written.
+fn numeric_text(arguments: &Arguments) -> Result<ArrayRef> {
+    let text = arguments.text(0);
+    arguments.map_text(|row, result| {
+        let (mantissa, exponent) =
+            text(row).trim_ascii().split_once(['e', 'E']).unwrap_or((text(row).trim_ascii(), "0"));
+        let decimals = mantissa.split_once('.').map_or(0, |(_, fraction)| fraction.len() as i64);
+        let scale = decimals.saturating_sub(exponent.parse().unwrap_or(0)).clamp(0, 38);
+        let written = arguments.values[0].array.slice(arguments.values[0].index(row), 1);
+        result.push_str(shown(&cast(&written, &DataType::Decimal128(38, scale as i8))?)?.value(0));
+        Ok(true)
+    })
 }
 
 fn count_bytes(arguments: &Arguments, each: i32) -> Result<ArrayRef> {
@@ -171,7 +217,7 @@ fn quoted(value: Option<&str>, style: char) -> Result<String> {
             name.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'_');
         is_word
             && name.starts_with(|first: char| !first.is_ascii_digit())
-            && !RESERVED.split(' ').any(|word| word == name)
+            && !crate::keywords::is_quoted_in_output(name)
     };
     Ok(match (style, value) {
         ('s', value) => value.unwrap_or_default().to_owned(),

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, downcast_integer};
+use arrow::array::{ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, AsArray, downcast_integer};
 use arrow::compute::kernels::numeric;
-use arrow::datatypes::{DataType, Float64Type, Int32Type, Int64Type};
+use arrow::datatypes::{DataType, Float64Type, Int16Type, Int32Type, Int64Type};
 use arrow::error::ArrowError;
 use crossdock_plan::BinaryOperator::{self, *};
 use crossdock_plan::type_name;
@@ -110,6 +110,11 @@ fn floats(pair: Pair, kernel: impl Fn(f64, f64) -> f64) -> Result<ArrayRef> {
 }
 
 pub fn bitwise(operator: BinaryOperator, pair: Pair, result: &DataType) -> Result<ArrayRef> {
+    // A `smallint` is shifted as an `integer`, and then loses its upper bits.
+    if *result == DataType::Int16 && matches!(operator, ShiftLeft | ShiftRight) {
+        let wide = bitwise(operator, pair, &DataType::Int32)?;
+        return Ok(Arc::new(wide.as_primitive::<Int32Type>().unary::<_, Int16Type>(|value| value as i16)));
+    }
     let left = pair.left.map(|array| cast(array, result))?;
     let right = pair.right.map(|array| cast(array, result))?;
     let pair = Pair { left: &left, right: &right };

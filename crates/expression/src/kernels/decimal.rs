@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Decimal128Array};
 use arrow::datatypes::{DataType, Decimal128Type, i256};
 use crossdock_plan::BinaryOperator::{self, *};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::{division_by_zero, out_of_range};
 use crate::value::Pair;
@@ -91,10 +91,25 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result_type: &DataType) 
                 return Err(division_by_zero());
             }
             let result = in_general(operator, left, right, shapes).filter(|&result| shapes[2].holds(result));
-            result.ok_or_else(|| out_of_range(result_type))
+            match result {
+                None => Err(out_of_range(result_type)),
+                Some(0) if left != 0 && right != 0 && matches!(operator, Multiply | Divide) => {
+                    Err(vanished(shapes[2]))
+                }
+                Some(result) => Ok(result),
+            }
         })?,
     };
     Ok(Arc::new(results.with_data_type(result_type.clone())))
+}
+
+/// PostgreSQL would keep the significant digits of such a result, so zero would be another answer.
+fn vanished(result: Shape) -> Error {
+    let hint = format!(
+        "This value has {} digits after the point. Cast an operand to double precision, or to a numeric with more.",
+        result.scale
+    );
+    ErrorKind::OutOfRange.with("numeric value is too small to hold").with_hint(hint)
 }
 
 /// The usual case: no digits are dropped, and the types or the values show that none overflow.

@@ -7,10 +7,12 @@ use arrow::datatypes::{
     DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
     IntervalUnit, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
+use chrono::{DateTime, Months};
 use crossdock_plan::BinaryOperator::{self, *};
 use crossdock_protocol::Result;
 
 use super::{arithmetic, division_by_zero, out_of_range};
+use crate::cast::Zone;
 use crate::cast::cast;
 use crate::value::{Pair, Value};
 
@@ -91,6 +93,17 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Re
                 },
             )?,
         ),
+        (zoned @ Timestamp(_, Some(_)), Add | Subtract, Interval(_)) => {
+            let zone = Zone::of(zoned);
+            let moved = pair
+                .try_map::<TimestampMicrosecondType, IntervalMonthDayNanoType, TimestampMicrosecondType>(
+                    |instant, step| {
+                        let step = if operator == Subtract { step.checked_neg() } else { Some(step) };
+                        step.and_then(|step| later_by(instant, step, zone)).ok_or_else(overflow)
+                    },
+                )?;
+            Arc::new(moved.with_data_type(zoned.clone()))
+        }
         (Time64(_), Subtract, Time64(_)) => with(&to(left, &INTERVAL)?, &to(right, &INTERVAL)?)?,
         (Time64(_), Add | Subtract, Interval(_)) => {
             Arc::new(pair.try_map::<Time64MicrosecondType, IntervalMonthDayNanoType, Time64MicrosecondType>(
@@ -101,6 +114,22 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Re
         }
         _ => arithmetic::by_arrow(operator, pair, result)?,
     })
+}
+
+/// Months and days move the calendar in `zone`, so a day may be 23 or 25 hours. The rest is elapsed time.
+pub(crate) fn later_by(mut instant: i64, step: IntervalMonthDayNano, zone: Zone) -> Option<i64> {
+    if step.months != 0 {
+        let local = DateTime::from_timestamp_micros(zone.local(instant))?;
+        let months = Months::new(step.months.unsigned_abs());
+        let moved =
+            if step.months < 0 { local.checked_sub_months(months) } else { local.checked_add_months(months) };
+        instant = zone.instant(moved?.timestamp_micros());
+    }
+    if step.days != 0 {
+        instant = zone
+            .instant(zone.local(instant).checked_add(i64::from(step.days).checked_mul(DAY_MICROSECONDS)?)?);
+    }
+    instant.checked_add(step.nanoseconds / 1000)
 }
 
 fn has_no_months(intervals: &Value) -> bool {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, GenericByteViewArray, GenericByteViewBuilder};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::comparison;
 use arrow::datatypes::{ByteViewType, DataType};
 use crossdock_protocol::Result;
@@ -99,11 +100,55 @@ pub fn like(text: &Value, pattern: &Value, ignore_case: bool) -> Result<Value> {
                 BooleanArray::from(vec![Pattern::like(pattern, ignore_case)?.is_match(text)?])
             }
             (None, _) | (_, None) if rows == 1 => BooleanArray::new_null(1),
+            // Arrow would compile a regular expression for each row.
+            _ if rows > 1 && !pattern.constant => like_row_by_row(text, pattern, ignore_case, rows),
             _ if ignore_case => comparison::ilike(text, pattern)?,
             _ => comparison::like(text, pattern)?,
         };
         Ok(Value { array: Arc::new(matches), constant: text.constant && pattern.constant })
     })
+}
+
+fn like_row_by_row(text: &Value, pattern: &Value, ignore_case: bool, rows: usize) -> BooleanArray {
+    let (texts, patterns) = (text.array.as_string_view(), pattern.array.as_string_view());
+    let is_match = |row| is_like(texts.value(text.index(row)), patterns.value(row), ignore_case);
+    BooleanArray::new(
+        BooleanBuffer::collect_bool(rows, is_match),
+        Pair { left: text, right: pattern }.nulls(),
+    )
+}
+
+/// On a mismatch, only the latest `%` need take one more character, so the steps are at most the product of the lengths.
+fn is_like(text: &str, pattern: &str, ignore_case: bool) -> bool {
+    let is_same = |left: char, right: char| match ignore_case {
+        _ if left == right => true,
+        true if left.is_ascii() && right.is_ascii() => left.eq_ignore_ascii_case(&right),
+        _ => ignore_case && left.to_lowercase().eq(right.to_lowercase()),
+    };
+    let (mut text, mut pattern) = (text.chars(), pattern.chars());
+    let mut retry = None;
+    loop {
+        let is_match = match pattern.next() {
+            Some('%') => {
+                retry = Some((text.clone(), pattern.clone()));
+                continue;
+            }
+            Some('_') => text.next().is_some(),
+            Some(letter) => {
+                let wanted = if letter == '\\' { pattern.next().unwrap_or(letter) } else { letter };
+                text.next().is_some_and(|found| is_same(found, wanted))
+            }
+            None if text.as_str().is_empty() => return true,
+            None => false,
+        };
+        if !is_match {
+            let Some((start, rest)) = &mut retry else { return false };
+            if start.next().is_none() {
+                return false;
+            }
+            (text, pattern) = (start.clone(), rest.clone());
+        }
+    }
 }
 
 fn only_string(value: &Value) -> Option<&str> {

@@ -87,6 +87,12 @@ fn results_are_rounded_once_or_are_errors() {
             ..Expression::predicate(Expression::column(0, left), operator, Expression::column(1, right))
         };
         let actual = first(evaluate(&expression, &columns));
-        assert_eq!(actual, expected(operator, values, shapes), "{operator:?} of {values:?} as {shapes:?}");
+        let expected = match expected(operator, values, shapes) {
+            Ok(0) if matches!(operator, Multiply | Divide) && !values.contains(&0) => {
+                Err(ErrorKind::OutOfRange)
+            }
+            other => other,
+        };
+        assert_eq!(actual, expected, "{operator:?} of {values:?} as {shapes:?}");
     }
 }

@@ -296,7 +296,7 @@ fn decode(bytes: Option<&[u8]>, column: &Column) -> Result<ScalarValue> {
         (Decimal128(..) | List(_), None) => return Ok(ScalarValue::try_new_null(&column.data_type)?),
         (data_type, _) => PostgresType::of(data_type).oid(),
     };
-    match parameters::decode(bytes, oid, Format::Binary)? {
+    match parameters::decode(bytes, oid, Format::Binary, None)? {
         // Each of these has a scale of its own.
         value @ (ScalarValue::Decimal128(..) | ScalarValue::List(_))
             if value.data_type() != column.data_type =>

@@ -128,8 +128,13 @@ impl Connection {
         let formats = Format::from_codes(&bind.parameter_format_codes, given)?;
         let values = (0..given).map(|index| {
             let bytes = bind.parameters[index].as_deref();
-            parameters::decode(bytes, prepared.parameter_types[index], formats[index])
-                .map_err(|error| error.context(format_args!("parameter ${}", index + 1)))
+            parameters::decode(
+                bytes,
+                prepared.parameter_types[index],
+                formats[index],
+                self.session.time_zone().as_deref(),
+            )
+            .map_err(|error| error.context(format_args!("parameter ${}", index + 1)))
         });
         let values: Vec<_> = values.collect::<Result<_>>()?;
         let name = bind.portal_name.unwrap_or_default();

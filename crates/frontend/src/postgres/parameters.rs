@@ -17,7 +17,8 @@ use uuid::Uuid;
 use super::binary::{EPOCH_DAYS, EPOCH_MICROSECONDS, NUMERIC_NEGATIVE, NUMERIC_POSITIVE};
 use super::results::Format;
 
-pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format) -> Result<ScalarValue> {
+/// A timestamp's text that names no zone is read in `zone`.
+pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format, zone: Option<&str>) -> Result<ScalarValue> {
     let postgres_type = PostgresType::from_oid(oid);
     let Some(bytes) = bytes else { return Ok(ScalarValue::try_new_null(&postgres_type.data_type())?) };
     let element = PostgresType { is_array: false, ..postgres_type };
@@ -27,7 +28,7 @@ pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format) -> Result<ScalarVa
                 if format == Format::Text { Uuid::try_parse_ascii(bytes) } else { Uuid::from_slice(bytes) };
             Ok(ScalarValue::Utf8View(Some(uuid.map_err(|_| invalid("uuid"))?.to_string())))
         }
-        (Format::Text, _) => from_text(utf8(bytes)?, postgres_type),
+        (Format::Text, _) => from_text(utf8(bytes)?, postgres_type, zone),
 
         (Format::Binary, false) => from_binary(bytes, element.scalar),
         (Format::Binary, true) => {
@@ -36,14 +37,17 @@ pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format) -> Result<ScalarVa
                 return Err(invalid("array"));
             }
             list(
-                items.into_iter().map(|item| decode(item, element_oid, format)).collect::<Result<_>>()?,
+                items
+                    .into_iter()
+                    .map(|item| decode(item, element_oid, format, zone))
+                    .collect::<Result<_>>()?,
                 element,
             )
         }
     }
 }
 
-fn from_text(text: &str, postgres_type: PostgresType) -> Result<ScalarValue> {
+fn from_text(text: &str, postgres_type: PostgresType, zone: Option<&str>) -> Result<ScalarValue> {
     let parse =
         |text: &str, data_type| cast(&(Arc::new(StringViewArray::from(vec![text])) as ArrayRef), &data_type);
     let text = match (postgres_type.scalar, postgres_type.is_array) {
@@ -58,7 +62,10 @@ fn from_text(text: &str, postgres_type: PostgresType) -> Result<ScalarValue> {
         (ScalarType::Date, false) => text.trim().split(' ').next().unwrap_or_default(),
         _ => text,
     };
-    Ok(ScalarValue::try_from_array(&parse(text, postgres_type.data_type())?, 0)?)
+    Ok(ScalarValue::try_from_array(
+        &parse(text, crossdock_session::in_zone(&postgres_type.data_type(), zone))?,
+        0,
+    )?)
 }
 
 /// Keeps every digit that was written, or fails: a rounded parameter would match the wrong rows.

@@ -157,7 +157,7 @@ impl Values {
                 decimals(array).map(|(values, scale)| Self::TextNumeric { values, scale })?
             }
             ScalarType::Date => Self::TextDate(cast_values::<Date32Type>(array)?),
-            ScalarType::Timestamp | ScalarType::TimestampTz => {
+            ScalarType::Timestamp | ScalarType::TimestampTz if !is_local(array.data_type()) => {
                 Self::TextTimestamp { values: microseconds(array)?, zoned: scalar == ScalarType::TimestampTz }
             }
             _ => Self::Text(cast(array, &DataType::Utf8View)?.as_string_view().clone()),
@@ -190,7 +190,7 @@ impl Values {
             Self::TextInteger(values) => text::integer(values[row], out),
             Self::TextNumeric { values, scale } => text::numeric(values[row], *scale, out),
             Self::TextDate(values) => write_date(values[row], out),
-            Self::TextTimestamp { values, zoned } => write_timestamp(values[row], *zoned, out),
+            Self::TextTimestamp { values, zoned } => write_timestamp(values[row], zoned.then_some(0), out),
 
             Self::Boolean(values) => out.push(values.value(row).into()),
             Self::Int2(values) => out.extend(values[row].to_be_bytes()),
@@ -213,6 +213,11 @@ impl Values {
             }
         }
     }
+}
+
+/// Whether a timestamp is to be shown in another zone than UTC.
+fn is_local(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(_, Some(zone)) if &**zone != "UTC")
 }
 
 /// Costs nothing if the array is of that type already.

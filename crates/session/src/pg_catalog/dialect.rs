@@ -222,6 +222,23 @@ impl VisitorMut for Expander {
         Continue(())
     }
 
+    /// A name that is cast to `regtype` or its kin becomes a number, whose text is the name again.
+    fn pre_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Error> {
+        if let Expr::Cast { expr: inner, data_type: DataType::Text | DataType::Varchar(_), .. } = expression
+            && let Expr::Cast { expr: name, data_type, .. } = &**inner
+            && matches!(catalog_type(data_type), Some(CatalogType::Reference(_)))
+            && is_text(name)
+        {
+            **inner = Expr::Cast {
+                kind: ast::CastKind::DoubleColon,
+                expr: inner.clone(),
+                data_type: data_type.clone(),
+                format: None,
+            };
+        }
+        Continue(())
+    }
+
     fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Error> {
         match self.restated(expression) {
             Ok(Some(restated)) => *expression = restated,

@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 use super::missing;
 use super::write::{positions_of, written_files};
 use crate::query::Deadline;
-use crate::{Column, Role, Session, blocking};
+use crate::{Column, Role, Session, blocking, in_zone};
 
 /// How much is gathered for one file, if the user's allowance has room.
 const FILE_ROWS_BYTES: usize = 96 << 20;
@@ -121,6 +121,10 @@ impl Session {
             Ok((sent, values.iter().map(Evaluator::new).collect::<Result<_>>()?, ingestion))
         });
         let (columns, evaluators, ingestion) = prepare.await?;
+        let zone = self.time_zone();
+        let local =
+            |column: Column| Column { data_type: in_zone(&column.data_type, zone.as_deref()), ..column };
+        let columns = columns.into_iter().map(local).collect();
         Ok(Load { columns, evaluators, ingestion, handle, rows: 0, _deadline: deadline })
     }
 
@@ -189,9 +193,10 @@ impl Load {
             }
             let arrays = batch.columns().iter().zip(&*columns).map(|(array, column)| {
                 cast(array, &column.data_type)
+                    .and_then(|local| cast(&local, &in_zone(&column.data_type, None)))
                     .map_err(|error| error.context(format_args!("column \"{}\"", column.name)))
             });
-            let schema = schema_of(columns.iter().map(|column| column.data_type.clone()));
+            let schema = schema_of(columns.iter().map(|column| in_zone(&column.data_type, None)));
             let sent = batch_of(&schema, arrays.collect::<Result<_>>()?, batch.num_rows())?;
             let arrays = evaluators.iter().map(|evaluator| evaluator.evaluate(&sent));
             ingestion.push(arrays.collect::<Result<_>>()?).await

@@ -1,22 +1,22 @@
-//! Calls of scalar, set-returning and aggregate functions.
+//! Calls, and above all those of scalar and set-returning functions.
 
 use std::sync::LazyLock;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{AggregateCall, BinaryOperator, Expression};
+use crossdock_plan::{BinaryOperator, Expression};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments};
 
 use super::scope::Clause;
-use super::select::Direction;
+
 use super::table_functions::lists_of;
 use super::whole_rows::starred_table;
 use super::{Binder, hypothetical, refuse, unsupported};
 use crate::identifier;
 use crate::references::{DATABASE_NAME, name_parts};
 use crate::sugar::subqueries;
-use crate::tree::{Column, ColumnSet, Scalar, scalar};
+use crate::tree::{Scalar, scalar};
 use crate::typing::{self, arrays::element_type, calls, calls::scalar_call, operators};
 
 /// A call's syntax, taken apart.
@@ -24,7 +24,7 @@ pub struct Call<'a> {
     pub name: String,
     pub arguments: Vec<&'a Expr>,
     /// The table in `count(t.*)` or `ROW(t.*)`.
-    pub starred: Option<String>,
+    pub starred: Option<Vec<String>>,
     pub distinct: bool,
     pub order: &'a [ast::OrderByExpr],
     pub within_group: &'a [ast::OrderByExpr],
@@ -33,7 +33,7 @@ pub struct Call<'a> {
 }
 
 impl<'a> Call<'a> {
-    fn new(syntax: &'a ast::Function) -> Result<Self> {
+    pub fn new(syntax: &'a ast::Function) -> Result<Self> {
         let mut call = Self {
             name: match name_parts(&syntax.name).pop().unwrap_or_default() {
                 name if name == "every" => "bool_and".to_owned(),
@@ -149,8 +149,11 @@ impl Binder<'_> {
                     unsupported(format!("pg_typeof of {data_type}")).with_hint("Such a value is text.")
                 );
             }
-            ("pg_typeof", [Expr::Value(literal)]) if literal.clone().into_string().is_some() => {
-                return Ok(scalar::text("unknown"));
+            ("pg_typeof", [value])
+                if let Expr::Value(literal) = crate::syntax::unbracketed(value)
+                    && let ast::Value::Null | ast::Value::SingleQuotedString(_) = literal.value =>
+            {
+                return Ok(typing::settled(scalar::text("unknown")));
             }
             _ => {}
         }
@@ -174,35 +177,6 @@ impl Binder<'_> {
         }
     }
 
-    /// `(array_agg(..))[1]` is PostgreSQL's way to ask for a group's first value, which takes no list.
-    pub(super) fn first_of_array_agg(
-        &mut self,
-        root: &Expr,
-        chain: &[ast::AccessExpr],
-    ) -> Result<Option<Expression>> {
-        let (Expr::Nested(root), [ast::AccessExpr::Subscript(ast::Subscript::Index { index })]) =
-            (root, chain)
-        else {
-            return Ok(None);
-        };
-        let Expr::Function(syntax @ ast::Function { over: None, .. }) = &**root else { return Ok(None) };
-        let call = Call::new(syntax)?;
-        if call.name != "array_agg" || call.distinct || call.ignore_nulls || index.to_string() != "1" {
-            return Ok(None);
-        }
-        let value = self.aggregate(|binder| {
-            let list = binder.aggregate_call(&call)?;
-            Ok(match list.arguments[0].data_type.clone() {
-                data_type if data_type.is_nested() => list,
-                data_type => AggregateCall { function: "first_value".to_owned(), data_type, ..list },
-            })
-        })?;
-        match value.data_type.is_nested() {
-            true => scalar_call("array_element", vec![value, scalar::bigint(1)]).map(Some),
-            false => Ok(Some(value)),
-        }
-    }
-
     pub(super) fn named_call(&self, name: &str, arguments: Vec<Expression>) -> Result<Expression> {
         match (name, arguments.as_slice()) {
             (_, []) if let Some(value) = self.session_value(name) => Ok(value),
@@ -210,13 +184,21 @@ impl Binder<'_> {
                 Ok(self.now())
             }
             ("current_database", []) => Ok(scalar::text(DATABASE_NAME)),
-            ("pg_typeof", [value]) => Ok(scalar::text(typing::names::formal_name(&value.data_type))),
+            ("pg_typeof", [value]) => {
+                // The value is still read, so that a subquery in it is placed with the clause that it stands in.
+                let name = scalar::text(typing::names::formal_name(&value.data_type));
+                Ok(scalar::when(
+                    scalar::any([scalar::boolean(true), scalar::is_null(value.clone())]),
+                    name,
+                    scalar::null(&typing::TEXT),
+                ))
+            }
             ("age", [since]) => {
                 let midnight = scalar::cast(scalar::cast(self.now(), &DataType::Date32), &typing::TIMESTAMP);
                 scalar_call(name, vec![midnight, since.clone()])
             }
             (_, [value]) if let Some(data_type) = typing::names::by_internal_name(name) => {
-                typing::convert(value.clone(), &data_type)
+                typing::convert(value.clone(), &data_type).map(typing::settled)
             }
             ("timestamptz", [day, time]) if day.data_type == DataType::Date32 => typing::convert(
                 operators::binary(day.clone(), BinaryOperator::Add, time.clone())?,
@@ -234,7 +216,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn now(&self) -> Expression {
-        let now = ScalarValue::TimestampMicrosecond(Some(self.context.now.timestamp_micros()), None);
+        let now =
+            ScalarValue::TimestampMicrosecond(Some(self.context.now.timestamp_micros()), Some("UTC".into()));
         crossdock_expression::fold(&scalar::cast(Expression::literal(now), &typing::timestamp_with_zone()))
     }
 
@@ -269,116 +252,4 @@ impl Binder<'_> {
         self.level().lists.push((element, lists.remove(0)));
         Ok(self.tree.columns.value(element))
     }
-
-    /// An aggregate belongs to the innermost query whose columns it reads.
-    fn owning_level(&self, read: &ColumnSet) -> Result<usize> {
-        let owns = |level: &super::Level| {
-            level.fields.iter().any(|field| {
-                field.value.reads_some_of(read) || field.presence.is_some_and(|column| read.contains(&column))
-            }) || !level.pending.defined().is_disjoint(read)
-        };
-        let index = self.levels.iter().rposition(owns).unwrap_or(self.levels.len() - 1);
-        match self.levels[index].clause {
-            clause @ Clause::Plain(_) => Err(not_allowed("aggregate functions", clause)),
-            _ => Ok(index),
-        }
-    }
-
-    fn grouping(&mut self, arguments: Vec<Expression>) -> Result<Expression> {
-        if !(1..32).contains(&arguments.len()) {
-            return Err(ErrorKind::Syntax.with("GROUPING must have from 1 to 31 arguments"));
-        }
-        let level = self.owning_level(&arguments.iter().flat_map(Scalar::reads).collect())?;
-        let result = column_for(&mut self.levels[level].groupings, arguments, || {
-            self.tree.columns.add(DataType::Int32)
-        });
-        Ok(self.tree.columns.value(result))
-    }
-
-    pub(super) fn aggregate(
-        &mut self,
-        bind: impl FnOnce(&mut Self) -> Result<AggregateCall>,
-    ) -> Result<Expression> {
-        const ARGUMENTS: Clause = Clause::Plain("the arguments of an aggregate");
-        let first_step = self.level().pending.count();
-        let named_before = std::mem::take(&mut self.named_columns);
-        let call = self.in_clause(ARGUMENTS, bind)?;
-        // The subqueries in its arguments go with it to whichever query it belongs to.
-        let steps = self.level().pending.split_off(first_step);
-        let mut read: ColumnSet =
-            call.order.iter().map(|key| Column(key.column)).chain(steps.read()).collect();
-        call.arguments.iter().chain(&call.filter).for_each(|argument| argument.add_reads(&mut read));
-        // To name a common table expression is not to name the columns that it reads.
-        read = &read - &(&self.read_by_common_tables() - &self.named_columns);
-        self.named_columns.extend(named_before);
-        let level = self.owning_level(&read)?;
-        if self.levels[level].aggregates.iter().any(|(column, _)| read.contains(column)) {
-            return Err(not_allowed("aggregate functions", ARGUMENTS));
-        }
-        let pending = &mut self.levels[level].pending;
-        let first_step = pending.count();
-        pending.append(steps);
-        pending.make_unconditional(first_step);
-        let (data_type, is_volatile) =
-            (call.data_type.clone(), call.arguments.iter().chain(&call.filter).any(Expression::is_volatile));
-        let mut fresh = Vec::new();
-        let known = if is_volatile { &mut fresh } else { &mut self.levels[level].aggregates };
-        let result = column_for(known, call, || self.tree.columns.add(data_type));
-        self.levels[level].aggregates.extend(fresh);
-        Ok(self.tree.columns.value(result))
-    }
-
-    pub(super) fn aggregate_call(&mut self, syntax: &Call) -> Result<AggregateCall> {
-        refuse([(syntax.ignore_nulls, "IGNORE NULLS in an aggregate")])?;
-        let is_ordered_set = ["percentile_cont", "percentile_disc", "mode", "approx_percentile_cont"]
-            .contains(&syntax.name.as_str());
-        if !syntax.within_group.is_empty() && !is_ordered_set {
-            return Err(ErrorKind::Syntax.with(format!(
-                "{} is not an ordered-set aggregate, so it cannot have WITHIN GROUP",
-                syntax.name
-            )));
-        }
-        let arguments = match self.counted_row(syntax)? {
-            Some(row) => vec![row],
-            None => self.values(
-                syntax.within_group.iter().map(|key| &key.expr).chain(syntax.arguments.iter().copied()),
-            )?,
-        };
-        let mut call = calls::aggregate_call(&syntax.name, arguments.clone())?;
-        call.distinct = syntax.distinct || syntax.name == "approx_distinct";
-        call.filter = syntax.filter.map(|filter| self.condition(filter, "FILTER")).transpose()?;
-        for key in syntax.order.iter().chain(syntax.within_group) {
-            // Bound again, a subquery would be another value.
-            let written =
-                syntax.within_group.iter().map(|key| &key.expr).chain(syntax.arguments.iter().copied());
-            let repeated = written.zip(&arguments).find(|(written, _)| **written == key.expr);
-            let value = repeated.map_or_else(|| self.value(&key.expr), |(_, value)| Ok(value.clone()))?;
-            if call.distinct && !call.arguments.iter().any(|argument| argument.reads() == value.reads()) {
-                return Err(ErrorKind::Grouping.with(
-                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list",
-                ));
-            }
-            let own =
-                value.identity().filter(|_| self.level().fields.iter().any(|field| field.value == value));
-            let (tree, pending) = self.tree_and_pending();
-            call.order.push(
-                Direction::of(key).key(own.unwrap_or_else(|| pending.compute(&mut tree.columns, value))),
-            );
-        }
-        Ok(call)
-    }
-}
-
-/// The column of an equal call that is `known`, or else a new one.
-fn column_for<T: PartialEq>(
-    known: &mut Vec<(Column, T)>,
-    call: T,
-    new_column: impl FnOnce() -> Column,
-) -> Column {
-    if let Some((column, _)) = known.iter().find(|(_, other)| *other == call) {
-        return *column;
-    }
-    let column = new_column();
-    known.push((column, call));
-    column
 }

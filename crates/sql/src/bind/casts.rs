@@ -13,15 +13,30 @@ use crate::typing::{self, INTERVAL, TEXT, arrays, literals, names, operators};
 impl Binder<'_> {
     pub(super) fn cast(&self, mut value: Expression, name: &ast::DataType) -> Result<Expression> {
         use ast::DataType::{
-            Char, Character, CharacterVarying, Dec, Decimal, Interval, Numeric, Time, Timestamp, Varchar,
+            Char, CharVarying, Character, CharacterVarying, Dec, Decimal, Interval, Numeric, Time, Timestamp,
+            Varchar,
         };
         let mut data_type = names::data_type(name)?;
         if data_type.is_temporal() {
             value = self.relative_moment(&value)?.unwrap_or(value);
         }
         // An array's type does not say how many dimensions it has.
-        while (1..arrays::dimensions(&value.data_type)).contains(&arrays::dimensions(&data_type)) {
-            data_type = typing::list_of(data_type);
+        if arrays::dimensions(&data_type) > 0
+            && arrays::dimensions(&value.data_type) + usize::from(typing::untyped_text(&value).is_some()) > 0
+        {
+            let element = std::iter::successors(Some(&data_type), |list| {
+                if let DataType::List(element) = list { Some(element.data_type()) } else { None }
+            })
+            .last();
+            let element = element.cloned().unwrap_or(DataType::Null);
+            data_type = (0..arrays::dimensions(&value.data_type).max(1))
+                .fold(element, |inner, _| typing::list_of(inner));
+        }
+        if data_type == typing::list_of(names::NUMERIC) {
+            literals::read_as_numbers(&mut value)?;
+            if let Some((precision, scale)) = typing::digits(&arrays::element_type(&value)) {
+                data_type = typing::list_of(DataType::Decimal128(precision, scale));
+            }
         }
         let shortened = |value, length: String| {
             scalar_call("left", vec![typing::convert(value, &TEXT)?, literals::number(&length)?])
@@ -29,11 +44,14 @@ impl Binder<'_> {
         match name {
             Numeric(ExactNumberInfo::None) | Decimal(ExactNumberInfo::None) | Dec(ExactNumberInfo::None) => {
                 literals::read_as_number(&mut value)?;
+                let value = literals::decimal_of_float(&value).unwrap_or(value);
                 let exact = typing::digits(&value.data_type)
                     .map(|(precision, scale)| DataType::Decimal128(precision, scale));
                 typing::convert(value, &exact.unwrap_or(data_type))
             }
-            Varchar(Some(length)) | CharacterVarying(Some(length)) => shortened(value, length.to_string()),
+            Varchar(Some(length)) | CharVarying(Some(length)) | CharacterVarying(Some(length)) => {
+                shortened(value, length.to_string())
+            }
             // PostgreSQL pads it with spaces, which then count for nothing.
             Char(length) | Character(length) => scalar_call(
                 "rtrim",
@@ -43,7 +61,7 @@ impl Binder<'_> {
             Timestamp(digits, _) | Time(digits, _) | Interval { precision: digits, .. } => {
                 with_precision(typing::convert(value, &data_type)?, *digits)
             }
-            _ => typing::convert(value, &data_type),
+            _ => typing::convert(value, &data_type).map(typing::settled),
         }
     }
 
@@ -56,10 +74,17 @@ impl Binder<'_> {
             ) => {
                 let elements = self.values(&array.elem)?;
                 let cast_element = |value| match value {
-                    Expression { data_type: DataType::List(_), .. } => Ok(value),
+                    Expression { data_type: DataType::List(_), .. } => self.cast(value, name),
+                    _ if matches!(**element, ast::DataType::Array(_)) => Ok(value),
                     _ => self.cast(value, element),
                 };
                 scalar_call("make_array", elements.into_iter().map(cast_element).collect::<Result<_>>()?)?
+            }
+            // A number that no numeric holds can still be rounded to a float, or to a given scale.
+            (ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }), _)
+                if literals::number(digits).is_err() && names::data_type(name)?.is_numeric() =>
+            {
+                scalar::text(digits)
             }
             _ => self.value_or_whole_row(value)?,
         };
@@ -91,7 +116,7 @@ impl Binder<'_> {
             interval.fractional_seconds_precision.or(interval.leading_precision),
         );
         let Some(unit) = interval.last_field.as_ref().or(interval.leading_field.as_ref()) else {
-            return typing::convert(value, &INTERVAL);
+            return with_precision(typing::convert(value, &INTERVAL)?, digits);
         };
         let Some(text) = typing::untyped_text(&value).map(str::trim) else {
             let one = typing::convert(scalar::text(format!("1 {unit}")), &INTERVAL)?;

@@ -27,7 +27,14 @@ fn strong_name(value: &Expr) -> Option<String> {
             return strong_name(field.unwrap_or(root));
         }
         Expr::Subquery(query) => {
-            return match query.body.as_select()?.projection.first()? {
+            let mut body = &*query.body;
+            while let Some(first) = first_part(body) {
+                body = first;
+            }
+            if matches!(body, ast::SetExpr::Values(_)) {
+                return Some("column1".to_owned());
+            }
+            return match body.as_select()?.projection.first()? {
                 ast::SelectItem::UnnamedExpr(value) => Some(column_name(value)),
                 ast::SelectItem::ExprWithAlias { alias, .. } => Some(identifier(alias)),
                 _ => None,
@@ -35,14 +42,27 @@ fn strong_name(value: &Expr) -> Option<String> {
         }
         Expr::Exists { negated: false, .. } => "exists",
         Expr::Array(_) => "array",
+        Expr::Tuple(_) => "row",
         _ => return None,
     };
     Some(keyword.to_owned())
 }
 
+/// A set operation takes its names from its left side.
+fn first_part(body: &ast::SetExpr) -> Option<&ast::SetExpr> {
+    match body {
+        ast::SetExpr::SetOperation { left, .. } => Some(left),
+        ast::SetExpr::Query(query) => Some(&query.body),
+        _ => None,
+    }
+}
+
 fn weak_name(value: &Expr) -> Option<String> {
     match value {
-        Expr::Nested(inner) => weak_name(inner),
+        Expr::Nested(inner)
+        | Expr::Collate { expr: inner, .. }
+        | Expr::CompoundFieldAccess { root: inner, .. } => weak_name(inner),
+        Expr::BinaryOp { op: ast::BinaryOperator::Overlaps, .. } => Some("overlaps".to_owned()),
         Expr::Cast { data_type, .. } | Expr::TypedString(ast::TypedString { data_type, .. }) => {
             Some(internal_name(data_type))
         }

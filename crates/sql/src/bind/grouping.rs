@@ -12,13 +12,13 @@ use sqlparser::ast;
 
 use super::scope::{self, Clause, Field, Level};
 use super::select::{Item, selected_item};
-use super::{Binder, refuse, unsupported};
+use super::{Binder, refuse};
 use crate::identifier;
 use crate::limits::MAX_GROUPING_SETS;
 
 use crate::sugar::grouping_sets::GroupingSets;
 use crate::sugar::partial::Calls;
-use crate::syntax::Modifier;
+use crate::syntax::{Modifier, unbracketed};
 use crate::tree::{Column, ColumnSet, Node, Operator, Scalar, depends_on_order, scalar};
 
 type Set = BTreeSet<usize>;
@@ -27,13 +27,22 @@ pub struct GroupBy {
     keys: Vec<Expression>,
     /// Which keys each grouping set has. A plain `GROUP BY` is one set.
     sets: Vec<Set>,
-    /// The items of the select list that keys have named.
-    named_items: Set,
+    /// For each key, the item of the select list that it names or repeats. Two equal items are two keys.
+    items: Vec<Option<usize>>,
+    /// The keys that were written as a column, and those written as a cast or a sign that leaves a column as it is.
+    plain_columns: Set,
+    disguised_columns: Set,
 }
 
 impl Default for GroupBy {
     fn default() -> Self {
-        Self { keys: Vec::new(), sets: vec![Set::new()], named_items: Set::new() }
+        Self {
+            keys: Vec::new(),
+            sets: vec![Set::new()],
+            items: Vec::new(),
+            plain_columns: Set::new(),
+            disguised_columns: Set::new(),
+        }
     }
 }
 
@@ -57,7 +66,7 @@ impl Binder<'_> {
     pub(super) fn group_by(&mut self, clause: &ast::GroupByExpr, items: &[Item]) -> Result<Option<GroupBy>> {
         let elements = match clause {
             ast::GroupByExpr::Expressions(elements, modifiers) if modifiers.is_empty() => elements,
-            _ => return Err(unsupported(clause)),
+            _ => return self.group_by_all(items),
         };
         let mut group_by = GroupBy::default();
         for element in elements {
@@ -70,13 +79,30 @@ impl Binder<'_> {
             group_by.sets = group_by.sets.into_iter().unique().collect();
         }
         // PostgreSQL takes them for two keys, of which a set may have one without the other.
-        let are_distinct =
-            group_by.named_items.iter().array_combinations().all(|[&a, &b]| items[a].value != items[b].value);
+        let is_disguised = !group_by.plain_columns.is_disjoint(&group_by.disguised_columns);
         refuse([(
-            group_by.sets.len() > 1 && !are_distinct,
-            "one expression under two names in grouping sets",
+            group_by.sets.len() > 1 && is_disguised,
+            "a column and a cast of it to its own type in grouping sets",
         )])?;
         Ok((!elements.is_empty()).then_some(group_by))
+    }
+
+    /// `GROUP BY ALL`: each item of the select list that reads a column, and no aggregate or window function.
+    fn group_by_all(&mut self, items: &[Item]) -> Result<Option<GroupBy>> {
+        let results = self.results();
+        let is_key = |value: &&Expression| !value.reads_nothing() && !value.reads_some_of(&results);
+        let keys = items.iter().map(|item| &item.value).filter(is_key).unique().cloned().collect_vec();
+        let sets = vec![(0..keys.len()).collect()];
+        Ok((!keys.is_empty()).then(|| GroupBy { keys, sets, ..GroupBy::default() }))
+    }
+
+    /// The columns of the aggregate and window functions so far, and of the subqueries that read them.
+    fn results(&mut self) -> ColumnSet {
+        let level = self.level();
+        let mut results: ColumnSet = level.windows.iter().map(|window| window.result).collect();
+        results.extend(level.aggregates.iter().map(|(result, _)| result));
+        results.extend(level.groupings.iter().map(|(result, _)| result));
+        level.pending.with_dependents(results)
     }
 
     fn grouping_element(
@@ -114,43 +140,46 @@ impl Binder<'_> {
             ast::Expr::Cube(lists) => bounded(
                 sets_of(lists)?.iter().powerset().map(|parts| parts.into_iter().flatten().copied().collect()),
             ),
-            ast::Expr::Tuple(list) => sets_of(std::slice::from_ref(list)),
+            _ if let ast::Expr::Tuple(list) = unbracketed(element) => sets_of(std::slice::from_ref(list)),
             key => Ok(vec![Set::from([self.grouping_key(key, items, group_by)?])]),
         }
     }
 
     /// The place of `key` among the keys, where it is added if it is new.
     fn grouping_key(&mut self, key: &ast::Expr, items: &[Item], group_by: &mut GroupBy) -> Result<usize> {
-        let value =
-            self.within(key, |binder| binder.grouping_value(key, items, &mut group_by.named_items))?;
-        let keys = &mut group_by.keys;
-        Ok(keys.iter().position(|key| *key == value).unwrap_or_else(|| {
-            keys.push(value);
-            keys.len() - 1
-        }))
+        let (value, named) = self.within(key, |binder| binder.grouping_value(key, items))?;
+        let item = named.or_else(|| items.iter().position(|item| item.value == value));
+        let mut known = group_by.keys.iter().zip(&group_by.items);
+        let place = known.position(|known| known == (&value, &item)).unwrap_or(group_by.keys.len());
+        match unbracketed(named.and_then(|index| items[index].syntax).unwrap_or(key)) {
+            ast::Expr::Cast { .. } | ast::Expr::UnaryOp { .. } | ast::Expr::Collate { .. } => {
+                group_by.disguised_columns.insert(place)
+            }
+            _ => group_by.plain_columns.insert(place),
+        };
+        if place == group_by.keys.len() {
+            group_by.keys.push(value);
+            group_by.items.push(item);
+        }
+        Ok(place)
     }
 
     fn is_input(&mut self, key: &ast::Expr) -> bool {
-        let ast::Expr::Identifier(name) = key else { return false };
-        scope::find(&self.level().fields, None, &identifier(name)) != Ok(None)
+        let ast::Expr::Identifier(name) = unbracketed(key) else { return false };
+        scope::find(&self.level().fields, &identifier(name)) != Ok(None)
     }
 
     /// A bare name means a column of the input if there is one, and an output column otherwise.
-    fn grouping_value(&mut self, key: &ast::Expr, items: &[Item], named: &mut Set) -> Result<Expression> {
+    fn grouping_value(&mut self, key: &ast::Expr, items: &[Item]) -> Result<(Expression, Option<usize>)> {
         let selected = if self.is_input(key) { None } else { selected_item(items, key, "GROUP BY")? };
         let Some(index) = selected else {
-            return self.in_clause(Clause::Plain("GROUP BY"), |binder| binder.value(key));
+            return Ok((self.in_clause(Clause::Plain("GROUP BY"), |binder| binder.value(key))?, None));
         };
-        let level = self.level();
-        let mut results: ColumnSet = level.windows.iter().map(|window| window.result).collect();
-        results.extend(level.aggregates.iter().map(|(result, _)| result));
-        results.extend(level.groupings.iter().map(|(result, _)| result));
-        if items[index].value.reads_some_of(&results) {
+        if items[index].value.reads_some_of(&self.results()) {
             let message = "aggregate and window functions are not allowed in GROUP BY";
             return Err(ErrorKind::Grouping.with(message));
         }
-        named.insert(index);
-        Ok(items[index].value.clone())
+        Ok((items[index].value.clone(), Some(index)))
     }
 
     /// Aggregates `input`, and makes `items` and all that waits in `level` read the result.
@@ -170,6 +199,7 @@ impl Binder<'_> {
         let mut input = level.pending.apply_for(input, needed);
         let columns = &mut self.tree.columns;
         let sources = columns.compute(&mut input, group_by.keys.clone());
+        let sources = if group_by.sets.len() > 1 { columns.separate(&mut input, sources) } else { sources };
         let hidden = input.defined();
 
         let sets = (group_by.sets.len() > 1).then(|| GroupingSets {
@@ -205,8 +235,11 @@ impl Binder<'_> {
             hidden,
             fields: &level.fields,
         };
-        for item in items {
-            regrouping.whole_item(&mut item.value).map_err(|error| self.blame(error, item))?;
+        for (index, item) in items.enumerate() {
+            match group_by.items.iter().position(|&named| named == Some(index)) {
+                Some(key) => item.value = regrouping.keys[key].1.clone(),
+                None => regrouping.apply(&mut item.value).map_err(|error| self.blame(error, item))?,
+            }
         }
         let windows = level.windows.iter_mut().flat_map(|window| window.expressions_mut());
         windows
@@ -249,7 +282,7 @@ fn named_item<'a>(select: &'a ast::Select, key: &ast::Expr) -> Option<&'a ast::E
         ast::SelectItem::ExprWithAlias { expr, alias } => Some((expr, Some(identifier(alias)))),
         _ => None,
     });
-    let item = match key {
+    let item = match unbracketed(key) {
         ast::Expr::Identifier(name) => items.find(|(_, alias)| *alias == Some(identifier(name))),
         ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(number, _), .. }) => {
             items.nth(number.parse::<usize>().ok()?.checked_sub(1)?)
@@ -269,10 +302,6 @@ fn has_subquery(key: &ast::Expr) -> bool {
         }
     }
     ast::Visit::visit(key, &mut Search).is_break()
-}
-
-fn unbracketed(key: &ast::Expr) -> &ast::Expr {
-    if let ast::Expr::Nested(inner) = key { unbracketed(inner) } else { key }
 }
 
 fn bounded(sets: impl Iterator<Item = Set>) -> Result<Vec<Set>> {
@@ -298,20 +327,12 @@ impl Regrouping<'_> {
         self.keys.iter().find(|(key, _)| key == value).map(|(_, result)| result.clone())
     }
 
-    /// A literal is taken for a key only if it is a whole item.
-    fn whole_item(&self, value: &mut Expression) -> Result<()> {
-        match self.result_for(&fold(value)) {
-            Some(result) => *value = result,
-            None => self.apply(value)?,
-        }
-        Ok(())
-    }
-
     fn apply(&self, value: &mut Expression) -> Result<()> {
         *value = fold(value);
         self.replace_keys(value)
     }
 
+    /// A constant is a key only in the item that the key names.
     fn replace_keys(&self, value: &mut Expression) -> Result<()> {
         match (self.result_for(value), value.identity()) {
             _ if value.as_literal().is_some() => {}

@@ -3,14 +3,17 @@
 //! Each `SELECT` being read has a [`Level`] on a stack. A name is looked up from the innermost
 //! level outwards, so a subquery simply reads the columns of the queries around it.
 
+mod aggregates;
 mod calls;
 mod casts;
 mod column_names;
 mod from;
 mod grouping;
 mod hypothetical;
+mod joins;
 mod limit;
 mod patterns;
+mod pivot;
 mod predicates;
 mod query;
 mod scope;
@@ -34,7 +37,7 @@ use sqlparser::tokenizer::Span;
 use crate::sugar::sets::literal_behind;
 use crate::tree::{Column, ColumnSet, Output, Scalar, Tree, scalar};
 use crate::typing::{self, TEXT};
-use crate::{Context, Description, Statement, limits, syntax};
+use crate::{Context, Description, Statement, StatementKind, limits, syntax};
 use scope::Level;
 
 /// As in PostgreSQL's protocol.
@@ -115,7 +118,7 @@ impl<'a> Binder<'a> {
             let literal = Expression::literal(value.clone());
             crossdock_expression::fold(&scalar::cast(
                 literal,
-                &crossdock_expression::canonical_type(&value.data_type()),
+                &typing::zone::local_type(&crossdock_expression::canonical_type(&value.data_type())),
             ))
         };
         Self {
@@ -145,6 +148,7 @@ impl<'a> Binder<'a> {
             }
             _ => self.query(query)?,
         };
+        let is_shown = !matches!(&statement.kind, StatementKind::Sql(syntax) if matches!(**syntax, sqlparser::ast::Statement::CreateTable(_)));
         let values = (0..names.len()).map(|position| {
             let value = self.tree.columns.value(output.columns[position]);
             match wanted.and_then(|types| types.get(position)) {
@@ -152,7 +156,8 @@ impl<'a> Binder<'a> {
                     typing::assign(literal_behind(&output, position).unwrap_or(value), data_type)
                 }
                 None if value.data_type == DataType::Null => typing::convert(value, &TEXT),
-                None => Ok(value),
+                None if is_shown => Ok(typing::zone::local(value)),
+                None => Ok(scalar::cast(value.clone(), &typing::zone::in_zone(&value.data_type, None))),
             }
         });
         let values = values.collect::<Result<Vec<_>>>()?;

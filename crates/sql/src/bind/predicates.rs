@@ -94,7 +94,7 @@ impl Binder<'_> {
     /// The fields of a row value. Any other value is a row of one field.
     pub(super) fn row(&mut self, syntax: &Expr) -> Result<Vec<Expression>> {
         match syntax {
-            Expr::Nested(inner) if matches!(**inner, Expr::Tuple(_)) => self.row(inner),
+            Expr::Nested(inner) => self.row(inner),
             Expr::Tuple(fields) => self.values(fields),
             Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
                 if name_parts(name) == ["row"] =>
@@ -204,8 +204,18 @@ impl Binder<'_> {
             });
         }
         let (value, mut list) = (self.value(left)?, typing::arrays::flattened(self.value(right)?)?);
+        if value.data_type.is_decimal() {
+            typing::literals::read_as_numbers(&mut list)?;
+        }
         if typing::is_untyped(&list) {
-            list = typing::convert(list, &typing::list_of(value.data_type.clone()))?;
+            list = typing::convert(
+                list,
+                &typing::list_of(if typing::is_untyped(&value) {
+                    typing::TEXT
+                } else {
+                    value.data_type.clone()
+                }),
+            )?;
         }
         if !matches!(list.data_type, DataType::List(_)) {
             return Err(ErrorKind::TypeMismatch.with("op ANY/ALL (array) requires array on right side"));

@@ -1,18 +1,24 @@
 //! The names that an expression can see.
 
+use std::sync::Arc;
+
 use crossdock_plan::{AggregateCall, Expression};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use itertools::Itertools;
 use sqlparser::ast;
 
 use super::windows::PendingWindow;
 use super::{Binder, Named, unsupported};
 use crate::identifier;
 use crate::sugar::pending::Pending;
-use crate::tree::{Column, Node, Scalar};
+use crate::tree::{Column, ColumnSet, Node, Scalar};
+use crate::typing;
 
 #[derive(Clone, PartialEq)]
 pub struct Field {
     pub table: Option<String>,
+    /// The database and the schema, for a table or a view that has no alias. Otherwise empty.
+    pub schema: Arc<[String]>,
     pub name: String,
     pub value: Expression,
     /// `USING` has merged it with another, so only its qualified name reaches it.
@@ -36,6 +42,8 @@ pub struct Level {
     pub pending: Pending,
     /// The keys of `GROUP BY` that hold a subquery, which would be another value each time that it was bound.
     pub bound_keys: Vec<(ast::Expr, Expression)>,
+    /// The items of the select list so far that have an alias, which later items, `HAVING` and `QUALIFY` may name.
+    pub aliases: Vec<(String, Expression)>,
     pub aggregates: Vec<(Column, AggregateCall)>,
     /// Calls of `GROUPING`, with their arguments.
     pub groupings: Vec<(Column, Vec<Expression>)>,
@@ -57,31 +65,48 @@ pub enum Clause {
     Plain(&'static str),
 }
 
+impl Field {
+    /// A field that belongs to no table.
+    pub fn new(name: String, value: Expression) -> Self {
+        Self { table: None, schema: Arc::default(), name, value, is_merged: false, presence: None }
+    }
+
+    /// Whether `table`, a name of one or more parts, names this field's table.
+    pub fn is_in(&self, table: &[String]) -> bool {
+        table
+            .split_last()
+            .is_some_and(|(name, schema)| self.table.as_ref() == Some(name) && self.schema.ends_with(schema))
+    }
+}
+
 impl Level {
+    /// The columns that exist only after windows and set-returning functions have been computed.
+    pub fn late_columns(&self) -> ColumnSet {
+        self.windows
+            .iter()
+            .map(|window| window.result)
+            .chain(self.lists.iter().map(|(element, _)| *element))
+            .collect()
+    }
+
     pub fn new(fields: Vec<Field>, clause: Clause) -> Self {
         Self { fields, clause, ..Self::default() }
     }
 }
 
-/// The one field with this name, if any.
-pub fn find<'a>(fields: &'a [Field], table: Option<&str>, name: &str) -> Result<Option<&'a Field>> {
-    let is_reached =
-        |field: &Field| if table.is_some() { field.table.as_deref() == table } else { !field.is_merged };
-    let mut found = fields.iter().filter(|field| field.name == name && is_reached(field));
+/// The one field with this name that can be named without its table, if any.
+pub fn find<'a>(fields: &'a [Field], name: &str) -> Result<Option<&'a Field>> {
+    only(fields.iter().filter(|field| !field.is_merged), name)
+}
+
+fn only<'a>(fields: impl Iterator<Item = &'a Field>, name: &str) -> Result<Option<&'a Field>> {
+    let mut found = fields.filter(|field| field.name == name);
     match (found.next(), found.next()) {
         (_, Some(_)) => {
             Err(ErrorKind::AmbiguousColumn.with(format!("column reference \"{name}\" is ambiguous")))
         }
         (field, None) => Ok(field),
     }
-}
-
-pub fn has_table(fields: &[Field], table: &str) -> bool {
-    fields.iter().any(|field| field.table.as_deref() == Some(table))
-}
-
-fn missing_table(table: &str) -> crossdock_protocol::Error {
-    ErrorKind::UndefinedTable.with(format!("missing FROM-clause entry for table \"{table}\""))
 }
 
 impl Binder<'_> {
@@ -112,50 +137,89 @@ impl Binder<'_> {
         result
     }
 
+    /// `column`, `table.column` or `schema.table.column`. Any parts after the column name a struct's fields.
     pub(super) fn column(&mut self, parts: &[ast::Ident]) -> Result<Expression> {
-        let mut names = parts.iter().rev().map(identifier);
-        let (name, table) = (names.next().unwrap_or_default(), names.next());
-        for level in self.levels.iter().rev() {
-            if let Some(field) = find(&level.fields, table.as_deref(), &name)? {
-                field.value.add_reads(&mut self.named_columns);
-                return Ok(field.value.clone());
-            }
-            if let Some(table) = table.as_ref().filter(|table| has_table(&level.fields, table)) {
-                return Err(self.missing_column(format!("{table}.{name}"), &name));
-            }
-        }
-        Err(table
-            .map_or_else(|| self.missing_column(format!("\"{name}\""), &name), |table| missing_table(&table)))
+        let names = parts.iter().map(identifier).collect_vec();
+        let has_table = |length: &usize| {
+            self.levels.iter().flat_map(|level| &level.fields).any(|field| field.is_in(&names[..*length]))
+        };
+        let (table, rest) = names.split_at((1..names.len()).rev().find(has_table).unwrap_or(0));
+        let found = match table {
+            [] => self.unqualified(&rest[0])?,
+            _ => only(self.fields_of(table)?, &rest[0])?.map(|field| field.value.clone()),
+        };
+        let value = match found {
+            Some(value) if rest.len() == 1 || value.data_type.is_nested() => value,
+            _ if table.is_empty() && rest.len() > 1 => return Err(missing_table(&names[..names.len() - 1])),
+            _ => return Err(self.missing_column(table, &rest[0])),
+        };
+        value.add_reads(&mut self.named_columns);
+        rest[1..].iter().try_fold(value, |value, field| typing::member(value, field))
     }
 
-    /// Loaded files often have capitals in their columns' names, which SQL folds away unless they are quoted.
-    fn missing_column(&self, written: String, name: &str) -> crossdock_protocol::Error {
+    /// A column of the nearest query that has one of this name, or else an alias in the innermost select list.
+    fn unqualified(&self, name: &str) -> Result<Option<Expression>> {
+        for level in self.levels.iter().rev() {
+            if let Some(field) = find(&level.fields, name)? {
+                return Ok(Some(field.value.clone()));
+            }
+        }
+        let Some(level) = self.levels.last().filter(|level| !matches!(level.clause, Clause::Plain(_))) else {
+            return Ok(None);
+        };
+        let mut values = level.aliases.iter().filter(|(alias, _)| alias == name).map(|(_, value)| value);
+        match (values.next(), values.next()) {
+            (_, Some(_)) => {
+                Err(ErrorKind::AmbiguousColumn.with(format!("column reference \"{name}\" is ambiguous")))
+            }
+            (Some(value), _) if value.is_volatile() => Err(unsupported("naming the alias of a random value")),
+            (Some(value), _)
+                if level.clause != Clause::Select && value.reads_some_of(&level.late_columns()) =>
+            {
+                Ok(None)
+            }
+            (value, _) => Ok(value.cloned()),
+        }
+    }
+
+    fn missing_column(&self, table: &[String], name: &str) -> Error {
         if ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"].contains(&name) {
             return unsupported(format!("the system column {name}"));
         }
+        let written = table.last().map_or_else(|| format!("\"{name}\""), |table| format!("{table}.{name}"));
         let error = ErrorKind::UndefinedColumn.with(format!("column {written} does not exist"));
-        let mut names = self.levels.iter().flat_map(|level| &level.fields).map(|field| &field.name);
-        match names.find(|known| *known != name && known.eq_ignore_ascii_case(name)) {
-            Some(known) => {
-                error.with_hint(format!("There is a column \"{known}\". Write it so, in double quotes."))
-            }
-            None => error,
-        }
+        let fields = self.levels.iter().flat_map(|level| &level.fields);
+        let known =
+            fields.filter(|field| table.is_empty() || field.is_in(table)).map(|field| field.name.as_str());
+        typing::suggest(error, "column", name, known)
     }
 
     /// The fields of the nearest table that has this name.
-    pub(super) fn fields_of(&self, table: &str) -> Result<impl Iterator<Item = &Field>> {
-        let level = self.levels.iter().rfind(|level| has_table(&level.fields, table));
-        let fields = &level.ok_or_else(|| missing_table(table))?.fields;
-        Ok(fields.iter().filter(move |field| field.table.as_deref() == Some(table)))
+    pub(super) fn fields_of<'a>(&'a self, table: &'a [String]) -> Result<impl Iterator<Item = &'a Field>> {
+        let level = self.levels.iter().rfind(|level| level.fields.iter().any(|field| field.is_in(table)));
+        let fields =
+            level.ok_or_else(|| missing_table(table))?.fields.iter().filter(|field| field.is_in(table));
+        if !fields.clone().map(|field| &field.schema).all_equal() {
+            return Err(ErrorKind::AmbiguousColumn
+                .with(format!("table reference \"{}\" is ambiguous", table.join("."))));
+        }
+        Ok(fields)
     }
 
-    pub(super) fn as_from_item(&self, Named { output, names }: Named, table: Option<String>) -> FromItem {
-        let field =
-            |(name, value)| Field { table: table.clone(), name, value, is_merged: false, presence: None };
-        let fields = names.into_iter().zip(self.tree.columns.values(&output.columns)).map(field).collect();
-        FromItem { node: output.node, fields }
+    /// Each field gets a column of its own, even if two are equal, because grouping sets tell them apart.
+    pub(super) fn as_from_item(&mut self, Named { output, names }: Named, table: Option<String>) -> FromItem {
+        let mut node = output.node;
+        let columns = self.tree.columns.separate(&mut node, output.columns);
+        let field = |(name, value)| Field { table: table.clone(), ..Field::new(name, value) };
+        FromItem {
+            node,
+            fields: names.into_iter().zip(self.tree.columns.values(&columns)).map(field).collect(),
+        }
     }
+}
+
+fn missing_table(table: &[String]) -> Error {
+    ErrorKind::UndefinedTable.with(format!("missing FROM-clause entry for table \"{}\"", table.join(".")))
 }
 
 /// Gives the first of `names` those in an alias's list.

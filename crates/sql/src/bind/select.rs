@@ -1,5 +1,5 @@
 //! One `SELECT`. Its clauses are read first, and then stacked in the order in which they apply:
-//! filter, grouping, `HAVING`, windows, set-returning functions, `DISTINCT` and sort.
+//! filter, grouping, `HAVING`, windows, `QUALIFY`, set-returning functions, `DISTINCT` and sort.
 
 use crossdock_plan::{Expression, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
@@ -13,7 +13,8 @@ use super::scope::{Clause, FromItem, Level};
 use super::{Binder, Named, refuse, unsupported};
 use crate::references::name_parts;
 use crate::sugar::sets;
-use crate::tree::{Column, Node, Output, Scalar};
+use crate::syntax::unbracketed;
+use crate::tree::{Column, Node, Output, Scalar, scalar};
 use crate::{identifier, limits, typing};
 
 /// An expression of the select list, or of a clause that is evaluated with it.
@@ -37,6 +38,16 @@ impl Direction {
         Self { descending, nulls_first: key.options.nulls_first.unwrap_or(descending) }
     }
 
+    /// The keys that sort `value` in this direction. A null inside an array is the greatest element wherever a
+    /// null array goes, so an array whose nulls are moved is sorted first by whether it is null.
+    pub fn keys(self, value: Expression) -> Vec<(Expression, Self)> {
+        if !value.data_type.is_nested() || self.nulls_first == self.descending {
+            return vec![(value, self)];
+        }
+        let usual = |descending| Self { descending, nulls_first: descending };
+        vec![(scalar::is_null(value.clone()), usual(self.nulls_first)), (value, usual(self.descending))]
+    }
+
     pub fn key(self, column: Column) -> SortKey {
         SortKey { column: column.0, descending: self.descending, nulls_first: self.nulls_first }
     }
@@ -50,6 +61,7 @@ struct Clauses<'a> {
     selected: usize,
     group_by: Option<GroupBy>,
     having: Option<Item<'a>>,
+    qualify: Option<Item<'a>>,
     order: Vec<(usize, Direction)>,
     distinct: Distinct,
 }
@@ -65,7 +77,7 @@ enum Distinct {
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, order: &[ast::OrderByExpr]) -> Result<Named> {
         self.count_clause()?;
-        refuse([(select.qualify.is_some(), "QUALIFY")])?;
+
         let FromItem { mut node, fields } = self.tables(&select.from)?;
         let level =
             Level { named_windows: select.named_window.clone(), ..Level::new(fields, Clause::Select) };
@@ -107,6 +119,12 @@ impl Binder<'_> {
             let value =
                 self.in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"))?;
             clauses.having = Some(Item { name: String::new(), value, syntax: Some(having) });
+        }
+        if let Some(qualify) = &select.qualify {
+            let value = self.condition(qualify, "QUALIFY")?;
+            let elements = self.level().lists.iter().map(|(element, _)| *element).collect();
+            refuse([(value.reads_some_of(&elements), "a set-returning function in QUALIFY")])?;
+            clauses.qualify = Some(Item { name: String::new(), value, syntax: Some(qualify) });
         }
         self.order(&mut clauses, order)?;
         clauses.distinct = match &select.distinct {
@@ -157,14 +175,16 @@ impl Binder<'_> {
                 syntax: Some(syntax),
             }),
             SelectItem::ExprWithAlias { expr, alias } => {
-                items.push(Item { name: identifier(alias), value: self.value(expr)?, syntax: Some(expr) })
+                let value = self.value(expr)?;
+                self.level().aliases.push((identifier(alias), value.clone()));
+                items.push(Item { name: identifier(alias), value, syntax: Some(expr) })
             }
             SelectItem::Wildcard(options) => items.extend(self.wildcard(None, options)?),
             SelectItem::QualifiedWildcard(
                 ast::SelectItemQualifiedWildcardKind::ObjectName(table),
                 options,
             ) => {
-                items.extend(self.wildcard(name_parts(table).pop(), options)?);
+                items.extend(self.wildcard(Some(name_parts(table)), options)?);
             }
             _ => return Err(unsupported(item)),
         }
@@ -177,21 +197,40 @@ impl Binder<'_> {
 
     fn wildcard<'a>(
         &mut self,
-        table: Option<String>,
-        options: &ast::WildcardAdditionalOptions,
+        table: Option<Vec<String>>,
+        options: &'a ast::WildcardAdditionalOptions,
     ) -> Result<Vec<Item<'a>>> {
-        refuse([(!options.to_string().is_empty(), "modifying *")])?;
-        let fields = match &table {
+        let mut fields = match &table {
             None if self.level().fields.is_empty() => {
                 return Err(ErrorKind::Syntax.with("SELECT * with no tables specified is not valid"));
             }
-            None => self.level().fields.iter().filter(|field| !field.is_merged).collect_vec(),
-            Some(table) => self.fields_of(table)?.collect(),
+            None => self.level().fields.iter().filter(|field| !field.is_merged).cloned().collect_vec(),
+            Some(table) => self.fields_of(table)?.cloned().collect(),
         };
-        Ok(fields
+        let missing = |name: &str, clause| {
+            ErrorKind::UndefinedColumn.with(format!("column \"{name}\" in {clause} is not among those of *"))
+        };
+        if let Some(ast::ExcludeSelectItem::Multiple(excluded)) = &options.opt_exclude {
+            for mut table in excluded.iter().map(name_parts) {
+                let name = table.pop().unwrap_or_default();
+                let count = fields.len();
+                fields.retain(|field| field.name != name || !(table.is_empty() || field.is_in(&table)));
+                if fields.len() == count {
+                    return Err(missing(&name, "EXCLUDE"));
+                }
+            }
+        }
+        let mut items = fields
             .into_iter()
-            .map(|field| Item { name: field.name.clone(), value: field.value.clone(), syntax: None })
-            .collect())
+            .map(|field| Item { name: field.name, value: field.value, syntax: None })
+            .collect_vec();
+        for replacement in options.opt_replace.iter().flat_map(|replace| &replace.items) {
+            let name = identifier(&replacement.column_name);
+            let item =
+                items.iter_mut().find(|item| item.name == name).ok_or_else(|| missing(&name, "REPLACE"))?;
+            *item = Item { name, value: self.value(&replacement.expr)?, syntax: Some(&replacement.expr) };
+        }
+        Ok(items)
     }
 
     fn order<'a>(&mut self, clauses: &mut Clauses<'a>, order: &'a [ast::OrderByExpr]) -> Result<()> {
@@ -211,8 +250,7 @@ impl Binder<'_> {
     ) -> Result<usize> {
         let value =
             match self.within(key, |_| selected_item(&clauses.items[..clauses.selected], key, clause))? {
-                Some(index) if clauses.items[index].value.is_volatile() => return Ok(index),
-                Some(index) => clauses.items[index].value.clone(),
+                Some(index) => return Ok(index),
                 None => self.value(key)?,
             };
         Ok(clauses.items.iter().position(|item| item.value == value).unwrap_or_else(|| {
@@ -227,7 +265,7 @@ impl Binder<'_> {
             || !level.aggregates.is_empty()
             || !level.groupings.is_empty()
         {
-            let items = clauses.items.iter_mut().chain(&mut clauses.having);
+            let items = clauses.items.iter_mut().chain(&mut clauses.having).chain(&mut clauses.qualify);
             node = self.group(node, clauses.group_by.unwrap_or_default(), &mut level, items)?;
         }
         if let Some(having) = clauses.having {
@@ -241,23 +279,37 @@ impl Binder<'_> {
             refuse([(level.lists.iter().any(is_late), "a set-returning function beside DISTINCT ON")])?;
         }
         node = self.stack_windows(node, &mut level);
+        if let Some(qualify) = clauses.qualify {
+            node = level.pending.filter(node, qualify.value);
+        }
         node = level.pending.unnest(node, level.lists);
         node = level.pending.apply_all(node);
 
         let (mut names, values): (Vec<_>, Vec<_>) =
             clauses.items.into_iter().map(|item| (item.name, item.value)).unzip();
         let mut columns = self.tree.columns.compute(&mut node, values);
-        let order: Vec<_> =
-            clauses.order.iter().map(|&(index, direction)| direction.key(columns[index])).collect();
+        let keys = clauses
+            .order
+            .iter()
+            .flat_map(|&(index, direction)| direction.keys(self.tree.columns.value(columns[index])));
+        let (keys, directions): (Vec<_>, Vec<_>) = keys.unzip();
+        let keys = self.tree.columns.compute(&mut node, keys);
+        let order =
+            directions.into_iter().zip(&keys).map(|(direction, &key)| direction.key(key)).collect_vec();
+        columns.extend(keys);
         node = match clauses.distinct {
             Distinct::No => node,
             Distinct::Rows => node.distinct(&columns),
-            Distinct::On(keys) => sets::distinct_on(
-                &mut self.tree.columns,
-                node,
-                keys.iter().map(|&key| columns[key]).collect(),
-                &order,
-            ),
+            Distinct::On(keys) => {
+                // Without an order of its own, it takes each group's first row in the order of a sorted subquery.
+                let order = if order.is_empty() { node.order().to_vec() } else { order.clone() };
+                sets::distinct_on(
+                    &mut self.tree.columns,
+                    node,
+                    keys.iter().map(|&key| columns[key]).collect(),
+                    &order,
+                )
+            }
         };
         names.truncate(clauses.selected);
         columns.truncate(clauses.selected);
@@ -271,14 +323,19 @@ impl Binder<'_> {
 
 /// The item that `key` names by its position, by its name, or by repeating it.
 pub fn selected_item(items: &[Item], key: &ast::Expr, clause: &str) -> Result<Option<usize>> {
+    let key = unbracketed(key);
     if let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(number, _), .. }) = key {
         let index = number.parse::<usize>().ok().filter(|position| (1..=items.len()).contains(position));
         return index.map(|position| Some(position - 1)).ok_or_else(|| {
             ErrorKind::UndefinedColumn.with(format!("{clause} position {number} is not in select list"))
         });
     }
+    if let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(_), .. }) = key {
+        let error = ErrorKind::Syntax.with(format!("non-integer constant in {clause}"));
+        return Err(error.with_hint("A column's name goes in double quotes."));
+    }
     let ast::Expr::Identifier(name) = key else {
-        return Ok(items.iter().position(|item| item.syntax == Some(key)));
+        return Ok(items.iter().position(|item| item.syntax.map(unbracketed) == Some(key)));
     };
     let name = identifier(name);
     let named = items.iter().positions(|item| item.name == name).collect_vec();

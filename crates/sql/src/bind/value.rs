@@ -53,6 +53,14 @@ impl Binder<'_> {
             }
             Expr::Interval(interval) => self.interval(interval),
             Expr::Tuple(fields) => scalar_call("struct", self.values(fields)?),
+            Expr::Dictionary(fields) => {
+                let row = scalar_call("struct", self.values(fields.iter().map(|field| &*field.value))?)?;
+                let members = fields
+                    .iter()
+                    .zip(&row.operands)
+                    .map(|(field, value)| (identifier(&field.key), value.data_type.clone()));
+                Ok(Expression { data_type: typing::struct_of(members.collect())?, ..row })
+            }
             Expr::Array(array) => scalar_call("make_array", self.values(&array.elem)?),
             Expr::Cast {
                 kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
@@ -61,8 +69,13 @@ impl Binder<'_> {
                 format: None,
             } => self.cast_syntax(expr, data_type),
             Expr::Cast { expr, data_type, format: None, .. } => {
-                let (operands, data_type) = (vec![self.value(expr)?], names::data_type(data_type)?);
-                Ok(Expression { kind: ExpressionKind::Cast { null_on_failure: true }, operands, data_type })
+                let operand = typing::zone::local(typing::settled(self.value(expr)?));
+                let data_type = typing::convert(operand.clone(), &names::data_type(data_type)?)?.data_type;
+                Ok(Expression {
+                    kind: ExpressionKind::Cast { null_on_failure: true },
+                    operands: vec![operand],
+                    data_type,
+                })
             }
             Expr::Collate { expr, collation } => {
                 match name_parts(collation).pop().unwrap_or_default().as_str() {
@@ -97,7 +110,9 @@ impl Binder<'_> {
     fn access(&mut self, root: &Expr, chain: &[ast::AccessExpr]) -> Result<Expression> {
         let (mut value, rest) = match (self.table_named_by(root), chain) {
             (Some(table), [ast::AccessExpr::Dot(Expr::Identifier(name)), rest @ ..]) => {
-                (self.column(&[ast::Ident::with_quote('"', table), name.clone()])?, rest)
+                let parts =
+                    table.into_iter().map(|part| ast::Ident::with_quote('"', part)).chain([name.clone()]);
+                (self.column(&parts.collect_vec())?, rest)
             }
             _ if let Some(value) = self.first_of_array_agg(root, chain)? => (value, &chain[1..]),
             _ => (self.value(root)?, chain),
@@ -107,10 +122,7 @@ impl Binder<'_> {
                 ast::AccessExpr::Subscript(ast::Subscript::Index { index }) => {
                     scalar_call("array_element", vec![value, self.subscript(index)?])?
                 }
-                ast::AccessExpr::Dot(Expr::Identifier(field)) => {
-                    let name = typing::member_name(&value.data_type, identifier(field))?;
-                    scalar_call("get_field", vec![value, scalar::text(name)])?
-                }
+                ast::AccessExpr::Dot(Expr::Identifier(field)) => typing::member(value, &identifier(field))?,
                 ast::AccessExpr::Subscript(ast::Subscript::Slice {
                     lower_bound,
                     upper_bound,
@@ -139,19 +151,18 @@ impl Binder<'_> {
 
     fn unary(&mut self, operator: &ast::UnaryOperator, operand: &Expr) -> Result<Expression> {
         use ast::UnaryOperator::*;
-        match (operator, operand) {
-            (Minus, Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. })) => {
-                literals::number(&format!("-{digits}"))
-            }
-            (Minus, _) => operators::negate(self.value(operand)?),
-            (Plus, _) => self.value(operand),
-            (Not, _) => self.condition(operand, "NOT").map(scalar::not),
-            (BitwiseNot, _) => {
-                operators::binary(self.value(operand)?, BinaryOperator::BitwiseXor, literals::number("-1")?)
-            }
-            (PGAbs, _) => scalar_call("abs", vec![self.value(operand)?]),
-            (PGSquareRoot, _) => scalar_call("sqrt", vec![self.value(operand)?]),
-            (PGCubeRoot, _) => scalar_call("cbrt", vec![self.value(operand)?]),
+        match operator {
+            Minus => operators::negate(self.value(operand)?),
+            Plus => operators::plus(self.value(operand)?),
+            Not => self.condition(operand, "NOT").map(scalar::not),
+            BitwiseNot => operators::binary(
+                self.value(operand)?,
+                BinaryOperator::BitwiseXor,
+                Expression::literal(ScalarValue::Int16(Some(-1))),
+            ),
+            PGAbs => scalar_call("abs", vec![self.value(operand)?]),
+            PGSquareRoot => scalar_call("sqrt", vec![self.value(operand)?]),
+            PGCubeRoot => scalar_call("cbrt", vec![self.value(operand)?]),
             _ => Err(unsupported(format!("operator {operator}"))),
         }
     }
@@ -175,8 +186,17 @@ impl Binder<'_> {
         if let Some(matching) = Matching::of(operator) {
             return self.matches(left, matching, right);
         }
+        let has_parameter = [left, right].into_iter().any(|side| {
+            matches!(side, Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(_), .. }))
+        });
         let (left, right) = (self.value(left)?, self.value(right)?);
         match operator {
+            // A parameter that is text is an element of the array, whatever it looks like.
+            Sql::StringConcat
+                if has_parameter && (left.data_type.is_nested() || right.data_type.is_nested()) =>
+            {
+                operators::binary(typing::settled(left), BinaryOperator::Concatenate, typing::settled(right))
+            }
             Sql::PGExp => scalar_call("power", vec![left, right]),
             Sql::Custom(symbol) => match symbol.as_str() {
                 "^@" => scalar_call("starts_with", vec![left, right]),
@@ -249,7 +269,8 @@ impl Binder<'_> {
         if self.level().lists.len() > lists && (taken.is_some() || !passed.is_empty()) {
             return Err(unsupported("a set-returning function in a branch of CASE or COALESCE"));
         }
-        self.level().pending.guard(first, || {
+        let (tree, pending) = self.tree_and_pending();
+        pending.guard(&mut tree.columns, first, || {
             let exits = passed.iter().flat_map(|condition| [condition.clone(), scalar::boolean(false)]);
             let operands = exits.chain([taken.cloned().unwrap_or(scalar::boolean(true))]).collect();
             Expression { kind: ExpressionKind::Case, operands, data_type: DataType::Boolean }

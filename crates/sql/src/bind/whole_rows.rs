@@ -26,7 +26,7 @@ impl Binder<'_> {
                 Expr::Identifier(name) => _ = self.bare_names.insert(identifier(name)),
                 Expr::QualifiedWildcard(table, _) => self.starred_names.extend(name_parts(table).pop()),
                 Expr::Function(ast::Function { args: FunctionArguments::List(list), .. }) => {
-                    self.starred_names.extend(starred_table(&list.args))
+                    self.starred_names.extend(starred_table(&list.args).and_then(|mut table| table.pop()))
                 }
                 _ => {}
             }
@@ -48,25 +48,24 @@ impl Binder<'_> {
     }
 
     /// The table whose row `syntax` stands for, if any. A column of the same name comes first.
-    pub(super) fn table_named_by(&self, syntax: &Expr) -> Option<String> {
+    pub(super) fn table_named_by(&self, syntax: &Expr) -> Option<Vec<String>> {
         let is_column = |name: &String| {
             self.levels.iter().flat_map(|level| &level.fields).any(|field| field.name == *name)
         };
         match syntax {
             Expr::Nested(inner) => self.table_named_by(inner),
-            Expr::QualifiedWildcard(table, _) => name_parts(table).pop(),
-            Expr::Identifier(name) => {
-                Some(identifier(name)).filter(|name| self.fields_of(name).is_ok() && !is_column(name))
-            }
+            Expr::QualifiedWildcard(table, _) => Some(name_parts(table)),
+            Expr::Identifier(name) => Some(vec![identifier(name)])
+                .filter(|name| self.fields_of(name).is_ok() && !is_column(&name[0])),
             _ => None,
         }
     }
 
-    pub(super) fn values_of(&self, table: &str) -> Result<Vec<Expression>> {
+    pub(super) fn values_of(&self, table: &[String]) -> Result<Vec<Expression>> {
         Ok(self.fields_of(table)?.map(|field| field.value.clone()).collect())
     }
 
-    pub(super) fn whole_row(&self, table: &str) -> Result<Expression> {
+    pub(super) fn whole_row(&self, table: &[String]) -> Result<Expression> {
         let row = scalar_call("struct", self.values_of(table)?)?;
         let absent = scalar::null(&row.data_type);
         Ok(scalar::when(self.presence(table)?, row, absent))
@@ -80,7 +79,7 @@ impl Binder<'_> {
         }
     }
 
-    fn presence(&self, table: &str) -> Result<Expression> {
+    fn presence(&self, table: &[String]) -> Result<Expression> {
         let presence = self.fields_of(table)?.find_map(|field| field.presence);
         Ok(self.tree.columns.value(presence.ok_or_else(|| unsupported("the alias of USING as a value"))?))
     }
@@ -98,9 +97,9 @@ impl Binder<'_> {
 }
 
 /// The table, if the only argument is `t.*`.
-pub fn starred_table(arguments: &[FunctionArg]) -> Option<String> {
+pub fn starred_table(arguments: &[FunctionArg]) -> Option<Vec<String>> {
     match arguments {
-        [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table))] => name_parts(table).pop(),
+        [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table))] => Some(name_parts(table)),
         _ => None,
     }
 }

@@ -9,6 +9,7 @@ use datafusion_common::ScalarValue;
 use itertools::Itertools;
 use sqlparser::ast::{self, WindowFrameBound};
 
+use super::aggregates::if_passed;
 use super::calls::{Call, not_allowed};
 use super::scope::{Clause, Level};
 use super::select::Direction;
@@ -84,7 +85,14 @@ impl Binder<'_> {
                 !call.order.is_empty() || !call.within_group.is_empty(),
                 "an ordered aggregate as a window function",
             )])?;
-            WindowFunction::Aggregate(self.aggregate_call(call)?)
+            let mut aggregate = self.aggregate_call(call)?;
+            refuse([(!aggregate.order.is_empty(), "an ordered aggregate as a window function")])?;
+            aggregate.arguments = aggregate
+                .arguments
+                .into_iter()
+                .map(|value| if_passed(value, aggregate.filter.as_ref()))
+                .collect();
+            WindowFunction::Aggregate(aggregate)
         } else {
             call.check_is_plain()?;
             let arguments = self.values(call.arguments.iter().copied())?;
@@ -92,8 +100,10 @@ impl Binder<'_> {
         };
         let partition = self.values(partition_keys(specification))?;
         let exclusion = exclusion_of(specification);
-        let order = specification.order_by.iter().map(|key| Ok((self.value(&key.expr)?, Direction::of(key))));
-        let mut order = order.collect::<Result<Vec<_>>>()?;
+        let mut order = Vec::new();
+        for key in &specification.order_by {
+            order.extend(Direction::of(key).keys(self.value(&key.expr)?));
+        }
         let frame = match &specification.window_frame {
             None => DEFAULT_FRAME,
             Some(frame) => Frame { exclusion, ..self.frame(frame, &mut order)? },
@@ -161,6 +171,7 @@ impl Binder<'_> {
             if key.data_type == DataType::Date32 {
                 *key = scalar::cast(key.clone(), &typing::TIMESTAMP);
             }
+            *key = typing::zone::local(key.clone());
         } else {
             refuse([(
                 !key.data_type.is_numeric(),

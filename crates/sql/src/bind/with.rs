@@ -152,12 +152,14 @@ impl Binder<'_> {
         if !is_recursive || rows.columns.len() != types.len() {
             return Ok(Named { output: self.unite(vec![seed, rows], all)?, names });
         }
-        let widened = types
-            .iter()
-            .zip(self.tree.columns.types_of(&rows.columns))
-            .map(|(seed, step)| room_to_grow(seed, &step));
-        let widened: Vec<_> = widened.collect();
-        if widened != types {
+        // Widening one column may widen another that is computed from it. Each pass counts towards the limit on clauses.
+        loop {
+            let stepped = self.tree.columns.types_of(&rows.columns);
+            let widened =
+                types.iter().zip(&stepped).map(|(seed, step)| room_to_grow(seed, step)).collect_vec();
+            if widened == types {
+                break;
+            }
             types = widened;
             rows = self.step(alias, &names, &types, step)?.0;
         }
@@ -223,6 +225,9 @@ fn room_to_grow(seed: &DataType, step: &DataType) -> DataType {
             if typing::digits(seed).is_some_and(|(_, seed_scale)| seed_scale == scale) =>
         {
             DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale)
+        }
+        Some(DataType::Decimal128(..)) if typing::digits(seed).is_some_and(|(_, scale)| scale > 16) => {
+            seed.clone()
         }
         Some(DataType::Decimal128(..)) => NUMERIC,
         common => common.unwrap_or_else(|| seed.clone()),

@@ -104,7 +104,12 @@ fn hoist(node: &mut Node, outer: &ColumnSet, found: &mut Vec<Expression>) {
 /// An aggregate without keys has a row even for the left rows that match nothing.
 fn join_totals(left: Node, mut totals: Node, tree: &mut Tree) -> Result<Node> {
     let mut domain = Domain::new(left, &mut totals, tree);
-    let (groups, defaults) = domain.carry_totals(totals)?;
+    let (mut groups, defaults) = domain.carry_totals(totals)?;
+    if let Operator::Aggregate { keys, .. } = &mut groups.node.operator {
+        let arrays =
+            domain.outer.iter().zip(&groups.columns).filter(|(outer, _)| domain.digested.contains(outer));
+        arrays.for_each(|(_, carried)| keys.retain(|key| key != carried));
+    }
     let conditions = domain.matches(&groups);
     Ok(domain.left.join(JoinKind::Left, groups.node, conditions).map(defaults))
 }
@@ -136,6 +141,8 @@ struct Domain<'a> {
     left: Node,
     /// The columns of `left` that the right side reads.
     outer: Vec<Column>,
+    /// The arrays among them whose digests are among them too, and serve as keys in their place.
+    digested: ColumnSet,
     /// Inside the step of a recursion that is itself being carried.
     is_in_step: bool,
     tree: &'a mut Tree,
@@ -158,8 +165,11 @@ impl<'a> Domain<'a> {
             }
         });
         outer_rows::spell_out_variants(&mut left, right, &mut tree.columns);
-        let outer = right.free().intersection(&left.defined()).copied().collect();
-        Self { left, outer, is_in_step: false, tree }
+        let mut outer: Vec<_> = right.free().intersection(&left.defined()).copied().collect();
+        let (digested, digests): (ColumnSet, Vec<_>) =
+            outer_rows::digest_arrays(&mut left, right, &outer, &mut tree.columns).into_iter().unzip();
+        outer.extend(digests);
+        Self { left, outer, digested, is_in_step: false, tree }
     }
 
     fn columns(&mut self) -> &mut Columns {
@@ -167,7 +177,10 @@ impl<'a> Domain<'a> {
     }
 
     fn matches(&self, carried: &Output) -> Vec<Expression> {
-        self.pairwise(&self.outer, &carried.columns)
+        let pairs = self.outer.iter().copied().zip(carried.columns.iter().copied());
+        let (outer, carried): (Vec<_>, Vec<_>) =
+            pairs.filter(|(outer, _)| !self.digested.contains(outer)).unzip();
+        self.pairwise(&outer, &carried)
     }
 
     fn pairwise(&self, left: &[Column], right: &[Column]) -> Vec<Expression> {

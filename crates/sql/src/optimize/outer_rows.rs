@@ -9,7 +9,7 @@ use crossdock_protocol::Result;
 use itertools::Itertools;
 
 use super::decorrelate::{is_dependent, origin};
-use crate::tree::{Column, ColumnSet, Columns, Node, Scalar, scalar};
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, scalar};
 use crate::typing::{INTERVAL, TEXT, calls};
 
 /// Gives each outer row its own draws of the volatile functions in a correlated subquery.
@@ -92,4 +92,25 @@ fn replace(value: &mut Expression, column: Column, spelled: &Expression, is_comp
         _ => false,
     };
     value.operands.iter_mut().for_each(|operand| replace(operand, column, spelled, is_compared));
+}
+
+/// Gives `left` a digest of each array that `right` unnests, and returns the arrays with their digests. As a key,
+/// an array would be copied for each of its own elements.
+pub fn digest_arrays(
+    left: &mut Node,
+    right: &Node,
+    outer: &[Column],
+    columns: &mut Columns,
+) -> Vec<(Column, Column)> {
+    let unnests = right.nodes().filter(|node| matches!(node.operator, Operator::Unnest(_)));
+    let unnested: ColumnSet = unnests.flat_map(|node| node.operator.reads()).collect();
+    let mut digests = Vec::new();
+    for &array in outer.iter().filter(|column| unnested.contains(column)) {
+        if matches!(columns.type_of(array), DataType::List(element) if !element.data_type().is_nested()) {
+            let text = scalar::cast(columns.value(array), &TEXT);
+            let digest = scalar::call("sha256", vec![text], DataType::BinaryView);
+            digests.push((array, columns.compute(origin(left, &[array].into()), [digest])[0]));
+        }
+    }
+    digests
 }

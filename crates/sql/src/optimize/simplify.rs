@@ -158,8 +158,10 @@ fn widened(expression: &Expression) -> Option<&Expression> {
     let ExpressionKind::Cast { .. } = expression.kind else { return None };
     let operand = &expression.operands[0];
     let is_exact = match (&operand.data_type, &expression.data_type) {
-        (DataType::Date32, DataType::Timestamp(..)) | (DataType::Timestamp(..), DataType::Timestamp(..)) => {
-            true
+        (DataType::Timestamp(_, Some(_)), DataType::Timestamp(_, Some(_))) => true,
+        // In other zones, an hour is skipped and another repeated each year.
+        (DataType::Date32 | DataType::Timestamp(..), DataType::Timestamp(..)) => {
+            is_utc(&operand.data_type) && is_utc(&expression.data_type)
         }
         (from, to) if from.is_signed_integer() && to.is_signed_integer() => {
             from.primitive_width() < to.primitive_width()
@@ -172,6 +174,10 @@ fn widened(expression: &Expression) -> Option<&Expression> {
         _ => false,
     };
     is_exact.then_some(operand)
+}
+
+fn is_utc(data_type: &DataType) -> bool {
+    !matches!(data_type, DataType::Timestamp(_, Some(zone)) if &**zone != "UTC")
 }
 
 /// A constant in another type, if that has exactly the same value.
@@ -208,7 +214,15 @@ fn compare_day(left: &Expression, operator: BinaryOperator, right: &Expression) 
             &Expression::literal(ScalarValue::Date32(day.checked_add(days_later))),
             &moment.data_type,
         )?;
-        Some(Expression::predicate(moment.clone(), operator, midnight)).filter(|_| *day < i32::MAX)
+        // Where midnight comes twice, the day has begun before the one that a cast gives.
+        let &ScalarValue::TimestampMicrosecond(Some(instant), ref zone) = midnight.as_literal()? else {
+            return None;
+        };
+        let just_before =
+            Expression::literal(ScalarValue::TimestampMicrosecond(instant.checked_sub(1), zone.clone()));
+        let day_before = ScalarValue::Date32(day.checked_add(days_later - 1));
+        let is_start = fold(&scalar::cast(just_before, &DataType::Date32)).as_literal() == Some(&day_before);
+        (is_start && *day < i32::MAX).then(|| compare(moment.clone(), operator, midnight))
     };
     match operator {
         Less | GreaterOrEqual => bound(operator, 0),

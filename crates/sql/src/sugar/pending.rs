@@ -3,9 +3,11 @@
 //! A subquery in a select list belongs below the aggregation if an aggregate reads it, and above
 //! it otherwise. That is known only once the whole clause has been read.
 
-use crossdock_plan::{Expression, JoinKind, Side};
+use arrow::datatypes::DataType;
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind, Side};
 
 use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, scalar};
+use crate::typing::{TEXT, literals};
 
 #[derive(Default)]
 pub struct Pending {
@@ -54,7 +56,8 @@ impl Pending {
 
     /// The steps from `first` on are in a branch that a row takes only if `is_reached`. No other
     /// row may fail in them, by its values or for having too many matches.
-    pub fn guard(&mut self, first: usize, is_reached: impl Fn() -> Expression) {
+    pub fn guard(&mut self, columns: &mut Columns, first: usize, is_reached: impl Fn() -> Expression) {
+        let mut flag = None;
         for step in &mut self.steps[first..] {
             let is_reached = is_reached();
             if is_reached.is_volatile() || !step.defined().is_disjoint(&self.unconditional) {
@@ -64,10 +67,32 @@ impl Pending {
             step.for_each_operator(&mut |operator| {
                 operator.expressions_mut().into_iter().for_each(|value| spare(value, &outer, &is_reached));
             });
+            // Reading the flag makes an uncorrelated subquery run once for each of its values, so it is kept for the likely failures.
+            if !is_reached.reads_nothing()
+                && !step
+                    .nodes()
+                    .any(|node| node.operator.expressions().into_iter().any(Expression::is_volatile))
+            {
+                step.inputs.iter_mut().for_each(|rows| {
+                    rows.for_each_operator(&mut |operator| {
+                        for value in operator.expressions_mut() {
+                            spare_uncorrelated(value, &outer, &mut || {
+                                let (column, _) = flag.get_or_insert_with(|| {
+                                    (columns.add(DataType::Boolean), is_reached.clone())
+                                });
+                                Expression::column(column.0, DataType::Boolean)
+                            });
+                        }
+                    })
+                });
+            }
             if let Operator::Join { kind: JoinKind::Single, conditions, .. } = &mut step.operator {
                 *conditions =
                     vec![scalar::when(is_reached, scalar::all(conditions.drain(..)), scalar::boolean(false))];
             }
+        }
+        if let Some(flag) = flag {
+            self.steps.insert(first, Node { operator: Operator::Map(vec![flag]), inputs: Vec::new() });
         }
     }
 
@@ -92,6 +117,16 @@ impl Pending {
 
     pub fn defined(&self) -> ColumnSet {
         self.steps.iter().flat_map(Node::defined).collect()
+    }
+
+    /// `columns`, and those of the steps that read them.
+    pub fn with_dependents(&self, mut columns: ColumnSet) -> ColumnSet {
+        for step in &self.steps {
+            if !step.free().is_disjoint(&columns) {
+                columns.extend(step.defined());
+            }
+        }
+        columns
     }
 
     pub fn for_each_operator(&mut self, visit: &mut impl FnMut(&mut Operator)) {
@@ -137,7 +172,7 @@ impl Pending {
     /// Each subquery sees only the rows that have passed the conditions before it.
     pub fn filter(&mut self, input: Node, condition: Expression) -> Node {
         let waiting = self.defined();
-        let conditions = condition.into_terms(crossdock_plan::BinaryOperator::And).into_iter();
+        let conditions = condition.into_terms(BinaryOperator::And).into_iter();
         let (later, plain): (Vec<_>, Vec<_>) =
             conditions.partition(|condition| condition.reads_some_of(&waiting));
         later.into_iter().fold(input.filter(plain), |input, condition| {
@@ -152,6 +187,28 @@ fn spare(value: &mut Expression, outer: &ColumnSet, is_reached: &Expression) {
         value.operands.iter_mut().for_each(|operand| spare(operand, outer, is_reached));
     } else if value.reads_some_of(outer) {
         *value = scalar::when(is_reached.clone(), value.clone(), scalar::null(&value.data_type));
+    }
+}
+
+/// The same for a division or a cast from text that reads none of `outer`, which `spare` has left alone.
+fn spare_uncorrelated(
+    value: &mut Expression,
+    outer: &ColumnSet,
+    is_reached: &mut impl FnMut() -> Expression,
+) {
+    let is_risky = match value.kind {
+        ExpressionKind::Binary(BinaryOperator::Divide | BinaryOperator::Remainder) => {
+            literals::magnitude(&value.operands[1]).is_none_or(|divisor| divisor == 0.0)
+        }
+        ExpressionKind::Cast { null_on_failure: false } => {
+            value.operands[0].data_type == TEXT && value.data_type != TEXT
+        }
+        _ => false,
+    };
+    if is_risky && !value.reads_some_of(outer) {
+        *value = scalar::when(is_reached(), value.clone(), scalar::null(&value.data_type));
+    } else if !is_risky {
+        value.operands.iter_mut().for_each(|operand| spare_uncorrelated(operand, outer, is_reached));
     }
 }
 

@@ -231,13 +231,23 @@ pub fn any_element(
     let DataType::List(element) = &list.data_type else {
         unreachable!("the caller has checked that this is a list")
     };
+    // Unlike `IN`, the operator takes a `real` and an exact number as doubles.
+    let types = [&value.data_type, element.data_type()];
+    let is_mixed =
+        types.contains(&&DataType::Float32) && types.iter().any(|side| typing::digits(side).is_some());
+    let value = if is_mixed { scalar::cast(value, &DataType::Float64) } else { value };
     let is_spelled_out =
         matches!(&list.kind, ExpressionKind::Call { function, .. } if function == "make_array");
     let elements =
         typing::arrays::constant_elements(&list)?.or_else(|| is_spelled_out.then(|| list.operands.clone()));
     if let Some(elements) = elements {
         let value = pending.once(&mut tree.columns, value);
-        if operator == BinaryOperator::Equal && !elements.is_empty() {
+        // The value is still read, so that a subquery in it is placed with the clause that it stands in.
+        if elements.is_empty() {
+            return Ok(scalar::all([scalar::boolean(false), scalar::is_null(value)]));
+        }
+        let elements: Vec<_> = elements.into_iter().map(typing::settled).collect();
+        if operator == BinaryOperator::Equal {
             return operators::in_list([vec![value], elements].concat());
         }
         let comparisons =

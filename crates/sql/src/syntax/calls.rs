@@ -118,7 +118,7 @@ impl Grammar {
     }
 
     fn substring(&mut self) -> Result<(&'static str, Vec<Expr>)> {
-        let text = self.operand(Precedence::Predicate)?;
+        let text = self.expression()?;
         if let Some(pattern) = self.after("similar", |grammar| grammar.operand(Precedence::Predicate))? {
             self.expect("escape")?;
             return Ok(("substring", vec![text, pattern, self.expression()?]));

@@ -10,9 +10,9 @@ use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 
-use super::keywords;
 use super::lexer::SYMBOLS;
 use crate::limits::too_deep;
+use crossdock_expression::keywords;
 
 /// Brackets, subqueries and joins inside each other.
 pub const MAX_NESTING: usize = 200;

@@ -7,7 +7,6 @@
 mod calls;
 mod changes;
 mod grammar;
-mod keywords;
 mod lexer;
 mod modifiers;
 mod operators;
@@ -161,6 +160,11 @@ fn parse_tokens(source: Arc<str>, tokens: Vec<TokenWithSpan>) -> Result<Vec<Stat
         let end = offsets.advance_to(grammar.span().start);
         statements.push(Statement { kind, source: source.clone(), text: start..end });
     }
+}
+
+/// Brackets around a value change nothing about it.
+pub(crate) fn unbracketed(value: &ast::Expr) -> &ast::Expr {
+    if let ast::Expr::Nested(inner) = value { unbracketed(inner) } else { value }
 }
 
 /// A location as a count of characters from 1. Line 0 means that the place is not known.

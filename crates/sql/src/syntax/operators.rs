@@ -7,6 +7,7 @@ use sqlparser::tokenizer::Token;
 use super::calls::call;
 use super::grammar::{Grammar, spelling};
 use super::modifiers::Modifier;
+use super::unbracketed;
 
 /// From the loosest to the tightest.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -30,7 +31,7 @@ pub enum Precedence {
     Cast,
 }
 
-const PREDICATES: &str = "between in like ilike similar";
+const PREDICATES: &str = "between in like ilike";
 
 impl Grammar {
     pub fn expression(&mut self) -> Result<Expr> {
@@ -49,6 +50,7 @@ impl Grammar {
     }
 
     fn prefixed(&mut self) -> Result<Expr> {
+        let span = self.span();
         let (op, precedence) = match self.peek(0) {
             Token::Minus => (UnaryOperator::Minus, Precedence::Sign),
             Token::Plus => (UnaryOperator::Plus, Precedence::Sign),
@@ -64,7 +66,15 @@ impl Grammar {
             _ => return self.primary(),
         };
         self.advance();
-        Ok(Expr::UnaryOp { op, expr: Box::new(self.operand(precedence)?) })
+        let operand = self.operand(precedence)?;
+        // The sign is part of a number, so `-2147483648` is an integer, and `ORDER BY -1` names a position.
+        if let (UnaryOperator::Minus, Expr::Value(literal)) = (op, unbracketed(&operand))
+            && let Value::Number(digits, _) = &literal.value
+        {
+            let negated = digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), str::to_owned);
+            return Ok(Expr::Value(Value::Number(negated, false).with_span(span)));
+        }
+        Ok(Expr::UnaryOp { op, expr: Box::new(operand) })
     }
 
     fn next_precedence(&self) -> Option<Precedence> {
@@ -83,6 +93,7 @@ impl Grammar {
             Token::Word(_) if self.at_one_of(usize::from(self.at("not")), PREDICATES) => {
                 Precedence::Predicate
             }
+            Token::Word(_) if self.at("similar to") || self.at("not similar") => Precedence::Predicate,
             Token::Word(_) if self.at("operator (") => Precedence::Other,
             Token::Word(_) if self.at("at time zone") => Precedence::TimeZone,
             Token::Word(_) if self.at("collate") => Precedence::Collate,

@@ -10,8 +10,8 @@ use sqlparser::tokenizer::Token;
 
 use super::calls::function;
 use super::grammar::{Grammar, spelling};
-use super::keywords;
 use super::operators::Precedence;
+use crossdock_expression::keywords;
 
 const SESSION_VALUES: &str = "current_catalog current_date current_role current_schema current_time \
     current_timestamp current_user localtime localtimestamp session_user user";

@@ -6,9 +6,9 @@ use sqlparser::ast::{self, Expr, Ident, Query, Select, SelectItem, SetExpr, SetO
 use sqlparser::tokenizer::Token;
 
 use super::grammar::{Grammar, MAX_NESTING, spelling};
-use super::keywords;
 use super::modifiers::Modifier;
 use super::operators::Precedence;
+use crossdock_expression::keywords;
 
 /// What can follow a query in brackets, if the brackets around both hold a query too.
 const AFTER_A_QUERY: &str = ") union intersect except order limit offset fetch for";

@@ -90,6 +90,65 @@ impl Grammar {
     }
 
     pub fn table(&mut self) -> Result<TableFactor> {
+        let table = self.primary_table()?;
+        match self.at_pivot() {
+            true if self.eat("pivot") => self.pivot(Box::new(table)),
+            true => self.unpivot(Box::new(table)),
+            false => Ok(table),
+        }
+    }
+
+    /// `pivot (a, b)` is still an alias with names for its columns.
+    fn at_pivot(&self) -> bool {
+        self.at("pivot (") && self.at_offset(3, "(")
+            || self.at("unpivot (") && self.at_offset(3, "for")
+            || self.at("unpivot") && self.at_offset(2, "nulls")
+    }
+
+    /// `PIVOT (aggregate, .. FOR column IN (value, ..))`, as in Spark, Snowflake and DuckDB.
+    fn pivot(&mut self, table: Box<TableFactor>) -> Result<TableFactor> {
+        self.expect("(")?;
+        let aggregate_functions = self.list(Self::labelled)?;
+        self.expect("for")?;
+        let value_column = vec![self.operand(Precedence::Predicate)?];
+        self.expect("in")?;
+        let value_source = ast::PivotValueSource::List(self.bracketed_list(Self::labelled)?);
+        self.expect(")")?;
+        let alias = self.table_alias()?;
+        Ok(TableFactor::Pivot {
+            table,
+            aggregate_functions,
+            value_column,
+            value_source,
+            default_on_null: None,
+            alias,
+        })
+    }
+
+    /// `UNPIVOT (value FOR name IN (column, ..))`.
+    fn unpivot(&mut self, table: Box<TableFactor>) -> Result<TableFactor> {
+        self.expect("unpivot")?;
+        let null_inclusion = self.choose([
+            ("include nulls", ast::NullInclusion::IncludeNulls),
+            ("exclude nulls", ast::NullInclusion::ExcludeNulls),
+        ]);
+        self.expect("(")?;
+        let value = Expr::Identifier(self.name()?);
+        self.expect("for")?;
+        let name = self.name()?;
+        self.expect("in")?;
+        let columns = self.bracketed_list(Self::labelled)?;
+        self.expect(")")?;
+        Ok(TableFactor::Unpivot { table, value, name, columns, null_inclusion, alias: self.table_alias()? })
+    }
+
+    fn labelled(&mut self) -> Result<ast::ExprWithAlias> {
+        let expr = self.expression()?;
+        let has_alias = self.eat("as") || self.at_name(0);
+        Ok(ast::ExprWithAlias { expr, alias: has_alias.then(|| self.name_or_string()).transpose()? })
+    }
+
+    fn primary_table(&mut self) -> Result<TableFactor> {
         let lateral = self.eat("lateral");
         self.refuse("rows from", "ROWS FROM")?;
         if self.at_subquery(0) {
@@ -166,7 +225,8 @@ impl Grammar {
             return self.alias(true).map(Some);
         }
         let is_last = self.at_end(1) || self.at_one_of(1, AFTER_AN_ALIAS) || self.at_one_of(1, STARTS_A_JOIN);
-        let is_clause = self.at_join() || self.at_one_of(0, "qualify match_condition set") && !is_last;
+        let is_clause =
+            self.at_join() || self.at_pivot() || self.at_one_of(0, "qualify match_condition set") && !is_last;
         (self.at_name(0) && !is_clause).then(|| self.alias(false)).transpose()
     }
 

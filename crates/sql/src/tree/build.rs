@@ -8,7 +8,7 @@ use crossdock_plan::{
 };
 use itertools::Itertools;
 
-use super::{Column, Columns, Node, Operator, Output, Scalar, Source};
+use super::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source};
 
 impl Node {
     /// Rows with no columns.
@@ -107,6 +107,22 @@ impl Columns {
         };
         let columns = values.into_iter().map(&mut column_for).collect();
         *node = node.take().map(added);
+        columns
+    }
+
+    /// Replaces each column that repeats an earlier one by a copy, which is added to `node`.
+    pub fn separate(&mut self, node: &mut Node, mut columns: Vec<Column>) -> Vec<Column> {
+        let mut seen = ColumnSet::new();
+        let mut copies = Vec::new();
+        for column in &mut columns {
+            let is_new = seen.insert(*column);
+            if !is_new {
+                let original = self.value(*column);
+                *column = self.add_like(*column);
+                copies.push((*column, original));
+            }
+        }
+        *node = node.take().map(copies);
         columns
     }
 

@@ -1,7 +1,7 @@
 //! The types of array functions, whose arrays and elements must agree.
 
 use arrow::datatypes::DataType;
-use crossdock_plan::Expression;
+use crossdock_plan::{BinaryOperator, Expression};
 use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
 
@@ -39,11 +39,10 @@ pub fn constant_elements(list: &Expression) -> Result<Option<Vec<Expression>>> {
 
 /// `left || right`, of which one is an array. The other may be one of its elements.
 pub fn concatenate(left: Expression, right: Expression) -> Result<Expression> {
-    let most = dimensions(&left.data_type).max(dimensions(&right.data_type));
     let as_array = |side: Expression| {
         let is_spelled =
             side.data_type == DataType::Null || untyped_text(&side).is_some_and(|text| text.starts_with('{'));
-        if is_spelled || dimensions(&side.data_type) == most {
+        if is_spelled || dimensions(&side.data_type) > 0 {
             Ok(side)
         } else {
             scalar_call("make_array", vec![side])
@@ -62,7 +61,7 @@ pub fn resolve(name: &str, mut arguments: Vec<Expression>) -> Result<(&str, Vec<
             // An array of one dimension less is one more element.
             let most = dimensions(&left.data_type).max(dimensions(&right.data_type));
             let raised = |list: Expression| match dimensions(&list.data_type) {
-                count @ 1.. if count + 1 == most => alone(list),
+                count @ 1.. if count + 1 == most => as_element(list),
                 _ => Ok(list),
             };
             arguments = arrays(arguments.into_iter().map(raised).collect::<Result<_>>()?)?
@@ -97,6 +96,15 @@ pub fn resolve(name: &str, mut arguments: Vec<Expression>) -> Result<(&str, Vec<
     Ok((name, arguments))
 }
 
+/// An array of one more dimension that holds `list`. An empty or null array adds nothing to another.
+fn as_element(list: Expression) -> Result<Expression> {
+    let length = scalar_call("cardinality", vec![list.clone()])?;
+    let has_elements = super::operators::binary(length, BinaryOperator::Greater, scalar::bigint(0))?;
+    let outer = scalar_call("make_array", vec![list])?;
+    let nothing = scalar::null(&outer.data_type);
+    Ok(scalar::when(has_elements, outer, nothing))
+}
+
 fn arrays(mut lists: Vec<Expression>) -> Result<Vec<Expression>> {
     if lists.iter().all(is_untyped) {
         lists[0] = convert(lists[0].clone(), &list_of(TEXT))?;
@@ -106,8 +114,14 @@ fn arrays(mut lists: Vec<Expression>) -> Result<Vec<Expression>> {
 
 /// Gives an array's elements, and the values that follow it, one type.
 fn with_elements(mut arguments: Vec<Expression>) -> Result<Vec<Expression>> {
+    if arguments[1..].iter().any(|value| value.data_type.is_decimal()) {
+        super::literals::read_as_numbers(&mut arguments[0])?;
+    }
     let element = scalar::null(&element_type(&arguments[0]));
     let list = std::mem::replace(&mut arguments[0], element);
+    if arguments.iter().all(|value| value.data_type.is_null()) {
+        arguments[0] = scalar::null(&TEXT);
+    }
     let mut arguments = unify(arguments, "ARRAY")?;
     arguments[0] = convert(list, &list_of(arguments[0].data_type.clone()))?;
     Ok(arguments)

@@ -1,18 +1,15 @@
 //! The types of calls, from the signatures in the function registry.
 
-use std::sync::Arc;
-
-use arrow::datatypes::{DataType, Field, FieldRef};
-use crossdock_expression::{canonical_type, fold, functions};
+use arrow::datatypes::DataType;
+use crossdock_expression::{Function, fold, functions};
 use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, WindowFunction, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use datafusion_expr::type_coercion::functions::{UDFCoercionExt, fields_with_udf};
-use datafusion_expr::{ReturnFieldArgs, Volatility};
 use itertools::Itertools;
 
 use super::missing::{is_missing, is_missing_form};
 use super::{
-    INTERVAL, TEXT, TIME, arrays, convert, digits, is_row, is_untyped, operators, timestamp_with_zone, unify,
+    INTERVAL, TIME, TIMESTAMP, arrays, convert, digits, is_row, is_untyped, literals, operators, suggest,
+    timestamp_with_zone, unify, untyped_text, zone,
 };
 use crate::tree::scalar;
 
@@ -37,24 +34,33 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
             };
             return Ok(scalar::when(is_same, scalar::null(&value.data_type), value));
         }
-        ("greatest" | "least", _) => unify(arguments, &name.to_uppercase())?,
-        ("date_bin", [stride, moment, origin])
-            if is_untyped(origin) && matches!(moment.data_type, DataType::Timestamp(..)) =>
-        {
-            vec![stride.clone(), moment.clone(), convert(origin.clone(), &moment.data_type)?]
+        ("greatest" | "least", [_, ..]) => {
+            let values = unify(arguments, &name.to_uppercase())?;
+            let data_type = values[0].data_type.clone();
+            return Ok(scalar::call(name, values, data_type));
         }
-        ("timezone", [zone, day]) if day.data_type == DataType::Date32 => {
-            vec![zone.clone(), convert(day.clone(), &timestamp_with_zone())?]
+        ("date_bin" | "date_diff" | "datediff", [first, one, other])
+            if !is_untyped(one) || !is_untyped(other) =>
+        {
+            let moments =
+                unify(vec![one.clone(), other.clone()], name).map_err(|_| undefined(name, &arguments))?;
+            [vec![first.clone()], moments].concat()
+        }
+        ("date_part" | "datepart", [field, day]) if day.data_type == DataType::Date32 => {
+            vec![field.clone(), scalar::cast(day.clone(), &TIMESTAMP)]
+        }
+        ("quote_literal" | "quote_nullable", [value]) => vec![convert(value.clone(), &super::TEXT)?],
+        // PostgreSQL can round only a numeric to some digits.
+        ("round" | "trunc", [value, digits]) if is_untyped(value) => {
+            let mut value = value.clone();
+            literals::read_as_number(&mut value)?;
+            vec![
+                if value.data_type.is_null() { convert(value, &super::names::NUMERIC)? } else { value },
+                digits.clone(),
+            ]
         }
         ("date_trunc", [field, moment, zone]) => {
-            let local = scalar_call(
-                "timezone",
-                vec![zone.clone(), convert(moment.clone(), &timestamp_with_zone())?],
-            )?;
-            return scalar_call(
-                "timezone",
-                vec![zone.clone(), scalar_call(name, vec![field.clone(), local])?],
-            );
+            vec![field.clone(), convert(moment.clone(), &timestamp_with_zone())?, zone.clone()]
         }
         ("date_trunc", [field, time]) if time.data_type == TIME => {
             vec![field.clone(), scalar::cast(time.clone(), &INTERVAL)]
@@ -73,24 +79,14 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
         _ => arguments,
     };
     let function = functions().scalar.get(name).ok_or_else(|| undefined(name, &arguments))?;
-    let operands: Vec<_> = coerce(name, function.as_ref(), arguments)?.iter().map(fold).collect();
-    let constants: Vec<_> = operands.iter().map(Expression::as_literal).collect();
-    let field = function.return_field_from_args(ReturnFieldArgs {
-        arg_fields: &fields(&operands),
-        scalar_arguments: &constants,
-    });
-    let data_type = canonical_type(field.map_err(|error| refused(name, &operands, error))?.data_type());
-    let volatile = function.signature().volatility == Volatility::Volatile;
-    Ok(signed(Expression {
-        kind: ExpressionKind::Call { function: function.name().to_owned(), volatile },
-        operands,
-        data_type,
-    }))
-}
-
-/// PostgreSQL has no unsigned types.
-fn signed(value: Expression) -> Expression {
-    if value.data_type.is_unsigned_integer() { scalar::cast(value, &DataType::Int64) } else { value }
+    let (operands, data_type) = resolve(name, function, arguments.into_iter().map(zone::local).collect())?;
+    let kind = ExpressionKind::Call { function: function.name().to_owned(), volatile: function.is_volatile };
+    let call = Expression { kind, operands, data_type: zone::local_type(&data_type) };
+    Ok(if ["power", "exp"].contains(&function.name()) {
+        literals::with_significant_digits(call, || 38)
+    } else {
+        call
+    })
 }
 
 /// Asked before a call's arguments are read, since they may be of types that we lack too.
@@ -115,68 +111,50 @@ pub fn aggregate_call(name: &str, arguments: Vec<Expression>) -> Result<Aggregat
         _ => arguments,
     };
     let function = functions().aggregate.get(name).ok_or_else(|| undefined(name, &arguments))?;
-    let arguments: Vec<_> = coerce(name, function.as_ref(), arguments)?.iter().map(fold).collect();
-    let field =
-        function.return_field(&fields(&arguments)).map_err(|error| refused(name, &arguments, error))?;
-    let data_type = if field.data_type().is_unsigned_integer()
-        && !arguments.iter().any(|value| value.data_type.is_unsigned_integer())
-    {
-        DataType::Int64
-    } else {
-        canonical_type(field.data_type())
-    };
+    let (arguments, data_type) = resolve(name, function, arguments)?;
     Ok(scalar::aggregate(function.name(), arguments, data_type))
 }
 
 pub fn positional_call(name: &str, arguments: &[Expression], ignore_nulls: bool) -> Result<WindowFunction> {
-    let count = |value: &Expression| match value.data_type.is_integer() || is_untyped(value) {
-        true => convert(value.clone(), &DataType::Int64).map(|count| fold(&count)),
-        false => Err(undefined(name, arguments)),
-    };
-    let (arguments, data_type) = match (name, arguments) {
-        ("row_number" | "rank" | "dense_rank", []) => (vec![], DataType::Int64),
-        ("percent_rank" | "cume_dist", []) => (vec![], DataType::Float64),
-        ("ntile", [tiles]) => (vec![count(tiles)?], DataType::Int64),
-        ("lag" | "lead" | "first_value" | "last_value", [value]) => {
-            (vec![value.clone()], value.data_type.clone())
-        }
-        ("lag" | "lead" | "nth_value", [value, offset]) => {
-            (vec![value.clone(), count(offset)?], value.data_type.clone())
-        }
-        ("lag" | "lead", [value, offset, default]) => {
-            let mut values = unify(vec![value.clone(), default.clone()], name)?;
-            let data_type = values[0].data_type.clone();
-            values.insert(1, count(offset)?);
-            (values, data_type)
-        }
-        _ => return Err(undefined(name, arguments)),
-    };
+    let function = functions().window.get(name).ok_or_else(|| undefined(name, arguments))?;
+    let mut arguments = arguments.to_vec();
+    if let ("lag" | "lead", [value, offset, default]) = (name, &arguments[..]) {
+        let offset = offset.clone();
+        arguments = unify(vec![value.clone(), default.clone()], name)?;
+        arguments.insert(1, offset);
+    }
+    let (arguments, data_type) = resolve(name, function, arguments)?;
     Ok(WindowFunction::Positional { function: name.to_owned(), arguments, ignore_nulls, data_type })
 }
 
-fn fields(arguments: &[Expression]) -> Vec<FieldRef> {
-    arguments.iter().map(|argument| Arc::new(Field::new("", argument.data_type.clone(), true))).collect()
-}
-
-fn coerce(name: &str, function: &impl UDFCoercionExt, arguments: Vec<Expression>) -> Result<Vec<Expression>> {
-    if is_missing_form(name, &arguments) {
-        return Err(undefined(name, &arguments));
-    }
-    // A literal or parameter without a type is tried as it is, and then as each likely type.
-    let as_if = |guess: &DataType| {
-        let typed =
-            arguments.iter().map(|value| if is_untyped(value) { scalar::null(guess) } else { value.clone() });
-        fields_with_udf(&fields(&typed.collect::<Vec<_>>()), function).ok()
+/// Chooses an overload, converts the arguments for it, and returns them with the type of the result.
+fn resolve(
+    name: &str,
+    function: &Function,
+    mut arguments: Vec<Expression>,
+) -> Result<(Vec<Expression>, DataType)> {
+    let known_type =
+        |value: &Expression| if is_untyped(value) { DataType::Null } else { value.data_type.clone() };
+    let choose = |arguments: &[Expression]| {
+        let resolved = function.resolve(&arguments.iter().map(known_type).collect_vec());
+        resolved.filter(|_| !is_missing_form(name, arguments)).ok_or_else(|| undefined(name, arguments))
     };
-    let guesses = [TEXT, DataType::Float64, DataType::Int64, DataType::Null];
-    let wanted =
-        fields_with_udf(&fields(&arguments), function).ok().or_else(|| guesses.iter().find_map(as_if));
-    let wanted = wanted.ok_or_else(|| undefined(name, &arguments))?;
-    arguments
-        .into_iter()
-        .zip(wanted)
-        .map(|(argument, field)| convert(argument, &canonical_type(field.data_type())))
-        .collect()
+    let parameters = choose(&arguments)?.parameters;
+    for (argument, parameter) in arguments.iter_mut().zip(parameters) {
+        if parameter.is_decimal() {
+            literals::read_as_number(argument)?;
+        } else if parameter.is_null() && untyped_text(argument).is_some() {
+            *argument = super::settled(argument.clone());
+        }
+    }
+    let resolved = choose(&arguments)?;
+    let convert = |(argument, parameter): (Expression, &DataType)| match argument.data_type == *parameter {
+        true => Ok(fold(&argument)),
+        false => convert(argument, &zone::local_type(parameter)).map(|converted| fold(&converted)),
+    };
+    let arguments: Vec<_> = arguments.into_iter().zip(&resolved.parameters).map(convert).try_collect()?;
+    let data_type = resolved.result(&arguments.iter().map(Expression::as_literal).collect_vec());
+    Ok((arguments, data_type))
 }
 
 pub fn undefined(name: &str, arguments: &[Expression]) -> Error {
@@ -185,10 +163,13 @@ pub fn undefined(name: &str, arguments: &[Expression]) -> Error {
     let may_be_field = matches!(arguments, [value] if is_row(&value.data_type));
     match is_missing(name) || is_missing_form(name, arguments) || may_be_field {
         true => ErrorKind::Unsupported.with(format!("function {name}({types}) is not supported")),
-        false => ErrorKind::UndefinedFunction.with(format!("function {name}({types}) does not exist")),
+        false => {
+            let error = ErrorKind::UndefinedFunction.with(format!("function {name}({types}) does not exist"));
+            let known = || functions().scalar.keys().chain(functions().aggregate.keys()).map(String::as_str);
+            match known().contains(&name) {
+                true => error.with_hint("You might need to add explicit type casts."),
+                false => suggest(error, "function", name, known()),
+            }
+        }
     }
-}
-
-fn refused(name: &str, arguments: &[Expression], reason: datafusion_common::DataFusionError) -> Error {
-    undefined(name, arguments).with_hint(reason.message())
 }

@@ -8,28 +8,34 @@ pub mod literals;
 mod missing;
 pub mod names;
 pub mod operators;
-
-use std::sync::Arc;
+pub mod zone;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, IntervalUnit, TimeUnit};
 use crossdock_expression::{Evaluator, canonical_type};
-use crossdock_plan::{Expression, batch_of, schema_of, type_name};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_plan::{Expression, ExpressionKind, batch_of, schema_of, type_name};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
+use itertools::Itertools;
 
 use crate::tree::{Scalar, scalar};
+pub use zone::timestamp_with_zone;
 
 pub const TEXT: DataType = DataType::Utf8View;
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 pub const TIME: DataType = DataType::Time64(TimeUnit::Microsecond);
 pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 
-pub fn timestamp_with_zone() -> DataType {
-    canonical_type(&DataType::Timestamp(TimeUnit::Microsecond, Some(Arc::from("UTC"))))
-}
-
 pub fn list_of(element: DataType) -> DataType {
     canonical_type(&DataType::new_list(element, true))
+}
+
+pub fn struct_of(members: Vec<(String, DataType)>) -> Result<DataType> {
+    if let Some(name) = members.iter().map(|(name, _)| name).duplicates().next() {
+        return Err(ErrorKind::DuplicateColumn.with(format!("field \"{name}\" specified more than once")));
+    }
+    Ok(DataType::Struct(
+        members.into_iter().map(|(name, data_type)| Field::new(name, data_type, true)).collect(),
+    ))
 }
 
 /// A row value is a struct whose members have only the names that they were given for their places.
@@ -37,15 +43,44 @@ pub fn is_row(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Struct(members) if members.first().is_some_and(|first| first.name() == "c0"))
 }
 
-/// SQL calls a row's first member `f1`. A table's row has lost the names of its columns.
-pub fn member_name(data_type: &DataType, written: String) -> Result<String> {
-    match written.strip_prefix('f').and_then(|number| number.parse::<usize>().ok()?.checked_sub(1)) {
-        _ if !is_row(data_type) => Ok(written),
-        Some(place) => Ok(format!("c{place}")),
+/// Reads one field. SQL calls a row's first field `f1`. A table's row has lost the names of its columns.
+pub fn member(value: Expression, written: &str) -> Result<Expression> {
+    let DataType::Struct(members) = &value.data_type else {
+        let message = format!(
+            "column notation .{written} applied to type {}, which is not a composite type",
+            type_name(&value.data_type)
+        );
+        return Err(ErrorKind::WrongObjectType.with(message));
+    };
+    let name = match written.strip_prefix('f').and_then(|number| number.parse::<usize>().ok()?.checked_sub(1))
+    {
+        _ if !is_row(&value.data_type) => written.to_owned(),
+        Some(place) => format!("c{place}"),
         None => {
-            Err(ErrorKind::Unsupported
-                .with(format!("the field \"{written}\" of a row value is not supported")))
+            return Err(ErrorKind::Unsupported
+                .with(format!("the field \"{written}\" of a row value is not supported")));
         }
+    };
+    if members.find(&name).is_none() {
+        let error = ErrorKind::UndefinedColumn.with(format!("field \"{written}\" does not exist"));
+        return Err(suggest(error, "field", written, members.iter().map(|member| member.name().as_str())));
+    }
+    calls::scalar_call("get_field", vec![value, scalar::text(name)])
+}
+
+/// Adds a hint that names the nearest of `known`, if one is near enough to be what was meant.
+pub fn suggest<'a>(error: Error, what: &str, written: &str, known: impl Iterator<Item = &'a str>) -> Error {
+    let most = (written.len() / 3).min(3);
+    let similar = known.filter(|name| *name != written && name.len().abs_diff(written.len()) <= most);
+    let distances =
+        similar.map(|name| (strsim::osa_distance(&name.to_lowercase(), &written.to_lowercase()), name));
+    match distances.filter(|(distance, _)| *distance <= most).min() {
+        // Loaded files often have capitals in their columns' names, which SQL folds away unless they are quoted.
+        Some((0, name)) => {
+            error.with_hint(format!("There is a {what} \"{name}\". Write it so, in double quotes."))
+        }
+        Some((_, name)) => error.with_hint(format!("Perhaps you meant the {what} \"{name}\".")),
+        None => error,
     }
 }
 
@@ -81,13 +116,15 @@ pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
         _ if left == right => left.clone(),
         (Null, other) | (other, Null) => other.clone(),
         (List(left), List(right)) => list_of(common_type(left.data_type(), right.data_type())?),
-        (Struct(left), Struct(right)) if left.len() == right.len() => {
-            let member = |(left, right): (&FieldRef, &FieldRef)| {
-                let common = common_type(left.data_type(), right.data_type())
-                    .filter(|_| left.name() == right.name())?;
-                Some(Field::new(left.name(), common, true))
+        (Struct(lefts), Struct(rights)) if lefts.len() == rights.len() => {
+            // A row value takes the names of the struct that it meets.
+            let has_row = is_row(left) || is_row(right);
+            let member = |(first, second): (&FieldRef, &FieldRef)| {
+                let common = common_type(first.data_type(), second.data_type())
+                    .filter(|_| has_row || first.name() == second.name())?;
+                Some(Field::new(if is_row(left) { second.name() } else { first.name() }, common, true))
             };
-            Struct(left.iter().zip(right).map(member).collect::<Option<_>>()?)
+            Struct(lefts.iter().zip(rights).map(member).collect::<Option<_>>()?)
         }
         (Date32, moment @ Timestamp(..)) | (moment @ Timestamp(..), Date32) => moment.clone(),
         (Timestamp(..), Timestamp(..)) => timestamp_with_zone(),
@@ -122,6 +159,9 @@ pub fn unify(mut values: Vec<Expression>, construct: &str) -> Result<Vec<Express
     if values.iter().any(|value| value.data_type.is_decimal()) {
         values.iter_mut().try_for_each(literals::read_as_number)?;
     }
+    if values.iter().any(|value| arrays::element_type(value).is_decimal()) {
+        values.iter_mut().try_for_each(literals::read_as_numbers)?;
+    }
     let mut common = DataType::Null;
     for value in values.iter().filter(|value| !is_untyped(value)) {
         common = common_type(&common, &value.data_type).ok_or_else(|| {
@@ -137,25 +177,51 @@ pub fn unify(mut values: Vec<Expression>, construct: &str) -> Result<Vec<Express
 
 /// A cast. A quoted literal is read at once, so that a bad one is reported even if no row reaches it.
 pub fn convert(value: Expression, data_type: &DataType) -> Result<Expression> {
-    if value.is_null_literal() {
+    let target = zone::local_type(data_type);
+    if value.is_null_literal() && can_cast(&value.data_type, data_type) {
         Ok(scalar::null(data_type))
     } else if untyped_text(&value).is_some() && *data_type != TEXT {
-        evaluate(&scalar::cast(value, data_type)).map(Expression::literal)
-    } else if can_cast(&value.data_type, data_type) {
+        evaluate(&scalar::cast(scalar::cast(value, &target), data_type)).map(Expression::literal)
+    } else if zone::local_type(&value.data_type) == target {
         Ok(scalar::cast(value, data_type))
+    } else if *data_type == TEXT
+        && let Some(text) = literals::text_of_plain_numeric(&value)
+    {
+        Ok(text)
+    } else if can_cast(&value.data_type, data_type) {
+        Ok(scalar::cast(scalar::cast(zone::local(value), &target), data_type))
     } else {
         let (from, to) = (type_name(&value.data_type), type_name(data_type));
         Err(ErrorKind::TypeMismatch.with(format!("cannot cast type {from} to {to}")))
     }
 }
 
-/// Arrow would take a number for a count of microseconds or days.
-fn can_cast(from: &DataType, to: &DataType) -> bool {
+/// Makes a quoted literal `text`, so that it no longer takes its type from its surroundings.
+pub fn settled(value: Expression) -> Expression {
+    match untyped_text(&value) {
+        Some(_) => Expression {
+            kind: ExpressionKind::Cast { null_on_failure: false },
+            operands: vec![value],
+            data_type: TEXT,
+        },
+        None => value,
+    }
+}
+
+/// PostgreSQL's casts. Arrow has many more, which would take a number for a count of days, or for its bytes.
+pub fn can_cast(from: &DataType, to: &DataType) -> bool {
+    use DataType::*;
     match (from, to) {
-        (_, &TEXT) | (&TIME, &INTERVAL) | (&INTERVAL, &TIME) => true,
-        (DataType::List(from), DataType::List(to)) => can_cast(from.data_type(), to.data_type()),
-        _ if from.is_numeric() && to.is_temporal() || from.is_temporal() && to.is_numeric() => false,
-        _ => arrow::compute::can_cast_types(from, to),
+        (Null | &TEXT, _) | (_, &TEXT) | (&TIME, &INTERVAL) | (&INTERVAL, &TIME) => true,
+        (Date32 | Timestamp(..), Date32 | Timestamp(..)) | (Timestamp(..), &TIME) => true,
+        (Boolean, number) | (number, Boolean) if number.is_integer() => true,
+        (List(from), List(to)) => can_cast(from.data_type(), to.data_type()),
+        (Map(from, _), Map(to, _)) => can_cast(from.data_type(), to.data_type()),
+        (Struct(from), Struct(to)) => {
+            from.len() == to.len()
+                && from.iter().zip(to).all(|(from, to)| can_cast(from.data_type(), to.data_type()))
+        }
+        _ => from == to || from.is_numeric() && to.is_numeric(),
     }
 }
 

@@ -5,11 +5,25 @@ use crossdock_plan::type_name;
 use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::ast::{self, ArrayElemTypeDef, ExactNumberInfo, TimezoneInfo};
 
-use super::{INTERVAL, TEXT, TIME, TIMESTAMP, list_of, timestamp_with_zone};
-use crate::references::name_parts;
+use super::{INTERVAL, TEXT, TIME, TIMESTAMP, list_of, struct_of, timestamp_with_zone};
+use crate::references::{identifier, name_parts};
 
 /// Stands in for PostgreSQL's `numeric` without a precision, whose scale varies from value to value.
 pub const NUMERIC: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, 16);
+
+/// The type of a table's column. One that would have to round what is stored in it is refused.
+pub fn column_type(name: &ast::DataType) -> Result<DataType> {
+    match name {
+        ast::DataType::Timestamp(Some(..6), _) | ast::DataType::Time(Some(..6), _) => {
+            let hint =
+                "A column keeps microseconds. Leave out the precision, and cast the values to round them.";
+            Err(ErrorKind::Unsupported
+                .with(format!("a column of type {name} is not supported"))
+                .with_hint(hint))
+        }
+        _ => data_type(name),
+    }
+}
 
 /// The type that stands for a SQL type name.
 pub fn data_type(name: &ast::DataType) -> Result<DataType> {
@@ -41,6 +55,13 @@ pub fn data_type(name: &ast::DataType) -> Result<DataType> {
             | ArrayElemTypeDef::Qualified(element, _)
             | ArrayElemTypeDef::AngleBracket(element),
         ) => list_of(data_type(element)?),
+        Sql::Struct(members, _) => {
+            let member = |member: &ast::StructField| {
+                let name = member.field_name.as_ref().ok_or_else(unsupported)?;
+                Ok((identifier(name), data_type(&member.field_type)?))
+            };
+            struct_of(members.iter().map(member).collect::<Result<_>>()?)?
+        }
         Sql::Custom(custom, _) => {
             name_parts(custom).last().and_then(|name| by_internal_name(name)).ok_or_else(unsupported)?
         }
@@ -67,7 +88,7 @@ pub fn by_internal_name(name: &str) -> Option<DataType> {
 /// What `pg_typeof` answers.
 pub fn formal_name(data_type: &DataType) -> String {
     match data_type {
-        DataType::Null => "unknown".to_owned(),
+        DataType::Null => "text".to_owned(),
         DataType::Decimal128(..) => "numeric".to_owned(),
         DataType::Struct(_) => "record".to_owned(),
         &TIME | &TIMESTAMP => format!("{} without time zone", type_name(data_type)),

@@ -8,7 +8,7 @@ use datafusion_common::ScalarValue;
 
 use super::{
     INTERVAL, TEXT, TIMESTAMP, arrays, common_type, condition, convert, decimal, digits, is_untyped,
-    literals, unify, whole_digits,
+    literals, unify, whole_digits, zone,
 };
 use crate::tree::scalar;
 
@@ -31,6 +31,10 @@ pub fn binary(left: Expression, operator: BinaryOperator, right: Expression) -> 
         }
         Add | Subtract | Multiply | Divide | Remainder => arithmetic(left, operator, right),
         Concatenate => concatenate(left, right),
+        ShiftLeft | ShiftRight if left.data_type.is_integer() && right.data_type.is_integer() => {
+            let data_type = left.data_type.clone();
+            Ok(operation(left, operator, right, data_type))
+        }
         BitwiseAnd | BitwiseOr | BitwiseXor | ShiftLeft | ShiftRight => unify(vec![left, right], "")
             .and_then(|operands| match operands[0].data_type.clone() {
                 data_type if data_type.is_integer() => {
@@ -80,12 +84,15 @@ fn comparable(operands: Vec<Expression>) -> Result<Vec<Expression>> {
     operands.into_iter().map(|operand| convert(operand, &TEXT)).collect()
 }
 
+/// If the values have no type in common, each is compared with the first by itself.
 pub fn in_list(operands: Vec<Expression>) -> Result<Expression> {
-    Ok(Expression {
-        kind: ExpressionKind::InList,
-        operands: comparable(operands.try_into().map_or_else(|several| several, widened))?,
-        data_type: DataType::Boolean,
-    })
+    let mut types = operands.iter().filter(|operand| !is_untyped(operand)).map(|operand| &operand.data_type);
+    if types.try_fold(DataType::Null, |common, next| common_type(&common, next)).is_none() {
+        let tests = operands[1..].iter().map(|other| binary(operands[0].clone(), Equal, other.clone()));
+        return tests.collect::<Result<Vec<_>>>().map(scalar::any);
+    }
+    let operands = comparable(operands.try_into().map_or_else(|several| several, widened))?;
+    Ok(Expression { kind: ExpressionKind::InList, operands, data_type: DataType::Boolean })
 }
 
 pub fn like(text: Expression, pattern: Expression, ignore_case: bool) -> Result<Expression> {
@@ -137,6 +144,14 @@ pub fn overlaps(periods: [[Expression; 2]; 2]) -> Result<Expression> {
     ]))
 }
 
+pub fn plus(value: Expression) -> Result<Expression> {
+    match &value.data_type {
+        _ if is_untyped(&value) => convert(value, &DataType::Float64),
+        data_type if data_type.is_numeric() || *data_type == INTERVAL => Ok(value),
+        data_type => Err(undefined(format!("+ {}", type_name(data_type)))),
+    }
+}
+
 pub fn negate(value: Expression) -> Result<Expression> {
     let value = match &value.data_type {
         DataType::Null => convert(value, &DataType::Int32)?,
@@ -175,20 +190,32 @@ fn operation(
 
 fn arithmetic(mut left: Expression, operator: BinaryOperator, mut right: Expression) -> Result<Expression> {
     if left.data_type.is_temporal() || right.data_type.is_temporal() {
-        return temporal(left, operator, right);
+        return temporal(zone::local(left), operator, zone::local(right));
     }
     if left.data_type.is_decimal() || right.data_type.is_decimal() {
         [&mut left, &mut right].into_iter().try_for_each(literals::read_as_number)?;
         if let (Some(left_digits), Some(right_digits)) = (digits(&left.data_type), digits(&right.data_type)) {
-            let data_type = decimal_result(left_digits, operator, right_digits);
+            let data_type = match operator {
+                Divide => quotient_type(left_digits.1.max(right_digits.1), &right),
+                _ => decimal_result(left_digits, operator, right_digits),
+            };
             let as_decimal =
                 |value, (precision, scale)| scalar::cast(value, &DataType::Decimal128(precision, scale));
-            return Ok(operation(
+            let result = operation(
                 as_decimal(left, left_digits),
                 operator,
                 as_decimal(right, right_digits),
                 data_type,
-            ));
+            );
+            return Ok(match operator {
+                Divide => literals::with_significant_digits(result.clone(), || {
+                    postgresql_quotient_scale(&result.operands)
+                }),
+                Multiply => {
+                    literals::with_significant_digits(result, || i32::from(left_digits.1 + right_digits.1))
+                }
+                _ => result,
+            });
         }
     }
     if left.data_type == DataType::Null && right.data_type == DataType::Null {
@@ -203,6 +230,23 @@ fn arithmetic(mut left: Expression, operator: BinaryOperator, mut right: Express
     }
 }
 
+/// A large constant divisor, as in `wei / 1e18`, frees digits before the point, which go after it.
+fn quotient_type(scale: i8, divisor: &Expression) -> DataType {
+    let shift = literals::magnitude(divisor).map(|size| size.log10().ceil()).filter(|&digits| digits >= 8.0);
+    let shifted = shift.map_or(0, |digits| (scale + digits as i8).min(MAX_PRODUCT_SCALE).max(digits as i8));
+    DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale.max(QUOTIENT_SCALE).max(shifted).min(38))
+}
+
+/// PostgreSQL estimates a quotient's size from each operand's first digit in base 10,000.
+fn postgresql_quotient_scale(operands: &[Expression]) -> i32 {
+    let [(weight, first), (divisor_weight, divisor_first)] = [0, 1].map(|index| {
+        let size = literals::magnitude(&operands[index]).unwrap_or(1.0);
+        let weight = (size.log10() / 4.0).floor() as i32;
+        (weight, (size / 10_000_f64.powi(weight)).floor())
+    });
+    i32::from(QUOTIENT_SCALE) - 4 * (weight - divisor_weight - i32::from(first <= divisor_first))
+}
+
 fn decimal_result(left: (u8, i8), operator: BinaryOperator, right: (u8, i8)) -> DataType {
     let scale = left.1.max(right.1);
     match operator {
@@ -213,7 +257,7 @@ fn decimal_result(left: (u8, i8), operator: BinaryOperator, right: (u8, i8)) -> 
             let exact = left.1 + right.1;
             decimal(whole, if exact <= MAX_PRODUCT_SCALE { exact } else { scale.max(room as i8) })
         }
-        Divide => DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale.max(QUOTIENT_SCALE)),
+
         _ => decimal(whole_digits(left).max(whole_digits(right)) + 1, scale),
     }
 }
@@ -258,7 +302,7 @@ fn temporal(left: Expression, operator: BinaryOperator, right: Expression) -> Re
         }
         (later, Subtract, earlier) => {
             let common = common_type(&later, &earlier).ok_or_else(mismatch)?;
-            operation(scalar::cast(left, &common), operator, scalar::cast(right, &common), INTERVAL)
+            operation(convert(left, &common)?, operator, convert(right, &common)?, INTERVAL)
         }
         _ => return Err(mismatch()),
     })
@@ -269,6 +313,7 @@ fn concatenate(left: Expression, right: Expression) -> Result<Expression> {
     let data_type = match (&left.data_type, &right.data_type) {
         (List(_), _) | (_, List(_)) => return arrays::concatenate(left, right),
         (BinaryView, BinaryView) => BinaryView,
+        (BinaryView, _) | (_, BinaryView) if is_untyped(&left) || is_untyped(&right) => BinaryView,
         _ if [&left, &right].iter().any(|operand| operand.data_type == TEXT || is_untyped(operand)) => TEXT,
         _ => return Err(mismatch()),
     };

@@ -38,6 +38,21 @@ fn errors_have_a_state_and_point_at_their_cause() {
 }
 
 #[test]
+fn errors_suggest_what_was_meant_and_name_types_in_sql() {
+    for (sql, expected) in [
+        ("SELECT prcie FROM sales", "Perhaps you meant the column \"price\"."),
+        ("SELECT s.\"Price\" FROM sales s", "There is a column \"price\"."),
+        ("SELECT lenght(name) FROM sales", "Perhaps you meant the function \"length\"."),
+        ("SELECT avg(name) FROM sales", "function avg(text) does not exist"),
+        ("SELECT {'a': name, 'b': at - at} + 1 FROM sales", "struct(a text, b interval) + integer"),
+    ] {
+        let error = try_plan(sql).unwrap_err();
+        let text = format!("{} {}", error.message, error.hint.as_deref().unwrap_or_default());
+        assert!(text.contains(expected), "{sql}: {text}");
+    }
+}
+
+#[test]
 fn a_position_counts_from_the_start_of_all_the_statements() {
     let statements = parse("SELECT 1 ;\nSELECT x").unwrap();
     assert_eq!(statements.iter().map(|statement| statement.text()).collect_vec(), ["SELECT 1", "SELECT x"]);
@@ -52,6 +67,7 @@ fn statements_that_are_too_deep_or_would_explode_are_refused() {
     let doubling =
         (1..40).map(|level| format!("w{level} AS (SELECT 1 FROM w{0} a, w{0} b)", level - 1)).join(", ");
     for sql in [
+        format!("SELECT * FROM sales \"{}\"", "x".repeat(1 << 20)),
         nested("(", ")", 100_000),
         nested("(SELECT ", ")", 10_000),
         nested("", " + 1", 100_000),

@@ -1,7 +1,11 @@
-//! Plans, errors and limits. Answers are compared with DuckDB's in `tests/` at the repository's root.
+//! Answers, plans, errors and limits, all in one process.
 
+mod comparison;
 mod describe;
+mod engine;
 mod errors;
+mod grammar;
+mod logic;
 mod plans;
 
 use std::sync::Arc;

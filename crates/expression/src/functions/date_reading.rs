@@ -1,0 +1,203 @@
+//! Reads a date or a timestamp by a template, for `to_date` and `to_timestamp`.
+
+use chrono::NaiveDate;
+use crossdock_protocol::{ErrorKind, Result};
+
+use super::arguments::{Arguments, Compiled};
+use super::calendar::overflow;
+use super::date_format::{MONTHS, Token, WEEKDAYS, tokens};
+use crate::cast::Zone;
+
+pub(super) fn parser(arguments: &Arguments) -> impl FnMut(usize) -> Result<i64> {
+    let (text, template, mut templates) = (arguments.text(0), arguments.text(1), Compiled::new());
+    let zone = Zone::of(&arguments.result);
+    move |row| {
+        let invalid = || {
+            ErrorKind::InvalidDatetime.with(format!("\"{}\" does not match \"{}\"", text(row), template(row)))
+        };
+        let mut reading = Reading { month: 1, day: 1, ..Reading::default() };
+        reading.read(text(row), templates.get(template(row), readable_tokens)?).ok_or_else(invalid)?;
+        reading.timestamp(zone).ok_or_else(overflow)
+    }
+}
+
+fn readable_tokens(template: &str) -> Result<Vec<Token<'_>>> {
+    const UNREADABLE: [&str; 12] =
+        ["RM", "AD", "BC", "A.D.", "B.C.", "TZ", "OF", "CC", "Y,YYY", "IDDD", "W", "J"];
+    let has = |tokens: &[Token], codes: &[&str]| {
+        tokens.iter().any(|token| matches!(token, Token::Code { code, .. } if codes.contains(code)))
+    };
+    let tokens = tokens(template)?;
+    for token in &tokens {
+        if let Token::Code { code, .. } = token
+            && UNREADABLE.contains(code)
+        {
+            return Err(ErrorKind::Unsupported.with(format!("reading the field \"{code}\" is not supported")));
+        }
+    }
+    if has(&tokens, &["IYYY", "IYY", "IY", "I", "IW", "ID"])
+        && has(&tokens, &["YYYY", "YYY", "YY", "Y", "MONTH", "MON", "MM", "DD", "DDD", "WW", "D"])
+    {
+        return Err(ErrorKind::InvalidDatetime.with("invalid combination of date conventions"));
+    }
+    Ok(tokens)
+}
+
+fn is_separator(letter: char) -> bool {
+    letter.is_ascii() && !letter.is_ascii_alphanumeric()
+}
+
+#[derive(Default)]
+struct Reading {
+    year: u32,
+    is_before_christ: bool,
+    month: u32,
+    day: u32,
+    day_of_year: Option<u32>,
+    iso_week: Option<u32>,
+    /// Days since Monday.
+    weekday: u32,
+    /// The sign of the offset from UTC, and its minutes.
+    zone: Option<(i64, i64)>,
+    clock: [u32; 3],
+    microseconds: u32,
+    afternoon: Option<bool>,
+}
+
+impl Reading {
+    /// Spaces around a field are free. A separator in the template takes one character that is
+    /// no letter or digit, if there is one.
+    fn read(&mut self, whole: &str, tokens: &[Token]) -> Option<()> {
+        let mut text = whole.trim_start();
+        // How many more characters have been passed than the template has asked for.
+        let mut spare = (whole.len() - text.len()) as isize;
+        for (position, token) in tokens.iter().enumerate() {
+            let Some(next) = text.chars().next() else { break };
+            match *token {
+                Token::Letter(letter) if is_separator(letter) && is_separator(next) => text = &text[1..],
+                Token::Letter(letter) if is_separator(letter) || spare > 0 => spare -= 1,
+                Token::Letter(_) => text = &text[next.len_utf8()..],
+                Token::Code { code, digits, ordinal, .. } => {
+                    let field = text.trim_start();
+                    let had_minus = spare > 0 && whole[..whole.len() - field.len()].ends_with('-');
+                    // Only a number that runs into the next has a fixed width.
+                    let crowded = matches!(tokens.get(position + 1), Some(Token::Code { digits: 1.., .. }));
+                    let rest = match (code, digits) {
+                        ("TZH", _) => self.read_zone_hours(field, had_minus)?,
+                        (_, 0) => self.read_word(code, field)?,
+                        _ => {
+                            self.read_number(code, field, (crowded && ordinal.is_none()).then_some(digits))?
+                        }
+                    };
+                    let rest = rest.get(ordinal.map_or(0, str::len)..)?;
+                    text = rest.trim_start();
+                    spare = (rest.len() - text.len()) as isize;
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// A minus that was passed as a separator is the sign, unless the template had a place for it.
+    fn read_zone_hours<'a>(&mut self, text: &'a str, had_minus: bool) -> Option<&'a str> {
+        let hours = text.strip_prefix(['+', '-']).unwrap_or(text);
+        let is_west = if hours.len() < text.len() { text.starts_with('-') } else { had_minus };
+        let length = hours.bytes().take(2).take_while(u8::is_ascii_digit).count();
+        self.zone = Some((if is_west { -1 } else { 1 }, hours[..length].parse::<i64>().ok()? * 60));
+        Some(&hours[length..])
+    }
+
+    fn read_number<'a>(&mut self, code: &str, text: &'a str, width: Option<usize>) -> Option<&'a str> {
+        let unsigned = text.strip_prefix('-').filter(|_| code == "YYYY" && width.is_none());
+        self.is_before_christ |= unsigned.is_some();
+        let text = unsigned.unwrap_or(text);
+        let length = text.bytes().take(width.unwrap_or(9)).take_while(u8::is_ascii_digit).count();
+        let number = text[..length].parse().ok().filter(|_| text.len() >= width.unwrap_or(0))?;
+        self.set(code, number, length as u32)?;
+        Some(&text[length..])
+    }
+
+    fn read_word<'a>(&mut self, code: &str, text: &'a str) -> Option<&'a str> {
+        let words: Vec<&str> = match code {
+            "MONTH" => MONTHS.into(),
+            "MON" => MONTHS.map(|month| &month[..3]).into(),
+            "DAY" => WEEKDAYS.into(),
+            "DY" => WEEKDAYS.map(|weekday| &weekday[..3]).into(),
+            "AM" | "PM" => vec!["AM", "PM"],
+            "A.M." | "P.M." => vec!["A.M.", "P.M."],
+            _ => return None,
+        };
+        let found = words
+            .iter()
+            .position(|word| text.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word)))?;
+        match words.len() {
+            12 => self.month = found as u32 + 1,
+            7 => self.weekday = (found as u32 + 6) % 7,
+            2 => self.afternoon = Some(found == 1),
+            _ => {}
+        }
+        Some(&text[words[found].len()..])
+    }
+
+    fn set(&mut self, code: &str, number: u32, digits: u32) -> Option<()> {
+        match code {
+            // A short year is the nearest such to 2020.
+            "YY" | "IY" | "Y" | "I" if digits <= 2 => {
+                self.year = number + if number < 70 { 2000 } else { 1900 }
+            }
+            "YYY" | "IYY" if digits <= 3 => {
+                self.year = number
+                    + if (70..100).contains(&number) {
+                        1900
+                    } else if number < 520 {
+                        2000
+                    } else {
+                        1000
+                    }
+            }
+            _ if code.ends_with('Y') || code == "I" => self.year = number,
+            "IW" => self.iso_week = Some(number),
+            "ID" => self.weekday = number.checked_sub(1)?,
+            "WW" => self.day_of_year = Some(number.checked_sub(1)?.checked_mul(7)? + 1),
+            "SSSS" | "SSSSS" => self.clock = [number / 3600, number / 60 % 60, number % 60],
+            "TZM" => self.zone.get_or_insert((1, 0)).1 += i64::from(number),
+            _ if let Some(kept) = code.strip_prefix("FF") => {
+                let unit = 10_u32.pow(6 - kept.parse::<u32>().ok()?);
+                self.microseconds =
+                    (number * 10_u32.pow(6_u32.checked_sub(digits)?) + unit / 2) / unit * unit;
+            }
+            "MM" => self.month = number,
+            "DD" => self.day = number,
+            "DDD" => self.day_of_year = Some(number),
+            "HH24" => self.clock[0] = number,
+            "HH12" | "HH" => {
+                self.clock[0] = number;
+                self.afternoon.get_or_insert(false);
+            }
+            "MI" => self.clock[1] = number,
+            "SS" => self.clock[2] = number,
+            "MS" | "US" => self.microseconds = number * 10u32.pow(6u32.checked_sub(digits)?),
+            "Q" | "D" => {}
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn timestamp(&self, zone: Zone) -> Option<i64> {
+        let year = if self.is_before_christ { 1 - self.year as i32 } else { self.year as i32 };
+        let date = match (self.day_of_year, self.iso_week) {
+            (Some(day), _) => NaiveDate::from_yo_opt(year, day)?,
+            (_, Some(week)) => {
+                NaiveDate::from_isoywd_opt(year, week, u8::try_from(self.weekday).ok()?.try_into().ok()?)?
+            }
+            _ => NaiveDate::from_ymd_opt(year, self.month, self.day)?,
+        };
+        let [hour, minute, second] = self.clock;
+        let hour = self.afternoon.map_or(Some(hour), |afternoon| {
+            (1..=12).contains(&hour).then_some(hour % 12 + 12 * u32::from(afternoon))
+        })?;
+        let local = date.and_hms_opt(hour, minute, second)?.and_utc().timestamp_micros()
+            + i64::from(self.microseconds);
+        Some(self.zone.map_or(zone, |(sign, minutes)| Zone::Fixed(sign * minutes * 60)).instant(local))
+    }
+}

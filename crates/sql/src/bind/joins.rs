@@ -1,0 +1,187 @@
+//! Joins: their conditions, the columns that `USING` merges, and the names that their two sides may share.
+
+use crossdock_plan::{BinaryOperator, Expression, JoinKind};
+use crossdock_protocol::{ErrorKind, Result};
+use itertools::Itertools;
+use sqlparser::ast::{self, JoinConstraint, JoinOperator};
+
+use super::scope::{self, Clause, Field, FromItem, Level};
+use super::{Binder, refuse, unsupported};
+use crate::references::name_parts;
+use crate::sugar::{as_of, pending::Pending};
+use crate::syntax::Modifier;
+use crate::tree::{Node, scalar};
+use crate::typing::{self, operators};
+
+impl Binder<'_> {
+    pub(super) fn join(
+        &mut self,
+        mut left: FromItem,
+        operator: &JoinOperator,
+        mut right: FromItem,
+    ) -> Result<FromItem> {
+        let (kind, constraint, nearest) = parts_of(operator)?;
+        check_tables_differ(&left.fields, &right.fields)?;
+        if matches!(kind, JoinKind::Right | JoinKind::Full) && is_lateral(&left.node, &right.node) {
+            let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
+            return Err(ErrorKind::UndefinedTable.with(message));
+        }
+        let (shared_names, alias) = shared_names(constraint, &left.fields, &right.fields);
+        let merged =
+            shared_names.into_iter().map(|name| merge(name, &mut left.fields, kind, &mut right.fields));
+        let (mut merged, mut conditions): (Vec<Field>, Vec<Expression>) =
+            merged.collect::<Result<Vec<_>>>()?.into_iter().unzip();
+        left.fields.append(&mut right.fields);
+        let written =
+            nearest.into_iter().chain(if let JoinConstraint::On(on) = constraint { Some(on) } else { None });
+        let (written, Level { mut fields, pending, .. }) =
+            self.in_level(Level::new(left.fields, Clause::Plain("JOIN conditions")), |binder| {
+                written.map(|condition| binder.condition(condition, "JOIN/ON")).collect::<Result<Vec<_>>>()
+            })?;
+        let mut node = if nearest.is_some() {
+            refuse([(
+                !pending.is_empty() || is_lateral(&left.node, &right.node),
+                "a subquery or LATERAL in an ASOF JOIN",
+            )])?;
+            // DuckDB takes the last column of `USING` for the time.
+            if let Some(time) = conditions.last_mut().filter(|_| written[0].as_literal().is_some()) {
+                time.kind = crossdock_plan::ExpressionKind::Binary(BinaryOperator::GreaterOrEqual);
+            }
+            conditions.extend(written);
+            as_of::join(&mut self.tree.columns, [left.node, right.node], conditions, kind == JoinKind::Left)?
+        } else if let Some(condition) = written.into_iter().next() {
+            join_on(left.node, kind, right.node, condition, pending)?
+        } else {
+            left.node.join(kind, right.node, conditions)
+        };
+        // Otherwise each is a column of one side, perhaps cast, and is grouped whenever that column is.
+        if kind == JoinKind::Full {
+            let columns =
+                self.tree.columns.compute(&mut node, merged.iter().map(|field| field.value.clone()));
+            merged
+                .iter_mut()
+                .zip(columns)
+                .for_each(|(field, column)| field.value = self.tree.columns.value(column));
+        }
+        if let Some(alias) = alias {
+            let under_alias =
+                |field: &Field| Field { table: Some(alias.clone()), is_merged: true, ..field.clone() };
+            let aliased = merged.iter().map(under_alias).collect_vec();
+            check_tables_differ(&fields, &aliased)?;
+            fields.extend(aliased);
+        }
+        merged.append(&mut fields);
+        Ok(FromItem { node, fields: merged })
+    }
+}
+
+/// The kind of a join, its constraint, and for an `ASOF JOIN` its `MATCH_CONDITION`.
+fn parts_of(operator: &JoinOperator) -> Result<(JoinKind, &JoinConstraint, Option<&ast::Expr>)> {
+    Ok(match operator {
+        JoinOperator::Join(on) | JoinOperator::Inner(on) | JoinOperator::CrossJoin(on) => {
+            (JoinKind::Inner, on, None)
+        }
+        JoinOperator::Left(on) | JoinOperator::LeftOuter(on) => (JoinKind::Left, on, None),
+        JoinOperator::Right(on) | JoinOperator::RightOuter(on) => (JoinKind::Right, on, None),
+        JoinOperator::FullOuter(on) => (JoinKind::Full, on, None),
+        JoinOperator::AsOf { match_condition, constraint } => match Modifier::Inner.strip(match_condition) {
+            Some(condition) => (JoinKind::Inner, constraint, Some(condition)),
+            None => (JoinKind::Left, constraint, Some(match_condition)),
+        },
+        _ => return Err(unsupported("this kind of join")),
+    })
+}
+
+fn is_lateral(left: &Node, right: &Node) -> bool {
+    !right.free().is_disjoint(&left.defined())
+}
+
+/// Two tables may have one name only if they are in different schemas, and neither is named by an alias.
+fn check_tables_differ(left: &[Field], right: &[Field]) -> Result<()> {
+    let tables = right.iter().filter_map(|field| Some((field.table.as_ref()?, &field.schema)));
+    for (table, schema) in tables.dedup() {
+        let is_same = |other: &Field| other.schema == *schema || other.schema.is_empty() || schema.is_empty();
+        if left.iter().any(|other| other.table.as_ref() == Some(table) && is_same(other)) {
+            return Err(
+                ErrorKind::AmbiguousColumn.with(format!("table name \"{table}\" specified more than once"))
+            );
+        }
+    }
+    Ok(())
+}
+
+/// The names of the columns that a join merges, and the alias under which they are to be found too.
+fn shared_names(
+    constraint: &JoinConstraint,
+    left: &[Field],
+    right: &[Field],
+) -> (Vec<String>, Option<String>) {
+    match constraint {
+        JoinConstraint::Using(names) => {
+            let mut parts = names.iter().map(name_parts).collect_vec();
+            let names = parts.iter_mut().filter_map(Vec::pop).collect();
+            (names, parts.into_iter().flatten().next())
+        }
+        JoinConstraint::Natural => {
+            let in_both = |field: &&Field| {
+                !field.is_merged && right.iter().any(|other| !other.is_merged && other.name == field.name)
+            };
+            (left.iter().filter(in_both).map(|field| field.name.clone()).collect(), None)
+        }
+        JoinConstraint::On(_) | JoinConstraint::None => (Vec::new(), None),
+    }
+}
+
+/// The one field that `USING (name)` makes of two, and the condition that they be equal.
+fn merge(
+    name: String,
+    left: &mut [Field],
+    kind: JoinKind,
+    right: &mut [Field],
+) -> Result<(Field, Expression)> {
+    let take = |fields: &mut [Field], side| -> Result<Expression> {
+        let missing = || {
+            ErrorKind::UndefinedColumn
+                .with(format!("column \"{name}\" specified in USING clause does not exist in {side} table"))
+        };
+        let value = scope::find(fields, &name)?.ok_or_else(missing)?.value.clone();
+        fields.iter_mut().for_each(|field| field.is_merged |= field.name == name);
+        Ok(value)
+    };
+    let left = take(left, "left")?;
+    let right = take(right, "right")?;
+    let mut merged = typing::unify(vec![left.clone(), right.clone()], "JOIN/USING")?;
+    let value = match kind {
+        JoinKind::Right => merged.remove(1),
+        JoinKind::Full => scalar::coalesce(merged.remove(0), merged.remove(0)),
+        // As in PostgreSQL, an inner join takes a side that needs no cast, if there is one.
+        JoinKind::Inner if merged[0] != left && merged[1] == right => merged.remove(1),
+        _ => merged.remove(0),
+    };
+    Ok((Field::new(name, value), operators::binary(left, BinaryOperator::Equal, right)?))
+}
+
+/// A subquery in an outer join's condition is joined to the side that it reads. If it reads both,
+/// the condition becomes a filter on the optional side, which is then lateral.
+fn join_on(
+    left: Node,
+    kind: JoinKind,
+    right: Node,
+    condition: Expression,
+    mut pending: Pending,
+) -> Result<Node> {
+    match kind {
+        _ if pending.is_empty() => Ok(left.join(kind, right, vec![condition])),
+        JoinKind::Inner => Ok(pending.filter(left.join(kind, right, Vec::new()), condition)),
+        JoinKind::Right => join_on(right, JoinKind::Left, left, condition, pending),
+        _ => {
+            let left = pending.apply_without(left, right.defined());
+            let right = pending.apply_without(right, left.defined());
+            match kind {
+                _ if pending.is_empty() => Ok(left.join(kind, right, vec![condition])),
+                JoinKind::Left => Ok(left.join(kind, pending.filter(right, condition), Vec::new())),
+                _ => Err(unsupported("a subquery that reads both sides of a FULL JOIN")),
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! The session's time zone, while a statement is bound.
+//!
+//! A timestamp's type names the zone in which it is read, shown and taken apart, so kernels on any worker need
+//! nothing else. Stored columns are labelled UTC, and stay so wherever the zone does not matter, such as in a
+//! join or a sort. They are given the session's label, which costs nothing, wherever it does.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, TimeUnit};
+use crossdock_plan::Expression;
+
+use super::list_of;
+use crate::tree::scalar;
+
+// The zone belongs to the thread, because it is needed wherever a literal is read or two types meet.
+thread_local!(static ZONE: RefCell<Arc<str>> = RefCell::new("UTC".into()));
+
+/// `None` stands for UTC.
+pub fn within<T>(zone: Option<&str>, work: impl FnOnce() -> T) -> T {
+    struct Restore(Arc<str>);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            ZONE.set(self.0.clone());
+        }
+    }
+    let _restore = Restore(ZONE.replace(zone.unwrap_or("UTC").into()));
+    work()
+}
+
+pub fn timestamp_with_zone() -> DataType {
+    DataType::Timestamp(TimeUnit::Microsecond, Some(ZONE.with_borrow(Arc::clone)))
+}
+
+/// The same type, with every timestamp in it that has a zone given the session's.
+pub fn local_type(data_type: &DataType) -> DataType {
+    match data_type {
+        DataType::Timestamp(_, Some(_)) => timestamp_with_zone(),
+        DataType::List(element) => list_of(local_type(element.data_type())),
+        DataType::Struct(members) => DataType::Struct(
+            members
+                .iter()
+                .map(|member| Field::new(member.name(), local_type(member.data_type()), true))
+                .collect(),
+        ),
+        other => other.clone(),
+    }
+}
+
+/// The same for any zone. `None` stands for UTC, in which values are stored.
+pub fn in_zone(data_type: &DataType, zone: Option<&str>) -> DataType {
+    within(zone, || local_type(data_type))
+}
+
+pub fn local(value: Expression) -> Expression {
+    let data_type = local_type(&value.data_type);
+    scalar::cast(value, &data_type)
+}

@@ -1,0 +1,135 @@
+//! The binder, the optimiser and the operators in one thread, over tables in memory.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, RecordBatch};
+use arrow::compute::concat_batches;
+use arrow::datatypes::{DataType, Field, Schema};
+use crossdock_expression::{shown, zone_label};
+use crossdock_operators::{KeyFilters, Leaves};
+use crossdock_plan::{Batches, Query, Relation, Rows, Scan, SourceId, WriteTarget};
+use crossdock_protocol::Result;
+use crossdock_resources::Resources;
+use crossdock_sql::{
+    Context, Statement, StatementKind, Table, ast, bind, data_type, identifier, parse, table_name,
+};
+
+const MEMORY_BYTES: usize = 256 << 20;
+
+#[derive(Default)]
+pub struct Engine {
+    context: Context,
+}
+
+/// Each cell is the text that a client would be sent.
+#[derive(Debug, Default)]
+pub struct Answer {
+    pub names: Vec<String>,
+    pub is_number: Vec<bool>,
+    pub rows: Vec<Vec<Option<String>>>,
+}
+
+impl Engine {
+    /// Runs queries, and just enough other statements to give them tables, views and a time zone.
+    pub fn run(&mut self, sql: &str) -> Result<Answer> {
+        parse(sql)?.iter().try_fold(Answer::default(), |_, statement| self.statement(statement))
+    }
+
+    fn statement(&mut self, statement: &Statement) -> Result<Answer> {
+        let StatementKind::Sql(syntax) = &statement.kind else { panic!("{} is not SQL", statement.text()) };
+        let (name, table) = match &**syntax {
+            ast::Statement::Query(_) => return answer(&self.query(statement)?),
+            ast::Statement::CreateSchema { .. } => return Ok(Answer::default()),
+            ast::Statement::Set(ast::Set::SetTimeZone { value, .. }) => {
+                self.context.time_zone = zone_label(value.to_string().trim_matches('\''));
+                return Ok(Answer::default());
+            }
+            ast::Statement::CreateView(view) => {
+                (&view.name, Table::View(statement.view_text().unwrap().into()))
+            }
+            ast::Statement::CreateTable(table) if table.query.is_some() => {
+                (&table.name, Table::Rows(self.query(statement)?))
+            }
+            ast::Statement::CreateTable(table) => {
+                let field = |column: &ast::ColumnDef| {
+                    Ok(Field::new(identifier(&column.name), data_type(&column.data_type)?, true))
+                };
+                let schema = Schema::new(table.columns.iter().map(field).collect::<Result<Vec<_>>>()?);
+                (&table.name, Table::Rows(RecordBatch::new_empty(schema.into())))
+            }
+            ast::Statement::Insert(ast::Insert { table: ast::TableObject::TableName(name), .. }) => {
+                (name, Table::Rows(self.inserted(name, statement)?))
+            }
+            other => panic!("the tests' engine cannot run {other}"),
+        };
+        self.context.tables.insert(table_name(name)?, table);
+        Ok(Answer::default())
+    }
+
+    fn inserted(&mut self, name: &ast::ObjectName, statement: &Statement) -> Result<RecordBatch> {
+        let Table::Rows(old) = self.context.tables[&table_name(name)?].clone() else {
+            panic!("{name} is a view")
+        };
+        self.context.result_types =
+            Some(old.columns().iter().map(|column| column.data_type().clone()).collect());
+        let new = self.query(statement);
+        self.context.result_types = None;
+        Ok(concat_batches(old.schema_ref(), [&old, &new?])?)
+    }
+
+    fn query(&self, statement: &Statement) -> Result<RecordBatch> {
+        let bound = bind(statement, &self.context)?;
+        let types = bound.query.root.types();
+        let fields =
+            bound.column_names.iter().zip(types).map(|(name, data_type)| Field::new(name, data_type, true));
+        let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        Ok(concat_batches(&schema, [&execute(bound.query)?])?)
+    }
+}
+
+fn execute(query: Query) -> Result<RecordBatch> {
+    fn supply(relation: &mut Relation, shared: &[RecordBatch]) {
+        if let Relation::Shared { id, .. } = relation {
+            *relation = Relation::Values(Rows(shared[id.0].clone()));
+        }
+        relation.inputs_mut().into_iter().for_each(|input| supply(input, shared));
+    }
+    let mut results = Vec::new();
+    for mut relation in query.shared.into_iter().chain([query.root]) {
+        supply(&mut relation, &results);
+        let batches = crossdock_operators::execute(
+            &relation,
+            Arc::new(NoLeaves),
+            &Resources::standalone(MEMORY_BYTES),
+        )?;
+        results.push(concat_batches(&relation.schema(), &batches.collect::<Result<Vec<_>>>()?)?);
+    }
+    Ok(results.pop().unwrap())
+}
+
+fn answer(batch: &RecordBatch) -> Result<Answer> {
+    let texts = batch.columns().iter().map(shown).collect::<Result<Vec<_>>>()?;
+    let row =
+        |row| texts.iter().map(|column| column.is_valid(row).then(|| column.value(row).to_owned())).collect();
+    Ok(Answer {
+        names: batch.schema_ref().fields().iter().map(|field| field.name().clone()).collect(),
+        is_number: batch.columns().iter().map(|column| column.data_type().is_numeric()).collect(),
+        rows: (0..batch.num_rows()).map(row).collect(),
+    })
+}
+
+struct NoLeaves;
+
+impl Leaves for NoLeaves {
+    fn scan(&self, _: &Scan, _: KeyFilters) -> Result<Batches> {
+        unreachable!("every table is in memory")
+    }
+
+    fn exchange(&self, _: SourceId, _: &[DataType]) -> Result<Batches> {
+        unreachable!("there is one stage")
+    }
+
+    fn write(&self, _: Batches, _: &WriteTarget) -> Result<Batches> {
+        unreachable!("nothing is stored")
+    }
+}
