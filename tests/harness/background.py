@@ -54,6 +54,7 @@ class Relay:
 
     def __init__(self, host, port, upload_bytes_per_s=None):
         self._upload_bytes_per_s, self.uploaded_bytes, self.downloaded_bytes = upload_bytes_per_s, 0, 0
+        self.connections = 0
         self._target, self._is_whole = (host, port), threading.Event()
         self._listener = socket.create_server((host, 0))
         self.address = f"{host}:{self._listener.getsockname()[1]}"
@@ -69,6 +70,7 @@ class Relay:
     def _accept(self):
         while True:
             near, _ = self._listener.accept()
+            self.connections += 1
             try:
                 far = socket.create_connection(self._target)
             except OSError:

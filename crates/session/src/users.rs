@@ -64,7 +64,7 @@ impl FromStr for Role {
 pub struct User {
     pub name: Arc<str>,
     pub role: Role,
-    pub(crate) id: UserId,
+    pub id: UserId,
     /// Where they logged in from.
     pub address: Option<IpAddr>,
     /// That of the password which they logged in with.

@@ -3,9 +3,13 @@
 //! The server keeps nothing between calls. A ticket or a prepared statement's handle holds the
 //! statement itself, and every call is authenticated and gets a fresh session. A result is complete
 //! only if its stream ends with gRPC's OK status, which is sent after the last row.
+//!
+//! The exception is a result that a client asks to have over several connections: see [`endpoints`].
 
+mod endpoints;
 mod handle;
 mod metadata;
+mod options;
 mod results;
 mod service;
 
@@ -26,6 +30,8 @@ use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tonic::{Code, Status};
 
+use self::endpoints::PartedResults;
+use self::options::Options;
 use self::service::Service;
 use crate::bodies;
 use crate::handover::Gate;
@@ -45,15 +51,16 @@ struct Door {
 /// Serves until dropped, which closes every connection.
 pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, gate: &Gate) {
     let closing = gate.closing.clone();
+    let parted = Arc::new(PartedResults::default());
     serve_each(listener, tls, b"h2", gate, move |socket, peer| {
-        attend(socket, peer, database.clone(), closing.clone())
+        attend(socket, peer, database.clone(), parted.clone(), closing.clone())
     })
     .await;
 }
 
-async fn attend(socket: Socket, peer: IpAddr, database: Database, closing: CancellationToken) -> Result<()> {
+async fn attend(socket: Socket, peer: IpAddr, database: Database, parted: Arc<PartedResults>, closing: CancellationToken) -> Result<()> {
     let service =
-        FlightServiceServer::new(Service::new(database.clone())).max_decoding_message_size(MAX_REQUEST_BYTES);
+        FlightServiceServer::new(Service::new(database.clone(), parted)).max_decoding_message_size(MAX_REQUEST_BYTES);
     let door = Arc::new(Door { database, peer, has_logged_in: AtomicBool::new(false) });
     let router = Router::new().fallback_service(service).layer(from_fn_with_state(door.clone(), admit));
     let connection = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
@@ -90,6 +97,8 @@ async fn admit(State(door): State<Arc<Door>>, mut request: Request, next: Next) 
             door.has_logged_in.store(true, Relaxed);
             let allowance = door.database.allowance(&user);
             request.extensions_mut().insert(user);
+            let options = Options::of(request.uri(), request.headers());
+            request.extensions_mut().insert(options);
             let (head, body) = request.into_parts();
             let (body, _charge) = bodies::incoming(body, &allowance, status);
             next.run(Request::from_parts(head, body)).await.map(|body| bodies::outgoing(body, allowance))

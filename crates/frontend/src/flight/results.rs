@@ -1,47 +1,107 @@
-//! Rows as Flight messages.
+//! Rows as Flight messages. Batches are converted and compressed side by side, off the I/O threads, and sent in order.
 
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
-use arrow_flight::FlightData;
-use arrow_flight::encode::FlightDataEncoderBuilder;
-use arrow_flight::error::FlightError;
+use arrow_flight::{FlightData, SchemaAsIpc};
+use arrow_ipc::CompressionType;
+use arrow_ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteContext, IpcWriteOptions};
 use crossdock_plan::batch_of;
 use crossdock_protocol::Result;
 use crossdock_session::{Column, Rows, blocking};
-use futures::stream::BoxStream;
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use tonic::Status;
 
+use super::options::Options;
 use super::status;
 
-const BATCHES_AHEAD: usize = 4;
+const MESSAGES_AHEAD: usize = 8;
+/// Half of what gRPC's clients accept by default.
+const USUAL_MESSAGE_BYTES: usize = 2 << 20;
+/// Higher levels are several times slower, and save little on columns.
+const ZSTD_LEVEL: i32 = 1;
 
+/// A whole stream, which begins with its schema.
 pub type Messages = BoxStream<'static, Result<FlightData, Status>>;
+/// Encoded batches.
+pub type Batches = BoxStream<'static, Result<FlightData>>;
 
 pub fn schema_of(columns: &[Column]) -> SchemaRef {
     let fields = columns.iter().map(|column| Field::new(&column.name, portable(&column.data_type), true));
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
 }
 
-pub fn send_rows(rows: Rows) -> Messages {
+pub fn send_rows(rows: Rows, options: &Options) -> Messages {
+    send(&schema_of(rows.columns()), encode(rows, options, None))
+}
+
+pub fn send_batch(batch: RecordBatch) -> Result<Messages> {
+    let messages = messages_of(&batch, None, USUAL_MESSAGE_BYTES)?;
+    Ok(send(batch.schema_ref(), stream::iter(messages).map(Ok).boxed()))
+}
+
+pub fn send(schema: &Schema, batches: Batches) -> Messages {
+    let schema = FlightData::from(SchemaAsIpc::new(schema, &IpcWriteOptions::default()));
+    stream::iter([Ok(schema)]).chain(batches.map_err(status)).boxed()
+}
+
+/// With `joined_bytes`, batches are joined into messages of about that size. Otherwise each is sent when it comes.
+pub fn encode(rows: Rows, options: &Options, joined_bytes: Option<usize>) -> Batches {
     let schema = schema_of(rows.columns());
-    let target = schema.clone();
-    let batches = rows.map(move |batch| {
-        let schema = target.clone();
-        blocking(move || convert(&batch?, &schema))
+    let compression = options.compression;
+    let most_bytes = joined_bytes.map_or(USUAL_MESSAGE_BYTES, |bytes| 2 * bytes);
+    let groups = stream::try_unfold(rows.fuse(), move |mut rows| async move {
+        let mut group = Vec::new();
+        let mut bytes = 0;
+        while bytes <= joined_bytes.unwrap_or(0)
+            && let Some(batch) = rows.try_next().await?
+        {
+            bytes += 1 + batch.get_array_memory_size();
+            group.push(batch);
+        }
+        Result::Ok((!group.is_empty()).then_some((group, rows)))
     });
-    send(schema, batches.buffered(BATCHES_AHEAD))
+    let encodings = groups.map(move |group: Result<Vec<RecordBatch>>| {
+        let schema = schema.clone();
+        blocking(move || {
+            let converted = group?.iter().map(|batch| convert(batch, &schema)).collect::<Result<Vec<_>>>()?;
+            messages_of(&concat_batches(&schema, &converted)?, compression, most_bytes)
+        })
+    });
+    encodings.buffered(MESSAGES_AHEAD).map_ok(|messages| stream::iter(messages).map(Ok)).try_flatten().boxed()
 }
 
-pub fn send_batch(batch: RecordBatch) -> Messages {
-    send(batch.schema(), futures::stream::iter([Ok(batch)]))
+/// The memory that [`encode`] takes with these `joined_bytes`: each group as it came, and converted or encoded.
+pub fn bytes_in_encoding(joined_bytes: usize) -> usize {
+    2 * MESSAGES_AHEAD * joined_bytes
 }
 
-fn send(schema: SchemaRef, batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static) -> Messages {
-    let batches = batches.map_err(|error| FlightError::from(status(error)));
-    FlightDataEncoderBuilder::new().with_schema(schema).build(batches).map_err(Status::from).boxed()
+/// Cuts the batch into messages of about `most_bytes` at most.
+fn messages_of(
+    batch: &RecordBatch,
+    compression: Option<CompressionType>,
+    most_bytes: usize,
+) -> Result<Vec<FlightData>> {
+    let level = (compression == Some(CompressionType::ZSTD)).then_some(ZSTD_LEVEL);
+    let options =
+        IpcWriteOptions::default().try_with_compression(compression)?.try_with_compression_level(level)?;
+    let mut context = IpcWriteContext::default();
+    let count = batch.get_array_memory_size().div_ceil(most_bytes).max(1);
+    let rows_in_each = batch.num_rows().div_ceil(count).max(1);
+    let encode = |start: usize| {
+        let rows = batch.slice(start, rows_in_each.min(batch.num_rows() - start));
+        let (_no_dictionaries, message) = IpcDataGenerator::default().encode(
+            &rows,
+            &mut DictionaryTracker::new(false),
+            &options,
+            &mut context,
+        )?;
+        Ok(message.into())
+    };
+    (0..batch.num_rows()).step_by(rows_in_each).map(encode).collect()
 }
 
 fn convert(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
@@ -56,6 +116,7 @@ fn portable(data_type: &DataType) -> DataType {
     match data_type {
         DataType::Utf8View => DataType::Utf8,
         DataType::BinaryView => DataType::Binary,
+        DataType::Dictionary(_, values) => portable(values),
         DataType::List(element) => DataType::List(field(element)),
         DataType::Map(entries, sorted) => DataType::Map(field(entries), *sorted),
         DataType::Struct(fields) => DataType::Struct(fields.iter().map(field).collect()),

@@ -2,6 +2,9 @@
 //!
 //! A statement that returns rows runs when its ticket is redeemed. Any other runs when it is
 //! submitted and gets no ticket, so that it happens once whether or not the client then reads.
+//! A query whose result is to be sent in parts also starts when it is submitted.
+
+use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use arrow::ipc::writer::IpcWriteOptions;
@@ -21,13 +24,15 @@ use arrow_flight::{
 };
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_session::{Column, Database, Outcome, Session, Statement, User};
+use crossdock_session::{Column, Database, Outcome, Rows, Session, Statement, User};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
+use super::endpoints::PartedResults;
 use super::handle::Handle;
+use super::options::Options;
 use super::results::{Messages, schema_of, send_batch, send_rows};
 use super::{metadata, status};
 
@@ -37,11 +42,12 @@ type Upload = Request<PeekableFlightDataStream>;
 
 pub struct Service {
     database: Database,
+    parted: Arc<PartedResults>,
 }
 
 impl Service {
-    pub fn new(database: Database) -> Self {
-        Self { database }
+    pub fn new(database: Database, parted: Arc<PartedResults>) -> Self {
+        Self { database, parted }
     }
 
     fn session<T>(&self, request: &Request<T>) -> Result<Session, Status> {
@@ -50,7 +56,28 @@ impl Service {
 
     async fn metadata(&self, command: Command, request: Request<Ticket>) -> Reply<Messages> {
         let batch = metadata::answer(&self.session(&request)?, command).await.map_err(status)?;
-        Ok(Response::new(send_batch(batch)))
+        send_batch(batch).map(Response::new).map_err(status)
+    }
+
+    async fn submit(&self, handle: Handle, request: Submission) -> Reply<FlightInfo> {
+        let session = self.session(&request)?;
+        let options = options(&request)?;
+        let owner = user(&request)?.id;
+        let submit = async {
+            let statement = parse(&session, &handle).await?;
+            if !statement.returns_rows() {
+                update(session, handle).await?;
+                return Ok(no_tickets().try_with_schema(&Schema::empty())?);
+            }
+            if options.locations.is_empty() {
+                return Ok(ticket_for(TicketStatementQuery { statement_handle: handle.encode()? }.as_any()));
+            }
+            let allowance = session.allowance();
+            let rows = query(session, &statement, &handle).await?;
+            let info = no_tickets().try_with_schema(&schema_of(rows.columns()))?.with_ordered(true);
+            Ok(info.with_endpoints(self.parted.start(rows, &options, owner, &allowance).await?))
+        };
+        submit.await.map(Response::new).map_err(status)
     }
 }
 
@@ -74,7 +101,7 @@ impl FlightSqlService for Service {
         command: CommandStatementQuery,
         request: Submission,
     ) -> Reply<FlightInfo> {
-        submit(self.session(&request)?, Handle::new(command.query)).await.map(Response::new).map_err(status)
+        self.submit(Handle::new(command.query), request).await
     }
 
     async fn get_flight_info_prepared_statement(
@@ -83,7 +110,7 @@ impl FlightSqlService for Service {
         request: Submission,
     ) -> Reply<FlightInfo> {
         let handle = Handle::decode(&command.prepared_statement_handle).map_err(status)?;
-        submit(self.session(&request)?, handle).await.map(Response::new).map_err(status)
+        self.submit(handle, request).await
     }
 
     async fn do_get_statement(
@@ -91,7 +118,13 @@ impl FlightSqlService for Service {
         ticket: TicketStatementQuery,
         request: Request<Ticket>,
     ) -> Reply<Messages> {
-        redeem(self.session(&request)?, &ticket.statement_handle).await.map(Response::new).map_err(status)
+        let options = options(&request)?;
+        let rows = redeem(self.session(&request)?, &ticket.statement_handle).await.map_err(status)?;
+        Ok(Response::new(send_rows(rows, &options)))
+    }
+
+    async fn do_get_fallback(&self, request: Request<Ticket>, ticket: Any) -> Reply<Messages> {
+        self.parted.claim(&ticket, user(&request)?.id).map(Response::new).map_err(status)
     }
 
     async fn do_put_statement_update(
@@ -208,6 +241,10 @@ fn user<T>(request: &Request<T>) -> Result<&User, Status> {
     request.extensions().get().ok_or_else(|| Status::unauthenticated("a login is required"))
 }
 
+fn options<T>(request: &Request<T>) -> Result<Options, Status> {
+    request.extensions().get().cloned().unwrap_or(Ok(Options::default())).map_err(status)
+}
+
 /// Some clients insist on a descriptor, though none reads it.
 fn no_tickets() -> FlightInfo {
     FlightInfo::new().with_descriptor(FlightDescriptor::new_cmd(Bytes::new()))
@@ -231,22 +268,17 @@ async fn parse(session: &Session, handle: &Handle) -> Result<Statement> {
     Ok(statement)
 }
 
-async fn submit(session: Session, handle: Handle) -> Result<FlightInfo> {
-    let statement = parse(&session, &handle).await?;
-    if statement.returns_rows() {
-        return Ok(ticket_for(TicketStatementQuery { statement_handle: handle.encode()? }.as_any()));
-    }
-    update(session, handle).await?;
-    Ok(no_tickets().try_with_schema(&Schema::empty())?)
-}
-
-async fn redeem(mut session: Session, ticket: &[u8]) -> Result<Messages> {
+async fn redeem(session: Session, ticket: &[u8]) -> Result<Rows> {
     let handle = Handle::decode(ticket)?;
     let statement = parse(&session, &handle).await?;
+    query(session, &statement, &handle).await
+}
+
+async fn query(mut session: Session, statement: &Statement, handle: &Handle) -> Result<Rows> {
     if statement.returns_rows()
-        && let Outcome::Rows(rows) = session.execute(&statement, handle.parameters()?).await?
+        && let Outcome::Rows(rows) = session.execute(statement, handle.parameters()?).await?
     {
-        return Ok(send_rows(rows));
+        return Ok(rows);
     }
     Err(ErrorKind::Protocol.with("that ticket is not for a query"))
 }
