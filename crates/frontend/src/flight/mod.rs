@@ -58,9 +58,15 @@ pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, 
     .await;
 }
 
-async fn attend(socket: Socket, peer: IpAddr, database: Database, parted: Arc<PartedResults>, closing: CancellationToken) -> Result<()> {
-    let service =
-        FlightServiceServer::new(Service::new(database.clone(), parted)).max_decoding_message_size(MAX_REQUEST_BYTES);
+async fn attend(
+    socket: Socket,
+    peer: IpAddr,
+    database: Database,
+    parted: Arc<PartedResults>,
+    closing: CancellationToken,
+) -> Result<()> {
+    let service = FlightServiceServer::new(Service::new(database.clone(), parted))
+        .max_decoding_message_size(MAX_REQUEST_BYTES);
     let door = Arc::new(Door { database, peer, has_logged_in: AtomicBool::new(false) });
     let router = Router::new().fallback_service(service).layer(from_fn_with_state(door.clone(), admit));
     let connection = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
