@@ -61,7 +61,7 @@ def harass(cluster, job, query_id, seconds, rng):
     """Return, once the query has ended, what was done to it and what was seen."""
     began, seen = time.monotonic(), Counter()
     # Of query 0 of epoch 0, which no coordinator ever ran.
-    litter = next(cluster.stores[0].dir.rglob("spool")) / "q0_0/1/0.0.0"
+    litter = next(cluster.stores[0].dir.rglob("spool")) / "0/q0_0/1/0.0.0"
     while not job.is_done():
         if not litter.exists():
             seen["pieces of litter dropped"] += 1

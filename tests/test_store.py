@@ -32,8 +32,8 @@ def keys(client, bucket, prefix=""):
 def test_the_engine_runs_on_another_s3_service(start_cluster, moto, large_harrowgate, tmp_path):
     client = s3_client(moto, "key", "secret")
     client.create_bucket(Bucket="lake")
-    client.put_object(Bucket="lake", Key="neighbour/spool/q1_1/0", Body=b"not ours")
-    cluster = start_cluster(store_urls=["s3://lake/team/crossdock"], environment={
+    client.put_object(Bucket="lake", Key="neighbour/spool/0/q1_1/1/0.0.0", Body=b"not ours")
+    cluster = start_cluster(store_urls=["s3://lake/team/crossdock"], worker_options=["--machine", "one"], environment={
         "AWS_ENDPOINT_URL": moto, "AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret"})
     reference = Reference(large_harrowgate)
     # One file, so that it is large enough for a multipart upload.
@@ -47,7 +47,7 @@ def test_the_engine_runs_on_another_s3_service(start_cluster, moto, large_harrow
     reference.check(job, cluster.query(job))
     assert cluster.value("SELECT max(output_bytes) FROM system.tasks") > 1 << 20, "too small to have been spooled"
     wait_until(lambda: not keys(client, "lake", "team/crossdock/spool/"), "an empty spool")
-    assert [key for key in keys(client, "lake") if not key.startswith("team/crossdock/")] == ["neighbour/spool/q1_1/0"]
+    assert [key for key in keys(client, "lake") if not key.startswith("team/crossdock/")] == ["neighbour/spool/0/q1_1/1/0.0.0"]
 
 
 def test_a_stock_s3_client_can_use_our_store(start_cluster, tmp_path):

@@ -16,6 +16,8 @@ SHUFFLE = f"""SELECT count(*), sum(n), min(copies), max(copies) FROM (
     SELECT md5(n::text), min(n) AS n, count(*) AS copies FROM generate_series(1, {ROWS}) AS series(n) GROUP BY 1) AS groups"""
 ANSWER = [(ROWS, ROWS * (ROWS + 1) // 2, 1, 1)]
 SMALL_TASKS = {"crossdock.task_bytes": 1 << 20}
+# With no room on the workers for copies, rows are written to the store and read from there.
+THROUGH_THE_STORE = {"worker_options": ["--spill-limit", "1MiB"]}
 
 
 def paused_with_committed_output(cluster):
@@ -41,7 +43,7 @@ def resume(cluster):
 @pytest.mark.parametrize("stores, harm, heal", [(2, Node.kill, Node.start), (1, Node.pause, Node.resume)],
                          ids=["a restart", "a pause"])
 def test_an_outage_costs_time_and_not_the_query(start_cluster, stores, harm, heal):
-    cluster = start_cluster(stores=stores)
+    cluster = start_cluster(stores=stores, **THROUGH_THE_STORE)
     job, _ = paused_with_committed_output(cluster)
     harm(cluster.stores[-1])
     resume(cluster)
@@ -54,7 +56,7 @@ def test_an_outage_costs_time_and_not_the_query(start_cluster, stores, harm, hea
 
 
 def test_losing_one_store_of_several_holds_up_only_the_queries_that_need_its_files(start_cluster, harrowgate):
-    cluster = start_cluster(stores=3)
+    cluster = start_cluster(stores=3, **THROUGH_THE_STORE)
     cluster.load("orders", harrowgate / "orders")
     assert cluster.value("SELECT count(*) FROM orders") == 60_000
     for worker in cluster.workers:  # these files are so small that the count left them in the caches whole
@@ -72,7 +74,7 @@ def test_losing_one_store_of_several_holds_up_only_the_queries_that_need_its_fil
 
 
 def test_a_long_outage_in_the_middle_of_a_result_repeats_no_row(start_cluster):
-    cluster = start_cluster(workers=1, cores=1)
+    cluster = start_cluster(workers=1, cores=1, **THROUGH_THE_STORE)
     client = Reading(cluster, f"SELECT n, md5(n::text) FROM generate_series(1, {ROWS}) AS series(n)")
     client.read_some()
     cluster.stores[0].kill()
@@ -112,13 +114,15 @@ def empty(file):
 
 
 @pytest.mark.parametrize("damage", [flip_a_bit, cut_short, empty, os.unlink])
-def test_damaged_spool_data_is_an_error_and_never_fewer_rows(start_cluster, damage):
-    cluster = start_cluster()
+def test_damaged_spool_data_is_recomputed_and_never_gives_fewer_rows(start_cluster, damage):
+    cluster = start_cluster(**THROUGH_THE_STORE)
     job, file = paused_with_committed_output(cluster)
     damage(file)
     resume(cluster)
-    with pytest.raises(psycopg.errors.DataCorrupted, match="stage 2"):
-        job.rows()
+    assert job.rows() == ANSWER
+    assert cluster.value("SELECT count(*) FROM system.tasks WHERE stage = 2 AND error LIKE '%cannot read the exchange%'")
+    recomputed = cluster.query("SELECT DISTINCT task FROM system.tasks WHERE stage = 1 AND cause = 'recomputation'")
+    assert recomputed == [(int(file.name.split(".")[0]),)]
     wait_until(lambda: not cluster.spool_files(), "an empty spool")
     assert cluster.query(SHUFFLE) == ANSWER
 
@@ -132,7 +136,7 @@ def small_disk(tmp_path):
 
 
 def test_a_full_disk_fails_the_query_that_needs_it_and_frees_its_space(start_cluster, small_disk, harrowgate):
-    cluster = start_cluster(start=False)
+    cluster = start_cluster(start=False, **THROUGH_THE_STORE)
     cluster.stores[0].dir = small_disk / "store"
     cluster.restore()
     with pytest.raises(psycopg.errors.DiskFull, match="full"):

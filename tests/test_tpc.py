@@ -54,9 +54,7 @@ def test_answers_equal_duckdbs_while_workers_are_killed(start_cluster, suite):
     def kill_busy_workers():
         while not is_over.wait(0.002):
             busy = [worker for worker in cluster.workers if worker.attempt_threads()]
-            if busy and len(victims) >= cluster.MAX_LOSSES and cluster.has_a_hunted_task():
-                is_over.wait(0.5)
-            elif busy:
+            if busy:
                 victims.append(victim := choose.choice(busy))
                 victim.restart(wipe_disk=True)
                 cluster.wait_for_workers(len(cluster.workers))

@@ -1,5 +1,7 @@
 """Workers are killed, paused, cut off and drained in the middle of queries."""
+import ctypes
 import re
+import signal
 import time
 from collections import defaultdict
 
@@ -136,15 +138,37 @@ def test_sigterm_drains_a_worker_and_no_work_is_lost(loaded, large_harrowgate):
     assert "committed" in states and states <= {"committed", "stopped"}
 
 
-def test_a_task_that_kills_its_workers_fails_its_query_and_spares_the_last(start_cluster):
+def at_work(cluster):
+    return [worker for worker in cluster.workers if worker.is_running() and worker.attempt_threads()]
+
+
+@pytest.mark.parametrize("fatal", [signal.SIGSEGV, signal.SIGABRT], ids=["a bad address", "an abort"])
+def test_a_task_that_crashes_its_workers_fails_its_query_and_they_come_back(start_cluster, fatal):
     cluster = start_cluster(workers=4, cores=1)
     query = Running(cluster, ONE_ENDLESS_TASK)
-    for _ in range(3):
-        at_work = lambda: [worker for worker in cluster.workers if worker.is_running() and worker.attempt_threads()]
-        query.wait_until(at_work, "an attempt started")[0].kill()
-    with pytest.raises(psycopg.errors.SystemError, match="3 workers died"):
+    crashed = []
+    for _ in range(2):
+        [worker, *_] = query.wait_until(lambda: set(at_work(cluster)) - set(crashed), "an attempt started")
+        wait_until(lambda: worker.cpu_seconds() > 0.5, "the attempt to be well under way")
+        assert ctypes.CDLL(None).tgkill(worker.process.pid, worker.attempt_thread_ids()[0], fatal) == 0
+        crashed.append(worker)
+    with pytest.raises(psycopg.errors.SystemError, match=f"crashes its workers, with {fatal.name}"):
         query.rows()
+    wait_until(lambda: all(worker.log().count("registered") == 2 for worker in crashed), "both to restart")
+    cluster.wait_for_workers(4)
     assert cluster.value("SELECT sum(n) FROM generate_series(1, 100) t(n)") == 5050
+
+
+def test_a_task_is_not_blamed_for_workers_that_are_killed_under_it(start_cluster):
+    cluster = start_cluster(workers=4, cores=1)
+    query = Running(cluster, ONE_ENDLESS_TASK)
+    for _ in range(20):
+        query.wait_until(lambda: at_work(cluster), "an attempt started")[0].restart()
+    query.wait_until(lambda: at_work(cluster), "the task was started once more")
+    assert cluster.value("SELECT count(*) FROM system.tasks WHERE state = 'lost'") >= 20
+    query.cancel()
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        query.rows()
 
 
 def test_a_worker_that_is_out_of_disk_hands_its_task_on_and_no_query_spills_without_limit(start_cluster):

@@ -138,15 +138,13 @@ def started(seed, postgres_address, postgres_first=False):
 @contextmanager
 def killing_workers(round):
     """Kills a worker that is running an attempt, wipes its disk and restarts it, again and again. No query may fail
-    of that, so it keeps to what is promised: most workers are up, and no task is hunted until it looks like the killer."""
+    of that, so it keeps to what is promised: most workers are up."""
     cluster, is_over, kills = round.cluster, threading.Event(), Counter()
 
     def kill():
         while not is_over.wait(0.01):
             busy = next((worker for worker in cluster.workers if worker.attempt_threads()), None)
-            if busy and kills[round.seed] >= cluster.MAX_LOSSES and cluster.has_a_hunted_task():
-                is_over.wait(SECONDS_BETWEEN_KILLS)
-            elif busy:
+            if busy:
                 # Attempts here end within a millisecond. Paused, the worker is sure to die holding some.
                 busy.pause()
                 is_over.wait(0.05)

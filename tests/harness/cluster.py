@@ -112,20 +112,30 @@ class Node:
         user, system = Path(f"/proc/{self.process.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
         return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
 
-    def attempt_threads(self):
-        """How many attempts a worker is running, as the kernel sees it."""
-        names = []
+    def attempt_thread_ids(self):
+        """The threads on which a worker is running attempts, as the kernel sees it."""
+        ids = []
         for path in Path(f"/proc/{self.process.pid}/task").glob("*/comm"):
             with suppress(OSError):
-                names.append(path.read_text())
-        return sum(bool(re.fullmatch(r"q\d+_\d+\n", name)) for name in names)
+                if re.fullmatch(r"q\d+_\d+\n", path.read_text()):
+                    ids.append(int(path.parent.name))
+        return ids
+
+    def attempt_threads(self):
+        return len(self.attempt_thread_ids())
+
+    def nameless_files(self):
+        """A worker's spill files and copies of exchange data, by paths through which they can be opened."""
+        found = []
+        for link in Path(f"/proc/{self.process.pid}/fd").iterdir():
+            with suppress(OSError):
+                if link.readlink().is_relative_to(self.dir / "spill"):
+                    found.append(link)
+        return found
 
 
 class Cluster:
     """Stores, a coordinator and workers. `store_urls` names S3 services to use instead of our stores."""
-
-    # A task whose every attempt is killed cannot end, and after 14 it is rightly taken for the killer.
-    MAX_LOSSES = 12
 
     def __init__(self, folder, workers=2, cores=2, memory_mib=512, stores=1, store_urls=None,
                  coordinator_options=(), worker_options=(), environment=None):
@@ -177,15 +187,6 @@ class Cluster:
                 return self.value("SELECT count(*) FROM system.workers WHERE state = 'active'") == count
 
         wait_until(are_active, f"{count} active workers (logs in {self.dir})")
-
-    def has_a_hunted_task(self):
-        """Whether some task has lost so many attempts that a killer should now spare it."""
-        return self.value(f"""
-            SELECT count(*) > 0 FROM (
-              SELECT 1 FROM system.tasks
-              WHERE query_id IN (SELECT query_id FROM system.queries WHERE state IN ('queued', 'running'))
-              GROUP BY query_id, stage, task
-              HAVING count(*) FILTER (WHERE state = 'lost') >= {self.MAX_LOSSES} AND NOT bool_or(state = 'committed')) hunted""")
 
     def url(self, user="admin", password=None):
         return f"postgresql://{user}:{password or self.password}@{self.host}:{self.postgres_port}/crossdock"

@@ -50,7 +50,7 @@ def at_worker(process, folder):
 
 def at_store(folder):
     spool, tables = folder / "objects/spool", folder / "objects/tables"
-    return {"queries": sorted(os.listdir(spool)) if spool.exists() else [],
+    return {"queries": sorted({query for _, folders, _ in os.walk(spool) for query in filter(QUERY_ID.fullmatch, folders)}),
             "tables": sorted(name[:8] for name in os.listdir(tables)) if tables.exists() else [],
             "data_files": sum(name.endswith(".parquet") for name in files_under(tables)),
             "drafts": len(files_under(folder / "incoming") + files_under(folder / "uploads"))}

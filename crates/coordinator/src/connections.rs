@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crossdock_catalog::Catalog;
 use crossdock_link::{Listener, MAX_MESSAGE_BYTES, Receiver, Sender};
-use crossdock_planner::Stage;
+use crossdock_planner::{Outputs, Stage};
 use crossdock_protocol::messages::{
     Assignment, Registration, Stores, ToCoordinator, ToWorker, Usage, Welcome,
 };
@@ -45,8 +45,8 @@ type Connection = crossdock_link::Connection<ToWorker, ToCoordinator>;
 /// Something to send. A task is spelled out only now, outside the scheduler's lock.
 pub(crate) enum Outgoing {
     Message(ToWorker),
-    /// The assignment's `task` is still empty.
-    Start(Assignment, Arc<Stage>),
+    /// The assignment's `task` is still empty. The outputs are those that the stage reads.
+    Start(Assignment, Arc<Stage>, Outputs),
 }
 
 pub(crate) struct ControlThreads(Option<Runtime>);
@@ -180,8 +180,14 @@ struct Host {
 
 impl Host {
     /// Lasts as long as the worker's registration.
-    async fn attend(self: Arc<Self>, connection: Connection, registration: Registration) {
+    async fn attend(self: Arc<Self>, connection: Connection, mut registration: Registration) {
         let Connection { mut sender, receiver, peer } = connection;
+        // A worker that listens on all of its addresses is reached at the one from which it called.
+        if let Some(address) =
+            registration.exchange_address.as_mut().filter(|address| address.ip().is_unspecified())
+        {
+            address.set_ip(peer.ip());
+        }
         if let Some(remembered) = registration.checkpoint
             && let Err(refusal) = self.check_remembered(remembered).await
         {
@@ -195,7 +201,8 @@ impl Host {
         let expelled = CancellationToken::new();
         let mut checkpoints = self.catalog.checkpoints();
         let checkpoint = *checkpoints.borrow_and_update();
-        let welcome = |worker| Welcome { worker, checkpoint, stores: self.stores.clone() };
+        let encrypts_exchange = self.control.storage.is_encrypted();
+        let welcome = |worker| Welcome { worker, checkpoint, stores: self.stores.clone(), encrypts_exchange };
         let worker = self.control.join(registration, outbox.clone(), expelled.clone(), welcome);
         tracing::info!(%worker, %peer, "a worker joined");
         let reason = tokio::select! {
@@ -232,8 +239,11 @@ impl Host {
         loop {
             match receiver.receive().await {
                 Ok(ToCoordinator::Heartbeat(heartbeat)) => self.control.hear(worker, heartbeat),
-                Ok(ToCoordinator::Finished { attempt, outcome, usage, profile }) => {
-                    self.control.finish(worker, attempt, outcome, usage, profile);
+                Ok(ToCoordinator::Finished { attempt, outcome, usage, profile, unreadable_input }) => {
+                    self.control.finish(worker, attempt, outcome, usage, profile, unreadable_input);
+                }
+                Ok(ToCoordinator::Uploaded { attempt, outcome }) => {
+                    self.control.finish_upload(worker, attempt, outcome);
                 }
                 Ok(ToCoordinator::Register(_) | ToCoordinator::Inquire) => {
                     return ErrorKind::Protocol.with("it registered twice");
@@ -266,16 +276,17 @@ impl Host {
     async fn prepare(&self, worker: WorkerId, outgoing: Outgoing) -> Option<ToWorker> {
         match outgoing {
             Outgoing::Message(message) => Some(message),
-            Outgoing::Start(assignment, stage) => {
+            Outgoing::Start(assignment, stage, inputs) => {
                 let attempt = assignment.attempt;
                 let filled = if stage.task_count() < WIDE_STAGE_TASKS {
-                    fill_in(assignment, &stage)
+                    fill_in(assignment, &stage, &inputs)
                 } else {
-                    let aside = tokio::task::spawn_blocking(move || fill_in(assignment, &stage));
+                    let aside = tokio::task::spawn_blocking(move || fill_in(assignment, &stage, &inputs));
                     aside.await.unwrap_or_else(|error| Err(ErrorKind::Internal.with(error.to_string())))
                 };
-                let fail =
-                    |error| self.control.finish(worker, attempt, Err(error), Usage::default(), Vec::new());
+                let fail = |error| {
+                    self.control.finish(worker, attempt, Err(error), Usage::default(), Vec::new(), None)
+                };
                 filled.map(ToWorker::Start).map_err(fail).ok()
             }
         }
@@ -290,9 +301,9 @@ async fn tell_of_commits(mut checkpoints: watch::Receiver<Checkpoint>, outbox: m
     }
 }
 
-fn fill_in(assignment: Assignment, stage: &Stage) -> Result<Assignment> {
+fn fill_in(assignment: Assignment, stage: &Stage, inputs: &Outputs) -> Result<Assignment> {
     let id = assignment.attempt.task;
-    let encoded = catch_unwind(AssertUnwindSafe(|| stage.task(id.number).encode()));
+    let encoded = catch_unwind(AssertUnwindSafe(|| stage.task(id.number, inputs).encode()));
     let task =
         encoded.unwrap_or_else(|_| Err(ErrorKind::Internal.with(format!("cannot spell out task {id}"))))?;
     if task.len() + size_of::<Assignment>() > MAX_MESSAGE_BYTES {

@@ -9,21 +9,29 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use crossdock_exchange::Peers;
+use crossdock_plan::Partitioning;
 use crossdock_planner::Stage;
-use crossdock_protocol::messages::{Assignment, Heartbeat, Registration, ToWorker, Usage, Welcome};
+use crossdock_protocol::messages::{
+    Assignment, Heartbeat, Placement, Priority, Registration, ToWorker, Usage, Welcome,
+};
 use crossdock_protocol::{
     AttemptId, Epoch, Error, ErrorKind, Manifest, Profile, QueryId, Result, StageId, WorkerId,
 };
-use crossdock_scheduler::{AttemptState, Capacity, Command, Event, Scheduler, StageSpec, WorkerSpec};
+use crossdock_scheduler::{
+    AttemptCause, AttemptState, Capacity, Command, Copies, Event, Failure, Health, Output, Scheduler,
+    StageSpec, WorkerSpec,
+};
 use crossdock_storage::Storage;
+use itertools::Itertools;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::WorkerStatus;
 use crate::connections::Outgoing;
-use crate::janitor::{Chore, Chores};
+use crate::directory::Directory;
 use crate::record::{Record, Report};
 use crate::registry::Registry;
 use crate::run::Run;
@@ -37,20 +45,21 @@ const FEW_QUERIES: usize = 4;
 const INLINE_UNTIL_BYTES: u64 = 512 << 20;
 const MAX_HELD_BYTES: u64 = 2 << 30;
 
-/// With more workers, a consumer would talk to each for a few kilobytes, where one request to each
-/// store fetches the same.
-const MAX_HOLDERS: usize = 64;
+/// A worker keeps its copies of a result until the query ends, so a larger result is read from the store.
+const MAX_KEPT_RESULT_BYTES: u64 = 8 << 30;
 
 pub(crate) struct Control {
     pub(crate) registry: Registry,
-    chores: Chores,
-    storage: Storage,
+    pub(crate) storage: Storage,
+    /// Signalled when some exchange data may have become garbage.
+    pub(crate) garbage: Notify,
     state: Mutex<State>,
 }
 
 struct State {
     scheduler: Scheduler,
     peers: BTreeMap<WorkerId, Peer>,
+    directory: Directory,
     workers_seen: u64,
     /// Kept until their last attempt has reported.
     runs: HashMap<QueryId, Run>,
@@ -68,19 +77,22 @@ struct Peer {
 }
 
 impl Control {
-    pub(crate) fn new(epoch: Epoch, chores: Chores, storage: Storage) -> Self {
+    pub(crate) fn new(epoch: Epoch, peers: Arc<Peers>, storage: Storage) -> Self {
         let state = State {
             scheduler: Scheduler::new(Instant::now()),
             peers: BTreeMap::new(),
+            directory: Directory::new(peers),
             workers_seen: 0,
             runs: HashMap::new(),
             held_bytes: 0,
         };
-        Self { registry: Registry::new(epoch), chores, storage, state: Mutex::new(state) }
+        Self { registry: Registry::new(epoch), storage, garbage: Notify::new(), state: Mutex::new(state) }
     }
 
     pub(crate) fn tick(&self) {
-        self.apply(&mut self.state.lock(), Event::Tick, None);
+        let state = &mut *self.state.lock();
+        self.apply(state, Event::Tick, None);
+        state.directory.update(state.scheduler.workers());
     }
 
     pub(crate) fn join(
@@ -99,6 +111,7 @@ impl Control {
         let id = WorkerId(state.workers_seen);
         let Registration { cores, grantable_bytes, .. } = registration;
         let spec = WorkerSpec { id, home: xxh3_64(registration.host.as_bytes()), cores, grantable_bytes };
+        state.directory.add(id, &registration);
         let peer = Peer {
             registration,
             joined: SystemTime::now(),
@@ -118,20 +131,30 @@ impl Control {
     }
 
     fn remove_worker(&self, state: &mut State, worker: WorkerId) {
-        state.peers.remove(&worker);
+        state.forget_worker(worker);
         self.apply(state, Event::WorkerLeft(worker), None);
     }
 
     pub(crate) fn hear(&self, worker: WorkerId, heartbeat: Heartbeat) {
-        let Heartbeat { number, resident_bytes, unreachable_stores, draining, spooled_bytes, kept_stages } =
-            heartbeat;
+        let Heartbeat {
+            number,
+            resident_bytes,
+            unreachable_stores,
+            reaches_peers,
+            draining,
+            spooled_bytes,
+            kept_stages,
+        } = heartbeat;
         let reaches_stores = !self.storage.is_cut_off(&unreachable_stores);
         let state = &mut *self.state.lock();
         state.peers.entry(worker).and_modify(|peer| peer.resident_bytes = resident_bytes);
+        let health = Health { reaches_stores, reaches_peers, draining };
+        self.apply(state, Event::Heartbeat { worker, health }, None);
+        state.send_peer_changes(worker);
+        // After any uploads that were just ordered, since a draining worker leaves once it has its answer.
         state.send(worker, Outgoing::Message(ToWorker::Lease { heartbeat: number }));
-        self.apply(state, Event::Heartbeat { worker, reaches_stores, draining }, None);
         let is_over =
-            |stage: &StageId| !state.runs.get(&stage.query).is_some_and(|run| run.has_stage(*stage));
+            |stage: &StageId| !state.runs.get(&stage.query).is_some_and(|run| run.needs_copies_of(*stage));
         let stages: Vec<_> = kept_stages.into_iter().filter(is_over).collect();
         if !stages.is_empty() {
             state.send(worker, Outgoing::Message(ToWorker::Discard { stages }));
@@ -149,12 +172,18 @@ impl Control {
         outcome: Result<Manifest>,
         usage: Usage,
         profile: Profile,
+        unreadable_input: Option<AttemptId>,
     ) {
-        let rows = outcome.as_ref().map(Manifest::rows).map_err(Error::clone);
-        let event = Event::Finished { worker, attempt, outcome: rows, cpu: usage.cpu };
+        let failure = |error: &Error| Failure { error: error.clone(), unreadable_input };
+        let summary = outcome.as_ref().map(summarise).map_err(failure);
+        let event = Event::Finished { worker, attempt, outcome: summary, cpu: usage.cpu };
         let state = &mut *self.state.lock();
         self.apply(state, event, Some(Report { outcome: outcome.map(Arc::new), usage, profile }));
         self.enforce_limits(state, attempt.query());
+    }
+
+    pub(crate) fn finish_upload(&self, worker: WorkerId, attempt: AttemptId, outcome: Result<()>) {
+        self.apply(&mut self.state.lock(), Event::Uploaded { worker, attempt, outcome }, None);
     }
 
     pub(crate) fn workers(&self) -> Vec<WorkerStatus> {
@@ -207,6 +236,10 @@ impl Control {
             enough_rows: stage.enough_rows,
             horizon,
             affinity: (0..stage.task_count()).map(|task| stage.affinity(task)).collect(),
+            homes: (0..stage.task_count()).map(|task| stage.home(task)).collect(),
+            partitions: if let Partitioning::Hash { count, .. } = stage.output { count } else { 0 },
+            is_reproducible: stage.is_reproducible(),
+            splits_input_tasks: stage.splits_input_tasks(),
         };
         let state = &mut *self.state.lock();
         state.change_run(stage.id.query, |run| run.add_stage(stage));
@@ -217,13 +250,11 @@ impl Control {
         self.apply(&mut self.state.lock(), Event::StageReleased(stage), None);
     }
 
-    /// The client has read some of the result, so more may be made.
-    pub(crate) fn consume(&self, stage: StageId, read: &[Arc<Manifest>], horizon: u32) {
-        let spooled =
-            read.iter().flat_map(|manifest| &manifest.segments).filter(|segment| segment.inline.is_none());
-        spooled.for_each(|segment| self.chores.add(Chore::Segment(segment.id)));
+    /// The client has read the result's tasks up to `next_task`, so more may be made.
+    pub(crate) fn consume(&self, stage: StageId, next_task: u32, horizon: u32) {
+        self.garbage.notify_one();
         let state = &mut *self.state.lock();
-        state.change_run(stage.query, |run| run.forget_outputs(stage, read));
+        state.change_run(stage.query, |run| run.forget_results(stage, next_task));
         self.apply(state, Event::HorizonMoved { stage, horizon }, None);
     }
 
@@ -281,37 +312,37 @@ impl Control {
         for command in commands.unwrap_or_else(|_| std::process::abort()) {
             match command {
                 Command::Start { worker, attempt, cause, memory_bytes, priority } => {
-                    let may_inline = state.held_bytes < INLINE_UNTIL_BYTES;
-                    let Some(run) = state.runs.get_mut(&attempt.query()) else { continue };
-                    let (stage, inline_bytes) = run.attempt_started(attempt);
-                    let memory_bytes = run.usable_bytes(cause, memory_bytes);
-                    run.record.attempt_started(attempt, worker, cause, memory_bytes);
-                    let inline_bytes = if may_inline { inline_bytes } else { 0 };
-                    let assignment = Assignment {
-                        attempt,
-                        task: Default::default(),
-                        memory_bytes,
-                        inline_bytes,
-                        may_keep: !stage.is_result && state.peers.len() <= MAX_HOLDERS,
-                        priority,
-                    };
-                    state.send(worker, Outgoing::Start(assignment, stage));
+                    state.start(worker, attempt, cause, memory_bytes, priority);
+                }
+                Command::Upload { worker, attempt } => {
+                    let segments =
+                        state.change_run(attempt.query(), |run| run.unstored_segments(attempt.task));
+                    state.send_peer_changes(worker);
+                    let upload = ToWorker::Upload { attempt, segments: segments.unwrap_or_default() };
+                    state.send(worker, Outgoing::Message(upload));
                 }
                 Command::Stop { worker, attempt } => {
                     state.send(worker, Outgoing::Message(ToWorker::Stop { attempt }));
                 }
-                Command::Expel(worker) => drop(state.peers.remove(&worker)),
+                Command::Expel(worker) => state.forget_worker(worker),
                 Command::Ended { attempt, state: ending } => {
                     state.attempt_ended(attempt, ending, report.take())
                 }
                 Command::StageComplete { stage, tasks } => {
-                    state.change_run(stage.query, |run| run.complete_stage(stage, tasks));
+                    let homes = state.scheduler.homes(stage);
+                    state.change_run(stage.query, |run| run.complete_stage(stage, tasks, homes));
                 }
-                Command::Delete(stage) => {
-                    if state.change_run(stage.query, |run| run.forget_stage(stage)) == Some(true) {
-                        self.chores.add(Chore::Stage(stage));
-                    }
+                Command::Withdraw(task) => {
+                    tracing::info!(%task, "a task's output is lost");
+                    state.change_run(task.stage.query, |run| {
+                        run.forget_winners(task.stage, task.number..=task.number)
+                    });
                 }
+                Command::Discard(stage) => {
+                    state.change_run(stage.query, |run| run.forget_winners(stage, ..));
+                    self.garbage.notify_one();
+                }
+                Command::Deliver(query) => _ = state.change_run(query, Run::begin_delivery),
                 Command::Queued(query) => _ = state.change_run(query, |run| run.record.set_queued(true)),
                 Command::Fail { query, error } => {
                     state.change_run(query, |run| {
@@ -320,16 +351,78 @@ impl Control {
                     });
                 }
                 Command::Drained(query) => {
-                    if state.runs.remove(&query).is_some_and(|run| run.may_have_spooled()) {
-                        self.chores.add(Chore::Query(query));
-                    }
+                    state.runs.remove(&query);
+                    self.garbage.notify_one();
                 }
             }
         }
     }
 }
 
+/// What the scheduler needs to know of an output.
+fn summarise(manifest: &Manifest) -> Output {
+    let mut unstored = manifest.segments.iter().filter(|segment| segment.is_unstored()).peekable();
+    let has_unstored = unstored.peek().is_some();
+    let holders = unstored.flat_map(|segment| &segment.replicas).map(|replica| replica.worker);
+    let copies = has_unstored.then(|| Copies { replicas: holders.sorted_unstable().dedup().collect() });
+    Output { rows: manifest.rows(), fingerprint: manifest.fingerprint, copies }
+}
+
 impl State {
+    fn start(
+        &mut self,
+        worker: WorkerId,
+        attempt: AttemptId,
+        cause: AttemptCause,
+        granted_bytes: u64,
+        priority: Priority,
+    ) {
+        let may_inline = self.held_bytes < INLINE_UNTIL_BYTES;
+        let Some(run) = self.runs.get_mut(&attempt.query()) else { return };
+        let (stage, inline_bytes) = run.attempt_started(attempt);
+        let memory_bytes = run.usable_bytes(cause, granted_bytes);
+        run.record.attempt_started(attempt, worker, cause, memory_bytes);
+        if cause == AttemptCause::Recomputation {
+            run.note_recomputation(stage.id);
+        }
+        let inputs = run.inputs_of(&stage);
+        let assignment = Assignment {
+            attempt,
+            task: Default::default(),
+            memory_bytes,
+            inline_bytes: if may_inline { inline_bytes } else { 0 },
+            placement: self.placement(&stage),
+            priority,
+        };
+        self.send_peer_changes(worker);
+        self.send(worker, Outgoing::Start(assignment, stage, inputs));
+    }
+
+    /// What the coordinator reads may reach a client at once, so it must outlast any number of workers.
+    fn placement(&self, stage: &Stage) -> Placement {
+        if std::env::var_os("CROSSDOCK_WRITE_THROUGH").is_some() {
+            Placement::StoreAndProducer
+        } else if !stage.is_last {
+            Placement::Workers { homes: self.scheduler.homes(stage.id) }
+        } else if stage.output_bytes() <= MAX_KEPT_RESULT_BYTES {
+            Placement::StoreAndProducer
+        } else {
+            Placement::Store
+        }
+    }
+
+    fn forget_worker(&mut self, worker: WorkerId) {
+        self.peers.remove(&worker);
+        self.directory.remove(worker);
+    }
+
+    fn send_peer_changes(&mut self, worker: WorkerId) {
+        let changes = self.directory.take_news_for(worker);
+        if !changes.is_empty() {
+            self.send(worker, Outgoing::Message(ToWorker::Peers(changes)));
+        }
+    }
+
     /// A worker that reads nothing for so long is as good as gone.
     fn send(&self, worker: WorkerId, message: Outgoing) {
         if let Some(peer) = self.peers.get(&worker)

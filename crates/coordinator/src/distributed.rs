@@ -1,7 +1,8 @@
 //! Runs a query on workers: chooses its files, has a `Driver` run its stages, then reads the result.
 //!
 //! The result is read from the winners of the last stage, in task order, as soon as each is known.
-//! Rows are sent only from committed output, so no retry can repeat or withdraw one.
+//! Rows are sent only from committed output, and only once the scheduler has said that
+//! no loss of workers could call for it to be computed again. So no retry can repeat or withdraw one.
 
 use std::sync::Arc;
 
@@ -123,11 +124,10 @@ impl Delivering {
                 }
                 self.read_bytes += reading.outputs.iter().map(|output| output.decoded_bytes).sum::<u64>();
                 let lookahead = self.driver.lookahead(self.read_bytes / u64::from(self.next_task));
-                coordinator.0.control.consume(self.stage, &reading.outputs, self.next_task + lookahead);
+                coordinator.0.control.consume(self.stage, self.next_task, self.next_task + lookahead);
                 self.reading = None;
             }
-            let delivery =
-                self.driver.until(|run| run.take_results(self.stage, self.next_task, TASKS_AT_ONCE));
+            let delivery = self.driver.until(|run| run.results(self.stage, self.next_task, TASKS_AT_ONCE));
             let Delivery::Outputs(outputs) = delivery.await? else { return Ok(None) };
             self.turn = None;
             self.next_task += outputs.len() as u32;
@@ -159,6 +159,6 @@ pub(crate) fn read(driver: &Driver, outputs: &[Arc<Manifest>], types: &[DataType
     let Coordinator(parts) = &driver.coordinator;
     let resources = Resources::new(READER_MEMORY_BYTES, parts.scratch.clone(), Handle::current());
     let pieces = outputs.iter().flat_map(|manifest| manifest.pieces()).collect();
-    let batches = crossdock_exchange::read(pieces, None, types, parts.storage.clone(), resources.clone());
+    let batches = crossdock_exchange::read(pieces, None, types, parts.exchange.clone(), resources.clone());
     Rows::new(resources, &driver.backlog, || Ok(batches))
 }

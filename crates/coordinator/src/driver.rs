@@ -18,7 +18,7 @@ use crate::control::Control;
 use crate::distributed::read;
 use crate::record::Record;
 use crate::rows::Backlog;
-use crate::run::Run;
+use crate::run::{Completed, Run};
 use crate::{Coordinator, QueryHandle};
 
 /// About how much of a result waits in the spool for its client. It is seconds' worth for the fastest.
@@ -61,6 +61,7 @@ impl Driver {
     pub(crate) async fn run_until_result(&self, graph: &mut StageGraph) -> Result<Arc<Stage>> {
         let mut unreleased = BTreeSet::new();
         loop {
+            graph.set_workers(self.control().capacity().workers);
             let stages = graph.advance()?;
             self.start(&stages);
             self.record.expect_work(graph.unplanned_work_bytes());
@@ -75,8 +76,8 @@ impl Driver {
                 unreleased.remove(&stage);
                 self.control().release(stage);
             }
-            for (stage, manifests) in self.until(Run::take_completed).await? {
-                graph.finish(stage, manifests);
+            for Completed { stage, manifests, homes } in self.until(Run::take_completed).await? {
+                graph.finish(stage, manifests, homes);
             }
         }
     }
@@ -107,8 +108,9 @@ impl Driver {
     }
 
     async fn winners(&self, stage: StageId) -> Result<Vec<Arc<Manifest>>> {
-        let take = |run: &mut Run| run.take_completed()?.into_iter().find(|(id, _)| *id == stage);
-        Ok(self.until(take).await?.1)
+        let take =
+            |run: &mut Run| run.take_completed()?.into_iter().find(|completed| completed.stage == stage);
+        Ok(self.until(take).await?.manifests)
     }
 
     /// Waits until `take` finds something.

@@ -1,48 +1,28 @@
-//! Deletes spooled data.
+//! Deletes exchange data from the object store.
 //!
-//! Chores make it prompt, and may be dropped or fail. The sweeper makes it certain: it deletes
-//! whatever belongs to no live query, which covers those chores, what a stalled attempt writes late,
-//! and what earlier coordinators left. It never touches a later epoch's data, so a stale coordinator
-//! is harmless even before it learns that it has been replaced.
+//! The sweeper lists the spool, and deletes whatever no live query will read: the output of queries
+//! that have ended, of stages that are done with, and of attempts that lost, however late they wrote
+//! it and whichever coordinator started them. It never touches a later epoch's data, so a stale
+//! coordinator is harmless even before it learns that it has been replaced.
+//!
+//! Copies on workers are not its concern. Those are discarded in answer to heartbeats.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossdock_exchange::spool;
-use crossdock_protocol::{Epoch, QueryId, Result, SegmentId, StageId};
+use crossdock_protocol::{Epoch, Result};
 use crossdock_storage::Storage;
-use futures::{StreamExt, stream};
-use tokio::sync::mpsc;
+use tokio::time::sleep;
 
 use crate::control::Control;
 use crate::tenure::Tenure;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_CHORES: usize = 4096;
-const DELETIONS_AT_ONCE: usize = 8;
 
-/// Something to delete.
-#[derive(Debug)]
-pub(crate) enum Chore {
-    Query(QueryId),
-    Stage(StageId),
-    Segment(SegmentId),
-}
-
-pub(crate) struct Chores(mpsc::Sender<Chore>);
-
-impl Chores {
-    pub(crate) fn add(&self, chore: Chore) {
-        if let Err(error) = self.0.try_send(chore) {
-            tracing::debug!(chore = ?error.into_inner(), "left to the sweeper");
-        }
-    }
-}
-
-pub(crate) fn chores() -> (Chores, mpsc::Receiver<Chore>) {
-    let (sender, receiver) = mpsc::channel(MAX_CHORES);
-    (Chores(sender), receiver)
-}
+/// A large spool takes many requests to list, so the pause after a sweep is this many times its length.
+const PAUSE_FACTOR: u32 = 4;
+const MAX_PAUSE: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub(crate) struct Janitor {
@@ -53,45 +33,52 @@ pub(crate) struct Janitor {
 }
 
 impl Janitor {
-    pub(crate) async fn work(self, mut to_do: mpsc::Receiver<Chore>) {
-        let chores = stream::poll_fn(|context| to_do.poll_recv(context));
-        tokio::select! {
-            () = chores.for_each_concurrent(DELETIONS_AT_ONCE, |chore| delete(&self.storage, chore)) => {}
-            () = self.keep_sweeping() => {}
-        }
+    pub(crate) async fn work(self) {
+        tokio::join!(self.keep_sweeping(), self.keep_checking_the_stores());
     }
 
     async fn keep_sweeping(&self) {
         loop {
+            let began = Instant::now();
             if let Err(error) = self.sweep().await {
                 tracing::warn!(%error, "cannot sweep the spool");
+            }
+            sleep((began.elapsed() * PAUSE_FACTOR).clamp(SWEEP_INTERVAL, MAX_PAUSE)).await;
+            tokio::select! {
+                () = self.tenure.sleep_longer_if_idle(Duration::ZERO) => {}
+                () = self.control.garbage.notified() => {}
+            }
+        }
+    }
+
+    /// Notices a store that has come back without its data.
+    async fn keep_checking_the_stores(&self) {
+        loop {
+            if let Err(error) = self.tenure.confirm_with_every_store().await {
+                tracing::warn!(%error, "cannot check the stores");
             }
             self.tenure.sleep_longer_if_idle(SWEEP_INTERVAL).await;
         }
     }
 
     pub(crate) async fn sweep(&self) -> Result<()> {
-        // In this order: whatever is listed was written before we were confirmed, by a query that
-        // had already been admitted.
-        let folders = self.storage.list_folders(spool::ROOT).await;
-        self.tenure.confirm_with_every_store().await?;
-        let is_dead =
-            |query: &QueryId| query.epoch <= self.epoch && self.control.with_run(*query, |_| ()).is_none();
-        let dead: Vec<_> =
-            folders?.iter().filter_map(|folder| spool::parse(folder)).filter(is_dead).collect();
-        let deletion = |query| delete(&self.storage, Chore::Query(query));
-        stream::iter(dead).for_each_concurrent(DELETIONS_AT_ONCE, deletion).await;
-        Ok(())
+        self.storage.delete_chosen(spool::ROOT, |listed| self.garbage_among(listed)).await
     }
-}
 
-async fn delete(storage: &Storage, chore: Chore) {
-    let deleted = match chore {
-        Chore::Query(query) => storage.delete_prefix(&spool::query_prefix(query)).await,
-        Chore::Stage(stage) => storage.delete_prefix(&spool::stage_prefix(stage)).await,
-        Chore::Segment(segment) => storage.delete(&spool::segment_path(segment)).await,
-    };
-    if let Err(error) = deleted {
-        tracing::warn!(?chore, %error, "cannot delete spooled data yet");
+    /// Whatever is listed was written by an attempt that had already started, and before we are confirmed.
+    async fn garbage_among(&self, mut paths: Vec<String>) -> Result<Vec<String>> {
+        paths.retain(|path| self.is_garbage(path));
+        if !paths.is_empty() {
+            self.tenure.confirm_now().await?;
+        }
+        Ok(paths)
+    }
+
+    /// An attempt that is neither running nor a winner never becomes one, so the answer cannot go stale.
+    fn is_garbage(&self, path: &str) -> bool {
+        let Some(segment) = spool::parse(path) else { return false };
+        let query = segment.attempt.query();
+        let is_needed = self.control.with_run(query, |run| run.needs_output_of(segment.attempt));
+        query.epoch <= self.epoch && is_needed != Some(true)
     }
 }

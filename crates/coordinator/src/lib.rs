@@ -9,6 +9,7 @@
 //!   from stage to stage, and then reads the result.
 //!
 //! `allowance` bounds the memory that clients hold here, and `meter` measures what nothing reserves.
+//! `run` holds a query's manifests, and `directory` tells workers about each other.
 //! `record` and `registry` remember what happened, and `janitor` deletes what is no longer needed.
 //! `identity` and `tenure` make sure that these are our stores, and that we are their coordinator.
 //! `standby` decides when one coordinator takes over from another.
@@ -18,6 +19,7 @@ mod admission;
 mod allowance;
 mod connections;
 mod control;
+mod directory;
 mod distributed;
 mod driver;
 mod explain;
@@ -46,6 +48,8 @@ pub use allowance::{Allowance, Charge};
 use connections::{ControlThreads, Reception};
 use control::Control;
 use crossdock_catalog::{Catalog, Table};
+use crossdock_exchange::{Exchange, Peers};
+use crossdock_link::bulk::BulkLinks;
 use crossdock_plan::TableRef;
 use crossdock_protocol::messages::Stores;
 use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, QueryId, Result, Secret, UserId};
@@ -100,6 +104,7 @@ pub struct Coordinator(Arc<Parts>);
 struct Parts {
     catalog: Catalog,
     storage: Storage,
+    exchange: Exchange,
     address: SocketAddr,
     spool_limit_bytes: Option<u64>,
     admission: admission::Admission,
@@ -129,6 +134,7 @@ impl Coordinator {
         } = config;
         // Nobody else can take over what is done here, so it waits for a store as long as a task may.
         let storage = Storage::connect_with_patience(&stores, &secret, crossdock_scheduler::STORE_PATIENCE)?;
+        let links = BulkLinks::new(&secret, storage.is_encrypted());
         std::fs::create_dir_all(&folder).map_err(|error| Error::from(error).context(folder.display()))?;
         let threads = ControlThreads::new()?;
         let reception = threads.run(Reception::open(address, secret)).await??;
@@ -139,8 +145,9 @@ impl Coordinator {
         let catalog = identity::open_catalog(&storage, &folder, from_worker, restore_revision).await?;
         tracing::info!(cluster = %catalog.cluster(), epoch = %catalog.epoch(), %address, "coordinating");
 
-        let (chores, to_do) = janitor::chores();
-        let control = Arc::new(Control::new(catalog.epoch(), chores, storage.clone()));
+        let peers = Peers::new(links, catalog.epoch(), None);
+        let exchange = Exchange::new(storage.clone()).with_peers(peers.clone());
+        let control = Arc::new(Control::new(catalog.epoch(), peers, storage.clone()));
         let stores = Stores { urls: stores, identities: storage.identities() };
         threads.serve(reception, control.clone(), catalog.clone(), stores);
         let tenure = Arc::new(Tenure::new(catalog.clone(), control.clone()));
@@ -154,6 +161,7 @@ impl Coordinator {
             catalog,
             _watching: crossdock_resources::spawn(essential(storage.clone().watch())),
             storage,
+            exchange,
             address,
             spool_limit_bytes,
             admission: admission::Admission::new(),
@@ -161,7 +169,7 @@ impl Coordinator {
             control,
             scratch: Scratch::new(folder, local::SPILL_BYTES),
             local_slots: Arc::new(Semaphore::new(local::SLOTS)),
-            _cleaning: crossdock_resources::spawn(essential(janitor.clone().work(to_do))),
+            _cleaning: crossdock_resources::spawn(essential(janitor.clone().work())),
             _renewing: crossdock_resources::spawn(essential(tenure.clone().keep_renewing())),
             tenure,
             janitor,

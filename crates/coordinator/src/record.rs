@@ -138,6 +138,14 @@ impl Record {
         self.progress.lock().unplanned_work_bytes = unplanned_work_bytes;
     }
 
+    /// Some of the stage's winners have been forgotten, and `winners` are left.
+    pub(crate) fn stage_reopened(&self, id: StageId, winners: u32) {
+        if let Some(stage) = self.progress.lock().stages.get_mut(&id.number) {
+            stage.committed_tasks = winners;
+            stage.ended = None;
+        }
+    }
+
     pub(crate) fn stage_ended(&self, id: StageId) {
         self.progress.lock().stages.entry(id.number).and_modify(|stage| stage.ended = Some(self.age()));
     }

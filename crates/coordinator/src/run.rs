@@ -2,10 +2,13 @@
 //! manifests, with an account of the memory and the spool that they take.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::RangeBounds;
 use std::sync::Arc;
 
-use crossdock_planner::Stage;
-use crossdock_protocol::{AttemptId, ErrorKind, Extent, Manifest, Result, Segment, StageId};
+use crossdock_planner::{Outputs, Stage};
+use crossdock_protocol::{
+    AttemptId, ErrorKind, Extent, Manifest, Replica, Result, Segment, StageId, TaskId, WorkerId,
+};
 use crossdock_scheduler::AttemptCause;
 use tokio::sync::Notify;
 
@@ -23,7 +26,7 @@ pub(crate) struct Run {
     pub(crate) news: Arc<Notify>,
     stages: BTreeMap<u32, StageRun>,
     /// Complete, and not yet taken by the planner.
-    completed: Vec<(StageId, Vec<Arc<Manifest>>)>,
+    completed: Vec<Completed>,
     /// What running attempts have spooled.
     running: HashMap<AttemptId, u64>,
     running_bytes: u64,
@@ -31,19 +34,32 @@ pub(crate) struct Run {
     spool_limit_bytes: u64,
     first_attempt_bytes: u64,
     stopped: bool,
-    /// Whether an attempt that ended before `stop` may have written to the spool.
-    dirty: bool,
+    /// Whether the client may read the result's winners.
+    is_delivering: bool,
 }
 
 struct StageRun {
     stage: Arc<Stage>,
-    /// By task, until they are taken.
-    winners: BTreeMap<u32, Arc<Manifest>>,
-    /// Known once it is complete.
+    /// By task. Those of the result are forgotten once the client has read them.
+    winners: BTreeMap<u32, Winner>,
+    /// The winners' manifests, while the stage is complete and other stages may read it.
+    output: Option<Arc<[Arc<Manifest>]>>,
+    /// Known once it has been complete.
     tasks: Option<u32>,
     held_bytes: u64,
     spooled_bytes: u64,
-    dirty: bool,
+}
+
+struct Winner {
+    attempt: AttemptId,
+    manifest: Arc<Manifest>,
+}
+
+/// A stage that has become complete for the first time.
+pub(crate) struct Completed {
+    pub(crate) stage: StageId,
+    pub(crate) manifests: Vec<Arc<Manifest>>,
+    pub(crate) homes: Arc<[WorkerId]>,
 }
 
 /// The next part of a query's result.
@@ -70,7 +86,7 @@ impl Run {
             spool_limit_bytes,
             first_attempt_bytes,
             stopped: false,
-            dirty: false,
+            is_delivering: false,
         }
     }
 
@@ -83,15 +99,10 @@ impl Run {
     }
 
     pub(crate) fn stop(&mut self) {
-        self.dirty |= self.stages.values().any(|stage| stage.tasks != Some(stage.stage.task_count()));
-        (self.stopped, self.plan_bytes) = (true, 0);
+        self.stopped = true;
+        self.plan_bytes = 0;
         self.stages.clear();
         self.completed.clear();
-    }
-
-    /// False for most short queries, which spares the stores a request. The sweeper catches any mistake.
-    pub(crate) fn may_have_spooled(&self) -> bool {
-        self.dirty
     }
 
     pub(crate) fn check_spool(&self) -> Result<()> {
@@ -107,13 +118,45 @@ impl Run {
     }
 
     pub(crate) fn add_stage(&mut self, stage: Arc<Stage>) {
-        let (winners, number) = (BTreeMap::new(), stage.id.number);
-        let run = StageRun { stage, winners, tasks: None, held_bytes: 0, spooled_bytes: 0, dirty: false };
+        let number = stage.id.number;
+        let run = StageRun {
+            stage,
+            winners: BTreeMap::new(),
+            output: None,
+            tasks: None,
+            held_bytes: 0,
+            spooled_bytes: 0,
+        };
         self.stages.insert(number, run);
     }
 
-    pub(crate) fn has_stage(&self, id: StageId) -> bool {
-        self.stages.contains_key(&id.number)
+    /// Whether workers should keep their copies of the stage's output.
+    pub(crate) fn needs_copies_of(&self, id: StageId) -> bool {
+        let has_winners = self.stages.get(&id.number).is_some_and(|stage| !stage.winners.is_empty());
+        has_winners || self.running.keys().any(|attempt| attempt.task.stage == id)
+    }
+
+    /// Whether anyone may yet read what this attempt has written.
+    pub(crate) fn needs_output_of(&self, attempt: AttemptId) -> bool {
+        self.running.contains_key(&attempt)
+            || self.winner(attempt.task).is_some_and(|winner| winner.attempt == attempt)
+    }
+
+    fn winner(&self, task: TaskId) -> Option<&Winner> {
+        self.stages.get(&task.stage.number)?.winners.get(&task.number)
+    }
+
+    /// The segments of a task's winner that only workers hold.
+    pub(crate) fn unstored_segments(&self, task: TaskId) -> Vec<Segment> {
+        let segments = self.winner(task).into_iter().flat_map(|winner| &winner.manifest.segments);
+        segments.filter(|segment| segment.is_unstored()).cloned().collect()
+    }
+
+    /// What `stage` reads. The scheduler starts its tasks only while all of that is complete.
+    pub(crate) fn inputs_of(&self, stage: &Stage) -> Outputs {
+        let output =
+            |input: &StageId| self.stages[&input.number].output.clone().expect("the input is complete");
+        stage.inputs.iter().map(|input| (*input, output(input))).collect()
     }
 
     /// How much of its grant an attempt may use.
@@ -137,57 +180,80 @@ impl Run {
 
     pub(crate) fn attempt_ended(&mut self, attempt: AttemptId, winner: Option<Arc<Manifest>>) {
         self.running_bytes -= self.running.remove(&attempt).unwrap_or(0);
-        let dirty = winner.as_ref().is_none_or(|manifest| spooled_bytes(manifest) > 0);
-        self.dirty |= dirty;
         let Some(stage) = self.stages.get_mut(&attempt.task.stage.number) else { return };
-        stage.dirty |= dirty;
         let Some(manifest) = winner else { return };
         stage.held_bytes += held_bytes(&manifest);
         stage.spooled_bytes += spooled_bytes(&manifest);
-        stage.winners.insert(attempt.task.number, manifest);
+        stage.winners.insert(attempt.task.number, Winner { attempt, manifest });
         if stage.stage.is_result {
             self.news.notify_one();
         }
     }
 
-    pub(crate) fn complete_stage(&mut self, id: StageId, tasks: u32) {
+    /// The planner hears only of the first time. Its plan stays right whatever is recomputed.
+    pub(crate) fn complete_stage(&mut self, id: StageId, tasks: u32, homes: Arc<[WorkerId]>) {
         let Some(stage) = self.stages.get_mut(&id.number) else { return };
-        stage.tasks = Some(tasks);
+        stage.forget(tasks..);
+        let is_first_time = stage.tasks.replace(tasks).is_none();
         if !stage.stage.is_result {
-            let winners = std::mem::take(&mut stage.winners);
-            let manifests = (0..tasks).map(|task| winners[&task].clone());
-            self.completed.push((id, manifests.collect()));
+            let manifests: Vec<_> = (0..tasks).map(|task| stage.winners[&task].manifest.clone()).collect();
+            stage.output = Some(manifests.as_slice().into());
+            if is_first_time {
+                self.completed.push(Completed { stage: id, manifests, homes });
+            }
         }
         self.record.stage_ended(id);
         self.news.notify_one();
     }
 
-    pub(crate) fn take_completed(&mut self) -> Option<Vec<(StageId, Vec<Arc<Manifest>>)>> {
+    pub(crate) fn take_completed(&mut self) -> Option<Vec<Completed>> {
         (!self.completed.is_empty()).then(|| std::mem::take(&mut self.completed))
     }
 
-    /// The outputs of up to `most` result tasks from `first` on. `None` if `first` has no winner yet.
-    pub(crate) fn take_results(&mut self, id: StageId, first: u32, most: u32) -> Option<Delivery> {
-        let stage = self.stages.get_mut(&id.number)?;
+    pub(crate) fn begin_delivery(&mut self) {
+        self.is_delivering = true;
+        self.news.notify_one();
+    }
+
+    /// The outputs of up to `most` result tasks from `first` on. `None` if the client must wait for `first`.
+    pub(crate) fn results(&self, id: StageId, first: u32, most: u32) -> Option<Delivery> {
+        let stage = self.stages.get(&id.number).filter(|_| self.is_delivering)?;
         let end = stage.tasks.unwrap_or(u32::MAX).min(first + most);
-        let outputs: Vec<_> = (first..end).map_while(|task| stage.winners.remove(&task)).collect();
+        let manifest = |task| Some(stage.winners.get(&task)?.manifest.clone());
+        let outputs: Vec<_> = (first..end).map_while(manifest).collect();
         match outputs.is_empty() {
             true => (stage.tasks == Some(first)).then_some(Delivery::End),
             false => Some(Delivery::Outputs(outputs)),
         }
     }
 
-    pub(crate) fn forget_outputs(&mut self, id: StageId, outputs: &[Arc<Manifest>]) {
-        let Some(stage) = self.stages.get_mut(&id.number) else { return };
-        for manifest in outputs {
-            stage.held_bytes -= held_bytes(manifest);
-            stage.spooled_bytes -= spooled_bytes(manifest);
+    /// The client has read the result's tasks up to `next_task`.
+    pub(crate) fn forget_results(&mut self, id: StageId, next_task: u32) {
+        if let Some(stage) = self.stages.get_mut(&id.number) {
+            stage.forget(..next_task);
         }
     }
 
-    /// Returns whether the stage may have written to the spool.
-    pub(crate) fn forget_stage(&mut self, id: StageId) -> bool {
-        self.stages.remove(&id.number).is_some_and(|stage| stage.dirty)
+    /// Forgets the winners of these tasks, which are lost or no longer needed.
+    pub(crate) fn forget_winners(&mut self, id: StageId, tasks: impl RangeBounds<u32>) {
+        if let Some(stage) = self.stages.get_mut(&id.number) {
+            stage.forget(tasks);
+            stage.output = None;
+        }
+    }
+
+    /// Shows a stage as unfinished again.
+    pub(crate) fn note_recomputation(&self, id: StageId) {
+        self.record.stage_reopened(id, self.stages[&id.number].winners.len() as u32);
+    }
+}
+
+impl StageRun {
+    fn forget(&mut self, tasks: impl RangeBounds<u32>) {
+        for (_, Winner { manifest, .. }) in self.winners.extract_if(tasks, |_, _| true) {
+            self.held_bytes -= held_bytes(&manifest);
+            self.spooled_bytes -= spooled_bytes(&manifest);
+        }
     }
 }
 
@@ -195,7 +261,8 @@ fn held_bytes(manifest: &Manifest) -> u64 {
     let of_segment = |segment: &Segment| {
         let loose =
             segment.fences.iter().chain(&segment.inline).map(|bytes| size_of_val(bytes) + bytes.len());
-        size_of::<Segment>() + segment.ends.len() * size_of::<Extent>() + loose.sum::<usize>()
+        let index = segment.ends.len() * size_of::<Extent>() + segment.replicas.len() * size_of::<Replica>();
+        size_of::<Segment>() + index + loose.sum::<usize>()
     };
     (size_of::<Manifest>() + manifest.segments.iter().map(of_segment).sum::<usize>()) as u64
 }

@@ -37,7 +37,7 @@ impl Tenure {
         loop {
             self.sleep_longer_if_idle(RENEWAL_INTERVAL).await;
             // The sweeper reports a store that is away.
-            self.confirm(self.catalog.confirm_epoch()).await.ok();
+            self.confirm_now().await.ok();
         }
     }
 
@@ -52,7 +52,11 @@ impl Tenure {
     pub(crate) async fn confirm_unless_recent(&self) -> Result<()> {
         self.last_used.send_replace(Instant::now());
         let is_recent = self.confirmed.lock().is_some_and(|asked| asked.elapsed() < EPOCH_TRUSTED_FOR);
-        if is_recent { Ok(()) } else { self.confirm(self.catalog.confirm_epoch()).await }
+        if is_recent { Ok(()) } else { self.confirm_now().await }
+    }
+
+    pub(crate) async fn confirm_now(&self) -> Result<()> {
+        self.confirm(self.catalog.confirm_epoch()).await
     }
 
     pub(crate) async fn confirm_with_every_store(&self) -> Result<()> {

@@ -120,7 +120,10 @@ pub struct WorkerOptions {
     /// How many cores to keep busy [default: all]
     #[arg(long, env = "CROSSDOCK_CORES", value_parser = clap::value_parser!(u32).range(1..=1024))]
     cores: Option<u32>,
-    /// What spill files may take together [default: nine tenths of the free disk]
+    /// Workers with the same label are taken to fail together, and never hold both copies of anything [default: --host]
+    #[arg(long, env = "CROSSDOCK_MACHINE", value_name = "LABEL")]
+    machine: Option<String>,
+    /// What spill files and exchange data may take together [default: nine tenths of the free disk]
     #[arg(long, env = "CROSSDOCK_SPILL_LIMIT", value_name = "SIZE", value_parser = parse_bytes)]
     spill_limit: Option<u64>,
     /// What cached table data may take on disk. It gives way when the disk fills [default: half of the free disk]
@@ -201,6 +204,7 @@ pub fn worker(options: WorkerOptions) -> Result<()> {
     let node = Node::prepare(&options.node, "worker")?;
     let config = WorkerConfig {
         host: options.node.host.to_string(),
+        machine: options.machine.unwrap_or_else(|| options.node.host.to_string()),
         folder: options.node.dir,
         coordinators: options.coordinator,
         memory_bytes: options.memory,

@@ -15,8 +15,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use arrow::datatypes::{DataType, Field, Schema};
 use clap::Parser;
-use crossdock_exchange::{Writer, read};
+use crossdock_exchange::{Destination, Exchange, Writer, read};
 use crossdock_plan::{BATCH_ROWS, Partitioning};
+use crossdock_protocol::messages::Placement;
 use crossdock_protocol::{Epoch, Manifest, QueryId};
 use crossdock_resources::{Resources, Scratch};
 use crossdock_store::TestStore;
@@ -76,7 +77,15 @@ fn main() -> Result<()> {
         let batches = ParquetRecordBatchReaderBuilder::new_with_metadata(File::open(path)?, metadata);
         let batches = batches.with_projection(mask).with_row_groups(row_groups).with_batch_size(BATCH_ROWS);
         let attempt = QueryId { epoch: Epoch(1), number: 1 }.stage(0).task(number as u32).attempt(0);
-        let mut writer = Writer::new(attempt, &types, &partitioning, 0, storage.clone(), resources())?;
+        let destination = Destination { inline_bytes: 0, placement: Placement::Store };
+        let mut writer = Writer::new(
+            attempt,
+            &types,
+            &partitioning,
+            destination,
+            Exchange::new(storage.clone()),
+            resources(),
+        )?;
         for batch in batches.build()? {
             let batch = batch?;
             timer.time(|| writer.write(&batch))?;
@@ -86,7 +95,7 @@ fn main() -> Result<()> {
     let segments = || manifests.iter().flat_map(|manifest| &manifest.segments);
     let rows_read = phase("read", options.threads, options.partitions as usize, |number, timer| {
         let pieces = segments().filter_map(|segment| segment.piece(number..number + 1)).collect();
-        let batches = read(pieces, None, &types, storage.clone(), resources());
+        let batches = read(pieces, None, &types, Exchange::new(storage.clone()), resources());
         timer.time(|| batches.map(|batch| Ok(batch?.num_rows() as u64)).sum::<Result<u64>>())
     })?;
     let (rows, bytes): (u64, u64) =

@@ -1,16 +1,58 @@
-//! Moves rows between stages through the spool.
+//! Moves rows between stages.
 //!
-//! A [`Writer`] divides one attempt's rows into extents, encodes them as [`block`]s, and stores
-//! them as a few segments under the attempt's own name. Its manifest is the only index. [`read`]
-//! takes pieces cut from winners' manifests and gives back exactly their rows, or an error: it
-//! never lists, and it checks every block's checksum and every piece's rows and bytes.
+//! A [`Writer`] divides one attempt's rows into extents, encodes them as [`block`]s, and joins those
+//! into a few segments under the attempt's own name. It keeps each segment among its worker's `copies`
+//! and pushes each partition to that partition's home, one of the `peers`. That makes two copies on
+//! different machines. Failing that, or later when the scheduler says so, the segment goes to the
+//! [`spool`] in the object store. The attempt's manifest is the only index.
+//!
+//! [`read`] takes pieces cut from winners' manifests and gives back exactly their rows, or an error.
+//! It tries each of their `sources` in turn, and checks every block's checksum and every piece's size.
 //!
 //! This crate does not know what the rows mean, or which attempt won.
 
 pub mod block;
+mod copies;
+mod peers;
 mod reader;
+mod sources;
 pub mod spool;
 mod writer;
 
+use std::sync::Arc;
+
+pub use copies::Copies;
+use crossdock_storage::{Priority, Storage};
+pub use peers::{Peers, serve};
 pub use reader::read;
-pub use writer::{FENCE_BYTES, Keeper, Writer};
+pub use writer::{Destination, FENCE_BYTES, Writer};
+
+/// One node's access to exchange data. It is a cheap handle.
+#[derive(Clone)]
+pub struct Exchange {
+    storage: Storage,
+    priority: Priority,
+    peers: Option<Arc<Peers>>,
+    /// Only a worker holds any.
+    copies: Option<Arc<Copies>>,
+}
+
+impl Exchange {
+    /// Writes to the store and reads from it, and nothing else.
+    pub fn new(storage: Storage) -> Self {
+        Self { storage, priority: Priority::default(), peers: None, copies: None }
+    }
+
+    pub fn with_peers(self, peers: Arc<Peers>) -> Self {
+        Self { peers: Some(peers), ..self }
+    }
+
+    pub fn with_copies(self, copies: Arc<Copies>) -> Self {
+        Self { copies: Some(copies), ..self }
+    }
+
+    /// The same, with requests that queue at this priority for workers and for the store.
+    pub fn with_priority(&self, priority: Priority) -> Self {
+        Self { storage: self.storage.with_priority(priority), priority, ..self.clone() }
+    }
+}

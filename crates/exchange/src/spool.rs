@@ -1,26 +1,61 @@
-//! Where segments live: `spool/QUERY/STAGE/TASK.ATTEMPT.SEGMENT`.
+//! Segments in the object store, at `spool/SHARD/QUERY/STAGE/TASK.ATTEMPT.SEGMENT`.
 //!
-//! A query's id holds its coordinator's epoch, so no two attempts ever share a path.
+//! A query's id holds its coordinator's epoch, so no two attempts ever share a path. S3 limits the
+//! rate of requests for each prefix, and raises that limit only for prefixes that stay busy. So the
+//! path begins with one of a few fixed shards, and not with the query.
 
-use crossdock_protocol::{QueryId, SegmentId, StageId};
+use bytes::Bytes;
+use crossdock_protocol::{ErrorKind, QueryId, Result, Segment, SegmentId};
+
+use crate::Exchange;
+use crate::sources::Wanted;
 
 pub const ROOT: &str = crossdock_storage::wire::SPOOL;
 
-pub fn query_prefix(query: QueryId) -> String {
-    format!("{ROOT}/{query}")
-}
-
-pub fn stage_prefix(stage: StageId) -> String {
-    format!("{ROOT}/{}/{}", stage.query, stage.number)
-}
+const SHARDS: u64 = 16;
 
 pub fn segment_path(segment: SegmentId) -> String {
-    let (attempt, task) = (segment.attempt, segment.attempt.task);
-    let (query, stage) = (task.stage.query, task.stage.number);
-    format!("{ROOT}/{query}/{stage}/{}.{}.{}", task.number, attempt.number, segment.number)
+    let attempt = segment.attempt;
+    let task = attempt.task;
+    let query = task.stage.query;
+    let shard = query.number.wrapping_add(task.number.into()) % SHARDS;
+    let name = format!("{}.{}.{}", task.number, attempt.number, segment.number);
+    format!("{ROOT}/{shard:x}/{query}/{}/{name}", task.stage.number)
 }
 
-/// The query that owns a path or a prefix. `None` if it is not one of the spool's.
-pub fn parse(path: &str) -> Option<QueryId> {
-    path.strip_prefix(ROOT)?.strip_prefix('/')?.split('/').next()?.parse().ok()
+/// The inverse of [`segment_path`].
+pub fn parse(path: &str) -> Option<SegmentId> {
+    let parts: Vec<_> = path.split(['/', '.']).collect();
+    let [ROOT, _shard, query, stage, task, attempt, segment] = parts[..] else { return None };
+    let stage = query.parse::<QueryId>().ok()?.stage(stage.parse().ok()?);
+    let attempt = stage.task(task.parse().ok()?).attempt(attempt.parse().ok()?);
+    Some(attempt.segment(segment.parse().ok()?))
+}
+
+impl Exchange {
+    /// Puts segments in the store, from this worker's copies or else from other workers'. The error is
+    /// `Corrupt` if some part cannot be found, and `Cancelled` if their stage is discarded meanwhile.
+    pub async fn upload(&self, segments: &[Segment]) -> Result<()> {
+        let copies = self.copies.as_ref().expect("only a worker uploads");
+        for segment in segments {
+            let upload = async {
+                let _buffer = copies.borrow_buffer(segment.size().bytes).await;
+                let chunks = self.gather(segment).await?;
+                self.storage.put_chunks(&segment_path(segment.id), chunks).await
+            };
+            let discarded = copies.discarded(segment.id.attempt.task.stage);
+            let outcome = discarded.run_until_cancelled(upload).await;
+            outcome.unwrap_or_else(|| Err(ErrorKind::Cancelled.with("the output is no longer needed")))?;
+        }
+        Ok(())
+    }
+
+    async fn gather(&self, segment: &Segment) -> Result<Vec<Bytes>> {
+        let pieces = match self.find_locally(segment.id, 0..segment.size().bytes) {
+            Some(_) => Vec::from_iter(segment.piece(0..segment.ends.len())),
+            None => segment.pieces_by_replica(0..segment.ends.len()),
+        };
+        let wanted: Vec<_> = pieces.iter().map(Wanted::of).collect();
+        self.fetch(&wanted).await.map_err(|failure| failure.error)
+    }
 }

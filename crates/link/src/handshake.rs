@@ -17,7 +17,15 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) async fn open(address: &str, connector: &TlsConnector) -> Result<(Stream, SocketAddr)> {
-    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await.map_err(|_| silence())??;
+    introduce(TcpStream::connect(address), connector).await
+}
+
+/// The caller's side, over the socket that `connecting` gives.
+pub(crate) async fn introduce(
+    connecting: impl Future<Output = std::io::Result<TcpStream>>,
+    connector: &TlsConnector,
+) -> Result<(Stream, SocketAddr)> {
+    let socket = timeout(CONNECT_TIMEOUT, connecting).await.map_err(|_| silence())??;
     let peer = socket.peer_addr()?;
     socket.set_nodelay(true)?;
     let handshake = async {

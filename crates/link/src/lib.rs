@@ -4,6 +4,7 @@
 //! compare builds, and only after that does either decode a message. This crate does not know
 //! what the messages mean, and never reconnects: a closed connection is news that its owner needs.
 
+pub mod bulk;
 mod fingerprint;
 mod frames;
 mod handshake;

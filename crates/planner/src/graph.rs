@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use crossdock_plan::{FileSplit, Partitioning, Query, Relation, SharedId, SourceId};
-use crossdock_protocol::{ErrorKind, Manifest, QueryId, Result, StageId};
+use crossdock_protocol::{ErrorKind, Manifest, QueryId, Result, StageId, WorkerId};
 
 use crate::division::divide;
 use crate::estimate::{Estimate, row_bytes};
@@ -92,6 +92,11 @@ impl StageGraph {
         Self { has_client: false, ..self }
     }
 
+    /// For the stages that are planned from now on.
+    pub fn set_workers(&mut self, workers: u32) {
+        self.shape.workers = workers.max(1);
+    }
+
     /// Counting those before this plan.
     pub fn stage_count(&self) -> u32 {
         self.stage_count
@@ -120,8 +125,11 @@ impl StageGraph {
         match self.place(&mut root) {
             Some(mut flow) => {
                 flow.notes.extend((!self.has_client).then(|| "the answer of a scout".to_owned()));
-                let stage =
-                    Stage { is_result: self.has_client, ..self.stage(root, flow, Partitioning::Whole) };
+                let stage = Stage {
+                    is_last: true,
+                    is_result: self.has_client,
+                    ..self.stage(root, flow, Partitioning::Whole)
+                };
                 self.start(stage);
             }
             None if self.running.is_empty() => {
@@ -133,7 +141,8 @@ impl StageGraph {
     }
 
     /// Takes the winners' manifests, in task order. A stage that had `enough_rows` may bring fewer.
-    pub fn finish(&mut self, stage: StageId, manifests: Vec<Arc<Manifest>>) {
+    /// `homes` has the worker that each partition was meant for, or is empty.
+    pub fn finish(&mut self, stage: StageId, manifests: Vec<Arc<Manifest>>, homes: Arc<[WorkerId]>) {
         let Some(stage) = self.running.remove(&stage) else { return };
         let total =
             |measure: fn(&Manifest) -> u64| manifests.iter().map(|manifest| measure(manifest)).sum::<u64>();
@@ -144,6 +153,10 @@ impl StageGraph {
             ..empty_output(&stage, decoded_bytes)
         };
         output.measure_partitions();
+        output.cut_into_units(self.shape.tasks_for(decoded_bytes));
+        if output.segments().any(|segment| !segment.replicas.is_empty()) {
+            output.homes = homes;
+        }
         if !stage.is_result {
             self.publish(output);
         }
@@ -252,7 +265,8 @@ impl StageGraph {
             Relation::Exchange { source, .. } => Some(*source),
             _ => None,
         });
-        let leaves: BTreeMap<_, _> = sources.map(|source| (source, self.leaves[&source].clone())).collect();
+        let leaves: BTreeMap<_, _> =
+            sources.map(|source| (source, self.leaves[&source].without_manifests())).collect();
         let inputs: BTreeSet<_> =
             leaves.keys().filter_map(|source| self.producers.get(source).copied()).collect();
         let portions = divide(&mut flow, &self.shape);
@@ -260,6 +274,7 @@ impl StageGraph {
         Stage {
             id: self.id.stage(self.stage_count),
             inputs: inputs.into_iter().collect(),
+            is_last: false,
             is_result: false,
             enough_rows: None,
             ordered: flow.ordered && output == Partitioning::Whole,
@@ -297,5 +312,7 @@ fn empty_output(stage: &Stage, decoded_bytes: u64) -> StageOutput {
         size: stage.size,
         decoded_bytes,
         partition_bytes: Vec::new(),
+        homes: Arc::new([]),
+        units: Vec::new(),
     }
 }

@@ -4,9 +4,14 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use crossdock_plan::{FileSplit, KeyRange, Partitioning, Source};
-use crossdock_protocol::{Manifest, Segment, StageId};
+use crossdock_protocol::{Manifest, Piece, Segment, StageId, WorkerId};
 
 use crate::estimate::Estimate;
+
+/// A task is told of each replica that holds some of its input, unless that would take more pieces than
+/// this and more than a few for each segment. It then reads whole ranges from the producers.
+const MAX_PIECES_BY_REPLICA: usize = 4096;
+const FEW_REPLICAS: usize = 4;
 
 #[derive(Clone)]
 pub(crate) enum Leaf {
@@ -22,7 +27,8 @@ pub(crate) enum Slice {
     Units(Range<usize>),
     Partitions {
         partitions: Range<usize>,
-        segments: Range<usize>,
+        /// Indexes into [`StageOutput::units`]. `None` stands for all.
+        units: Option<Arc<[usize]>>,
     },
     Keys {
         start: Bytes,
@@ -40,9 +46,7 @@ impl Leaf {
             Self::Series(series) => {
                 (0..series.parts()).map(|part| series.slice(part..part + 1).bytes()).collect()
             }
-            Self::Output(output) => {
-                output.segments().map(|segment| output.work_in(segment.size().rows)).collect()
-            }
+            Self::Output(output) => output.units.iter().map(|unit| output.work_in(unit.rows)).collect(),
         }
     }
 
@@ -52,7 +56,17 @@ impl Leaf {
             Self::Series(series) => series.parts(),
             // An output that is only estimated, for `EXPLAIN`, has no segments to count.
             Self::Output(output) if output.manifests.is_empty() => u32::MAX as usize,
-            Self::Output(output) => output.segments().count(),
+            Self::Output(output) => output.units.iter().filter(|unit| unit.rows > 0).count(),
+        }
+    }
+
+    /// What a stage keeps of it. Manifests are large, and may be replaced, so tasks are given them afresh.
+    pub fn without_manifests(&self) -> Self {
+        match self {
+            Self::Output(output) => {
+                Self::Output(Arc::new(StageOutput { manifests: Vec::new(), ..StageOutput::clone(output) }))
+            }
+            other => other.clone(),
         }
     }
 
@@ -98,6 +112,7 @@ impl Series {
 }
 
 /// What a finished stage's winners wrote.
+#[derive(Clone)]
 pub(crate) struct StageOutput {
     pub stage: StageId,
     pub partitioning: Partitioning,
@@ -108,6 +123,32 @@ pub(crate) struct StageOutput {
     pub decoded_bytes: u64,
     /// The work in each partition of a hash-partitioned output.
     pub partition_bytes: Vec<u64>,
+    /// The worker to which each partition was pushed. Empty if they were not.
+    pub homes: Arc<[WorkerId]>,
+    /// Together they are the whole output, in order.
+    pub units: Vec<Unit>,
+}
+
+/// One task's output, or some segments of an unusually large one. However the task's output is cut
+/// into segments when it is computed again, its units still cover it exactly once.
+#[derive(Clone)]
+pub(crate) struct Unit {
+    pub task: usize,
+    pub segments: Range<usize>,
+    pub rows: u64,
+    pub producer: Option<WorkerId>,
+}
+
+const EVERY_SEGMENT: Range<usize> = 0..usize::MAX;
+
+impl Unit {
+    pub fn segments_in<'a>(
+        &self,
+        manifests: &'a [Arc<Manifest>],
+    ) -> impl Iterator<Item = &'a Segment> + use<'a> {
+        let segments = manifests.get(self.task).map_or(&[][..], |manifest| &manifest.segments);
+        segments.iter().take(self.segments.end).skip(self.segments.start)
+    }
 }
 
 impl StageOutput {
@@ -131,19 +172,57 @@ impl StageOutput {
         self.partition_bytes = rows.into_iter().map(|rows| self.work_in(rows)).collect();
     }
 
-    /// With no slice, everything.
-    pub fn source(&self, slice: Option<&Slice>) -> Source {
-        let segments = match slice {
-            Some(Slice::Units(segments) | Slice::Partitions { segments, .. }) => segments.clone(),
-            _ => 0..usize::MAX,
-        };
+    /// Cuts the output into units, of which `tasks` readers could each have an even share.
+    pub fn cut_into_units(&mut self, tasks: u64) {
+        let fair_rows = self.size.rows as u64 / tasks.max(1);
+        for (task, manifest) in self.manifests.iter().enumerate() {
+            let producer = manifest.segments.first().and_then(|segment| segment.producer);
+            let count = manifest.segments.len();
+            if count <= 1 || manifest.rows() <= 2 * fair_rows {
+                self.units.push(Unit { task, segments: EVERY_SEGMENT, rows: manifest.rows(), producer });
+                continue;
+            }
+            self.units.extend(manifest.segments.iter().enumerate().map(|(index, segment)| {
+                let end = if index + 1 == count { usize::MAX } else { index + 1 };
+                Unit { task, segments: index..end, rows: segment.size().rows.into(), producer }
+            }));
+        }
+    }
+
+    /// Whether some task's output is more than one unit.
+    pub fn splits_tasks(&self) -> bool {
+        self.units.iter().any(|unit| unit.segments != EVERY_SEGMENT)
+    }
+
+    /// The segments of `manifests` that a slice has a part of. With no slice, all.
+    pub fn segments_of<'a>(&self, slice: Option<&Slice>, manifests: &'a [Arc<Manifest>]) -> Vec<&'a Segment> {
+        let of_unit = |unit: usize| self.units[unit].segments_in(manifests);
+        match slice {
+            Some(Slice::Units(units)) => units.clone().flat_map(of_unit).collect(),
+            Some(Slice::Partitions { units: Some(units), .. }) => {
+                units.iter().copied().flat_map(of_unit).collect()
+            }
+            _ => manifests.iter().flat_map(|manifest| &manifest.segments).collect(),
+        }
+    }
+
+    /// A slice of the output, as `manifests` now have it. With no slice, everything.
+    pub fn source(&self, slice: Option<&Slice>, manifests: &[Arc<Manifest>]) -> Source {
         let extents = |segment: &Segment| match slice {
             Some(Slice::Partitions { partitions, .. }) => partitions.clone(),
             Some(Slice::Keys { start, end }) => extents_overlapping(segment, start, end.as_ref()),
             _ => 0..segment.ends.len(),
         };
-        let chosen = self.segments().take(segments.end).skip(segments.start);
-        let pieces = chosen.filter_map(|segment| segment.piece(extents(segment))).collect();
+        let segments = self.segments_of(slice, manifests);
+        let replicas: usize =
+            segments.iter().map(|segment| segment.replicas_of(extents(segment)).len()).sum();
+        let pieces = if replicas <= MAX_PIECES_BY_REPLICA.max(FEW_REPLICAS * segments.len()) {
+            let of_segment =
+                |segment: &Segment| pieces_from_wider_copy(segment, extents(segment), manifests.len());
+            segments.into_iter().flat_map(of_segment).collect()
+        } else {
+            segments.into_iter().filter_map(|segment| segment.piece(extents(segment))).collect()
+        };
         let range = match (slice, &self.partitioning) {
             (Some(Slice::Keys { start, end }), Partitioning::Sorted { keys, .. }) => {
                 Some(KeyRange { keys: keys.clone(), start: start.clone(), end: end.clone() })
@@ -152,6 +231,16 @@ impl StageOutput {
         };
         Source::Pieces { pieces, range }
     }
+}
+
+/// Readers should spread their load. One partition has one home but many producers, so they usually ask
+/// the producer first. If they read many partitions that few tasks have written, they ask the homes.
+fn pieces_from_wider_copy(segment: &Segment, extents: Range<usize>, producers: usize) -> Vec<Piece> {
+    let mut pieces = segment.pieces_by_replica(extents);
+    if pieces.len() > producers {
+        pieces.iter_mut().for_each(|piece| piece.holders.reverse());
+    }
+    pieces
 }
 
 /// Extent `n` holds keys from fence `n` to fence `n + 1`, both included.

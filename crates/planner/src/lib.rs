@@ -11,8 +11,9 @@
 //!
 //! Before the first walk, `narrowing` and `shortlisting` rewrite the query so that less of it is exchanged.
 //!
-//! The planner does no I/O and knows nothing of workers or attempts. A stage never changes once
-//! it has been handed out, so every attempt at a task reads the same input.
+//! The planner does no I/O and does not choose workers, though it says where each task's input lies. A
+//! stage never changes once it has been handed out. Its division into tasks stays right even if an
+//! input is computed again and comes out differently: only the tasks' sizes would be less even.
 
 mod cost;
 mod description;
@@ -31,4 +32,4 @@ pub use description::{Describer, OperatorDescription, StageDescription};
 pub use graph::StageGraph;
 pub use placement::is_repeatable;
 pub use shape::ClusterShape;
-pub use stage::Stage;
+pub use stage::{Outputs, Stage};

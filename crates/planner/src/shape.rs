@@ -12,6 +12,7 @@ const MAX_TASKS: u64 = 50_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClusterShape {
+    pub workers: u32,
     /// Of all workers together.
     pub cores: u32,
     /// What an attempt usually gets.
@@ -25,7 +26,7 @@ pub struct ClusterShape {
 impl ClusterShape {
     pub fn new(cores: u32, attempt_memory_bytes: u64) -> Self {
         let broadcast_bytes = (attempt_memory_bytes / 4).min(256 * MIB);
-        Self { cores: cores.max(1), attempt_memory_bytes, task_bytes: 96 * MIB, broadcast_bytes }
+        Self { workers: 1, cores: cores.max(1), attempt_memory_bytes, task_bytes: 96 * MIB, broadcast_bytes }
     }
 
     /// Below this, starting a task costs more than it saves.
@@ -49,7 +50,14 @@ impl ClusterShape {
     pub(crate) fn partitions_for(&self, work_bytes: u64, held_bytes: u64) -> u32 {
         let to_fit = held_bytes / (self.attempt_memory_bytes / 4).max(1);
         let if_underestimated = self.tasks_for(work_bytes.saturating_mul(8)).min(2 * u64::from(self.cores));
-        self.tasks_for(work_bytes).max(to_fit).max(if_underestimated).clamp(4, MAX_PARTITIONS) as u32
+        self.even_for_workers(self.tasks_for(work_bytes).max(to_fit).max(if_underestimated).max(4))
+    }
+
+    /// About that many partitions. If most workers will be home to some, all get the same number.
+    pub(crate) fn even_for_workers(&self, partitions: u64) -> u32 {
+        let workers = u64::from(self.workers).clamp(1, MAX_PARTITIONS);
+        let step = if 2 * partitions > workers { workers } else { 1 };
+        partitions.next_multiple_of(step).min(MAX_PARTITIONS / step * step) as u32
     }
 
     /// Extents for each sorted run. A range's two end extents are also read by its neighbours.

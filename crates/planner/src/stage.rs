@@ -2,20 +2,27 @@
 //! because together they name every piece of an exchange.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use crossdock_plan::{Partitioning, Relation, Side, Source, SourceId, Task};
-use crossdock_protocol::StageId;
+use crossdock_protocol::{Manifest, StageId, WorkerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::division::Portion;
 use crate::estimate::Estimate;
 use crate::leaf::{Leaf, Slice};
+use crate::placement::is_reproducible;
+
+/// The winners' manifests of some stages, in task order.
+pub type Outputs = BTreeMap<StageId, Arc<[Arc<Manifest>]>>;
 
 pub struct Stage {
     pub id: StageId,
     /// The finished stages that this one reads.
     pub inputs: Vec<StageId>,
-    /// The last stage. Its tasks' outputs, in task order, are the query's result.
+    /// No stage reads it. The coordinator does, for the client or for a scout.
+    pub is_last: bool,
+    /// Its tasks' outputs, in task order, are the query's result.
     pub is_result: bool,
     /// The stage may end as soon as its leading tasks, from task 0 on, hold this many rows.
     pub enough_rows: Option<u64>,
@@ -44,17 +51,53 @@ impl Stage {
         self.size.bytes(&self.fragment.types())
     }
 
-    pub fn task(&self, number: u32) -> Task {
+    /// Whether a task that runs again puts the same rows in each partition, though perhaps in another order.
+    pub fn is_reproducible(&self) -> bool {
+        is_reproducible(&self.fragment, &self.output)
+    }
+
+    /// Whether some of its tasks share out one input task's output by its segments.
+    pub fn splits_input_tasks(&self) -> bool {
+        let by_units =
+            |slice: &Slice| matches!(slice, Slice::Units(_) | Slice::Partitions { units: Some(_), .. });
+        self.leaves.iter().any(|(id, leaf)| {
+            matches!(leaf, Leaf::Output(output) if output.splits_tasks())
+                && self.portions.iter().any(|portion| portion.get(id).is_some_and(by_units))
+        })
+    }
+
+    /// The worker that holds most of a task's input, if one does.
+    pub fn home(&self, number: u32) -> Option<WorkerId> {
+        let mut largest = (0, None);
+        for (id, slice) in &self.portions[number as usize] {
+            let (Leaf::Output(output), Slice::Partitions { partitions, units }) = (&self.leaves[id], slice)
+            else {
+                continue;
+            };
+            if let Some(units) = units {
+                // A hot partition was not sent home, so a part of it is best read where it was written.
+                return output.units[units[0]].producer;
+            }
+            let homes = output.homes.get(partitions.clone()).unwrap_or_default();
+            let home = homes.first().filter(|&first| homes.iter().all(|home| home == first));
+            let bytes: u64 = output.partition_bytes[partitions.clone()].iter().sum();
+            largest = largest.max((bytes, home.copied()));
+        }
+        largest.1
+    }
+
+    /// `inputs` must have each of [`Self::inputs`], as it is now.
+    pub fn task(&self, number: u32, inputs: &Outputs) -> Task {
         let portion = &self.portions[number as usize];
         let mut fragment = self.fragment.clone();
-        self.specialise(&mut fragment, portion);
+        self.specialise(&mut fragment, portion, inputs);
         let sources = self.leaves.iter().filter_map(|(&id, leaf)| {
             let source = match (leaf, portion.get(&id)) {
                 (Leaf::Files { splits, .. }, Some(Slice::Units(units))) => {
                     Source::Files(splits[units.clone()].into())
                 }
                 (Leaf::Files { splits, .. }, _) => Source::Files(splits.to_vec()),
-                (Leaf::Output(output), slice) => output.source(slice),
+                (Leaf::Output(output), slice) => output.source(slice, &inputs[&output.stage]),
                 (Leaf::Series(_), _) => return None,
             };
             Some((id, source))
@@ -76,7 +119,7 @@ impl Stage {
 
     /// Fills in a task's part of each series, and builds each partitioned join on whichever side is
     /// smaller in this task, since a hot key can turn that around.
-    fn specialise(&self, relation: &mut Relation, portion: &Portion) {
+    fn specialise(&self, relation: &mut Relation, portion: &Portion, inputs: &Outputs) {
         match relation {
             Relation::Exchange { source, .. } => {
                 if let Some(Leaf::Series(whole)) = self.leaves.get(source) {
@@ -89,24 +132,24 @@ impl Stage {
                 }
             }
             Relation::Join(join) => {
-                let bytes = |side: &Relation| self.partitioned_bytes(side, portion);
+                let bytes = |side: &Relation| self.partitioned_bytes(side, portion, inputs);
                 if let (Some(left), Some(right)) = (bytes(&join.left), bytes(&join.right)) {
                     join.build = if left < right { Side::Left } else { Side::Right };
                 }
             }
             _ => {}
         }
-        relation.inputs_mut().into_iter().for_each(|input| self.specialise(input, portion));
+        relation.inputs_mut().into_iter().for_each(|input| self.specialise(input, portion, inputs));
     }
 
-    fn partitioned_bytes(&self, relation: &Relation, portion: &Portion) -> Option<u64> {
+    fn partitioned_bytes(&self, relation: &Relation, portion: &Portion, inputs: &Outputs) -> Option<u64> {
         let Relation::Exchange { source, .. } = relation else { return None };
-        let (Leaf::Output(output), Slice::Partitions { partitions, segments }) =
+        let (Leaf::Output(output), slice @ Slice::Partitions { partitions, .. }) =
             (self.leaves.get(source)?, portion.get(source)?)
         else {
             return None;
         };
-        let segments = output.segments().take(segments.end).skip(segments.start);
+        let segments = output.segments_of(Some(slice), &inputs[&output.stage]).into_iter();
         Some(output.work_in(
             segments.map(|segment| u64::from(segment.size_of(partitions.clone()).rows)).sum::<u64>(),
         ))
@@ -123,7 +166,7 @@ impl Stage {
             relation.inputs_mut().into_iter().for_each(|input| renumber(input, leaves));
         }
         let mut fragment = self.fragment.clone();
-        self.specialise(&mut fragment, &Portion::new());
+        self.specialise(&mut fragment, &Portion::new(), &Outputs::new());
         renumber(&mut fragment, &self.leaves);
         fragment
     }

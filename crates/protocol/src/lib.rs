@@ -18,7 +18,7 @@ pub use checkpoint::Checkpoint;
 pub use error::{Error, ErrorKind, Result};
 pub use files::{Access, FileId, FileVersion, Grant};
 pub use ids::{AttemptId, ClusterId, Epoch, QueryId, SegmentId, StageId, TaskId, UserId, WorkerId};
-pub use manifest::{Extent, Holder, Manifest, Piece, Segment};
+pub use manifest::{Extent, Fingerprint, Manifest, Piece, Replica, Segment};
 pub use profile::{OperatorUsage, Profile};
 pub use secret::Secret;
 pub use size::describe_bytes;

@@ -4,13 +4,12 @@
 //! its extents back to back, so a run of neighbouring extents is one ranged read. Consumers are
 //! handed pieces cut from winners' manifests, and never look for anything themselves.
 
-use std::net::SocketAddr;
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::SegmentId;
+use crate::{SegmentId, WorkerId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -18,6 +17,16 @@ pub struct Manifest {
     pub segments: Vec<Segment>,
     /// Roughly what the rows take once decoded.
     pub decoded_bytes: u64,
+    pub fingerprint: Fingerprint,
+}
+
+/// Tells whether two attempts at one task wrote the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint {
+    /// A hash of every block's checksum and position. If it is equal, so are the outputs, byte for byte.
+    pub bytes: u64,
+    /// A hash of the number of rows in each partition.
+    pub partition_rows: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,16 +38,20 @@ pub struct Segment {
     pub fences: Vec<Bytes>,
     /// The segment itself, if it was small enough to skip the spool.
     pub inline: Option<Bytes>,
-    /// Its producer, if that kept a copy after the store had it.
-    pub holder: Option<Holder>,
+    /// Whether it was in the object store when its attempt reported.
+    pub is_stored: bool,
+    /// Its producer, if that kept a copy of the whole.
+    pub producer: Option<WorkerId>,
+    /// A second copy, in parts on other machines. They cover every extent, in order, or there are none.
+    pub replicas: Vec<Replica>,
 }
 
-/// Where a worker serves its copies. It may be gone at any time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Holder {
-    pub address: SocketAddr,
-    /// Random for each registration, so that a successor at the same address is not mistaken for it.
-    pub identity: u64,
+/// A worker that holds a run of a segment's extents. The run begins where the one before it ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    /// The number of the first extent after the run.
+    pub end: u32,
+    pub worker: WorkerId,
 }
 
 /// A size, or a position counted from a segment's start.
@@ -56,7 +69,10 @@ pub struct Piece {
     pub size: Extent,
     /// Just this piece's bytes, if its segment skipped the spool.
     pub inline: Option<Bytes>,
-    pub holder: Option<Holder>,
+    /// The workers that were given a copy, in the order in which to ask them. Either may be gone.
+    pub holders: [Option<WorkerId>; 2],
+    /// The size of the whole segment.
+    pub segment_bytes: u32,
 }
 
 impl Manifest {
@@ -74,7 +90,19 @@ impl Manifest {
     }
 }
 
+impl Piece {
+    /// Where it lies in its segment.
+    pub fn range(&self) -> Range<u32> {
+        self.offset..self.offset + self.size.bytes
+    }
+}
+
 impl Segment {
+    /// Whether only workers have it.
+    pub fn is_unstored(&self) -> bool {
+        !self.is_stored && self.inline.is_none()
+    }
+
     pub fn size(&self) -> Extent {
         self.start_of(self.ends.len())
     }
@@ -84,15 +112,43 @@ impl Segment {
         Extent { bytes: end.bytes - start.bytes, rows: end.rows - start.rows }
     }
 
-    /// `None` if those extents hold no rows.
+    /// To be read from the producer. `None` if those extents hold no rows.
     pub fn piece(&self, extents: Range<usize>) -> Option<Piece> {
         let (offset, size) = (self.start_of(extents.start).bytes, self.size_of(extents));
         let span = offset as usize..(offset + size.bytes) as usize;
         let inline = self.inline.as_ref().map(|bytes| bytes.slice(span));
-        (size.rows > 0).then_some(Piece { segment: self.id, offset, size, inline, holder: self.holder })
+        let holders = [self.producer, None];
+        let segment_bytes = self.size().bytes;
+        (size.rows > 0).then_some(Piece { segment: self.id, offset, size, inline, holders, segment_bytes })
     }
 
-    fn start_of(&self, extent: usize) -> Extent {
+    /// The same rows as [`Self::piece`], cut so that each piece can be read from a replica too.
+    pub fn pieces_by_replica(&self, extents: Range<usize>) -> Vec<Piece> {
+        if self.replicas.is_empty() {
+            return self.piece(extents).into_iter().collect();
+        }
+        let mut start = extents.start;
+        let mut pieces = Vec::new();
+        for replica in self.replicas_of(extents.clone()) {
+            let end = extents.end.min(replica.end as usize);
+            let holders = [self.producer, Some(replica.worker)];
+            pieces.extend(self.piece(start..end).map(|piece| Piece { holders, ..piece }));
+            start = end;
+        }
+        pieces
+    }
+
+    /// The replicas that hold any of those extents.
+    pub fn replicas_of(&self, extents: Range<usize>) -> &[Replica] {
+        if extents.is_empty() || self.replicas.is_empty() {
+            return &[];
+        }
+        let first = self.replicas.partition_point(|replica| replica.end as usize <= extents.start);
+        let last = self.replicas.partition_point(|replica| (replica.end as usize) < extents.end);
+        &self.replicas[first..=last]
+    }
+
+    pub fn start_of(&self, extent: usize) -> Extent {
         extent.checked_sub(1).map_or_else(Extent::default, |previous| self.ends[previous])
     }
 }

@@ -4,12 +4,14 @@
 //! coordinator runs them elsewhere. Because it is ordered, a worker cannot get a fresh lease
 //! without also getting every stop that was sent before it.
 
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, Checkpoint, Error, Manifest, Profile, StageId, WorkerId};
+use crate::{AttemptId, Checkpoint, Error, Manifest, Profile, Segment, StageId, WorkerId};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -24,12 +26,19 @@ pub enum ToCoordinator {
     Inquire,
     Heartbeat(Heartbeat),
     /// Sent once for every `Start`, stopped or not, after the attempt has given back its memory.
-    /// Success means that the output is durable.
+    /// Success means that the output would outlast the worker's machine.
     Finished {
         attempt: AttemptId,
         outcome: Result<Manifest, Error>,
         usage: Usage,
         profile: Profile,
+        /// Set if it failed because this attempt's output was missing or damaged.
+        unreadable_input: Option<AttemptId>,
+    },
+    /// Sent once for every `Upload`.
+    Uploaded {
+        attempt: AttemptId,
+        outcome: Result<(), Error>,
     },
 }
 
@@ -46,6 +55,13 @@ pub enum ToWorker {
     Stop {
         attempt: AttemptId,
     },
+    /// Put these segments of a winner's output in the store, from whichever workers have them.
+    Upload {
+        attempt: AttemptId,
+        segments: Vec<Segment>,
+    },
+    /// What has changed among the workers since the last such message. The first lists them all.
+    Peers(Vec<PeerChange>),
     /// Answers a heartbeat's `kept_stages`: nobody will read these again.
     Discard {
         stages: Vec<StageId>,
@@ -55,6 +71,10 @@ pub enum ToWorker {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Registration {
     pub host: String,
+    /// Workers with the same label are taken to fail together.
+    pub machine: String,
+    /// Where it serves other workers, unless it cannot listen.
+    pub exchange_address: Option<SocketAddr>,
     /// Random for each process, so that a reconnection replaces the registration before it.
     pub incarnation: u64,
     pub cores: u32,
@@ -71,6 +91,8 @@ pub struct Welcome {
     pub worker: WorkerId,
     pub checkpoint: Checkpoint,
     pub stores: Stores,
+    /// Whether rows are encrypted on their way between workers. They are if they are to the stores.
+    pub encrypts_exchange: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,12 +102,39 @@ pub struct Stores {
     pub identities: Vec<Option<u64>>,
 }
 
+/// A worker as other workers know it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    pub id: WorkerId,
+    pub address: SocketAddr,
+    /// A hash of its machine's label.
+    pub machine: u64,
+    pub status: PeerStatus,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerStatus {
+    Well,
+    /// It serves the copies that it has, but should be given no more.
+    Retiring,
+    /// It answers the coordinator, but reaches no other worker.
+    Isolated,
+    Silent,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerChange {
+    Updated(Peer),
+    Left(WorkerId),
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub number: u64,
     pub resident_bytes: u64,
     /// By their positions in [`Stores::urls`].
     pub unreachable_stores: Vec<usize>,
+    pub reaches_peers: bool,
     /// The worker is finishing what it has, and wants no more.
     pub draining: bool,
     /// What each running attempt has spooled so far, so that a limit holds before any of them ends.
@@ -102,9 +151,21 @@ pub struct Assignment {
     pub memory_bytes: u64,
     /// An output no larger than this rides in `Finished`.
     pub inline_bytes: u32,
-    /// Whether the output's consumers could make use of copies on the worker.
-    pub may_keep: bool,
+    pub placement: Placement,
     pub priority: Priority,
+}
+
+/// Where an attempt puts an output that is too large to ride in `Finished`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Placement {
+    Store,
+    /// In the store, with a copy on the producer for quicker reading.
+    StoreAndProducer,
+    /// On the producer, and once more on other machines. Failing that, in the store.
+    Workers {
+        /// The worker that should get each partition. Empty if the output is not hashed.
+        homes: Arc<[WorkerId]>,
+    },
 }
 
 /// How an attempt shares its worker's cores and cache.

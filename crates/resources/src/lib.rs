@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 pub use checkpoint_file::CheckpointFile;
-use crossdock_protocol::{Error, ErrorKind, Profile, Result, messages::Usage};
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Profile, Result, messages::Usage};
 pub use essential::{abort_on_panic, essential};
 pub use memory::Reservation;
 use memory::Share;
@@ -52,6 +52,7 @@ struct Inner {
     fetched_bytes: AtomicU64,
     spilled_bytes: Arc<AtomicU64>,
     spooled_bytes: AtomicU64,
+    unreadable_input: OnceLock<AttemptId>,
 }
 
 impl Resources {
@@ -73,6 +74,7 @@ impl Resources {
             fetched_bytes: AtomicU64::new(0),
             spilled_bytes: Arc::default(),
             spooled_bytes: AtomicU64::new(0),
+            unreadable_input: OnceLock::new(),
         }))
     }
 
@@ -169,9 +171,8 @@ impl Resources {
         outcome.unwrap_or_else(|| Err(ErrorKind::Internal.with("stopped without a reason")))
     }
 
-    /// Whether more than half of the work's time so far has passed in [`Self::wait`].
-    pub fn has_mostly_waited(&self) -> bool {
-        u128::from(self.0.waited_nanoseconds.load(Relaxed)) * 2 > self.0.began.elapsed().as_nanos()
+    pub fn elapsed(&self) -> Duration {
+        self.0.began.elapsed()
     }
 
     /// Starts I/O in the background, to be collected with [`Self::join`].
@@ -207,6 +208,15 @@ impl Resources {
 
     pub fn spooled_bytes(&self) -> u64 {
         self.0.spooled_bytes.load(Relaxed)
+    }
+
+    /// Says that the work is about to fail because it cannot read this attempt's output.
+    pub fn record_unreadable_input(&self, input: AttemptId) {
+        self.0.unreadable_input.get_or_init(|| input);
+    }
+
+    pub fn unreadable_input(&self) -> Option<AttemptId> {
+        self.0.unreadable_input.get().copied()
     }
 
     /// Everything but CPU time, which only the owner of the thread can measure.

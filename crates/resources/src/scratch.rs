@@ -1,7 +1,7 @@
-//! Disk for spilling. Files have no name, so neither a stop nor a crash can leave one behind.
+//! Disk for spilling, and for copies of exchange data. Files have no name, so neither a stop nor a crash can leave one behind.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{self, IoSlice};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -21,16 +21,26 @@ impl Scratch {
         Arc::new(Self { folder, limit_bytes, used_bytes: AtomicU64::new(0) })
     }
 
+    /// A file whose bytes count as spilled by no attempt.
+    pub fn file(self: &Arc<Self>) -> Result<ScratchFile> {
+        self.create(Arc::default())
+    }
+
     pub(crate) fn create(self: &Arc<Self>, spilled_bytes: Arc<AtomicU64>) -> Result<ScratchFile> {
         let file = tempfile::tempfile_in(&self.folder).map_err(cannot_spill)?;
-        Ok(ScratchFile { file, bytes: 0, scratch: self.clone(), spilled_bytes })
+        Ok(ScratchFile { file, bytes: AtomicU64::new(0), scratch: self.clone(), spilled_bytes })
+    }
+
+    /// Whether half of the limit would still be free with `bytes` more.
+    pub fn would_stay_half_empty(&self, bytes: u64) -> bool {
+        self.used_bytes.load(Relaxed) + bytes <= self.limit_bytes / 2
     }
 }
 
-/// An append-only file that is read by position.
+/// A file that only grows, and is read by position.
 pub struct ScratchFile {
     file: File,
-    bytes: u64,
+    bytes: AtomicU64,
     scratch: Arc<Scratch>,
     spilled_bytes: Arc<AtomicU64>,
 }
@@ -38,17 +48,51 @@ pub struct ScratchFile {
 impl ScratchFile {
     /// Returns the offset at which `bytes` begin.
     pub fn append(&mut self, bytes: &[u8]) -> Result<u64> {
-        let (offset, length) = (self.bytes, bytes.len() as u64);
-        self.bytes += length;
-        if self.scratch.used_bytes.fetch_add(length, Relaxed) + length > self.scratch.limit_bytes {
+        let offset = self.reserve(bytes.len() as u64)?;
+        self.write_at(offset, &mut [IoSlice::new(bytes)])?;
+        self.spilled_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        Ok(offset)
+    }
+
+    /// Sets `length` bytes aside at the end of the file, and returns where they begin.
+    pub fn reserve(&self, length: u64) -> Result<u64> {
+        let offset = self.bytes.fetch_add(length, Relaxed);
+        let used_before = self.scratch.used_bytes.fetch_add(length, Relaxed);
+        if used_before + length > self.scratch.limit_bytes {
             let limit = self.scratch.limit_bytes >> 20;
             return Err(
                 ErrorKind::DiskFull.with(format!("cannot spill: the limit of {limit} MiB is reached"))
             );
         }
-        self.file.write_all(bytes).map_err(cannot_spill)?;
-        self.spilled_bytes.fetch_add(length, Relaxed);
         Ok(offset)
+    }
+
+    /// Fills bytes that have been [reserved](Self::reserve).
+    pub fn write_at(&self, mut offset: u64, mut slices: &mut [IoSlice<'_>]) -> Result<()> {
+        // This drops leading slices that are empty.
+        IoSlice::advance_slices(&mut slices, 0);
+        while !slices.is_empty() {
+            let written = match rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.file, slices, offset))
+            {
+                Ok(0) => return Err(cannot_spill(io::ErrorKind::WriteZero.into())),
+                Ok(written) => written,
+                Err(error) => return Err(cannot_spill(error.into())),
+            };
+            offset += written as u64;
+            IoSlice::advance_slices(&mut slices, written);
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::read_at`], into new memory that is not zeroed first.
+    pub fn read_vec_at(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+        let mut bytes = Vec::with_capacity(length);
+        let outcome = rustix::io::pread(&self.file, rustix::buffer::spare_capacity(&mut bytes), offset);
+        // The rest is rare, and the slower way reports any error.
+        let filled = outcome.unwrap_or(0).min(length);
+        bytes.resize(length, 0);
+        self.read_at(offset + filled as u64, &mut bytes[filled..])?;
+        Ok(bytes)
     }
 
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
@@ -60,7 +104,7 @@ impl ScratchFile {
 
 impl Drop for ScratchFile {
     fn drop(&mut self) {
-        self.scratch.used_bytes.fetch_sub(self.bytes, Relaxed);
+        self.scratch.used_bytes.fetch_sub(*self.bytes.get_mut(), Relaxed);
     }
 }
 

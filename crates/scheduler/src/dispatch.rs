@@ -7,10 +7,11 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use crossdock_protocol::{TaskId, WorkerId};
+use crossdock_protocol::{QueryId, TaskId, WorkerId};
 
 use crate::fairness::Lane;
-use crate::query::Task;
+use crate::homes;
+use crate::stage::Task;
 use crate::worker::{Attempt, Claim, Grant, Need, Worker};
 use crate::{AttemptCause, Command, Scheduler, WorkerState};
 
@@ -23,16 +24,47 @@ const SAME_WORKER_PAUSE: Duration = Duration::from_secs(1);
 impl Scheduler {
     pub(crate) fn dispatch(&mut self) {
         for lane in Lane::ALL {
+            // These queries wait for workers that have no room. Others get their turns meanwhile.
+            let mut passed_over = Vec::new();
             while self.pool.has_room(lane) {
-                let Some(query) = self.turns[lane as usize].next() else { break };
-                let task = self.live_query(query).and_then(|query| query.take_work());
-                let task = task.expect("a query in line has work");
-                if self.still_wanted(task) {
+                let Some(id) = self.turns[lane as usize].next() else { break };
+                let Some(task) = self.take_work(id, lane) else {
+                    let query = &self.queries[&id];
+                    self.turns[lane as usize].update(query.user, id, false, query.running);
+                    passed_over.push(id);
+                    continue;
+                };
+                if self.may_start(task) {
                     self.place(task, lane);
                 }
-                self.requeue(query);
+                self.requeue(id);
             }
+            passed_over.into_iter().for_each(|id| self.requeue(id));
         }
+    }
+
+    /// A retry that this returns may have been settled since it was asked for.
+    fn take_work(&mut self, id: QueryId, lane: Lane) -> Option<TaskId> {
+        let query = self.queries.get_mut(&id).expect("a query in line is live");
+        if let Some(retry) = query.retries.pop_front() {
+            return Some(retry);
+        }
+        query.stages.values_mut().filter(|stage| stage.may_begin()).find_map(|stage| {
+            let task = homes::next_task(stage, &self.pool, lane, self.now)?;
+            Some(stage.begin(task, self.now))
+        })
+    }
+
+    /// A task that is wanted, but whose inputs are being recomputed, goes back in its stage's line.
+    fn may_start(&mut self, id: TaskId) -> bool {
+        if !self.still_wanted(id) {
+            return false;
+        }
+        let stage = self.stage(id.stage).expect("the task is wanted");
+        if !stage.is_runnable() {
+            stage.put_in_line(id.number);
+        }
+        stage.is_runnable()
     }
 
     /// Asks for another attempt, unless one is on its way or a sound one is running.
@@ -44,8 +76,9 @@ impl Scheduler {
 
     /// Whether the caller must now see to it that the task is enqueued.
     pub(crate) fn want(&mut self, id: TaskId, cause: AttemptCause) -> bool {
-        let task = self.task(id).filter(|task| task.wanted.is_none());
-        task.map(|task| task.wanted = Some(cause)).is_some() && self.still_wanted(id)
+        let Some(task) = self.task(id).filter(|task| task.wanted.is_none()) else { return false };
+        task.wanted = Some(cause);
+        self.still_wanted(id)
     }
 
     pub(crate) fn enqueue(&mut self, id: TaskId) {
@@ -72,8 +105,9 @@ impl Scheduler {
         let task = &stage.unsettled[&id.number];
         let need = task.need.unwrap_or(Need::Usual(lane));
         let chosen = if task.need.is_none() && task.failures.is_empty() {
-            let home = stage.affinity(id.number).and_then(|affinity| self.pool.home(affinity, lane));
-            home.or_else(|| self.pool.open(lane).next())
+            let home = stage.home(id.number).and_then(|home| self.pool.open_worker(home, lane));
+            let cached = || self.pool.home(stage.affinity(id.number)?, lane);
+            home.or_else(cached).or_else(|| self.pool.open(lane).next())
         } else {
             self.choose_with_care(task, need)
         };
@@ -116,7 +150,7 @@ impl Scheduler {
         let Some(Claim { task, need }) = worker.claim else { return };
         let (grant, active) = (worker.grant_for(need), worker.state == WorkerState::Active);
         let has_room = worker.has_room(grant);
-        let wanted = self.still_wanted(task);
+        let wanted = self.may_start(task);
         if wanted && active && !has_room {
             return;
         }
@@ -130,10 +164,12 @@ impl Scheduler {
 
     pub(crate) fn start(&mut self, id: TaskId, worker: WorkerId, grant: Grant) {
         let query = self.queries.get_mut(&id.stage.query).expect("the task is wanted");
-        let prepaid = query.stages[&id.stage.number].cpu_per_task();
+        let stage = query.stages.get_mut(&id.stage.number).expect("the task is wanted");
+        let prepaid = stage.cpu_per_task();
+        let attempt = id.attempt(stage.history(id.number).attempts);
+        stage.history(id.number).attempts += 1;
         let task = query.task(id).expect("the task is wanted");
-        let (attempt, cause) = (id.attempt(task.attempts), task.wanted.take().expect("the task is wanted"));
-        task.attempts += 1;
+        let cause = task.wanted.take().expect("the task is wanted");
         task.running.push((attempt, worker));
         query.running += 1;
         self.last_staffed = self.now;

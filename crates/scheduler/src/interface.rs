@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crossdock_protocol::messages::Priority;
-use crossdock_protocol::{AttemptId, Error, QueryId, StageId, UserId, WorkerId};
+use crossdock_protocol::{AttemptId, Error, Fingerprint, QueryId, StageId, TaskId, UserId, WorkerId};
 use serde::{Serialize, Serializer};
 
 #[derive(Clone, Debug)]
@@ -15,21 +15,26 @@ pub enum Event {
     WorkerLeft(WorkerId),
     Heartbeat {
         worker: WorkerId,
-        reaches_stores: bool,
-        draining: bool,
+        health: Health,
     },
-    /// Success carries the number of rows, and means that they are durable.
+    /// Success means that the output would outlast the worker's machine.
     Finished {
         worker: WorkerId,
         attempt: AttemptId,
-        outcome: Result<u64, Error>,
+        outcome: Result<Output, Failure>,
         cpu: Duration,
+    },
+    /// Answers [`Command::Upload`].
+    Uploaded {
+        worker: WorkerId,
+        attempt: AttemptId,
+        outcome: Result<(), Error>,
     },
     QueryStarted {
         query: QueryId,
         user: UserId,
     },
-    /// Its inputs are complete.
+    /// Its inputs have been complete, and have not been released.
     StageAdded(StageSpec),
     /// No stage that is added from now on reads this one.
     StageReleased(StageId),
@@ -40,6 +45,41 @@ pub enum Event {
     },
     /// It succeeded, failed or was cancelled.
     QueryEnded(QueryId),
+}
+
+/// What a worker says of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Health {
+    pub reaches_stores: bool,
+    pub reaches_peers: bool,
+    pub draining: bool,
+}
+
+impl Health {
+    pub const WELL: Self = Self { reaches_stores: true, reaches_peers: true, draining: false };
+}
+
+/// What a successful attempt wrote.
+#[derive(Clone, Debug)]
+pub struct Output {
+    pub rows: u64,
+    pub fingerprint: Fingerprint,
+    /// `None` if all of it is in the store or the coordinator.
+    pub copies: Option<Copies>,
+}
+
+/// The attempt's own worker holds the whole output, and these hold it once more between them.
+#[derive(Clone, Debug)]
+pub struct Copies {
+    /// Sorted. None is on the producer's machine.
+    pub replicas: Vec<WorkerId>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Failure {
+    pub error: Error,
+    /// The attempt whose output was missing or damaged, if that was the cause.
+    pub unreadable_input: Option<AttemptId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,6 +95,11 @@ pub enum Command {
         worker: WorkerId,
         attempt: AttemptId,
     },
+    /// Have this worker put a winner's output in the store.
+    Upload {
+        worker: WorkerId,
+        attempt: AttemptId,
+    },
     /// Close this worker's connection. The scheduler has already forgotten it.
     Expel(WorkerId),
     /// Issued once for every `Start`.
@@ -62,13 +107,18 @@ pub enum Command {
         attempt: AttemptId,
         state: AttemptState,
     },
-    /// The stage's output is that of the winners of its first `tasks` tasks.
+    /// The stage's output is that of the winners of its first `tasks` tasks. Other winners are
+    /// forgotten. It is issued again whenever a stage that had lost output is complete again.
     StageComplete {
         stage: StageId,
         tasks: u32,
     },
-    /// Nothing needs this stage's output any more.
-    Delete(StageId),
+    /// Forget this task's winner, whose output is lost.
+    Withdraw(TaskId),
+    /// Forget all of this stage's winners, and delete their output. It is not needed, or is out of date.
+    Discard(StageId),
+    /// The client may read the winners of the result stage from now on. None of them will be forgotten.
+    Deliver(QueryId),
     /// The query has proved large, and starts nothing more until other large ones have ended.
     Queued(QueryId),
     /// The scheduler has ended the query.
@@ -103,6 +153,14 @@ pub struct StageSpec {
     pub horizon: Option<u32>,
     /// By task, and may be empty. Tasks with the same number prefer the same worker.
     pub affinity: Vec<Option<u64>>,
+    /// By task, and may be empty: the worker that holds most of its input.
+    pub homes: Vec<Option<WorkerId>>,
+    /// How many partitions its output is hashed into, or 0.
+    pub partitions: u32,
+    /// Whether every run of a task puts the same rows in each partition, though perhaps in another order.
+    pub is_reproducible: bool,
+    /// Whether some of its tasks share out one input task's output by its segments.
+    pub splits_input_tasks: bool,
 }
 
 /// What the connected workers add up to.
@@ -118,6 +176,7 @@ pub struct Capacity {
 pub struct WorkerLoad {
     pub id: WorkerId,
     pub state: WorkerState,
+    pub health: Health,
     pub attempts: u32,
     pub granted_bytes: u64,
 }
@@ -153,7 +212,7 @@ named! {
         Active = "active",
         /// Its heartbeats are overdue.
         Silent = "silent",
-        /// It answers, but cannot reach the stores.
+        /// It answers, but cannot reach the stores, or the other workers.
         CutOff = "cut off",
         /// It is finishing what it has.
         Draining = "draining",
@@ -176,6 +235,11 @@ named! {
         WorkerLost = "worker lost",
         WorkerSilent = "worker silent",
         StoreUnreachable = "store unreachable",
+        PeersUnreachable = "peers unreachable",
+        /// The one before could not read one of its inputs.
+        InputLost = "input lost",
+        /// The task had a winner, whose output was lost or was made from an input that has changed.
+        Recomputation = "recomputation",
         Straggler = "straggler",
         /// The one before was stopped to make room for another query.
         Preempted = "preemption",

@@ -4,48 +4,55 @@
 //! no I/O and reads no clock, so the same events always give the same commands.
 //!
 //! Its invariants:
-//! - A task has at most one winner, the first attempt to report success, and it never changes.
-//!   Every other attempt is stopped and its output is never named to anyone, so running a task
-//!   twice is always safe. That makes a duplicate the answer to every doubt about a worker.
+//! - A task has at most one winner at a time, the first attempt to report success. Every other
+//!   attempt is stopped and its output is never named to anyone, so running a task twice is always
+//!   safe. That makes a duplicate the answer to every doubt about a worker.
+//! - A winner is replaced only if its output is lost. All that counts towards a result was then made
+//!   from the old output or all from the new, unless the two are equivalent.
 //! - An attempt holds its slot and memory until it reports or its worker is gone, so the grants on
 //!   a worker never add up to more than it offered.
-//! - A stage's output is deleted only when nothing can need it again.
+//! - A stage's output is deleted only when all that was made from it is in the store, or not needed.
 //!
 //! `dispatch` places the tasks of the queries that `admission` lets run, in the order that
-//! `fairness` chooses and where `pool` has room. `outcomes` and `suspicion` decide what follows an
-//! attempt, and `timers` and `preemption` what follows from time passing.
+//! `fairness` chooses, where `pool` has room and `homes` has their input. `outcomes` decides what
+//! follows an attempt, and `timers` and `preemption` what follows from time passing. `durability` gets
+//! outputs into the store, and `recovery` has those that were lost computed again.
 
 mod admission;
 mod dispatch;
+mod durability;
 mod fairness;
+mod homes;
 mod interface;
 mod outcomes;
 mod pool;
 mod preemption;
 mod query;
-mod suspicion;
+mod recovery;
+mod stage;
 mod timers;
 mod worker;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Instant;
 
 use admission::{Admission, Standing};
 use crossdock_protocol::{Error, QueryId, StageId, TaskId, WorkerId};
 use fairness::{Lane, Turns};
+use homes::Homes;
 pub use interface::{
-    AttemptCause, AttemptState, Capacity, Command, Event, StageSpec, WorkerLoad, WorkerSpec, WorkerState,
+    AttemptCause, AttemptState, Capacity, Command, Copies, Event, Failure, Health, Output, StageSpec,
+    WorkerLoad, WorkerSpec, WorkerState,
 };
 use pool::Pool;
-use query::{Query, Stage};
-use suspicion::Deaths;
+use query::Query;
+use stage::{Stage, Task};
 pub use timers::{STORE_PATIENCE, TICK};
 
 pub struct Scheduler {
     now: Instant,
     last_tick: Instant,
-    /// When it ended.
-    last_long_stall: Option<Instant>,
     pool: Pool,
     queries: BTreeMap<QueryId, Query>,
     admission: Admission,
@@ -56,7 +63,6 @@ pub struct Scheduler {
     /// The last time that any worker could take tasks.
     last_staffed: Instant,
     last_bulk_start: Instant,
-    deaths: Deaths,
     commands: Vec<Command>,
 }
 
@@ -65,7 +71,6 @@ impl Scheduler {
         Self {
             now,
             last_tick: now,
-            last_long_stall: None,
             pool: Pool::default(),
             queries: BTreeMap::new(),
             admission: Admission::default(),
@@ -73,7 +78,6 @@ impl Scheduler {
             delayed: BTreeSet::new(),
             last_staffed: now,
             last_bulk_start: now,
-            deaths: Deaths::default(),
             commands: Vec::new(),
         }
     }
@@ -86,9 +90,14 @@ impl Scheduler {
             Event::Tick => self.tick(),
             Event::WorkerJoined(spec) => self.pool.add(spec, now),
             Event::WorkerLeft(worker) => self.lose_worker(worker),
-            Event::Heartbeat { worker, reaches_stores, draining } => {
-                self.hear(worker, reaches_stores, draining)
+            Event::Heartbeat { worker, health } => {
+                let has_changed = self.hear(worker, health);
+                // Most events are heartbeats that change nothing, and must cost next to nothing.
+                if !has_changed {
+                    return Vec::new();
+                }
             }
+            Event::Uploaded { worker, attempt, outcome } => self.finish_upload(worker, attempt, outcome),
             Event::Finished { worker, attempt, outcome, cpu } => self.finish(worker, attempt, outcome, cpu),
             Event::QueryStarted { query, user } => {
                 self.queries.entry(query).or_insert_with(|| Query::new(user, now));
@@ -112,45 +121,56 @@ impl Scheduler {
         self.pool.iter().map(worker::Worker::load)
     }
 
+    /// The home of each partition of a stage's output, unless it is not hashed or no worker can be one.
+    pub fn homes(&self, stage: StageId) -> Arc<[WorkerId]> {
+        let homes = self.queries.get(&stage.query).and_then(|query| {
+            let partitions = query.stages.get(&stage.number)?.spec.partitions;
+            query.homes.get(&partitions)
+        });
+        homes.map_or_else(|| Arc::from([]), |homes| homes.by_partition.clone())
+    }
+
     /// Whether nothing is remembered of any query.
     pub fn is_idle(&self) -> bool {
         self.queries.is_empty() && self.turns.iter().all(Turns::is_empty)
     }
 
-    fn add_stage(&mut self, spec: StageSpec) {
+    fn add_stage(&mut self, mut spec: StageSpec) {
         let id = spec.id;
-        let Some(query) = self.live_query(id.query) else { return };
-        let previous = query.stages.insert(id.number, Stage::new(spec));
+        let Some(query) = self.queries.get_mut(&id.query).filter(|query| !query.ended) else { return };
+        assert!(spec.inputs.iter().all(|&input| input < id.number), "stage {id} reads a later stage");
+        let has_homes = query.homes.get(&spec.partitions).is_some_and(|homes| !homes.by_partition.is_empty());
+        if spec.partitions > 0 && !has_homes {
+            query.homes.insert(spec.partitions, Homes::choose(&self.pool, id.query, spec.partitions));
+        }
+        for home in &mut spec.homes {
+            *home = home.filter(|&home| self.pool.get(home).is_some_and(worker::Worker::can_be_home));
+        }
+        let previous = query.stages.insert(id.number, Stage::new(spec, self.now));
         assert!(previous.is_none(), "stage {id} was added twice");
         self.complete_if_due(id);
-        self.requeue(id.query);
+        self.review(id.query);
+        self.schedule_uploads(id.query);
     }
 
     fn change_stage(&mut self, id: StageId, change: impl FnOnce(&mut Stage)) {
-        if let Some(stage) = self.live_query(id.query).and_then(|query| query.stages.get_mut(&id.number)) {
+        if let Some(stage) = self.stage(id) {
             change(stage);
-            self.delete_unneeded(id.query);
-            self.requeue(id.query);
+            self.review(id.query);
         }
     }
 
     /// Announces a stage that has what it needs, and stops whatever of it still runs.
     fn complete_if_due(&mut self, id: StageId) {
-        let stage = self.live_query(id.query).and_then(|query| query.stages.get_mut(&id.number));
-        let Some((tasks, unneeded)) = stage.and_then(Stage::complete) else { return };
-        self.commands.push(Command::StageComplete { stage: id, tasks });
-        unneeded.into_values().for_each(|task| self.stop_attempts(task));
-        self.delete_unneeded(id.query);
-    }
-
-    fn delete_unneeded(&mut self, id: QueryId) {
-        let Some(query) = self.queries.get_mut(&id) else { return };
-        while let Some(number) = query.take_unneeded_stage() {
-            self.commands.push(Command::Delete(id.stage(number)));
+        let Some(completion) = self.stage(id).and_then(Stage::complete) else { return };
+        self.commands.push(Command::StageComplete { stage: id, tasks: completion.tasks });
+        completion.abandoned.into_iter().for_each(|task| self.stop_attempts(task));
+        if completion.has_changed {
+            self.restart_readers(id, |_| true);
         }
     }
 
-    fn stop_attempts(&mut self, task: query::Task) {
+    fn stop_attempts(&mut self, task: Task) {
         let stops = task.running.into_iter().map(|(attempt, worker)| Command::Stop { worker, attempt });
         self.commands.extend(stops);
     }
@@ -232,8 +252,17 @@ impl Scheduler {
         self.queries.get_mut(&id).filter(|query| !query.ended)
     }
 
+    fn live_query_ids(&self) -> Vec<QueryId> {
+        self.queries.iter().filter(|(_, query)| !query.ended).map(|(&id, _)| id).collect()
+    }
+
+    /// `None` once its query has ended.
+    fn stage(&mut self, id: StageId) -> Option<&mut Stage> {
+        self.queries.get_mut(&id.query)?.stages.get_mut(&id.number)
+    }
+
     /// `None` once the task has a winner, or is no longer wanted.
-    fn task(&mut self, id: TaskId) -> Option<&mut query::Task> {
+    fn task(&mut self, id: TaskId) -> Option<&mut Task> {
         self.queries.get_mut(&id.stage.query)?.task(id)
     }
 

@@ -1,22 +1,23 @@
 //! What follows when an attempt ends: a winner, another attempt, or the end of the query.
 //!
 //! Each way of ending has a budget of its own, so that trouble of one kind never uses up the
-//! patience meant for another.
+//! patience meant for another. A task is never blamed for a worker that merely dies under it, since
+//! operators and cloud providers kill workers in any order that they please.
 
 use std::time::Duration;
 
-use crossdock_protocol::{AttemptId, Error, ErrorKind, TaskId, WorkerId};
+use crossdock_protocol::{AttemptId, ErrorKind, TaskId, WorkerId};
 
-use crate::suspicion::{Suspicion, Verdict};
+use crate::stage::Winner;
 use crate::timers::STORE_PATIENCE;
-use crate::worker::{Attempt, Need};
-use crate::{AttemptCause, AttemptState, Command, Scheduler, WorkerState};
+use crate::worker::{Attempt, Need, Reach};
+use crate::{AttemptCause, AttemptState, Command, Failure, Output, Scheduler};
 
 /// Of errors that may be the worker's own, such as a full disk. Each is tried on another worker.
 const MAX_FAILURES: usize = 4;
 
-/// A suspect waits this long before it runs again, to let a failure of many workers pass.
-const SUSPECT_PAUSE: Duration = Duration::from_millis(300);
+/// One crash may be the fault of the machine. This many are the fault of the task.
+const MAX_CRASHES: u32 = 2;
 
 const STORE_BACKOFF: Duration = Duration::from_millis(250);
 
@@ -28,7 +29,7 @@ impl Scheduler {
         &mut self,
         worker: WorkerId,
         id: AttemptId,
-        outcome: Result<u64, Error>,
+        outcome: Result<Output, Failure>,
         cpu: Duration,
     ) {
         let taken = self.pool.change(worker, |worker| {
@@ -36,49 +37,45 @@ impl Scheduler {
             Some(worker.attempts.swap_remove(index))
         });
         let Some(attempt) = taken.flatten() else { return };
-        let state = match &outcome {
-            _ if self.task(id.task).is_none() => AttemptState::Stopped,
+        let may_win = self.may_win(id);
+        let state = match outcome.as_ref().map_err(|failure| failure.error.kind) {
+            _ if !may_win => AttemptState::Stopped,
             Ok(_) => AttemptState::Committed,
-            Err(error) if error.kind == ErrorKind::Cancelled && attempt.preempted => AttemptState::Stopped,
+            Err(ErrorKind::Cancelled) if attempt.preempted => AttemptState::Stopped,
             // We did not stop it, so its worker did: the lease ran out, or it is shutting down.
-            Err(error) if matches!(error.kind, ErrorKind::Cancelled | ErrorKind::Superseded) => {
-                AttemptState::Lost
-            }
+            Err(ErrorKind::Cancelled | ErrorKind::Superseded) => AttemptState::Lost,
             Err(_) => AttemptState::Failed,
         };
         self.close(&attempt, state, cpu);
         match (state, outcome) {
-            (AttemptState::Committed, Ok(rows)) => self.commit(&attempt, rows, cpu),
-            (AttemptState::Failed, Err(error)) => self.recover(&attempt, worker, error),
-            (AttemptState::Lost, _) => self.retry_lost(id.task),
+            _ if !may_win => {}
+            (_, Ok(output)) => self.commit(&attempt, worker, output, cpu),
+            (AttemptState::Failed, Err(failure)) => self.recover(&attempt, worker, failure),
+            (AttemptState::Lost, _) => self.retry_freely(id.task, AttemptCause::WorkerLost),
             _ => self.retry(id.task, AttemptCause::Preempted),
         }
+        self.review(id.query());
         self.review_claim(worker);
-        self.requeue(id.query());
+    }
+
+    /// False once its task has had a winner, or has been told to start over.
+    fn may_win(&mut self, id: AttemptId) -> bool {
+        self.task(id.task).is_some_and(|task| task.running.iter().any(|&(running, _)| running == id))
     }
 
     pub(crate) fn lose_worker(&mut self, id: WorkerId) {
         let Some(worker) = self.pool.remove(id) else { return };
-        // No task is to blame if the worker fell silent first, or if we did and its lease lapsed.
-        let died = worker.state == WorkerState::Active && !self.may_have_let_leases_lapse();
-        let is_suspect = |attempt: &Attempt| {
-            self.task(attempt.id.task)
-                .is_some_and(|task| task.suspicion.as_ref().is_some_and(Suspicion::is_suspect))
-        };
-        if died && !worker.attempts.iter().any(is_suspect) {
-            self.deaths.record(self.now);
-        }
         for attempt in &worker.attempts {
+            let could_have_won = self.may_win(attempt.id);
             self.close(attempt, AttemptState::Lost, attempt.prepaid);
-            if died {
-                self.blame(attempt);
-            } else {
-                self.retry_lost(attempt.id.task);
+            if could_have_won {
+                self.retry_freely(attempt.id.task, AttemptCause::WorkerLost);
             }
         }
         if let Some(claim) = worker.claim {
             self.enqueue(claim.task);
         }
+        self.discount_copies(id, Reach::Gone);
     }
 
     /// Takes an attempt that has left its worker off the books.
@@ -95,22 +92,32 @@ impl Scheduler {
         self.forget_if_drained(id.query());
     }
 
-    fn commit(&mut self, attempt: &Attempt, rows: u64, cpu: Duration) {
-        let (id, elapsed) = (attempt.id.task, self.now - attempt.started);
-        let stage = self.live_query(id.stage.query).and_then(|query| query.stages.get_mut(&id.stage.number));
-        let task = stage.expect("the task is unsettled").commit(id.number, rows, cpu, elapsed);
+    fn commit(&mut self, attempt: &Attempt, worker: WorkerId, output: Output, cpu: Duration) {
+        let id = attempt.id.task;
+        let elapsed = self.now - attempt.started;
+        let stored_at = output.copies.is_none().then_some(self.now);
+        let winner = Winner { attempt: attempt.id, rows: output.rows, stored_at };
+        let task = self.stage(id.stage).expect("the task is unsettled").commit(winner, cpu, elapsed);
         self.stop_attempts(task);
+        if let Some(copies) = output.copies {
+            self.follow_output(id, worker, copies);
+        }
+        self.compare_output(id, output.fingerprint);
         self.complete_if_due(id.stage);
     }
 
-    fn recover(&mut self, attempt: &Attempt, worker: WorkerId, error: Error) {
-        let (id, now) = (attempt.id.task, self.now);
+    fn recover(&mut self, attempt: &Attempt, worker: WorkerId, failure: Failure) {
+        let Failure { error, unreadable_input } = failure;
+        let id = attempt.id.task;
+        if let Some(input) = unreadable_input {
+            self.doubt_input(attempt, input, error);
+            return self.retry_freely(id, AttemptCause::InputLost);
+        }
+        let now = self.now;
         let task = self.task(id).expect("the task is unsettled");
         match error.kind {
             ErrorKind::OutOfMemory if !attempt.grant.alone => {
-                if task.need != Some(Need::Alone) {
-                    task.need = Some(Need::MoreThan(attempt.grant.bytes));
-                }
+                task.need = Some(Need::MoreThan(attempt.grant.bytes));
                 return self.retry(id, AttemptCause::OutOfMemory);
             }
             ErrorKind::OutOfMemory => {}
@@ -120,6 +127,13 @@ impl Scheduler {
                 // A long task may meet two short outages, far apart.
                 if now - *since < STORE_PATIENCE || *failures < MAX_FAILURES {
                     return self.retry_after(STORE_BACKOFF, id, AttemptCause::StoreUnreachable);
+                }
+            }
+            ErrorKind::CrashesWorkers => {
+                task.crashes += 1;
+                task.failures.push((worker, now));
+                if task.crashes < MAX_CRASHES {
+                    return self.retry(id, AttemptCause::Failure);
                 }
             }
             kind if kind.retry_may_help() => {
@@ -134,37 +148,14 @@ impl Scheduler {
         self.fail_query(id.stage.query, error.context(format!("stage {}", id.stage.number)));
     }
 
-    fn retry_lost(&mut self, id: TaskId) {
-        if self.task(id).is_some_and(|task| task.attempts >= MAX_ATTEMPTS) {
+    /// For an ending that was not the task's fault.
+    fn retry_freely(&mut self, id: TaskId, cause: AttemptCause) {
+        if self.stage(id.stage).is_some_and(|stage| stage.history(id.number).attempts >= MAX_ATTEMPTS) {
             let message =
                 format!("task {id} was started {MAX_ATTEMPTS} times, and no worker lasted through it");
             return self.fail_query(id.stage.query, ErrorKind::NotEnoughWorkers.with(message));
         }
-        self.retry(id, AttemptCause::WorkerLost);
-    }
-
-    /// The attempt's worker died under it.
-    fn blame(&mut self, attempt: &Attempt) {
-        let (id, survivors) = (attempt.id.task, self.pool.capacity().workers);
-        let exposure = self.now - attempt.started + SUSPECT_PAUSE;
-        let chance = attempt.grant.alone.then(|| self.deaths.chance(self.now, exposure, survivors + 1));
-        let Some(task) = self.task(id) else { return };
-        let suspicion = task.suspicion.get_or_insert_with(|| Suspicion::new(survivors + 1));
-        match suspicion.add_loss(chance, survivors) {
-            Verdict::Retry => self.retry_lost(id),
-            Verdict::RunAlone => {
-                task.need = Some(Need::Alone);
-                self.retry_after(SUSPECT_PAUSE, id, AttemptCause::WorkerLost);
-            }
-            Verdict::Guilty => {
-                let losses = suspicion.losses;
-                let message =
-                    format!("{losses} workers died while running task {id}, the last with nothing beside it");
-                let error =
-                    ErrorKind::CrashesWorkers.with(message).with_hint("The workers' logs may say why.");
-                self.fail_query(id.stage.query, error);
-            }
-        }
+        self.retry(id, cause);
     }
 
     fn retry_after(&mut self, pause: Duration, id: TaskId, cause: AttemptCause) {

@@ -89,6 +89,12 @@ impl Pool {
         self.open[lane as usize].iter().map(|(_, id)| &self.workers[id].worker)
     }
 
+    /// `None` unless the worker has room in `lane`.
+    pub(crate) fn open_worker(&self, id: WorkerId, lane: Lane) -> Option<&Worker> {
+        let entry = self.workers.get(&id)?;
+        entry.crowding[lane as usize].map(|_| &entry.worker)
+    }
+
     /// The first of the workers that tasks of this affinity prefer on which one would not have to wait.
     pub(crate) fn home(&self, affinity: u64, lane: Lane) -> Option<&Worker> {
         let onwards = self.ring.range((mix(affinity), WorkerId(0))..).chain(&self.ring);

@@ -7,22 +7,22 @@ use crossdock_protocol::messages::LEASE;
 use crossdock_protocol::{ErrorKind, TaskId, WorkerId};
 
 use crate::fairness::Lane;
-use crate::worker::{Attempt, Need, Worker};
-use crate::{AttemptCause, Command, Scheduler, WorkerState};
+use crate::worker::{Attempt, Need, Reach, Worker};
+use crate::{AttemptCause, Command, Health, Scheduler, WorkerState};
 
 pub const TICK: Duration = Duration::from_millis(50);
 
 /// A duplicate is always safe, so suspicion can be quick: a false alarm costs only some CPU.
 const SILENT_AFTER: Duration = Duration::from_millis(500);
 
+/// Giving up on a worker's copies costs uploads, and perhaps recomputation, so that waits longer.
+const COPIES_LOST_AFTER: Duration = Duration::from_millis(1500);
+
 /// By now the worker's lease has run out, so it has stopped its attempts or will when it wakes.
 const EXPEL_AFTER: Duration = LEASE.saturating_add(Duration::from_secs(2));
 
 /// A longer gap between ticks means that we stood still ourselves, which is not the workers' silence.
 const OWN_STALL: Duration = Duration::from_millis(250);
-
-/// One this long may have cost workers their leases.
-const LONG_STALL: Duration = Duration::from_secs(1);
 
 /// A straggler has taken this many times as long as its stage's winners, and `STRAGGLER_SLACK` more.
 const STRAGGLER_FACTOR: u32 = 3;
@@ -43,21 +43,48 @@ const WORKER_PATIENCE: Duration = Duration::from_secs(30);
 pub const STORE_PATIENCE: Duration = Duration::from_secs(120);
 
 impl Scheduler {
-    pub(crate) fn hear(&mut self, id: WorkerId, reaches_stores: bool, draining: bool) {
-        self.pool.change(id, |worker| worker.last_heard = self.now);
-        let state = match (reaches_stores, draining) {
-            (false, _) => WorkerState::CutOff,
-            (true, true) => WorkerState::Draining,
-            (true, false) => WorkerState::Active,
+    /// Returns whether the heartbeat has changed anything but the time.
+    pub(crate) fn hear(&mut self, id: WorkerId, health: Health) -> bool {
+        let before = self.pool.change(id, |worker| {
+            let before = (worker.state, worker.health);
+            worker.last_heard = self.now;
+            worker.health = health;
+            before
+        });
+        let Some(before) = before else { return false };
+        let (state, reach) = match health {
+            Health { reaches_peers: false, draining, reaches_stores } => {
+                let state = match (reaches_stores && self.are_most_isolated(), draining) {
+                    (false, _) => WorkerState::CutOff,
+                    (true, true) => WorkerState::Draining,
+                    (true, false) => WorkerState::Active,
+                };
+                (state, Reach::Isolated)
+            }
+            Health { reaches_stores: false, .. } => (WorkerState::CutOff, Reach::Full),
+            Health { draining: true, .. } => (WorkerState::Draining, Reach::Leaving),
+            Health { .. } => (WorkerState::Active, Reach::Full),
         };
+        self.set_reach(id, reach);
         self.set_state(id, state);
+        before != (state, health)
+    }
+
+    /// If so, the network does not let workers talk at all, and they exchange rows through the store.
+    fn are_most_isolated(&self) -> bool {
+        let isolated = self.pool.iter().filter(|worker| !worker.health.reaches_peers).count();
+        2 * isolated > self.pool.capacity().workers as usize
+    }
+
+    fn set_reach(&mut self, id: WorkerId, reach: Reach) {
+        let before = self.pool.change(id, |worker| std::mem::replace(&mut worker.reach, reach));
+        if before.is_some_and(|before| before < reach) {
+            self.discount_copies(id, reach);
+        }
     }
 
     pub(crate) fn tick(&mut self) {
         let gap = self.now - std::mem::replace(&mut self.last_tick, self.now);
-        if gap > LONG_STALL {
-            self.last_long_stall = Some(self.now);
-        }
         for id in self.worker_ids() {
             if gap > OWN_STALL {
                 self.pool.change(id, |worker| worker.last_heard = self.now.min(worker.last_heard + gap));
@@ -70,6 +97,9 @@ impl Scheduler {
             self.delayed.pop_first();
             self.enqueue(task);
         }
+        for query in self.live_query_ids() {
+            self.schedule_uploads(query);
+        }
         self.bill_long_attempts();
         // Cores are idle only if they stay so after every waiting task has had its chance.
         self.dispatch();
@@ -78,17 +108,14 @@ impl Scheduler {
         self.fail_the_unserved();
     }
 
-    /// Whether we have just woken from a stall. Workers that it sent away are heard of before or after the tick.
-    pub(crate) fn may_have_let_leases_lapse(&self) -> bool {
-        self.now - self.last_tick > LONG_STALL
-            || self.last_long_stall.is_some_and(|woke| self.now - woke < LEASE)
-    }
-
     fn check_silence(&mut self, id: WorkerId) {
         let Some(worker) = self.pool.get(id) else { return };
         let silence = self.now - worker.last_heard;
         if silence > SILENT_AFTER {
             self.set_state(id, WorkerState::Silent);
+        }
+        if silence > COPIES_LOST_AFTER {
+            self.set_reach(id, Reach::Gone);
         }
         if silence > EXPEL_AFTER {
             self.commands.push(Command::Expel(id));
@@ -100,11 +127,13 @@ impl Scheduler {
     fn set_state(&mut self, id: WorkerId, state: WorkerState) {
         let Some(worker) = self.pool.get(id).filter(|worker| worker.state != state) else { return };
         let tasks: Vec<TaskId> = worker.attempts.iter().map(|attempt| attempt.id.task).collect();
+        let reaches_stores = worker.health.reaches_stores;
         self.pool.change(id, |worker| worker.state = state);
         self.review_claim(id);
         let cause = match state {
             WorkerState::Active | WorkerState::Draining => return,
             WorkerState::Silent => AttemptCause::WorkerSilent,
+            WorkerState::CutOff if reaches_stores => AttemptCause::PeersUnreachable,
             WorkerState::CutOff => AttemptCause::StoreUnreachable,
         };
         tasks.into_iter().for_each(|task| self.retry(task, cause));
@@ -139,7 +168,7 @@ impl Scheduler {
         let Some(stage) = self.queries[&id.stage.query].stages.get(&id.stage.number) else { return false };
         // A task that has had trouble is left alone: a duplicate would only meet the same trouble.
         let is_plain = stage.unsettled.get(&id.number).is_some_and(|task| {
-            task.running.len() == 1
+            matches!(task.running[..], [(only, _)] if only == attempt.id)
                 && task.wanted.is_none()
                 && task.need.is_none()
                 && task.failures.is_empty()
@@ -147,6 +176,7 @@ impl Scheduler {
         let limit = stage.usual_elapsed().map(|usual| usual * STRAGGLER_FACTOR + STRAGGLER_SLACK);
         let is_crowd = stage.unsettled.len() > FEW_TASKS;
         is_plain
+            && stage.is_runnable()
             && elapsed
                 > limit.unwrap_or(if is_crowd { STRAGGLER_IN_A_CROWD } else { STRAGGLER_WITHOUT_PEERS })
     }
@@ -173,7 +203,8 @@ impl Scheduler {
                 )
             };
         let unserved = self.queries.iter().filter(|(_, query)| {
-            !query.ended && query.has_work() && self.now - self.last_staffed.max(query.started) > patience
+            let is_waiting = query.has_work() || query.awaits_uploads;
+            !query.ended && is_waiting && self.now - self.last_staffed.max(query.started) > patience
         });
         for id in unserved.map(|(&id, _)| id).collect::<Vec<_>>() {
             let message = format!("no worker has been able to {what} for {} s", patience.as_secs());

@@ -3,13 +3,14 @@
 //! Memory is divided so that neither lane can shut the other out: bulk attempts leave a reserve for
 //! express ones, and express attempts always leave one bulk share.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::messages::Priority;
 use crossdock_protocol::{AttemptId, TaskId};
 
 use crate::fairness::Lane;
-use crate::{TICK, WorkerLoad, WorkerSpec, WorkerState};
+use crate::{Health, TICK, WorkerLoad, WorkerSpec, WorkerState};
 
 /// Operators are built to work in this much, spilling if they must.
 const MIN_SHARE_BYTES: u64 = 48 << 20;
@@ -27,13 +28,29 @@ const FLOOD_EBB: Duration = Duration::from_secs(1);
 pub(crate) struct Worker {
     pub(crate) spec: WorkerSpec,
     pub(crate) state: WorkerState,
+    pub(crate) health: Health,
+    pub(crate) reach: Reach,
     pub(crate) last_heard: Instant,
+    /// The outputs that it is uploading, and the tasks whose outputs it is to upload next.
+    pub(crate) uploads: Vec<AttemptId>,
+    pub(crate) queued_uploads: VecDeque<TaskId>,
     pub(crate) attempts: Vec<Attempt>,
     /// A task that starts here as soon as there is room. Other bulk tasks stay away until then.
     pub(crate) claim: Option<Claim>,
     layout: Layout,
     /// Rises while express attempts have every core, and falls while they do not.
     express_pressure: Duration,
+}
+
+/// How far the copies of outputs on a worker can be relied on, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reach {
+    Full,
+    /// It serves them, but not for long.
+    Leaving,
+    /// Other workers cannot fetch them, but it can still upload its own.
+    Isolated,
+    Gone,
 }
 
 pub(crate) struct Attempt {
@@ -61,7 +78,6 @@ pub(crate) enum Need {
     Usual(Lane),
     /// More than an earlier attempt's grant of this many bytes.
     MoreThan(u64),
-    Alone,
 }
 
 #[derive(Clone, Copy)]
@@ -103,7 +119,11 @@ impl Worker {
         Self {
             spec,
             state: WorkerState::Active,
+            health: Health::WELL,
+            reach: Reach::Full,
             last_heard: now,
+            uploads: Vec::new(),
+            queued_uploads: VecDeque::new(),
             attempts: Vec::new(),
             claim: None,
             layout,
@@ -113,7 +133,7 @@ impl Worker {
 
     pub(crate) fn load(&self) -> WorkerLoad {
         let (attempts, granted_bytes) = (self.attempts.len() as u32, self.granted_bytes());
-        WorkerLoad { id: self.spec.id, state: self.state, attempts, granted_bytes }
+        WorkerLoad { id: self.spec.id, state: self.state, health: self.health, attempts, granted_bytes }
     }
 
     pub(crate) fn bulk_share_bytes(&self) -> u64 {
@@ -123,6 +143,15 @@ impl Worker {
     /// Whether its attempts can be expected to finish.
     pub(crate) fn is_responsive(&self) -> bool {
         matches!(self.state, WorkerState::Active | WorkerState::Draining)
+    }
+
+    /// A short silence does not count, since homes last for a whole query.
+    pub(crate) fn can_be_home(&self) -> bool {
+        self.reach == Reach::Full && self.health.reaches_stores
+    }
+
+    pub(crate) fn can_upload(&self) -> bool {
+        self.reach != Reach::Gone && self.health.reaches_stores
     }
 
     /// Whether an attempt of `lane` would have a core to itself. Bulk attempts yield to express ones.
@@ -169,9 +198,7 @@ impl Worker {
             Need::MoreThan(bytes) if bytes * GROWTH <= self.layout.limit_bytes[Lane::Bulk as usize] => {
                 shared(Lane::Bulk, (bytes * GROWTH).max(self.bulk_share_bytes()))
             }
-            Need::MoreThan(_) | Need::Alone => {
-                Grant { lane: Lane::Bulk, bytes: self.spec.grantable_bytes, alone: true }
-            }
+            Need::MoreThan(_) => Grant { lane: Lane::Bulk, bytes: self.spec.grantable_bytes, alone: true },
         }
     }
 

@@ -51,7 +51,6 @@ pub(crate) struct Bulk {
     last_break: Mutex<Option<Instant>>,
     /// The most recently used is last.
     idle: Mutex<Vec<(Connection, Instant)>>,
-    most_idle: usize,
 }
 
 /// Why a call failed.
@@ -81,16 +80,11 @@ impl Bulk {
             tls,
             last_break: Mutex::default(),
             idle: Mutex::default(),
-            most_idle: MAX_IDLE_CONNECTIONS,
         }
     }
 
     pub fn identity(&self) -> &Identity {
         &self.identity
-    }
-
-    pub fn with_most_idle(self, most_idle: usize) -> Self {
-        Self { most_idle, ..self }
     }
 
     pub async fn read(&self, ranges: &[(String, Range<u64>)]) -> Result<Vec<Bytes>> {
@@ -180,7 +174,7 @@ impl Bulk {
         // A large cluster has a hundred thousand idle connections, which should stay silent.
         SockRef::from(tcp_of(&connection.socket)).set_keepalive(false)?;
         let mut idle = self.idle.lock();
-        if idle.len() < self.most_idle {
+        if idle.len() < MAX_IDLE_CONNECTIONS {
             idle.push((connection, Instant::now()));
         }
         verdict.map_err(Failure::Refused)
@@ -212,7 +206,7 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
     for address in lookup_host(address).await? {
         outcome = async {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            wire::send_unpaced(&socket);
+            crossdock_link::bulk::send_unpaced(&socket);
             socket.connect(address).await
         }
         .await;

@@ -12,7 +12,6 @@ mod bulk;
 mod conditional;
 mod failover;
 mod hedge;
-mod holders;
 mod limiter;
 mod ranges;
 mod retry;
@@ -49,7 +48,6 @@ pub struct Storage {
     priority: Priority,
     /// Bounds the requests of reads that span several stores.
     scattered_requests: Arc<Semaphore>,
-    holders: Option<Arc<holders::Holders>>,
     /// Which URLs may be resolved. It does not restrict the calls that take paths.
     access: Access,
 }
@@ -90,7 +88,6 @@ impl Storage {
             shards,
             priority: Priority::default(),
             scattered_requests: Arc::new(Semaphore::new(ranges::MAX_SCATTERED_REQUESTS)),
-            holders: None,
             access: Access::default(),
         }
     }
@@ -102,6 +99,16 @@ impl Storage {
 
     pub fn store_count(&self) -> usize {
         self.shards.len()
+    }
+
+    /// Whether [`Self::get_ranges`] takes one request for each store, and not one for each range.
+    pub fn reads_many_ranges_at_once(&self) -> bool {
+        self.shards.iter().all(|shard| shard.bulk.is_some())
+    }
+
+    /// Whether any store is reached over TLS.
+    pub fn is_encrypted(&self) -> bool {
+        self.shards.iter().any(|shard| shard.is_encrypted())
     }
 
     /// Of each store that is one of ours and has answered.
@@ -229,6 +236,32 @@ impl Storage {
                 shard.objects.delete_stream(paths.boxed()).try_for_each(|_| async { Ok(()) })
             });
             self.unless_lost(shard, deletion)
+        });
+        futures::future::join_all(deletions).await.into_iter().collect()
+    }
+
+    /// Deletes the objects under `prefix` that `choose` picks from each store's listing, in bulk.
+    /// A store that is down does not hold up the others.
+    pub async fn delete_chosen<Choice: Future<Output = Result<Vec<String>>>>(
+        &self,
+        prefix: &str,
+        choose: impl Fn(Vec<String>) -> Choice,
+    ) -> Result<()> {
+        let choose = &choose;
+        let deletions = self.shards.iter().zip(self.each_store()).map(|(shard, alone)| {
+            self.unless_lost(shard, async move {
+                let listed = alone.list(prefix).await?.into_iter().map(|object| object.path).collect();
+                let chosen =
+                    choose(listed).await?.iter().map(|path| parse(path)).collect::<Result<Vec<_>>>()?;
+                if chosen.is_empty() {
+                    return Ok(());
+                }
+                let delete = || {
+                    let paths = futures::stream::iter(chosen.clone()).map(Ok);
+                    shard.objects.delete_stream(paths.boxed()).try_for_each(|_| async { Ok(()) })
+                };
+                shard.retry(self.write(0), prefix, delete).await
+            })
         });
         futures::future::join_all(deletions).await.into_iter().collect()
     }

@@ -42,6 +42,12 @@ pub(crate) struct Shard {
 }
 
 impl Shard {
+    /// Only for the cluster's own store.
+    pub fn is_encrypted(&self) -> bool {
+        self.url.starts_with("https://")
+            || (self.url.starts_with("s3://") && uses_tls(&AmazonS3Builder::from_env()))
+    }
+
     pub fn connect(url: &str, secret: &Secret, patience: Duration) -> Result<Self> {
         let invalid = |reason: &dyn std::fmt::Display| {
             let error = ErrorKind::Configuration.with(format!("cannot use the store \"{url}\": {reason}"));
@@ -115,10 +121,14 @@ fn our_store(address: &str, secret: &Secret) -> AmazonS3Builder {
 
 fn other_service() -> AmazonS3Builder {
     let builder = AmazonS3Builder::from_env();
-    let plain_http = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint]
-        .iter()
-        .any(|key| builder.get_config_value(key).is_some_and(|endpoint| endpoint.starts_with("http://")));
-    builder.with_unsigned_payload(!plain_http)
+    let is_encrypted = uses_tls(&builder);
+    builder.with_unsigned_payload(is_encrypted)
+}
+
+fn uses_tls(service: &AmazonS3Builder) -> bool {
+    let is_plain =
+        |key| service.get_config_value(key).is_some_and(|endpoint| endpoint.starts_with("http://"));
+    ![AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint].iter().any(is_plain)
 }
 
 /// Leaves out the client, which holds credentials.

@@ -22,7 +22,6 @@
 
 use std::io;
 use std::ops::Range;
-use std::os::fd::AsFd;
 
 use aws_lc_rs::{constant_time, hmac};
 use crossdock_protocol::{Error, ErrorKind, Secret};
@@ -127,14 +126,6 @@ pub fn nonce() -> Nonce {
     let mut nonce = Nonce::default();
     aws_lc_rs::rand::fill(&mut nonce).expect("the system has random numbers");
     nonce
-}
-
-/// Asks for Linux's usual congestion control, on a socket that is yet to connect or accept. Where BBR
-/// is the default, its pacing took a quarter of the kernel's time for moving our bytes, and gained
-/// nothing between nodes so close (`journal/the-store.md`). A system that refuses keeps its own.
-pub fn send_unpaced(socket: &impl AsFd) {
-    #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(socket).set_tcp_congestion(b"cubic");
 }
 
 pub fn encode(message: &impl Serialize) -> io::Result<Vec<u8>> {

@@ -30,39 +30,15 @@ const BUFFER_BYTES: usize = 256 << 10;
 const MIN_SENDFILE_BYTES: u64 = 16 << 10;
 const STACK_BYTES: usize = 256 << 10;
 
-/// What is served: a store's disk, or a worker's shelf.
-pub(crate) trait Objects: Send + Sync {
-    fn identity(&self) -> u64;
-
-    /// The file and its length.
-    fn open(&self, path: &str) -> Outcome<(Arc<File>, u64)>;
-
-    fn writable(&self) -> Option<&Disk>;
-}
-
-impl Objects for Disk {
-    fn identity(&self) -> u64 {
-        Disk::identity(self)
-    }
-
-    fn open(&self, path: &str) -> Outcome<(Arc<File>, u64)> {
-        self.read(&Key::parse(path.to_owned())?).map(|(file, stamp)| (Arc::new(file), stamp.bytes))
-    }
-
-    fn writable(&self) -> Option<&Disk> {
-        Some(self)
-    }
-}
-
 pub(crate) struct BulkService {
-    objects: Arc<dyn Objects>,
+    disk: Arc<Disk>,
     proof_key: hmac::Key,
     pub traffic: Arc<Traffic>,
 }
 
 impl BulkService {
-    pub fn new(objects: Arc<dyn Objects>, secret: &Secret) -> Self {
-        Self { objects, proof_key: wire::proof_key(secret), traffic: Arc::default() }
+    pub fn new(disk: Arc<Disk>, secret: &Secret) -> Self {
+        Self { disk, proof_key: wire::proof_key(secret), traffic: Arc::default() }
     }
 
     pub async fn serve(&self, mut socket: tokio::net::TcpStream) -> io::Result<()> {
@@ -88,10 +64,10 @@ impl BulkService {
         socket.0.set_read_timeout(Some(CLIENT_PATIENCE))?;
         socket.0.set_write_timeout(Some(CLIENT_PATIENCE))?;
         let (ended, end) = tokio::sync::oneshot::channel();
-        let (objects, traffic, own_socket) = (self.objects.clone(), self.traffic.clone(), socket.0.clone());
+        let (disk, traffic, own_socket) = (self.disk.clone(), self.traffic.clone(), socket.0.clone());
         let thread = std::thread::Builder::new().name("bulk".into()).stack_size(STACK_BYTES);
         thread.spawn(move || {
-            ended.send(converse(&*objects, &traffic, &mut Channel { socket: &own_socket, tls }, sealer))
+            ended.send(converse(&disk, &traffic, &mut Channel { socket: &own_socket, tls }, sealer))
         })?;
         end.await.map_err(io::Error::other)?
     }
@@ -103,7 +79,7 @@ impl BulkService {
         if greeting != BULK_GREETING {
             return Err(io::Error::other("the client speaks another version"));
         }
-        let challenge = Challenge { identity: self.objects.identity(), nonce: wire::nonce() };
+        let challenge = Challenge { identity: self.disk.identity(), nonce: wire::nonce() };
         socket.write_all(&wire::encode(&challenge)?).await?;
         socket.flush().await?;
         socket.read_exact(&mut nonce).await?;
@@ -129,12 +105,7 @@ impl Drop for HangUp {
 }
 
 /// Errors of the socket end the connection. Those of the disk go to the client, as verdicts.
-fn converse(
-    objects: &dyn Objects,
-    traffic: &Traffic,
-    channel: &mut Channel,
-    mut sealer: Sealer,
-) -> io::Result<()> {
+fn converse(disk: &Disk, traffic: &Traffic, channel: &mut Channel, mut sealer: Sealer) -> io::Result<()> {
     loop {
         let mut header = [0; 4];
         channel.receive(&mut header)?;
@@ -144,9 +115,8 @@ fn converse(
         let sealed = message.split_last_chunk().filter(|(request, seal)| sealer.accepts(request, seal));
         let (request, _) = sealed.ok_or_else(|| io::Error::other("a request has a wrong seal"))?;
         match wire::decode(request)? {
-            BulkRequest::Read(ranges) => read(objects, traffic, channel, ranges)?,
+            BulkRequest::Read(ranges) => read(disk, traffic, channel, ranges)?,
             BulkRequest::Write { path, bytes } => {
-                let disk = objects.writable().ok_or(io::ErrorKind::ReadOnlyFilesystem)?;
                 let verdict: Verdict = write(disk, channel, path, bytes)?.map_err(Failure::into_error);
                 traffic.count_write(bytes);
                 channel.send(&wire::encode(&verdict)?)?;
@@ -170,7 +140,7 @@ fn write(disk: &Disk, channel: &mut Channel, path: String, mut remaining: u64) -
 }
 
 fn read(
-    objects: &dyn Objects,
+    disk: &Disk,
     traffic: &Traffic,
     channel: &mut Channel,
     ranges: Vec<(String, Range<u64>)>,
@@ -184,8 +154,8 @@ fn read(
     traffic.count_read(ranges.len(), owed);
     let mut answer = Answer::begin(channel, owed)?;
     for (path, range) in ranges {
-        let sent = match objects.open(&path) {
-            Ok((_, bytes)) if bytes < range.end => Err(Failure::TooShort),
+        let sent = match Key::parse(path.clone()).and_then(|key| disk.read(&key)) {
+            Ok((_, stamp)) if stamp.bytes < range.end => Err(Failure::TooShort),
             Ok((file, _)) => answer.send(&file, range)?,
             Err(failure) => Err(failure),
         };

@@ -12,7 +12,6 @@ mod channel;
 mod disk;
 mod s3;
 mod server;
-mod shelf;
 mod testing;
 mod traffic;
 
@@ -21,7 +20,6 @@ use std::path::PathBuf;
 
 use crossdock_protocol::{Result, Secret};
 use server::Server;
-pub use shelf::{Shelf, ShelfConfig};
 pub use testing::TestStore;
 use tokio_util::sync::CancellationToken;
 

@@ -77,7 +77,7 @@ impl Server {
     }
 
     pub async fn run(self, listener: TcpListener, shutdown: CancellationToken) {
-        crossdock_storage::wire::send_unpaced(&listener);
+        crossdock_link::bulk::send_unpaced(&listener);
         let mut tasks = JoinSet::new();
         tasks.spawn(tidy(self.disk.clone()));
         tasks.spawn(self.bulk.traffic.clone().report());

@@ -11,13 +11,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crossdock_protocol::messages::{Assignment, Priority, ToCoordinator, Usage};
-use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, Result};
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, Profile, Result};
 use crossdock_resources::{Resources, Scratch};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::mpsc};
 
 use crate::threads::{self, KernelThread};
-use crate::{memory::Account, stores::Clients, task};
+use crate::{crashes, memory::Account, stores::Clients, task};
 
 /// Plans and expressions are walked recursively. Only the pages that are touched take memory.
 const STACK_BYTES: usize = 32 << 20;
@@ -61,11 +61,17 @@ impl Attempts {
         let builder = std::thread::Builder::new().name(id.query().to_string()).stack_size(STACK_BYTES);
         let spawned = builder.spawn(move || {
             let (outcome, usage) = attempt.run(assignment, clients);
+            let profile = attempt.resources.profile();
             drop(attempt);
-            attempts.report(id, outcome, usage);
+            attempts.report(id, outcome, usage, profile);
         });
         if let Err(error) = spawned {
-            self.report(id, Err(Error::from(error).context("cannot start a thread")), Usage::default());
+            self.report(
+                id,
+                Err(Error::from(error).context("cannot start a thread")),
+                Usage::default(),
+                Profile::new(),
+            );
         }
         Ok(())
     }
@@ -85,10 +91,10 @@ impl Attempts {
         }
     }
 
-    /// Reports an attempt whose thread will not end.
+    /// Reports an attempt whose thread will not end. That thread may hold any of the attempt's locks.
     pub(crate) fn abandon(&self, id: AttemptId, reason: Error) {
         self.any_abandoned.store(true, SeqCst);
-        self.report(id, Err(reason), Usage::default());
+        self.report(id, Err(reason), Usage::default(), Profile::new());
     }
 
     pub(crate) fn any_abandoned(&self) -> bool {
@@ -117,17 +123,21 @@ impl Attempts {
         }
     }
 
-    fn report(&self, id: AttemptId, outcome: Result<Manifest>, usage: Usage) {
+    fn report(&self, id: AttemptId, outcome: Result<Manifest>, usage: Usage, profile: Profile) {
         if let Err(error) = &outcome
             && error.kind != ErrorKind::Cancelled
         {
             tracing::warn!(query = %id.query(), attempt = %id, kind = ?error.kind, %error, "an attempt failed");
         }
+        // A thread that has crashed may have overwritten any memory, so no output is trusted after it.
+        let outcome = outcome.and_then(|manifest| crashes::check().map(|()| manifest));
+        let is_corrupt = outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt);
         let mut running = self.running.lock();
         if let Some(attempt) = running.remove(&id) {
-            let profile = attempt.resources.profile();
+            let unreadable_input = attempt.resources.unreadable_input().filter(|_| is_corrupt);
+            let report = ToCoordinator::Finished { attempt: id, outcome, usage, profile, unreadable_input };
             // The outbox is closed or full only if the registration is over, or is about to be.
-            let _ = attempt.outbox.try_send(ToCoordinator::Finished { attempt: id, outcome, usage, profile });
+            let _ = attempt.outbox.try_send(report);
         }
     }
 }
@@ -135,6 +145,7 @@ impl Attempts {
 impl Attempt {
     fn run(&self, assignment: Assignment, clients: Arc<Clients>) -> (Result<Manifest>, Usage) {
         let thread = *self.thread.get_or_init(KernelThread::current);
+        crashes::expect_on_this_thread();
         if assignment.priority == Priority::Yielding {
             thread.yield_to_others();
         }

@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use crossdock_link::{Receiver, Sender};
 use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, Heartbeat, LEASE, ToCoordinator, ToWorker};
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Result};
+use crossdock_storage::Priority;
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 use crate::{Worker, memory, registration::Registered, stores::Stores};
@@ -35,6 +37,7 @@ pub(crate) async fn hold(worker: &Worker, registered: Registered, stores: &Store
         next_heartbeat: 0,
         unanswered: VecDeque::new(),
         draining_since: None,
+        uploads: JoinSet::new(),
     };
     // Sending is apart from the rest, because it blocks for good when the network drops our packets.
     tokio::select! {
@@ -64,12 +67,14 @@ struct Lease<'a> {
     /// Oldest first. Bounded, since the lease lapses if they stay unanswered.
     unanswered: VecDeque<SentHeartbeat>,
     draining_since: Option<Instant>,
+    /// The coordinator orders only a few at a time.
+    uploads: JoinSet<(AttemptId, Result<()>)>,
 }
 
 struct SentHeartbeat {
     number: u64,
     at: Instant,
-    /// We were draining and had reported every attempt. The answer proves that the coordinator has
+    /// We were draining and had reported every attempt and upload. The answer proves that the coordinator has
     /// those reports and will send no more work.
     is_farewell: bool,
 }
@@ -84,6 +89,11 @@ impl Lease<'_> {
                 () = sleep_until(self.expires_at) => None,
                 _ = ticks.tick() => None,
                 () = self.worker.drain.cancelled(), if self.draining_since.is_none() => None,
+                Some(upload) = self.uploads.join_next() => {
+                    let (attempt, outcome) = upload.map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
+                    self.send(ToCoordinator::Uploaded { attempt, outcome })?;
+                    continue;
+                }
                 message = receiver.receive() => Some(message?),
             };
             if Instant::now() >= self.expires_at {
@@ -108,21 +118,24 @@ impl Lease<'_> {
         self.unanswered.push_back(SentHeartbeat {
             number,
             at: now,
-            is_farewell: draining && attempts.is_idle(),
+            is_farewell: draining && attempts.is_idle() && self.uploads.is_empty(),
         });
         let heartbeat = Heartbeat {
             number,
             resident_bytes: memory::resident_bytes(),
             unreachable_stores: self.stores.unreachable(),
+            reaches_peers: self.worker.port.is_some() && self.stores.membership.peers.are_reachable(),
             draining,
             spooled_bytes: attempts.spooled_bytes(),
-            kept_stages: self.stores.copies().stages(),
+            kept_stages: self.stores.membership.copies.stages(),
         };
-        self.outbox
-            .try_send(ToCoordinator::Heartbeat(heartbeat))
-            .map_err(|_| ErrorKind::Io.with("the coordinator is not reading"))?;
+        self.send(ToCoordinator::Heartbeat(heartbeat))?;
         let limit = if attempts.any_abandoned() { RESTART_LIMIT } else { DRAIN_LIMIT };
         Ok(draining && now >= *self.draining_since.get_or_insert(now) + limit)
+    }
+
+    fn send(&self, message: ToCoordinator) -> Result<()> {
+        self.outbox.try_send(message).map_err(|_| ErrorKind::Io.with("the coordinator is not reading"))
     }
 
     /// Returns whether the coordinator has let a draining worker go.
@@ -134,10 +147,15 @@ impl Lease<'_> {
                 self.worker.attempts.start(assignment, self.stores.clients(), self.outbox.clone())?;
             }
             ToWorker::Stop { attempt } => self.worker.attempts.stop(attempt),
-            ToWorker::Discard { stages } => {
-                stages.into_iter().for_each(|stage| self.stores.copies().discard(stage))
+            ToWorker::Upload { attempt, segments } => {
+                self.unanswered.iter_mut().for_each(|sent| sent.is_farewell = false);
+                let exchange = self.stores.membership.exchange.with_priority(Priority::Background);
+                let upload = async move { (attempt, exchange.upload(&segments).await) };
+                self.uploads.spawn_on(upload, &self.worker.io);
             }
             ToWorker::Remember(checkpoint) => _ = self.worker.checkpoint.send_replace(Some(checkpoint)),
+            ToWorker::Peers(changes) => self.stores.membership.peers.update(&changes),
+            ToWorker::Discard { stages } => self.stores.membership.discard(&stages),
             ToWorker::Refused(error) => return Err(error),
             ToWorker::Welcome(_) => return Err(ErrorKind::Protocol.with("a second welcome")),
         }

@@ -5,20 +5,22 @@
 //! - the **control** thread talks to the coordinator and does nothing else, so neither a busy core
 //!   nor a slow store delays a heartbeat or a stop (`registration`, `lease`);
 //! - each **attempt** has a thread of its own (`attempts`, `task`);
-//! - a small **I/O** runtime moves their bytes to and from the stores (`stores`), and accepts other
-//!   workers, each connection on a thread of its own, if it has kept `copies` for them;
+//! - a small **I/O** runtime moves their bytes to and from the stores and other workers (`stores`, `peers`);
+//! - another, the **server**, takes and serves exchange data for other workers (`peers`);
 //! - the **pages** thread fills a cache for short queries (`pages`);
 //! - the **cache** thread writes table data to the local disk, and evicts it when the disk fills;
-//! - the **watchdog** deals with attempts that take too much memory or ignore a stop (`watchdog`).
+//! - the **watchdog** deals with attempts that take too much memory, ignore a stop, or crash
+//!   (`watchdog`, `crashes`).
 //!
-//! It holds nothing that cannot be lost, and never sees SQL text or the catalog.
+//! Whatever it holds is also on another machine, or can be computed again. It never sees SQL text or the catalog.
 
 mod attempts;
 mod coordinators;
-mod copies;
+mod crashes;
 mod lease;
 mod memory;
 mod pages;
+mod peers;
 mod registration;
 mod stores;
 mod task;
@@ -36,18 +38,20 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use crate::{attempts::Attempts, memory::Budget};
+use crate::{attempts::Attempts, memory::Budget, peers::Port};
 
 #[derive(Clone, Debug)]
 pub struct WorkerConfig {
-    /// How the worker is shown to operators, and where it listens if it has copies to serve.
+    /// How the worker is shown to operators, and where it listens for other workers.
     pub host: String,
+    /// Workers with the same label are taken to fail together.
+    pub machine: String,
     pub folder: PathBuf,
     /// Each is `host:port`. At most one of them serves at a time.
     pub coordinators: Vec<String>,
     /// The ceiling on the process's resident memory. It holds only if [`Allocator`] is installed.
     pub memory_bytes: u64,
-    /// What all spill files may hold together. By default, most of the disk's free space.
+    /// What all spill files and exchange data may hold together. By default, most of the disk's free space.
     pub spill_bytes: Option<u64>,
     /// What the table cache may hold on disk. By default, half of the disk's free space.
     pub cache_bytes: Option<u64>,
@@ -76,7 +80,8 @@ struct Worker {
     config: WorkerConfig,
     budget: Budget,
     attempts: Arc<Attempts>,
-    copies_limit_bytes: u64,
+    scratch: Arc<Scratch>,
+    port: Option<Port>,
     cache: TableCache,
     pages: PageCache,
     io: Handle,
@@ -96,8 +101,6 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
     let free_bytes = open_spill_folder(&config)? + cache.disk_bytes();
     let spill_bytes = config.spill_bytes.unwrap_or(free_bytes / 10 * 9);
     let scratch = Scratch::new(config.spill_folder(), spill_bytes);
-    // From what spill files leave, so that a copy is never the reason why a query cannot spill.
-    let copies_limit_bytes = (free_bytes.saturating_sub(spill_bytes) / 2).min(spill_bytes);
     memory::exempt_this_thread();
     let control = Builder::new_current_thread().enable_all().build()?;
     let io = Builder::new_multi_thread()
@@ -105,15 +108,23 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
         .thread_name("io")
         .enable_all()
         .build()?;
+    let server = Builder::new_multi_thread()
+        .worker_threads(config.cores.div_ceil(2) as usize)
+        .thread_name("server")
+        .enable_all()
+        .build()?;
+    let port = Port::open(&config.host, server.handle());
+    crashes::intercept()?;
     let pages = pages::start_cache(&budget, scratch.clone(), io.handle().clone())?;
-    let attempts = Attempts::new(scratch, io.handle().clone());
+    let attempts = Attempts::new(scratch.clone(), io.handle().clone());
     let worker = Worker {
         config,
         budget,
         attempts,
         cache,
         pages,
-        copies_limit_bytes,
+        scratch,
+        port,
         io: io.handle().clone(),
         checkpoint: watch::Sender::new(None),
         drain: drain.child_token(),
@@ -122,6 +133,7 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
 
     let outcome = control.block_on(registration::serve(&worker));
     io.shutdown_background();
+    server.shutdown_background();
     let must_restart = worker.attempts.any_abandoned() && !drain.is_cancelled();
     outcome.map(|ending| if must_restart { Ending::MustRestart } else { ending })
 }

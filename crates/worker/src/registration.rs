@@ -28,7 +28,7 @@ pub(crate) async fn serve(worker: &Worker) -> Result<Ending> {
             return Ok(Ending::Drained);
         };
         let Some(registered) = registered? else { return Ok(Ending::MustUpgrade) };
-        let stores = Stores::connect(worker, &registered.welcome.stores)?;
+        let stores = Stores::connect(worker, &registered.welcome)?;
         let Welcome { worker: id, checkpoint, .. } = registered.welcome;
         worker.checkpoint.send_replace(Some(checkpoint));
         tracing::info!(worker = %id, epoch = %checkpoint.epoch, "registered");
@@ -98,9 +98,11 @@ impl<'a> Registrar<'a> {
     }
 
     async fn introduce(&self, mut connection: Connection) -> Result<Registered> {
-        let Worker { config, budget, .. } = self.worker;
+        let Worker { config, budget, port, .. } = self.worker;
         let registration = Registration {
             host: config.host.clone(),
+            machine: config.machine.clone(),
+            exchange_address: port.as_ref().map(|port| port.address),
             incarnation: self.incarnation,
             cores: config.cores,
             budget_bytes: config.memory_bytes,

@@ -1,53 +1,50 @@
-//! A registration's way to the stores, and a watch that tells whether they answer.
+//! A registration's way to the stores and to other workers, and watches that tell whether they answer.
 
 use std::sync::Arc;
 
 use crossdock_datafile::Reader;
-use crossdock_protocol::{Result, messages};
+use crossdock_exchange::Exchange;
+use crossdock_protocol::Result;
+use crossdock_protocol::messages::{self, Welcome};
 use crossdock_resources::{AbortOnDropHandle, spawn};
 use crossdock_storage::{Priority, Storage};
 
-use crate::{Worker, copies::Copies};
+use crate::{Worker, peers::Membership};
 
 pub(crate) struct Stores {
     clients: Arc<Clients>,
+    pub(crate) membership: Membership,
     _watch: AbortOnDropHandle<()>,
 }
 
 /// What an attempt reads and writes through.
 pub(crate) struct Clients {
     pub(crate) storage: Storage,
-    /// The same, but it reads other workers' copies where it can.
-    pub(crate) storage_and_copies: Storage,
+    pub(crate) exchange: Exchange,
     pub(crate) reader: Reader,
     /// The same, with the page cache.
     pub(crate) foreground_reader: Reader,
-    pub(crate) copies: Copies,
 }
 
 impl Stores {
-    pub(crate) fn connect(worker: &Worker, stores: &messages::Stores) -> Result<Self> {
-        let messages::Stores { urls, identities } = stores;
+    pub(crate) fn connect(worker: &Worker, welcome: &Welcome) -> Result<Self> {
+        let messages::Stores { urls, identities } = &welcome.stores;
         let _on_io_runtime = worker.io.enter();
         let storage = Storage::connect(urls, &worker.config.secret)?.expecting(identities);
         let reader = Reader::with_cache(storage.with_priority(Priority::Bulk), worker.cache.clone());
         let foreground_reader = reader.with_page_cache(worker.pages.clone());
         let watch = spawn(storage.clone().watch());
-        let encrypted = !urls.iter().all(|url| url.starts_with("http://"));
-        let storage_and_copies = storage.with_holders(&worker.config.secret, encrypted);
-        let copies = Copies::new(worker, encrypted);
+        let membership = Membership::begin(worker, welcome, storage.clone());
+        let exchange = membership.exchange.clone();
         Ok(Self {
-            clients: Arc::new(Clients { storage, storage_and_copies, reader, foreground_reader, copies }),
+            clients: Arc::new(Clients { storage, exchange, reader, foreground_reader }),
+            membership,
             _watch: watch,
         })
     }
 
     pub(crate) fn clients(&self) -> Arc<Clients> {
         self.clients.clone()
-    }
-
-    pub(crate) fn copies(&self) -> &Copies {
-        &self.clients.copies
     }
 
     pub(crate) fn unreachable(&self) -> Vec<usize> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_exchange::Writer;
+use crossdock_exchange::{Destination, Exchange, Writer};
 use crossdock_operators::{KeyFilters, Leaves};
 use crossdock_plan::{Batches, Scan, Source, SourceId, Task, WriteTarget};
 use crossdock_protocol::messages::{Assignment, Priority};
@@ -13,19 +13,19 @@ use crossdock_resources::Resources;
 
 use crate::stores::Clients;
 
-/// When this returns a manifest, the output is durable.
+/// When this returns a manifest, the output would outlast this machine.
 pub(crate) fn run(assignment: Assignment, clients: Arc<Clients>, resources: &Resources) -> Result<Manifest> {
-    let Assignment { attempt, task: encoded, inline_bytes, may_keep, priority, .. } = assignment;
+    let Assignment { attempt, task: encoded, inline_bytes, placement, priority, .. } = assignment;
     let Task { fragment, sources, output } = Task::decode(&encoded)?;
     drop(encoded);
-    let storage = clients.storage.clone();
+    let exchange = clients.exchange.with_priority(match priority {
+        Priority::Short => crossdock_storage::Priority::Interactive,
+        Priority::Yielding | Priority::Level => crossdock_storage::Priority::Bulk,
+    });
+    let destination = Destination { inline_bytes, placement };
     let mut writer =
-        Writer::new(attempt, &fragment.types(), &output, inline_bytes, storage, resources.clone())?;
-    if may_keep {
-        let (clients, resources) = (clients.clone(), resources.clone());
-        writer.offer_segments_to(Box::new(move |id, blocks| clients.copies.offer(id, blocks, &resources)));
-    }
-    let leaves = TaskLeaves { attempt, sources, clients, priority, resources: resources.clone() };
+        Writer::new(attempt, &fragment.types(), &output, destination, exchange.clone(), resources.clone())?;
+    let leaves = TaskLeaves { attempt, sources, clients, exchange, priority, resources: resources.clone() };
     for batch in crossdock_operators::execute(&fragment, Arc::new(leaves), resources)? {
         writer.write(&batch?)?;
     }
@@ -36,6 +36,7 @@ struct TaskLeaves {
     attempt: AttemptId,
     sources: BTreeMap<SourceId, Source>,
     clients: Arc<Clients>,
+    exchange: Exchange,
     priority: Priority,
     resources: Resources,
 }
@@ -56,12 +57,8 @@ impl Leaves for TaskLeaves {
         let Some(Source::Pieces { pieces, range }) = self.sources.get(&source) else {
             return Err(missing(source));
         };
-        // The first attempt may have failed on a damaged copy, so later ones read the originals.
-        let storage = match self.attempt.number {
-            0 => self.clients.storage_and_copies.clone(),
-            _ => self.clients.storage.clone(),
-        };
-        Ok(crossdock_exchange::read(pieces.clone(), range.clone(), types, storage, self.resources.clone()))
+        let exchange = self.exchange.clone();
+        Ok(crossdock_exchange::read(pieces.clone(), range.clone(), types, exchange, self.resources.clone()))
     }
 
     fn fingerprint(&self, source: SourceId) -> Option<u128> {

@@ -21,6 +21,10 @@ impl KernelThread {
         Self(rustix::thread::gettid())
     }
 
+    pub(crate) fn id(self) -> i32 {
+        self.0.as_raw_pid()
+    }
+
     /// Without privileges this cannot be undone, which is one reason why threads are not reused.
     pub(crate) fn yield_to_others(self) {
         let niceness = getpriority_process(Some(getpid())).unwrap_or(0) + BACKGROUND_NICENESS;

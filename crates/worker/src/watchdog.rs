@@ -5,6 +5,7 @@
 //!   share is stopped.
 //! - One that is stopped but does not end is abandoned, and the worker drains and restarts: a thread
 //!   cannot be killed, and an allocation cannot be refused without aborting the process.
+//! - So is one whose thread has crashed, and the coordinator is told that the task is to blame.
 //!
 //! An attempt may wait for memory under any lock, so the watchdog must never wait for good on one
 //! that attempts hold while they allocate.
@@ -18,7 +19,7 @@ use crossdock_protocol::{AttemptId, ErrorKind, Result};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::attempts::{Attempt, Attempts};
-use crate::{Worker, memory};
+use crate::{Worker, crashes, memory};
 
 const PATROL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -71,6 +72,13 @@ impl Watchdog {
         }
         for attempt in &attempts {
             let Some(thread) = attempt.thread.get() else { continue };
+            if let Some(error) = crashes::of_thread(*thread) {
+                tracing::error!(attempt = %attempt.id, %error, "an attempt has crashed: restarting");
+                self.attempts.abandon(attempt.id, error);
+                self.attempts.stop_all("the worker is restarting");
+                self.drain.cancel();
+                continue;
+            }
             let cpu = thread.cpu_time();
             match attempt.resources.check() {
                 Ok(()) if cpu >= FOREGROUND_CPU => thread.yield_to_others(),

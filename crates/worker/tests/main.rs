@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crossdock_link::{Connection, Listener};
 use crossdock_plan::{Aggregate, AggregatePhase, Partitioning, Relation, Task};
 use crossdock_protocol::messages::{
-    Assignment, Heartbeat, Priority, Registration, Stores, ToCoordinator, ToWorker, Welcome,
+    Assignment, Heartbeat, Placement, Priority, Registration, Stores, ToCoordinator, ToWorker, Welcome,
 };
 use crossdock_protocol::{
     AttemptId, Checkpoint, ClusterId, Epoch, ErrorKind, Manifest, QueryId, Result, Secret, WorkerId,
@@ -38,7 +38,8 @@ impl Rig {
         let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), secret.clone()).await.unwrap();
         let (folder, drain) = (tempfile::tempdir().unwrap(), CancellationToken::new());
         let config = WorkerConfig {
-            host: "here".into(),
+            host: "127.0.0.1".into(),
+            machine: "here".into(),
             folder: folder.path().into(),
             coordinators: vec![listener.address().to_string()],
             memory_bytes: 1 << 30,
@@ -57,7 +58,13 @@ impl Rig {
         let mut link = Link(self.listener.accept().await);
         let Ok(ToCoordinator::Register(registration)) = link.0.receiver.receive().await else { panic!() };
         let stores = Stores { urls: vec!["http://127.0.0.1:1".into()], identities: vec![None] };
-        link.send(ToWorker::Welcome(Welcome { worker: WorkerId(1), checkpoint: CHECKPOINT, stores })).await;
+        link.send(ToWorker::Welcome(Welcome {
+            worker: WorkerId(1),
+            checkpoint: CHECKPOINT,
+            stores,
+            encrypts_exchange: false,
+        }))
+        .await;
         (link, registration)
     }
 }
@@ -74,7 +81,7 @@ impl Link {
             task,
             memory_bytes: 64 << 20,
             inline_bytes: 1 << 20,
-            may_keep: false,
+            placement: Placement::Store,
             priority: Priority::Short,
         };
         self.send(ToWorker::Start(assignment)).await;

@@ -71,7 +71,8 @@ async fn a_sweep_spares_a_live_query() {
     let (query, client) = rig.run(series(10));
     let assignment = worker.assignment().await;
     let manifest = worker.execute(&assignment).await;
-    let litter = format!("{}/0", spool::query_prefix(QueryId { number: 0, ..query.id() }));
+    let litter =
+        spool::segment_path(QueryId { number: 0, ..query.id() }.stage(1).task(0).attempt(0).segment(0));
     // The sweep that takes the first piece has ended by the time that the second is gone.
     for _ in 0..2 {
         rig.store.storage().put(&litter, "rows".into()).await.unwrap();
@@ -125,8 +126,9 @@ async fn an_exchange_is_deleted_before_its_query_ends() {
     let _worker = rig.worker().await.serve();
     let mut results = rig.results("analyst", sorted(4000));
     results.next().await.unwrap().unwrap();
-    let first_stage = crossdock_exchange::spool::stage_prefix(results.control().id().stage(1));
-    until(async || !rig.spool().await.iter().any(|path| path.starts_with(&first_stage))).await;
+    let first_stage = results.control().id().stage(1);
+    let is_its_output = |path: &String| spool::parse(path).unwrap().attempt.task.stage == first_stage;
+    until(async || !rig.spool().await.iter().any(is_its_output)).await;
     assert_eq!(numbers(results).await.unwrap().last(), Some(&3999));
 }
 

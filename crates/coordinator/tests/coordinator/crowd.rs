@@ -108,12 +108,26 @@ async fn report(assignment: Assignment, seen: Arc<Mutex<Seen>>) -> ToCoordinator
         let end = |n| Extent { bytes: n * ROWS_IN_AN_EXTENT * 8, rows: n * ROWS_IN_AN_EXTENT };
         for number in 0..SEGMENTS_IN_AN_OUTPUT {
             let (id, ends) = (attempt.segment(number), (1..=count).map(end).collect());
-            manifest.segments.push(Segment { id, ends, fences: Vec::new(), inline: None, holder: None });
+            manifest.segments.push(Segment {
+                id,
+                ends,
+                fences: Vec::new(),
+                inline: None,
+                is_stored: true,
+                producer: None,
+                replicas: Vec::new(),
+            });
         }
         manifest.decoded_bytes = manifest.bytes();
     } else {
         seen.lock().readers.insert(attempt.task.number, assignment);
     }
     tokio::time::sleep(Duration::from_millis(300)).await;
-    ToCoordinator::Finished { attempt, outcome: Ok(manifest), usage: Usage::default(), profile: Vec::new() }
+    ToCoordinator::Finished {
+        attempt,
+        outcome: Ok(manifest),
+        usage: Usage::default(),
+        profile: Vec::new(),
+        unreadable_input: None,
+    }
 }

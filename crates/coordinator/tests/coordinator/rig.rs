@@ -7,11 +7,11 @@ use std::time::Duration;
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Int64Type};
 use crossdock_coordinator::{Coordinator, CoordinatorConfig, Pinned, QueryControl, Results, Tuning};
-use crossdock_exchange::{Writer, spool};
+use crossdock_exchange::{Destination, Exchange, Writer, spool};
 use crossdock_operators::{KeyFilters, Leaves};
 use crossdock_plan::{Batches, Query, Relation, Scan, SortKey, Source, SourceId, Task, WriteTarget};
 use crossdock_protocol::messages::{
-    Assignment, HEARTBEAT_INTERVAL, Heartbeat, Registration, ToCoordinator, ToWorker, Usage,
+    Assignment, HEARTBEAT_INTERVAL, Heartbeat, Placement, Registration, ToCoordinator, ToWorker, Usage,
 };
 use crossdock_protocol::{AttemptId, Checkpoint, Manifest, Result, UserId};
 use crossdock_resources::{AbortOnDropHandle, Resources, spawn};
@@ -112,6 +112,8 @@ pub fn registration(checkpoint: Option<Checkpoint>) -> Registration {
     let bytes = 1 << 30;
     Registration {
         host: "puppet".into(),
+        machine: "puppet".into(),
+        exchange_address: None,
         incarnation: 0,
         cores: 2,
         budget_bytes: bytes,
@@ -192,8 +194,15 @@ impl Puppet {
         let (storage, resources) = (self.storage.clone(), Resources::standalone(64 << 20));
         let work = move || {
             let Task { fragment, output, .. } = task.clone();
-            let mut writer =
-                Writer::new(attempt, &fragment.types(), &output, 0, storage.clone(), resources.clone())?;
+            let destination = Destination { inline_bytes: 0, placement: Placement::Store };
+            let mut writer = Writer::new(
+                attempt,
+                &fragment.types(),
+                &output,
+                destination,
+                Exchange::new(storage.clone()),
+                resources.clone(),
+            )?;
             let leaves = Arc::new(Exchanges(task, storage, resources.clone()));
             crossdock_operators::execute(&fragment, leaves, &resources)?
                 .try_for_each(|batch| writer.write(&batch?))?;
@@ -207,8 +216,14 @@ impl Puppet {
     }
 
     pub async fn report(&self, attempt: AttemptId, outcome: Result<Manifest>) {
-        self.send(ToCoordinator::Finished { attempt, outcome, usage: Usage::default(), profile: Vec::new() })
-            .await;
+        self.send(ToCoordinator::Finished {
+            attempt,
+            outcome,
+            usage: Usage::default(),
+            profile: Vec::new(),
+            unreadable_input: None,
+        })
+        .await;
     }
 
     pub async fn complete(&self, assignment: &Assignment) {
@@ -244,6 +259,7 @@ pub fn heartbeat(spooled_bytes: Vec<(AttemptId, u64)>) -> ToCoordinator {
         number: 0,
         resident_bytes: 0,
         unreachable_stores: Vec::new(),
+        reaches_peers: true,
         draining: false,
         spooled_bytes,
         kept_stages: Vec::new(),
@@ -256,7 +272,7 @@ struct Exchanges(Task, Storage, Resources);
 impl Leaves for Exchanges {
     fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches> {
         let Source::Pieces { pieces, range } = self.0.sources[&source].clone() else { unreachable!() };
-        Ok(crossdock_exchange::read(pieces, range, types, self.1.clone(), self.2.clone()))
+        Ok(crossdock_exchange::read(pieces, range, types, Exchange::new(self.1.clone()), self.2.clone()))
     }
 
     fn scan(&self, _: &Scan, _: KeyFilters) -> Result<Batches> {

@@ -39,6 +39,11 @@ impl Place {
         Self(xxh3_64(words.map(u64::to_le_bytes).as_flattened()))
     }
 
+    /// A hash of the place.
+    pub fn as_number(self) -> u64 {
+        self.0
+    }
+
     pub fn after(self, bytes: usize) -> Self {
         Self(self.0.wrapping_add(bytes as u64))
     }
@@ -67,6 +72,11 @@ impl<'a> Frame<'a> {
 /// The length that the block at the start of `bytes` claims. `None` if its header is not all there.
 pub fn length(bytes: &[u8]) -> Option<usize> {
     bytes.first_chunk().map(|header| (u128::from_le_bytes(*header) >> 64) as u32 as usize)
+}
+
+/// The checksum of a block that has not been [bound](bind), which depends only on its contents.
+pub fn checksum(block: &[u8]) -> &[u8] {
+    &block[..CHECKSUM_BYTES]
 }
 
 /// Makes room for a header, and returns where the block starts. The body goes after it.

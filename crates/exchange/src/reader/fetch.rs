@@ -1,93 +1,149 @@
-//! Fetches the bytes of spooled pieces in order, a bounded distance ahead of the decoder.
+//! Gives the decoder the bytes of pieces, in order.
 //!
-//! Small pieces share a fetch and large ones span several, so fetches are of about the same size.
-//! The first few are smaller, so that decoding starts soon.
+//! What is on this worker's disk is read just when it is needed, so it is decoded while still in the
+//! processor's cache. The rest is fetched a bounded distance ahead. Small pieces share a fetch and large
+//! ones span several, so fetches are of about the same size. The first few are smaller, so that decoding
+//! starts soon.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 use bytes::Bytes;
-use crossdock_protocol::{ErrorKind, Holder, Piece, Result, SegmentId};
+use crossdock_protocol::{ErrorKind, Result, SegmentId};
 use crossdock_resources::{AbortOnDropHandle, Resources};
-use crossdock_storage::Storage;
 
-use crate::spool;
+use crate::Exchange;
+use crate::copies::Region;
+use crate::sources::{Failure, Wanted};
 
 const FETCHES_AHEAD: usize = 3;
 const MIN_FETCH_BYTES: usize = 64 << 10;
-/// A fetch is a request to each store, so with more stores it must be larger to be worth as much.
-const BYTES_FOR_EACH_STORE: usize = 2 << 20;
-const MAX_FETCH_BYTES: usize = 16 << 20;
-const FIRST_FETCH_BYTES: u64 = 512 << 10;
+const MAX_FETCH_BYTES: usize = 8 << 20;
+const FIRST_FETCH_BYTES: usize = 1 << 20;
 const MAX_FETCH_RANGES: usize = 4096;
+const LOCAL_READ_BYTES: usize = 512 << 10;
 
 pub struct Fetcher {
-    storage: Storage,
+    exchange: Exchange,
     resources: Resources,
-    most_fetch_bytes: u64,
-    next_fetch_bytes: u64,
-    total_bytes: u64,
-    wanted: VecDeque<(SegmentId, Option<Holder>, Range<u64>)>,
-    under_way: VecDeque<AbortOnDropHandle<Result<Vec<Bytes>>>>,
+    steps: VecDeque<Step>,
+    most_fetch_bytes: usize,
+    next_fetch_bytes: usize,
+    memory_bytes: usize,
+    /// What no fetch has been started for yet.
+    wanted: VecDeque<Wanted>,
+    under_way: VecDeque<AbortOnDropHandle<Result<Vec<Bytes>, Failure>>>,
     arrived: std::vec::IntoIter<Bytes>,
+    missing: Option<SegmentId>,
+}
+
+/// What is left of one piece.
+enum Step {
+    Local(Region),
+    Remote { bytes: usize },
 }
 
 impl Fetcher {
-    pub fn new(pieces: &[Piece], storage: Storage, resources: Resources) -> Self {
-        let spooled = pieces.iter().filter(|piece| piece.inline.is_none() && piece.size.bytes > 0);
-        let range =
-            |piece: &Piece| u64::from(piece.offset)..u64::from(piece.offset) + u64::from(piece.size.bytes);
-        let wanted: VecDeque<_> = spooled.map(|piece| (piece.segment, piece.holder, range(piece))).collect();
-        let useful_bytes = (storage.store_count() * BYTES_FOR_EACH_STORE).min(MAX_FETCH_BYTES);
+    pub fn new(pieces: impl Iterator<Item = Wanted>, exchange: Exchange, resources: Resources) -> Self {
+        let mut steps = VecDeque::new();
+        let mut wanted = VecDeque::new();
+        let mut local_bytes = 0;
+        for piece in pieces.filter(|piece| !piece.range.is_empty()) {
+            if let Some(region) = exchange.local_region(&piece) {
+                local_bytes = local_bytes.max(region.bytes.min(LOCAL_READ_BYTES));
+                steps.push_back(Step::Local(region));
+            } else {
+                steps.push_back(Step::Remote { bytes: piece.range.len() });
+                wanted.push_back(piece);
+            }
+        }
+        let most_fetch_bytes = (resources.memory_bytes() / 48).clamp(MIN_FETCH_BYTES, MAX_FETCH_BYTES);
+        let remote_bytes: usize = wanted.iter().map(|piece| piece.range.len()).sum();
         Self {
-            storage,
-            most_fetch_bytes: (resources.memory_bytes() / 48).clamp(MIN_FETCH_BYTES, useful_bytes) as u64,
-            next_fetch_bytes: FIRST_FETCH_BYTES,
-            total_bytes: wanted.iter().map(|(_, _, range)| range.end - range.start).sum(),
+            exchange,
             resources,
+            steps,
+            most_fetch_bytes,
+            next_fetch_bytes: FIRST_FETCH_BYTES,
+            memory_bytes: local_bytes + remote_bytes.min((FETCHES_AHEAD + 1) * most_fetch_bytes),
             wanted,
             under_way: VecDeque::new(),
             arrived: Vec::new().into_iter(),
+            missing: None,
         }
     }
 
-    /// The most that is ever held: the fetches under way, and the one being decoded.
+    /// The most that is ever held: the fetches under way, and the bytes being decoded.
     pub fn memory_bytes(&self) -> usize {
-        self.total_bytes.min((FETCHES_AHEAD as u64 + 1) * self.most_fetch_bytes) as usize
+        self.memory_bytes
+    }
+
+    /// The segment that no source had, once [`Self::next`] has failed for that reason.
+    pub fn missing(&self) -> Option<SegmentId> {
+        self.missing
     }
 
     /// The next bytes, which are never empty and never reach into a second piece.
     pub fn next(&mut self) -> Result<Bytes> {
-        loop {
-            if let Some(bytes) = self.arrived.next() {
-                return Ok(bytes);
+        self.start_fetches(FETCHES_AHEAD);
+        let step = self.steps.pop_front().ok_or_else(|| ErrorKind::Corrupt.with("it ends early"))?;
+        match step {
+            Step::Local(region) => {
+                let bytes = region.bytes.min(LOCAL_READ_BYTES);
+                if bytes < region.bytes {
+                    self.steps.push_front(Step::Local(region.slice(bytes, region.bytes - bytes)));
+                }
+                // A copy that cannot be read is as good as damaged, and the reader turns to another.
+                region.slice(0, bytes).read().map_err(|error| ErrorKind::Corrupt.with(error.message))
             }
-            while self.under_way.len() <= FETCHES_AHEAD && !self.wanted.is_empty() {
-                let fetch = self.start_fetch();
-                self.under_way.push_back(fetch);
+            Step::Remote { bytes } => {
+                let fetched = self.next_fetched()?;
+                if fetched.len() < bytes {
+                    self.steps.push_front(Step::Remote { bytes: bytes - fetched.len() });
+                }
+                Ok(fetched)
             }
-            let fetch = self.under_way.pop_front().ok_or_else(|| ErrorKind::Corrupt.with("it ends early"))?;
-            self.arrived = self.resources.join(fetch)?.into_iter();
         }
     }
 
-    fn start_fetch(&mut self) -> AbortOnDropHandle<Result<Vec<Bytes>>> {
-        let (mut ranges, mut holders, storage) = (Vec::new(), Vec::new(), self.storage.clone());
-        let mut room = self.next_fetch_bytes.min(self.most_fetch_bytes);
-        self.next_fetch_bytes = 2 * room;
-        while let Some((segment, holder, range)) = self.wanted.front_mut() {
-            let end = range.end.min(range.start + room);
-            ranges.push((spool::segment_path(*segment), range.start..end));
-            holders.push(*holder);
-            room -= end - range.start;
-            range.start = end;
-            if range.is_empty() {
-                self.wanted.pop_front();
-            }
-            if room == 0 || ranges.len() == MAX_FETCH_RANGES {
-                break;
+    fn next_fetched(&mut self) -> Result<Bytes> {
+        if self.arrived.len() == 0 {
+            self.start_fetches(FETCHES_AHEAD + 1);
+            let fetch = self.under_way.pop_front().expect("a remote piece has a fetch");
+            let joined = async { fetch.await.map_err(|error| ErrorKind::Internal.with(error.to_string())) };
+            match self.resources.wait(joined)? {
+                Ok(arrived) => self.arrived = arrived.into_iter(),
+                Err(Failure { segment, error }) => {
+                    self.missing = Some(segment);
+                    return Err(error);
+                }
             }
         }
-        self.resources.spawn(async move { storage.get_ranges_from(&holders, &ranges).await })
+        Ok(self.arrived.next().expect("a fetch is never empty"))
+    }
+
+    fn start_fetches(&mut self, most: usize) {
+        while self.under_way.len() < most && !self.wanted.is_empty() {
+            let ranges = self.take_ranges();
+            let exchange = self.exchange.clone();
+            self.under_way.push_back(self.resources.spawn(async move { exchange.fetch(&ranges).await }));
+        }
+    }
+
+    fn take_ranges(&mut self) -> Vec<Wanted> {
+        let mut room = self.next_fetch_bytes.min(self.most_fetch_bytes);
+        self.next_fetch_bytes = 2 * room;
+        let mut ranges = Vec::new();
+        while room > 0 && ranges.len() < MAX_FETCH_RANGES {
+            let Some(mut piece) = self.wanted.pop_front() else { break };
+            if piece.range.len() > room {
+                let mut rest = piece.clone();
+                piece.range.end = piece.range.start + room as u32;
+                rest.range.start = piece.range.end;
+                self.wanted.push_front(rest);
+            }
+            room -= piece.range.len();
+            ranges.push(piece);
+        }
+        ranges
     }
 }

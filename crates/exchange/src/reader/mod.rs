@@ -1,4 +1,7 @@
 //! Turns pieces back into batches, and proves that they are the rows the manifest promised.
+//!
+//! When a block fails its check, the rest of its piece is read from each copy in turn. If none will do, the
+//! reader fails, and says whose output it was so that the scheduler can have it made again.
 
 mod fetch;
 
@@ -8,13 +11,14 @@ use arrow::datatypes::DataType;
 use bytes::{Buf, Bytes};
 use crossdock_keys::KeyEncoder;
 use crossdock_plan::{BATCH_ROWS, Batches, KeyRange, schema_of};
-use crossdock_protocol::{Error, ErrorKind, Extent, Piece, Result, SegmentId};
+use crossdock_protocol::{Error, ErrorKind, Extent, Piece, Result};
 use crossdock_resources::{Reservation, Resources};
-use crossdock_storage::Storage;
 use fetch::Fetcher;
 
+use crate::Exchange;
 use crate::block::frame::{self, Frame, HEADER_BYTES, Place};
 use crate::block::{Decoder, damaged};
+use crate::sources::Wanted;
 
 /// A batch ends at the first block that takes it past this, or close to `BATCH_ROWS`.
 const BATCH_BYTES: usize = 1 << 20;
@@ -25,7 +29,7 @@ pub fn read(
     pieces: Vec<Piece>,
     range: Option<KeyRange>,
     types: &[DataType],
-    storage: Storage,
+    exchange: Exchange,
     resources: Resources,
 ) -> Batches {
     let range = range.map(|range| KeyEncoder::sorting(&range.keys, types).map(|encoder| (range, encoder)));
@@ -34,7 +38,8 @@ pub fn read(
         Err(error) => return Box::new(std::iter::once(Err(error))),
     };
     let mut reader = Some(Reader {
-        fetcher: Fetcher::new(&pieces, storage, resources.clone()),
+        fetcher: fetcher_of(&pieces, &exchange, &resources),
+        exchange,
         pieces: pieces.into_iter(),
         piece: None,
         fetched: Bytes::new(),
@@ -52,7 +57,13 @@ pub fn read(
     }))
 }
 
+fn fetcher_of(pieces: &[Piece], exchange: &Exchange, resources: &Resources) -> Fetcher {
+    let wanted = pieces.iter().filter(|piece| piece.inline.is_none()).map(Wanted::of);
+    Fetcher::new(wanted, exchange.clone(), resources.clone())
+}
+
 struct Reader {
+    exchange: Exchange,
     fetcher: Fetcher,
     pieces: std::vec::IntoIter<Piece>,
     piece: Option<OpenPiece>,
@@ -65,19 +76,10 @@ struct Reader {
 }
 
 struct OpenPiece {
-    segment: SegmentId,
-    /// Of the next block.
-    place: Place,
-    remaining: Extent,
-}
-
-impl OpenPiece {
-    fn explain(&self, error: Error) -> Error {
-        match error.kind {
-            ErrorKind::Corrupt => error.context(format_args!("cannot read the exchange at {}", self.segment)),
-            _ => error,
-        }
-    }
+    /// What has not been decoded yet.
+    rest: Piece,
+    /// How many copies of it have been singled out, since one proved damaged.
+    copies_tried: usize,
 }
 
 impl Reader {
@@ -90,8 +92,12 @@ impl Reader {
             let mut bytes = 0;
             while self.decoder.rows() < BATCH_ROWS * 7 / 8 && self.decoder.decoded_bytes() < BATCH_BYTES {
                 let Some(mut piece) = self.piece.take().or_else(|| self.open_piece()) else { break };
-                bytes += self.decode_block(&mut piece).map_err(|error| piece.explain(error))?;
-                self.piece = Some(piece).filter(|piece| piece.remaining != Extent::default());
+                bytes += self.decode_block(&mut piece)?;
+                if piece.rest.size != Extent::default() {
+                    self.piece = Some(piece);
+                } else if piece.copies_tried > 0 {
+                    self.fetcher = fetcher_of(self.pieces.as_slice(), &self.exchange, &self.resources);
+                }
             }
             if bytes == 0 {
                 return Ok(None);
@@ -106,25 +112,45 @@ impl Reader {
     }
 
     fn open_piece(&mut self) -> Option<OpenPiece> {
-        let Piece { segment, offset, size, inline, .. } =
-            self.pieces.find(|piece| piece.size != Extent::default())?;
-        let place = Place::start_of(segment).after(offset as usize);
-        self.fetched = inline.unwrap_or_default();
-        Some(OpenPiece { segment, place, remaining: size })
+        let rest = self.pieces.find(|piece| piece.size != Extent::default())?;
+        self.fetched = rest.inline.clone().unwrap_or_default();
+        Some(OpenPiece { rest, copies_tried: 0 })
     }
 
     /// Returns the block's length.
     fn decode_block(&mut self, piece: &mut OpenPiece) -> Result<usize> {
-        let block = self.next_block(piece.remaining.bytes as usize)?;
-        let frame = Frame::open(&block, piece.place)?;
-        let bytes = piece.remaining.bytes - block.len() as u32;
-        piece.remaining = match piece.remaining.rows.checked_sub(frame.rows as u32) {
-            Some(rows) if (rows == 0) == (bytes == 0) => Extent { bytes, rows },
-            _ => return Err(ErrorKind::Corrupt.with("it does not have the rows that its manifest promised")),
+        loop {
+            let block = self.next_block(piece.rest.size.bytes as usize);
+            let checked = block.as_ref().map_err(Error::clone).and_then(|block| check(block, &piece.rest));
+            match checked {
+                Ok((frame, size)) => {
+                    self.decoder.push(&frame)?;
+                    let length = piece.rest.size.bytes - size.bytes;
+                    piece.rest.offset += length;
+                    piece.rest.size = size;
+                    return Ok(length as usize);
+                }
+                Err(error) if error.kind == ErrorKind::Corrupt => self.turn_to_next_copy(piece, error)?,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Fails with `error` if there is no copy left to try.
+    fn turn_to_next_copy(&mut self, piece: &mut OpenPiece, error: Error) -> Result<()> {
+        // A fetch for several pieces has already tried every source of the one that it misses.
+        let missing = self.fetcher.missing().filter(|_| piece.copies_tried == 0);
+        let next_copy = self.exchange.each_copy(&piece.rest).into_iter().nth(piece.copies_tried);
+        let Some(copy) = next_copy.filter(|_| missing.is_none() && piece.rest.inline.is_none()) else {
+            let segment = missing.unwrap_or(piece.rest.segment);
+            self.resources.record_unreadable_input(segment.attempt);
+            return Err(error.context(format_args!("cannot read the exchange at {segment}")));
         };
-        piece.place = piece.place.after(block.len());
-        self.decoder.push(&frame)?;
-        Ok(block.len())
+        tracing::warn!(segment = %piece.rest.segment, %error, "trying another copy of exchange data");
+        piece.copies_tried += 1;
+        self.fetched = Bytes::new();
+        self.fetcher = Fetcher::new(std::iter::once(copy), self.exchange.clone(), self.resources.clone());
+        Ok(())
     }
 
     /// The next block, which is only copied if it straddles two fetches.
@@ -166,5 +192,15 @@ impl Reader {
         let inside = |key: &[u8]| key >= &start[..] && end.as_ref().is_none_or(|end| key < &end[..]);
         let keep: Vec<bool> = encoder.encode(batch.columns())?.iter().map(|key| inside(key.data())).collect();
         Ok(filter_record_batch(&batch, &BooleanArray::from(keep))?)
+    }
+}
+
+/// Checks that `block` is what `piece` begins with. Also returns the size of what follows it.
+fn check<'a>(block: &'a Bytes, piece: &Piece) -> Result<(Frame<'a>, Extent)> {
+    let frame = Frame::open(block, Place::start_of(piece.segment).after(piece.offset as usize))?;
+    let bytes = piece.size.bytes - block.len() as u32;
+    match piece.size.rows.checked_sub(frame.rows as u32) {
+        Some(rows) if (rows == 0) == (bytes == 0) => Ok((frame, Extent { bytes, rows })),
+        _ => Err(ErrorKind::Corrupt.with("it does not have the rows that its manifest promised")),
     }
 }

@@ -1,30 +1,35 @@
 //! Turns one attempt's rows into segments, within a bounded amount of memory.
 //!
 //! Rows pass three buffers. They are gathered until a *chunk* has enough for every extent to get a
-//! block of useful size. The chunk is then encoded into the open
-//! *segment*. A full segment is uploaded while the next one fills. When memory is short, each step
-//! happens sooner, so segments get smaller and nothing spills.
+//! block of useful size. The chunk is then encoded into the open *segment*. A full segment is sent on
+//! its way (see `placement`) while the next one fills. When memory is short, each step happens sooner,
+//! so segments get smaller and nothing spills.
 
 mod clustering;
+mod placement;
 mod routing;
 mod segment;
+
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
 use crossdock_plan::{BATCH_ROWS, Partitioning, batch_of, schema_of};
-use crossdock_protocol::{AttemptId, Holder, Manifest, Result, SegmentId};
+use crossdock_protocol::messages::Placement;
+use crossdock_protocol::{AttemptId, Fingerprint, Manifest, Result, Segment};
 use crossdock_resources::{AbortOnDropHandle, Reservation, Resources};
-use crossdock_storage::Storage;
+use crossdock_storage::Priority;
 pub use routing::FENCE_BYTES;
-use routing::Router;
+use routing::{Router, Rule};
 use segment::OpenSegment;
+use xxhash_rust::xxh3::Xxh3;
 
+use crate::Exchange;
 use crate::block::{self, Encoder};
-use crate::spool;
 
 /// A segment aims for extents of this size. A larger one means fewer pieces for consumers, but
-/// more left to upload after the last row, when there is no computing to overlap it with.
+/// more left to send after the last row, when there is no computing to overlap it with.
 const EXTENT_BYTES: usize = 64 << 10;
 const MIN_SEGMENT_BYTES: usize = 8 << 20;
 const MAX_SEGMENT_BYTES: usize = 128 << 20;
@@ -32,11 +37,23 @@ const MAX_CHUNK_BYTES: usize = 64 << 20;
 /// Keeps a segment's row counts within 32 bits, even if its rows take no bytes.
 const MAX_SEGMENT_ROWS: usize = 1 << 31;
 
+/// The output of an attempt that takes longer than this goes to the store before it is reported. So
+/// much work should not be at risk even for a few seconds, and the wait is small beside it.
+const LONG_ATTEMPT: Duration = Duration::from_secs(8);
+
+/// Where an attempt's output goes.
+#[derive(Clone, Debug)]
+pub struct Destination {
+    /// If the whole output takes no more than this, it rides in the manifest.
+    pub inline_bytes: u32,
+    pub placement: Placement,
+}
+
 pub struct Writer {
     attempt: AttemptId,
     schema: SchemaRef,
-    inline_bytes: usize,
-    storage: Storage,
+    destination: Destination,
+    exchange: Exchange,
     resources: Resources,
     reservation: Reservation,
     router: Router,
@@ -44,37 +61,34 @@ pub struct Writer {
     /// What the chunk's rows take once decoded.
     chunk_bytes: usize,
     segment: OpenSegment,
-    upload: Option<Upload>,
+    transfer: Option<Transfer>,
     manifest: Manifest,
-    keeper: Option<Keeper>,
+    contents: Box<Xxh3>,
+    _connecting: Option<AbortOnDropHandle<()>>,
 }
 
-/// Is shown each segment once the store has it, and says if a copy can be read elsewhere too.
-pub type Keeper = Box<dyn Fn(SegmentId, &[Bytes]) -> Option<Holder> + Send>;
-
-struct Upload {
-    task: AbortOnDropHandle<Result<()>>,
-    blocks: Vec<Bytes>,
+/// A segment on its way.
+struct Transfer {
+    task: AbortOnDropHandle<Result<Segment>>,
     bytes: usize,
 }
 
 impl Writer {
-    /// If the whole output takes at most `inline_bytes`, it rides in the manifest and the store is
-    /// never touched.
     pub fn new(
         attempt: AttemptId,
         types: &[DataType],
         partitioning: &Partitioning,
-        inline_bytes: u32,
-        storage: Storage,
+        destination: Destination,
+        exchange: Exchange,
         resources: Resources,
     ) -> Result<Self> {
         let schema = schema_of(types.iter().cloned());
         let router = Router::new(partitioning, types)?;
         Ok(Self {
             attempt,
-            inline_bytes: inline_bytes as usize,
-            storage,
+            _connecting: connect_to_homes(&destination, &exchange, &resources),
+            destination,
+            exchange,
             reservation: resources.reservation("the exchange's writer"),
             resources,
             chunk: Encoder::for_exchange(&schema, router.invertible_key()),
@@ -82,14 +96,10 @@ impl Writer {
             chunk_bytes: 0,
             schema,
             segment: OpenSegment::default(),
-            upload: None,
+            transfer: None,
             manifest: Manifest::default(),
-            keeper: None,
+            contents: Box::default(),
         })
-    }
-
-    pub fn offer_segments_to(&mut self, keeper: Keeper) {
-        self.keeper = Some(keeper);
     }
 
     pub fn write(&mut self, batch: &RecordBatch) -> Result<()> {
@@ -98,20 +108,22 @@ impl Writer {
         self.add(&batch)
     }
 
-    /// Returns once the store has every segment.
+    /// Returns once every segment would outlast this machine.
     pub fn finish(mut self) -> Result<Manifest> {
         self.encode_chunk()?;
-        if self.manifest.segments.is_empty()
-            && self.segment.rows() > 0
-            && self.segment.bytes() <= self.inline_bytes
+        let is_all = self.manifest.segments.is_empty() && self.transfer.is_none();
+        if is_all && self.segment.rows() > 0 && self.segment.bytes() <= self.destination.inline_bytes as usize
         {
-            let (mut segment, blocks) = self.segment.close(self.attempt.segment(0), &self.router);
+            let (mut segment, blocks) = self.close_segment();
             segment.inline = Some(Bytes::from(blocks.concat()));
             self.manifest.segments.push(segment);
-            return Ok(self.manifest);
         }
-        self.start_upload()?;
-        self.finish_upload()?;
+        self.start_transfer()?;
+        self.finish_transfer()?;
+        if self.resources.elapsed() > LONG_ATTEMPT {
+            self.store_the_rest()?;
+        }
+        self.manifest.fingerprint = self.fingerprint();
         Ok(self.manifest)
     }
 
@@ -148,8 +160,8 @@ impl Writer {
     }
 
     fn make_room(&mut self) -> Result<()> {
-        if self.upload.as_ref().is_some_and(|upload| upload.task.is_finished()) {
-            self.finish_upload()?;
+        if self.transfer.as_ref().is_some_and(|transfer| transfer.task.is_finished()) {
+            self.finish_transfer()?;
         }
         if self.has_full_chunk() {
             self.encode_chunk()?;
@@ -157,31 +169,31 @@ impl Writer {
         if self.segment.memory_bytes() >= self.segment_limit_bytes()
             || self.segment.rows() >= MAX_SEGMENT_ROWS
         {
-            self.start_upload()?;
+            self.start_transfer()?;
         }
         if !self.reservation.try_resize(self.memory_bytes()) {
-            self.finish_upload()?;
+            self.finish_transfer()?;
         }
         if !self.reservation.try_resize(self.memory_bytes()) {
             self.encode_chunk()?;
             self.chunk = Encoder::for_exchange(&self.schema, self.router.invertible_key());
             // Small segments burden the coordinator and every consumer, so the segment goes last.
             if self.segment.memory_bytes() > self.reservation.available() / 2 {
-                self.start_upload()?;
-                self.finish_upload()?;
+                self.start_transfer()?;
+                self.finish_transfer()?;
             }
         }
         self.reservation.resize(self.memory_bytes())
     }
 
     fn memory_bytes(&self) -> usize {
-        let uploading = self.upload.as_ref().map_or(0, |upload| upload.bytes);
+        let sending = self.transfer.as_ref().map_or(0, |transfer| transfer.bytes);
         let encoding = self.chunk.staged_bytes();
         self.router.memory_bytes()
             + self.chunk.memory_bytes()
             + encoding
             + self.segment.memory_bytes()
-            + uploading
+            + sending
     }
 
     fn encode_chunk(&mut self) -> Result<()> {
@@ -196,29 +208,66 @@ impl Writer {
         Ok(())
     }
 
-    fn start_upload(&mut self) -> Result<()> {
+    fn close_segment(&mut self) -> (Segment, Vec<Bytes>) {
+        let id = self.attempt.segment(self.manifest.segments.len() as u32);
+        self.segment.close(id, &self.router, &mut self.contents)
+    }
+
+    fn start_transfer(&mut self) -> Result<()> {
         if self.segment.rows() == 0 {
             return Ok(());
         }
-        self.finish_upload()?;
-        let id = self.attempt.segment(self.manifest.segments.len() as u32);
+        self.finish_transfer()?;
         let bytes = self.segment.memory_bytes();
-        let (segment, blocks) = self.segment.close(id, &self.router);
+        let (segment, blocks) = self.close_segment();
         self.resources.record_spooled(segment.size().bytes.into());
-        self.manifest.segments.push(segment);
-        let (storage, chunks) = (self.storage.clone(), blocks.clone());
-        let task =
-            self.resources.spawn(async move { storage.put_chunks(&spool::segment_path(id), chunks).await });
-        self.upload = Some(Upload { task, blocks, bytes });
+        let must_store = self.resources.elapsed() > LONG_ATTEMPT;
+        let placement = self.destination.placement.clone();
+        let placing = placement::place(self.exchange.clone(), placement, must_store, segment, blocks);
+        self.transfer = Some(Transfer { task: self.resources.spawn(placing), bytes });
         Ok(())
     }
 
-    fn finish_upload(&mut self) -> Result<()> {
-        let Some(Upload { task, blocks, .. }) = self.upload.take() else { return Ok(()) };
-        self.resources.join(task)?;
-        if let Some((keeper, segment)) = self.keeper.as_ref().zip(self.manifest.segments.last_mut()) {
-            segment.holder = keeper(segment.id, &blocks);
+    fn finish_transfer(&mut self) -> Result<()> {
+        if let Some(transfer) = self.transfer.take() {
+            self.manifest.segments.push(self.resources.join(transfer.task)?);
         }
         Ok(())
     }
+
+    /// Uploads the segments that were closed before the attempt proved long.
+    fn store_the_rest(&mut self) -> Result<()> {
+        for segment in self.manifest.segments.iter_mut().filter(|segment| segment.is_unstored()) {
+            let (exchange, copy) = (self.exchange.clone(), segment.clone());
+            self.resources.join(self.resources.spawn(async move { exchange.upload(&[copy]).await }))?;
+            segment.is_stored = true;
+        }
+        Ok(())
+    }
+
+    fn fingerprint(&self) -> Fingerprint {
+        let segments = &self.manifest.segments;
+        let mut rows = Xxh3::new();
+        rows.update(&self.manifest.rows().to_le_bytes());
+        if let Rule::Hash(hashed) = &self.router.rule {
+            for partition in 0..hashed.count {
+                let of_segment =
+                    |segment: &Segment| u64::from(segment.size_of(partition..partition + 1).rows);
+                rows.update(&segments.iter().map(of_segment).sum::<u64>().to_le_bytes());
+            }
+        }
+        Fingerprint { bytes: self.contents.digest(), partition_rows: rows.digest() }
+    }
+}
+
+/// A large query will push to every home, and the connections can be made while it reads its input.
+fn connect_to_homes(
+    destination: &Destination,
+    exchange: &Exchange,
+    resources: &Resources,
+) -> Option<AbortOnDropHandle<()>> {
+    let Placement::Workers { homes } = destination.placement.clone() else { return None };
+    let peers =
+        exchange.peers.clone().filter(|_| exchange.priority == Priority::Bulk && !homes.is_empty())?;
+    Some(resources.spawn(async move { peers.connect_to(&homes).await }))
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use crossdock_protocol::{Extent, Segment, SegmentId};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::routing::{Label, Router, Rule};
 use crate::block::frame::{self, Place};
@@ -46,13 +47,15 @@ impl OpenSegment {
     }
 
     /// Returns the segment's index and its bytes, and starts afresh. It must hold a row.
-    pub fn close(&mut self, id: SegmentId, router: &Router) -> (Segment, Vec<Bytes>) {
+    /// `contents` is fed enough to tell this segment from any other.
+    pub fn close(&mut self, id: SegmentId, router: &Router, contents: &mut Xxh3) -> (Segment, Vec<Bytes>) {
         let Self { mut chunks, mut blocks, bytes, .. } = std::mem::take(self);
         blocks.sort_by_key(|block| block.label.partition);
         let (start, mut end) = (Place::start_of(id), Extent::default());
         // Where each block starts, and then where the last one ends.
         let mut positions = vec![end];
         for block in &blocks {
+            contents.update(frame::checksum(&chunks[block.chunk][block.span.clone()]));
             frame::bind(&mut chunks[block.chunk][block.span.clone()], start.after(end.bytes as usize));
             end.bytes += block.span.len() as u32;
             end.rows += block.label.rows as u32;
@@ -67,7 +70,17 @@ impl OpenSegment {
             }
             Rule::Sorted(sorted) => equal_extents(&blocks, &positions, bytes.div_ceil(sorted.count)),
         };
-        (Segment { id, ends, fences, inline: None, holder: None }, slices(chunks, &blocks))
+        ends.iter().for_each(|end| contents.update(&end.bytes.to_le_bytes()));
+        let segment = Segment {
+            id,
+            ends,
+            fences,
+            inline: None,
+            is_stored: false,
+            producer: None,
+            replicas: Vec::new(),
+        };
+        (segment, slices(chunks, &blocks))
     }
 }
 

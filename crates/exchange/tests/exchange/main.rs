@@ -4,13 +4,15 @@ mod blocks;
 mod columns;
 mod damage;
 mod partitions;
+mod peers;
 mod sizes;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::concat_batches;
 use arrow::datatypes::DataType;
-use crossdock_exchange::{Writer, read};
+use crossdock_exchange::{Destination, Exchange, Writer, read};
 use crossdock_plan::{KeyRange, Partitioning, batch_of, schema_of};
+use crossdock_protocol::messages::Placement;
 use crossdock_protocol::{AttemptId, Epoch, Manifest, Piece, QueryId, Result};
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
@@ -38,8 +40,24 @@ fn write(
     storage: &Storage,
     resources: &Resources,
 ) -> Manifest {
+    write_to(attempt, rows, partitioning, to_store(0), &Exchange::new(storage.clone()), resources)
+}
+
+fn to_store(inline_bytes: u32) -> Destination {
+    Destination { inline_bytes, placement: Placement::Store }
+}
+
+fn write_to(
+    attempt: AttemptId,
+    rows: &RecordBatch,
+    partitioning: &Partitioning,
+    destination: Destination,
+    exchange: &Exchange,
+    resources: &Resources,
+) -> Manifest {
     let mut writer =
-        Writer::new(attempt, &types(rows), partitioning, 0, storage.clone(), resources.clone()).unwrap();
+        Writer::new(attempt, &types(rows), partitioning, destination, exchange.clone(), resources.clone())
+            .unwrap();
     let (mut start, mut sizes) = (0, [1, 0, 8192, 77, 3000, 20_000].into_iter().cycle());
     while start < rows.num_rows() {
         let size = sizes.next().unwrap().min(rows.num_rows() - start);
@@ -56,8 +74,17 @@ fn read_like(
     storage: &Storage,
 ) -> Result<RecordBatch> {
     // Little memory makes small fetches, so that many blocks straddle two.
-    let resources = Resources::standalone(6 << 20);
-    let batches = read(pieces.into_iter().collect(), range, &types(like), storage.clone(), resources);
+    read_from(like, pieces, range, &Exchange::new(storage.clone()), Resources::standalone(6 << 20))
+}
+
+fn read_from(
+    like: &RecordBatch,
+    pieces: impl IntoIterator<Item = Piece>,
+    range: Option<KeyRange>,
+    exchange: &Exchange,
+    resources: Resources,
+) -> Result<RecordBatch> {
+    let batches = read(pieces.into_iter().collect(), range, &types(like), exchange.clone(), resources);
     let batches = batches.collect::<Result<Vec<_>>>()?;
     for column in batches.iter().flat_map(RecordBatch::columns) {
         column.to_data().validate_full().unwrap();

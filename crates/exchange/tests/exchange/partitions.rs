@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::compute::{concat_batches, take_record_batch};
 use arrow::datatypes::{DataType, Int64Type};
-use crossdock_exchange::{FENCE_BYTES, Writer, read, spool};
+use crossdock_exchange::{Exchange, FENCE_BYTES, Writer, read, spool};
 use crossdock_keys::KeyEncoder;
 use crossdock_plan::{BATCH_ROWS, KeyRange, Partitioning, SortKey, batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, Manifest, Piece};
@@ -13,7 +13,7 @@ use crossdock_resources::Resources;
 use crossdock_storage::Storage;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::{ROOMY, attempt, batch, columns, read_like, types, write};
+use crate::{ROOMY, attempt, batch, columns, read_like, to_store, types, write};
 
 fn numbers(values: impl Iterator<Item = i64>) -> ArrayRef {
     Arc::new(Int64Array::from_iter_values(values))
@@ -114,14 +114,24 @@ fn no_rows_make_no_segments_and_no_columns_still_count() {
         Partitioning::Hash { columns: vec![0], count: 8 },
         Partitioning::Sorted { keys, count: 8 },
     ] {
-        let mut writer =
-            Writer::new(attempt(0), &types(&empty), &partitioning, 99, storage.clone(), resources.clone())
-                .unwrap();
+        let mut writer = Writer::new(
+            attempt(0),
+            &types(&empty),
+            &partitioning,
+            to_store(99),
+            Exchange::new(storage.clone()),
+            resources.clone(),
+        )
+        .unwrap();
         writer.write(&empty).unwrap();
-        assert_eq!(writer.finish().unwrap(), Manifest::default());
+        let manifest = writer.finish().unwrap();
+        assert_eq!((manifest.segments.len(), manifest.decoded_bytes), (0, 0));
     }
     assert_eq!(resources.wait(storage.list("")).unwrap(), []);
-    assert_eq!(read(Vec::new(), None, &types(&empty), storage.clone(), resources.clone()).count(), 0);
+    assert_eq!(
+        read(Vec::new(), None, &types(&empty), Exchange::new(storage.clone()), resources.clone()).count(),
+        0
+    );
 
     let counted = batch_of(&schema_of([]), Vec::new(), 100_000).unwrap();
     let manifest = write(attempt(0), &counted, &Partitioning::Whole, &storage, &resources);
@@ -139,19 +149,20 @@ fn small_outputs_skip_the_store_and_small_pieces_join_into_full_batches() {
             attempt(number),
             &types(&all),
             &Partitioning::Whole,
-            inline_bytes,
-            storage,
+            to_store(inline_bytes),
+            Exchange::new(storage),
             resources,
         )
         .unwrap();
         writer.write(&all.slice(number as usize * 100, 100)).unwrap();
         pieces.extend(writer.finish().unwrap().pieces());
     }
-    let stored = resources.wait(storage.list(&spool::stage_prefix(attempt(0).task.stage))).unwrap();
+    let stored = resources.wait(storage.list(spool::ROOT)).unwrap();
     assert_eq!(stored.len(), 50);
-    assert_eq!(spool::parse(&stored[0].path), Some(attempt(0).query()));
+    assert_eq!(spool::parse(&stored[0].path), Some(attempt(0).segment(0)));
 
-    let batches: Vec<_> = read(pieces, None, &types(&all), storage, resources).map(Result::unwrap).collect();
+    let batches: Vec<_> =
+        read(pieces, None, &types(&all), Exchange::new(storage), resources).map(Result::unwrap).collect();
     assert!(batches.len() == 3 && batches.iter().all(|batch| batch.num_rows() <= BATCH_ROWS));
     assert!(concat_batches(all.schema_ref(), &batches).unwrap() == all);
 }
@@ -163,7 +174,7 @@ fn wide_rows_come_back_in_small_batches() {
     let wide = (0..3000).map(|row| format!("{}", row % 1500).repeat(2000));
     let rows = batch(vec![Arc::new(StringViewArray::from_iter_values(wide))]);
     let manifest = write(attempt(0), &rows, &Partitioning::Whole, &storage, &resources);
-    for batch in read(manifest.pieces().collect(), None, &types(&rows), storage, resources) {
+    for batch in read(manifest.pieces().collect(), None, &types(&rows), Exchange::new(storage), resources) {
         assert!(batch.unwrap().get_array_memory_size() < 5 << 20);
     }
 }
@@ -174,12 +185,25 @@ fn a_stop_ends_writing_and_reading_and_wrong_types_are_refused() {
     let rows = batch(vec![numbers(0..50_000)]);
     let manifest = write(attempt(0), &rows, &Partitioning::Whole, &storage, &resources);
     let writer = |of| {
-        Writer::new(attempt(1), &[of], &Partitioning::Whole, 0, storage.clone(), resources.clone()).unwrap()
+        Writer::new(
+            attempt(1),
+            &[of],
+            &Partitioning::Whole,
+            to_store(0),
+            Exchange::new(storage.clone()),
+            resources.clone(),
+        )
+        .unwrap()
     };
     assert!(writer(DataType::Float64).write(&rows).is_err());
 
-    let mut batches =
-        read(manifest.pieces().collect(), None, &types(&rows), storage.clone(), resources.clone());
+    let mut batches = read(
+        manifest.pieces().collect(),
+        None,
+        &types(&rows),
+        Exchange::new(storage.clone()),
+        resources.clone(),
+    );
     batches.next().unwrap().unwrap();
     resources.stop(ErrorKind::Cancelled.with("stop"));
     assert_eq!(batches.next().unwrap().unwrap_err().kind, ErrorKind::Cancelled);
@@ -193,8 +217,15 @@ fn a_writer_left_only_its_floor_still_makes_segments_of_a_useful_size() {
     let mut columns = vec![numbers((0..600_000).map(|_| random.random()))];
     columns.extend((0..11).map(|_| numbers((0..600_000).map(|_| random.random_range(0..4)))));
     let (rows, partitioning) = (batch(columns), Partitioning::Hash { columns: vec![0], count: 64 });
-    let mut writer =
-        Writer::new(attempt(0), &types(&rows), &partitioning, 0, storage.clone(), resources.clone()).unwrap();
+    let mut writer = Writer::new(
+        attempt(0),
+        &types(&rows),
+        &partitioning,
+        to_store(0),
+        Exchange::new(storage.clone()),
+        resources.clone(),
+    )
+    .unwrap();
     let mut others: Vec<_> = (0..11).map(|_| resources.reservation("a greedy operator")).collect();
     others.iter_mut().for_each(|other| assert!(other.try_resize(other.available())));
     assert_eq!(others.iter().map(|other| other.bytes()).sum::<usize>(), 46 << 20);

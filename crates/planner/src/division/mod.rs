@@ -23,7 +23,7 @@ pub(crate) fn divide(flow: &mut Flow, shape: &ClusterShape) -> Vec<Portion> {
         _ if tasks == 1 => Vec::new(),
         Spread::Single => Vec::new(),
         Spread::Scattered(leaves) => scatter(leaves, tasks),
-        Spread::Hashed(hashed) => partitions::divide(hashed, tasks, &mut flow.notes),
+        Spread::Hashed(hashed) => partitions::divide(hashed, tasks, shape, &mut flow.notes),
         Spread::Ranged(source, output) => key_ranges(*source, output, tasks),
     };
     if portions.is_empty() { vec![Portion::new()] } else { portions }
@@ -46,7 +46,7 @@ fn scatter(leaves: &[(SourceId, Leaf)], tasks: u64) -> Vec<Portion> {
 }
 
 /// Every fence is a sample of the keys, weighted by its extent. Boundaries are chosen here, once,
-/// from winners' outputs, so every attempt agrees on them.
+/// from winners' outputs, so every attempt agrees on them. The ranges cover every possible key.
 fn key_ranges(source: SourceId, output: &StageOutput, tasks: u64) -> Vec<Portion> {
     let samples = output.segments().flat_map(|segment| {
         let weight = |extent| u64::from(segment.size_of(extent..extent + 1).rows);

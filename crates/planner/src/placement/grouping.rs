@@ -91,7 +91,8 @@ impl StageGraph {
         let bytes = self.bytes(input);
         // After a few joins `bytes` can be far too low, while the work that makes the rows is measured.
         let producers = flow.tasks(&self.shape).min(self.shape.cores.into()) as u32;
-        let count = self.shape.partitions_for(bytes, bytes).max(producers);
+        let count =
+            self.shape.even_for_workers(self.shape.partitions_for(bytes, bytes).max(producers).into());
         let output = match columns {
             [] => Partitioning::Whole,
             _ => Partitioning::Hash { columns: columns.to_vec(), count },

@@ -155,6 +155,18 @@ pub fn is_repeatable(relation: &Relation) -> bool {
     })
 }
 
+/// Whether every run of a task that computes `fragment` puts the same rows in each partition of its output.
+pub(crate) fn is_reproducible(fragment: &Relation, output: &Partitioning) -> bool {
+    let rows = match (fragment, output) {
+        // Ties may fall in another order, but each range of keys is read by only one task.
+        (Relation::Sort { input, limit: None, .. }, Partitioning::Sorted { .. }) => input,
+        _ => fragment,
+    };
+    // How a partial aggregate groups its rows depends on their order and on the memory that it has.
+    let is_partial = |node: &Relation| matches!(node, Relation::Aggregate(aggregate) if matches!(aggregate.phase, AggregatePhase::Partial { .. }));
+    is_repeatable(rows) && !rows.nodes().any(is_partial)
+}
+
 /// Moves a subtree out, to be put back inside a new parent.
 pub(crate) fn take(relation: &mut Relation) -> Relation {
     std::mem::replace(relation, Relation::Values(Rows::empty(Vec::new())))

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::{cast, concat_batches};
 use arrow::datatypes::{DataType, Int64Type};
+use crossdock_exchange::{Destination, Exchange};
 use crossdock_operators::{KeyFilters, Leaves, execute};
 use crossdock_plan::*;
-use crossdock_planner::{ClusterShape, Describer, Stage, StageGraph};
-use crossdock_protocol::{Epoch, Manifest, QueryId, Result};
+use crossdock_planner::{ClusterShape, Describer, Outputs, Stage, StageGraph};
+use crossdock_protocol::messages::Placement;
+use crossdock_protocol::{Epoch, Manifest, QueryId, Replica, Result, WorkerId};
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
 
@@ -91,6 +93,7 @@ impl Tables {
     pub fn distributed(&self, query: &Query, shape: ClusterShape) -> Run {
         let (storage, mut graph) = (Storage::in_memory(), self.graph(query, shape));
         let (mut running, mut stages, mut released) = (Vec::new(), Vec::<Arc<Stage>>::new(), BTreeSet::new());
+        let mut outputs = Outputs::new();
         loop {
             running.extend(graph.advance().unwrap());
             released.extend(graph.release());
@@ -104,21 +107,27 @@ impl Tables {
                 stage.inputs.iter().all(|input| !released.contains(input)),
                 "an input was released too early"
             );
-            let manifests = self.run_stage(&stage, &storage);
-            graph.finish(stage.id, manifests.clone());
+            let manifests = self.run_stage(&stage, &outputs, &storage);
+            outputs.insert(stage.id, manifests.as_slice().into());
+            graph.finish(stage.id, manifests.clone(), homes_of(&stage));
             stages.push(stage.clone());
             if stage.is_result {
                 released.extend(graph.release());
                 assert_eq!(released.len() + 1, stages.len(), "a stage was never released");
                 let pieces = manifests.iter().flat_map(|manifest| manifest.pieces()).collect();
-                let batches =
-                    crossdock_exchange::read(pieces, None, &stage.fragment.types(), storage, resources());
+                let batches = crossdock_exchange::read(
+                    pieces,
+                    None,
+                    &stage.fragment.types(),
+                    Exchange::new(storage),
+                    resources(),
+                );
                 return Run { rows: rows_of(batches, &stage.fragment), stages };
             }
         }
     }
 
-    fn run_stage(&self, stage: &Stage, storage: &Storage) -> Vec<Arc<Manifest>> {
+    fn run_stage(&self, stage: &Stage, inputs: &Outputs, storage: &Storage) -> Vec<Arc<Manifest>> {
         let mut manifests: Vec<Arc<Manifest>> = Vec::new();
         for number in 0..stage.task_count() {
             if stage.enough_rows.is_some_and(|enough| {
@@ -126,22 +135,22 @@ impl Tables {
             }) {
                 break;
             }
-            let task = Task::decode(&stage.task(number).encode().unwrap()).unwrap();
-            assert_eq!(task, stage.task(number), "a task changed on the wire");
+            let task = Task::decode(&stage.task(number, inputs).encode().unwrap()).unwrap();
+            assert_eq!(task, stage.task(number, inputs), "a task changed on the wire");
             let (attempt, inline_bytes) = (stage.id.task(number).attempt(0), number % 2 * 4096);
             let mut writer = crossdock_exchange::Writer::new(
                 attempt,
                 &task.fragment.types(),
                 &task.output,
-                inline_bytes,
-                storage.clone(),
+                Destination { inline_bytes, placement: Placement::Store },
+                Exchange::new(storage.clone()),
                 resources(),
             )
             .unwrap();
             for batch in self.execute(&task.fragment, task.sources, storage) {
                 writer.write(&batch.unwrap()).unwrap();
             }
-            manifests.push(Arc::new(writer.finish().unwrap()));
+            manifests.push(Arc::new(as_if_pushed(writer.finish().unwrap(), stage, number)));
         }
         manifests
     }
@@ -195,12 +204,30 @@ impl Leaves for TaskLeaves {
         let Source::Pieces { pieces, range } = self.sources[&source].clone() else {
             panic!("an exchange needs pieces")
         };
-        Ok(crossdock_exchange::read(pieces, range, types, self.storage.clone(), resources()))
+        Ok(crossdock_exchange::read(pieces, range, types, Exchange::new(self.storage.clone()), resources()))
     }
 
     fn write(&self, _: Batches, _: &WriteTarget) -> Result<Batches> {
         panic!("these plans write no tables")
     }
+}
+
+/// Three workers take turns at tasks, and each is home to a third of the partitions.
+const WORKERS: u32 = 3;
+
+fn homes_of(stage: &Stage) -> Arc<[WorkerId]> {
+    let Partitioning::Hash { count, .. } = stage.output else { return Arc::new([]) };
+    (0..count).map(|partition| WorkerId((partition * WORKERS / count).into())).collect()
+}
+
+/// Names holders, so that the planner divides the work by them. The rows are read from the store all the same.
+fn as_if_pushed(mut manifest: Manifest, stage: &Stage, task: u32) -> Manifest {
+    let homes = homes_of(stage);
+    for segment in manifest.segments.iter_mut().filter(|segment| segment.inline.is_none()) {
+        segment.producer = Some(WorkerId((task % WORKERS).into()));
+        segment.replicas = homes.iter().zip(1..).map(|(&worker, end)| Replica { end, worker }).collect();
+    }
+    manifest
 }
 
 fn resources() -> Resources {

@@ -3,19 +3,26 @@
 //!
 //! A worker has one core and 1000 MiB unless it says otherwise, which makes two bulk slots of 400 MiB
 //! and two express slots of 200 MiB. Workers send heartbeats during a `wait`, unless they are muted.
+//!
+//! An attempt that is `ok` has put its output in the store, unless `copies` names the other workers that
+//! hold it. Its `bytes` and `rows` are its fingerprint.
+//!
+//! With `RECORD=1` the scripts are rewritten with what the scheduler did, for a review of the difference.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::messages::Priority;
-use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, StageId, UserId, WorkerId};
-use crossdock_scheduler::{AttemptCause, Command, Event, Scheduler, StageSpec, TICK, WorkerSpec};
+use crossdock_protocol::{AttemptId, Epoch, ErrorKind, Fingerprint, QueryId, StageId, UserId, WorkerId};
+use crossdock_scheduler::{
+    AttemptCause, Command, Copies, Event, Failure, Output, Scheduler, StageSpec, TICK, WorkerSpec,
+};
 
 macro_rules! scripts {
     ($($name:ident)*) => {$(
         #[test]
         fn $name() {
-            run(include_str!(concat!("scripts/", stringify!($name), ".txt")));
+            run(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/scheduler/scripts/", stringify!($name), ".txt"));
         }
     )*};
 }
@@ -35,12 +42,9 @@ scripts! {
     straggler
     a_slow_stage_is_not_doubled
     half_the_workers_lost
-    task_that_kills_workers
-    task_that_kills_a_small_cluster
+    task_that_crashes_workers
     half_die_under_one_task
-    task_that_kills_workers_that_come_back
     unlucky_task
-    unlucky_task_in_a_shrinking_cluster
     failure_tries_other_workers
     error_in_the_statement
     store_outage
@@ -53,9 +57,20 @@ scripts! {
     slow_client
     large_queries_queue
     endless_tasks_make_room
+    tasks_wait_for_their_homes
+    one_copy_left
+    both_copies_lost
+    recomputation_with_other_rows
+    unreadable_input
+    old_output_is_uploaded
+    input_outlasts_unstored_output
+    first_row_waits_for_the_store
+    worker_cut_off_from_its_peers
+    damage_after_the_first_row
 }
 
-fn run(script: &str) {
+fn run(path: &str) {
+    let script = std::fs::read_to_string(path).unwrap();
     let now = Instant::now();
     let mut player =
         Player { scheduler: Scheduler::new(now), now, workers: BTreeMap::new(), hosts: BTreeMap::new() };
@@ -71,6 +86,9 @@ fn run(script: &str) {
             }
         }
     }
+    if std::env::var_os("RECORD").is_some() {
+        return std::fs::write(path, transcript).unwrap();
+    }
     assert!(transcript == script, "the scheduler did this instead:\n{transcript}");
 }
 
@@ -79,6 +97,7 @@ enum Health {
     Well,
     Mute,
     CutOff,
+    Isolated,
     Draining,
 }
 
@@ -93,6 +112,7 @@ impl Player {
     fn play(&mut self, words: &[&str]) -> Vec<Command> {
         let option = |name: &str| words.iter().find_map(|word| word.strip_prefix(name)?.strip_prefix('='));
         let number = |name: &str| option(name).map(|text| text.parse::<u64>().unwrap());
+        let workers = |name: &str| option(name).map(|list| list.split(',').map(worker).collect::<Vec<_>>());
         let event = match *words {
             ["wait", milliseconds] => return self.wait(duration(milliseconds)),
             ["stall", milliseconds] => {
@@ -108,6 +128,7 @@ impl Player {
             ["kill", name] => Event::WorkerLeft(worker(name)),
             ["mute", name] => return self.set_health(worker(name), Health::Mute),
             ["cut", name] => return self.set_health(worker(name), Health::CutOff),
+            ["isolate", name] => return self.set_health(worker(name), Health::Isolated),
             ["drain", name] => return self.set_health(worker(name), Health::Draining),
             ["heal", name] => return self.set_health(worker(name), Health::Well),
             ["query", name, ..] => {
@@ -116,11 +137,15 @@ impl Player {
             ["stage", name, ..] => Event::StageAdded(StageSpec {
                 id: stage(name),
                 tasks: number("tasks").unwrap_or(1) as u32,
-                task_cpu: Duration::from_millis(20),
+                task_cpu: Duration::from_millis(number("cpu").unwrap_or(20)),
                 inputs: number("reads").into_iter().map(|input| input as u32).collect(),
                 enough_rows: number("enough"),
                 horizon: number("horizon").map(|task| task as u32),
                 affinity: Vec::new(),
+                homes: workers("homes").unwrap_or_default().into_iter().map(Some).collect(),
+                partitions: 0,
+                is_reproducible: words.contains(&"reproducible"),
+                splits_input_tasks: false,
             }),
             ["release", name] => Event::StageReleased(stage(name)),
             ["horizon", name, task] => {
@@ -128,12 +153,19 @@ impl Player {
             }
             ["end", name] => Event::QueryEnded(query(name)),
             ["ok" | "fail", name, ..] => {
+                let rows = number("rows").unwrap_or(1);
+                let fingerprint = Fingerprint { bytes: number("bytes").unwrap_or(0), partition_rows: rows };
+                let copies = workers("copies").map(|replicas| Copies { replicas });
+                let unreadable_input = option("input").map(attempt);
                 let outcome = match words[0] {
-                    "ok" => Ok(number("rows").unwrap_or(1)),
-                    _ => Err(error_kind(words[2]).with("trouble")),
+                    "ok" => Ok(Output { rows, fingerprint, copies }),
+                    _ => Err(Failure { error: error_kind(words[2]).with("trouble"), unreadable_input }),
                 };
                 let (attempt, cpu) = (attempt(name), Duration::from_millis(number("cpu").unwrap_or(10)));
                 Event::Finished { worker: self.hosts[&attempt], attempt, outcome, cpu }
+            }
+            ["uploaded", name, "by", uploader] => {
+                Event::Uploaded { worker: worker(uploader), attempt: attempt(name), outcome: Ok(()) }
             }
             _ => panic!("cannot play {words:?}"),
         };
@@ -145,8 +177,12 @@ impl Player {
         if health == Health::Mute {
             return Vec::new();
         }
-        let (reaches_stores, draining) = (health != Health::CutOff, health == Health::Draining);
-        self.scheduler.handle(self.now, Event::Heartbeat { worker, reaches_stores, draining })
+        let health = crossdock_scheduler::Health {
+            reaches_stores: health != Health::CutOff,
+            reaches_peers: health != Health::Isolated,
+            draining: health == Health::Draining,
+        };
+        self.scheduler.handle(self.now, Event::Heartbeat { worker, health })
     }
 
     fn wait(&mut self, duration: Duration) -> Vec<Command> {
@@ -181,7 +217,10 @@ fn show(command: &Command) -> String {
         Command::Expel(worker) => format!("expel {worker}"),
         Command::Ended { attempt, state } => format!("{} {attempt}", state.name()),
         Command::StageComplete { stage, tasks } => format!("complete {stage} with {tasks}"),
-        Command::Delete(stage) => format!("delete {stage}"),
+        Command::Upload { worker, attempt } => format!("upload {attempt} from {worker}"),
+        Command::Withdraw(task) => format!("withdraw {task}"),
+        Command::Discard(stage) => format!("discard {stage}"),
+        Command::Deliver(query) => format!("deliver {query}"),
         Command::Queued(query) => format!("queued {query}"),
         Command::Fail { query, error } => format!("fail {query} with {}: {error}", error.kind.sqlstate()),
         Command::Drained(query) => format!("drained {query}"),
@@ -190,7 +229,7 @@ fn show(command: &Command) -> String {
 
 fn error_kind(name: &str) -> ErrorKind {
     use ErrorKind::*;
-    let kinds = [Cancelled, Corrupt, DiskFull, DivisionByZero, OutOfMemory, StoreUnavailable];
+    let kinds = [Cancelled, Corrupt, CrashesWorkers, DiskFull, DivisionByZero, OutOfMemory, StoreUnavailable];
     kinds.into_iter().find(|kind| format!("{kind:?}") == name).unwrap()
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use crossdock_protocol::messages::Priority;
 use crossdock_protocol::{AttemptId, Epoch, QueryId, UserId, WorkerId};
-use crossdock_scheduler::{Command, Event, Scheduler, StageSpec, TICK, WorkerSpec};
+use crossdock_scheduler::{Command, Event, Health, Output, Scheduler, StageSpec, TICK, WorkerSpec};
 
 struct Cluster {
     scheduler: Scheduler,
@@ -61,6 +61,10 @@ impl Cluster {
             enough_rows: None,
             horizon: None,
             affinity,
+            homes: Vec::new(),
+            partitions: 0,
+            is_reproducible: true,
+            splits_input_tasks: false,
         };
         self.handle(Event::StageAdded(spec));
         query
@@ -72,7 +76,12 @@ impl Cluster {
             self.running.pop_first();
             self.now = at;
             let cpu = self.task_time[&attempt.query()];
-            self.handle(Event::Finished { worker, attempt, outcome: Ok(1), cpu });
+            self.handle(Event::Finished {
+                worker,
+                attempt,
+                outcome: Ok(Output { rows: 1, fingerprint: Default::default(), copies: None }),
+                cpu,
+            });
         }
         self.now = end;
     }
@@ -82,7 +91,7 @@ impl Cluster {
         for _ in 0..milliseconds / tick {
             self.run_for(tick);
             for worker in self.scheduler.workers().map(|load| load.id).collect::<Vec<_>>() {
-                self.handle(Event::Heartbeat { worker, reaches_stores: true, draining: false });
+                self.handle(Event::Heartbeat { worker, health: Health::WELL });
             }
             self.handle(Event::Tick);
         }

@@ -1,7 +1,6 @@
 //! The store and its client, tested together over real sockets.
 
 mod conditions;
-mod copies;
 mod encryption;
 mod faults;
 mod impostors;

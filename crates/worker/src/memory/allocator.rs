@@ -22,14 +22,6 @@ pub(crate) fn exempt_this_thread() {
     ALLOWANCE.set(usize::MAX);
 }
 
-/// For small allocations under a lock that an exempt thread needs too.
-pub(crate) fn without_waiting<T>(work: impl FnOnce() -> T) -> T {
-    let allowance = ALLOWANCE.replace(usize::MAX);
-    let outcome = work();
-    ALLOWANCE.set(allowance);
-    outcome
-}
-
 /// The global allocator of a process that may become a worker. In any other, the gate stays open.
 pub struct Allocator;
 

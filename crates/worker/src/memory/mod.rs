@@ -20,7 +20,7 @@ mod jemalloc;
 
 pub(crate) use account::Account;
 pub use allocator::Allocator;
-pub(crate) use allocator::{exempt_this_thread, without_waiting};
+pub(crate) use allocator::exempt_this_thread;
 pub(crate) use ceiling::{enforce, is_short, resident_bytes};
 use crossdock_protocol::{ErrorKind, Result};
 
@@ -38,6 +38,8 @@ pub(crate) struct Budget {
     pub(crate) cache_bytes: u64,
     /// For decompressed pages. It is only lent: the watchdog takes it back before it stops any attempt.
     pub(crate) page_cache_bytes: u64,
+    /// For segments on their way between this worker's disk and the store.
+    pub(crate) transfer_bytes: u64,
     stop_line_bytes: u64,
     wait_line_bytes: u64,
 }
@@ -57,6 +59,7 @@ impl Budget {
             grantable_bytes: usable * 3 / 4,
             cache_bytes: usable / 12,
             page_cache_bytes: usable / 4,
+            transfer_bytes: usable / 24,
             stop_line_bytes,
             wait_line_bytes,
         })

@@ -2,14 +2,25 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use crossdock_protocol::{AttemptId, ErrorKind, QueryId, StageId, TaskId, WorkerId};
-use crossdock_scheduler::{AttemptState, Command, Event, StageSpec};
+use crossdock_scheduler::{AttemptCause, AttemptState, Command, Event, StageSpec};
 
 /// How often each thing worth testing came about.
 pub type Coverage = BTreeMap<&'static str, u64>;
 
-pub const MUST_HAPPEN: [&str; 15] = [
+pub const MUST_HAPPEN: [&str; 24] = [
+    "peers unreachable",
+    "input lost",
+    "recomputation",
+    "upload",
+    "upload of another's output",
+    "output lost",
+    "readers restarted",
+    "readers spared",
+    "deleted stage recomputed",
     "worker lost",
     "worker silent",
     "store unreachable",
@@ -27,6 +38,9 @@ pub const MUST_HAPPEN: [&str; 15] = [
     "worker expelled",
 ];
 
+/// What a query may have outside the store when it begins a task: ten seconds, and the time to notice.
+const MAX_UNSTORED_AGE: Duration = Duration::from_millis(10_100);
+
 #[derive(Default)]
 pub struct Checker {
     pub coverage: Coverage,
@@ -36,6 +50,14 @@ pub struct Checker {
     running: BTreeMap<AttemptId, Running>,
     stages: BTreeMap<StageId, Stage>,
     winners: BTreeMap<TaskId, (AttemptId, u64)>,
+    /// Including those that have been forgotten since.
+    last_winners: BTreeMap<TaskId, AttemptId>,
+    /// The winners that only workers hold: who produced each, and when.
+    unstored: BTreeMap<TaskId, (WorkerId, Duration)>,
+    /// The stage of which a task has got a second winner in this step.
+    recomputed: Option<StageId>,
+    last_tick: Duration,
+    delivering: BTreeSet<QueryId>,
     /// `true` once ended. Removed once drained.
     queries: BTreeMap<QueryId, bool>,
 }
@@ -55,6 +77,8 @@ struct Stage {
     spec: StageSpec,
     released: bool,
     complete: bool,
+    /// How often it has become complete.
+    completions: u32,
     deleted: bool,
 }
 
@@ -67,22 +91,34 @@ impl Checker {
         *self.coverage.entry(what).or_default() += 1;
     }
 
-    pub fn observe(&mut self, event: &Event, commands: &[Command]) {
+    pub fn observe(&mut self, now: Duration, event: &Event, commands: &[Command]) {
         self.count("events");
         self.note(event);
-        commands.iter().for_each(|command| self.judge(event, command));
+        self.recomputed = None;
+        // Time counts only as far as the scheduler has been woken to see it pass.
+        if matches!(event, Event::Tick) {
+            self.last_tick = now;
+        }
+        commands.iter().for_each(|command| self.judge(now, event, command));
+        if self.recomputed.is_some() && !commands.iter().any(|command| matches!(command, Command::Discard(_)))
+        {
+            self.count("readers spared");
+        }
         // Whatever has just become useless must have been stopped in the same step.
         let whole_query = |query: QueryId| (query.stage(0).task(0), query.stage(u32::MAX).task(u32::MAX));
         let ended = if let Event::QueryEnded(query) = event { Some(whole_query(*query)) } else { None };
         let settled = commands.iter().filter_map(|command| match *command {
             Command::Ended { attempt, state: AttemptState::Committed } => Some((attempt.task, attempt.task)),
-            Command::StageComplete { stage, .. } => Some((stage.task(0), stage.task(u32::MAX))),
+            Command::StageComplete { stage, .. } | Command::Discard(stage) => {
+                Some((stage.task(0), stage.task(u32::MAX)))
+            }
             Command::Fail { query, .. } => Some(whole_query(query)),
             _ => None,
         });
         for (first, last) in settled.chain(ended) {
             for (attempt, running) in self.running.range(first.attempt(0)..=last.attempt(u32::MAX)) {
-                assert!(running.stopped, "{attempt} was not stopped");
+                let is_new = |command: &Command| matches!(command, Command::Start { attempt: new, .. } if new == attempt);
+                assert!(running.stopped || commands.iter().any(is_new), "{attempt} was not stopped");
             }
         }
     }
@@ -107,6 +143,46 @@ impl Checker {
         self.winners.get(&task).map(|&(attempt, _)| attempt)
     }
 
+    pub fn last_winner(&self, task: TaskId) -> AttemptId {
+        self.last_winners[&task]
+    }
+
+    pub fn is_running(&self, attempt: AttemptId) -> bool {
+        self.running.contains_key(&attempt)
+    }
+
+    fn siblings(&self, id: StageId) -> impl Iterator<Item = (&StageId, &Stage)> {
+        self.stages.range(id.query.stage(0)..=id.query.stage(u32::MAX))
+    }
+
+    fn readers(&self, id: StageId) -> impl Iterator<Item = StageId> {
+        self.siblings(id)
+            .filter(move |(_, stage)| stage.spec.inputs.contains(&id.number))
+            .map(|(&reader, _)| reader)
+    }
+
+    fn inputs(&self, id: StageId) -> impl Iterator<Item = StageId> {
+        self.stages[&id].spec.inputs.iter().map(move |&input| id.query.stage(input))
+    }
+
+    fn unstored_of(&self, id: StageId) -> impl Iterator<Item = Duration> {
+        self.unstored.range(id.task(0)..=id.task(u32::MAX)).map(|(_, &(_, committed))| committed)
+    }
+
+    fn is_safe(&self, id: StageId) -> bool {
+        self.stages[&id].complete && self.unstored_of(id).next().is_none()
+    }
+
+    /// Whether no loss of workers could make anyone read the stage again.
+    fn is_unneeded(&self, id: StageId) -> bool {
+        self.stages[&id].released
+            && self.readers(id).all(|reader| self.is_safe(reader) || self.is_unneeded(reader))
+    }
+
+    fn depends_on(&self, id: StageId, earlier: StageId) -> bool {
+        self.inputs(id).any(|input| input == earlier || self.depends_on(input, earlier))
+    }
+
     fn attempts_of(&self, query: QueryId) -> impl Iterator<Item = (&AttemptId, &Running)> {
         self.running.range(query.stage(0).task(0).attempt(0)..).take_while(move |(id, _)| id.query() == query)
     }
@@ -117,10 +193,10 @@ impl Checker {
                 self.workers.insert(spec.id, Worker { free_bytes: spec.grantable_bytes, takes_work: true });
             }
             Event::WorkerLeft(worker) => _ = self.workers.remove(worker),
-            Event::Heartbeat { worker, reaches_stores, draining } => {
+            Event::Heartbeat { worker, health } => {
                 self.workers
                     .entry(*worker)
-                    .and_modify(|worker| worker.takes_work = *reaches_stores && !draining);
+                    .and_modify(|worker| worker.takes_work = health.reaches_stores && !health.draining);
             }
             Event::Finished { attempt, .. } if !self.running.contains_key(attempt) => {
                 self.count("report of an attempt that had ended");
@@ -130,23 +206,37 @@ impl Checker {
             }
             Event::QueryStarted { query, .. } => _ = self.queries.insert(*query, false),
             Event::StageAdded(spec) => {
-                let stage = Stage { spec: spec.clone(), released: false, complete: false, deleted: false };
+                let stage = Stage {
+                    spec: spec.clone(),
+                    released: false,
+                    complete: false,
+                    completions: 0,
+                    deleted: false,
+                };
                 self.stages.insert(spec.id, stage);
             }
             Event::StageReleased(stage) => {
                 _ = self.stages.entry(*stage).and_modify(|stage| stage.released = true)
             }
             Event::QueryEnded(query) => _ = self.queries.entry(*query).and_modify(|ended| *ended = true),
-            Event::Tick | Event::Finished { .. } | Event::HorizonMoved { .. } => {}
+            Event::Uploaded { attempt, outcome: Ok(()), .. }
+                if self.winner(attempt.task) == Some(*attempt) =>
+            {
+                self.unstored.remove(&attempt.task);
+            }
+            Event::Tick | Event::Uploaded { .. } | Event::Finished { .. } | Event::HorizonMoved { .. } => {}
         }
     }
 
-    fn judge(&mut self, event: &Event, command: &Command) {
+    fn judge(&mut self, now: Duration, event: &Event, command: &Command) {
         match *command {
             Command::Start { worker, attempt, cause, memory_bytes, .. } => {
                 self.count(cause.name());
                 (attempt, worker, memory_bytes).hash(&mut self.digest);
                 self.start(attempt, worker, memory_bytes);
+                if cause == AttemptCause::First {
+                    self.check_uploads_keep_up(attempt.task.stage);
+                }
             }
             Command::Stop { worker, attempt } => {
                 // Wanted work may be stopped only to make room, and never all of a query's.
@@ -154,7 +244,11 @@ impl Checker {
                     |(&other, running): (&AttemptId, &Running)| other != attempt && !running.stopped;
                 let makes_room =
                     matches!(event, Event::Tick) && self.attempts_of(attempt.query()).any(goes_on);
-                assert!(makes_room || !self.is_wanted(attempt.task), "{attempt} was stopped while wanted");
+                let is_discarded = self.stages[&attempt.task.stage].deleted;
+                assert!(
+                    makes_room || is_discarded || !self.is_wanted(attempt.task),
+                    "{attempt} was stopped while wanted"
+                );
                 let running = self.running.get_mut(&attempt).expect("only a running attempt is stopped");
                 assert_eq!(running.worker, worker);
                 running.stopped = true;
@@ -163,9 +257,22 @@ impl Checker {
                 self.count("worker expelled");
                 self.workers.remove(&worker);
             }
-            Command::Ended { attempt, state } => self.end(event, attempt, state),
+            Command::Ended { attempt, state } => self.end(now, event, attempt, state),
             Command::StageComplete { stage, tasks } => self.complete(stage, tasks),
-            Command::Delete(stage) => self.delete(stage),
+            Command::Upload { worker, attempt } => {
+                assert_eq!(self.winner(attempt.task), Some(attempt), "only a winner is uploaded");
+                let is_own =
+                    self.unstored.get(&attempt.task).is_some_and(|&(producer, _)| producer == worker);
+                self.count(if is_own { "upload" } else { "upload of another's output" });
+            }
+            Command::Withdraw(task) => {
+                self.count("output lost");
+                assert!(self.winners.contains_key(&task), "{task} had no output to lose");
+                self.forget(task..=task);
+                self.stages.get_mut(&task.stage).unwrap().complete = false;
+            }
+            Command::Discard(stage) => self.discard(stage),
+            Command::Deliver(query) => self.deliver(query),
             Command::Queued(_) => self.count("query queued"),
             Command::Fail { query, ref error } => {
                 assert_eq!(
@@ -190,6 +297,12 @@ impl Checker {
         assert!(self.started.insert(attempt), "the name {attempt} was used twice");
         assert!(self.is_wanted(attempt.task), "{attempt} was started for nothing");
         assert!(attempt.task.number < self.stages[&attempt.task.stage].spec.tasks, "{attempt} has no task");
+        let stage = attempt.task.stage;
+        assert!(self.inputs(stage).all(|input| self.stages[&input].complete), "{attempt} lacks an input");
+        let was_deleted = std::mem::take(&mut self.stages.get_mut(&stage).unwrap().deleted);
+        if was_deleted && self.inputs(stage).next().is_none() {
+            self.count("deleted stage recomputed");
+        }
         let worker = self.workers.get_mut(&id).filter(|worker| worker.takes_work);
         let worker = worker.unwrap_or_else(|| panic!("{id} cannot take {attempt}"));
         assert!(memory_bytes <= worker.free_bytes, "{id} has no memory for {attempt}");
@@ -197,7 +310,14 @@ impl Checker {
         self.running.insert(attempt, Running { worker: id, memory_bytes, stopped: false });
     }
 
-    fn end(&mut self, event: &Event, attempt: AttemptId, state: AttemptState) {
+    fn check_uploads_keep_up(&self, reader: StageId) {
+        for stage in self.inputs(reader).chain([reader]) {
+            let age = self.unstored_of(stage).map(|committed| self.last_tick.saturating_sub(committed)).max();
+            assert!(age < Some(MAX_UNSTORED_AGE), "{stage} has been outside the store for {age:?}");
+        }
+    }
+
+    fn end(&mut self, now: Duration, event: &Event, attempt: AttemptId, state: AttemptState) {
         let running = self.running.remove(&attempt).unwrap_or_else(|| panic!("{attempt} ended twice"));
         let report = match event {
             Event::Finished { attempt: reported, outcome, .. } if *reported == attempt => Some(outcome),
@@ -208,9 +328,15 @@ impl Checker {
             worker.free_bytes += running.memory_bytes;
         }
         if state == AttemptState::Committed {
-            let Some(&Ok(rows)) = report else { panic!("{attempt} won without succeeding") };
-            let earlier = self.winners.insert(attempt.task, (attempt, rows));
+            let Some(Ok(output)) = report else { panic!("{attempt} won without succeeding") };
+            let earlier = self.winners.insert(attempt.task, (attempt, output.rows));
             assert!(earlier.is_none(), "{attempt} is a second winner");
+            if output.copies.is_some() {
+                self.unstored.insert(attempt.task, (running.worker, now));
+            }
+            if self.last_winners.insert(attempt.task, attempt).is_some() {
+                self.recomputed = Some(attempt.task.stage);
+            }
         }
     }
 
@@ -220,18 +346,38 @@ impl Checker {
         let rows: u64 = (0..tasks).map(rows_of).sum();
         let stage = self.stages.get_mut(&id).unwrap();
         assert!(!std::mem::replace(&mut stage.complete, true), "{id} completed twice");
+        stage.completions += 1;
+        if stage.completions > 1 {
+            self.recomputed = Some(id);
+        }
         if tasks != stage.spec.tasks {
             assert!(stage.spec.enough_rows.is_some_and(|enough| rows >= enough), "{id} ended short of rows");
             self.count("stage ended early");
         }
+        self.forget(id.task(tasks)..=id.task(u32::MAX));
     }
 
-    fn delete(&mut self, id: StageId) {
-        let mut siblings = self.stages.range(id.query.stage(0)..=id.query.stage(u32::MAX));
-        let is_read = siblings.any(|(_, stage)| !stage.complete && stage.spec.inputs.contains(&id.number));
+    fn forget(&mut self, tasks: RangeInclusive<TaskId>) {
+        self.winners.extract_if(tasks.clone(), |_, _| true).for_each(drop);
+        self.unstored.extract_if(tasks, |_, _| true).for_each(drop);
+    }
+
+    fn discard(&mut self, id: StageId) {
+        let is_stale = self.recomputed.is_some_and(|changed| self.depends_on(id, changed));
+        assert!(is_stale || self.is_unneeded(id), "{id} was deleted while still needed");
+        let is_being_read = self.stages[&id].spec.horizon.is_some() && self.delivering.contains(&id.query);
+        assert!(!is_being_read, "{id} started over after its client got rows");
+        self.count(if self.is_unneeded(id) { "stage deleted" } else { "readers restarted" });
+        self.forget(id.task(0)..=id.task(u32::MAX));
         let stage = self.stages.get_mut(&id).unwrap();
-        assert!(stage.released && stage.complete && !is_read, "{id} was deleted while still needed");
-        assert!(!std::mem::replace(&mut stage.deleted, true), "{id} was deleted twice");
-        self.count("stage deleted");
+        stage.complete = false;
+        stage.deleted = true;
+    }
+
+    fn deliver(&mut self, query: QueryId) {
+        let (&result, _) = self.siblings(query.stage(0)).last().unwrap();
+        let is_safe = self.is_safe(result) || self.inputs(result).all(|input| self.is_safe(input));
+        assert!(is_safe, "{query} is delivered, though its input could still be lost");
+        self.delivering.insert(query);
     }
 }

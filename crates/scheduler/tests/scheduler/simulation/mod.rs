@@ -1,6 +1,7 @@
 //! Runs the real scheduler in a simulated cluster, with faults drawn from a seed.
 //!
-//! `world` plays the network, the workers and the store, and `queries` the planner and the clients.
+//! `world` plays the network, the workers and the store, `queries` the planner and the clients, and
+//! `rows` what attempts compute.
 //! `checker` sees only what goes into and comes out of the scheduler. A run has faults for a while,
 //! and must then finish every query and leave nothing behind.
 //!
@@ -8,6 +9,7 @@
 
 mod checker;
 mod queries;
+mod rows;
 mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -16,7 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use checker::Coverage;
-use crossdock_scheduler::{AttemptState, Command, Event};
+use crossdock_scheduler::{AttemptState, Command, Event, StageSpec};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -27,6 +29,9 @@ use world::World;
 struct Scenario {
     seed: u64,
     workers: usize,
+    workers_per_machine: usize,
+    /// Whether every fault strikes the same machine, in which case nothing may need recomputing.
+    harms_one_machine: bool,
     queries: u64,
     most_tasks: u32,
     /// The mean time between faults.
@@ -49,7 +54,20 @@ impl Scenario {
         // A worker lasts from a few seconds to a few minutes.
         let fault_interval = Duration::from_secs(*[5, 20, 100].choose(random).unwrap()) / workers as u32;
         let (disorderly, stalls) = (random.random(), seed / 1000 % 3 == 2);
-        Self { seed, workers, queries, most_tasks, fault_interval, disorderly, stalls, defect: None }
+        let workers_per_machine = *[1, 1, 2, 4].choose(random).unwrap();
+        let harms_one_machine = !stalls && random.random_ratio(1, 6);
+        Self {
+            seed,
+            workers,
+            workers_per_machine,
+            harms_one_machine,
+            queries,
+            most_tasks,
+            fault_interval,
+            disorderly,
+            stalls,
+            defect: None,
+        }
     }
 }
 
@@ -115,7 +133,7 @@ fn the_checker_catches_a_late_attempt_being_accepted() {
 fn the_checker_catches_an_early_deletion() {
     assert_caught("still needed", |event, commands| {
         if let Event::StageReleased(stage) = event {
-            commands.push(Command::Delete(*stage));
+            commands.push(Command::Discard(*stage));
         }
     });
 }
@@ -124,5 +142,14 @@ fn the_checker_catches_an_early_deletion() {
 fn the_checker_catches_a_forgotten_stop() {
     assert_caught("was not stopped", |_, commands| {
         commands.retain(|command| !matches!(command, Command::Stop { .. }))
+    });
+}
+
+#[test]
+fn the_checker_catches_a_result_that_is_delivered_while_its_input_can_still_be_lost() {
+    assert_caught("could still be lost", |event, commands| {
+        if let Event::StageAdded(stage @ StageSpec { horizon: Some(_), .. }) = event {
+            commands.push(Command::Deliver(stage.id.query));
+        }
     });
 }

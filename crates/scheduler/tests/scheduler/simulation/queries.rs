@@ -1,12 +1,16 @@
 //! Random queries, and the planner's and the client's part in running them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
-use crossdock_protocol::{AttemptId, ErrorKind, QueryId};
+use crossdock_protocol::{ErrorKind, QueryId};
 use crossdock_scheduler::{Event, StageSpec};
 use rand::Rng;
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+
+use super::rows::{Lineage, StageRows, Variation};
 
 /// How many result tasks may run ahead of a client.
 pub const LOOKAHEAD: u32 = 64;
@@ -17,17 +21,24 @@ pub enum Flaw {
     /// It fits only in this much.
     NeedsBytes(u64),
     DividesByZero,
-    KillsWorkers,
+    CrashesWorkers,
+    /// The store loses some of what the query puts there.
+    LosesStoredData,
 }
 
 pub struct Query {
     pub stages: Vec<StageSpec>,
+    /// By stage.
+    pub variations: Vec<Variation>,
     pub task_time: Duration,
     /// Of task 0 of the first stage.
     pub flaw: Option<Flaw>,
     pub ended: bool,
     /// The winners of each complete stage, as its readers are told them.
-    pub outputs: BTreeMap<u32, Vec<AttemptId>>,
+    pub outputs: BTreeMap<u32, Rc<StageRows>>,
+    pub is_delivering: bool,
+    /// Of the rows that the client has read.
+    pub lineage: Lineage,
     /// Result tasks that the client has read.
     pub consumed: u32,
     added: Vec<bool>,
@@ -37,6 +48,9 @@ pub struct Query {
 impl Query {
     pub fn random(id: QueryId, most_tasks: u32, may_kill: bool, random: &mut StdRng) -> Self {
         let (count, is_heavy) = (random.random_range(1..6), random.random_ratio(1, 5));
+        let kinds = [Variation::None, Variation::Order, Variation::Rows, Variation::Counts];
+        let variations: Vec<_> = (0..count).map(|_| *kinds.choose(random).unwrap()).collect();
+        let mut unread = BTreeSet::new();
         let stage = |number: u32| {
             let (tasks, is_last) =
                 (random.random_range(1..=if is_heavy { most_tasks } else { 6 }), number + 1 == count);
@@ -44,19 +58,29 @@ impl Query {
                 id: id.stage(number),
                 tasks,
                 task_cpu: Duration::from_millis(20),
-                inputs: (0..number).filter(|_| is_last || random.random()).collect(),
+                inputs: inputs_of(number, is_last, &mut unread, random),
                 enough_rows: (!is_last && random.random_ratio(1, 6)).then(|| random.random_range(0..50)),
                 horizon: is_last.then_some(LOOKAHEAD),
                 affinity: (0..tasks)
                     .map(|_| random.random_bool(0.5).then(|| random.random_range(0..20)))
                     .collect(),
+                homes: Vec::new(),
+                partitions: if is_last { 0 } else { *[0, 4, 64].choose(random).unwrap() },
+                is_reproducible: match variations[number as usize] {
+                    Variation::None | Variation::Order => random.random_ratio(3, 4),
+                    Variation::Rows => false,
+                    // The planner may be wrong, and then the counts must give it away.
+                    Variation::Counts => random.random_ratio(1, 4),
+                },
+                splits_input_tasks: random.random_ratio(1, 4),
             }
         };
         let stages = (0..count).map(stage).collect();
         let flaw = match random.random_range(0..40) {
             0..4 => Some(Flaw::NeedsBytes(random.random_range(50..2000) << 20)),
             4 => Some(Flaw::DividesByZero),
-            5 if may_kill => Some(Flaw::KillsWorkers),
+            5 if may_kill => Some(Flaw::CrashesWorkers),
+            6..10 if may_kill => Some(Flaw::LosesStoredData),
             _ => None,
         };
         let is_sluggish = !is_heavy && random.random_ratio(1, 30);
@@ -68,7 +92,19 @@ impl Query {
             10
         });
         let (added, released) = (vec![false; count as usize], vec![false; count as usize]);
-        Self { stages, task_time, flaw, ended: false, outputs: BTreeMap::new(), consumed: 0, added, released }
+        Self {
+            stages,
+            variations,
+            is_delivering: false,
+            lineage: Lineage::default(),
+            task_time,
+            flaw,
+            ended: false,
+            outputs: BTreeMap::new(),
+            consumed: 0,
+            added,
+            released,
+        }
     }
 
     pub fn result(&self) -> &StageSpec {
@@ -99,8 +135,18 @@ impl Query {
         match self.flaw {
             Some(Flaw::NeedsBytes(bytes)) => kind == ErrorKind::OutOfMemory && bytes > grantable_bytes,
             Some(Flaw::DividesByZero) => kind == ErrorKind::DivisionByZero,
-            Some(Flaw::KillsWorkers) => kind == ErrorKind::CrashesWorkers,
+            Some(Flaw::CrashesWorkers) => kind == ErrorKind::CrashesWorkers,
+            Some(Flaw::LosesStoredData) => kind == ErrorKind::Corrupt,
             None => false,
         }
     }
+}
+
+/// Some of the earlier stages. The last stage also takes all that are still `unread`.
+fn inputs_of(number: u32, is_last: bool, unread: &mut BTreeSet<u32>, random: &mut StdRng) -> Vec<u32> {
+    let is_input = |earlier: &u32| (is_last && unread.contains(earlier)) || random.random();
+    let inputs: Vec<u32> = (0..number).filter(is_input).collect();
+    unread.retain(|earlier| !inputs.contains(earlier));
+    unread.insert(number);
+    inputs
 }

@@ -4,19 +4,24 @@
 //! A connection loses messages as a real one does: all of them, in one direction or both, from some
 //! moment on. At most half of the machines are harmed at a time, and the harm always ends.
 
+mod copies;
+
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, LEASE};
-use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, StageId, UserId, WorkerId};
-use crossdock_scheduler::{AttemptState, Command, Event, Scheduler, TICK, WorkerSpec};
+use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, TaskId, UserId, WorkerId};
+use crossdock_scheduler::{Command, Event, Failure, Health, Output, Scheduler, TICK, WorkerSpec};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use self::copies::Holders;
 use super::Scenario;
 use super::checker::Checker;
 use super::queries::{Flaw, LOOKAHEAD, Query};
+use super::rows::{Rows, StageRows};
 
 const FAULTS_END: Duration = Duration::from_secs(10);
 const DEADLINE: Duration = Duration::from_secs(600);
@@ -33,6 +38,8 @@ enum Harm {
     Deaf,
     Isolated,
     NoStore,
+    /// It reaches the coordinator and the store, but no other worker.
+    NoPeers,
     Draining,
     /// Its disk fails every attempt.
     Broken,
@@ -44,6 +51,8 @@ struct Machine {
     harm: Option<Harm>,
     /// A message to or from this registration was lost, so none after it arrives.
     severed: [bool; 2],
+    /// It has noticed that it reaches no other worker.
+    feels_isolated: bool,
     lease_ends: Duration,
     /// When the latest message in each direction arrives.
     last_arrival: [Duration; 2],
@@ -60,6 +69,7 @@ const DOWN: usize = 1;
 enum Order {
     Start(AttemptId, u64),
     Stop(AttemptId),
+    Upload(AttemptId),
     LeaseUntil(Duration),
 }
 
@@ -73,6 +83,7 @@ enum Happening {
     Up(Event, Duration),
     Down(WorkerId, Order),
     AttemptDone(WorkerId, AttemptId, u64),
+    UploadDone(WorkerId, AttemptId),
     Submit(QueryId),
     Plan(QueryId),
     Read(QueryId),
@@ -109,8 +120,10 @@ pub struct World {
     queries: BTreeMap<QueryId, Query>,
     unfinished: u64,
     store: BTreeSet<AttemptId>,
-    /// Written by attempts that the scheduler had given up for lost. Only the sweeper finds these.
-    lost: BTreeSet<AttemptId>,
+    holders: BTreeMap<AttemptId, Holders>,
+    /// What each attempt was told to read, until it ends.
+    inputs: BTreeMap<AttemptId, Vec<Rc<StageRows>>>,
+    outputs: BTreeMap<AttemptId, Rows>,
 }
 
 impl World {
@@ -135,7 +148,9 @@ impl World {
             queries: BTreeMap::new(),
             unfinished: scenario.queries,
             store: BTreeSet::new(),
-            lost: BTreeSet::new(),
+            holders: BTreeMap::new(),
+            inputs: BTreeMap::new(),
+            outputs: BTreeMap::new(),
         }
     }
 
@@ -166,11 +181,6 @@ impl World {
             );
         }
         self.checker.finish();
-        assert!(
-            self.store.is_subset(&self.lost),
-            "left in the store: {:?}",
-            self.store.difference(&self.lost)
-        );
         self.checker
     }
 
@@ -213,10 +223,9 @@ impl World {
             }
             Happening::Down(worker, order) => self.obey(worker, order),
             Happening::AttemptDone(worker, attempt, memory) => self.end_attempt(worker, attempt, memory),
+            Happening::UploadDone(worker, attempt) => self.end_upload(worker, attempt),
             Happening::Submit(id) => self.submit(id),
-            Happening::Plan(id) => {
-                self.queries.get_mut(&id).unwrap().plan().into_iter().for_each(|event| self.tell(event));
-            }
+            Happening::Plan(id) => self.plan(id),
             Happening::Read(id) => self.read(id),
             Happening::Cancel(id) => self.end_query(id),
             Happening::CheckStopped(id) => {
@@ -248,24 +257,35 @@ impl World {
             println!("{:?} {event:?}", self.now);
             commands.iter().for_each(|command| println!("    {command:?}"));
         }
-        self.checker.observe(&event, &commands);
+        self.checker.observe(self.now, &event, &commands);
         commands.into_iter().for_each(|command| self.carry_out(command));
     }
 
     fn carry_out(&mut self, command: Command) {
         match command {
             Command::Start { worker, attempt, memory_bytes, .. } => {
+                let query = &self.queries[&attempt.query()];
+                let inputs = &query.stages[attempt.task.stage.number as usize].inputs;
+                self.inputs
+                    .insert(attempt, inputs.iter().map(|input| query.outputs[input].clone()).collect());
                 self.send_down(worker, Order::Start(attempt, memory_bytes));
             }
             Command::Stop { worker, attempt } => self.send_down(worker, Order::Stop(attempt)),
-            Command::Ended { attempt, state: AttemptState::Lost } => _ = self.lost.insert(attempt),
+            Command::Upload { worker, attempt } => self.send_down(worker, Order::Upload(attempt)),
             Command::Expel(_) | Command::Ended { .. } | Command::Queued(_) => {}
             Command::StageComplete { stage, tasks } => {
-                let winners = (0..tasks).map(|task| self.checker.winner(stage.task(task)).unwrap()).collect();
-                self.queries.get_mut(&stage.query).unwrap().outputs.insert(stage.number, winners);
+                // A later command of the same step may have discarded the stage already.
+                let winners = (0..tasks).map(|task| self.checker.last_winner(stage.task(task))).collect();
+                let rows = Rc::new(StageRows::of(stage.number, winners, &self.outputs));
+                self.queries.get_mut(&stage.query).unwrap().outputs.insert(stage.number, rows);
                 self.within(Duration::from_millis(5), Happening::Plan(stage.query));
             }
-            Command::Delete(stage) => self.delete(stage, stage),
+            Command::Withdraw(task) => {
+                assert!(!self.scenario.harms_one_machine, "{task} was lost with a single machine");
+                self.delete(task, task);
+            }
+            Command::Discard(stage) => self.delete(stage.task(0), stage.task(u32::MAX)),
+            Command::Deliver(query) => self.queries.get_mut(&query).unwrap().is_delivering = true,
             Command::Fail { query, error } => {
                 assert!(
                     self.queries[&query].deserves(error.kind, self.shape.1),
@@ -273,20 +293,37 @@ impl World {
                 );
                 self.mark_ended(query);
             }
-            Command::Drained(query) => self.delete(query.stage(0), query.stage(u32::MAX)),
+            Command::Drained(query) => self.delete(query.stage(0).task(0), query.stage(u32::MAX).task(0)),
         }
     }
 
-    fn delete(&mut self, first: StageId, last: StageId) {
-        let range = first.task(0).attempt(0)..=last.task(u32::MAX).attempt(u32::MAX);
-        self.store.extract_if(range, |_| true).for_each(drop);
+    fn delete(&mut self, first: TaskId, last: TaskId) {
+        let range = first.attempt(0)..=last.attempt(u32::MAX);
+        // An attempt that is still running may yet win, and keeps what it has written.
+        let is_over = |attempt: &AttemptId| !self.checker.is_running(*attempt);
+        self.store.extract_if(range.clone(), is_over).for_each(drop);
+        self.holders.extract_if(range, |attempt, _| is_over(attempt)).for_each(drop);
+    }
+
+    /// Half of the tasks that read anything are given a home, which need not still be there.
+    fn plan(&mut self, id: QueryId) {
+        for mut event in self.queries.get_mut(&id).unwrap().plan() {
+            if let Event::StageAdded(stage) = &mut event
+                && let Some(&input) = stage.inputs.first()
+            {
+                let homes = self.scheduler.homes(id.stage(input));
+                let mut home = |_| homes.choose(&mut self.random).copied().filter(|_| self.random.random());
+                stage.homes = (0..stage.tasks).map(&mut home).collect();
+            }
+            self.tell(event);
+        }
     }
 
     // Clients.
 
     fn submit(&mut self, id: QueryId) {
         // On a smaller cluster its killings alone would take more than half of the workers.
-        let may_kill = self.machines.len() >= 16;
+        let may_kill = self.machines.len() >= 16 && !self.scenario.harms_one_machine;
         self.queries.insert(id, Query::random(id, self.scenario.most_tasks, may_kill, &mut self.random));
         self.tell(Event::QueryStarted { query: id, user: UserId((id.number % 3) as u32) });
         self.within(Duration::from_millis(5), Happening::Plan(id));
@@ -302,13 +339,17 @@ impl World {
         if query.ended {
             return;
         }
-        while let Some(winner) = self.checker.winner(stage.task(query.consumed)) {
+        while let Some(winner) =
+            self.checker.winner(stage.task(query.consumed)).filter(|_| query.is_delivering)
+        {
+            query.lineage.add(&self.outputs[&winner].lineage);
+            assert!(!query.lineage.is_mixed, "the result of {id} mixes two runs of some task");
             assert!(self.store.contains(&winner), "the result {winner} is gone, but still needed");
             query.consumed += 1;
         }
         let consumed = query.consumed;
         if consumed == tasks {
-            let is_excused = matches!(query.flaw, None | Some(Flaw::NeedsBytes(_)));
+            let is_excused = matches!(query.flaw, None | Some(Flaw::NeedsBytes(_) | Flaw::LosesStoredData));
             assert!(is_excused || query.stages[0].enough_rows == Some(0), "{id} cannot have succeeded");
             return self.end_query(id);
         }
@@ -380,9 +421,13 @@ impl World {
             (Some(_), _) if self.now > lease_ends => self.disconnect(index),
             (Some(worker), _) => {
                 let (reaches_stores, draining) = (harm != Some(Harm::NoStore), harm == Some(Harm::Draining));
-                self.send_up(index, Event::Heartbeat { worker, reaches_stores, draining });
+                let notices = self.machines[index].feels_isolated || self.random.random_ratio(1, 10);
+                let reaches_peers = harm != Some(Harm::NoPeers) || !notices;
+                self.machines[index].feels_isolated = !reaches_peers;
+                let health = Health { reaches_stores, reaches_peers, draining };
+                self.send_up(index, Event::Heartbeat { worker, health });
             }
-            (None, None | Some(Harm::Slow | Harm::NoStore | Harm::Broken))
+            (None, None | Some(Harm::Slow | Harm::NoStore | Harm::NoPeers | Harm::Broken))
                 if self.now > self.stalled_until =>
             {
                 let id = WorkerId(self.hosts.len() as u64);
@@ -426,6 +471,7 @@ impl World {
                     self.within(Duration::from_millis(20), Happening::AttemptDone(worker, attempt, 0));
                 }
             }
+            Order::Upload(attempt) => self.begin_upload(index, worker, attempt),
             Order::Start(attempt, memory_bytes) => {
                 machine.attempts.insert(attempt, false);
                 let slowdown = if machine.harm == Some(Harm::Slow) { 40 } else { 2 };
@@ -445,29 +491,45 @@ impl World {
         let (query, task) = (&self.queries[&attempt.query()], attempt.task);
         let (cpu, flaw) =
             (query.task_time, query.flaw.filter(|_| (task.stage.number, task.number) == (0, 0)));
-        // A sample of what it reads, since a stage is deleted as a whole.
-        let inputs = query.stages[task.stage.number as usize].inputs.iter();
-        let has_input =
-            inputs.filter_map(|input| query.outputs[input].last()).all(|input| self.store.contains(input));
-        assert!(
-            has_input || !self.checker.is_wanted(task),
-            "the input of {attempt} is gone, but still needed"
-        );
-        let outcome = match (flaw, harm) {
-            _ if stopped && self.random.random() => Err(ErrorKind::Cancelled),
-            (_, Some(Harm::NoStore)) => Err(ErrorKind::StoreUnavailable),
-            (_, Some(Harm::Broken)) => Err(ErrorKind::DiskFull),
-            _ if !has_input => Err(ErrorKind::Corrupt),
-            (Some(Flaw::NeedsBytes(bytes)), _) if bytes > memory_bytes => Err(ErrorKind::OutOfMemory),
-            (Some(Flaw::DividesByZero), _) => Err(ErrorKind::DivisionByZero),
-            (Some(Flaw::KillsWorkers), _) => return self.disconnect(index),
-            _ => Ok(self.random.random_range(0..10)),
-        };
-        if outcome.is_ok() || self.random.random() {
-            self.store.insert(attempt);
+        let inputs = self.inputs.remove(&attempt).unwrap();
+        if self.queries[&attempt.query()].flaw == Some(Flaw::LosesStoredData) {
+            self.damage_the_store(&inputs);
         }
-        let outcome = outcome.map_err(|kind| kind.with("simulated"));
+        let unreadable = inputs.iter().find_map(|input| self.unreadable(index, attempt, input));
+        let failure = match (flaw, harm) {
+            _ if stopped && self.random.random() => Some(ErrorKind::Cancelled),
+            (_, Some(Harm::NoStore)) => Some(ErrorKind::StoreUnavailable),
+            (_, Some(Harm::Broken)) => Some(ErrorKind::DiskFull),
+            _ if unreadable.is_some() => Some(ErrorKind::Corrupt),
+            (Some(Flaw::NeedsBytes(bytes)), _) if bytes > memory_bytes => Some(ErrorKind::OutOfMemory),
+            (Some(Flaw::DividesByZero), _) => Some(ErrorKind::DivisionByZero),
+            (Some(Flaw::CrashesWorkers), _) => Some(ErrorKind::CrashesWorkers),
+            _ => None,
+        };
+        let outcome = match failure {
+            None => Ok(self.write_output(index, attempt, &inputs)),
+            Some(kind) => {
+                let unreadable_input = unreadable.filter(|_| kind == ErrorKind::Corrupt);
+                Err(Failure { error: kind.with("simulated"), unreadable_input })
+            }
+        };
         self.send_up(index, Event::Finished { worker, attempt, outcome, cpu });
+        if failure == Some(ErrorKind::CrashesWorkers) {
+            self.disconnect(index);
+        }
+    }
+
+    fn write_output(&mut self, index: usize, attempt: AttemptId, inputs: &[Rc<StageRows>]) -> Output {
+        let query = &self.queries[&attempt.query()];
+        let number = attempt.task.stage.number as usize;
+        let (stage, variation) = (&query.stages[number], query.variations[number]);
+        let rows = Rows::compute(stage, variation, attempt.task.number, inputs, &mut self.random);
+        // A small output rides in the report, which is as safe as the store.
+        let may_push = stage.horizon.is_none() && self.random.random_ratio(9, 10);
+        let copies = self.place_output(index, attempt, may_push);
+        let output = Output { rows: rows.count, fingerprint: rows.fingerprint, copies };
+        self.outputs.insert(attempt, rows);
+        output
     }
 
     // Faults.
@@ -475,22 +537,35 @@ impl World {
     fn strike(&mut self) {
         use Harm::*;
         self.within(2 * self.scenario.fault_interval, Happening::Fault);
-        let harms =
-            [Crashed, Crashed, Crashed, Paused, Slow, Unheard, Deaf, Isolated, NoStore, Draining, Broken];
+        let harms = [
+            Crashed, Crashed, Crashed, Paused, Slow, Unheard, Deaf, Isolated, NoStore, NoPeers, Draining,
+            Broken,
+        ];
         let harm = *harms.choose(&mut self.random).unwrap();
         let is_mass_failure = harm == Crashed && self.random.random_ratio(1, self.machines.len() as u32 + 2);
         for _ in 0..if is_mass_failure { self.machines.len() } else { 1 } {
-            let harmed = self.machines.iter().filter_map(|machine| machine.harm);
-            let index = self.random.random_range(0..self.machines.len());
-            let is_too_much = 2 * (harmed.clone().count() + 1) > self.machines.len();
-            // Several broken disks rightly fail a query.
-            let is_too_broken = harm == Broken && harmed.clone().any(|harm| harm == Broken);
-            if self.machines[index].harm.is_none() && !is_too_much && !is_too_broken {
-                self.machines[index].harm = Some(harm);
-                self.within(Duration::from_secs(7), Happening::Heal(index));
-                if harm == Crashed {
-                    self.disconnect(index);
+            let struck =
+                if self.scenario.harms_one_machine { self.scenario.workers_per_machine } else { usize::MAX };
+            let index = self.random.random_range(0..self.machines.len().min(struck));
+            let takes_the_machine = harm == Crashed && self.random.random();
+            for other in 0..self.machines.len() {
+                if other == index || (takes_the_machine && self.site(other) == self.site(index)) {
+                    self.inflict(other, harm);
                 }
+            }
+        }
+    }
+
+    fn inflict(&mut self, index: usize, harm: Harm) {
+        let harmed = self.machines.iter().filter_map(|machine| machine.harm);
+        let is_too_much = 2 * (harmed.clone().count() + 1) > self.machines.len();
+        // Several broken disks rightly fail a query.
+        let is_too_broken = harm == Harm::Broken && harmed.clone().any(|harm| harm == Harm::Broken);
+        if self.machines[index].harm.is_none() && !is_too_much && !is_too_broken {
+            self.machines[index].harm = Some(harm);
+            self.within(Duration::from_secs(7), Happening::Heal(index));
+            if harm == Harm::Crashed {
+                self.disconnect(index);
             }
         }
     }

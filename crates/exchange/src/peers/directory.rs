@@ -1,0 +1,107 @@
+//! Which workers there are, as the coordinator last said, and how each has treated us since.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossdock_link::bulk::BulkStream;
+use crossdock_protocol::WorkerId;
+use crossdock_protocol::messages::{Peer, PeerChange, PeerStatus};
+use parking_lot::Mutex;
+
+/// A worker that has failed a request, or has no room, is left alone for this long.
+const AVOIDED_FOR: Duration = Duration::from_secs(3);
+
+const MAX_IDLE_STREAMS: usize = 4;
+
+/// It is replaced whole at each change, so a reader needs no lock.
+#[derive(Clone, Default)]
+pub(super) struct Directory(BTreeMap<WorkerId, Contact>);
+
+#[derive(Clone)]
+pub(super) struct Contact {
+    pub(super) peer: Peer,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    idle_streams: Vec<BulkStream>,
+    has_been_called: bool,
+    last_failure: Option<Instant>,
+    last_refusal: Option<Instant>,
+}
+
+impl Directory {
+    pub(super) fn apply(&mut self, change: PeerChange) {
+        match change {
+            PeerChange::Updated(peer) => {
+                self.0.entry(peer.id).or_insert_with(|| Contact { peer, state: Arc::default() }).peer = peer;
+            }
+            PeerChange::Left(id) => drop(self.0.remove(&id)),
+        }
+    }
+
+    pub(super) fn get(&self, id: WorkerId) -> Option<&Contact> {
+        self.0.get(&id)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Contact> {
+        self.0.values()
+    }
+
+    /// Everyone, in the order of their ids, from just after `id` round to `id` itself.
+    pub(super) fn after(&self, id: WorkerId) -> impl Iterator<Item = &Contact> {
+        let later = self.0.range(WorkerId(id.0 + 1)..);
+        later.chain(self.0.range(..=id)).map(|(_, contact)| contact)
+    }
+}
+
+impl Contact {
+    /// Whether the coordinator expects it to answer.
+    pub(super) fn is_serving(&self) -> bool {
+        matches!(self.peer.status, PeerStatus::Well | PeerStatus::Retiring)
+    }
+
+    pub(super) fn is_worth_asking(&self) -> bool {
+        self.is_serving() && !is_recent(self.state.lock().last_failure)
+    }
+
+    pub(super) fn takes_copies(&self) -> bool {
+        let state = self.state.lock();
+        self.peer.status == PeerStatus::Well && !is_recent(state.last_failure.max(state.last_refusal))
+    }
+
+    /// Returns true once.
+    pub(super) fn claim_first_call(&self) -> bool {
+        !std::mem::replace(&mut self.state.lock().has_been_called, true)
+    }
+
+    pub(super) fn take_stream(&self) -> Option<BulkStream> {
+        self.state.lock().idle_streams.pop()
+    }
+
+    /// The stream has carried a request to its end.
+    pub(super) fn return_stream(&self, stream: BulkStream) {
+        let mut state = self.state.lock();
+        state.last_failure = None;
+        if state.idle_streams.len() < MAX_IDLE_STREAMS {
+            state.idle_streams.push(stream);
+        }
+    }
+
+    /// Its other streams are likely to be broken too, so they are closed.
+    pub(super) fn record_failure(&self) {
+        let mut state = self.state.lock();
+        state.last_failure = Some(Instant::now());
+        state.idle_streams.clear();
+    }
+
+    pub(super) fn record_refusal(&self) {
+        self.state.lock().last_refusal = Some(Instant::now());
+    }
+}
+
+fn is_recent(moment: Option<Instant>) -> bool {
+    moment.is_some_and(|moment| moment.elapsed() < AVOIDED_FOR)
+}

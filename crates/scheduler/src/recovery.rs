@@ -1,0 +1,163 @@
+//! Decides which outputs are still needed, and has those that were lost computed again.
+//!
+//! A lost output's task goes back in line, and runs if a reader still needs it. That may in turn need
+//! an input that was deleted, and so on back to the tables. A stage starts no task while any of its
+//! inputs is incomplete.
+//!
+//! A second run of a task may write other rows than the first, because of `random()`, a `LIMIT`
+//! without an order, or a partial aggregate. If one reader had read the old rows and another read the
+//! new, rows would be lost or doubled. So when the new output is committed it is compared with the
+//! old. Unless it is provably equivalent, every stage that depends on it starts over.
+//!
+//! Rows that a client has cannot be taken back. So the client gets none until the result is complete
+//! or its inputs are in the store. After that, only damage in the store can call for a new start, and
+//! the query then fails.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Fingerprint, QueryId, StageId, TaskId};
+
+use crate::query::Query;
+use crate::stage::{Demand, Stage};
+use crate::worker::Attempt;
+use crate::{Command, Scheduler};
+
+/// A store that damages one task's output more often than this will go on doing so.
+const MAX_DAMAGES: u32 = 3;
+
+/// Workers remember for less than this that an object was not in the store.
+const ABSENCE_MARGIN: Duration = Duration::from_secs(1);
+
+impl Scheduler {
+    /// Works out afresh what each stage is needed for and may do. It is due after any change to a
+    /// query's outputs.
+    pub(crate) fn review(&mut self, id: QueryId) {
+        let now = self.now;
+        let Some(query) = self.live_query(id) else { return };
+        update_demand(query);
+        let mut readable = BTreeSet::new();
+        let mut unneeded = Vec::new();
+        for (&number, stage) in &mut query.stages {
+            let has_inputs = stage.spec.inputs.iter().all(|input| readable.contains(input));
+            if has_inputs && !stage.has_inputs {
+                stage.last_begun = now;
+            }
+            stage.has_inputs = has_inputs;
+            if stage.demand == Demand::Needed && stage.is_readable() {
+                readable.insert(number);
+            }
+            if stage.demand == Demand::Unneeded && stage.has_output() {
+                unneeded.push(stage.spec.id);
+            }
+        }
+        if !query.is_delivering && may_deliver(query) {
+            query.is_delivering = true;
+            self.commands.push(Command::Deliver(id));
+        }
+        unneeded.into_iter().for_each(|stage| self.discard(stage));
+        self.requeue(id);
+    }
+
+    /// Gives up a task's output. The caller must [`Self::review`] the query.
+    pub(crate) fn withdraw(&mut self, task: TaskId) {
+        self.stage(task.stage).expect("the task has a winner").withdraw(task.number);
+        self.commands.push(Command::Withdraw(task));
+    }
+
+    /// Stops a stage's attempts and gives up all of its output.
+    fn discard(&mut self, id: StageId) {
+        let tasks = self.stage(id).expect("the query is live").reset();
+        self.commands.push(Command::Discard(id));
+        tasks.into_iter().for_each(|task| self.stop_attempts(task));
+    }
+
+    /// `reader` has failed because it could not read the output of `input`.
+    pub(crate) fn doubt_input(&mut self, reader: &Attempt, input: AttemptId, error: Error) {
+        let task = input.task;
+        let Some(stage) = self.stage(task.stage) else { return };
+        let Some(winner) = stage.winner(task.number).filter(|winner| winner.attempt == input) else { return };
+        match winner.stored_at {
+            None => self.doubt(task),
+            // The reader may have looked in the store before the output was there.
+            Some(stored_at) if stored_at + ABSENCE_MARGIN > reader.started => {}
+            Some(_) if stage.history(task.number).damages == MAX_DAMAGES => {
+                self.fail_query(task.stage.query, error);
+            }
+            Some(_) => {
+                stage.history(task.number).damages += 1;
+                self.withdraw(task);
+            }
+        }
+    }
+
+    /// Compares a task's new output with the one that its readers may have read.
+    pub(crate) fn compare_output(&mut self, task: TaskId, new: Fingerprint) {
+        let stage = self.stage(task.stage).expect("the task has a winner");
+        let Some(old) = stage.history(task.number).fingerprint.replace(new) else { return };
+        if old == new {
+            return;
+        }
+        if stage.spec.is_reproducible && old.partition_rows == new.partition_rows {
+            // Each partition has the same rows, but they may be cut into other segments.
+            self.restart_readers(task.stage, |reader| reader.spec.splits_input_tasks);
+        } else {
+            self.restart_readers(task.stage, |_| true);
+        }
+    }
+
+    /// Discards all that was made from `changed` by those of its readers that are `affected`.
+    pub(crate) fn restart_readers(&mut self, changed: StageId, affected: impl Fn(&Stage) -> bool) {
+        let id = changed.query;
+        let Some(query) = self.live_query(id) else { return };
+        let mut stale = BTreeSet::new();
+        for (&number, stage) in &query.stages {
+            let inputs = &stage.spec.inputs;
+            let reads_it = inputs.contains(&changed.number) && affected(stage);
+            if reads_it || inputs.iter().any(|input| stale.contains(input)) {
+                stale.insert(number);
+            }
+        }
+        let result = query.result().map(|result| result.spec.id.number);
+        if query.is_delivering && result.is_some_and(|result| stale.contains(&result)) {
+            let message = format!(
+                "the output of stage {} is damaged in the store, and cannot be computed again with the same rows",
+                changed.number
+            );
+            return self.fail_query(id, ErrorKind::Corrupt.with(message).with_hint("Send the query again."));
+        }
+        for number in stale {
+            let stage = self.stage(id.stage(number)).expect("the query is live");
+            stage.forget_fingerprints();
+            if stage.has_output() {
+                self.discard(id.stage(number));
+            }
+        }
+    }
+}
+
+/// Goes from readers to their inputs, so each stage's demand is final before it is passed on.
+fn update_demand(query: &mut Query) {
+    let mut needed = BTreeSet::new();
+    let mut kept = BTreeSet::new();
+    for (number, stage) in query.stages.iter_mut().rev() {
+        stage.demand = if !stage.released || needed.contains(number) {
+            Demand::Needed
+        } else if kept.contains(number) {
+            Demand::Kept
+        } else {
+            Demand::Unneeded
+        };
+        if stage.demand == Demand::Needed && !stage.is_complete() {
+            needed.extend(stage.spec.inputs.iter().copied());
+        } else if stage.demand != Demand::Unneeded && !stage.is_safe() {
+            kept.extend(stage.spec.inputs.iter().copied());
+        }
+    }
+}
+
+/// A result's own output always goes to the store or the coordinator, so it cannot be lost with workers.
+fn may_deliver(query: &Query) -> bool {
+    let is_safe = |input: &u32| query.stages[input].is_safe();
+    query.result().is_some_and(|result| result.is_complete() || result.spec.inputs.iter().all(is_safe))
+}

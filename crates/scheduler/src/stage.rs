@@ -1,0 +1,338 @@
+//! One stage: which of its tasks wait, which are being tried, and which have a winner.
+//!
+//! A task is in exactly one of those states, but for one case: a task that is being tried may also
+//! wait, if it needs another attempt and its inputs are being recomputed. When a winner's output is
+//! lost or deleted, its task waits again. Whether it then runs depends on whether anyone needs it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use crossdock_protocol::{AttemptId, Fingerprint, TaskId, WorkerId};
+
+use crate::durability::Unstored;
+use crate::worker::Need;
+use crate::{AttemptCause, StageSpec};
+
+/// Bounds on the guess at a task's cost. Even a tiny task takes a slot, and a wild guess must not
+/// put its user at the back of the queue for good.
+const GUESSED_TASK_CPU: (Duration, Duration) = (Duration::from_millis(5), Duration::from_secs(2));
+
+pub(crate) struct Stage {
+    pub(crate) spec: StageSpec,
+    /// No stage that is added from now on reads this one.
+    pub(crate) released: bool,
+    pub(crate) demand: Demand,
+    /// Whether every input is complete and can be read.
+    pub(crate) has_inputs: bool,
+    /// The tasks that have begun and have no winner.
+    pub(crate) unsettled: BTreeMap<u32, Task>,
+    /// The winners whose output is held only by workers.
+    pub(crate) unstored: BTreeMap<u32, Unstored>,
+    /// When a task last began, or the inputs last became ready.
+    pub(crate) last_begun: Instant,
+    /// The tasks that may begin, by the worker that holds their input. `None` stands for any worker.
+    waiting: BTreeMap<Option<WorkerId>, BTreeSet<u32>>,
+    histories: Vec<History>,
+    winners: Winners,
+    /// One more than the highest task that has begun.
+    begun: u32,
+    is_complete: bool,
+    /// How many tasks made up the output when the stage was last complete.
+    output_tasks: Option<u32>,
+}
+
+/// What the rest of the query wants of a stage's output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Demand {
+    /// A task will read it, so whatever is missing must be computed.
+    Needed,
+    /// It has been read, but what was made from it could still be lost.
+    Kept,
+    /// It can be deleted.
+    Unneeded,
+}
+
+/// What is remembered of a task even when it has no attempt and no winner.
+#[derive(Clone, Default)]
+pub(crate) struct History {
+    pub(crate) attempts: u32,
+    /// Of the latest winner, which other tasks may have read.
+    pub(crate) fingerprint: Option<Fingerprint>,
+    /// How often its output was in the store and could not be read all the same.
+    pub(crate) damages: u32,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Winner {
+    pub(crate) attempt: AttemptId,
+    pub(crate) rows: u64,
+    /// When the output was last known to have reached the store or the coordinator.
+    pub(crate) stored_at: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Winners {
+    by_task: BTreeMap<u32, Winner>,
+    rows: u64,
+    /// The unbroken run of tasks from task 0 that have a winner, and its rows.
+    leading: u32,
+    leading_rows: u64,
+    /// Of every attempt that has ever won.
+    commits: u32,
+    cpu: Duration,
+    elapsed: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Task {
+    /// The attempts that may still win.
+    pub(crate) running: Vec<(AttemptId, WorkerId)>,
+    /// Set from when another attempt is asked for until it starts or proves unnecessary.
+    pub(crate) wanted: Option<AttemptCause>,
+    /// Set once the usual share will not do.
+    pub(crate) need: Option<Need>,
+    /// Those that count against it: where and when.
+    pub(crate) failures: Vec<(WorkerId, Instant)>,
+    /// When it first failed for want of a store, and how often it has.
+    pub(crate) store_failures: Option<(Instant, usize)>,
+    /// How many workers have reported that it crashed them.
+    pub(crate) crashes: u32,
+}
+
+/// A stage has just become complete.
+pub(crate) struct Completion {
+    /// The output is that of this many tasks, from task 0.
+    pub(crate) tasks: u32,
+    /// Whether the stage was complete before, with another number of tasks.
+    pub(crate) has_changed: bool,
+    /// The tasks that were begun in vain.
+    pub(crate) abandoned: Vec<Task>,
+}
+
+impl Stage {
+    pub(crate) fn new(spec: StageSpec, now: Instant) -> Self {
+        let mut stage = Self {
+            released: false,
+            demand: Demand::Needed,
+            has_inputs: false,
+            unsettled: BTreeMap::new(),
+            unstored: BTreeMap::new(),
+            last_begun: now,
+            waiting: BTreeMap::new(),
+            histories: vec![History::default(); spec.tasks as usize],
+            winners: Winners::default(),
+            begun: 0,
+            is_complete: false,
+            output_tasks: None,
+            spec,
+        };
+        (0..stage.spec.tasks).for_each(|task| stage.put_in_line(task));
+        stage
+    }
+
+    pub(crate) fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    /// Whether every task of a reader could fetch its part of the output now.
+    pub(crate) fn is_readable(&self) -> bool {
+        self.is_complete && self.unstored.values().all(Unstored::is_readable)
+    }
+
+    /// Whether the output is complete, and would outlast any number of workers.
+    pub(crate) fn is_safe(&self) -> bool {
+        self.is_complete && self.unstored.is_empty()
+    }
+
+    pub(crate) fn is_runnable(&self) -> bool {
+        self.demand == Demand::Needed && self.has_inputs
+    }
+
+    pub(crate) fn has_output(&self) -> bool {
+        !self.winners.by_task.is_empty() || !self.unsettled.is_empty()
+    }
+
+    pub(crate) fn winner(&self, task: u32) -> Option<Winner> {
+        self.winners.by_task.get(&task).copied()
+    }
+
+    pub(crate) fn history(&mut self, task: u32) -> &mut History {
+        &mut self.histories[task as usize]
+    }
+
+    /// The tasks below this number may begin.
+    fn allowed(&self) -> u32 {
+        let wanted = match self.spec.enough_rows {
+            _ if self.is_complete || self.demand != Demand::Needed => 0,
+            None => u32::MAX,
+            // Only leading tasks count, so the gaps among those that have begun must still be filled.
+            Some(enough) if self.winners.rows >= enough => self.begun,
+            // The first task often has enough, so start with few and widen quickly.
+            Some(_) => self.begun.max(self.winner_count().saturating_mul(8).saturating_add(2)),
+        };
+        self.spec.tasks.min(self.spec.horizon.unwrap_or(u32::MAX)).min(wanted)
+    }
+
+    fn winner_count(&self) -> u32 {
+        self.winners.by_task.len() as u32
+    }
+
+    /// How many tasks could begin if their inputs were ready.
+    pub(crate) fn waiting_tasks(&self) -> u32 {
+        self.allowed().saturating_sub(self.winner_count() + self.unsettled.len() as u32)
+    }
+
+    pub(crate) fn may_begin(&self) -> bool {
+        self.is_runnable() && self.lines().next().is_some()
+    }
+
+    /// For each worker that has tasks which may begin, the first of them and the number that wait.
+    pub(crate) fn lines(&self) -> impl Iterator<Item = (Option<WorkerId>, u32, usize)> {
+        let allowed = self.allowed();
+        self.waiting.iter().filter_map(move |(&home, tasks)| {
+            let first = *tasks.first()?;
+            (first < allowed).then_some((home, first, tasks.len()))
+        })
+    }
+
+    /// The first task that may begin of those whose input is on `home`.
+    pub(crate) fn first_in_line(&self, home: Option<WorkerId>) -> Option<u32> {
+        let first = *self.waiting.get(&home)?.first()?;
+        (first < self.allowed()).then_some(first)
+    }
+
+    pub(crate) fn home(&self, task: u32) -> Option<WorkerId> {
+        *self.spec.homes.get(task as usize)?
+    }
+
+    pub(crate) fn put_in_line(&mut self, task: u32) {
+        self.waiting.entry(self.home(task)).or_default().insert(task);
+    }
+
+    fn take_from_line(&mut self, task: u32) {
+        let home = self.home(task);
+        let Some(line) = self.waiting.get_mut(&home) else { return };
+        line.remove(&task);
+        if line.is_empty() {
+            self.waiting.remove(&home);
+        }
+    }
+
+    /// Lets the tasks whose input was on `worker` run anywhere.
+    pub(crate) fn forget_home(&mut self, worker: WorkerId) {
+        for home in self.spec.homes.iter_mut().filter(|home| **home == Some(worker)) {
+            *home = None;
+        }
+        if let Some(tasks) = self.waiting.remove(&Some(worker)) {
+            self.waiting.entry(None).or_default().extend(tasks);
+        }
+    }
+
+    pub(crate) fn begin(&mut self, task: u32, now: Instant) -> TaskId {
+        self.take_from_line(task);
+        self.begun = self.begun.max(task + 1);
+        self.last_begun = now;
+        let is_first = self.history(task).attempts == 0;
+        let cause = if is_first { AttemptCause::First } else { AttemptCause::Recomputation };
+        self.unsettled.entry(task).or_insert_with(|| Task { wanted: Some(cause), ..Task::default() });
+        self.spec.id.task(task)
+    }
+
+    pub(crate) fn affinity(&self, task: u32) -> Option<u64> {
+        *self.spec.affinity.get(task as usize)?
+    }
+
+    pub(crate) fn cpu_per_task(&self) -> Duration {
+        let guess = self.spec.task_cpu.clamp(GUESSED_TASK_CPU.0, GUESSED_TASK_CPU.1);
+        self.winners.cpu.checked_div(self.winners.commits).unwrap_or(guess)
+    }
+
+    /// How long a winner took on average.
+    pub(crate) fn mean_elapsed(&self) -> Option<Duration> {
+        self.winners.elapsed.checked_div(self.winners.commits)
+    }
+
+    /// The same, once at least half of the tasks that have begun have a winner.
+    pub(crate) fn usual_elapsed(&self) -> Option<Duration> {
+        self.mean_elapsed().filter(|_| self.winner_count() as usize >= self.unsettled.len())
+    }
+
+    pub(crate) fn cpu_in_sight(&self) -> Duration {
+        self.cpu_per_task() * self.allowed().saturating_sub(self.winner_count())
+    }
+
+    /// Records the task's winner, and returns what was known of the task.
+    pub(crate) fn commit(&mut self, winner: Winner, cpu: Duration, elapsed: Duration) -> Task {
+        let number = winner.attempt.task.number;
+        let task = self.unsettled.remove(&number).expect("a task has only one winner at a time");
+        self.take_from_line(number);
+        let winners = &mut self.winners;
+        winners.by_task.insert(number, winner);
+        winners.rows += winner.rows;
+        winners.commits += 1;
+        winners.cpu += cpu;
+        winners.elapsed += elapsed;
+        while let Some(next) = winners.by_task.get(&winners.leading) {
+            winners.leading += 1;
+            winners.leading_rows += next.rows;
+        }
+        task
+    }
+
+    pub(crate) fn mark_stored(&mut self, task: u32, now: Instant) {
+        self.unstored.remove(&task);
+        self.winners.by_task.entry(task).and_modify(|winner| winner.stored_at = Some(now));
+    }
+
+    /// Forgets the task's winner, and puts the task back in line.
+    pub(crate) fn withdraw(&mut self, task: u32) {
+        let winners = &mut self.winners;
+        let winner = winners.by_task.remove(&task).expect("only a winner is withdrawn");
+        winners.rows -= winner.rows;
+        if task < winners.leading {
+            let behind: u64 = winners.by_task.range(task..winners.leading).map(|(_, other)| other.rows).sum();
+            winners.leading_rows -= winner.rows + behind;
+            winners.leading = task;
+            self.is_complete = false;
+        }
+        self.unstored.remove(&task);
+        self.put_in_line(task);
+    }
+
+    /// Forgets every winner and every attempt. Returns the tasks that were being tried.
+    pub(crate) fn reset(&mut self) -> Vec<Task> {
+        self.is_complete = false;
+        self.begun = 0;
+        self.abandon_from(0)
+    }
+
+    /// Forgets what readers may have seen, because they have all been reset.
+    pub(crate) fn forget_fingerprints(&mut self) {
+        self.histories.iter_mut().for_each(|history| history.fingerprint = None);
+        self.output_tasks = None;
+    }
+
+    fn abandon_from(&mut self, first: u32) -> Vec<Task> {
+        let won: Vec<u32> = self.winners.by_task.range(first..).map(|(&task, _)| task).collect();
+        // From the last, so that the leading run shrinks by one task at a time.
+        won.into_iter().rev().for_each(|task| self.withdraw(task));
+        let tried = self.unsettled.split_off(&first);
+        tried.keys().for_each(|&task| self.put_in_line(task));
+        tried.into_values().collect()
+    }
+
+    /// `None` unless the stage has just got what it needs. Only leading tasks count, so that an
+    /// ordered stage yields its first rows.
+    pub(crate) fn complete(&mut self) -> Option<Completion> {
+        let tasks = self.winners.leading;
+        let has_enough = self.spec.enough_rows.is_some_and(|enough| self.winners.leading_rows >= enough);
+        if self.is_complete || !(has_enough || tasks == self.spec.tasks) {
+            return None;
+        }
+        self.is_complete = true;
+        let has_changed = self.output_tasks.is_some_and(|before| before != tasks);
+        self.output_tasks = Some(tasks);
+        self.begun = tasks;
+        Some(Completion { tasks, has_changed, abandoned: self.abandon_from(tasks) })
+    }
+}

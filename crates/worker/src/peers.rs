@@ -1,0 +1,92 @@
+//! This worker's part in the exchange: the port at which others reach it, and the copies that it holds.
+//!
+//! Copies belong to one registration. A worker that loses its lease has been written off by the
+//! coordinator, so it drops them all and comes back under a new id.
+
+use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use crossdock_exchange::{Copies, Exchange, Peers};
+use crossdock_link::bulk::{BulkLinks, send_unpaced};
+use crossdock_protocol::StageId;
+use crossdock_protocol::messages::Welcome;
+use crossdock_resources::AbortOnDropHandle;
+use crossdock_storage::{Priority, Storage};
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+
+use crate::Worker;
+
+/// A worker takes the first that is free, so that several can share an address.
+const PORTS: RangeInclusive<u16> = 7401..=7528;
+
+/// It stays open for the worker's whole life.
+pub(crate) struct Port {
+    pub(crate) address: SocketAddr,
+    listener: Arc<TcpListener>,
+    runtime: Handle,
+}
+
+impl Port {
+    /// A worker that cannot listen still runs tasks, and exchanges their rows through the store.
+    pub(crate) fn open(host: &str, runtime: &Handle) -> Option<Self> {
+        let listen = |ip: IpAddr| {
+            PORTS
+                .into_iter()
+                .find_map(|port| runtime.block_on(crossdock_link::listen((ip, port).into())).ok())
+        };
+        let Some(listener) = host.parse().ok().and_then(listen) else {
+            tracing::warn!(host, ports = ?PORTS, "cannot listen for other workers");
+            return None;
+        };
+        send_unpaced(&listener);
+        let address = listener.local_addr().ok()?;
+        tracing::info!(%address, "listening for other workers");
+        Some(Self { address, listener: Arc::new(listener), runtime: runtime.clone() })
+    }
+}
+
+/// What one registration has of the exchange.
+pub(crate) struct Membership {
+    pub(crate) exchange: Exchange,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) copies: Arc<Copies>,
+    io: Handle,
+    _watching: AbortOnDropHandle<()>,
+    _serving: Option<AbortOnDropHandle<()>>,
+}
+
+impl Membership {
+    pub(crate) fn begin(worker: &Worker, welcome: &Welcome, storage: Storage) -> Self {
+        let links = BulkLinks::new(&worker.config.secret, welcome.encrypts_exchange);
+        let peers = Peers::new(links, welcome.checkpoint.epoch, Some(welcome.worker));
+        let copies = Copies::new(worker.scratch.clone(), worker.budget.transfer_bytes);
+        let exchange = Exchange::new(storage).with_peers(peers.clone()).with_copies(copies.clone());
+        let serve = |port: &Port| {
+            let serving =
+                crossdock_exchange::serve(port.listener.clone(), exchange.with_priority(Priority::Bulk));
+            AbortOnDropHandle::new(port.runtime.spawn(serving))
+        };
+        Self {
+            _serving: worker.port.as_ref().map(serve),
+            _watching: AbortOnDropHandle::new(worker.io.spawn(peers.clone().watch())),
+            io: worker.io.clone(),
+            exchange,
+            peers,
+            copies,
+        }
+    }
+
+    /// Frees the disk in the background, since this is called on the control thread.
+    pub(crate) fn discard(&self, stages: &[StageId]) {
+        let files = self.copies.discard(stages);
+        self.io.spawn_blocking(move || drop(files));
+    }
+}
+
+impl Drop for Membership {
+    fn drop(&mut self) {
+        self.discard(&self.copies.stages());
+    }
+}

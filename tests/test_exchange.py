@@ -1,0 +1,164 @@
+"""Workers exchange rows directly. Copies are lost, damaged and drained, and what is lost anyway is recomputed."""
+import pytest
+
+from harness import Reading, Running, wait_until
+
+ROWS = 3_000_000
+# Every row is exchanged, and any that is lost or repeated shows. The first stage has no aggregate, so it is reproducible.
+JOIN = f"""SELECT count(*), sum(a.n) FROM (SELECT n, md5(n::text) AS digest FROM generate_series(1, {ROWS}) s(n)) a
+           JOIN (SELECT md5(n::text) AS digest FROM generate_series(1, {ROWS}) s(n)) b USING (digest)"""
+# Each run of the first stage deals the rows differently. The answer is the same only if its readers all read one run.
+DEALT = f"""SELECT count(*), sum(n) FROM (
+              SELECT n, row_number() OVER (PARTITION BY hand ORDER BY md5(n::text)) AS place
+              FROM (SELECT n, (random() * 100000)::bigint AS hand FROM generate_series(1, {ROWS}) s(n)) dealt) placed
+            WHERE place > 0"""
+ANSWER = [(ROWS, ROWS * (ROWS + 1) // 2)]
+SMALL_TASKS = {"crossdock.task_bytes": 1 << 20, "crossdock.broadcast_bytes": 0}
+
+
+def tasks(cluster, condition):
+    return cluster.value(f"SELECT count(*) FROM system.tasks WHERE {condition}")
+
+
+def paused_when(cluster, sql, condition):
+    """Start a query. Return it with every worker paused, at a moment when some task meets `condition`."""
+    job = Running(cluster, sql, SMALL_TASKS)
+
+    def is_caught():
+        if not tasks(cluster, condition):
+            return False
+        for worker in cluster.workers:
+            worker.pause()
+        return True
+
+    job.wait_until(is_caught, f"a task had {condition}")
+    return job
+
+
+def paused_in_the_first_stage(cluster, sql):
+    """Every worker has committed some output."""
+    return paused_when(cluster, sql, f"""(SELECT count(DISTINCT worker_id) FROM system.tasks
+                                          WHERE state = 'committed') >= {len(cluster.workers)}""")
+
+
+def kill_and_resume(cluster, victims):
+    for worker in victims:
+        worker.kill(wipe_disk=True)
+    for worker in cluster.workers:
+        if worker.is_running():
+            worker.resume()
+
+
+def assert_no_copies_soon(cluster):
+    living = [worker for worker in cluster.workers if worker.is_running()]
+    wait_until(lambda: not any(worker.nameless_files() for worker in living), "the copies to go", timeout_s=5)
+
+
+def test_a_short_query_leaves_the_store_alone_and_its_copies_go_with_it(start_cluster, bucket):
+    cluster = start_cluster(workers=3, cores=1, **bucket.cluster_options)
+    bucket.requests(reset=True)
+    small = JOIN.replace(str(ROWS), "200000")
+    assert Running(cluster, small, SMALL_TASKS).rows() == [(200_000, 200_000 * 200_001 // 2)]
+    assert cluster.value("SELECT max(spooled_bytes) FROM system.queries") > 1 << 20, "too small to have been pushed"
+    assert not any(method == "PUT" for method, _ in bucket.requests())
+    assert_no_copies_soon(cluster)
+
+    job = paused_in_the_first_stage(cluster, JOIN)
+    assert all(worker.nameless_files() for worker in cluster.workers)
+    kill_and_resume(cluster, [])
+    job.cancel()
+    assert_no_copies_soon(cluster)
+
+
+@pytest.mark.parametrize("sql", [JOIN, DEALT], ids=["join", "dealt"])
+def test_losing_a_machine_of_several_workers_recomputes_nothing_and_uploads_what_has_one_copy(start_cluster, sql):
+    cluster = start_cluster(workers=4, cores=1, start=False)
+    for number, worker in enumerate(cluster.workers):
+        worker.options += ["--machine", f"machine{number // 2}"]
+    job = paused_in_the_first_stage(cluster.restore(), sql)
+    kill_and_resume(cluster, cluster.workers[:2])
+    job.wait_until(cluster.spool_files, "the outputs were uploaded")
+    assert job.rows() == ANSWER
+    assert tasks(cluster, "cause = 'recomputation'") == 0
+
+
+def test_outputs_that_lose_both_copies_are_recomputed(start_cluster):
+    cluster = start_cluster(workers=4, cores=1)
+    job = paused_in_the_first_stage(cluster, JOIN)
+    kill_and_resume(cluster, cluster.workers[:2])
+    assert job.rows() == ANSWER
+    assert 0 < tasks(cluster, "cause = 'recomputation'") < tasks(cluster, "cause = 'first'") / 2
+    wait_until(lambda: not cluster.spool_files(), "an empty spool")
+
+
+def test_when_a_recomputed_task_writes_other_rows_its_readers_start_over(start_cluster):
+    cluster = start_cluster(workers=4, cores=1)
+    job = paused_when(cluster, DEALT.replace("md5(n::text)", "md5(md5(md5(n::text)))"), "stage = 2 AND state = 'committed'")
+    kill_and_resume(cluster, cluster.workers[:2])
+    assert job.rows() == ANSWER
+    assert tasks(cluster, "stage = 1 AND cause = 'recomputation'"), "nothing was lost"
+    assert cluster.value("""SELECT max(commits) FROM (SELECT count(*) AS commits FROM system.tasks
+                            WHERE stage = 2 AND state = 'committed' GROUP BY task) readers""") > 1
+
+
+def test_a_client_that_has_rows_is_not_affected_by_losing_every_copy(start_cluster):
+    cluster = start_cluster(workers=4, cores=1)
+    shuffled = f"SELECT n, md5(n::text) FROM generate_series(1, {ROWS}) s(n) ORDER BY random()"
+    client = Reading(cluster, shuffled, {"crossdock.task_bytes": 1 << 20})
+    client.read_some()
+    unfinished = cluster.value("SELECT sum(tasks - committed_tasks) FROM system.stages")
+    assert unfinished > 0, "the whole result was made before the client read any"
+    for worker in cluster.workers:
+        worker.kill(wipe_disk=True)
+    cluster.restore()
+    assert client.read_all().complete and sorted(n for n, _ in client.rows) == list(range(1, ROWS + 1))
+    assert tasks(cluster, "cause = 'recomputation'") == 0
+
+
+def test_a_paused_home_holds_nobody_up_and_drops_its_copies_when_it_wakes(start_cluster):
+    cluster = start_cluster(workers=3, cores=1)
+    job = paused_in_the_first_stage(cluster, JOIN)
+    sleeper, *others = cluster.workers
+    for worker in others:
+        worker.resume()
+    assert job.rows() == ANSWER
+    assert sleeper.nameless_files()
+    sleeper.resume()
+    assert_no_copies_soon(cluster)
+
+
+@pytest.mark.parametrize("damaged", [1, 3], ids=["one worker", "every worker"])
+def test_damaged_copies_are_passed_over_or_recomputed(start_cluster, damaged):
+    cluster = start_cluster(workers=3, cores=1)
+    job = paused_in_the_first_stage(cluster, JOIN)
+    for copy in (copy for worker in cluster.workers[:damaged] for copy in worker.nameless_files()):
+        with open(copy, "r+b") as opened:
+            opened.write(bytes(min(copy.stat().st_size, 3 << 20)))
+    kill_and_resume(cluster, [])
+    assert job.rows() == ANSWER
+    assert any("trying another copy" in worker.log() for worker in cluster.workers)
+    assert bool(tasks(cluster, "cause = 'recomputation'")) == (damaged == 3)
+
+
+def test_half_of_the_workers_drain_at_once_and_no_work_is_lost(start_cluster):
+    cluster = start_cluster(workers=4, cores=1)
+    job = paused_in_the_first_stage(cluster, DEALT)
+    for worker in cluster.workers[:2]:
+        worker.terminate()
+    kill_and_resume(cluster, [])
+    assert [worker.wait() for worker in cluster.workers[:2]] == [0, 0]
+    assert job.rows() == ANSWER
+    assert tasks(cluster, "cause = 'recomputation' OR state = 'lost'") == 0
+
+
+def test_after_a_mass_failure_requests_to_s3_grow_with_the_segments_and_not_with_their_readers(start_cluster, bucket):
+    cluster = start_cluster(workers=3, cores=1, worker_options=["--machine", "one"], **bucket.cluster_options)
+    job = paused_when(cluster, JOIN, "stage = 3")
+    segments = tasks(cluster, "stage < 3 AND state = 'committed'")
+    bucket.requests(reset=True)
+    kill_and_resume(cluster, cluster.workers)
+    cluster.restore()
+    assert job.rows() == ANSWER
+    assert cluster.value("SELECT tasks FROM system.stages WHERE stage = 3") > 20
+    reads = sum(count for (method, _), count in bucket.requests().items() if method == "GET")
+    assert segments <= reads < 3 * segments + 100
