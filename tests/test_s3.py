@@ -1,7 +1,13 @@
 """A cluster on someone else's S3 service, which is distant, throttles, fails, and charges for each request."""
+import json
+import os
+import shutil
+import subprocess
+import sys
 import time
 
-from harness import Reference, Running, harrowgate_query, wait_until
+from harness import ROOT, Reference, Running, harrowgate_query, require, wait_until
+from harness.cluster import PROFILE
 
 MAIN_JOB = harrowgate_query("reconciliation")
 LARGE_WRITE = "CREATE TABLE digests AS SELECT md5(n::text) AS digest FROM generate_series(1, 3000000) t(n)"
@@ -83,3 +89,13 @@ def test_an_idle_cluster_sends_almost_no_requests(start_cluster, bucket):
 
     wait_until(lambda: requests_in_five_seconds() == 0, "five seconds without a request")
     assert cluster.query("SELECT n FROM t") == [(1,)]
+
+
+def test_the_main_job_is_exact_over_capped_links_while_s3_fails_and_throttles_and_a_worker_dies(large_harrowgate):
+    require(shutil.which("tc") and subprocess.run(["unshare", "--map-root-user", "--net", "true"]).returncode == 0,
+            "iproute2, and leave to make namespaces")
+    options = "--runs 1 --workers 4 --cores 1 --memory-mib 512 --store-gbit 0.4 --worker-gbit 0.1 --fail 0.15 --reads-per-s 25"
+    done = subprocess.run([sys.executable, ROOT / "benchmarks/network.py", large_harrowgate, *options.split()],
+                          env={"CROSSDOCK_PROFILE": PROFILE} | os.environ, stdout=subprocess.PIPE, text=True, check=True)
+    figures = json.loads(done.stdout.splitlines()[-1])["killed"]
+    assert figures["kills"] and figures["s3_failed"] and figures["s3_throttled"], figures

@@ -135,18 +135,20 @@ class Node:
 
 
 class Cluster:
-    """Stores, a coordinator and workers. `store_urls` names S3 services to use instead of our stores."""
+    """Stores, a coordinator and workers. `store_urls` names S3 services to use instead of our stores.
+    With a `network`, each node is on a host of its own there."""
 
     def __init__(self, folder, workers=2, cores=2, memory_mib=512, stores=1, store_urls=None,
-                 coordinator_options=(), worker_options=(), environment=None):
+                 coordinator_options=(), worker_options=(), environment=None, network=None):
         self.dir, self.nodes, self.workers = Path(folder), [], []
         self.cores, self.memory_mib, self.worker_options = cores, memory_mib, worker_options
         self.secret, self.password = secrets.token_hex(24), secrets.token_hex(12)
         self.environment = (base_environment() | (environment or {})
                             | {"CROSSDOCK_SECRET": self.secret, "CROSSDOCK_PASSWORD": self.password})
-        self._network = f"127.{128 + secrets.randbelow(127)}.{secrets.randbelow(256)}"
+        self._hosts = network
+        self._network = network.subnet if network else f"127.{128 + secrets.randbelow(127)}.{secrets.randbelow(256)}"
         self.host = f"{self._network}.1"
-        ports = free_ports(self.host, 5)
+        ports = free_ports("" if network else self.host, 5)
         self.postgres_port, self.http_port, self.flight_port, self.worker_port, self.store_port = ports
         self.http_url = f"http://{self.host}:{self.http_port}"
         self.store_urls = store_urls or [f"http://{self._network}.{n + 2}:{self.store_port}" for n in range(stores)]
@@ -163,6 +165,8 @@ class Cluster:
         name = f"{role}{sum(node.role == role for node in self.nodes)}"
         host = f"{self._network}.{len(self.nodes) + 1}"
         self.nodes.append(Node(name, role, host, self.dir, options, self.environment))
+        if self._hosts:
+            self.nodes[-1].launcher = self._hosts.add_host(name, host)
         return self.nodes[-1]
 
     def add_worker(self, coordinator=None):

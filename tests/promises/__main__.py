@@ -7,11 +7,13 @@ import threading
 import time
 from pathlib import Path
 
+from harness.network import enter_namespaces
+
 from . import faults
 from .clients import Client, Crowd
 from .judge import DELETE_S, History, breaches, leftovers, tally
 from .record import Recorder, read_record
-from .testbed import Testbed, enter_namespaces
+from .testbed import Testbed
 from .watch import look, watch
 
 

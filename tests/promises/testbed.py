@@ -2,10 +2,8 @@
 
 It lives in namespaces of its own, so nothing of it is seen outside, or outlasts the run.
 """
-import os
 import secrets
 import subprocess
-import sys
 from contextlib import contextmanager
 from itertools import count
 from pathlib import Path
@@ -15,13 +13,6 @@ from harness.cluster import base_environment
 
 # Workers know the coordinator by this name, and so follow it when it moves.
 COORDINATOR_NAME = "coordinator.test"
-
-
-def enter_namespaces():
-    """Starts this program again as the first process of a private world."""
-    if os.getpid() != 1:
-        as_root = [] if os.geteuid() == 0 else ["--map-root-user"]
-        os.execvp("unshare", ["unshare", *as_root, "--net", "--mount-proc", "--pid", "--kill-child", *sys.orig_argv])
 
 
 def shell(script, node=None):
