@@ -102,3 +102,18 @@ def test_the_tasks_on_a_worker_share_a_broadcast_hash_table(start_cluster):
         operators = operators_of(connection, sql)
     build_side = max((each for each in operators if each["description"].startswith("Stage")), key=lambda each: each["tasks"])
     assert build_side["tasks"] >= 4 and 300_000 <= build_side["rows"] < 300_000 * build_side["tasks"]
+
+
+@pytest.mark.parametrize("sql, is_semi", [
+    ("SELECT count(DISTINCT a.id) FROM large_groups a JOIN large_groups b ON a.number = b.number AND a.kind <> b.kind", True),
+    ("SELECT count(a.id) FROM large_groups a JOIN large_groups b ON a.number = b.number AND a.kind <> b.kind", False),
+])
+def test_a_join_whose_duplicates_do_not_matter_is_a_semi_join(cluster, large, sql, is_semi):
+    assert ("Semi join" in plan_of(cluster, sql)) == is_semi
+    check_answer(large, sql, cluster.query(sql))
+
+
+def test_a_key_that_follows_from_another_is_computed_after_grouping(cluster, large):
+    sql = "SELECT 'all', kind, upper(kind), sum(number), count(*), sum(id * 10000000000) FROM large_groups GROUP BY 1, 2, 3"
+    assert "ggregate by kind:" in plan_of(cluster, sql)
+    check_answer(large, sql, cluster.query(sql))

@@ -9,7 +9,7 @@ use arrow::datatypes::Int64Type;
 use crossdock_protocol::Result;
 
 use super::words::Words;
-use super::{Function, for_each_row, wanted_rows};
+use super::{Function, few_groups, for_each_row, wanted_rows};
 
 /// Counts the rows in which no argument is null.
 pub(super) struct Count {
@@ -31,6 +31,10 @@ impl Function for Count {
         let wanted = wanted_rows(&inputs[..self.arguments], filter);
         if words.has_one_group() && !groups.is_empty() {
             *words.first(0) += wanted.map_or(groups.len(), |wanted| wanted.count_set_bits()) as i64;
+        } else if wanted.is_none()
+            && let Some(counts) = few_groups::totals(groups.iter().map(|_| 1), groups, words.group_count())
+        {
+            counts.for_each(|(group, count)| *words.first(group) += count);
         } else {
             for_each_row(groups, wanted.as_ref(), |_, group| *words.first(group) += 1);
         }

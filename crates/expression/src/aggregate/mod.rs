@@ -8,6 +8,7 @@ mod bulk_sum;
 mod collected;
 mod count;
 mod exact_sum;
+mod few_groups;
 mod finish;
 mod fold;
 mod moments;

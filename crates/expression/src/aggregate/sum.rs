@@ -18,7 +18,7 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use super::count::Count;
 use super::words::Words;
-use super::{Function, capacity_bytes, for_each_row, moments, wanted_rows};
+use super::{Function, capacity_bytes, few_groups, for_each_row, moments, wanted_rows};
 use crate::kernels::decimal::{Shape, scaled_quotient};
 use crate::kernels::out_of_range;
 use crate::kernels::temporal::{INTERVAL, interval_of_parts, scale_interval};
@@ -102,6 +102,12 @@ impl Sum {
             return values
                 .chunks(1 << 20)
                 .for_each(|values| self.add_one(words.first(0), 0, total_of_words(values)));
+        }
+        if wanted.is_none()
+            && let Some(totals) =
+                few_groups::totals(values.iter().map(|&value| value.into()), groups, words.group_count())
+        {
+            return totals.for_each(|(group, total)| self.add_one(words.first(group), group, total.into()));
         }
         for_each_row(groups, wanted, |row, group| {
             self.add_one(words.first(group), group, values[row].into())

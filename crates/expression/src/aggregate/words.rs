@@ -88,6 +88,10 @@ impl Words<'_> {
         Words { words: self.words.get_mut(first_word..).unwrap_or_default(), stride: self.stride }
     }
 
+    pub fn group_count(&self) -> usize {
+        self.words.len().div_ceil(self.stride.max(1))
+    }
+
     pub fn has_one_group(&self) -> bool {
         self.words.len() <= self.stride
     }

@@ -2,7 +2,9 @@
 
 mod alternatives;
 mod decorrelate;
+mod dependent_keys;
 mod distinct;
+mod duplicates;
 mod estimate;
 mod existence;
 mod filters;
@@ -33,6 +35,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     filters::push_down(tree);
     crossdock_expression::check_for_stop()?;
     each_output(tree, existence::keep_deciding_rows);
+    each_output(tree, dependent_keys::compute_after_grouping);
     large_partitions::group_whole_partitions(tree);
     ordered_sets::find_deciding_rows(tree);
     each_output(tree, distinct::count_first_appearances);
@@ -40,6 +43,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     large_partitions::cut_into_ranges(tree);
     prune::prune(tree, Definitions::Final);
     each_output(tree, |node, _| first_rows::limit_inputs(node));
+    duplicates::make_semi_joins(tree);
     join_order::order_joins(tree);
     if alternatives::split_joins(tree) {
         prune::prune(tree, Definitions::Final);
