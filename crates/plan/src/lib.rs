@@ -8,6 +8,7 @@
 //! `Decimal128`, timestamps and times microseconds, and dates `Date32`. There are no dictionaries.
 
 mod batches;
+pub mod cardinality;
 mod display;
 mod expression;
 mod inequality;

@@ -1,9 +1,15 @@
 //! The tree of operators.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use arrow::datatypes::{DataType, SchemaRef};
 use serde::{Deserialize, Serialize};
 
-use crate::{AggregateCall, Expression, Join, Rows, Scan, SortKey, WindowCall, WriteTarget, schema_of};
+use crate::cardinality::TableEstimate;
+use crate::{
+    AggregateCall, Expression, Join, Rows, Scan, SortKey, TableRef, WindowCall, WriteTarget, schema_of,
+};
 
 /// A whole query, as if for one machine.
 #[derive(Clone, Debug, PartialEq)]
@@ -12,6 +18,8 @@ pub struct Query {
     /// refer to those before it.
     pub shared: Vec<Relation>,
     pub root: Relation,
+    /// For the tables whose statistics are known.
+    pub estimates: Arc<HashMap<TableRef, TableEstimate>>,
 }
 
 /// An index into [`Query::shared`].
@@ -229,6 +237,11 @@ impl Aggregate {
 }
 
 impl Query {
+    /// With nothing shared, and no statistics.
+    pub fn of(root: Relation) -> Self {
+        Self { shared: Vec::new(), root, estimates: Arc::default() }
+    }
+
     pub fn nodes(&self) -> impl Iterator<Item = &Relation> {
         self.shared.iter().chain([&self.root]).flat_map(Relation::nodes)
     }

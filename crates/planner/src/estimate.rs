@@ -1,20 +1,20 @@
-//! Guesses at sizes. They only decide which stage runs first and how finely it is partitioned:
-//! whatever would be costly to get wrong waits for a finished stage's real size.
+//! Applies the cardinality estimator to what is left of a plan, starting from the tables' statistics
+//! and from the real sizes of finished stages. Its guesses only decide which stage runs first and how
+//! finely it is partitioned: whatever would be costly to get wrong waits for a real size.
 
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{
-    AggregatePhase, BinaryOperator, Expression, ExpressionKind, Join, JoinKind, Relation, UnaryOperator,
-};
+use crossdock_plan::cardinality::{ColumnEstimate, ColumnEstimates, KeySide, joined_rows, pairs_per_match};
+use crossdock_plan::{Aggregate, AggregatePhase, Expression, Join, JoinKey, JoinKind, Relation, Scan};
 
 use crate::StageGraph;
 use crate::leaf::Leaf;
 
-/// For each row of a band join's larger side, before its conditions halve them.
+/// For each row of a band join's larger side, before its conditions thin them.
 const MATCHES_IN_A_BAND: f64 = 16.0;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Estimate {
     pub rows: f64,
     /// The share of the underlying tables' rows that filters have kept. Joining to this relation
@@ -22,6 +22,7 @@ pub(crate) struct Estimate {
     pub kept: f64,
     /// Real bytes over those that the types suggest, where a finished stage has shown them.
     pub bulk: f64,
+    columns: ColumnEstimates,
 }
 
 impl StageGraph {
@@ -75,105 +76,167 @@ impl StageGraph {
     fn visit_estimates(
         &self,
         relation: &Relation,
-        visit: &mut dyn FnMut(&Relation, Estimate, &[Estimate]),
+        visit: &mut dyn FnMut(&Relation, &Estimate, &[Estimate]),
     ) -> Estimate {
         let inputs: Vec<_> =
             relation.inputs().into_iter().map(|input| self.visit_estimates(input, visit)).collect();
         let size = self.estimate_node(relation, &inputs);
-        visit(relation, size, &inputs);
+        visit(relation, &size, &inputs);
         size
     }
 
     fn estimate_node(&self, relation: &Relation, inputs: &[Estimate]) -> Estimate {
+        let input = || inputs[0].clone();
         match relation {
-            Relation::Scan(scan) => scan.filter.iter().fold(self.leaf_size(scan.source), Estimate::filtered),
+            Relation::Scan(scan) => self.estimate_scan(scan),
             Relation::Exchange { source, .. } => self.leaf_size(*source),
-            Relation::Shared { id, .. } => self.shared_sizes[id.0],
+            Relation::Shared { id, .. } => self.shared_sizes[id.0].clone(),
             Relation::Values(rows) => Estimate::of(rows.0.num_rows() as u64),
             Relation::Series { count, .. } => Estimate::of(*count),
-            Relation::Filter { predicate, .. } => inputs[0].filtered(predicate),
-            Relation::Expand { projections, .. } => inputs[0].times(projections.len() as f64),
-            Relation::Join(join) => Estimate {
-                bulk: inputs[0].bulk.max(inputs[1].bulk),
-                ..Estimate::joined(join, inputs[0], inputs[1])
-            },
-            Relation::Aggregate(aggregate)
-                if aggregate.phase == AggregatePhase::Final && !aggregate.keys.is_empty() =>
-            {
-                inputs[0].times(0.5)
-            }
-            Relation::Aggregate(aggregate) => inputs[0].grouped(aggregate.keys.len()),
+            Relation::Filter { predicate, .. } => input().filtered(predicate),
+            Relation::Project { columns, .. } => input().projected(columns),
+            Relation::Expand { projections, .. } => Estimate::union(
+                &projections.iter().map(|columns| input().projected(columns)).collect::<Vec<_>>(),
+                projections[0].len(),
+            ),
+            Relation::Join(join) => Estimate::joined(join, &inputs[0], &inputs[1]),
+            Relation::Aggregate(aggregate) => self.estimate_aggregate(aggregate, input()),
             Relation::Sort { limit: Some(rows), .. } | Relation::Limit { fetch: Some(rows), .. } => {
-                inputs[0].at_most(*rows)
+                input().at_most(*rows as f64)
             }
-            _ => inputs.iter().copied().reduce(Estimate::plus).unwrap_or(Estimate::of(1)),
+            Relation::Union(_) | Relation::Recursion(_) => Estimate::union(inputs, relation.types().len()),
+            _ => inputs.first().cloned().unwrap_or(Estimate::of(1)),
         }
+    }
+
+    /// The filter has already ruled out some files, so it is applied to the whole table.
+    fn estimate_scan(&self, scan: &Scan) -> Estimate {
+        let read = self.leaf_size(scan.source);
+        let table = self.table_estimates.get(&scan.table);
+        let whole = Estimate {
+            rows: table.map_or(read.rows, |table| table.rows.max(read.rows)),
+            columns: scan.columns.iter().map(|column| table?.columns.get(&column.name).copied()).collect(),
+            ..Estimate::of(0)
+        };
+        let passed = scan.filter.iter().fold(whole, Estimate::filtered).at_most(read.rows);
+        Estimate { columns: scan.output.iter().map(|&column| passed.columns.get(column)).collect(), ..passed }
+    }
+
+    /// In a partial phase, each task may emit every group.
+    fn estimate_aggregate(&self, aggregate: &Aggregate, input: Estimate) -> Estimate {
+        let is_partial = matches!(aggregate.phase, AggregatePhase::Partial { .. });
+        let tasks = if is_partial { self.shape.tasks_for(input.bytes(&aggregate.input.types())) } else { 1 };
+        let input_rows = input.rows.max(1.0);
+        let groups = input.grouped(&aggregate.keys);
+        Estimate { rows: (groups.rows * tasks as f64).min(input_rows), ..groups }
     }
 }
 
 impl Estimate {
     pub fn of(rows: u64) -> Self {
-        Self { rows: rows as f64, kept: 1.0, bulk: 1.0 }
+        Self { rows: rows as f64, kept: 1.0, bulk: 1.0, columns: ColumnEstimates::default() }
     }
 
     pub fn bytes(&self, types: &[DataType]) -> u64 {
         (self.rows * self.bulk * row_bytes(types) as f64) as u64
     }
 
-    pub fn corrected(self, rows: u64, decoded_bytes: u64, types: &[DataType]) -> Self {
-        let kept = (self.kept * rows as f64 / self.rows.max(1.0)).min(1.0);
-        Self { rows: rows as f64, kept, bulk: decoded_bytes as f64 / (rows.max(1) * row_bytes(types)) as f64 }
+    pub fn corrected(&self, rows: u64, decoded_bytes: u64, types: &[DataType]) -> Self {
+        Self {
+            rows: rows as f64,
+            kept: (self.kept * rows as f64 / self.rows.max(f64::MIN_POSITIVE)).min(1.0),
+            bulk: decoded_bytes as f64 / (rows.max(1) * row_bytes(types)) as f64,
+            columns: self.columns.clone(),
+        }
     }
 
-    fn filtered(self, predicate: &Expression) -> Self {
-        self.keeping(selectivity(predicate))
+    pub fn grouped(mut self, keys: &[usize]) -> Self {
+        if keys.is_empty() {
+            return Self::of(1);
+        }
+        let rows = self.columns.aggregate(keys.iter().copied(), self.rows);
+        Self { rows, columns: keys.iter().map(|&key| self.columns.get(key)).collect(), ..self }
+    }
+
+    fn filtered(mut self, predicate: &Expression) -> Self {
+        let rows = self.rows.max(1.0);
+        let share = predicate
+            .conjuncts()
+            .into_iter()
+            .map(|condition| self.columns.restrict(condition, rows))
+            .product();
+        self.keeping(share)
+    }
+
+    fn projected(self, columns: &[Expression]) -> Self {
+        Self {
+            columns: columns.iter().map(|value| Some(self.columns.of(value, self.rows.max(1.0)))).collect(),
+            ..self
+        }
     }
 
     fn keeping(self, share: f64) -> Self {
         Self { rows: self.rows * share, kept: self.kept * share, ..self }
     }
 
-    fn times(self, factor: f64) -> Self {
-        Self { rows: self.rows * factor, ..self }
+    fn at_most(self, rows: f64) -> Self {
+        if self.rows <= rows {
+            return self;
+        }
+        let share = rows / self.rows;
+        self.keeping(share)
     }
 
-    fn at_most(self, rows: u64) -> Self {
-        self.keeping((rows as f64 / self.rows.max(1.0)).min(1.0))
-    }
-
-    pub fn grouped(self, keys: usize) -> Self {
-        if keys == 0 { Self::of(1) } else { self.times(0.25) }
-    }
-
-    fn plus(self, other: Self) -> Self {
+    fn union(inputs: &[Self], width: usize) -> Self {
+        let rows = inputs.iter().map(|input| input.rows).sum();
+        let column = |column| {
+            Some(ColumnEstimate::of_union(inputs.iter().map(|input| input.columns.get(column)), rows))
+        };
         Self {
-            rows: self.rows + other.rows,
-            kept: self.kept.max(other.kept),
-            bulk: self.bulk.max(other.bulk),
+            rows,
+            kept: inputs.iter().map(|input| input.kept).fold(0.0, f64::max),
+            bulk: inputs.iter().map(|input| input.bulk).fold(0.0, f64::max),
+            columns: (0..width).map(column).collect(),
         }
     }
 
-    /// Takes the side with the smaller table under it to hold the unique key, as most joins do.
-    fn joined(join: &Join, left: Self, right: Self) -> Self {
-        let unfiltered = |side: Self| side.rows / side.kept.max(1e-9);
-        let matches = match () {
-            _ if join.keys.is_empty() && join.is_band() => {
-                left.times(right.rows.min(MATCHES_IN_A_BAND * (right.rows / left.rows.max(1.0)).max(1.0)))
-            }
-            _ if join.keys.is_empty() => left.times(right.rows),
-            _ if unfiltered(left) >= unfiltered(right) => left.keeping(right.kept),
-            _ => right.keeping(left.kept),
-        };
-        let matches = join.residual.as_ref().map_or(matches, |residual| matches.filtered(residual));
-        let at_least = |side: Self| if side.rows > matches.rows { side } else { matches };
-        match join.kind {
-            JoinKind::Inner => matches,
-            JoinKind::Left => at_least(left),
-            JoinKind::Right => at_least(right),
-            JoinKind::Full => at_least(left.plus(right)),
-            JoinKind::Semi => left.at_most(matches.rows as u64),
-            JoinKind::Anti => left.keeping(0.5),
-            JoinKind::Mark | JoinKind::Single => left,
+    /// A column of which nothing is known is taken to be a key of the table that it comes from.
+    fn column(&self, column: usize) -> ColumnEstimate {
+        self.columns.get(column).unwrap_or(ColumnEstimate::unknown(self.unfiltered_rows()))
+    }
+
+    fn unfiltered_rows(&self) -> f64 {
+        (self.rows / self.kept.max(1e-12)).max(1.0)
+    }
+
+    fn joined(join: &Join, left: &Self, right: &Self) -> Self {
+        let left_width = join.left.types().len();
+        let left_columns = (0..left_width).map(|column| Some(left.column(column)));
+        let right_columns = (0..join.right.types().len()).map(|column| Some(right.column(column)));
+        let both: ColumnEstimates = left_columns.chain(right_columns).collect();
+
+        let side = |side: &Self, column| KeySide { column: side.column(column), rows: side.rows.max(1.0) };
+        let sides = |key: &JoinKey| (side(left, key.left), side(right, key.right));
+        let mut matches = left.rows * right.rows / pairs_per_match(join.keys.iter().map(sides));
+        if join.keys.is_empty() && join.is_band() {
+            matches = matches.min(MATCHES_IN_A_BAND * left.rows.max(right.rows));
+        }
+        matches *= join.residual.as_ref().map_or(1.0, |residual| both.share(residual, left.rows.max(1.0)));
+        let rows = joined_rows(join.kind, left.rows, right.rows, matches);
+
+        let has_pairs =
+            !matches!(join.kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark | JoinKind::Single);
+        let larger = if has_pairs && right.unfiltered_rows() > left.unfiltered_rows() { right } else { left };
+        let is_mark = |column: usize| join.kind == JoinKind::Mark && column == left_width;
+        Self {
+            rows,
+            kept: (rows / larger.unfiltered_rows()).min(1.0),
+            bulk: left.bulk.max(right.bulk),
+            columns: join
+                .output
+                .iter()
+                .map(|&column| both.get(column).filter(|_| !is_mark(column)))
+                .collect(),
         }
     }
 }
@@ -185,20 +248,4 @@ pub(crate) fn row_bytes(types: &[DataType]) -> u64 {
         other => other.primitive_width().unwrap_or(64) as u64,
     };
     types.iter().map(value_bytes).sum::<u64>().max(1)
-}
-
-fn selectivity(predicate: &Expression) -> f64 {
-    let operands = predicate.operands.iter().map(selectivity);
-    match predicate.kind {
-        ExpressionKind::Binary(BinaryOperator::And) => operands.product(),
-        ExpressionKind::Binary(BinaryOperator::Or) => operands.sum::<f64>().min(1.0),
-        ExpressionKind::Unary(UnaryOperator::Not) => 1.0 - operands.product::<f64>().min(0.9),
-        ExpressionKind::Binary(BinaryOperator::Equal | BinaryOperator::IsNotDistinctFrom)
-        | ExpressionKind::Unary(UnaryOperator::IsNull)
-        | ExpressionKind::Like { .. } => 0.1,
-        ExpressionKind::InList => (0.05 * predicate.operands.len() as f64).min(0.5),
-        ExpressionKind::Binary(BinaryOperator::NotEqual | BinaryOperator::IsDistinctFrom) => 0.9,
-        ExpressionKind::Unary(UnaryOperator::IsNotNull) => 1.0,
-        _ => 0.5,
-    }
 }

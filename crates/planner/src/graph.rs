@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use crossdock_plan::{FileSplit, Partitioning, Query, Relation, SharedId, SourceId};
+use crossdock_plan::cardinality::TableEstimate;
+use crossdock_plan::{FileSplit, Partitioning, Query, Relation, SharedId, SourceId, TableRef};
 use crossdock_protocol::{ErrorKind, Manifest, QueryId, Result, StageId, WorkerId};
 
 use crate::division::divide;
@@ -34,6 +35,7 @@ pub struct StageGraph {
     finished: BTreeMap<StageId, Arc<StageOutput>>,
     /// Exchanges whose keys already filter the other side of their join.
     pub(crate) reducers: BTreeSet<SourceId>,
+    pub(crate) table_estimates: Arc<HashMap<TableRef, TableEstimate>>,
     pub(crate) shared_sizes: Vec<Estimate>,
     newly_started: Vec<Arc<Stage>>,
     has_client: bool,
@@ -72,6 +74,7 @@ impl StageGraph {
             finished: BTreeMap::new(),
             newly_started: Vec::new(),
             reducers: BTreeSet::new(),
+            table_estimates: query.estimates,
             shared_sizes: Vec::new(),
             has_client: true,
             stage_count: 0,
@@ -245,12 +248,12 @@ impl StageGraph {
         match self.leaves.get(&source) {
             Some(Leaf::Files { rows, .. }) => Estimate::of(*rows),
             Some(Leaf::Series(series)) => Estimate::of(series.count),
-            Some(Leaf::Output(output)) => output.size,
+            Some(Leaf::Output(output)) => output.size.clone(),
             None => self
                 .producers
                 .get(&source)
                 .and_then(|stage| self.running.get(stage))
-                .map_or(Estimate::of(0), |stage| stage.size),
+                .map_or(Estimate::of(0), |stage| stage.size.clone()),
         }
     }
 
@@ -309,7 +312,7 @@ fn empty_output(stage: &Stage, decoded_bytes: u64) -> StageOutput {
         partitioning: stage.output.clone(),
         ordered: stage.ordered,
         manifests: Vec::new(),
-        size: stage.size,
+        size: stage.size.clone(),
         decoded_bytes,
         partition_bytes: Vec::new(),
         homes: Arc::new([]),

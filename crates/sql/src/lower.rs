@@ -1,11 +1,15 @@
 //! From the optimised tree to a [`Query`]: columns get positions, and each operator emits only
 //! those that are needed above it.
 
+use std::collections::HashMap;
+
 use arrow::datatypes::DataType;
 use crossdock_expression::pack_long_list;
+use crossdock_plan::cardinality::TableEstimate;
 use crossdock_plan::{
     Aggregate, AggregateCall, AggregatePhase, Expression, Join, JoinKey, JoinKind, Query, Recursion,
-    Relation, Rows, Scan, SortKey, SourceId, Window, WindowCall, WindowFunction, batch_of, schema_of,
+    Relation, Rows, Scan, SortKey, SourceId, TableRef, Window, WindowCall, WindowFunction, batch_of,
+    schema_of,
 };
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
@@ -15,15 +19,17 @@ use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, So
 pub fn lower(tree: Tree) -> Result<Query> {
     let shared_types =
         tree.shared.iter().map(|shared| tree.columns.types_of(&shared.output.columns)).collect();
-    let mut lowering = Lowering { columns: tree.columns, shared_types, scans: 0 };
+    let mut lowering = Lowering { columns: tree.columns, shared_types, scans: 0, estimates: HashMap::new() };
     let shared = tree.shared.into_iter().map(|shared| lowering.output(shared.output)).try_collect()?;
-    Ok(Query { shared, root: lowering.output(tree.root)? })
+    let root = lowering.output(tree.root)?;
+    Ok(Query { shared, root, estimates: lowering.estimates.into() })
 }
 
 struct Lowering {
     columns: Columns,
     shared_types: Vec<Vec<DataType>>,
     scans: u32,
+    estimates: HashMap<TableRef, TableEstimate>,
 }
 
 /// The column at each position.
@@ -140,6 +146,11 @@ impl Lowering {
         let relation = match source {
             Source::Table(table) => {
                 self.scans += 1;
+                let unknown = || TableEstimate { rows: table.estimated_rows(), columns: HashMap::new() };
+                table.add_estimates(
+                    &positions,
+                    self.estimates.entry(table.name.clone()).or_insert_with(unknown),
+                );
                 Relation::Scan(Scan {
                     source: SourceId(self.scans - 1),
                     table: table.name.clone(),

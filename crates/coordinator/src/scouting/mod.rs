@@ -17,10 +17,12 @@ mod trial;
 mod values;
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use crossdock_catalog::{Table, Top};
-use crossdock_plan::{FileSplit, Query, Relation, Scan, SourceId};
+use crossdock_plan::cardinality::TableEstimate;
+use crossdock_plan::{FileSplit, Query, Relation, Scan, SourceId, TableRef};
 use crossdock_planner::{ClusterShape, StageGraph};
 use crossdock_protocol::{ErrorKind, Result};
 use futures::future::try_join_all;
@@ -64,7 +66,8 @@ pub(crate) async fn plan(
     tables: &Pinned,
     shape: ClusterShape,
 ) -> Result<StageGraph> {
-    let mut scouts = Scouts { driver, tables, shape, files, narrowed: HashMap::new(), stages: 0 };
+    let estimates = query.estimates.clone();
+    let mut scouts = Scouts { estimates, driver, tables, shape, files, narrowed: HashMap::new(), stages: 0 };
     scouts.find_first_rows(&query).await?;
     scouts.materialize_late(&mut query).await?;
     scouts.find_values(&mut query).await?;
@@ -77,6 +80,7 @@ struct Scouts<'a> {
     driver: &'a Driver,
     tables: &'a Pinned,
     shape: ClusterShape,
+    estimates: Arc<HashMap<TableRef, TableEstimate>>,
     files: Files,
     /// Scans with what scouts have found added to their filters. These serve only for pruning.
     narrowed: HashMap<SourceId, Scan>,
@@ -87,7 +91,7 @@ struct Scouts<'a> {
 impl Scouts<'_> {
     /// The plan of `root`. The scans that are not in `files` read all that is left of theirs.
     fn graph(&self, root: Relation, mut files: Files) -> StageGraph {
-        let query = Query { shared: Vec::new(), root };
+        let query = Query { estimates: self.estimates.clone(), ..Query::of(root) };
         for scan in query.scans() {
             files.entry(scan.source).or_insert_with(|| self.files[&scan.source].clone());
         }

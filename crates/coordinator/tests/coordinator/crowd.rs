@@ -44,7 +44,7 @@ async fn every_extent_of_a_wide_exchange_is_given_to_one_task() {
     let mut handle = coordinator.begin("analyst", UserId(1), "a test").unwrap();
     handle.tune(Tuning { task_bytes: Some(8 << 20), ..Tuning::default() });
     let id = handle.id();
-    numbers(handle.run(Query { shared: Vec::new(), root }, Pinned::new())).await.unwrap();
+    numbers(handle.run(Query::of(root), Pinned::new())).await.unwrap();
 
     let (query, seen) = (coordinator.query(id).unwrap(), seen.lock());
     let (mut rows, mut bytes) = (0, 0);

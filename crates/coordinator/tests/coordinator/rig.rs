@@ -58,7 +58,7 @@ impl Rig {
         let id = UserId(if user == "analyst" { 1 } else { 2 });
         let mut handle = self.coordinator.begin(user, id, "a test").unwrap();
         handle.tune(Tuning { task_bytes: Some(8000), ..Tuning::default() });
-        handle.run(Query { shared: Vec::new(), root }, Pinned::new())
+        handle.run(Query::of(root), Pinned::new())
     }
 
     /// With a client that reads all of it.

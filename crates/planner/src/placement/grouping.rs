@@ -24,7 +24,7 @@ impl StageGraph {
         }
         let mut flow = self.cluster(&mut aggregate.input, flow, &aggregate.keys)?;
         flow.held_bytes = flow.held_bytes.saturating_add(
-            self.estimate(&aggregate.input).grouped(aggregate.keys.len()).bytes(&aggregate.types()),
+            self.estimate(&aggregate.input).grouped(&aggregate.keys).bytes(&aggregate.types()),
         );
         Some(Flow { ordered: false, ..flow.with_columns(aggregate.keys.iter().copied().map(Some)) })
     }

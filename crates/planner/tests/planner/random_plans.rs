@@ -35,7 +35,7 @@ fn check(seed: u64) -> Vec<&'static str> {
     let (root, ordered) = (generator.relation(4), generator.rng.random());
     let root = if ordered { sort(root, generator.total_order(), None) } else { root };
     let Generator { mut rng, tables, shared } = generator;
-    let query = Query { shared, root };
+    let query = Query { shared, ..Query::of(root) };
     let shape =
         tiny_shape(*[1, 3, 16].choose(&mut rng).unwrap(), *[0, 2000, 1 << 30].choose(&mut rng).unwrap());
 
@@ -79,8 +79,10 @@ impl Generator {
             }
             _ => input,
         };
-        let rows =
-            self.tables.in_one_task(&Query { shared: self.shared.clone(), root: relation.clone() }).len();
+        let rows = self
+            .tables
+            .in_one_task(&Query { shared: self.shared.clone(), ..Query::of(relation.clone()) })
+            .len();
         if rows > MAX_ROWS { sort(relation, self.total_order(), Some(300)) } else { relation }
     }
 

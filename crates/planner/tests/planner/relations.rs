@@ -54,5 +54,5 @@ pub fn sort(input: Relation, keys: Vec<SortKey>, limit: Option<u64>) -> Relation
 }
 
 pub fn query(root: Relation) -> Query {
-    Query { shared: Vec::new(), root }
+    Query::of(root)
 }

@@ -106,7 +106,7 @@ impl Session {
             let columns = self.whole_row(table, given, &query.root.types(), &mut defaults).await?;
             let append = self.catalog.begin_append(name).await?;
             let rows = Relation::Project { columns, input: Box::new(query.root) };
-            Ok((Query { root: writing(rows, append.target()?, Vec::new()), shared: query.shared }, append))
+            Ok((Query { root: writing(rows, append.target()?, Vec::new()), ..query }, append))
         });
         let (query, append) = prepare.await?;
         run_write(handle, query, pinned, append).await

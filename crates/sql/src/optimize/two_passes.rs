@@ -94,7 +94,7 @@ impl Rewriter<'_> {
                 value.data_type,
                 DataType::Float32 | DataType::Float64 | DataType::Decimal128(_, 0..)
             );
-        let origin = match self.estimator.spread(value, rows).range {
+        let origin = match self.estimator.columns.of(value, rows).range {
             Some((least, greatest)) if (is_time || is_number) && least <= greatest => {
                 0.0_f64.clamp(least, greatest)
             }

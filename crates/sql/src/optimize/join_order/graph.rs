@@ -1,12 +1,13 @@
 //! The inputs of a region of joins, and the conditions between them.
 
 use arrow::datatypes::DataType;
+use crossdock_plan::cardinality::KeySide;
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind};
 use itertools::Itertools;
 
 use super::search::{Plan, Shape};
 use super::smaller_side;
-use crate::optimize::estimate::{Estimator, KeySide};
+use crate::optimize::estimate::Estimator;
 use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, Source, scalar};
 
 /// A set of inputs, one bit for each.
@@ -118,7 +119,8 @@ impl Graph {
                         graph.inputs.iter().position(|input| input.attachment.is_none()).unwrap_or(0);
                     let inputs =
                         Some(graph.read_by(&test)).filter(|&inputs| inputs != 0).unwrap_or(1 << anchor);
-                    let share = estimator.share(&test, graph.inputs[inputs.trailing_zeros() as usize].rows);
+                    let share =
+                        estimator.columns.share(&test, graph.inputs[inputs.trailing_zeros() as usize].rows);
                     graph.conditions.push(Condition { test, inputs, share });
                 }
             }
@@ -142,7 +144,7 @@ impl Graph {
             Some(Member {
                 input,
                 value: value.clone(),
-                side: KeySide { spread: estimator.spread(value, rows), rows },
+                side: KeySide { column: estimator.columns.of(value, rows), rows },
             })
         };
         let members: Vec<_> = test.operands.iter().map(member).collect::<Option<_>>()?;

@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use crossdock_plan::JoinKind;
+use crossdock_plan::cardinality::{joined_rows, pairs_per_match};
 
 use super::graph::{Attachment, Graph, Input, Inputs, contains};
-use crate::optimize::estimate::{Estimator, joined_rows, pairs_per_match};
+use crate::optimize::estimate::Estimator;
 use crate::tree::Scalar;
 
 /// About how many sets are kept in all, over every size.

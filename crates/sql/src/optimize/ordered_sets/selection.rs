@@ -47,7 +47,7 @@ pub(super) fn select(node: &mut Node, rewriter: &mut Rewriter) -> Option<Node> {
         return None;
     }
     for branch in &mut branches {
-        let values = groups * rewriter.estimator.spread(&branch.value, rows).domain;
+        let values = groups * rewriter.estimator.columns.of(&branch.value, rows).domain;
         if values * ROWS_FOR_EACH_VALUE > rows {
             branch.bucket = rewriter.bucket(&branch.value, rows / groups);
         }
