@@ -38,7 +38,8 @@ def paused_when(cluster, sql, condition):
 def paused_in_the_first_stage(cluster, sql):
     """Every worker has committed some output."""
     return paused_when(cluster, sql, f"""(SELECT count(DISTINCT worker_id) FROM system.tasks
-                                          WHERE state = 'committed') >= {len(cluster.workers)}""")
+                                          WHERE state = 'committed' AND query_id IN (
+                                            SELECT query_id FROM system.queries WHERE state = 'running')) >= {len(cluster.workers)}""")
 
 
 def kill_and_resume(cluster, victims):

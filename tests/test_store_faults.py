@@ -124,7 +124,7 @@ def test_damaged_spool_data_is_recomputed_and_never_gives_fewer_rows(start_clust
     recomputed = cluster.query("SELECT DISTINCT task FROM system.tasks WHERE stage = 1 AND cause = 'recomputation'")
     assert recomputed == [(int(file.name.split(".")[0]),)]
     wait_until(lambda: not cluster.spool_files(), "an empty spool")
-    assert cluster.query(SHUFFLE) == ANSWER
+    assert Running(cluster, SHUFFLE, SMALL_TASKS).rows() == ANSWER
 
 
 @pytest.fixture
