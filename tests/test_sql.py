@@ -104,7 +104,7 @@ def test_where_duckdb_differs_the_answer_is_postgresqls(engines, sql, expected):
 
 
 @pytest.mark.parametrize("sql, named", [
-    ("SELECT json_agg(a ORDER BY a) FROM k", "json_agg"),
+    ("SELECT jsonb_path_exists('1', name) FROM k", "jsonb_path_exists"),
     ("SELECT daterange(day, day) FROM t", "daterange"),
     ("SELECT string_agg(name::BYTEA, '') FROM k", "string_agg(bytea"),
     ("SELECT name ~ 'o(?=t)' FROM k", "lookahead"),
@@ -128,7 +128,6 @@ def test_where_duckdb_differs_the_answer_is_postgresqls(engines, sql, expected):
     ("SELECT (f / 0.5 + 'Infinity')::NUMERIC FROM t", "inf"),
     ("SELECT name::BYTEA LIKE 'r%' FROM k", "bytea"),
     ("SELECT (k.*, 1) FROM k", "k.*"),
-    ("SELECT (array_agg(k))[1].name FROM k", "name"),
     ("SELECT parent(k) FROM k", "parent"),
     ("SELECT ctid FROM k", "ctid"),
     ("SELECT (ROW(1, 2)).*", ".*"),

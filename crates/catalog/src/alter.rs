@@ -46,6 +46,7 @@ pub enum ColumnChange {
 impl TableChange {
     pub(crate) fn apply(&self, metadata: TableMetadata) -> Result<TableMetadata> {
         let mut fields = metadata.current_schema().as_struct().fields().to_vec();
+        let mut properties = HashMap::new();
         match self {
             Self::AddColumn(column) if column.not_null => {
                 let message = "an added column is null in older rows, so it cannot be NOT NULL";
@@ -53,6 +54,7 @@ impl TableChange {
             }
             Self::AddColumn(column) => {
                 let mut last_id = metadata.last_column_id() + 1;
+                properties.extend(column.type_property(last_id));
                 fields.push(column.to_field(last_id, &mut last_id)?);
             }
             Self::Column { name, change } => change.apply(name, &mut fields, &metadata)?,
@@ -74,7 +76,8 @@ impl TableChange {
             }
         }
         let known = name_mapping(&metadata)?;
-        let changed = built(changing(metadata, None)?.add_current_schema(schema_of(fields)?))?;
+        let builder = changing(metadata, None)?.add_current_schema(schema_of(fields)?);
+        let changed = built(builder.and_then(|builder| builder.set_properties(properties)))?;
         if known.is_some() { with_name_mapping(changed, known) } else { Ok(changed) }
     }
 }

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{Literal, PartitionKey, TableColumn, Transform};
+use crossdock_plan::{Extension, Literal, PartitionKey, TableColumn, Transform};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use iceberg::spec::{
-    FormatVersion, MappedField, NameMapping, NestedField, NestedFieldRef, Operation, PartitionSpec, Schema,
-    Snapshot, SortOrder, Summary, TableMetadata, TableMetadataBuilder, Transform as IcebergTransform, Type,
-    UnboundPartitionSpec,
+    FormatVersion, MappedField, NameMapping, NestedField, NestedFieldRef, Operation, PartitionSpec,
+    PrimitiveType, Schema, Snapshot, SortOrder, Summary, TableMetadata, TableMetadataBuilder,
+    Transform as IcebergTransform, Type, UnboundPartitionSpec,
 };
 
 use crate::KEEP_VERSIONS;
@@ -39,9 +39,32 @@ pub struct NewColumn {
 impl NewColumn {
     /// Fields inside it get ids after `last_id`.
     pub(crate) fn to_field(&self, id: i32, last_id: &mut i32) -> Result<NestedFieldRef> {
-        let stored = to_iceberg(&self.data_type, last_id);
+        let stored = match Extension::of(&self.data_type) {
+            Some(Extension::Uuid) => Ok(Type::Primitive(PrimitiveType::Uuid)),
+            Some(json) => to_iceberg(&json.storage(), last_id),
+            None => to_iceberg(&self.data_type, last_id),
+        };
         let stored = stored.map_err(|error| error.context(format_args!("column \"{}\"", self.name)))?;
         Ok(Arc::new(NestedField::new(id, &self.name, stored, self.not_null)))
+    }
+
+    /// Iceberg has no type for JSON, so it is a string to other programs, and a property says what it is to us.
+    pub(crate) fn type_property(&self, id: i32) -> Option<(String, String)> {
+        let json = Extension::of(&self.data_type).filter(|&extension| extension != Extension::Uuid)?;
+        Some((type_property_name(id), json.name().to_owned()))
+    }
+}
+
+fn type_property_name(field_id: i32) -> String {
+    format!("crossdock.type.{field_id}")
+}
+
+fn extension_of(field: &NestedField, metadata: &TableMetadata) -> Option<Extension> {
+    match field.field_type.as_primitive_type()? {
+        PrimitiveType::Uuid => Some(Extension::Uuid),
+        PrimitiveType::String => Extension::named(metadata.properties().get(&type_property_name(field.id))?)
+            .filter(|&named| named != Extension::Uuid),
+        _ => None,
     }
 }
 
@@ -53,6 +76,10 @@ impl TableDefinition {
         let mut spec = UnboundPartitionSpec::builder();
         for key in &self.partitioning {
             let (transform, column) = (to_iceberg_transform(key.transform), &self.columns[key.column].name);
+            if Extension::of(&self.columns[key.column].data_type).is_some() {
+                return Err(ErrorKind::Unsupported
+                    .with(format!("a table cannot be partitioned by \"{column}\", for its type")));
+            }
             let name = match key.transform {
                 Transform::Identity => column.clone(),
                 _ => format!("{column}_{}", transform.to_string().replace(['[', ']'], "")),
@@ -61,6 +88,7 @@ impl TableDefinition {
         }
         let order = SortOrder::unsorted_order();
         let mut properties = self.properties.clone();
+        properties.extend((1..).zip(&self.columns).filter_map(|(id, column)| column.type_property(id)));
         properties.entry(KEEP_VERSIONS.to_owned()).or_insert_with(|| USUAL_VERSIONS_KEPT.to_string());
         built(TableMetadataBuilder::new(schema, spec.build(), order, location, FormatVersion::V2, properties))
     }
@@ -105,6 +133,7 @@ pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Ve
     let mapped: Option<Vec<_>> = mapping.as_ref().map(|mapping| mapping.fields().iter().collect());
     let columns = schema.as_struct().fields().iter().map(|field| {
         column_of(field, mapped.as_deref())
+            .map(|column| TableColumn { extension: extension_of(field, metadata), ..column })
             .map_err(|error| error.context(format_args!("column \"{}\"", field.name)))
     });
     columns.collect()

@@ -178,6 +178,41 @@ impl Footer {
         self.arrow.metadata().row_groups()
     }
 
+    /// The Parquet leaves of `field` that `column` needs. Of a struct, those are its members that `column` has, or if
+    /// the file has none of them, its first, which tells which rows are null.
+    pub(crate) fn leaves_for(&self, field: usize, column: &TableColumn) -> Vec<usize> {
+        let all = self.leaves[field].clone();
+        let schema = self.arrow.parquet_schema();
+        let (DataType::Struct(_), DataType::Struct(_), [_, ..]) =
+            (self.fields()[field].data_type(), &column.data_type, &column.children[..])
+        else {
+            return all.collect();
+        };
+        let is_wanted = |member: &parquet::schema::types::TypePtr| {
+            let id = member.get_basic_info().has_id().then(|| member.get_basic_info().id());
+            column.children.iter().any(|child| child.is_stored_as(id, member.name()))
+        };
+        let members = schema.get_column_root(all.start).get_fields();
+        let mut names: Vec<_> =
+            members.iter().filter(|member| is_wanted(member)).map(|member| member.name()).collect();
+        if names.is_empty() {
+            names.extend(members.first().map(|member| member.name()));
+        }
+        all.filter(|&leaf| {
+            schema.column(leaf).path().parts().get(1).is_some_and(|name| names.contains(&name.as_str()))
+        })
+        .collect()
+    }
+
+    pub(crate) fn chunks_for(
+        &self,
+        group: usize,
+        field: usize,
+        column: &TableColumn,
+    ) -> impl Iterator<Item = &ColumnChunkMetaData> + use<'_> {
+        self.leaves_for(field, column).into_iter().map(move |leaf| self.row_groups()[group].column(leaf))
+    }
+
     pub(crate) fn chunks(&self, group: usize, field: usize) -> &[ColumnChunkMetaData] {
         &self.row_groups()[group].columns()[self.leaves[field].clone()]
     }

@@ -13,6 +13,7 @@ mod cast;
 mod evaluation;
 mod evaluator;
 mod functions;
+mod json;
 mod kernels;
 pub mod keywords;
 mod program;

@@ -358,6 +358,8 @@ pub fn type_name(data_type: &DataType) -> String {
         Timestamp(_, Some(_)) => "timestamp with time zone",
         Interval(_) => "interval",
         List(element) => return format!("{}[]", type_name(element.data_type())),
+        _ if let Some(extension) = crate::Extension::of(data_type) => extension.name(),
+        _ if crate::is_row(data_type) => "record",
         Struct(members) => {
             let members =
                 members.iter().map(|member| format!("{} {}", member.name(), type_name(member.data_type())));

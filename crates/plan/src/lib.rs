@@ -16,6 +16,7 @@ mod join;
 mod relation;
 mod table;
 mod task;
+mod types;
 mod values;
 
 pub use batches::{BATCH_ROWS, Batches, batch_of, schema_of};
@@ -34,4 +35,5 @@ pub use table::{
     TableRef, Transform, WriteTarget,
 };
 pub use task::{KeyRange, Partitioning, Source, Task};
+pub use types::{Extension, is_row, map_of, map_parts, member_names};
 pub use values::{Literal, Rows};

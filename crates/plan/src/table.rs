@@ -8,7 +8,7 @@ use crossdock_protocol::{Access, FileId, Result};
 use datafusion_common::ScalarValue;
 use serde::{Deserialize, Serialize};
 
-use crate::{Expression, Literal, SourceId};
+use crate::{Expression, Extension, Literal, SourceId};
 
 /// A table, by the name under which the query pinned it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,7 +64,11 @@ pub struct TableColumn {
     /// Iceberg's id, which outlasts a rename. A folder's columns have negative ids, and are matched by name alone.
     pub field_id: i32,
     pub name: String,
+    /// As it is stored.
     pub data_type: DataType,
+    /// What its text or bytes are to SQL, if they are more than that.
+    #[serde(default)]
+    pub extension: Option<Extension>,
     /// The names to look for in a file that carries no ids. A rename adds one.
     pub stored_names: Vec<String>,
     /// The members of a struct, the element of a list, or the key and the value of a map.
@@ -74,10 +78,23 @@ pub struct TableColumn {
 }
 
 impl TableColumn {
+    /// The type that queries see, and that new values must have.
+    pub fn sql_type(&self) -> DataType {
+        self.extension.map_or_else(|| self.data_type.clone(), Extension::data_type)
+    }
+
     pub fn new(field_id: i32, name: impl Into<String>, data_type: DataType) -> Self {
         let name = name.into();
         let stored_names = vec![name.clone()];
-        Self { field_id, name, data_type, stored_names, children: Vec::new(), initial_default: None }
+        Self {
+            field_id,
+            name,
+            data_type,
+            extension: None,
+            stored_names,
+            children: Vec::new(),
+            initial_default: None,
+        }
     }
 
     /// Whether a file's field, which may have no id, is this column.

@@ -44,7 +44,7 @@ impl Session {
     ) -> Result<Description> {
         self.database.users().refresh(&self.user)?;
         self.check_transaction(statement)?;
-        let qualified = self.qualify_temporaries(statement);
+        let qualified = self.qualify(statement);
         let statement = &*qualified;
         if let Some(ast::Statement::Insert(insert)) = statement.syntax() {
             let table = self.table(&self.table_of(insert)?).await?;
@@ -172,8 +172,14 @@ impl Session {
         mut facts: Facts,
     ) -> Result<(Context, Pinned, Charge)> {
         let (now, user) = (chrono::Utc::now(), self.user.name.to_string());
-        let mut context =
-            Context { parameters, now, user, time_zone: self.time_zone(), ..Context::default() };
+        let mut context = Context {
+            parameters,
+            now,
+            user,
+            time_zone: self.time_zone(),
+            search_path: self.search_path(),
+            ..Context::default()
+        };
         let (mut pinned, mut rows_charge) = (Pinned::new(), self.allowance().nothing());
         let mut pending = crossdock_sql::table_references(&statement.parsed);
         while let Some(name) = pending.pop() {

@@ -69,7 +69,7 @@ impl Session {
             let columns = table
                 .columns()
                 .iter()
-                .map(|column| Column { name: column.name.clone(), data_type: column.data_type.clone() });
+                .map(|column| Column { name: column.name.clone(), data_type: column.sql_type() });
             let required = table.columns().iter().filter(|column| table.is_not_null(column));
             not_null.extend(required.map(|column| column.name.clone()));
             let size = table.statistics();

@@ -109,7 +109,7 @@ impl Session {
             if statement.takes_a_snapshot() {
                 self.take_snapshot();
             }
-            let outcome = self.dispatch(&self.qualify_temporaries(statement), parameters).await;
+            let outcome = self.dispatch(&self.qualify(statement), parameters).await;
             self.release_snapshot();
             outcome
         })
@@ -140,6 +140,11 @@ impl Session {
     ) -> Result<Outcome> {
         use ast::Statement as Sql;
         match syntax {
+            Sql::Query(_) if !statement.set_config.is_empty() => {
+                let rows = self.select(statement, parameters.clone()).await?;
+                self.apply_set_config(&statement.set_config, &parameters)?;
+                Ok(Outcome::Rows(rows))
+            }
             Sql::Query(_) => self.select(statement, parameters).await.map(Outcome::Rows),
             Sql::Explain { analyze, options, format, statement: explained, .. }
                 if matches!(**explained, Sql::Query(_)) =>

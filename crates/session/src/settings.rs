@@ -10,12 +10,13 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier};
 
 use crate::table_builder::TableBuilder;
-use crate::{Outcome, Session, User};
+use crate::{Outcome, Session, User, pg_catalog, system};
 
 /// The release of PostgreSQL whose protocol and catalog we follow. Clients choose their queries by it.
 pub(crate) const SERVER_VERSION: &str = concat!("16.0 (Crossdock ", env!("CARGO_PKG_VERSION"), ")");
 
 const MAX_VALUE_BYTES: usize = 256;
+const MAX_PATH_BYTES: usize = 1024;
 
 /// Units, largest first, and what each is worth.
 type Units = &'static [(&'static str, u64)];
@@ -26,8 +27,7 @@ enum Accepts {
     Nothing,
     /// Only other spellings of the default, in lower case and without spaces or quotes.
     Only(&'static [&'static str]),
-    /// A search path by which every name means what it does without one.
-    PathToPublic,
+    Schemas,
     TimeZone,
     Anything,
     Switch,
@@ -61,11 +61,13 @@ const DEFINITIONS: &[Definition] = &[
     define("in_hot_standby", "off", Accepts::Nothing),
     define("integer_datetimes", "on", Accepts::Nothing),
     define("IntervalStyle", "postgres", Accepts::Only(&["postgres"])),
+    // Some drivers turn it off before they look types up.
+    define("jit", "off", Accepts::Only(&["off", "false", "0"])),
     // Nothing ever waits for a lock.
     define("lock_timeout", "0", Accepts::Amount(MILLISECONDS)),
     define("max_identifier_length", "63", Accepts::Nothing),
     define("max_index_keys", "32", Accepts::Nothing),
-    define("search_path", "public", Accepts::PathToPublic),
+    define("search_path", "\"$user\", public", Accepts::Schemas),
     define("server_encoding", "UTF8", Accepts::Nothing),
     define("server_version", SERVER_VERSION, Accepts::Nothing),
     define("server_version_num", "160000", Accepts::Nothing),
@@ -187,6 +189,23 @@ impl Session {
         self.settings.time_zone()
     }
 
+    /// The schemas in which a name without one is looked for, in order. Only those that exist are given.
+    pub(crate) fn search_path(&self) -> Vec<String> {
+        let written = schemas_in(self.settings.get("search_path")).unwrap_or_default();
+        let named =
+            written.into_iter().map(|name| if name == "$user" { self.user.name.to_string() } else { name });
+        let is_built_in = |name: &str| name == system::SCHEMA || pg_catalog::SCHEMAS.contains(&name);
+        named.filter(|name| is_built_in(name) || self.catalog.has_schema(name)).collect()
+    }
+
+    /// Outside a block, a local setting would end with the statement that makes it.
+    pub(crate) fn set_config(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
+        match is_local && self.block.is_none() {
+            true => self.settings.clone().set(name, value, true),
+            false => self.settings.set(name, value, is_local),
+        }
+    }
+
     pub fn reported_settings(&self) -> impl Iterator<Item = (&'static str, &str)> {
         REPORTED.iter().map(|&name| (name, self.settings.get(name)))
     }
@@ -206,7 +225,12 @@ impl Session {
     pub(crate) fn set(&mut self, set: &ast::Set) -> Result<Outcome> {
         let (name, value, local) = match set {
             ast::Set::SingleAssignment { scope, variable, values, .. } => {
-                (variable.to_string(), text_of(values), *scope == Some(ast::ContextModifier::Local))
+                let is_path = variable.to_string().trim_matches('"').eq_ignore_ascii_case("search_path");
+                (
+                    variable.to_string(),
+                    if is_path { path_of(values) } else { text_of(values) },
+                    *scope == Some(ast::ContextModifier::Local),
+                )
             }
             ast::Set::SetTimeZone { local, value } => {
                 let zone = text_of(std::slice::from_ref(value)).filter(|zone| zone != "local");
@@ -267,8 +291,10 @@ impl Definition {
                 );
             }
             Accepts::Only(spellings) if spellings.contains(&plain.as_str()) => Some(self.default.to_owned()),
-            Accepts::PathToPublic if leads_only_to_public(&plain) => Some(self.default.to_owned()),
-            Accepts::Only(_) | Accepts::PathToPublic => {
+            Accepts::Schemas => {
+                (value.len() <= MAX_PATH_BYTES && schemas_in(value).is_some()).then(|| value.to_owned())
+            }
+            Accepts::Only(_) => {
                 let message = format!("{} can only be \"{}\" in Crossdock", self.name, self.default);
                 return Err(ErrorKind::Unsupported.with(message));
             }
@@ -332,9 +358,30 @@ fn zone_name(value: &str) -> Option<String> {
     zone_label(&name).map(|label| if minutes == 0 { label } else { name })
 }
 
-fn leads_only_to_public(path: &str) -> bool {
-    let mut schemas = path.split(',').filter(|schema| !matches!(*schema, "$user" | "pg_catalog")).peekable();
-    schemas.peek().is_some() && schemas.all(|schema| schema == "public")
+/// The names in a search path, which may be quoted. `None` if it is malformed.
+fn schemas_in(path: &str) -> Option<Vec<String>> {
+    let mut is_quoted = false;
+    let is_separator = |letter| {
+        is_quoted ^= letter == '"';
+        letter == ',' && !is_quoted
+    };
+    let name = |written: &str| match written.strip_prefix('"') {
+        Some(rest) => rest.strip_suffix('"').map(|name| name.replace("\"\"", "\"")),
+        None => (!written.contains([' ', '"'])).then(|| written.to_ascii_lowercase()),
+    };
+    path.split(is_separator).map(str::trim).filter(|written| !written.is_empty()).map(name).collect()
+}
+
+/// `SET search_path` takes a list, in which a string or a quoted name is one schema's name as it is.
+fn path_of(values: &[ast::Expr]) -> Option<String> {
+    let names =
+        values.iter().map(|value| text_of(std::slice::from_ref(value))).collect::<Option<Vec<_>>>()?;
+    let is_plain = |name: &str| {
+        name.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'_')
+    };
+    let written =
+        |name: String| if is_plain(&name) { name } else { format!("\"{}\"", name.replace('"', "\"\"")) };
+    Some(names.into_iter().map(written).collect::<Vec<_>>().join(", "))
 }
 
 fn isolation(repeatable_read: bool) -> &'static str {

@@ -41,12 +41,14 @@ fn schema_condition(options: &ast::ShowStatementOptions) -> Option<String> {
 /// The subquery reads nothing. It makes an unknown table an error, where there would merely be no rows.
 fn columns_of(name: &ast::ObjectName) -> Result<String> {
     let table = table_name(name)?;
+    let is_named = match name.0.len() {
+        1 => format!("r._oid = to_regclass({})", literal(&table.name)),
+        _ => format!("r._schema = {} AND r._name = {}", literal(&table.schema), literal(&table.name)),
+    };
     Ok(format!(
         "SELECT c._name AS column_name, format_type(c._type, c._modifier) AS data_type, c._not_null AS not_null
          FROM pg_catalog._columns c JOIN pg_catalog._relations r ON r._oid = c._relation
-         WHERE r._schema = {} AND r._name = {} AND NOT EXISTS (SELECT 1 FROM {name} WHERE false)
-         ORDER BY c._number",
-        literal(&table.schema),
-        literal(&table.name)
+         WHERE {is_named} AND NOT EXISTS (SELECT 1 FROM {name} WHERE false)
+         ORDER BY c._number"
     ))
 }

@@ -7,7 +7,7 @@ use crossdock_coordinator::{Allowance, Charge, Meter};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast};
 
-use crate::{copy, pg_catalog, shorthand};
+use crate::{copy, pg_catalog, set_config, shorthand};
 
 /// The wire protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -17,6 +17,7 @@ const MAX_PARAMETERS: usize = u16::MAX as usize;
 pub struct Statement {
     pub(crate) parsed: crossdock_sql::Statement,
     parameter_count: usize,
+    pub(crate) set_config: Vec<set_config::Call>,
     /// For all the statements of one text.
     pub(crate) charge: Arc<Charge>,
 }
@@ -25,15 +26,20 @@ impl Statement {
     pub(crate) fn parse_all(text: &str, allowance: &Allowance) -> Result<Vec<Self>> {
         let (meter, mut charge) = (Meter::start(), allowance.nothing());
         let mut parsed = crossdock_sql::parse_within(text, |bytes| charge.resize(bytes))?;
-        let parameter_counts: Vec<_> = parsed.iter_mut().map(Self::prepare).collect::<Result<_>>()?;
+        let findings: Vec<_> = parsed.iter_mut().map(Self::prepare).collect::<Result<_>>()?;
         charge.resize(meter.held_bytes())?;
         let charge = Arc::new(charge);
-        let statement = |(parsed, parameter_count)| Self { parsed, parameter_count, charge: charge.clone() };
-        Ok(parsed.into_iter().zip(parameter_counts).map(statement).collect())
+        let statement = |(parsed, (parameter_count, set_config))| Self {
+            parsed,
+            set_config,
+            parameter_count,
+            charge: charge.clone(),
+        };
+        Ok(parsed.into_iter().zip(findings).map(statement).collect())
     }
 
-    /// Rewrites what the binder does not know, and returns the number of parameters.
-    fn prepare(parsed: &mut crossdock_sql::Statement) -> Result<usize> {
+    /// Rewrites what the binder does not know, and returns the number of parameters and the calls of `set_config`.
+    fn prepare(parsed: &mut crossdock_sql::Statement) -> Result<(usize, Vec<set_config::Call>)> {
         if let StatementKind::Sql(syntax) = &mut parsed.kind
             && let Some(ast::Statement::Copy { source, to: true, .. }) = Arc::get_mut(syntax)
         {
@@ -50,8 +56,9 @@ impl Statement {
         if parameter_count > MAX_PARAMETERS {
             return Err(ErrorKind::TooComplex.with(format!("there is no parameter ${parameter_count}")));
         }
+        let calls = set_config::extract(parsed);
         pg_catalog::restate(parsed)?;
-        Ok(parameter_count)
+        Ok((parameter_count, calls))
     }
 
     /// A query that runs on this statement's behalf. It keeps the text, which the history shows and

@@ -1,6 +1,7 @@
 //! The PostgreSQL type that each of our types is shown as, on the wire and in the catalog views.
 
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
+use crossdock_plan::Extension;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PostgresType {
@@ -24,6 +25,9 @@ pub enum ScalarType {
     Timestamp,
     TimestampTz,
     Interval,
+    Json,
+    Jsonb,
+    Uuid,
 }
 
 /// A type as PostgreSQL's own catalog has it.
@@ -64,29 +68,33 @@ const DEFINITIONS: &[Definition] = &[
     define(ScalarType::Timestamp, [1114, 1115], ["timestamp", "timestamp without time zone"], 8, "D"),
     define(ScalarType::TimestampTz, [1184, 1185], ["timestamptz", "timestamp with time zone"], 8, "D"),
     define(ScalarType::Interval, [1186, 1187], ["interval", "interval"], 16, "T"),
+    define(ScalarType::Json, [114, 199], ["json", "json"], -1, "U"),
+    define(ScalarType::Jsonb, [3802, 3807], ["jsonb", "jsonb"], -1, "U"),
+    define(ScalarType::Uuid, [PostgresType::UUID_OID, 2951], ["uuid", "uuid"], 16, "U"),
     define(ScalarType::Int8, [26, 1028], ["oid", "oid"], 4, "N"),
     define(ScalarType::Text, [19, 1003], ["name", "name"], 64, "S"),
     define(ScalarType::Text, [1042, 1014], ["bpchar", "character"], -1, "S"),
     define(ScalarType::Text, [1043, 1015], ["varchar", "character varying"], -1, "S"),
-    define(ScalarType::Text, [PostgresType::UUID_OID, 2951], ["uuid", "uuid"], 16, "U"),
 ];
 
-/// The types that `pg_type` lists, in order of oid. Only a parameter can be a `uuid`.
+/// The types that `pg_type` lists, in order of oid.
 pub(crate) fn listed_types() -> Vec<&'static Definition> {
-    let mut listed: Vec<_> = DEFINITIONS.iter().filter(|found| found.oid != PostgresType::UUID_OID).collect();
+    let mut listed: Vec<_> = DEFINITIONS.iter().collect();
     listed.sort_by_key(|definition| definition.oid);
     listed
 }
 
 impl PostgresType {
-    /// A parameter of this type is taken as its text.
+    /// A parameter of this type is taken as its text, so it can be compared with a column of `uuid` or of `text`.
     pub const UUID_OID: u32 = 2950;
     pub const TEXT: Self = Self { scalar: ScalarType::Text, is_array: false };
 
     /// What PostgreSQL has no match for, such as a struct or a list of lists, is text.
     pub fn of(data_type: &DataType) -> Self {
         match data_type {
-            DataType::List(element) if !element.data_type().is_nested() => {
+            DataType::List(element)
+                if !element.data_type().is_nested() || Extension::of(element.data_type()).is_some() =>
+            {
                 Self { scalar: ScalarType::of(element.data_type()), is_array: true }
             }
             _ => Self { scalar: ScalarType::of(data_type), is_array: false },
@@ -135,6 +143,9 @@ impl PostgresType {
             ScalarType::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
             ScalarType::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
             ScalarType::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
+            ScalarType::Json => Extension::Json.data_type(),
+            ScalarType::Jsonb => Extension::Jsonb.data_type(),
+            ScalarType::Uuid => Extension::Uuid.data_type(),
         };
         if self.is_array { DataType::new_list(scalar, true) } else { scalar }
     }
@@ -160,7 +171,12 @@ impl ScalarType {
             DataType::Timestamp(_, None) => Self::Timestamp,
             DataType::Timestamp(_, Some(_)) => Self::TimestampTz,
             DataType::Interval(_) | DataType::Duration(_) => Self::Interval,
-            _ => Self::Text,
+            _ => match Extension::of(data_type) {
+                Some(Extension::Json) => Self::Json,
+                Some(Extension::Jsonb) => Self::Jsonb,
+                Some(Extension::Uuid) => Self::Uuid,
+                None => Self::Text,
+            },
         }
     }
 }

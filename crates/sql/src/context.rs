@@ -17,6 +17,8 @@ pub struct Context {
     pub parameters: Vec<ScalarValue>,
     pub now: DateTime<Utc>,
     pub user: String,
+    /// For `current_schema`. The caller has already written a schema before each name that is not in `public`.
+    pub search_path: Vec<String>,
     /// As `crossdock_expression::zone_label` spells it. `None` stands for UTC.
     pub time_zone: Option<String>,
     /// For `INSERT`: the types that the result's columns are converted to.

@@ -38,14 +38,13 @@ impl Decoder {
     pub fn open(fetcher: &Fetcher, field: usize, column: &TableColumn, batch_rows: usize) -> Result<Self> {
         let footer = fetcher.footer;
         let leaves = footer
-            .chunks(fetcher.group, field)
-            .iter()
+            .chunks_for(fetcher.group, field, column)
             .map(|chunk| Ok(Leaf { bytes: fetcher.open(chunk)?, page: fetcher.memory.hold(0)? }));
         let leaves = leaves.collect::<Result<_>>()?;
         let state = State { leaves, failure: None, batches_read: 0 };
         let source = Source(Arc::new(Mutex::new(state)));
         let schema = footer.arrow.parquet_schema();
-        let mask = ProjectionMask::roots(schema, [field]);
+        let mask = ProjectionMask::leaves(schema, footer.leaves_for(field, column));
         let group = OneRowGroup { fetcher, source: &source, batch_rows };
         let batches = parquet_to_arrow_field_levels(schema, mask, Some(footer.fields()))
             .and_then(|levels| {

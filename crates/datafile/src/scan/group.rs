@@ -70,7 +70,10 @@ impl Selected {
     }
 
     fn chunks(&self, job: &Job) -> impl Iterator<Item = &parquet::file::metadata::ColumnChunkMetaData> {
-        self.fields(job).into_values().flatten().flat_map(|field| self.footer.chunks(self.group, field))
+        let chunks = |(column, field): (usize, Option<usize>)| {
+            Some(self.footer.chunks_for(self.group, field?, &job.columns[column]))
+        };
+        self.fields(job).into_iter().filter_map(chunks).flatten().collect::<Vec<_>>().into_iter()
     }
 
     fn ranges(&self, job: &Job) -> Vec<Range<u64>> {

@@ -143,8 +143,11 @@ impl Iterator for Scanner {
 impl Job {
     /// The compressed size of this scan's columns in one row group.
     fn stored_bytes(&self, footer: &Footer, group: usize) -> u64 {
-        let fields = self.columns.iter().filter_map(|column| footer.locate(column));
-        fields.flat_map(|field| footer.chunks(group, field)).map(|chunk| chunk.compressed_size() as u64).sum()
+        let chunks = self
+            .columns
+            .iter()
+            .filter_map(|column| Some(footer.chunks_for(group, footer.locate(column)?, column)));
+        chunks.flatten().map(|chunk| chunk.compressed_size() as u64).sum()
     }
 
     /// The row groups of `split` that may hold a row that passes, each with the tests that its

@@ -10,10 +10,11 @@ mod partition;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BinaryViewArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, BinaryViewArray, FixedSizeBinaryArray, RecordBatch};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
-use crossdock_plan::{Batches, Literal, TableColumn, WriteTarget, batch_of, schema_of};
+use crossdock_expression::cast;
+use crossdock_plan::{Batches, Extension, Literal, TableColumn, WriteTarget, batch_of, schema_of};
 use crossdock_protocol::{AttemptId, ErrorKind, Result};
 use crossdock_resources::{Reservation, Resources};
 use crossdock_storage::{Storage, Upload};
@@ -119,6 +120,7 @@ struct File {
 
 impl Writer {
     fn push(&mut self, batch: &RecordBatch) -> Result<()> {
+        let batch = &self.as_stored(batch)?;
         for (key, rows) in partition::split(batch, &self.target.partitioning)? {
             self.resources.check()?;
             let rows = rows.map_or_else(|| Ok(batch.clone()), |rows| take_record_batch(batch, &rows))?;
@@ -134,6 +136,21 @@ impl Writer {
             self.relieve_largest()?;
         }
         Ok(())
+    }
+
+    /// Takes the text or the bytes out of the values of extension types.
+    fn as_stored(&self, batch: &RecordBatch) -> Result<RecordBatch> {
+        let stored = |(values, column): (&ArrayRef, &TableColumn)| match column.extension {
+            Some(_) => cast(values, &column.data_type),
+            None => Ok(values.clone()),
+        };
+        let columns =
+            batch.columns().iter().zip(&self.target.columns).map(stored).collect::<Result<Vec<_>>>()?;
+        batch_of(
+            &schema_of(columns.iter().map(|values| values.data_type().clone())),
+            columns,
+            batch.num_rows(),
+        )
     }
 
     /// Ends a row group if that frees much, and otherwise a file.
@@ -171,7 +188,18 @@ impl Writer {
         };
         partition.waiting_bytes = 0;
         for rows in partition.waiting.drain(..) {
-            file.encoder.write(&batch_of(&self.schema, rows.columns().to_vec(), rows.num_rows())?)?;
+            let columns = rows.columns().iter().zip(self.schema.fields()).map(|(values, field)| match field
+                .data_type()
+            {
+                &DataType::FixedSizeBinary(size) => {
+                    Ok(Arc::new(FixedSizeBinaryArray::try_from_sparse_iter_with_size(
+                        values.as_binary_view().iter(),
+                        size,
+                    )?) as ArrayRef)
+                }
+                _ => Ok(values.clone()),
+            });
+            file.encoder.write(&batch_of(&self.schema, columns.collect::<Result<_>>()?, rows.num_rows())?)?;
         }
         file.send(&self.resources)?;
         if file.encoder.bytes_written() >= FILE_BYTES { self.finish_file(key) } else { Ok(()) }
@@ -253,6 +281,7 @@ fn with_ids(field: &Field, column: &TableColumn) -> Field {
         (DataType::Map(entries, sorted), Some(_)) if let DataType::Struct(pair) = entries.data_type() => {
             DataType::Map(Field::new_struct("key_value", members(pair), false).into(), *sorted)
         }
+        _ if column.extension == Some(Extension::Uuid) => DataType::FixedSizeBinary(16),
         (other, _) => other.clone(),
     };
     let id =

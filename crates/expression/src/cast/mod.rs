@@ -1,5 +1,6 @@
 //! Conversions between types. Arrow does those in which it agrees with PostgreSQL.
 
+mod extension;
 mod moment;
 mod moment_text;
 mod number;
@@ -9,14 +10,15 @@ mod zone;
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, ListArray, StructArray, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
     DataType, Date32Type, DurationMicrosecondType, Field, Float64Type, IntervalMonthDayNano,
     IntervalMonthDayNanoType, IntervalUnit, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
-use crossdock_plan::type_name;
+use crossdock_plan::{Extension, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
+pub(crate) use extension::{unwrapped, wrapped};
 pub use moment_text::{write_date, write_timestamp};
 pub(crate) use parse::{parse_escaped_bytes, parse_hex};
 pub use text::shown;
@@ -91,6 +93,14 @@ fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result
     Ok(match (source, target) {
         _ if source == target => array.clone(),
         (Null, _) | (_, Null) => new_null_array(target, array.len()),
+        _ if let Some(source) = Extension::of(source) => {
+            extension::from_extension(array, source, target, on_failure)?
+        }
+        _ if let Some(target) = Extension::of(target)
+            && *source == canonical_type(source) =>
+        {
+            extension::to_extension(array, target, on_failure)?
+        }
         (Duration(MICROSECOND), Interval(IntervalUnit::MonthDayNano)) => {
             let durations = array.as_primitive::<DurationMicrosecondType>();
             Arc::new(durations.unary::<_, IntervalMonthDayNanoType>(interval_of_microseconds))
@@ -113,6 +123,18 @@ fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result
                 members.collect::<Result<_>>()?,
                 structs.nulls().cloned(),
                 structs.len(),
+            )?)
+        }
+        (Map(..), Map(field, sorted)) => {
+            let maps = array.as_map();
+            let entries =
+                convert(&(Arc::new(maps.entries().clone()) as ArrayRef), field.data_type(), on_failure)?;
+            Arc::new(MapArray::try_new(
+                field.clone(),
+                maps.offsets().clone(),
+                entries.as_struct().clone(),
+                maps.nulls().cloned(),
+                *sorted,
             )?)
         }
         _ if *source != canonical_type(source) => via(&canonical_type(source))?,

@@ -9,7 +9,6 @@ use arrow::datatypes::{
     Time64MicrosecondType, TimestampMicrosecondType,
 };
 use arrow::temporal_conversions::timestamp_us_to_datetime;
-use arrow::util::display::{ArrayFormatter, FormatOptions};
 use crossdock_protocol::Result;
 use itertools::Itertools;
 
@@ -60,7 +59,7 @@ pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
         }
         DataType::List(_) => lists_to_text(array),
         // A row value, whose members have no names of their own.
-        DataType::Struct(members) if members.first().is_some_and(|first| first.name() == "c0") => {
+        row if crossdock_plan::is_row(row) => {
             let fields = array.as_struct().columns().iter().map(shown).collect::<Result<Vec<_>>>()?;
             each(array, |row, text| {
                 let fields = fields.iter().map(|field| {
@@ -70,10 +69,7 @@ pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
             })
         }
         // PostgreSQL has no maps, and its spelling of a record would lose the members' names.
-        DataType::Struct(_) | DataType::Map(..) => {
-            let values = ArrayFormatter::try_new(array, &FormatOptions::new().with_null("NULL"))?;
-            each(array, |row, text| write!(text, "{}", values.value(row)))
-        }
+        DataType::Struct(_) | DataType::Map(..) => Ok(Arc::new(crate::json::to_json(array)?)),
         _ => by_arrow(array, &DataType::Utf8View, OnFailure::Error),
     }
 }

@@ -36,6 +36,9 @@ pub(super) fn aggregates() -> impl Iterator<Item = Function> {
         // The binder restates these three as calls of `count` and `first_value`.
         declare("count_if countif", &[(&[Boolean], BIGINT)]),
         declare("arg_max max_by, arg_min min_by", &[(&[Any, Any], SAME)]),
+        // And these as calls of `string_agg`.
+        declare("json_agg, jsonb_agg", &[(&[Any], Returns::Always(Utf8View))]),
+        declare("json_object_agg, jsonb_object_agg", &[(&[Any, Any], Returns::Always(Utf8View))]),
         declare("grouping", &[(&[Rest], Returns::Always(DataType::Int32))]),
         declare("sum", &[(&[Number], Returns::Computed(sum_type)), (&[Interval], SAME)]),
         declare("avg mean", &[(&[Number], Returns::Computed(average_type)), (&[Interval], SAME)]),

@@ -27,7 +27,6 @@ const SIGNATURES: &[(&str, &[&[Parameter]], DataType)] = &[
     ("overlay", &[&[Text, Text, Integer], &[Text, Text, Integer, Integer]], Utf8View),
     ("replace translate", &[&[Text, Text, Text]], Utf8View),
     ("split_part", &[&[Text, Text, Integer]], Utf8View),
-    ("uuid", &[&[]], Utf8View),
 ];
 
 pub(super) fn all() -> Vec<Function> {
@@ -40,11 +39,8 @@ pub(super) fn all() -> Vec<Function> {
             let overloads = overloads.iter().map(|parameters| {
                 declared(parameters, Returns::Always(result.clone())).computed_by(kernel.clone())
             });
-            let function = builtin(
-                if name == "uuid" { "uuid gen_random_uuid" } else { name },
-                overloads.collect::<Vec<_>>(),
-            );
-            functions.push(if ["random", "uuid"].contains(&name) { function.volatile() } else { function });
+            let function = builtin(name, overloads.collect::<Vec<_>>());
+            functions.push(if name == "random" { function.volatile() } else { function });
         }
     }
     functions

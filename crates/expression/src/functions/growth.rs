@@ -65,11 +65,18 @@ pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> 
             let longest = arguments.iter().map(|argument| length(argument, row)).max().unwrap_or(0);
             length(template, row) + specifiers * (2 * longest).max(128)
         }),
-        ("encode", _) => all_arguments() * 4,
+        ("encode" | "json.of" | "json.build_array" | "json.build_object" | "json.pretty", _) => {
+            all_arguments() * 4
+        }
+        ("json.elements" | "json.keys" | "json.values", _) => all_arguments() * ELEMENT_BYTES,
         ("translate" | "like_escape" | "similar_to_escape" | "quote_literal" | "quote_ident", _) => {
             all_arguments() * 2
         }
-        ("concat" | "to_char" | "overlay" | "make_array" | "struct", _) => all_arguments(),
+        (
+            "concat" | "to_char" | "overlay" | "make_array" | "struct" | "map" | "json.concat" | "json.set",
+            _,
+        ) => all_arguments(),
+        ("get_field" | "extension", _) => 0,
         _ if let Some(bytes) = array_bytes(function, arguments, rows)? => bytes,
         _ if rows > 1 => {
             let columns = arguments.iter().filter(|argument| !argument.constant);

@@ -15,6 +15,7 @@ mod fields;
 mod greed;
 mod growth;
 mod internal;
+mod json;
 mod matching;
 mod math;
 mod number_format;
@@ -51,6 +52,7 @@ pub fn functions() -> &'static Functions {
             date_format::all,
             fields::all,
             internal::all,
+            json::all,
             matching::all,
             math::all,
             series::all,

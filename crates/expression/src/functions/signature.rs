@@ -46,6 +46,7 @@ pub(super) enum Parameter {
     Timestamp,
     Interval,
     List,
+    Map,
     /// Any value, as it is. A null here does not make the result null.
     Any,
     /// Any number of values of any types. It comes last.
@@ -168,6 +169,7 @@ impl Parameter {
         let (accepted, converted) = match (self, argument) {
             (Self::Rest | Self::Any, _)
             | (Self::List, List(_))
+            | (Self::Map, Map(..))
             | (Self::Numeric | Self::Decimal, Decimal128(..))
             | (Self::Timestamp, Timestamp(..)) => (true, argument.clone()),
             (Self::Boolean, _) => (*argument == Boolean, Boolean),
@@ -182,6 +184,7 @@ impl Parameter {
             (Self::Bytes, _) => (*argument == BinaryView, BinaryView),
             (Self::Date, _) => (*argument == Date32, Date32),
             (Self::Time, _) => (matches!(argument, Time64(_)), Time64(TimeUnit::Microsecond)),
+            (Self::Map, _) => (false, crossdock_plan::map_of(Utf8View, Utf8View)),
             (Self::List, _) => (false, DataType::new_list(Utf8View, true)),
             (Self::Timestamp, _) => (*argument == Date32, zoned_timestamp()),
             (Self::Interval, _) => (matches!(argument, Interval(_)), INTERVAL),

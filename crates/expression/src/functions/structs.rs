@@ -1,21 +1,44 @@
-//! Making and reading structs. A row value is a struct too.
+//! Making and reading structs and maps. A row value is a struct too, and so is a value of an extension type.
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, StructArray};
-use arrow::compute::nullif;
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, ListArray, MapArray, StructArray, UInt32Array,
+};
+use arrow::buffer::OffsetBuffer;
+use arrow::compute::{nullif, take};
 use arrow::datatypes::{DataType, Field};
+use arrow::row::{RowConverter, SortField};
+use crossdock_plan::{Extension, map_of, map_parts};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
+use itertools::Itertools;
 
 use super::arguments::Arguments;
-use super::signature::Parameter::{Any, Rest, Text};
+use super::signature::Parameter::{Any, List, Map, Rest, Text};
 use super::signature::{Function, Returns, builtin, overload};
+use crate::cast::wrapped;
 
 pub(super) fn all() -> Vec<Function> {
     vec![
         builtin("struct", [overload(&[Any, Rest], Returns::Computed(row_type), make)]),
         builtin("get_field", [overload(&[Any, Text], Returns::Computed(field_type), field)]),
+        // The binder gives this call its type. It takes stored text or bytes for a value of that type, unchecked.
+        builtin("extension", [overload(&[Any], Returns::SameAs(0), extension)]),
+        builtin(
+            "gen_random_uuid uuid uuidv4",
+            [overload(&[], Returns::Always(Extension::Uuid.data_type()), random_uuids)],
+        )
+        .volatile(),
+        builtin("map", [overload(&[List, List], Returns::Computed(map_type), make_map)]),
+        builtin(
+            "map_keys",
+            [overload(&[Map], Returns::Computed(|types, _| part_list(types, 0)), |map| map_part(map, 0))],
+        ),
+        builtin(
+            "map_values",
+            [overload(&[Map], Returns::Computed(|types, _| part_list(types, 1)), |map| map_part(map, 1))],
+        ),
     ]
 }
 
@@ -52,4 +75,72 @@ fn field(arguments: &Arguments) -> Result<ArrayRef> {
         }
         _ => Ok(member.clone()),
     }
+}
+
+fn extension(arguments: &Arguments) -> Result<ArrayRef> {
+    let stored = arguments.values[0].clone().into_array(arguments.rows)?;
+    let extension =
+        Extension::of(&arguments.result).filter(|extension| extension.storage() == *stored.data_type());
+    wrapped(
+        stored,
+        extension.ok_or_else(|| ErrorKind::UndefinedFunction.with("function extension does not exist"))?,
+    )
+}
+
+fn random_uuids(arguments: &Arguments) -> Result<ArrayRef> {
+    let uuids = (0..arguments.rows).map(|_| uuid::Uuid::new_v4().into_bytes());
+    wrapped(Arc::new(BinaryViewArray::from_iter_values(uuids)), Extension::Uuid)
+}
+
+fn map_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
+    let [key, value] = [0, 1].map(|index| match &types[index] {
+        DataType::List(element) if !element.data_type().is_null() => element.data_type().clone(),
+        _ => DataType::Utf8View,
+    });
+    map_of(key, value)
+}
+
+fn part_list(types: &[DataType], part: usize) -> DataType {
+    DataType::new_list(map_parts(&types[0]).map_or(DataType::Null, |parts| parts[part].clone()), true)
+}
+
+/// `map(keys, values)`, from two arrays of one length.
+fn make_map(arguments: &Arguments) -> Result<ArrayRef> {
+    let invalid = |reason: &str| ErrorKind::InvalidArgument.with(reason);
+    let (DataType::Map(field, _), Some(types)) = (&arguments.result, map_parts(&arguments.result)) else {
+        return Err(ErrorKind::Internal.with("a map was given another type"));
+    };
+    let spans = |side: usize| {
+        let value = &arguments.values[side];
+        let offsets = value.array.as_list::<i32>().offsets();
+        let span = move |row| offsets[value.index(row)] as u32..offsets[value.index(row) + 1] as u32;
+        (0..arguments.rows).map(move |row| if arguments.is_null(row) { 0..0 } else { span(row) })
+    };
+    if !spans(0).map(|span| span.len()).eq(spans(1).map(|span| span.len())) {
+        return Err(invalid("a map needs as many values as keys"));
+    }
+    let column = |side: usize| {
+        let elements = arguments.values[side].array.as_list::<i32>().values();
+        crate::cast(&take(elements, &spans(side).flatten().collect::<UInt32Array>(), None)?, types[side])
+    };
+    let keys = column(0)?;
+    let offsets = OffsetBuffer::<i32>::from_lengths(spans(0).map(|span| span.len()));
+    let rows = RowConverter::new(vec![SortField::new(types[0].clone())])?
+        .convert_columns(&[crossdock_keys::normalize(&keys)])?;
+    let are_unique =
+        offsets.windows(2).all(|span| (span[0]..span[1]).map(|index| rows.row(index as usize)).all_unique());
+    let DataType::Struct(pair) = field.data_type() else { return Err(invalid("a map's entries are pairs")) };
+    if keys.null_count() > 0 || !are_unique {
+        return Err(invalid("a map's keys must be different, and not null"));
+    }
+    let entries = StructArray::try_new(pair.clone(), vec![keys, column(1)?], None)?;
+    Ok(Arc::new(MapArray::try_new(field.clone(), offsets, entries, arguments.nulls.clone(), false)?))
+}
+
+fn map_part(arguments: &Arguments, part: usize) -> Result<ArrayRef> {
+    let maps = arguments.values[0].clone().into_array(arguments.rows)?;
+    let maps = maps.as_map();
+    let elements = maps.entries().column(part).clone();
+    let field = Arc::new(Field::new_list_field(elements.data_type().clone(), true));
+    Ok(Arc::new(ListArray::try_new(field, maps.offsets().clone(), elements, maps.nulls().cloned())?))
 }

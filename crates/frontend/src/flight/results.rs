@@ -8,7 +8,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use arrow_flight::{FlightData, SchemaAsIpc};
 use arrow_ipc::CompressionType;
 use arrow_ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteContext, IpcWriteOptions};
-use crossdock_plan::batch_of;
+use crossdock_plan::{Extension, batch_of};
 use crossdock_protocol::Result;
 use crossdock_session::{Column, Rows, blocking};
 use futures::stream::{self, BoxStream};
@@ -106,7 +106,7 @@ fn messages_of(
 
 fn convert(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let columns = batch.columns().iter().zip(schema.fields());
-    let columns = columns.map(|(column, field)| arrow::compute::cast(column, field.data_type()));
+    let columns = columns.map(|(column, field)| crossdock_expression::cast(column, field.data_type()));
     batch_of(schema, columns.collect::<Result<_, _>>()?, batch.num_rows())
 }
 
@@ -115,6 +115,7 @@ fn portable(data_type: &DataType) -> DataType {
     let field = |field: &FieldRef| Arc::new(Field::clone(field).with_data_type(portable(field.data_type())));
     match data_type {
         DataType::Utf8View => DataType::Utf8,
+        _ if Extension::of(data_type).is_some() => DataType::Utf8,
         DataType::BinaryView => DataType::Binary,
         DataType::Dictionary(_, values) => portable(values),
         DataType::List(element) => DataType::List(field(element)),

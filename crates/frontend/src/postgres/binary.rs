@@ -6,6 +6,8 @@ use arrow::datatypes::IntervalMonthDayNano;
 pub const EPOCH_DAYS: i32 = 10_957;
 pub const EPOCH_MICROSECONDS: i64 = EPOCH_DAYS as i64 * 86_400_000_000;
 
+/// The byte before the text of a `jsonb`.
+pub const JSONB_VERSION: u8 = 1;
 pub const NUMERIC_POSITIVE: u16 = 0;
 pub const NUMERIC_NEGATIVE: u16 = 0x4000;
 

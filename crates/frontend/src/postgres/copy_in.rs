@@ -287,18 +287,20 @@ fn read_binary_row(bytes: &mut &[u8], columns: &[Column], values: &mut [Vec<Scal
 
 /// All the values of a column come out with one type, which can be cast to the column's.
 fn decode(bytes: Option<&[u8]>, column: &Column) -> Result<ScalarValue> {
-    use arrow::datatypes::DataType::{Decimal128, Int32, List};
+    use arrow::datatypes::DataType::{Decimal128, Int32, List, Struct};
     let oid = match (&column.data_type, bytes) {
         // A `smallint` column is stored as `integer`, which a client that created it may not know.
         (Int32, Some(&[high, low])) => {
             return Ok(ScalarValue::Int32(Some(i16::from_be_bytes([high, low]).into())));
         }
-        (Decimal128(..) | List(_), None) => return Ok(ScalarValue::try_new_null(&column.data_type)?),
+        (Decimal128(..) | List(_) | Struct(_), None) => {
+            return Ok(ScalarValue::try_new_null(&column.data_type)?);
+        }
         (data_type, _) => PostgresType::of(data_type).oid(),
     };
     match parameters::decode(bytes, oid, Format::Binary, None)? {
-        // Each of these has a scale of its own.
-        value @ (ScalarValue::Decimal128(..) | ScalarValue::List(_))
+        // A decimal has a scale of its own, and a uuid is read as its text.
+        value @ (ScalarValue::Decimal128(..) | ScalarValue::List(_) | ScalarValue::Utf8View(_))
             if value.data_type() != column.data_type =>
         {
             Ok(ScalarValue::try_from_array(&cast(&value.to_array()?, &column.data_type)?, 0)?)

@@ -14,7 +14,7 @@ use crossdock_session::{PostgresType, ScalarType};
 use datafusion_common::ScalarValue;
 use uuid::Uuid;
 
-use super::binary::{EPOCH_DAYS, EPOCH_MICROSECONDS, NUMERIC_NEGATIVE, NUMERIC_POSITIVE};
+use super::binary::{EPOCH_DAYS, EPOCH_MICROSECONDS, JSONB_VERSION, NUMERIC_NEGATIVE, NUMERIC_POSITIVE};
 use super::results::Format;
 
 /// A timestamp's text that names no zone is read in `zone`.
@@ -96,6 +96,15 @@ fn from_binary(bytes: &[u8], scalar: ScalarType) -> Result<ScalarValue> {
         ScalarType::Float8 => ScalarValue::Float64(Some(f64::from_be_bytes(exactly(bytes)?))),
         ScalarType::Numeric => numeric(&numeric_text(bytes).ok_or_else(|| invalid("numeric"))?)?,
         ScalarType::Text => ScalarValue::Utf8View(Some(utf8(bytes)?.to_owned())),
+        ScalarType::Json | ScalarType::Jsonb | ScalarType::Uuid => {
+            let text =
+                if scalar == ScalarType::Jsonb { bytes.strip_prefix(&[JSONB_VERSION]) } else { Some(bytes) };
+            from_text(
+                utf8(text.ok_or_else(|| invalid("jsonb"))?)?,
+                PostgresType { scalar, is_array: false },
+                None,
+            )?
+        }
         ScalarType::Bytes => ScalarValue::BinaryView(Some(bytes.to_vec())),
         ScalarType::Date => {
             let days = i32::from_be_bytes(exactly(bytes)?).checked_add(EPOCH_DAYS);

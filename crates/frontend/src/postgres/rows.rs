@@ -94,6 +94,7 @@ enum Values {
         scale: usize,
     },
     Bytes(BinaryViewArray),
+    Jsonb(StringViewArray),
     Date(ScalarBuffer<i32>),
     Timestamp(ScalarBuffer<i64>),
     Interval(ScalarBuffer<IntervalMonthDayNano>),
@@ -173,8 +174,11 @@ impl Values {
             ScalarType::Float4 => Self::Float4(cast_values::<Float32Type>(array)?),
             ScalarType::Float8 => Self::Float8(cast_values::<Float64Type>(array)?),
             ScalarType::Numeric => decimals(array).map(|(values, scale)| Self::Numeric { values, scale })?,
-            ScalarType::Text => Self::as_text(array, scalar)?,
-            ScalarType::Bytes => Self::Bytes(cast(array, &DataType::BinaryView)?.as_binary_view().clone()),
+            ScalarType::Text | ScalarType::Json => Self::as_text(array, scalar)?,
+            ScalarType::Jsonb => Self::Jsonb(cast(array, &DataType::Utf8View)?.as_string_view().clone()),
+            ScalarType::Bytes | ScalarType::Uuid => {
+                Self::Bytes(cast(array, &DataType::BinaryView)?.as_binary_view().clone())
+            }
             ScalarType::Date => Self::Date(cast_values::<Date32Type>(array)?),
             ScalarType::Time => Self::Int8(cast_values::<Time64MicrosecondType>(array)?),
             ScalarType::Timestamp | ScalarType::TimestampTz => Self::Timestamp(microseconds(array)?),
@@ -199,6 +203,9 @@ impl Values {
             Self::Float4(values) => out.extend(values[row].to_be_bytes()),
             Self::Float8(values) => out.extend(values[row].to_be_bytes()),
             Self::Numeric { values, scale } => binary::numeric(values[row], *scale, out),
+            Self::Jsonb(values) => {
+                out.extend([binary::JSONB_VERSION].iter().chain(values.value(row).as_bytes()))
+            }
             Self::Bytes(values) => out.extend_from_slice(values.value(row)),
             Self::Date(values) => out.extend(values[row].saturating_sub(binary::EPOCH_DAYS).to_be_bytes()),
             Self::Timestamp(values) => {

@@ -24,8 +24,6 @@ const SIZES: &[&str] = &["pg_relation_size", "pg_table_size", "pg_total_relation
 
 const FUNCTIONS: &[(&str, &str)] = &[
     ("current_database", "'crossdock'"),
-    ("current_schema", "'public'"),
-    ("current_schemas", "CASE WHEN $1 THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END"),
     ("current_setting", "(SELECT _value FROM pg_catalog._settings WHERE lower(_name) = lower($1))"),
     ("has_database_privilege", "true"),
     ("pg_database_size", "(SELECT CAST(sum(_bytes) AS bigint) FROM pg_catalog._relations)"),
@@ -41,19 +39,20 @@ const FUNCTIONS: &[(&str, &str)] = &[
            WHEN $1 < 10737418240 THEN CAST(($1 + 524288) / 1048576 AS text) || ' MB'
            ELSE CAST(($1 + 536870912) / 1073741824 AS text) || ' GB' END",
     ),
-    ("pg_table_is_visible", "$1 IN (SELECT _oid FROM pg_catalog._relations WHERE _schema = 'public')"),
+    ("pg_table_is_visible", "$1 IN (SELECT _oid FROM pg_catalog._relations WHERE _schema = ANY (current_schemas(false)))"),
     ("pg_type_is_visible", "true"),
     (
         "to_regclass",
-        "(SELECT min(_oid) FROM pg_catalog._relations WHERE CAST(_oid AS text) = CAST($1 AS text)
-           OR _schema || '.' || _name IN (replace($1, '\"', ''), 'public.' || replace($1, '\"', '')))",
+        "(SELECT arg_min(_oid, coalesce(array_position(current_schemas(false), _schema), 0)) FROM pg_catalog._relations
+          WHERE CAST(_oid AS text) = CAST($1 AS text) OR _schema || '.' || _name = replace($1, '\"', '')
+             OR _name = replace($1, '\"', '') AND _schema = ANY (current_schemas(false)))",
     ),
     ("to_regnamespace", "(SELECT _oid FROM pg_catalog._schemas WHERE _name = $1)"),
     ("to_regtype", "(SELECT min(_oid) FROM pg_catalog._types WHERE lower($1) IN (_name, _sql_name))"),
     // What a number becomes when it is cast to one of the `reg` types.
     (
         "_regclass_name",
-        "(SELECT CASE _schema WHEN 'public' THEN _name ELSE _schema || '.' || _name END
+        "(SELECT CASE WHEN _schema = ANY (current_schemas(false)) THEN _name ELSE _schema || '.' || _name END
           FROM pg_catalog._relations WHERE _oid = $1)",
     ),
     ("_regnamespace_name", "(SELECT _name FROM pg_catalog._schemas WHERE _oid = $1)"),

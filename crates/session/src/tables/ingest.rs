@@ -113,7 +113,7 @@ impl Session {
             let given = positions_of(columns, table.columns())?;
             let sent = given.iter().map(|&position| &table.columns()[position]);
             let sent: Vec<_> = sent
-                .map(|column| Column { name: column.name.clone(), data_type: column.data_type.clone() })
+                .map(|column| Column { name: column.name.clone(), data_type: column.sql_type() })
                 .collect();
             let mut ingestion = self.begin_ingestion(name, table.clone(), handle.id()).await?;
             let types: Vec<_> = sent.iter().map(|column| column.data_type.clone()).collect();
@@ -227,7 +227,7 @@ impl Ingestion {
                 return Err(ErrorKind::NotNull.with(message));
             }
         }
-        let schema = schema_of(self.target.columns.iter().map(|column| column.data_type.clone()));
+        let schema = schema_of(self.target.columns.iter().map(|column| column.sql_type()));
         let rows = arrays.first().map_or(0, |array| array.len());
         let batch = batch_of(&schema, arrays, rows)?;
         let bytes = batch.get_array_memory_size();
@@ -298,6 +298,8 @@ fn check_assignable(sent: &DataType, column: &Column) -> Result<()> {
     let is_alike = |test: fn(&DataType) -> bool| test(sent) && test(wanted);
     if sent == wanted
         || sent.is_null()
+        || crossdock_plan::Extension::of(wanted).is_some()
+            && (sent.is_string() || *sent == DataType::BinaryView)
         || is_alike(DataType::is_numeric)
         || is_alike(DataType::is_temporal)
         || is_alike(DataType::is_nested)

@@ -114,14 +114,8 @@ impl Session {
         let read = crossdock_sql::table_references(&statement.parsed);
         let reads_temporaries = read.iter().any(|name| name.schema == TEMPORARY_SCHEMA);
         let name = self.place(&create.name, create.temporary || reads_temporaries)?;
-        let mut query = match reads_temporaries {
-            true => create.query.to_string(),
-            false => statement
-                .parsed
-                .view_text()
-                .ok_or_else(|| unsupported("this form of CREATE VIEW"))?
-                .to_owned(),
-        };
+        let mut query =
+            statement.parsed.view_text().ok_or_else(|| unsupported("this form of CREATE VIEW"))?;
         if !create.columns.is_empty() {
             let names: Vec<_> = create.columns.iter().map(|column| column.name.to_string()).collect();
             query = format!("SELECT * FROM (\n{query}\n) AS renamed ({})", names.join(", "));

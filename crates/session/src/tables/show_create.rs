@@ -48,7 +48,7 @@ fn table_statements(name: &TableRef, table: &Table) -> Vec<String> {
         let column_name = quoted(&column.name);
         let not_null = if table.is_not_null(column) { " NOT NULL" } else { "" };
         let default = default_of(table, column).map_or_else(String::new, |text| format!(" DEFAULT {text}"));
-        members.push(format!("{column_name} {}{not_null}{default}", type_name(&column.data_type)));
+        members.push(format!("{column_name} {}{not_null}{default}", type_name(&column.sql_type())));
         later.extend(
             table
                 .comment_on(column)

@@ -201,9 +201,9 @@ impl Session {
                 (None, None, Some(text)) => {
                     defaults[index].insert(self.default_value(text, column).await?).clone()
                 }
-                (None, None, None) => Expression::literal(ScalarValue::try_new_null(&column.data_type)?),
+                (None, None, None) => Expression::literal(ScalarValue::try_new_null(&column.sql_type())?),
             };
-            values.push(converted(value, &column.data_type));
+            values.push(converted(value, &column.sql_type()));
         }
         Ok(values)
     }
@@ -213,7 +213,7 @@ impl Session {
         let refusal = || unsupported("a default that has a subquery or a parameter");
         let statement = self.parse(format!("SELECT {text}")).await?.pop().ok_or_else(refusal)?;
         let (mut context, ..) = self.pin_tables(&statement, Vec::new(), Facts::without_relations()).await?;
-        context.result_types = Some(vec![column.data_type.clone()]);
+        context.result_types = Some(vec![column.sql_type()]);
         let bound =
             planning(&self.allowance(), move || crossdock_sql::bind(&statement.parsed, &context)).await;
         let (bound, _) = bound.map_err(|error| {
@@ -254,7 +254,7 @@ impl<'a> Insertion<'a> {
                 statement = Cow::Owned(statement.with_query(ast::Query { body, ..*source.clone() })?);
             }
         }
-        let types = given.iter().map(|&position| table.columns()[position].data_type.clone()).collect();
+        let types = given.iter().map(|&position| table.columns()[position].sql_type()).collect();
         Ok(Self { statement, given, types })
     }
 }

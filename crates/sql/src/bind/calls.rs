@@ -16,7 +16,9 @@ use super::{Binder, hypothetical, refuse, unsupported};
 use crate::identifier;
 use crate::references::{DATABASE_NAME, name_parts};
 use crate::sugar::subqueries;
+use crate::syntax::unbracketed;
 use crate::tree::{Scalar, scalar};
+use crate::typing::extensions::finish_aggregate;
 use crate::typing::{self, arrays::element_type, calls, calls::scalar_call, operators};
 
 /// A call's syntax, taken apart.
@@ -53,9 +55,10 @@ impl<'a> Call<'a> {
         call.distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
         match (call.name.as_str(), list.args.as_slice()) {
             ("count", [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]) if !call.distinct => {}
-            ("count" | "struct", arguments) if let Some(table) = starred_table(arguments) => {
-                call.starred = Some(table)
-            }
+            (
+                "count" | "struct" | "to_json" | "to_jsonb" | "row_to_json" | "json_agg" | "jsonb_agg",
+                arguments,
+            ) if let Some(table) = starred_table(arguments) => call.starred = Some(table),
             ("count", []) => return Err(calls::undefined("count", &[])),
             ("make_interval", arguments) => call.arguments = interval_parts(arguments)?,
             (_, arguments) => call.arguments = plain_arguments(arguments)?,
@@ -129,10 +132,10 @@ impl Binder<'_> {
             return self.subquery(query, subqueries::array);
         }
         if let Some(window) = &syntax.over {
-            return self.window_call(&call, window);
+            return finish_aggregate(&call.name, self.window_call(&call, window)?);
         }
         if calls::is_aggregate(&call.name) && call.name != "grouping" {
-            return self.aggregate(|binder| binder.aggregate_call(&call));
+            return finish_aggregate(&call.name, self.aggregate(|binder| binder.aggregate_call(&call))?);
         }
         if hypothetical::FUNCTIONS.contains(&call.name.as_str()) && !call.within_group.is_empty() {
             return self.hypothetical_rank(&call);
@@ -144,20 +147,27 @@ impl Binder<'_> {
         }
         call.check_is_plain()?;
         match (call.name.as_str(), &call.arguments[..]) {
-            ("pg_typeof", [Expr::Cast { data_type, .. }]) if typing::names::is_alias_of_text(data_type) => {
+            ("pg_typeof", [value])
+                if let Expr::Cast { data_type, .. } = unbracketed(value)
+                    && typing::names::is_alias_of_text(data_type) =>
+            {
                 return Err(
                     unsupported(format!("pg_typeof of {data_type}")).with_hint("Such a value is text.")
                 );
             }
             ("pg_typeof", [value])
-                if let Expr::Value(literal) = crate::syntax::unbracketed(value)
+                if let Expr::Value(literal) = unbracketed(value)
                     && let ast::Value::Null | ast::Value::SingleQuotedString(_) = literal.value =>
             {
                 return Ok(typing::settled(scalar::text("unknown")));
             }
             _ => {}
         }
-        let mut arguments = call.starred.map_or(Ok(Vec::new()), |table| self.values_of(&table))?;
+        let mut arguments = match &call.starred {
+            Some(table) if call.name == "struct" => self.values_of(table)?,
+            Some(table) => vec![self.whole_row(table)?],
+            None => Vec::new(),
+        };
         let mut found = Vec::new();
         for argument in call.arguments {
             arguments.push(self.guarded(&found, None, |binder| binder.value(argument))?);
@@ -182,6 +192,22 @@ impl Binder<'_> {
             (_, []) if let Some(value) = self.session_value(name) => Ok(value),
             ("now" | "transaction_timestamp" | "statement_timestamp" | "clock_timestamp", []) => {
                 Ok(self.now())
+            }
+            ("current_schemas", [with_implicit]) => {
+                let path = &self.context.search_path;
+                let list = |first: Option<&str>| {
+                    let names = first.into_iter().chain(path.iter().map(String::as_str)).map(scalar::text);
+                    typing::convert(
+                        scalar_call("make_array", names.collect())?,
+                        &typing::list_of(typing::TEXT),
+                    )
+                };
+                let implicit = Some("pg_catalog").filter(|catalog| !path.iter().any(|name| name == catalog));
+                Ok(scalar::when(
+                    typing::condition(with_implicit.clone(), name)?,
+                    list(implicit)?,
+                    list(None)?,
+                ))
             }
             ("current_database", []) => Ok(scalar::text(DATABASE_NAME)),
             ("pg_typeof", [value]) => {
@@ -230,7 +256,9 @@ impl Binder<'_> {
             "current_time" | "localtime" => scalar::cast(self.now(), &typing::TIME),
             "current_user" | "session_user" | "current_role" | "user" => scalar::text(&self.context.user),
             "current_catalog" => scalar::text(DATABASE_NAME),
-            "current_schema" => scalar::text("public"),
+            "current_schema" => {
+                self.context.search_path.first().map_or(scalar::null(&typing::TEXT), scalar::text)
+            }
             _ => return None,
         })
     }
@@ -245,7 +273,7 @@ impl Binder<'_> {
         }
         let elements = level.lists.iter().map(|(element, _)| *element).collect();
         refuse([
-            (lists.len() > 1, "unnest of several arrays outside FROM"),
+            (lists.len() > 1, "a function that gives several columns, outside FROM,"),
             (lists[0].reads_some_of(&elements), "nesting set-returning functions"),
         ])?;
         let element = self.tree.columns.add(element_type(&lists[0]));

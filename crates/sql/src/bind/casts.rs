@@ -58,6 +58,7 @@ impl Binder<'_> {
                 vec![shortened(value, length.map_or("1".into(), |length| length.to_string()))?],
             ),
             Interval { fields: Some(_), .. } => Err(unsupported(format!("a cast to {name}"))),
+            Timestamp(None, _) if typing::zone::local_type(&value.data_type) == data_type => Ok(value),
             Timestamp(digits, _) | Time(digits, _) | Interval { precision: digits, .. } => {
                 with_precision(typing::convert(value, &data_type)?, *digits)
             }
@@ -67,7 +68,7 @@ impl Binder<'_> {
 
     /// In `ARRAY[1, 'NaN']::float8[]` each element is cast by itself, so they need have no type in common.
     pub(super) fn cast_syntax(&mut self, value: &ast::Expr, name: &ast::DataType) -> Result<Expression> {
-        let value = match (value, name) {
+        let value = match (crate::syntax::unbracketed(value), name) {
             (
                 ast::Expr::Array(array),
                 ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _)),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{AsOf, BinaryOperator, Expression, Origin, TableRef};
+use crossdock_plan::{AsOf, BinaryOperator, Expression, Origin, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
@@ -124,6 +124,13 @@ impl Binder<'_> {
                     Source::Table(Arc::new(table)),
                     columns.iter().map(|column| column.data_type.clone()),
                 );
+                let typed = |(stored, column): (Expression, &TableColumn)| match column.extension {
+                    Some(extension) => typing::extensions::wrap(stored, extension),
+                    None => stored,
+                };
+                let values: Vec<_> =
+                    self.tree.columns.values(&output.columns).into_iter().zip(columns).map(typed).collect();
+                let output = self.tree.columns.project(output.node, values);
                 Named { output, names: columns.iter().map(|column| column.name.clone()).collect() }
             }
             Table::Rows(rows) => {

@@ -23,6 +23,8 @@ pub struct Field {
     pub value: Expression,
     /// `USING` has merged it with another, so only its qualified name reaches it.
     pub is_merged: bool,
+    /// It is the only column of a function, so the name of its table stands for it.
+    pub is_whole: bool,
     /// Null only where an outer join found no row of the field's table. See `whole_rows`.
     pub presence: Option<Column>,
 }
@@ -68,7 +70,15 @@ pub enum Clause {
 impl Field {
     /// A field that belongs to no table.
     pub fn new(name: String, value: Expression) -> Self {
-        Self { table: None, schema: Arc::default(), name, value, is_merged: false, presence: None }
+        Self {
+            table: None,
+            schema: Arc::default(),
+            name,
+            value,
+            is_merged: false,
+            is_whole: false,
+            presence: None,
+        }
     }
 
     /// Whether `table`, a name of one or more parts, names this field's table.

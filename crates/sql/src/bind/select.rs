@@ -41,6 +41,7 @@ impl Direction {
     /// The keys that sort `value` in this direction. A null inside an array is the greatest element wherever a
     /// null array goes, so an array whose nulls are moved is sorted first by whether it is null.
     pub fn keys(self, value: Expression) -> Vec<(Expression, Self)> {
+        let value = typing::extensions::comparable(value.clone()).unwrap_or(value);
         if !value.data_type.is_nested() || self.nulls_first == self.descending {
             return vec![(value, self)];
         }

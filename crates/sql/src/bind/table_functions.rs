@@ -30,7 +30,7 @@ pub fn lists_of(name: &str, arguments: &[Expression]) -> Result<Option<Vec<Expre
         ("string_to_table", _) => vec![calls::scalar_call("string_to_array", arguments.to_vec())?],
         ("generate_series", [_, _] | [_, _, _]) => vec![series_list(arguments)?],
         ("unnest" | "generate_series", _) => Vec::new(),
-        _ => return Ok(None),
+        _ => return typing::extensions::lists_of(name, arguments),
     };
     if lists.is_empty() || lists.iter().any(|list| !matches!(list.data_type, DataType::List(_))) {
         return Err(calls::undefined(name, arguments));
@@ -86,12 +86,19 @@ impl Binder<'_> {
             .as_ref()
             .filter(|_| output.columns.len() == 1)
             .map_or(name.to_owned(), |alias| identifier(&alias.name));
-        let mut names = vec![column_name; output.columns.len()];
+        let mut names = match typing::extensions::column_names(name) {
+            Some(names) => names.iter().map(|&name| name.to_owned()).collect(),
+            None => vec![column_name; output.columns.len()],
+        };
         if numbered {
             output.columns.extend(numbers);
             names.push("ordinality".to_owned());
         }
-        Ok(self.as_from_item(Named { output, names }, Some(name.to_owned())))
+        let mut item = self.as_from_item(Named { output, names }, Some(name.to_owned()));
+        if let [only] = &mut item.fields[..] {
+            only.is_whole = true;
+        }
+        Ok(item)
     }
 
     /// The values and their ordinals. A series can be split among tasks, and needs no list in memory.

@@ -36,13 +36,8 @@ impl Binder<'_> {
 
     fn any_value(&mut self, syntax: &Expr) -> Result<Expression> {
         match syntax {
-            Expr::Identifier(name) => {
-                self.column(std::slice::from_ref(name)).or_else(|error| match name.quote_style {
-                    _ if let Some(table) = self.table_named_by(syntax) => self.whole_row(&table),
-                    None => self.session_value(&identifier(name)).ok_or(error),
-                    Some(_) => Err(error),
-                })
-            }
+            Expr::Identifier(_) if let Some(table) = self.table_named_by(syntax) => self.whole_row(&table),
+            Expr::Identifier(name) => self.column(std::slice::from_ref(name)),
             Expr::CompoundIdentifier(parts) => self.column(parts),
             Expr::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
             Expr::Nested(inner) => self.value(inner),
@@ -120,7 +115,7 @@ impl Binder<'_> {
         for access in rest {
             value = match access {
                 ast::AccessExpr::Subscript(ast::Subscript::Index { index }) => {
-                    scalar_call("array_element", vec![value, self.subscript(index)?])?
+                    typing::subscript(value, self.value(index)?)?
                 }
                 ast::AccessExpr::Dot(Expr::Identifier(field)) => typing::member(value, &identifier(field))?,
                 ast::AccessExpr::Subscript(ast::Subscript::Slice {
@@ -193,16 +188,27 @@ impl Binder<'_> {
         match operator {
             // A parameter that is text is an element of the array, whatever it looks like.
             Sql::StringConcat
-                if has_parameter && (left.data_type.is_nested() || right.data_type.is_nested()) =>
+                if has_parameter
+                    && [&left, &right].iter().any(|side| matches!(side.data_type, DataType::List(_))) =>
             {
                 operators::binary(typing::settled(left), BinaryOperator::Concatenate, typing::settled(right))
             }
             Sql::PGExp => scalar_call("power", vec![left, right]),
+            Sql::Custom(symbol)
+                if let Some(result) = typing::extensions::operator(&left, symbol, &right)? =>
+            {
+                Ok(result)
+            }
             Sql::Custom(symbol) => match symbol.as_str() {
                 "^@" => scalar_call("starts_with", vec![left, right]),
                 "@>" => scalar_call("array_has_all", vec![left, right]),
                 "<@" => scalar_call("array_has_all", vec![right, left]),
                 "&&" => scalar_call("array_has_any", vec![left, right]),
+                "->" | "->>" | "#>" | "#>>" | "?" | "?|" | "?&" | "#-" => {
+                    let [left, right] = [left, right].map(|side| crossdock_plan::type_name(&side.data_type));
+                    Err(operators::undefined(format!("{left} {symbol} {right}"))
+                        .with_hint("Cast the left side to json or jsonb."))
+                }
                 _ => Err(unsupported(format!("operator {symbol}"))),
             },
             _ => operators::binary(left, arithmetic(operator)?, right),

@@ -16,7 +16,7 @@ use super::{Binder, unsupported};
 use crate::identifier;
 use crate::references::name_parts;
 use crate::tree::scalar;
-use crate::typing::calls::scalar_call;
+use crate::typing::{self, calls::scalar_call};
 
 impl Binder<'_> {
     /// Notes every name that may stand for a whole row, since tables are bound before the values that name them.
@@ -56,7 +56,7 @@ impl Binder<'_> {
             Expr::Nested(inner) => self.table_named_by(inner),
             Expr::QualifiedWildcard(table, _) => Some(name_parts(table)),
             Expr::Identifier(name) => Some(vec![identifier(name)])
-                .filter(|name| self.fields_of(name).is_ok() && !is_column(&name[0])),
+                .filter(|name| !is_column(&name[0]) && self.fields_of(name).is_ok()),
             _ => None,
         }
     }
@@ -66,7 +66,14 @@ impl Binder<'_> {
     }
 
     pub(super) fn whole_row(&self, table: &[String]) -> Result<Expression> {
+        if let Some(field) = self.fields_of(table)?.find(|field| field.is_whole) {
+            return Ok(field.value.clone());
+        }
         let row = scalar_call("struct", self.values_of(table)?)?;
+        let members = self.fields_of(table)?.zip(&row.operands).enumerate();
+        let members = members
+            .map(|(place, (field, value))| (format!("c{place}:{}", field.name), value.data_type.clone()));
+        let row = Expression { data_type: typing::struct_of(members.collect())?, ..row };
         let absent = scalar::null(&row.data_type);
         Ok(scalar::when(self.presence(table)?, row, absent))
     }
@@ -91,7 +98,16 @@ impl Binder<'_> {
             _ => call.starred.clone(),
         };
         table
-            .map(|table| if call.distinct { self.whole_row(&table) } else { self.presence(&table) })
+            .map(|table| {
+                if call.distinct
+                    || call.name != "count"
+                    || self.fields_of(&table)?.any(|field| field.is_whole)
+                {
+                    self.whole_row(&table)
+                } else {
+                    self.presence(&table)
+                }
+            })
             .transpose()
     }
 }

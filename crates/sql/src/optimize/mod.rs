@@ -16,6 +16,7 @@ mod outer_rows;
 mod prune;
 mod sharing;
 mod simplify;
+mod struct_members;
 mod two_passes;
 
 use crossdock_protocol::Result;
@@ -49,6 +50,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
         prune::prune(tree, Definitions::Final);
     }
     sharing::compact(tree);
+    struct_members::narrow_scans(tree);
     // A pass that met a stop has left the plan incomplete.
     crossdock_expression::check_for_stop()
 }

@@ -9,12 +9,13 @@ use crossdock_plan::BinaryOperator::{
     self, Add, And, Divide, Equal, Greater, GreaterOrEqual, Less, LessOrEqual, Multiply, NotEqual, Or,
     Remainder, Subtract,
 };
-use crossdock_plan::{Expression, ExpressionKind, UnaryOperator};
+use crossdock_plan::{Expression, ExpressionKind, Extension, UnaryOperator};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
 use crate::tree::{Node, Operator, Scalar, scalar};
 use crate::typing::digits;
+use crate::typing::extensions;
 
 pub fn simplify(mut node: Node) -> Node {
     node.for_each_operator(&mut |operator| match operator {
@@ -79,6 +80,12 @@ fn simplified(mut expression: Expression) -> Expression {
             if expression.operands.iter().any(Expression::is_null_literal) =>
         {
             scalar::null(&expression.data_type)
+        }
+        ExpressionKind::Cast { .. }
+            if Extension::of(&expression.operands[0].data_type)
+                .is_some_and(|extension| extension.storage() == expression.data_type) =>
+        {
+            extensions::unwrap(expression.operands.remove(0))
         }
         ExpressionKind::InList if expression.operands[0].is_null_literal() => {
             scalar::null(&expression.data_type)

@@ -20,6 +20,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use crossdock_protocol::{ErrorKind, Result};
+use sqlparser::ast::ObjectNamePart::Identifier;
 use sqlparser::ast::{self, Visit, Visitor};
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
@@ -66,12 +67,30 @@ impl Statement {
         self.source[self.text.clone()].trim_end()
     }
 
-    /// The query of a `CREATE VIEW`, as it was written.
-    pub fn view_text(&self) -> Option<&str> {
-        let text = self.text();
-        let tokens = lexer::tokenize(text).ok()?;
+    /// The query of a `CREATE VIEW` as it was written, and with any schemas that have since been put before its names.
+    pub fn view_text(&self) -> Option<String> {
+        let mut added = Vec::new();
+        let _: ControlFlow<()> = ast::visit_relations(self.query()?, |name| {
+            if let [Identifier(schema), Identifier(table)] = &name.0[..]
+                && position(schema.span.start).is_none()
+            {
+                added.extend(position(table.span.start).map(|_| (table.span.start, format!("{schema}."))));
+            }
+            ControlFlow::Continue(())
+        });
+        added.sort();
+        let tokens = lexer::tokenize(self.text()).ok()?;
         let keyword = tokens.iter().find(|token| is(&token.token, "as"))?;
-        Some(text[ByteOffsets::new(text).advance_to(keyword.span.end)..].trim_start())
+        let mut start = self.text.start + ByteOffsets::new(self.text()).advance_to(keyword.span.end);
+        let mut offsets = ByteOffsets::new(&self.source);
+        let mut text = String::new();
+        for (location, schema) in added {
+            let end = offsets.advance_to(location);
+            text.extend([self.source.get(start..end)?, &schema]);
+            start = end;
+        }
+        text.push_str(self.source.get(start..self.text.end)?);
+        Some(text.trim().to_owned())
     }
 
     /// The query that this statement is, explains, stores or inserts.

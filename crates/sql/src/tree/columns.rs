@@ -28,6 +28,10 @@ impl Columns {
         self.add(self.type_of(column).clone())
     }
 
+    pub fn set_type(&mut self, column: Column, data_type: DataType) {
+        self.types[column.0] = data_type;
+    }
+
     pub fn count(&self) -> usize {
         self.types.len()
     }

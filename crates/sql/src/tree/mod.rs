@@ -55,7 +55,7 @@ pub struct Node {
     pub inputs: Vec<Node>,
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct StoredTable {
     pub name: TableRef,
     pub columns: Vec<TableColumn>,
@@ -144,6 +144,13 @@ impl Operator {
     }
 
     pub fn reads(&self) -> ColumnSet {
+        let mut read = self.keys();
+        self.expressions().into_iter().for_each(|expression| expression.add_reads(&mut read));
+        read
+    }
+
+    /// The columns that this reads other than through its expressions.
+    pub fn keys(&self) -> ColumnSet {
         let mut read = ColumnSet::new();
         let sorted = |keys: &[SortKey]| keys.iter().map(|key| Column(key.column)).collect::<Vec<_>>();
         match self {
@@ -160,7 +167,6 @@ impl Operator {
             }
             _ => {}
         }
-        self.expressions().into_iter().for_each(|expression| expression.add_reads(&mut read));
         read
     }
 

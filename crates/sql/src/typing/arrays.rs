@@ -89,6 +89,9 @@ pub fn resolve(name: &str, mut arguments: Vec<Expression>) -> Result<(&str, Vec<
         ("array_positions" | "array_remove" | "array_replace", [list, ..]) if is_array(list) => {
             arguments = with_elements(arguments)?
         }
+        ("cardinality", [map]) if matches!(map.data_type, DataType::Map(..)) => {
+            arguments = vec![scalar_call("map_keys", arguments)?]
+        }
         ("cardinality" | "array_to_string", [_, ..]) => arguments[0] = flattened(arguments[0].clone())?,
         ("array_fill", [_, sizes]) => arguments[1] = convert(sizes.clone(), &list_of(DataType::Int32))?,
         _ => {}

@@ -2,18 +2,23 @@
 
 use arrow::datatypes::DataType;
 use crossdock_expression::{Function, fold, functions};
-use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, WindowFunction, type_name};
+use crossdock_plan::{
+    AggregateCall, BinaryOperator, Expression, ExpressionKind, Extension, WindowFunction, type_name,
+};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use itertools::Itertools;
 
 use super::missing::{is_missing, is_missing_form};
 use super::{
-    INTERVAL, TIME, TIMESTAMP, arrays, convert, digits, is_row, is_untyped, literals, operators, suggest,
-    timestamp_with_zone, unify, untyped_text, zone,
+    INTERVAL, TIME, TIMESTAMP, arrays, convert, digits, extensions, is_row, is_untyped, literals, operators,
+    suggest, timestamp_with_zone, unify, untyped_text, zone,
 };
 use crate::tree::scalar;
 
 pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression> {
+    if let Some(call) = extensions::call(name, &arguments)? {
+        return Ok(call);
+    }
     let (name, arguments) = arrays::resolve(name, arguments)?;
     let arguments = match (name, arguments.as_slice()) {
         ("coalesce", [_, ..]) | ("nvl" | "ifnull", [_, _]) => {
@@ -29,13 +34,15 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
                     scalar::cast(value.clone(), &DataType::Decimal128(precision, scale))
                 }
                 Some(_) if other.data_type.is_floating() => is_same.operands[0].clone(),
-                _ if is_untyped(value) => is_same.operands[0].clone(),
+                _ if is_untyped(value) && !other.data_type.is_nested() => is_same.operands[0].clone(),
+                _ if is_untyped(value) => convert(value.clone(), &other.data_type)?,
                 _ => value.clone(),
             };
             return Ok(scalar::when(is_same, scalar::null(&value.data_type), value));
         }
         ("greatest" | "least", [_, ..]) => {
             let values = unify(arguments, &name.to_uppercase())?;
+            refuse_json(name, &values)?;
             let data_type = values[0].data_type.clone();
             return Ok(scalar::call(name, values, data_type));
         }
@@ -59,6 +66,8 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
                 digits.clone(),
             ]
         }
+        ("element_at", [value, key]) => return super::subscript(value.clone(), key.clone()),
+        ("extension", _) => return Err(undefined(name, &arguments)),
         ("date_trunc", [field, moment, zone]) => {
             vec![field.clone(), convert(moment.clone(), &timestamp_with_zone())?, zone.clone()]
         }
@@ -91,7 +100,7 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
 
 /// Asked before a call's arguments are read, since they may be of types that we lack too.
 pub fn check_is_supported(name: &str) -> Result<()> {
-    if is_missing(name) {
+    if is_missing(name) && !name.starts_with("json") {
         Err(ErrorKind::Unsupported.with(format!("function {name} is not supported")))
     } else {
         Ok(())
@@ -103,6 +112,9 @@ pub fn is_aggregate(name: &str) -> bool {
 }
 
 pub fn aggregate_call(name: &str, arguments: Vec<Expression>) -> Result<AggregateCall> {
+    if let Some(call) = extensions::aggregate(name, &arguments)? {
+        return Ok(call);
+    }
     if name == "count" && arguments.len() <= 1 {
         return Ok(scalar::aggregate(name, arguments, DataType::Int64));
     }
@@ -111,6 +123,9 @@ pub fn aggregate_call(name: &str, arguments: Vec<Expression>) -> Result<Aggregat
         _ => arguments,
     };
     let function = functions().aggregate.get(name).ok_or_else(|| undefined(name, &arguments))?;
+    if ["min", "max", "mode", "percentile_disc"].contains(&name) {
+        refuse_json(name, &arguments)?;
+    }
     let (arguments, data_type) = resolve(name, function, arguments)?;
     Ok(scalar::aggregate(function.name(), arguments, data_type))
 }
@@ -125,6 +140,16 @@ pub fn positional_call(name: &str, arguments: &[Expression], ignore_nulls: bool)
     }
     let (arguments, data_type) = resolve(name, function, arguments)?;
     Ok(WindowFunction::Positional { function: name.to_owned(), arguments, ignore_nulls, data_type })
+}
+
+/// For the functions that would otherwise put JSON in the order of its text.
+fn refuse_json(name: &str, arguments: &[Expression]) -> Result<()> {
+    match arguments.first().and_then(|first| Extension::of(&first.data_type)) {
+        Some(Extension::Json | Extension::Jsonb) => {
+            Err(ErrorKind::Unsupported.with(format!("{name} of JSON is not supported")))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Chooses an overload, converts the arguments for it, and returns them with the type of the result.
@@ -161,7 +186,8 @@ pub fn undefined(name: &str, arguments: &[Expression]) -> Error {
     let types = arguments.iter().map(|argument| type_name(&argument.data_type)).join(", ");
     // PostgreSQL reads `name(row)` as `row.name`.
     let may_be_field = matches!(arguments, [value] if is_row(&value.data_type));
-    match is_missing(name) || is_missing_form(name, arguments) || may_be_field {
+    match is_missing(name) && !extensions::is_known(name) || is_missing_form(name, arguments) || may_be_field
+    {
         true => ErrorKind::Unsupported.with(format!("function {name}({types}) is not supported")),
         false => {
             let error = ErrorKind::UndefinedFunction.with(format!("function {name}({types}) does not exist"));

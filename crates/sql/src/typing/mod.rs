@@ -4,6 +4,7 @@
 
 pub mod arrays;
 pub mod calls;
+pub mod extensions;
 pub mod literals;
 mod missing;
 pub mod names;
@@ -12,12 +13,15 @@ pub mod zone;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, IntervalUnit, TimeUnit};
 use crossdock_expression::{Evaluator, canonical_type};
-use crossdock_plan::{Expression, ExpressionKind, batch_of, schema_of, type_name};
+use crossdock_plan::{
+    Expression, ExpressionKind, Extension, batch_of, map_of, map_parts, member_names, schema_of, type_name,
+};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
 use crate::tree::{Scalar, scalar};
+pub use crossdock_plan::is_row;
 pub use zone::timestamp_with_zone;
 
 pub const TEXT: DataType = DataType::Utf8View;
@@ -38,34 +42,38 @@ pub fn struct_of(members: Vec<(String, DataType)>) -> Result<DataType> {
     ))
 }
 
-/// A row value is a struct whose members have only the names that they were given for their places.
-pub fn is_row(data_type: &DataType) -> bool {
-    matches!(data_type, DataType::Struct(members) if members.first().is_some_and(|first| first.name() == "c0"))
-}
-
-/// Reads one field. SQL calls a row's first field `f1`. A table's row has lost the names of its columns.
+/// Reads one field of a struct or a row.
 pub fn member(value: Expression, written: &str) -> Result<Expression> {
-    let DataType::Struct(members) = &value.data_type else {
-        let message = format!(
-            "column notation .{written} applied to type {}, which is not a composite type",
-            type_name(&value.data_type)
-        );
+    let (DataType::Struct(members), None) = (&value.data_type, Extension::of(&value.data_type)) else {
+        let found = type_name(&value.data_type);
+        let message =
+            format!("column notation .{written} applied to type {found}, which is not a composite type");
         return Err(ErrorKind::WrongObjectType.with(message));
     };
-    let name = match written.strip_prefix('f').and_then(|number| number.parse::<usize>().ok()?.checked_sub(1))
-    {
-        _ if !is_row(&value.data_type) => written.to_owned(),
-        Some(place) => format!("c{place}"),
-        None => {
-            return Err(ErrorKind::Unsupported
-                .with(format!("the field \"{written}\" of a row value is not supported")));
-        }
-    };
-    if members.find(&name).is_none() {
+    let names = member_names(&value.data_type);
+    let Some(place) = names.iter().position(|name| name == written) else {
         let error = ErrorKind::UndefinedColumn.with(format!("field \"{written}\" does not exist"));
-        return Err(suggest(error, "field", written, members.iter().map(|member| member.name().as_str())));
+        return Err(suggest(error, "field", written, names.iter().map(String::as_str)));
+    };
+    let member = members[place].clone();
+    Ok(scalar::call("get_field", vec![value, scalar::text(member.name())], member.data_type().clone()))
+}
+
+/// `value[key]`, of an array, a map, a struct or `jsonb`.
+pub fn subscript(value: Expression, key: Expression) -> Result<Expression> {
+    match (&value.data_type, untyped_text(&key)) {
+        (jsonb, _) if Extension::of(jsonb) == Some(Extension::Jsonb) => {
+            let path = calls::scalar_call("make_array", vec![convert(key, &TEXT)?])?;
+            Ok(extensions::operator(&value, "#>", &path)?.unwrap_or(value))
+        }
+        (DataType::Map(..), _) => {
+            let keys = calls::scalar_call("map_keys", vec![value.clone()])?;
+            let place = calls::scalar_call("array_position", vec![keys, key])?;
+            calls::scalar_call("array_element", vec![calls::scalar_call("map_values", vec![value])?, place])
+        }
+        (DataType::Struct(_), Some(name)) => member(value, name),
+        _ => calls::scalar_call("array_element", vec![value, assign(key, &DataType::Int64)?]),
     }
-    calls::scalar_call("get_field", vec![value, scalar::text(name)])
 }
 
 /// Adds a hint that names the nearest of `known`, if one is near enough to be what was meant.
@@ -115,6 +123,12 @@ pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
     Some(match (left, right) {
         _ if left == right => left.clone(),
         (Null, other) | (other, Null) => other.clone(),
+        _ if Extension::of(left).or(Extension::of(right)).is_some() => return None,
+        _ if let (Some([key, value]), Some([other_key, other_value])) =
+            (map_parts(left), map_parts(right)) =>
+        {
+            map_of(common_type(key, other_key)?, common_type(value, other_value)?)
+        }
         (List(left), List(right)) => list_of(common_type(left.data_type(), right.data_type())?),
         (Struct(lefts), Struct(rights)) if lefts.len() == rights.len() => {
             // A row value takes the names of the struct that it meets.
@@ -213,6 +227,15 @@ pub fn can_cast(from: &DataType, to: &DataType) -> bool {
     use DataType::*;
     match (from, to) {
         (Null | &TEXT, _) | (_, &TEXT) | (&TIME, &INTERVAL) | (&INTERVAL, &TIME) => true,
+        _ if Extension::of(from).or(Extension::of(to)).is_some() => {
+            match (Extension::of(from), Extension::of(to)) {
+                (Some(Extension::Json | Extension::Jsonb), Some(Extension::Json | Extension::Jsonb)) => true,
+                (Some(Extension::Jsonb), None) => to.is_numeric() || *to == Boolean,
+                (Some(Extension::Uuid), None) => *to == BinaryView,
+                (None, Some(Extension::Uuid)) => *from == BinaryView,
+                _ => from == to,
+            }
+        }
         (Date32 | Timestamp(..), Date32 | Timestamp(..)) | (Timestamp(..), &TIME) => true,
         (Boolean, number) | (number, Boolean) if number.is_integer() => true,
         (List(from), List(to)) => can_cast(from.data_type(), to.data_type()),
@@ -249,7 +272,14 @@ pub fn is_constant(value: &Expression) -> bool {
 
 /// Converts a value for storing in a column. Text is read as another type only if it is a literal.
 pub fn assign(value: Expression, data_type: &DataType) -> Result<Expression> {
-    if is_untyped(&value) || *data_type == TEXT || common_type(&value.data_type, data_type).is_some() {
+    let are_json = [&value.data_type, data_type]
+        .iter()
+        .all(|side| matches!(Extension::of(side), Some(Extension::Json | Extension::Jsonb)));
+    if is_untyped(&value)
+        || *data_type == TEXT
+        || are_json
+        || common_type(&value.data_type, data_type).is_some()
+    {
         return convert(value, data_type);
     }
     let (column, found) = (type_name(data_type), type_name(&value.data_type));

@@ -1,7 +1,7 @@
 //! The SQL names of types.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use crossdock_plan::type_name;
+use crossdock_plan::{Extension, map_of, type_name};
 use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::ast::{self, ArrayElemTypeDef, ExactNumberInfo, TimezoneInfo};
 
@@ -55,6 +55,10 @@ pub fn data_type(name: &ast::DataType) -> Result<DataType> {
             | ArrayElemTypeDef::Qualified(element, _)
             | ArrayElemTypeDef::AngleBracket(element),
         ) => list_of(data_type(element)?),
+        Sql::JSON => Extension::Json.data_type(),
+        Sql::JSONB => Extension::Jsonb.data_type(),
+        Sql::Uuid => Extension::Uuid.data_type(),
+        Sql::Map(key, value, _) => map_of(data_type(key)?, data_type(value)?),
         Sql::Struct(members, _) => {
             let member = |member: &ast::StructField| {
                 let name = member.field_name.as_ref().ok_or_else(unsupported)?;
@@ -81,7 +85,7 @@ pub fn by_internal_name(name: &str) -> Option<DataType> {
         "float8" => DataType::Float64,
         "date" => DataType::Date32,
         "timestamptz" => timestamp_with_zone(),
-        _ => return None,
+        _ => return Extension::named(name).map(Extension::data_type),
     })
 }
 
@@ -90,7 +94,7 @@ pub fn formal_name(data_type: &DataType) -> String {
     match data_type {
         DataType::Null => "text".to_owned(),
         DataType::Decimal128(..) => "numeric".to_owned(),
-        DataType::Struct(_) => "record".to_owned(),
+
         &TIME | &TIMESTAMP => format!("{} without time zone", type_name(data_type)),
         DataType::List(element) => format!("{}[]", formal_name(element.data_type()).trim_end_matches("[]")),
         _ => type_name(data_type),

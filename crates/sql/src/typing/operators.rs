@@ -7,8 +7,8 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
 use super::{
-    INTERVAL, TEXT, TIMESTAMP, arrays, common_type, condition, convert, decimal, digits, is_untyped,
-    literals, unify, whole_digits, zone,
+    INTERVAL, TEXT, TIMESTAMP, arrays, common_type, condition, convert, decimal, digits, extensions,
+    is_untyped, literals, unify, whole_digits, zone,
 };
 use crate::tree::scalar;
 
@@ -20,6 +20,11 @@ const QUOTIENT_SCALE: i8 = 16;
 const MAX_PRODUCT_SCALE: i8 = 20;
 
 pub fn binary(left: Expression, operator: BinaryOperator, right: Expression) -> Result<Expression> {
+    if matches!(operator, Concatenate | Subtract)
+        && let Some(result) = extensions::operator(&left, symbol(operator), &right)?
+    {
+        return Ok(result);
+    }
     let types = (left.data_type.clone(), right.data_type.clone());
     let result = match operator {
         And | Or => {
@@ -60,7 +65,7 @@ fn mismatch() -> Error {
     ErrorKind::TypeMismatch.with("the operands' types do not match")
 }
 
-fn undefined(operation: String) -> Error {
+pub fn undefined(operation: String) -> Error {
     ErrorKind::UndefinedFunction
         .with(format!("operator does not exist: {operation}"))
         .with_hint("You might need to add explicit type casts.")
@@ -79,7 +84,7 @@ fn widened(operands: [Expression; 2]) -> Vec<Expression> {
 fn comparable(operands: Vec<Expression>) -> Result<Vec<Expression>> {
     let operands = unify(operands, "IN")?;
     if operands[0].data_type != DataType::Null {
-        return Ok(operands);
+        return operands.into_iter().map(extensions::comparable).collect();
     }
     operands.into_iter().map(|operand| convert(operand, &TEXT)).collect()
 }

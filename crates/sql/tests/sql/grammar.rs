@@ -20,8 +20,8 @@ pub const TABLES: &str = "
         (3, '2', 2, '2024-11-03 01:30', '2024-03-01 02:00+00', false, '{}'), (NULL, NULL, NULL, NULL, NULL, NULL, '{NULL,3}');
     INSERT INTO stg.t VALUES (1, 1.00, 'a', 5), (4, 1.56, NULL, 1)";
 
-/// A type is one of these letters: integer, decimal, float, text, boolean, moment and array.
-const TYPES: [char; 7] = ['i', 'n', 'f', 's', 'b', 'm', 'a'];
+/// A type is one of these letters: integer, decimal, float, text, boolean, moment, array and jsonb.
+const TYPES: [char; 8] = ['i', 'n', 'f', 's', 'b', 'm', 'a', 'j'];
 const STORED: [(&str, &str); 3] = [
     ("public.t", "a:i b:i n:n f:f s:s d:m"),
     ("public.u", "a:i s:s n:n at:m tz:m flag:b list:a"),
@@ -53,15 +53,15 @@ fn forms(kind: char) -> [&'static str; 2] {
         's' => [
             "'a' ; 'B' ; '' ; '2' ; 'it''s' ; E'\\x61\\t' ; $$a$$ ; U&'\\0061' ; 'a%' ; text 'b' ; '{b}' ; 'straße' ; 'a'::varchar",
             "$s_||_$s ; $s || $i ; $b || $s ; $i::text ; $m::text ; $a::text ; upper($s) ; lower($s) ; substr($s, $i) ; substring($s FROM $i FOR 2) ; \
-             trim(BOTH $s FROM $s) ; left($s, $i) ; concat($?, $i) ; $s::varchar(1) ; $s COLLATE \"C\" ; replace($s, $s, $s) ; \
-             to_char($m, 'YYYY-MM-DD HH24 OF') ; array_to_string($a, $s) ; pg_typeof($?)::text ; quote_literal($s) ; nullif($s, $s)",
+             trim(BOTH $s FROM $s) ; left($s, $i) ; concat($?, ' ', $i) ; $s::varchar(1) ; $s COLLATE \"C\" ; replace($s, $s, $s) ; \
+             to_char($m, 'YYYY-MM-DD HH24 OF') ; array_to_string($a, $s) ; pg_typeof($?)::text ; quote_literal($s) ; $j_->>_$s ; $j ->> $i ; jsonb_typeof($j) ; nullif($s, $s)",
         ],
         'b' => [
             "true ; false ; 't' ; bool 'no'",
             "$?_=_$? ; $?_<>_$? ; $?_<_$? ; $?_>=_$? ; $i_>_$n ; $n_<=_$f ; $i_!=_$i ; $b AND $b ; $b OR $b ; NOT $b ; $? IS NULL ; $? NOTNULL ; \
              $b IS NOT TRUE ; $b IS UNKNOWN ; $? IS DISTINCT FROM $? ; $? BETWEEN $? AND $? ; $i NOT BETWEEN SYMMETRIC $i AND $n ; \
              $? IN ($?, $?) ; $n NOT IN ($i, $n) ; $? IN $Q ; $? NOT IN $Q ; $? < ALL $Q ; $? = ANY $Q ; EXISTS $Q ; $i = ANY ($a) ; \
-             $n <> ALL ('{1.555,2}') ; $i > ALL (VALUES ($i), ($i)) ; $s LIKE $s ; $s NOT ILIKE $s ; $s ~ 'a' || $s ; $a @> $a ; $a && $a ; \
+             $n <> ALL ('{1.555,2}') ; $i > ALL (VALUES ($i), ($i)) ; $s LIKE $s ; $s NOT ILIKE $s ; $s ~ 'a' || $s ; $a @> $a ; $a && $a ; $j @> $j ; $j ? $s ; \
              ($i, $s) < ($i, $s) ; ($i, $n) IN (($i, $n), ($i, $i)) ; ROW($i, $s) IS NOT NULL",
         ],
         'm' => [
@@ -70,6 +70,11 @@ fn forms(kind: char) -> [&'static str; 2] {
             "$m_+_interval '1 day' ; $m_-_interval '1' month ; $m + interval '1:02.5' ; $m::date + $i % 9 ; $m::date ; $m::timestamp ; \
              $m::timestamptz ; date_trunc('hour', $m) ; date_trunc('month', $m) ; $m AT TIME ZONE 'Europe/Berlin' ; \
              date_trunc('day', $m, 'Asia/Kolkata') ; $m::timestamp(0) ; $m + ($m - $m)",
+        ],
+        'j' => [
+            r#"'{"a":1,"b":[2,"a",null]}'::jsonb ; jsonb '[1,{"a":{"B":true}},"2"]' ; '"a"'::jsonb ; 'null'::jsonb ; '[]'::jsonb ; '1' ; '{"a": 1}'"#,
+            "$j_->_$s ; $j -> $i ; $j #> '{b,1}' ; $j || $j ; $j - $s ; $j - $i ; to_jsonb($s) ; to_jsonb($a) ; to_jsonb($m) ; jsonb_build_object($s, $j) ; \
+             jsonb_build_array($i, $b) ; jsonb_set($j, ARRAY[$s], $j) ; jsonb_strip_nulls($j) ; ($j)['a'] ; $j::json::jsonb",
         ],
         _ => [
             "ARRAY[1,2] ; '{2,NULL}' ; '{}'::int[] ; ARRAY[]::int[] ; '{3}'::bigint[]",
@@ -234,20 +239,20 @@ impl Writer {
         let mut items = Vec::new();
         let mut names = Vec::new();
         let mut keys = Vec::new();
-        // PostgreSQL 15 forgets that a grouping set makes a constant key null, so the keys of sets are columns.
-        let sets = if self.visible.len() > outer { self.pick(&["", "", "ROLLUP", "CUBE"]) } else { "" };
+        // PostgreSQL 15 sorts as if no grouping set could make a constant or a repeated key null, so a set's keys are different columns.
+        let mut own = self.visible[outer..].to_vec();
+        let sets = if own.len() >= kinds.len() { self.pick(&["", "", "ROLLUP", "CUBE"]) } else { "" };
         for (index, &kind) in kinds.iter().enumerate() {
             let mut value = self.value(kind);
             let name = self.pick(&COLUMN_NAMES).to_owned();
-            if is_grouped && (kind == 'b' || !self.one_in(3)) {
+            if is_grouped && ("bj".contains(kind) || !self.one_in(3)) {
                 if !sets.is_empty() {
-                    let own = self.visible[outer..].to_vec();
-                    let column = self.pick(&own);
+                    let column = own.swap_remove(self.random.random_range(0..own.len()));
                     value = format!("{}.{}", column.table, column.name);
                 }
                 let key = self.pick(&[(index + 1).to_string(), name.clone(), value.clone()]);
                 keys.push(self.perhaps_bracketed(key, 5));
-            } else if is_grouped || kind != 'b' && self.spend(20) {
+            } else if is_grouped || !"bj".contains(kind) && self.spend(20) {
                 let function = self.pick(if "inf".contains(kind) {
                     &["min", "max", "sum", "count"]
                 } else {

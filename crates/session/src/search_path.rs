@@ -1,6 +1,7 @@
-//! Finds the session's temporary tables and views, which hide any others of the same name.
+//! Finds the schema of a name that has none: the session's temporary one, or the first in its search path.
 //!
-//! Only a statement's own text is looked at. A stored view never comes to read a temporary table.
+//! Only a statement's own text is looked at. A view is stored with the schemas written in, so what it reads
+//! does not depend on who reads it.
 
 use std::borrow::Cow;
 use std::convert::Infallible;
@@ -18,12 +19,16 @@ use crate::{Session, Statement};
 impl Session {
     /// What `name` refers to, or would if it existed.
     pub(crate) fn resolve(&self, name: &ast::ObjectName) -> Result<TableRef> {
-        temporary(name, &self.catalog).map_or_else(|| table_name(name), Ok)
+        found(name, &self.catalog, &self.search_path()).map_or_else(|| table_name(name), Ok)
     }
 
     /// Where a new table or view called `name` goes.
     pub(crate) fn place(&self, name: &ast::ObjectName, is_temporary: bool) -> Result<TableRef> {
-        let placed = table_name(name)?;
+        let mut placed = table_name(name)?;
+        if name.0.len() == 1 && !is_temporary && placed.schema == "public" {
+            let nowhere = || ErrorKind::UndefinedObject.with("no schema has been selected to create in");
+            placed.schema = self.search_path().into_iter().next().ok_or_else(nowhere)?;
+        }
         if !is_temporary || placed.schema == TEMPORARY_SCHEMA {
             return Ok(placed);
         }
@@ -35,31 +40,44 @@ impl Session {
         Ok(TableRef::current(TEMPORARY_SCHEMA, placed.name))
     }
 
-    /// `statement`, with the temporary schema written before each name that it reads from there.
-    pub(crate) fn qualify_temporaries<'a>(&self, statement: &'a Statement) -> Cow<'a, Statement> {
+    /// `statement`, with a schema written before each name that it reads from another than `public`.
+    pub(crate) fn qualify<'a>(&self, statement: &'a Statement) -> Cow<'a, Statement> {
         let mut statement = Cow::Borrowed(statement);
-        if self.catalog.has_temporaries()
+        let path = self.search_path();
+        if (self.catalog.has_temporaries() || path != ["public"])
             && let StatementKind::Sql(syntax) = &mut statement.to_mut().parsed.kind
         {
-            let Continue(()) =
-                Arc::make_mut(syntax).visit(&mut Qualifier { catalog: &self.catalog, queries: Vec::new() });
+            let Continue(()) = Arc::make_mut(syntax).visit(&mut Qualifier {
+                catalog: &self.catalog,
+                path: &path,
+                queries: Vec::new(),
+            });
         }
         statement
     }
 }
 
-fn temporary(name: &ast::ObjectName, catalog: &Transaction) -> Option<TableRef> {
+/// A name that is nowhere is given the path's first schema, so that it is not looked for in `public`.
+fn found(name: &ast::ObjectName, catalog: &Transaction, path: &[String]) -> Option<TableRef> {
     let [ast::ObjectNamePart::Identifier(name)] = name.0.as_slice() else { return None };
-    Some(TableRef::current(TEMPORARY_SCHEMA, identifier(name))).filter(|name| catalog.contains(name))
+    let name = identifier(name);
+    let temporary = TableRef::current(TEMPORARY_SCHEMA, &name);
+    if catalog.contains(&temporary) {
+        return Some(temporary);
+    }
+    let mut candidates = path.iter().map(|schema| TableRef::current(schema, &name));
+    let first = candidates.clone().next().unwrap_or(temporary);
+    (!name.starts_with("pg_")).then(|| candidates.find(|table| catalog.contains(table)).unwrap_or(first))
 }
 
 struct Qualifier<'a> {
     catalog: &'a Transaction,
+    path: &'a [String],
     /// One for each query around the place that is being visited.
     queries: Vec<CommonTables>,
 }
 
-/// The names in a `WITH` clause, which hide temporary tables in their turn.
+/// The names in a `WITH` clause, which hide tables in their turn.
 struct CommonTables {
     names: Vec<String>,
     /// How many of them have been defined so far. Their queries are the first to be visited.
@@ -87,14 +105,14 @@ impl VisitorMut for Qualifier<'_> {
 
     fn pre_visit_table_factor(&mut self, factor: &mut ast::TableFactor) -> ControlFlow<Infallible> {
         if let ast::TableFactor::Table { name, args: None, .. } = factor
-            && let Some(table) = temporary(name, self.catalog)
+            && let Some(table) = found(name, self.catalog, self.path)
             && !self
                 .queries
                 .iter()
                 .flat_map(|query| query.names.iter().take(query.defined))
                 .any(|name| *name == table.name)
         {
-            name.0.insert(0, ast::ObjectNamePart::Identifier(TEMPORARY_SCHEMA.into()));
+            name.0.insert(0, ast::ObjectNamePart::Identifier(ast::Ident::with_quote('"', table.schema)));
         }
         Continue(())
     }

@@ -1,0 +1,105 @@
+//! Conversions to and from `json`, `jsonb` and `uuid`.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, StringViewArray, StructArray, make_array};
+use arrow::datatypes::DataType;
+use crossdock_plan::{Extension, type_name};
+use crossdock_protocol::{ErrorKind, Result};
+use uuid::Uuid;
+
+use super::{OnFailure, convert};
+use crate::json::{self, Kind};
+
+/// Gives `stored` the extension's type, and checks nothing.
+pub(crate) fn wrapped(stored: ArrayRef, extension: Extension) -> Result<ArrayRef> {
+    let nulls = stored.nulls().cloned();
+    Ok(Arc::new(StructArray::try_new(vec![extension.member()].into(), vec![stored], nulls)?))
+}
+
+/// The text or the bytes of an extension's values.
+pub(crate) fn unwrapped(array: &ArrayRef) -> Result<ArrayRef> {
+    let stored = array.as_struct().column(0);
+    if stored.nulls() == array.nulls() {
+        return Ok(stored.clone());
+    }
+    let nulls = arrow::buffer::NullBuffer::union(array.nulls(), stored.nulls());
+    Ok(make_array(stored.to_data().into_builder().nulls(nulls).build()?))
+}
+
+pub(super) fn from_extension(
+    array: &ArrayRef,
+    source: Extension,
+    target: &DataType,
+    on_failure: OnFailure,
+) -> Result<ArrayRef> {
+    let stored = unwrapped(array)?;
+    match source {
+        _ if *target == source.storage() => Ok(stored),
+        Extension::Uuid => {
+            let text = |bytes: Option<&[u8]>| Some(Uuid::from_slice(bytes?).ok()?.to_string());
+            let texts: StringViewArray = stored.as_binary_view().iter().map(text).collect();
+            convert(&(Arc::new(texts) as ArrayRef), target, on_failure)
+        }
+        _ if target.is_numeric() || *target == DataType::Boolean => {
+            let wanted = if target.is_numeric() { Kind::Number } else { Kind::Boolean };
+            let values = stored.as_string_view();
+            let fitting: StringViewArray =
+                values.iter().map(|value| value.filter(|value| Kind::of(value) == wanted)).collect();
+            let fitting = on_failure.check(&stored, Arc::new(fitting), |row| {
+                let kind = Kind::of(values.value(row)).name();
+                ErrorKind::InvalidArgument
+                    .with(format!("cannot cast jsonb {kind} to type {}", type_name(target)))
+            })?;
+            // The text `1.5` is no integer, but the number rounds to one.
+            let exact = if target.is_integer() { &DataType::Decimal128(38, 0) } else { target };
+            convert(&convert(&fitting, exact, on_failure)?, target, on_failure)
+        }
+        _ => convert(&stored, target, on_failure),
+    }
+}
+
+pub(super) fn to_extension(array: &ArrayRef, target: Extension, on_failure: OnFailure) -> Result<ArrayRef> {
+    if let (Some(bytes), Extension::Uuid) = (array.as_binary_view_opt(), target) {
+        let fitting: BinaryViewArray =
+            bytes.iter().map(|bytes| bytes.filter(|bytes| bytes.len() == 16)).collect();
+        let invalid = |_| ErrorKind::InvalidText.with("a uuid has 16 bytes");
+        return wrapped(on_failure.check(array, Arc::new(fitting), invalid)?, target);
+    }
+    let texts = convert(array, &DataType::Utf8View, on_failure)?;
+    let texts = texts.as_string_view();
+    let valid =
+        texts.iter().map(|text| text.filter(|text| target == Extension::Uuid || json::is_valid(text)));
+    let stored: ArrayRef = match target {
+        Extension::Uuid => Arc::new(valid.map(|text| parse_uuid(text?)).collect::<BinaryViewArray>()),
+        Extension::Json => Arc::new(valid.collect::<StringViewArray>()),
+        Extension::Jsonb => {
+            let canonical = |text: &str| {
+                let mut out = String::with_capacity(text.len());
+                match json::write_canonical(text, 0, &mut out) {
+                    Err(error)
+                        if on_failure == OnFailure::Null && error.kind.sqlstate().starts_with("22") =>
+                    {
+                        Ok(None)
+                    }
+                    outcome => outcome.map(|()| Some(out)),
+                }
+            };
+            Arc::new(valid.map(|text| text.map_or(Ok(None), canonical)).collect::<Result<StringViewArray>>()?)
+        }
+    };
+    let invalid = |row| {
+        let message =
+            format!("invalid input syntax for type {}: \"{:.200}\"", target.name(), texts.value(row));
+        ErrorKind::InvalidText.with(message)
+    };
+    wrapped(on_failure.check(texts, stored, invalid)?, target)
+}
+
+/// As in PostgreSQL, there may be braces around it, and a hyphen after any four digits.
+fn parse_uuid(text: &str) -> Option<[u8; 16]> {
+    let text = text.strip_prefix('{').and_then(|inner| inner.strip_suffix('}')).unwrap_or(text);
+    let is_grouped = text.split('-').all(|group| !group.is_empty() && group.len().is_multiple_of(4));
+    let mut bytes = [0; 16];
+    hex::decode_to_slice(text.replace('-', ""), &mut bytes).ok().filter(|()| is_grouped).map(|()| bytes)
+}

@@ -1,0 +1,82 @@
+//! The SQL types that Arrow has no type for, and the shapes of rows and maps.
+//!
+//! A value of an [`Extension`] type is a struct of one member, whose name says which type it is. So the type is
+//! never lost: not in an array, a union, an exchange or a spill, and no operator has to know of it.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Extension {
+    /// Valid JSON, as it was written.
+    Json,
+    /// Valid JSON in PostgreSQL's canonical form: one space after each comma and colon, and each object's keys
+    /// in order and different.
+    Jsonb,
+    /// Sixteen bytes.
+    Uuid,
+}
+
+impl Extension {
+    pub fn named(name: &str) -> Option<Self> {
+        [Self::Json, Self::Jsonb, Self::Uuid].into_iter().find(|extension| extension.name() == name)
+    }
+
+    pub fn of(data_type: &DataType) -> Option<Self> {
+        let DataType::Struct(members) = data_type else { return None };
+        let [member] = &members[..] else { return None };
+        Self::named(member.name().strip_prefix('$')?).filter(|found| found.storage() == *member.data_type())
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Json => "json",
+            Self::Jsonb => "jsonb",
+            Self::Uuid => "uuid",
+        }
+    }
+
+    /// The type of its one member, and of a table's column that holds it.
+    pub fn storage(self) -> DataType {
+        if self == Self::Uuid { DataType::BinaryView } else { DataType::Utf8View }
+    }
+
+    pub fn member(self) -> Field {
+        Field::new(format!("${}", self.name()), self.storage(), true)
+    }
+
+    pub fn data_type(self) -> DataType {
+        DataType::Struct(vec![self.member()].into())
+    }
+}
+
+/// A row value is a struct whose members are named for their places: `c0`, or `c0:name` in a table's row.
+pub fn is_row(data_type: &DataType) -> bool {
+    let is_first = |member: &Field| member.name() == "c0" || member.name().starts_with("c0:");
+    matches!(data_type, DataType::Struct(members) if members.first().is_some_and(|first| is_first(first)))
+}
+
+/// What SQL calls each member of a struct. A row's are `f1`, `f2` and so on, unless it is a table's.
+pub fn member_names(data_type: &DataType) -> Vec<String> {
+    let DataType::Struct(members) = data_type else { return Vec::new() };
+    let name = |(member, number): (&Arc<Field>, usize)| match member.name().split_once(':') {
+        _ if !is_row(data_type) => member.name().clone(),
+        Some((_, name)) => name.to_owned(),
+        None => format!("f{number}"),
+    };
+    members.iter().zip(1..).map(name).collect()
+}
+
+pub fn map_of(key: DataType, value: DataType) -> DataType {
+    let pair = vec![Field::new("key", key, false), Field::new("value", value, true)];
+    DataType::Map(Arc::new(Field::new_struct("entries", pair, false)), false)
+}
+
+/// The types of a map's keys and of its values.
+pub fn map_parts(data_type: &DataType) -> Option<[&DataType; 2]> {
+    let DataType::Map(entries, _) = data_type else { return None };
+    let DataType::Struct(pair) = entries.data_type() else { return None };
+    Some([pair.first()?.data_type(), pair.get(1)?.data_type()])
+}

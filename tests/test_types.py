@@ -1,0 +1,96 @@
+"""json, jsonb, uuid, structs and maps in stored tables and on the wire, the search path, and ASOF JOIN at size.
+
+What their operators and functions give is held by the files in crates/sql/tests/logic.
+"""
+import uuid
+
+import psycopg
+import pytest
+from psycopg.types.json import Jsonb
+
+from harness import Reference, check_answer
+
+KEY = uuid.UUID("a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11")
+
+
+@pytest.mark.parametrize("binary", [False, True])
+def test_a_table_keeps_json_and_uuids_as_their_own_types(cluster, binary):
+    table = f"documents_{binary}"
+    with cluster.connect() as connection:
+        run = lambda sql, *values: connection.execute(sql.replace("@", table), values, binary=binary)
+        run("CREATE TABLE @ (id uuid, doc jsonb, tags jsonb[])")
+        run("ALTER TABLE @ ADD COLUMN raw json ")
+        run("INSERT INTO @ VALUES (%s, %s, ARRAY['1'::jsonb], '{\"b\":1,  \"a\":2}')", KEY, Jsonb({"b": 1, "a": [2]}))
+        run("INSERT INTO @ (id, doc) SELECT gen_random_uuid(), jsonb_build_object('n', order_id) FROM orders")
+        with connection.cursor().copy(f"COPY {table} (doc) FROM STDIN") as copy:
+            copy.write('{"z":1,"y":2}\n')
+        with pytest.raises(psycopg.errors.InvalidTextRepresentation):
+            run("INSERT INTO @ (doc) VALUES ('{broken')")
+
+        assert run("SELECT id, doc, tags, doc::text, raw::text FROM @ WHERE id = %s", KEY).fetchall() == [
+            (KEY, {"a": [2], "b": 1}, [1], '{"a": [2], "b": 1}', '{"b":1,  "a":2}')]
+        assert run("SELECT doc::text FROM @ WHERE id IS NULL").fetchall() == [('{"y": 2, "z": 1}',)]
+        assert run("SELECT count(DISTINCT a.id), count(DISTINCT b.doc) FROM @ a JOIN @ b USING (id)").fetchone() == (60_001, 60_001)
+        run("CREATE TABLE @_copy AS SELECT * FROM @")
+        assert [row[:2] for row in run("DESCRIBE @_copy")] == [("id", "uuid"), ("doc", "jsonb"), ("tags", "jsonb[]"), ("raw", "json")]
+        # A condition on a uuid reaches the scan, which can then skip files.
+        plan = "\n".join(line for line, in run(f"EXPLAIN SELECT 1 FROM @ WHERE id = '{KEY}'"))
+        assert "extension" not in plan and "Filter" not in plan, plan
+        run("DROP TABLE @, @_copy")
+
+
+def test_structs_and_maps_are_stored_and_read(cluster):
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE nested (address STRUCT(city text, zip integer), stock MAP(text, integer))")
+        connection.execute("INSERT INTO nested VALUES (ROW('Kiel', 24103), map(ARRAY['a'], ARRAY[1])), (NULL, NULL)")
+        connection.execute("INSERT INTO nested SELECT {city: 'Bonn', zip: 53111}, stock FROM nested WHERE stock['a'] = 1")
+        assert connection.execute("SELECT address.city, stock['a'], address FROM nested ORDER BY 1").fetchall() == [
+            ("Bonn", 1, '{"city":"Bonn","zip":53111}'), ("Kiel", 1, '{"city":"Kiel","zip":24103}'), (None, None, None)]
+        connection.execute("DROP TABLE nested")
+
+
+def test_one_field_of_a_struct_is_read_without_the_rest(cluster):
+    def read(value):
+        sql = f"SELECT max({value}) AS of_a_struct FROM wide_struct"
+        answer = cluster.value(sql)
+        return answer, cluster.value("SELECT sum(t.input_bytes) FROM system.tasks t JOIN system.queries q USING (query_id) WHERE q.sql = %s", [sql])
+
+    cluster.query("CREATE TABLE wide_struct AS SELECT CASE WHEN n > 1 THEN {wide: {a: md5(n::text), b: [n]}, n: n % 7} END AS s "
+                  "FROM generate_series(1, 100000) n")
+    narrow, narrow_bytes = read("s.n")
+    wide, wide_bytes = read("length(s.wide.a) + s.n")
+    assert (narrow, wide) == (6, 38) and narrow_bytes * 10 < wide_bytes
+    assert cluster.query("SELECT count(s), count(s.n), min(s.wide.b[1]) FROM wide_struct WHERE s.n < 9") == [(99_999, 99_999, 2)]
+    cluster.query("DROP TABLE wide_struct")
+
+
+def test_names_are_looked_for_along_the_search_path(cluster):
+    cluster.query('CREATE SCHEMA "North"; CREATE SCHEMA south; CREATE TABLE south.place AS SELECT 1 AS n')
+    with cluster.connect(options="-c search_path=south") as connection:
+        row = lambda sql, *values: connection.execute(sql, values).fetchone()
+        assert row("SELECT n, current_schema(), 'place'::regclass::text FROM place") == (1, "south", "place")
+        with pytest.raises(psycopg.errors.UndefinedTable):
+            row("SELECT 1 FROM orders")
+        connection.execute('SET search_path = nowhere, "North", south, public')
+        assert row("SHOW search_path") == ('nowhere, "North", south, public',)
+        assert row("SELECT current_schemas(true)") == (["pg_catalog", "North", "south", "public"],)
+        connection.execute("CREATE VIEW seen AS WITH w AS (SELECT 'é', n FROM place) SELECT - -n AS n FROM w")
+        connection.execute("CREATE TABLE place AS SELECT 2 AS n; INSERT INTO place SELECT count(*) FROM orders")
+        assert row("SELECT sum(n), min(south.place.n) FROM (SELECT sum(n) AS m FROM place) t, south.place WHERE m = 60002") == (1, 1)
+        # A view reads what its names meant when it was made.
+        assert row("SELECT n FROM seen") == (1,) and cluster.value('SELECT n FROM "North".seen') == 1
+        assert row("SELECT set_config('search_path', %s, false), set_config('TimeZone', 'Asia/Tokyo', true)", "south") == ("south", "Asia/Tokyo")
+        assert row("SELECT n, current_setting('TimeZone') FROM place") == (1, "UTC")
+        connection.execute('DROP SCHEMA "North" CASCADE; DROP SCHEMA south CASCADE')
+
+
+def test_an_as_of_join_is_divided_and_spills(start_cluster, large_harrowgate):
+    cluster = start_cluster(workers=2, memory_mib=256)
+    cluster.load("events", large_harrowgate / "events")
+    cluster.load("sensor_readings", large_harrowgate / "sensor_readings")
+    # One key holds 15% of the events. Readings that tie are made equal, since either may be chosen.
+    sql = """SELECT e.event_type, count(*), count(r.read_at), sum(r.number), max(r.read_at) FROM events e
+             ASOF LEFT JOIN (SELECT order_id, read_at, extract(minute FROM read_at)::bigint AS number FROM sensor_readings) r
+             ON r.order_id = e.order_id AND e.occurred_at >= r.read_at GROUP BY 1"""
+    check_answer(Reference(large_harrowgate), sql, cluster.query(sql))
+    assert cluster.value("SELECT sum(spilled_bytes) FROM system.tasks") > 0
