@@ -40,7 +40,7 @@ function row(operator, totalSeconds, costliest) {
   const ratio = (operator.rows + 1) / (operator.estimated_rows + 1);
   const misestimated = operator.stage.ended !== null && Math.max(ratio, 1 / ratio) >= MISESTIMATE;
   const size = value => h("td.number.minor", value ? bytes(value) : "");
-  const style = { paddingLeft: `${12 + 12 * Math.min(operator.indent, MAX_INDENT)}px`, borderColor: stageColour(operator.stage.number) };
+  const style = { paddingLeft: `${12 + 12 * Math.min(operator.indent, MAX_INDENT)}px`, borderLeftColor: stageColour(operator.stage.number) };
   return h("tr", { class: operator === costliest ? "costliest" : share < MINOR_SHARE && "cheap" },
     h("td.operator", { style, title: operator.description }, title(operator)),
     h("td.share", meter(share), h("span", percent(share))),

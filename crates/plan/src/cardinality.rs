@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 
 use datafusion_common::ScalarValue;
+use itertools::Itertools;
 
 use crate::{BinaryOperator, Expression, ExpressionKind, JoinKind, Literal, UnaryOperator};
 
@@ -172,11 +173,10 @@ impl ColumnEstimates {
     /// Like `share`, and narrows the column's estimate, so that two bounds make one range.
     pub fn restrict(&mut self, condition: &Expression, rows: f64) -> f64 {
         let share = self.share(condition, rows);
-        let tested = condition
-            .operands
-            .first()
-            .and_then(Expression::as_column)
-            .filter(|_| condition.columns().len() == 1);
+        // `year = 2001 OR year = 2002` narrows the column too, but a test of a function of it may not.
+        let is_direct = condition.kind == ExpressionKind::Binary(BinaryOperator::Or)
+            || condition.operands.first().is_some_and(|operand| operand.as_column().is_some());
+        let tested = condition.columns().into_iter().exactly_one().ok().filter(|_| is_direct);
         if let Some(column) = tested.and_then(|column| self.get_mut(column)) {
             column.domain = (column.domain * share).max(1.0);
             column.null_share = 0.0;

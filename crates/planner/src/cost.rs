@@ -3,14 +3,16 @@
 //! Reading a decoded byte takes about a nanosecond, so these are in the unit of a flow's `work_bytes`.
 //! They only make a small stage spread over idle cores, so being wrong by half does little harm.
 
-use crossdock_plan::{AggregateCall, Expression, ExpressionKind, Relation};
+use arrow::datatypes::DataType;
+use crossdock_plan::{AggregateCall, Expression, ExpressionKind, Join, Relation, Side};
 
 use crate::StageGraph;
 
 const SORT_PER_ROW: f64 = 60.0;
 const WINDOW_CALL_PER_ROW: f64 = 30.0;
-const FIXED_KEY_PER_ROW: f64 = 4.0;
-const TEXT_KEY_PER_ROW: f64 = 15.0;
+const FIXED_KEY_PER_ROW: f64 = 8.0;
+const TEXT_KEY_PER_ROW: f64 = 20.0;
+const GATHER_PER_ROW: f64 = 2.0;
 const AGGREGATE_CALL_PER_ROW: f64 = 1.0;
 
 /// An operator that is cheaper than this is not worth an estimate of its rows.
@@ -35,11 +37,21 @@ impl StageGraph {
     /// What grouping `input` by its columns `keys` costs.
     pub(crate) fn grouping_cost(&self, input: &Relation, keys: &[usize], calls: &[AggregateCall]) -> u64 {
         let types = input.types();
-        let of_key =
-            |&key: &usize| if types[key].is_primitive() { FIXED_KEY_PER_ROW } else { TEXT_KEY_PER_ROW };
+        let of_key = |&key: &usize| key_cost(&types[key]);
         let values = calls.iter().flat_map(|call| call.arguments.iter().chain(&call.filter));
         let of_calls = values.map(expression_cost).sum::<f64>() + AGGREGATE_CALL_PER_ROW * calls.len() as f64;
         self.cost_for_each_row(input, keys.iter().map(of_key).sum::<f64>() + of_calls)
+    }
+
+    /// What looking up each row of the `probe` side costs.
+    pub(crate) fn probing_cost(&self, join: &Join, probe: Side) -> u64 {
+        let types = join.side(probe).types();
+        let of_keys: f64 = join.key_columns(probe).into_iter().map(|key| key_cost(&types[key])).sum();
+        let of_residual: f64 = join.residual.iter().map(expression_cost).sum();
+        self.cost_for_each_row(
+            join.side(probe),
+            of_keys + of_residual + GATHER_PER_ROW * join.output.len() as f64,
+        )
     }
 
     pub(crate) fn sorting_cost(&self, input: &Relation) -> u64 {
@@ -49,6 +61,11 @@ impl StageGraph {
     fn cost_for_each_row(&self, relation: &Relation, per_row: f64) -> u64 {
         if per_row < LEAST_PER_ROW { 0 } else { (per_row * self.estimate(relation).rows) as u64 }
     }
+}
+
+/// For each row.
+fn key_cost(data_type: &DataType) -> f64 {
+    if data_type.is_primitive() { FIXED_KEY_PER_ROW } else { TEXT_KEY_PER_ROW }
 }
 
 /// For each row.

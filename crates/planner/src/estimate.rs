@@ -22,6 +22,9 @@ pub(crate) struct Estimate {
     pub kept: f64,
     /// Real bytes over those that the types suggest, where a finished stage has shown them.
     pub bulk: f64,
+    /// The share of a scan's rows that pruning has left, where its own filter does not explain that.
+    /// The keys of a join above did the pruning, so that join must not be expected to drop them again.
+    left_by_pruning: f64,
     columns: ColumnEstimates,
 }
 
@@ -63,6 +66,11 @@ impl StageGraph {
                 Relation::Join(_) if node.inputs().into_iter().zip(inputs).any(is_broadcast) => 0,
                 Relation::Join(_) | Relation::Sort { limit: None, .. } => moved_bytes(),
                 Relation::Aggregate(aggregate) if aggregate.phase == AggregatePhase::Complete => {
+                    size.bytes(&node.types())
+                }
+                // The estimate of a partial phase errs far upward on purpose, so its groups stand in for it.
+                Relation::Aggregate(aggregate) if self.output_behind(&aggregate.input).is_none() => {
+                    work_bytes = work_bytes.saturating_sub(inputs[0].bytes(&aggregate.input.types()));
                     size.bytes(&node.types())
                 }
                 _ => 0,
@@ -118,7 +126,9 @@ impl StageGraph {
             columns: scan.columns.iter().map(|column| table?.columns.get(&column.name).copied()).collect(),
             ..Estimate::of(0)
         };
-        let passed = scan.filter.iter().fold(whole, Estimate::filtered).at_most(read.rows);
+        let mut passed = scan.filter.iter().fold(whole, Estimate::filtered);
+        passed.left_by_pruning = (read.rows.max(1.0) / passed.rows.max(1.0)).min(1.0);
+        let passed = passed.at_most(read.rows);
         Estimate { columns: scan.output.iter().map(|&column| passed.columns.get(column)).collect(), ..passed }
     }
 
@@ -134,7 +144,13 @@ impl StageGraph {
 
 impl Estimate {
     pub fn of(rows: u64) -> Self {
-        Self { rows: rows as f64, kept: 1.0, bulk: 1.0, columns: ColumnEstimates::default() }
+        Self {
+            rows: rows as f64,
+            kept: 1.0,
+            bulk: 1.0,
+            left_by_pruning: 1.0,
+            columns: ColumnEstimates::default(),
+        }
     }
 
     pub fn bytes(&self, types: &[DataType]) -> u64 {
@@ -146,6 +162,7 @@ impl Estimate {
             rows: rows as f64,
             kept: (self.kept * rows as f64 / self.rows.max(f64::MIN_POSITIVE)).min(1.0),
             bulk: decoded_bytes as f64 / (rows.max(1) * row_bytes(types)) as f64,
+            left_by_pruning: 1.0,
             columns: self.columns.clone(),
         }
     }
@@ -196,6 +213,7 @@ impl Estimate {
             rows,
             kept: inputs.iter().map(|input| input.kept).fold(0.0, f64::max),
             bulk: inputs.iter().map(|input| input.bulk).fold(0.0, f64::max),
+            left_by_pruning: 1.0,
             columns: (0..width).map(column).collect(),
         }
     }
@@ -222,6 +240,10 @@ impl Estimate {
             matches = matches.min(MATCHES_IN_A_BAND * left.rows.max(right.rows));
         }
         matches *= join.residual.as_ref().map_or(1.0, |residual| both.share(residual, left.rows.max(1.0)));
+        let left_by_pruning = left.left_by_pruning.min(right.left_by_pruning);
+        let pruned_rows = if left.left_by_pruning < right.left_by_pruning { left.rows } else { right.rows };
+        let correction = (pruned_rows / matches.max(1.0)).min(1.0 / left_by_pruning).max(1.0);
+        matches *= correction;
         let rows = joined_rows(join.kind, left.rows, right.rows, matches);
 
         let has_pairs =
@@ -232,6 +254,7 @@ impl Estimate {
             rows,
             kept: (rows / larger.unfiltered_rows()).min(1.0),
             bulk: left.bulk.max(right.bulk),
+            left_by_pruning: (left_by_pruning * correction).min(1.0),
             columns: join
                 .output
                 .iter()

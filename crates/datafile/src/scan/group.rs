@@ -284,20 +284,38 @@ fn narrowed(wanted: Option<&BooleanBuffer>, passed: &BooleanArray) -> BooleanBuf
         return passed.values().clone();
     };
     debug_assert_eq!(wanted.count_set_bits(), passed.len());
-    let mut wanted_words = wanted.bit_chunks().iter_padded().enumerate();
-    let mut words = vec![0_u64; wanted.len() / 64 + 1];
-    // The word that is being filled, what is left of its wanted rows, and how many wanted rows came before those.
-    let (mut index, mut rest, mut before) = (0, 0_u64, 0);
-    for place in passed.values().set_indices() {
-        while before + rest.count_ones() as usize <= place {
-            before += rest.count_ones() as usize;
-            (index, rest) = wanted_words.next().expect("there is a wanted row for each flag");
+    let mut flag_words = passed.values().bit_chunks().iter_padded();
+    // The next flags, from the lowest bit up.
+    let mut flags = 0_u128;
+    let mut flag_count = 0;
+    let words = wanted.bit_chunks().iter_padded().map(|wanted| {
+        if flag_count < wanted.count_ones() {
+            flags |= u128::from(flag_words.next().unwrap_or(0)) << flag_count;
+            flag_count += u64::BITS;
         }
-        for _ in before..place {
-            rest &= rest - 1;
-        }
-        before = place;
-        words[index] |= rest & rest.wrapping_neg();
-    }
+        let word = deposit_bits(flags as u64, wanted);
+        flags >>= wanted.count_ones();
+        flag_count -= wanted.count_ones();
+        word
+    });
+    let words: Vec<_> = words.collect();
     BooleanBuffer::new(words.into(), 0, wanted.len())
+}
+
+/// The low bits of `bits`, moved to the places that `mask` selects.
+#[cfg(all(target_arch = "x86_64", target_feature = "bmi2"))]
+fn deposit_bits(bits: u64, mask: u64) -> u64 {
+    // SAFETY: this is compiled only for processors that have the instruction.
+    unsafe { std::arch::x86_64::_pdep_u64(bits, mask) }
+}
+
+#[cfg(not(all(target_arch = "x86_64", target_feature = "bmi2")))]
+fn deposit_bits(mut bits: u64, mut mask: u64) -> u64 {
+    let mut word = 0;
+    while mask != 0 && bits != 0 {
+        word |= (mask & mask.wrapping_neg()) * (bits & 1);
+        mask &= mask - 1;
+        bits >>= 1;
+    }
+    word
 }

@@ -14,7 +14,7 @@ use super::powers;
 use super::signature::Parameter::{Decimal, Float, Integer, Numeric, Real, SizedInteger};
 use super::signature::{Function, Returns, builtin, overload};
 use crate::cast::cast;
-use crate::kernels::decimal::{Shape, power_of_ten, rounded_quotient};
+use crate::kernels::decimal::{Shape, checked_product, power_of_ten, rounded_quotient};
 use crate::kernels::{self, Room, division_by_zero, out_of_range};
 
 const DOUBLE: Returns = Returns::Always(DataType::Float64);
@@ -229,7 +229,7 @@ fn round_decimals(arguments: &Arguments, divide: impl Fn(i128, i128) -> i128) ->
         let result = if units == 0 {
             Some(0)
         } else {
-            power_of_ten(to.scale - digits).and_then(|unit| units.checked_mul(unit))
+            power_of_ten(to.scale - digits).and_then(|unit| checked_product(units, unit))
         };
         result.filter(|&result| to.holds(result)).ok_or_else(|| out_of_range(&arguments.result))
     })

@@ -51,11 +51,20 @@ impl Shape {
     }
 }
 
+/// Checking a product of 128-bit numbers is slow, and most factors are far smaller.
+#[inline]
+pub fn checked_product(left: i128, right: i128) -> Option<i128> {
+    match (i64::try_from(left), i64::try_from(right)) {
+        (Ok(left), Ok(right)) => Some(i128::from(left) * i128::from(right)),
+        _ => left.checked_mul(right),
+    }
+}
+
 /// `numerator * 10^exponent / denominator`, rounded. The denominator is not zero.
 pub fn scaled_quotient(numerator: i256, exponent: i32, denominator: i128) -> Option<i128> {
     let narrow = || match exponent {
-        0.. => Some((numerator.to_i128()?.checked_mul(power_of_ten(exponent)?)?, denominator)),
-        _ => Some((numerator.to_i128()?, denominator.checked_mul(power_of_ten(-exponent)?)?)),
+        0.. => Some((checked_product(numerator.to_i128()?, power_of_ten(exponent)?)?, denominator)),
+        _ => Some((numerator.to_i128()?, checked_product(denominator, power_of_ten(-exponent)?)?)),
     };
     if let Some((numerator, denominator)) = narrow() {
         return rounded_quotient(numerator, denominator);
@@ -71,14 +80,16 @@ pub fn scaled_quotient(numerator: i256, exponent: i32, denominator: i128) -> Opt
     (numerator.checked_div(denominator)? + step).to_i128()
 }
 
+/// Has no branch that depends on which way the quotient is rounded, since that cannot be predicted.
+#[inline]
 pub fn rounded_quotient(numerator: i128, denominator: i128) -> Option<i128> {
-    let quotient = match (i64::try_from(numerator), i64::try_from(denominator)) {
-        (Ok(numerator), Ok(denominator @ 1..)) => (numerator / denominator).into(),
-        _ => numerator.checked_div(denominator)?,
-    };
-    let remainder = (numerator - quotient * denominator).unsigned_abs();
-    let away = remainder >= denominator.unsigned_abs() - remainder;
-    Some(quotient + if away { numerator.signum() * denominator.signum() } else { 0 })
+    let divisor = denominator.unsigned_abs();
+    let magnitude = (numerator.unsigned_abs() + divisor / 2).checked_div(divisor)?;
+    if (numerator < 0) == (denominator < 0) {
+        i128::try_from(magnitude).ok()
+    } else {
+        0_i128.checked_sub_unsigned(magnitude)
+    }
 }
 
 pub fn arithmetic(operator: BinaryOperator, pair: Pair, result_type: &DataType) -> Result<ArrayRef> {

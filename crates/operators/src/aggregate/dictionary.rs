@@ -41,6 +41,7 @@ impl Dictionary {
         self.make_room(self.len + strings.len());
         let mask = self.slots.len() - 1;
         let mut hashes = [0; PASS_STRINGS];
+        strings.iter().for_each(|string| prefetch(string, 0));
         for (string, hash) in strings.iter().zip(&mut hashes) {
             *hash = xxh3_64(string) as u32;
             prefetch(&self.slots, *hash as usize & mask);

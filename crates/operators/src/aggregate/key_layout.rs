@@ -19,7 +19,7 @@ use super::dictionary::{Dictionary, PASS_STRINGS};
 
 const LONGEST_INLINE_STRING: u32 = 12;
 
-const RECENT_VIEWS: usize = 256;
+const RECENT_VIEWS: usize = 1024;
 
 /// No string has this length.
 const NULL_STRING: u64 = u32::MAX as u64;
@@ -267,41 +267,44 @@ fn put_strings(
     dictionary: &mut Dictionary,
 ) {
     let views = &strings.views()[..];
-    let slots = keys.chunks_exact_mut(words).map(|key| &mut key[place.word..place.word + 2]);
-    if views.iter().fold(0, |longest, &view| longest.max(view as u32)) <= LONGEST_INLINE_STRING {
-        return slots
-            .zip(views)
-            .for_each(|(key, &view)| key.copy_from_slice(&[view as u64, (view >> 64) as u64]));
+    let mut has_long = false;
+    for (key, &view) in keys.chunks_exact_mut(words).zip(views) {
+        key[place.word..place.word + 2].copy_from_slice(&[view as u64, (view >> 64) as u64]);
+        has_long |= view as u32 > LONGEST_INLINE_STRING;
     }
+    if !has_long {
+        return;
+    }
+    let mut is_long =
+        BooleanBuffer::collect_bool(views.len(), |row| views[row] as u32 > LONGEST_INLINE_STRING);
+    if let Some(nulls) = strings.nulls() {
+        is_long &= nulls.inner();
+    }
+    let mut set = |row: usize, number: u32| {
+        keys[row * words + place.word..][..2].copy_from_slice(&[u64::from(views[row] as u32), number.into()]);
+    };
     // Rows from one dictionary of a file have the same views, so most strings need not be hashed.
     let mut recent = [(0, 0); RECENT_VIEWS];
     let place_in_recent =
-        |view: u128| ((view >> 96) as usize).wrapping_mul(0x9e37_79b9) / 0x100_0000 % RECENT_VIEWS;
+        |view: u128| ((view >> 96) as usize).wrapping_mul(0x9e37_79b9) / 0x40_0000 % RECENT_VIEWS;
+    let mut long_rows = is_long.set_indices().peekable();
     let mut unknown_rows = Vec::with_capacity(PASS_STRINGS);
     let mut unknown_strings = Vec::with_capacity(PASS_STRINGS);
-    for first in (0..views.len()).step_by(PASS_STRINGS) {
-        for row in first..views.len().min(first + PASS_STRINGS) {
-            let view = views[row];
-            keys[row * words + place.word..][..2].copy_from_slice(&match view as u32 {
-                ..=LONGEST_INLINE_STRING => [view as u64, (view >> 64) as u64],
-                _ if strings.is_null(row) => [NULL_STRING, 0],
-                length => {
-                    let (recent_view, number) = recent[place_in_recent(view)];
-                    if recent_view != view {
-                        unknown_rows.push(row);
-                        unknown_strings.push(strings.value(row));
-                    }
-                    [length.into(), number]
-                }
-            });
+    while long_rows.peek().is_some() {
+        for row in long_rows.by_ref() {
+            match recent[place_in_recent(views[row])] {
+                (view, number) if view == views[row] => set(row, number),
+                _ => unknown_rows.push(row),
+            }
+            if unknown_rows.len() == PASS_STRINGS {
+                break;
+            }
         }
-        if unknown_rows.is_empty() {
-            continue;
-        }
+        unknown_strings.extend(unknown_rows.iter().map(|&row| strings.value(row)));
         dictionary.number_all(&unknown_strings, |position, number| {
             let row = unknown_rows[position];
-            keys[row * words + place.word + 1] = number.into();
-            recent[place_in_recent(views[row])] = (views[row], number.into());
+            set(row, number);
+            recent[place_in_recent(views[row])] = (views[row], number);
         });
         unknown_rows.clear();
         unknown_strings.clear();

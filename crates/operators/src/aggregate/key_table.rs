@@ -194,7 +194,10 @@ impl KeyTable {
             wrong_count += usize::from(!same(key, &self.keys[group as usize * words..][..words]));
         }
         for row in wrong[..wrong_count].iter().map(|&row| usize::from(row)) {
-            groups[row] = self.probe(&keys[row * words..][..words], hashes[row]);
+            let key = &keys[row * words..][..words];
+            // In a table that is stored in order of its key, a new key comes several times in a row.
+            let repeats = row > 0 && same(key, &keys[(row - 1) * words..][..words]);
+            groups[row] = if repeats { groups[row - 1] } else { self.probe(key, hashes[row]) };
         }
     }
 

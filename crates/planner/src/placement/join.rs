@@ -45,6 +45,7 @@ impl StageGraph {
         let (left, right) = (self.input(join, Side::Left, left?), self.input(join, Side::Right, right?));
         let (small, mut large) = if left.bytes < right.bytes { (left, right) } else { (right, left) };
         large.flow.work_bytes = large.flow.work_bytes.saturating_add(self.pairing_work(join));
+        large.flow = large.flow.with_cost(self.probing_cost(join, large.side));
 
         join.build = small.side;
         if small.flow.tasks(&self.shape) == 1 && large.flow.tasks(&self.shape) == 1 {

@@ -5,6 +5,7 @@
 //! gives the same result.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use crossdock_plan::cardinality::number;
 use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, JoinKind};
 
 use super::JoinOrderer;
@@ -91,6 +92,11 @@ fn inputs(call: &AggregateCall) -> impl Iterator<Item = &Expression> {
     call.arguments.iter().chain(&call.filter)
 }
 
+fn fits_in(operand: &Expression, result: &Expression) -> bool {
+    let both = digits(&operand.data_type).zip(digits(&result.data_type));
+    both.is_some_and(|(from, to)| from.1 <= to.1 && whole_digits(from) <= whole_digits(to))
+}
+
 /// Whether a value is safe to compute for rows that the join would have dropped.
 fn is_harmless(value: &Expression) -> bool {
     let has_room = || {
@@ -102,9 +108,14 @@ fn is_harmless(value: &Expression) -> bool {
         ExpressionKind::Binary(BinaryOperator::Add | BinaryOperator::Subtract | BinaryOperator::Multiply) => {
             has_room()
         }
-        ExpressionKind::Cast { .. } => digits(&value.operands[0].data_type)
-            .zip(digits(&value.data_type))
-            .is_some_and(|(from, to)| from.1 <= to.1 && whole_digits(from) <= whole_digits(to)),
+        // Dividing by a constant of at least one makes no value larger.
+        ExpressionKind::Binary(BinaryOperator::Divide) => {
+            let divisor = value.operands[1].as_literal().and_then(number);
+            value.data_type.is_decimal()
+                && divisor.is_some_and(|divisor| divisor >= 1.0)
+                && fits_in(&value.operands[0], value)
+        }
+        ExpressionKind::Cast { .. } => fits_in(&value.operands[0], value),
         ExpressionKind::Case => true,
         _ => return cannot_fail(value),
     };
