@@ -36,6 +36,9 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 
 - [What we take from DataFusion](what-we-take-from-datafusion.md): why the binder and the optimiser are ours too.
 - [The parser](the-parser.md): our own grammar, which builds the library's tree.
+- [Types that Arrow lacks](types-that-arrow-lacks.md): JSON and UUIDs are structs of one member, and the session's zone is in the type.
+- [One registry of functions](one-registry-of-functions.md): our own signatures, and exact powers of decimals.
+- [ASOF JOIN](as-of-joins.md): a union and a window, and no new operator.
 - [Join order](join-order.md): dynamic programming over estimates, before the query starts.
 - [Planning one stage at a time](planning-one-stage-at-a-time.md): real sizes decide each next stage.
 - [Hot keys](skew.md): a partition that turns out too large is split afterwards.
@@ -69,4 +72,5 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [The simulation](the-simulation.md): the real scheduler, under faults drawn from a seed.
 - [Other projects' tests](outside-test-suites.md): their SQL suites, judged by a real PostgreSQL.
 - [Fuzzing](fuzzing.md): random queries, compared with DuckDB.
+- [Comparing with PostgreSQL](comparing-with-postgresql.md): millions of small statements from a grammar, in one process.
 - [Checking the promises](checking-the-promises.md): a record of clients under faults, and a separate judge.

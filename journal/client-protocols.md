@@ -61,14 +61,14 @@ The same trial found three things wrong:
   order of a `VALUES` list, and showed columns shuffled. It is now a `CASE`.
 - Polars reads with a binary `COPY`, which we refused. Its rows are the protocol's own, under another tag.
 
-asyncpg still cannot look up array types, since it needs `set_config`.
+asyncpg could not look up array types, since it needs `set_config`, which came later.
 
 ## Saying no
 
 Drivers send `BEGIN` and `SET` unasked. Answering "OK" to everything would please them all, and would lie: a `ROLLBACK` would
 seem to undo an `INSERT`, and times would seem to be local. Refusing them all would lock the drivers out. So a block is
 accepted, a write in it warns that it has committed, and a later `ROLLBACK` fails. A setting is accepted only with a value
-that we honour. The one exception is a time zone or a date style sent at login, which is overruled, and reported as UTC and ISO.
+that we honour. A time zone or a date style sent at login was at first overruled. [It no longer is](types-that-arrow-lacks.md).
 
 Flight SQL keeps no state between calls. A ticket is the signed statement itself, so there is nothing to expire or to leak.
 The price is that it has no `SET`.

@@ -88,7 +88,7 @@ another answer has not read the document. So each class had to be mended, refuse
 | Class | Queries | Decision |
 |---|--:|---|
 | `char(n)` is not padded | 16 | Kept. PostgreSQL ignores the padding when it compares, joins or measures such text. Iceberg has no such type, so other readers would see the spaces as data. To refuse it would refuse TPC-H's own schema |
-| `date_trunc` and `generate_series` of a `date` have no zone | 15 | Kept. It is the same moment, and DuckDB's type, and a client's driver can compare it with dates. It shows in a cast to text and under `AT TIME ZONE`, and the document says so |
+| `date_trunc` and `generate_series` of a `date` have no zone | 15 | Kept until sessions had [a zone](types-that-arrow-lacks.md). It is the same moment, and DuckDB's type, and a client's driver can compare it with dates. It shows in a cast to text and under `AT TIME ZONE`, and the document says so |
 | `INTERVAL '5' DAYS` | 9 | Refused at the end of a select item, the one place where PostgreSQL reads it: as five seconds, named `days`. To copy that would help no one |
 | Lazy quantifiers | 4 | Mended or refused, as above |
 | `1.000000000123 ^ n`, and a logarithm to such a base | 2 | Mended. Within a thousandth of 1 we subtract the 1 exactly, before the decimal becomes a double |

@@ -50,10 +50,8 @@ printed form, so `SELECT a, a`, `SELECT count(*), count(*)` and `SELECT d::INTEG
 
 ## What we still take
 
-`sqlparser`, DataFusion's `ScalarValue`, and [some of its functions](outside-test-suites.md) with their
-signatures. The parser
-lacks a few PostgreSQL forms, such as `EXCLUDE` in a frame and `BETWEEN SYMMETRIC`; `tokens.rs` rewrites them.
-It also reads `-2 ^ 2` as -4, where PostgreSQL gives 4.
+`sqlparser`'s tree, DataFusion's `ScalarValue`, and [some of its functions](outside-test-suites.md). At first we took the parser and the functions'
+signatures too. [The parser](the-parser.md) and [the signatures](one-registry-of-functions.md) are now ours.
 
 ## What it costs
 

@@ -39,6 +39,15 @@ def test_a_table_keeps_json_and_uuids_as_their_own_types(cluster, binary):
         run("DROP TABLE @, @_copy")
 
 
+def test_a_column_of_times_rounds_to_its_precision(cluster):
+    cluster.query("CREATE TABLE rounded (a timestamp(0), b timestamptz(3)) PARTITION BY (day(a))")
+    cluster.query("ALTER TABLE rounded ADD COLUMN c time(1)")
+    cluster.query("INSERT INTO rounded VALUES ('2020-01-01 23:59:59.7', '2020-01-01 00:00:00.12351+00', '10:00:00.26')")
+    assert cluster.query("SELECT a::text, b::text, c::text FROM rounded WHERE a >= '2020-01-02'") == [
+        ("2020-01-02 00:00:00", "2020-01-01 00:00:00.124+00", "10:00:00.3")]
+    cluster.query("DROP TABLE rounded")
+
+
 def test_structs_and_maps_are_stored_and_read(cluster):
     with cluster.connect() as connection:
         connection.execute("CREATE TABLE nested (address STRUCT(city text, zip integer), stock MAP(text, integer))")

@@ -185,6 +185,7 @@ impl Append {
             let columns = footer.fields().iter().map(|field| NewColumn {
                 name: field.name().clone(),
                 data_type: field.data_type().clone(),
+                second_digits: None,
                 not_null: false,
             });
             let definition = TableDefinition { columns: columns.collect(), ..TableDefinition::default() };

@@ -34,6 +34,8 @@ pub struct NewColumn {
     pub name: String,
     pub data_type: DataType,
     pub not_null: bool,
+    /// See [`TableColumn::second_digits`].
+    pub second_digits: Option<u8>,
 }
 
 impl NewColumn {
@@ -48,8 +50,11 @@ impl NewColumn {
         Ok(Arc::new(NestedField::new(id, &self.name, stored, self.not_null)))
     }
 
-    /// Iceberg has no type for JSON, so it is a string to other programs, and a property says what it is to us.
+    /// Iceberg has no type for JSON or for a rounded time, so a property says what such a column is to us.
     pub(crate) fn type_property(&self, id: i32) -> Option<(String, String)> {
+        if let Some(digits) = self.second_digits {
+            return Some((digits_property_name(id), digits.to_string()));
+        }
         let json = Extension::of(&self.data_type).filter(|&extension| extension != Extension::Uuid)?;
         Some((type_property_name(id), json.name().to_owned()))
     }
@@ -57,6 +62,16 @@ impl NewColumn {
 
 fn type_property_name(field_id: i32) -> String {
     format!("crossdock.type.{field_id}")
+}
+
+fn digits_property_name(field_id: i32) -> String {
+    format!("crossdock.second-digits.{field_id}")
+}
+
+fn second_digits_of(field: &NestedField, metadata: &TableMetadata) -> Option<u8> {
+    use PrimitiveType::{Time, Timestamp, Timestamptz};
+    let digits = metadata.properties().get(&digits_property_name(field.id))?.parse().ok()?;
+    matches!(field.field_type.as_primitive_type()?, Time | Timestamp | Timestamptz).then_some(digits)
 }
 
 fn extension_of(field: &NestedField, metadata: &TableMetadata) -> Option<Extension> {
@@ -133,7 +148,11 @@ pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Ve
     let mapped: Option<Vec<_>> = mapping.as_ref().map(|mapping| mapping.fields().iter().collect());
     let columns = schema.as_struct().fields().iter().map(|field| {
         column_of(field, mapped.as_deref())
-            .map(|column| TableColumn { extension: extension_of(field, metadata), ..column })
+            .map(|column| TableColumn {
+                extension: extension_of(field, metadata),
+                second_digits: second_digits_of(field, metadata),
+                ..column
+            })
             .map_err(|error| error.context(format_args!("column \"{}\"", field.name)))
     });
     columns.collect()

@@ -25,6 +25,7 @@ pub use cast::{canonical_type, cast, shown, write_date, write_timestamp, zone_la
 pub use evaluator::{Evaluator, Projection, fold};
 pub use functions::{
     BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, Function, Functions, ORDER_BUCKET, Resolved, functions,
+    with_second_digits,
 };
 pub use kernels::membership::pack_long_list;
 pub use kernels::places::places;

@@ -69,6 +69,9 @@ pub struct TableColumn {
     /// What its text or bytes are to SQL, if they are more than that.
     #[serde(default)]
     pub extension: Option<Extension>,
+    /// For `timestamp(0)` and its like, the digits after the point to which new values are rounded.
+    #[serde(default)]
+    pub second_digits: Option<u8>,
     /// The names to look for in a file that carries no ids. A rename adds one.
     pub stored_names: Vec<String>,
     /// The members of a struct, the element of a list, or the key and the value of a map.
@@ -91,6 +94,7 @@ impl TableColumn {
             name,
             data_type,
             extension: None,
+            second_digits: None,
             stored_names,
             children: Vec::new(),
             initial_default: None,

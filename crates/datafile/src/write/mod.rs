@@ -13,7 +13,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BinaryViewArray, FixedSizeBinaryArray, RecordBatch};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
-use crossdock_expression::cast;
+use crossdock_expression::{cast, with_second_digits};
 use crossdock_plan::{Batches, Extension, Literal, TableColumn, WriteTarget, batch_of, schema_of};
 use crossdock_protocol::{AttemptId, ErrorKind, Result};
 use crossdock_resources::{Reservation, Resources};
@@ -138,12 +138,14 @@ impl Writer {
         Ok(())
     }
 
-    /// Takes the text or the bytes out of the values of extension types.
+    /// Takes the text or the bytes out of the values of extension types, and rounds times as their columns ask.
     fn as_stored(&self, batch: &RecordBatch) -> Result<RecordBatch> {
-        let stored = |(values, column): (&ArrayRef, &TableColumn)| match column.extension {
-            Some(_) => cast(values, &column.data_type),
-            None => Ok(values.clone()),
-        };
+        let stored =
+            |(values, column): (&ArrayRef, &TableColumn)| match (column.extension, column.second_digits) {
+                (Some(_), _) => cast(values, &column.data_type),
+                (_, Some(digits)) => with_second_digits(values, digits),
+                _ => Ok(values.clone()),
+            };
         let columns =
             batch.columns().iter().zip(&self.target.columns).map(stored).collect::<Result<Vec<_>>>()?;
         batch_of(

@@ -3,8 +3,7 @@
 //! A timestamp with a zone is an instant, and its type names the zone in which it is taken apart. The
 //! binder gives the session's zone to the arguments and the result of each call.
 
-use arrow::array::ArrayRef;
-
+use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano,
     IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
@@ -267,11 +266,24 @@ fn rounded(microseconds: i64, digits: i64) -> i64 {
 
 fn round_seconds<T: ArrowPrimitiveType<Native = i64>>(arguments: &Arguments) -> Result<ArrayRef> {
     let (value, digits) = (arguments.read::<T>(0), arguments.read::<Int64Type>(1));
+    arguments.map::<T>(|row| Ok(rounded_moment(value(row), digits(row), &arguments.result)))
+}
+
+fn rounded_moment(microseconds: i64, digits: i64, data_type: &DataType) -> i64 {
     // PostgreSQL counts timestamps from the year 2000, and rounds a half away from there.
-    let origin =
-        if matches!(arguments.result, DataType::Timestamp(..)) { 10_957 * DAY_MICROSECONDS } else { 0 };
-    arguments
-        .map::<T>(|row| Ok(rounded(value(row).saturating_sub(origin), digits(row)).saturating_add(origin)))
+    let origin = if matches!(data_type, DataType::Timestamp(..)) { 10_957 * DAY_MICROSECONDS } else { 0 };
+    rounded(microseconds.saturating_sub(origin), digits).saturating_add(origin)
+}
+
+/// Rounds times or timestamps to so many digits after the point.
+pub fn with_second_digits(moments: &ArrayRef, digits: u8) -> Result<ArrayRef> {
+    let data_type = moments.data_type();
+    let microseconds = arrow::compute::cast(moments, &DataType::Int64)?;
+    let round = |value| rounded_moment(value, digits.into(), data_type);
+    Ok(arrow::compute::cast(
+        &microseconds.as_primitive::<Int64Type>().unary::<_, Int64Type>(round),
+        data_type,
+    )?)
 }
 
 fn round_interval(arguments: &Arguments) -> Result<ArrayRef> {

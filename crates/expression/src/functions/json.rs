@@ -34,6 +34,7 @@ pub(super) fn all() -> Vec<Function> {
     ];
     vec![
         builtin("json.get", get),
+        builtin("json.element_or_scalar", [overload(&[Text, Integer], TEXT, element_or_scalar)]),
         builtin("json.text", [overload(&[Text], TEXT, as_text)]),
         builtin("json.typeof", [overload(&[Text], TEXT, kind)]),
         builtin("json.array_length", [overload(&[Text], Returns::Always(DataType::Int32), length)]),
@@ -93,6 +94,15 @@ fn member(arguments: &Arguments) -> Result<ArrayRef> {
 fn element(arguments: &Arguments) -> Result<ArrayRef> {
     let index = arguments.read::<Int64Type>(1);
     select(arguments, |array, row| json::element(array, index(row)))
+}
+
+/// To `jsonb`, a scalar is also an array that holds only itself.
+fn element_or_scalar(arguments: &Arguments) -> Result<ArrayRef> {
+    let index = arguments.read::<Int64Type>(1);
+    select(arguments, |value, row| match Kind::of(value) {
+        Kind::Array | Kind::Object => json::element(value, index(row)),
+        _ => matches!(index(row), 0 | -1).then_some(value),
+    })
 }
 
 fn at_path(arguments: &Arguments) -> Result<ArrayRef> {

@@ -29,6 +29,7 @@ mod structs;
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
+pub use calendar::with_second_digits;
 pub(crate) use call::Call;
 pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, ORDER_BUCKET};
 pub(crate) use pattern::Pattern;

@@ -70,6 +70,9 @@ pub(super) fn power(arguments: &Arguments) -> Result<ArrayRef> {
         (Sign::NoSign, _) => {
             Err(ErrorKind::InvalidPower.with("zero raised to a negative power is undefined"))
         }
+        _ if let Some(times) = small_whole_number(&exponent) => {
+            Ok((1..times).fold(base.clone(), |product, _| (product * &base) >> BITS))
+        }
         (Sign::Plus, _) => Ok(exponential((logarithm(base) * exponent) >> BITS)),
         _ if exponent.trailing_zeros() < Some(BITS.into()) => Err(ErrorKind::InvalidPower
             .with("a negative number raised to a non-integer power yields a complex result")),
@@ -79,6 +82,12 @@ pub(super) fn power(arguments: &Arguments) -> Result<ArrayRef> {
             Ok(if is_odd { -magnitude } else { magnitude })
         }
     })
+}
+
+/// An exponent for which to multiply is faster than to take a logarithm.
+fn small_whole_number(exponent: &BigInt) -> Option<u8> {
+    let is_whole = exponent.trailing_zeros() >= Some(BITS.into());
+    u8::try_from(exponent >> BITS).ok().filter(|&times| is_whole && times <= 32)
 }
 
 /// A function of one argument is given zero for the second.

@@ -92,6 +92,9 @@ impl Session {
         let key = default_property(column.field_id);
         Ok(match operation {
             SetDataType { data_type: wider, using: None, .. } => {
+                if crossdock_sql::second_digits(wider).is_some() {
+                    return Err(unsupported(format_args!("changing a column's type to {wider}")));
+                }
                 change(ColumnChange::Widen(data_type(wider)?))
             }
             DropNotNull => change(ColumnChange::AllowNulls),

@@ -6,7 +6,7 @@ use crossdock_catalog::{NewColumn, TableDefinition};
 use crossdock_plan::{PartitionKey, TableColumn, Transform};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::helpers::stmt_create_table::CreateTableBuilder;
-use crossdock_sql::{ast, data_type, identifier};
+use crossdock_sql::{ast, data_type, identifier, second_digits};
 
 use super::declarations::{Key, KeyKind, default_property, properties_of};
 use super::unsupported;
@@ -46,7 +46,12 @@ pub(super) fn column(column: &ast::ColumnDef) -> Result<NewColumn> {
             other => return Err(unsupported(format_args!("{other} on a column"))),
         }
     }
-    Ok(NewColumn { name: identifier(&column.name), data_type: data_type(&column.data_type)?, not_null })
+    Ok(NewColumn {
+        name: identifier(&column.name),
+        data_type: data_type(&column.data_type)?,
+        not_null,
+        second_digits: second_digits(&column.data_type),
+    })
 }
 
 /// A key as a statement declares it.

@@ -152,6 +152,7 @@ impl Session {
             let columns = schema.fields().iter().map(|field| NewColumn {
                 name: field.name().clone(),
                 data_type: field.data_type().clone(),
+                second_digits: None,
                 not_null: false,
             });
             self.catalog.create_table(

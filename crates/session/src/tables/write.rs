@@ -133,8 +133,14 @@ impl Session {
                 self.bind(&handle, statement, parameters, declared).await?;
             if columns.is_empty() {
                 let found = column_names.into_iter().zip(query.root.types());
-                columns =
-                    found.map(|(name, data_type)| NewColumn { name, data_type, not_null: false }).collect();
+                columns = found
+                    .map(|(name, data_type)| NewColumn {
+                        name,
+                        data_type,
+                        second_digits: None,
+                        not_null: false,
+                    })
+                    .collect();
             }
             self.define_table(&name, create, columns).await?;
             Ok((self.table(&name).await?, query, pinned))

@@ -56,14 +56,21 @@ fn texts(value: &Expression) -> Result<Expression> {
 }
 
 fn part(value: Expression, step: Expression, flavour: Extension, as_text: bool) -> Result<Expression> {
-    let found = scalar_call("json.get", vec![value, step])?;
+    let function =
+        if flavour == Jsonb && step.data_type.is_integer() { "json.element_or_scalar" } else { "json.get" };
+    let found = scalar_call(function, vec![value, step])?;
     if as_text { scalar_call("json.text", vec![found]) } else { Ok(wrap(found, flavour)) }
 }
 
-/// `None` unless an operand is JSON.
+/// `None` unless the operator is one of JSON's.
 pub fn operator(left: &Expression, symbol: &str, right: &Expression) -> Result<Option<Expression>> {
-    let Some(flavour) = flavour_of(left).or(flavour_of(right)) else { return Ok(None) };
     let is_text = |value: &Expression| value.data_type == TEXT && !is_untyped(value);
+    // No other type has these operators, so a literal before one is `jsonb`.
+    let is_implied =
+        is_untyped(left) && (matches!(symbol, "?" | "?|" | "?&") || symbol == "-" && is_text(right));
+    let Some(flavour) = flavour_of(left).or(flavour_of(right)).or(is_implied.then_some(Jsonb)) else {
+        return Ok(None);
+    };
     if symbol == "||"
         && (flavour == Json || is_text(left) || is_text(right) || is_array(left) || is_array(right))
     {

@@ -11,17 +11,13 @@ use crate::references::{identifier, name_parts};
 /// Stands in for PostgreSQL's `numeric` without a precision, whose scale varies from value to value.
 pub const NUMERIC: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, 16);
 
-/// The type of a table's column. One that would have to round what is stored in it is refused.
-pub fn column_type(name: &ast::DataType) -> Result<DataType> {
+/// The digits after the point that a time or a timestamp keeps, if they are fewer than six.
+pub fn second_digits(name: &ast::DataType) -> Option<u8> {
     match name {
-        ast::DataType::Timestamp(Some(..6), _) | ast::DataType::Time(Some(..6), _) => {
-            let hint =
-                "A column keeps microseconds. Leave out the precision, and cast the values to round them.";
-            Err(ErrorKind::Unsupported
-                .with(format!("a column of type {name} is not supported"))
-                .with_hint(hint))
+        ast::DataType::Timestamp(Some(digits @ ..6), _) | ast::DataType::Time(Some(digits @ ..6), _) => {
+            Some(*digits as u8)
         }
-        _ => data_type(name),
+        _ => None,
     }
 }
 

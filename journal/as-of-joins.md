@@ -1,0 +1,22 @@
+# ASOF JOIN is a union and a window
+
+## The problem
+
+"The latest reading before each event" has no equality on time. Written with `LATERAL .. LIMIT 1` it considers every pair of rows with the same key,
+and one key of the Harrowgate data holds 15% of the events.
+
+## The options
+
+| Option | Against |
+|---|---|
+| A range join, and then the best row of each group | Time in proportion to the pairs |
+| A merge join of our own | A new operator that must spill, be cancelled and be divided by the planner |
+| Put both sides together, sort by key and time, and carry the last right row forward in a window | Every row is as wide as both sides. One key is one task's work |
+
+The last was built, in `crates/sql/src/sugar/as_of.rs`, and the others were not measured. It needs no change below the binder: the sort and the window already
+spill, and are divided by the equal keys. `tests/test_types.py` compares it with DuckDB's on workers of 256 MiB.
+
+## What is left
+
+The optimiser does not know that the window is a join, so a condition written above it on the left side's columns does not reach that side's scan.
+A subquery in `FROM` does that by hand.
