@@ -155,7 +155,7 @@ def test_overflow_in_one_row_of_many_is_an_error(connection):
 
 @pytest.mark.parametrize("sql, name", [
     ("WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT n FROM r) CYCLE n SET seen USING path TABLE r", "CYCLE"),
-    ("SELECT * FROM orders FOR UPDATE", "locking rows"),
+    ("SELECT * FROM orders FOR UPDATE SKIP LOCKED", "locking rows"),
     ("SELECT 1 FROM orders a FULL JOIN orders b ON a.order_id IN (SELECT b.order_id)", "FULL JOIN"),
     ("SELECT (WITH w AS (SELECT random() + order_id AS r) SELECT count(*) FROM w a JOIN w b USING (r)) FROM orders", "WITH"),
     ("WITH RECURSIVE a AS (TABLE b), b AS (TABLE a) TABLE a", "mutual recursion"),

@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 from harness import require
+from promises.bank import rows_after
 from promises.judge import CHECKS, History, breaches
 from promises.record import read_record
 
@@ -122,6 +123,17 @@ def a_refused_write_that_landed(history):
 @caught_by("tables_come_and_go")
 def a_dropped_table_that_is_back(history):
     history.completed("listing")[-1].rows.append([history.completed("drop")[0].table])
+
+
+@caught_by("transactions_are_whole")
+def money_that_left_one_table_and_reached_no_other(history):
+    row = next(row for row in history.completed("balances")[-1].rows if row[0] == "checking")
+    row[2] = str(int(row[2]) - 1)
+
+
+@caught_by("transactions_are_whole")
+def transfers_that_were_forgotten_whole(history):
+    history.completed("balances")[-1].rows = [list(row) for row in rows_after([])]
 
 
 @caught_by("no_node_exits_by_itself")

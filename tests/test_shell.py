@@ -65,12 +65,12 @@ class Terminal:
 
 
 @contextmanager
-def shell(cluster, url, home):
+def shell(cluster, url, home, pager=""):
     ours, theirs = pty.openpty()
     termios.tcsetwinsize(theirs, (40, 200))
     command = ["setsid", "--ctty", BINARY, "sql", "--url", url, "--home", home]
     with subprocess.Popen(command, stdin=theirs, stdout=theirs, stderr=theirs,
-                          env=cluster.environment | {"TERM": "xterm"}) as process:
+                          env=cluster.environment | {"TERM": "xterm", "PAGER": pager}) as process:
         try:
             terminal = Terminal(ours)
             terminal.expect("crossdock> ")
@@ -115,4 +115,22 @@ def test_history_outlasts_the_shell(cluster, url, tmp_path):
         terminal.expect("3333")
     with shell(cluster, url, tmp_path) as terminal:
         terminal.type("\x1b[A\r")
+        terminal.expect("3333")
+
+
+def test_tab_completes_names_even_of_a_table_that_is_new(cluster, url, tmp_path):
+    with shell(cluster, url, tmp_path) as terminal:
+        terminal.type('CREATE TEMP TABLE crates AS SELECT 4242 AS "Weight";\r')
+        terminal.expect("1 row")
+        terminal.expect("crossdock> ")
+        terminal.type("sel\t 1 from sensor_r\t cross join pg_temp.cr\t where wei\t > 0 limit 1;\r")
+        terminal.expect("1 row")
+
+
+def test_a_long_result_goes_to_the_pager_and_leaving_that_ends_the_query(cluster, url, tmp_path):
+    with shell(cluster, url, tmp_path, pager="sed -n 3s/^/paged/p;3q") as terminal:
+        terminal.type("SELECT n FROM generate_series(7, 100000000000) s(n);\r")
+        terminal.expect("paged")
+        terminal.expect("crossdock> ")
+        terminal.type("SELECT 1111 * 3;\r")
         terminal.expect("3333")

@@ -114,6 +114,7 @@ def test_repeatable_read_keeps_the_versions_of_its_first_query_even_of_a_dropped
     ("CREATE TABLE {s}.new (n int)", "CREATE TABLE {s}.new (n int)"),
     ("INSERT INTO {s}.t VALUES (2)", "ALTER TABLE {s}.t ADD COLUMN m int"),
     ("INSERT INTO {s}.t VALUES (2)", "CREATE OR REPLACE TABLE {s}.t AS SELECT 5 AS n"),
+    ("SELECT * FROM {s}.t FOR UPDATE", "UPDATE {s}.t SET n = 2"),
     ("DROP TABLE {s}.t", "CREATE OR REPLACE TABLE {s}.t AS SELECT 5 AS n"),
     ("DROP SCHEMA {s} CASCADE", "CREATE TABLE {s}.new (n int)"),
     ("CREATE TABLE {s}.new (n int)", "DROP SCHEMA {s} CASCADE"),

@@ -99,3 +99,21 @@ def test_a_stream_that_is_cut_short_is_an_error(start_cluster, cause):
             batches.read_all()
         with suppress(adbc.Error):  # it tells the coordinator, which may be gone
             cursor.close()
+
+
+def test_ingestion_and_executemany_are_one_transaction_each(cluster):
+    rows = pyarrow.table({"n": pyarrow.array(range(100_000), pyarrow.int32()), "Note": ["a"] * 100_000})
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        assert cursor.adbc_ingest("ingested", rows.to_reader(max_chunksize=5000)) == 100_000
+        with pytest.raises(Exception, match="already exists"):
+            cursor.adbc_ingest("ingested", rows)
+        with pytest.raises(Exception, match="but the data is of type"):
+            cursor.adbc_ingest("ingested", pyarrow.table({"n": ["x"]}), mode="append")
+        cursor.adbc_ingest("ingested", pyarrow.table({"n": [-1]}), mode="append")
+        cursor.executemany("INSERT INTO ingested VALUES (?, ?)", [(-2, "b"), (-3, "c")])
+        with pytest.raises(Exception, match="division by zero"):
+            cursor.executemany("INSERT INTO ingested VALUES (1 / $1)", [(1,), (0,)])
+        assert cluster.query("SELECT added_rows FROM system.table_versions WHERE table_name = 'ingested' ORDER BY version") == [
+            (100_000,), (1,), (2,)]
+        cursor.adbc_ingest("ingested", rows.slice(0, 2).select(["Note"]), mode="replace")
+    assert cluster.query("SELECT * FROM ingested") == [("a",), ("a",)]

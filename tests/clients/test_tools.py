@@ -11,7 +11,7 @@ import sqlalchemy
 from harness import BINARY, require
 from harness.clients import psql, silent_query, start_psql, wait_for_state
 
-JDBC_VERSION = "42.7.8"
+JDBC_VERSION = "42.7.15"
 
 
 @pytest.fixture(scope="session")  # as long as the shared cluster, or coming back to this file would make its tables twice

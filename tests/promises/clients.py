@@ -13,6 +13,7 @@ from pathlib import Path
 import pyarrow.parquet
 from harness import Reference, crossdock
 
+from . import bank
 from .protocols import PATIENCE_S, PROTOCOLS, Manner, is_serving, over_postgres, request, texts
 from .record import Recorder
 from .workload import FOR_DUCKDB, LEDGER, LISTING, LOG_FILES, READS, REWRITTEN_READS, SET_UP, SUMMARY, Statement, Workload, digest
@@ -20,6 +21,7 @@ from .workload import FOR_DUCKDB, LEDGER, LISTING, LOG_FILES, READS, REWRITTEN_R
 # Clients are processes, so that none waits for another's interpreter. Flight's driver does not survive a fork.
 PROCESSES = multiprocessing.get_context("spawn")
 NUMBERS_A_CLIENT = 1_000_000
+BANKERS = 2
 
 
 class Client:
@@ -40,7 +42,8 @@ class Client:
     def send(self, statement, number=None, host=None, **options):
         number, host, text = next(self.numbers) if number is None else number, host or self.find_coordinator(), statement.text
         if statement.protocol != "load":
-            text = re.sub(r"\b(SELECT|INSERT|CREATE)\b", rf"\1 /* #{number} */", text, count=1)
+            text = re.sub(r"\b(SELECT|INSERT|CREATE|UPDATE|MERGE|OPTIMIZE)\b", rf"\1 /* #{number} */", text,
+                          count=1 if statement.manner.statements == 1 else 0)
         self.recorder.note("sent", number=number, host=host, kind=statement.kind, protocol=statement.protocol, text=text,
                            **asdict(statement.manner), **statement.facts)
         answer = PROTOCOLS[statement.protocol](host, self.password, text, statement.manner, **options)
@@ -57,7 +60,7 @@ class Client:
             answers = {name: digest(list(map(texts, reference.rows(sql)))) for name, sql in reads.items()}
             self.recorder.note("expected", answers=answers)
             loads = [Statement("set up", [table, f"{data}/{table}"], "load") for table in ("orders", "events", "sensor_readings", "log")]
-            for statement in loads + [Statement("set up", sql) for sql in SET_UP]:
+            for statement in loads + [Statement("set up", sql) for sql in SET_UP + bank.SET_UP]:
                 answer = self.send(statement)
                 assert answer.complete, answer.error
 
@@ -66,6 +69,9 @@ class Client:
         self.send(Statement("ledger", LEDGER, facts={"is_audit": True}))
         for [table] in self.send(Statement("listing", LISTING)).rows:
             self.send(Statement("table", SUMMARY.format(table), facts={"table": table}))
+        self.send(Statement("balances", bank.BALANCES))
+        for table in bank.TABLES:
+            self.send(Statement("expire", f"CALL expire_versions({table}, 1)"))
         _, relations = request(self.find_coordinator(), self.password, "/api/tables")
         files = [relation["files"] for relation in relations if relation["kind"] == "table"]
         self.recorder.note("audited", tables=len(files), files=sum(files))
@@ -85,7 +91,11 @@ class Crowd:
     def __init__(self, client, count, seed):
         self.client, self.is_over, self.busy_since = client, PROCESSES.Event(), PROCESSES.Array("d", count, lock=False)
         shared = (client.hosts, client.password, client.folder, seed, self.is_over, self.busy_since)
-        self.processes = [PROCESSES.Process(target=keep_sending, args=(index, *shared), daemon=True) for index in range(count)]
+        self.processes = [PROCESSES.Process(target=keep_sending, args=(Workload, index, *shared), daemon=True) for index in range(count)]
+        # Faults are timed by the clients above, whatever these are doing.
+        unwatched = (*shared[:-1], [0] * (count + BANKERS))
+        self.processes += [PROCESSES.Process(target=keep_sending, args=(bank.Banker, count + index, *unwatched), daemon=True)
+                           for index in range(BANKERS)]
 
     @contextmanager
     def sending(self):
@@ -116,10 +126,10 @@ class Crowd:
             known.update(map(tuple, rows))
 
 
-def keep_sending(index, hosts, password, folder, seed, is_over, busy_since):
+def keep_sending(chooser, index, hosts, password, folder, seed, is_over, busy_since):
     client = Client(hosts, password, folder, index + 2)
     with tempfile.TemporaryDirectory() as scratch:
-        workload = Workload(random.Random(f"{seed} client {index}"), Path(scratch))
+        workload = chooser(random.Random(f"{seed} client {index}"), Path(scratch))
         while not is_over.is_set():
             busy_since[index], number = time.time(), next(client.numbers)
             statement = workload.next(number)

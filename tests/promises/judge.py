@@ -3,6 +3,7 @@ import math
 from collections import Counter, defaultdict
 from types import SimpleNamespace
 
+from .bank import rows_after
 from .protocols import PATIENCE_S
 
 STOP_S, DELETE_S = 5, 60
@@ -113,12 +114,19 @@ def failures_have_a_cause(history):
         has_left = statement.give_up == "drop" and sqlstate is None
         is_own_doing = statement.gave_up and statement.give_up and (sqlstate == "57014" or has_left)
         is_expected = sqlstate and sqlstate == statement.must_fail or sqlstate == "42P01" and statement.kind in ("table", "drop")
+        is_expected = is_expected or sqlstate == "40001" and statement.may_conflict and has_a_rival(statement, history)
         is_orphaned = overlaps(deaths, *span) and sqlstate in (None, "57P01", "F0000")
         is_spool_lost = overlaps(lost_spools, *span) and sqlstate == "XX001"
         if statement.at - statement.sent >= PATIENCE_S:
             yield f"{statement} hung"
         elif not (is_own_doing or is_expected or is_orphaned or is_spool_lost):
             yield f"{statement} failed for no reason that is allowed"
+
+
+def has_a_rival(transaction, history):
+    others = (other for other in history.of_kind("transfer", "compact") if other is not transaction and not is_refused(other))
+    # A client that has left cannot tell when its commit landed.
+    return any(other.sent < transaction.at and transaction.sent < other.at + (0 if other.complete else PATIENCE_S) for other in others)
 
 
 def query_ends(history):
@@ -217,6 +225,23 @@ def tables_come_and_go(history):
         yield f"{table} was dropped twice"
 
 
+def transactions_are_whole(history):
+    transfers, snapshots = {transfer.transfer: transfer for transfer in history.of_kind("transfer")}, []
+    for read in history.completed("balances"):
+        held = {-int(account) for _, account, _ in read.rows if int(account) < 0}
+        snapshots.append((read, held))
+        if wrong := [n for n in held if n not in transfers or transfers[n].sent > read.at or is_refused(transfers[n])]:
+            yield f"{read} saw {transfers.get(wrong[0], wrong[0])}, which had not been sent or was refused"
+        elif (found := Counter(map(tuple, read.rows))) != (expected := rows_after(transfers[n] for n in held)):
+            yield f"{read} saw {list(found - expected)[:3]}, where its receipts call for {list(expected - found)[:3]}"
+        if lost := [each for n, each in transfers.items() if each.complete and each.at < read.sent and n not in held]:
+            yield f"{read} lacks {lost[0]}, and {len(lost) - 1} more that had been acknowledged"
+    snapshots.sort(key=lambda snapshot: (len(snapshot[1]), snapshot[0].sent))
+    for (read, held), (larger, more) in zip(snapshots, snapshots[1:]):
+        if not held <= more or held < more and larger.at < read.sent:
+            yield f"{read} and {larger} saw transfers in different orders: {sorted(held ^ more)[:5]}"
+
+
 def no_node_exits_by_itself(history):
     end, last = history.events["seen"][-1].at, {(seen.node, seen.process): seen for seen in history.events["seen"]}
     # A node is seen a few times a second, or less often on a busy machine.
@@ -241,13 +266,14 @@ def tally(history):
 def the_run_proves_something(history):
     counts = tally(history)
     needed = ["read: complete", "ledger: complete", "append: complete", "create: complete", "drop: complete", "endless: 57014",
+              "transfer: complete", "compact: complete", "balances: complete",
               *(f"complete over {protocol}" for protocol in ("postgres", "flight", "http", "load")),
               "retried: worker lost", "retried: worker silent", "spilled", "threads seen", "spools seen", "audits"]
     yield from (f"there was no \"{what}\"" for what in needed if not counts[what])
 
 
 CHECKS = [one_version, exact_or_an_error, failures_have_a_cause, cancel_means_stop, nothing_is_left, memory_is_a_ceiling,
-          saved_is_saved, tables_come_and_go, no_node_exits_by_itself, the_run_proves_something]
+          saved_is_saved, tables_come_and_go, transactions_are_whole, no_node_exits_by_itself, the_run_proves_something]
 
 
 def breaches(history):

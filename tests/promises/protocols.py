@@ -30,6 +30,7 @@ class Manner:
     after_s: float = PATIENCE_S
     stall_s: float = 0  # How long to stop reading after the first rows.
     small_tasks: bool = False
+    statements: int = 1  # The answer is complete once this many have ended.
 
 
 @dataclass
@@ -74,7 +75,7 @@ def over_postgres(host, password, sql, manner, connection=None):
 
 
 def read_postgres(connection, manner, answer):
-    link, deadline = connection.pgconn, time.monotonic() + manner.after_s
+    link, deadline, ended = connection.pgconn, time.monotonic() + manner.after_s, 0
     while not answer.complete and not answer.error:
         if time.monotonic() > deadline:
             if answer.gave_up and deadline < time.monotonic() - PATIENCE_S or manner.give_up in (None, "drop"):
@@ -93,7 +94,8 @@ def read_postgres(connection, manner, answer):
             values = ((result.get_value(row, column) for column in range(result.nfields)) for row in range(result.ntuples))
             answer.rows += [[None if value is None else value.decode() for value in row] for row in values]
         elif result.status in (ExecStatus.TUPLES_OK, ExecStatus.COMMAND_OK):
-            answer.complete = True
+            ended += 1
+            answer.complete = ended == manner.statements
         else:
             answer.sqlstate = (result.error_field(DiagnosticField.SQLSTATE) or b"").decode() or None
             answer.error = result.error_message.decode()

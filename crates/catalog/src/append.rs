@@ -103,11 +103,21 @@ impl Transaction {
     pub fn replace(&mut self, append: Append, removed: HashSet<Arc<str>>, rewrite: Rewrite) -> Result<u64> {
         let read_sequence = append.layout.as_ref().ok_or_else(undefined)?.metadata.last_sequence_number();
         let (mut draft, rows) = self.draft_with(append)?;
-        draft.remove(removed);
-        draft.read_sequence.get_or_insert(read_sequence);
-        draft.changes_rows |= rewrite != Rewrite::Compaction;
-        draft.is_exclusive |= rewrite == Rewrite::Exclusive;
+        draft.remove(removed, rewrite, read_sequence);
         self.keep(draft).map(|()| rows)
+    }
+
+    /// As [`Self::replace`], with no files to add.
+    pub async fn remove(
+        &mut self,
+        name: &TableRef,
+        removed: HashSet<Arc<str>>,
+        rewrite: Rewrite,
+    ) -> Result<()> {
+        let (mut draft, base) = self.draft_of(name).await?;
+        check_writable(&base)?;
+        draft.remove(removed, rewrite, base.last_sequence_number());
+        self.keep(draft)
     }
 
     /// Waits for others who hold this lock on the table. It protects nothing, since a commit checks for
@@ -202,10 +212,9 @@ impl Append {
         let files = &self.catalog.shared.files.clone();
         let partition_type =
             self.layout.as_ref().ok_or_else(undefined)?.metadata.default_partition_type().clone();
-        let reads = written.into_iter().map(|file| async move {
-            let id = FileId::unique(files.storage.url_of(&file.path), file.bytes);
-            Ok::<_, Error>((files.reader.footer(&id).await?, file.partition))
-        });
+        let reads = written
+            .into_iter()
+            .map(|file| async move { Ok::<_, Error>((files.footer_of(&file).await?, file.partition)) });
         let mut reads = stream::iter(reads).buffered(CONCURRENT_READS);
         while let Some((footer, partition)) = reads.try_next().await? {
             let values = partition.iter().zip(partition_type.fields());
@@ -246,11 +255,7 @@ impl Append {
 
 impl Layout {
     fn of(draft: Draft, metadata: TableMetadata) -> Result<Self> {
-        if metadata.format_version() != FormatVersion::V2 {
-            return Err(
-                ErrorKind::Unsupported.with("only tables of Iceberg's format version 2 can be written to")
-            );
-        }
+        check_writable(&metadata)?;
         Ok(Self { columns: columns_of(&metadata, metadata.current_schema())?, metadata, draft })
     }
 }
@@ -261,4 +266,13 @@ pub(crate) fn new_table_folder() -> String {
 
 fn undefined() -> Error {
     ErrorKind::InvalidArgument.with("a new table needs at least one file")
+}
+
+fn check_writable(metadata: &TableMetadata) -> Result<()> {
+    if metadata.format_version() != FormatVersion::V2 {
+        return Err(
+            ErrorKind::Unsupported.with("only tables of Iceberg's format version 2 can be written to")
+        );
+    }
+    Ok(())
 }

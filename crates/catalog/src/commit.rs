@@ -62,7 +62,7 @@ impl Transaction {
             temporary.drafts.extend(lasting.drafts.remove_entry(&pointer.folder));
         }
         self.changes = Arc::new(temporary);
-        let Changes { schemas, names, drafts, values } = &lasting;
+        let Changes { schemas, names, drafts, values, watched: _ } = &lasting;
         let is_empty = schemas.is_empty() && names.is_empty() && drafts.is_empty() && values.is_empty();
         (!is_empty).then_some(lasting)
     }
@@ -138,6 +138,11 @@ impl Changes {
     }
 
     fn apply_to(&self, root: &mut Root, tables: &[Prepared]) -> Result<()> {
+        for (folder, (pointer, name)) in &self.watched {
+            if root.pointer_in(folder) != Some(pointer) {
+                return Err(changed_meanwhile(name));
+            }
+        }
         for (schema, change) in &self.schemas {
             if root.schemas.contains_key(schema) != change.before {
                 return Err(schema_changed(schema));

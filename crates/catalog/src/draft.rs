@@ -19,7 +19,7 @@ use crate::root::Pointer;
 use crate::snapshot::NewSnapshot;
 use crate::sweep::Writer;
 use crate::version::Version;
-use crate::{Catalog, Table, TableChange, Transaction};
+use crate::{Catalog, Rewrite, Table, TableChange, Transaction};
 
 /// Each has a folder, which is noted in the root.
 const MAX_BATCHES: usize = 2000;
@@ -124,7 +124,11 @@ impl Draft {
     }
 
     /// Takes files out of the table, whether they were committed or are this draft's own.
-    pub fn remove(&mut self, mut urls: HashSet<Arc<str>>) {
+    pub fn remove(&mut self, mut urls: HashSet<Arc<str>>, rewrite: Rewrite, read_sequence: i64) {
+        self.has_snapshot = true;
+        self.read_sequence.get_or_insert(read_sequence);
+        self.changes_rows |= rewrite != Rewrite::Compaction;
+        self.is_exclusive |= rewrite == Rewrite::Exclusive;
         for batch in &mut self.batches {
             if batch.files.iter().any(|file| urls.contains(file.file_path())) {
                 let mut files = batch.files.clone();
@@ -217,7 +221,12 @@ impl Draft {
         let files = catalog.shared.files.writing_to_memory();
         let applied = self.apply(&files, base.as_deref(), name, &self.folder, false).await?;
         let version = Arc::new(Version::load(&files, &files.metadata(&applied.path).await?, None).await?);
-        let table = Arc::new(Table { version, files, _held: Arc::new((base.clone(), self.batches.clone())) });
+        let table = Arc::new(Table {
+            version,
+            files,
+            subset: Arc::default(),
+            _held: Arc::new((base.clone(), self.batches.clone())),
+        });
         *self.preview.lock() = Some(Preview { base, table: table.clone() });
         Ok(table)
     }

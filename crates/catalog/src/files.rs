@@ -6,8 +6,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crossdock_datafile::{Cache, Reader};
-use crossdock_protocol::{Error, ErrorKind, FileVersion, Result};
+use crossdock_datafile::{Cache, Footer, Reader, WrittenFile};
+use crossdock_protocol::{Error, ErrorKind, FileId, FileVersion, Result};
 use crossdock_storage::Storage;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::io::FileIO;
@@ -74,6 +74,10 @@ impl Files {
         }
         let (store, path) = self.storage.resolve(url)?;
         checksum::verify(url, store.get(path).await?)
+    }
+
+    pub async fn footer_of(&self, file: &WrittenFile) -> Result<Arc<Footer>> {
+        self.reader.footer(&FileId::unique(self.storage.url_of(&file.path), file.bytes)).await
     }
 
     pub async fn metadata(&self, path: &str) -> Result<TableMetadata> {

@@ -36,6 +36,7 @@ mod rollback;
 mod root;
 mod snapshot;
 mod stores;
+mod subset;
 mod sweep;
 mod table;
 mod top;
@@ -64,6 +65,7 @@ pub use layout::{NewColumn, TableDefinition};
 pub use locks::TableLock;
 pub use root::{EPOCH_TRUSTED_FOR, View};
 use root::{Ledger, Pointer};
+pub use subset::{DataFile, RowsToSkip};
 pub use table::{ColumnStatistics, Table, TableStatistics};
 pub use top::Top;
 pub use transaction::{TEMPORARY_SCHEMA, Transaction, ValueChange};
@@ -188,6 +190,6 @@ impl Catalog {
             self.shared.versions.get_or_load((pointer.metadata.clone(), name.version.clone()), load).await;
         let version =
             version.map_err(|error| error.context(format_args!("table {}", names::quoted(name))))?;
-        Ok(Arc::new(Table { version, files: files.clone(), _held: pointer }))
+        Ok(Arc::new(Table { version, files: files.clone(), subset: Arc::default(), _held: pointer }))
     }
 }

@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::deletes::DeleteIndex;
 use crate::files::Files;
 use crate::manifest::{File, Manifest};
+use crate::subset::Subset;
 use crate::top::{Containers, Top, narrowed};
 use crate::version::{CONCURRENT_READS, ListedManifest, ManifestList, Version};
 
@@ -23,9 +24,11 @@ const MAX_FOOTERS: usize = 1024;
 const CONCURRENT_FOOTERS: usize = 256;
 const BLIND_SPLIT_BYTES: u64 = 256 << 20;
 
+#[derive(Clone)]
 pub struct Table {
     pub(crate) version: Arc<Version>,
     pub(crate) files: Files,
+    pub(crate) subset: Arc<Subset>,
     /// Keeps the sweeper away from its files: the table's pointer, and a transaction's open folders.
     pub(crate) _held: Arc<dyn Send + Sync>,
 }
@@ -81,10 +84,17 @@ impl Table {
 
     /// The parts of files that may hold rows for `scan`. With `tops`, only for the first rows in those orders.
     pub async fn splits(&self, scan: &Scan, mut tops: Vec<Top>) -> Result<Vec<FileSplit>> {
+        match &*self.subset {
+            Subset::All => {}
+            Subset::Scratch(splits) => return Ok(splits.clone()),
+            // The rows that prove a top might be in the files that are left out.
+            Subset::Only(_) | Subset::Without(_) => tops.clear(),
+        }
         let (manifests, delete_manifests) = self.manifests_for(scan, &mut tops).await?;
         let deletes = DeleteIndex::new(self, &delete_manifests)?;
         tighten_by_files(&mut tops, scan, &manifests, &deletes);
-        let entries = entries_for(&manifests, &narrowed(scan, &tops));
+        let mut entries = entries_for(&manifests, &narrowed(scan, &tops));
+        entries.retain(|entry| self.subset.contains(entry.file()));
         if entries.len() > MAX_FOOTERS {
             let files = entries.iter().map(|&entry| self.whole(entry, scan, &deletes));
             return Ok(files.collect::<Result<Vec<_>>>()?.iter().flat_map(cut_blindly).collect());
@@ -106,6 +116,9 @@ impl Table {
     /// The row groups that end first in the order of `top`, in that order, from at most a quarter of the
     /// files. Each comes with a value that none of its rows comes after.
     pub async fn first_splits(&self, scan: &Scan, top: &Top) -> Result<Vec<(FileSplit, ScalarValue)>> {
+        if !matches!(*self.subset, Subset::All) {
+            return Ok(Vec::new());
+        }
         let key = &scan.columns[top.key.column];
         let (manifests, delete_manifests) = tokio::try_join!(
             self.manifests(&self.version.data, scan),
@@ -137,6 +150,11 @@ impl Table {
 
     /// How many files [`Self::splits`] would choose, without the memory that listing them takes.
     pub async fn count_files(&self, scan: &Scan, mut tops: Vec<Top>) -> Result<u64> {
+        match &*self.subset {
+            Subset::All | Subset::Without(_) => {}
+            Subset::Only(files) => return Ok(files.len() as u64),
+            Subset::Scratch(splits) => return Ok(splits.len() as u64),
+        }
         let (manifests, delete_manifests) = self.manifests_for(scan, &mut tops).await?;
         if !tops.is_empty() {
             tighten_by_files(&mut tops, scan, &manifests, &DeleteIndex::new(self, &delete_manifests)?);
@@ -157,7 +175,7 @@ impl Table {
         tokio::try_join!(self.manifests(listed, &wanted), self.manifests(&self.version.deletes, scan))
     }
 
-    async fn manifests<'a>(&self, list: &'a ManifestList, scan: &Scan) -> Result<Manifests<'a>> {
+    pub(crate) async fn manifests<'a>(&self, list: &'a ManifestList, scan: &Scan) -> Result<Manifests<'a>> {
         let wanted = list.may_match(scan);
         let reads = wanted.set_indices().map(|index| async move {
             let listed = &list.manifests[index];
@@ -180,7 +198,7 @@ impl Table {
 
     /// A split of the whole file.
     fn whole(&self, entry: Entry, scan: &Scan, deletes: &DeleteIndex) -> Result<FileSplit> {
-        let deletes = deletes.files_for(entry);
+        let deletes = self.subset.add_skipped(entry.file(), deletes.files_for(entry));
         let compared = deletes.iter().flat_map(|delete| match delete {
             DeleteFile::Equality { columns, .. } => &columns[..],
             _ => &[],

@@ -43,6 +43,8 @@ pub(crate) struct Changes {
     /// By the table's folder, which a rename leaves alone.
     pub drafts: BTreeMap<String, Arc<Draft>>,
     pub values: Vec<(String, ValueChange)>,
+    /// By their folders, tables that must still be as they were read, and their names.
+    pub watched: BTreeMap<String, (Arc<Pointer>, TableRef)>,
 }
 
 #[derive(Clone)]
@@ -136,6 +138,15 @@ impl Transaction {
         })
     }
 
+    /// Makes the commit fail if anyone else has written to the table by then, since this snapshot. That
+    /// protects what was read as a lock would, without making anyone wait.
+    pub fn watch(&mut self, name: &TableRef) -> Result<()> {
+        if let (folder, Some(pointer)) = self.locate(name)? {
+            self.changes_mut()?.watched.entry(folder).or_insert((pointer, name.clone()));
+        }
+        Ok(())
+    }
+
     pub fn value(&self, key: &str) -> Result<Option<String>> {
         let mut value = self.root().values.get(key).cloned();
         for (_, change) in self.changes.values.iter().filter(|(changed, _)| changed == key) {
@@ -195,8 +206,8 @@ impl Transaction {
     }
 
     pub(crate) fn changes_mut(&mut self) -> Result<&mut Changes> {
-        let Changes { schemas, names, drafts, values } = &*self.changes;
-        if schemas.len() + names.len() + drafts.len() + values.len() > MAX_CHANGES {
+        let Changes { schemas, names, drafts, values, watched } = &*self.changes;
+        if schemas.len() + names.len() + drafts.len() + values.len() + watched.len() > MAX_CHANGES {
             let message = format!("a transaction may change at most {MAX_CHANGES} objects");
             return Err(ErrorKind::TooComplex.with(message));
         }

@@ -24,6 +24,8 @@ pub(crate) struct Version {
     pub comments: HashMap<i32, String>,
     pub properties: HashMap<String, String>,
     pub partitioning: Vec<PartitionKey>,
+    /// The partition spec of new files.
+    pub spec_id: i32,
     pub data: ManifestList,
     pub deletes: ManifestList,
     /// By field id, the columns that equality deletes may compare. Empty if there are no delete files.
@@ -81,6 +83,7 @@ impl Version {
         Ok(Self {
             required: fields().filter(|field| field.required).map(|field| field.id).collect(),
             comments: fields().filter_map(|field| Some((field.id, field.doc.clone()?))).collect(),
+            spec_id: metadata.default_partition_spec_id(),
             properties: metadata.properties().clone(),
             partitioning: partitioning_of(metadata.default_partition_spec(), &columns).unwrap_or_default(),
             columns,

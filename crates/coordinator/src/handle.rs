@@ -173,6 +173,10 @@ impl QueryControl {
         self.record.id
     }
 
+    pub fn is_in_flight(&self) -> bool {
+        !self.record.has_ended()
+    }
+
     /// Does nothing if the query has already ended.
     pub fn cancel(&self, reason: Error) {
         self.control.end(&self.record, Err(reason));

@@ -111,6 +111,10 @@ impl Record {
         );
     }
 
+    pub(crate) fn has_ended(&self) -> bool {
+        self.ending.get().is_some()
+    }
+
     /// Fails if the query has.
     pub(crate) fn check(&self) -> Result<()> {
         self.ending.get().map_or(Ok(()), |(outcome, _)| outcome.clone())

@@ -220,6 +220,9 @@ impl Footer {
     /// For each row group, in the column's type.
     pub fn bounds(&self, column: &TableColumn) -> Bounds {
         let count = self.row_groups().len();
+        if column.field_id == TableColumn::ROW_POSITION_ID {
+            return Bounds::unknown(&column.data_type, count);
+        }
         let Some(field) = self.locate(column) else {
             return defaults(column, count)
                 .map_or_else(|_| Bounds::unknown(&column.data_type, count), Bounds::exactly);

@@ -86,6 +86,26 @@ impl TableColumn {
         self.extension.map_or_else(|| self.data_type.clone(), Extension::data_type)
     }
 
+    /// The ids that Iceberg reserves for two columns that no file stores, and every scan can give.
+    pub const FILE_URL_ID: i32 = 2_147_483_646;
+    pub const ROW_POSITION_ID: i32 = 2_147_483_645;
+
+    /// The URL of the file that a row is in.
+    pub fn file_url() -> Self {
+        Self {
+            stored_names: Vec::new(),
+            ..Self::new(Self::FILE_URL_ID, "crossdock file", DataType::Utf8View)
+        }
+    }
+
+    /// A row's number in its file, from 0. Deleted rows count too.
+    pub fn row_position() -> Self {
+        Self {
+            stored_names: Vec::new(),
+            ..Self::new(Self::ROW_POSITION_ID, "crossdock position", DataType::Int64)
+        }
+    }
+
     pub fn new(field_id: i32, name: impl Into<String>, data_type: DataType) -> Self {
         let name = name.into();
         let stored_names = vec![name.clone()];
@@ -148,6 +168,10 @@ impl FileSplit {
 
     /// `column`, with this file's constant, if there is one, as its default.
     pub fn in_file<'a>(&self, column: &'a TableColumn) -> Cow<'a, TableColumn> {
+        if column.field_id == TableColumn::FILE_URL_ID {
+            let url = Literal(ScalarValue::Utf8View(Some(self.file.url.to_string())));
+            return Cow::Owned(TableColumn { initial_default: Some(url), ..column.clone() });
+        }
         match self.constants.iter().find(|(field_id, _)| *field_id == column.field_id) {
             Some((_, value)) => {
                 Cow::Owned(TableColumn { initial_default: Some(value.clone()), ..column.clone() })

@@ -55,6 +55,10 @@ impl Canceller {
         *query = Some(next);
     }
 
+    pub(crate) fn is_executing(&self) -> bool {
+        matches!(*self.activity.lock(), Activity::Executing { .. })
+    }
+
     /// How long the statement has been executing.
     pub(crate) fn elapsed(&self) -> Duration {
         match &*self.activity.lock() {

@@ -1,8 +1,12 @@
 //! What all sessions share, and the one place that decides whose queries a user may see.
 
+use std::sync::Arc;
+use std::time::SystemTime;
+
 use crossdock_coordinator::{Allowance, Coordinator, QueryDetail, QueryStatus};
 use crossdock_protocol::{ErrorKind, QueryId, Result, Secret};
 
+use crate::activity::Backends;
 use crate::{Role, Session, User, Users};
 
 /// A cheap handle; clones share everything.
@@ -10,6 +14,8 @@ use crate::{Role, Session, User, Users};
 pub struct Database {
     coordinator: Coordinator,
     users: Users,
+    backends: Arc<Backends>,
+    started: SystemTime,
 }
 
 impl Database {
@@ -21,7 +27,7 @@ impl Database {
         token_secret: Option<&Secret>,
     ) -> Result<Self> {
         let users = Users::open(coordinator.catalog().clone(), admin_password, token_secret).await?;
-        Ok(Self { coordinator, users })
+        Ok(Self { coordinator, users, backends: Arc::default(), started: SystemTime::now() })
     }
 
     pub fn coordinator(&self) -> &Coordinator {
@@ -30,6 +36,14 @@ impl Database {
 
     pub fn users(&self) -> &Users {
         &self.users
+    }
+
+    pub(crate) fn backends(&self) -> &Arc<Backends> {
+        &self.backends
+    }
+
+    pub(crate) fn started(&self) -> SystemTime {
+        self.started
     }
 
     pub fn allowance(&self, user: &User) -> Allowance {

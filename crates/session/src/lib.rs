@@ -4,6 +4,7 @@
 //! [`Session::execute`] is the way in, and `query.rs` takes a `SELECT` from there to the coordinator.
 //! This crate knows nothing of sockets or message formats, nor of tasks beyond showing them.
 
+mod activity;
 mod canceller;
 mod computing;
 mod copy;
@@ -28,6 +29,7 @@ mod types;
 mod users;
 mod verifier;
 
+pub use activity::Backend;
 pub use canceller::Canceller;
 pub use computing::blocking;
 pub use copy::{BadRow, CopyFormat, LineFormat};

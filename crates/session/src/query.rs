@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle};
-use crossdock_plan::TableRef;
+use crossdock_plan::{TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
 use crossdock_sql::{Bound, ColumnStatistics, Context, Table, TableStatistics, ast, identifier};
@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 
 use crate::computing::planning;
 use crate::pg_catalog::{self, Facts};
+use crate::statement::PrivateTable;
 use crate::table_builder::TableBuilder;
 use crate::tables::Insertion;
 use crate::{Column, Rows, Session, Statement, blocking, system};
@@ -52,6 +53,10 @@ impl Session {
             let found = self.describe_query(&statement, declared, Some(types)).await?;
             return Ok(Description { parameters: found.parameter_types, columns: None });
         }
+        if let Some(change) = self.change_query(statement).await? {
+            let found = self.describe_query(&change.statement, declared, Some(change.types)).await?;
+            return Ok(Description { parameters: found.parameter_types, columns: None });
+        }
         if statement.parsed.query().is_none() {
             let columns = match statement.syntax() {
                 Some(ast::Statement::ShowVariable { variable }) => {
@@ -69,7 +74,11 @@ impl Session {
         }
         let found = self.describe_query(statement, declared, None).await?;
         let columns = match statement.syntax() {
-            Some(ast::Statement::Query(_)) => Some(Column::zip(found.column_names, found.column_types)),
+            Some(ast::Statement::Query(_)) => {
+                let mut columns = Column::zip(found.column_names, found.column_types);
+                statement.catalog_query.iter().for_each(|query| query.signals.describe(&mut columns));
+                Some(columns)
+            }
             Some(ast::Statement::Explain { .. }) => {
                 Some(Column::zip(vec![PLAN_COLUMN.into()], vec![DataType::Utf8View]))
             }
@@ -90,9 +99,11 @@ impl Session {
         let (mut context, _, _rows_charge) =
             self.pin_tables(statement, nulls.collect::<Result<_, _>>()?, Facts::without_relations()).await?;
         context.result_types = result_types;
-        let parsed = statement.parsed.clone();
-        let (found, _) =
-            planning(&self.allowance(), move || crossdock_sql::describe(&parsed, &context)).await?;
+        let statement = statement.clone();
+        let (found, _) = planning(&self.allowance(), move || {
+            statement.planned(|query| crossdock_sql::describe(query, &context))
+        })
+        .await?;
         Ok(found)
     }
 
@@ -100,10 +111,15 @@ impl Session {
         let (handle, deadline) = self.begin_query(statement)?;
         let (bound, pinned) = handle.attend(self.bind(&handle, statement, parameters, None)).await?;
         let (query, columns) = (Some(handle.id()), Column::zip(bound.column_names, bound.query.root.types()));
+        let held = (deadline, self.backend.clone());
         let batches = handle.run(bound.query, pinned).inspect(move |_| {
-            let _held_until_the_last_row = &deadline;
+            let _held_until_the_last_row = &held;
         });
-        Ok(Rows { command: "SELECT", columns, query, batches: batches.boxed() })
+        let rows = Rows { command: "SELECT", columns, query, batches: batches.boxed() };
+        Ok(match &statement.catalog_query {
+            Some(query) => query.signals.send_with(rows, self),
+            None => rows,
+        })
     }
 
     pub(crate) async fn explain(
@@ -131,6 +147,7 @@ impl Session {
         let mut handle = self.database.coordinator().begin(&self.user.name, self.user.id, sql)?;
         handle.tune(self.settings.tuning());
         self.canceller.aim_at(handle.control());
+        self.backend.status.lock().query = Some(handle.control());
         let deadline = self.settings.statement_timeout().map(|timeout| {
             let control = handle.control();
             // A statement may run several queries, and the time is for all of them.
@@ -154,9 +171,9 @@ impl Session {
         let (mut context, pinned, rows_charge) =
             self.pin_tables(statement, parameters, Facts::default()).await?;
         context.result_types = result_types;
-        let parsed = statement.parsed.clone();
+        let statement = statement.clone();
         // The context comes back too, since freeing it there would hide as much of the plan from the count.
-        let bind = move || Ok((crossdock_sql::bind(&parsed, &context)?, context));
+        let bind = move || Ok((statement.planned(|query| crossdock_sql::bind(query, &context))?, context));
         let ((bound, _), mut charge) = planning(&self.allowance(), bind).await?;
         charge.resize(charge.bytes() + rows_charge.bytes())?;
         handle.hold(charge);
@@ -181,6 +198,11 @@ impl Session {
             ..Context::default()
         };
         let (mut pinned, mut rows_charge) = (Pinned::new(), self.allowance().nothing());
+        for private in &statement.private_tables {
+            let name = PrivateTable::reference(private.name);
+            context.tables.insert(name.clone(), stored(&private.table, &private.columns));
+            pinned.insert(name, private.table.clone());
+        }
         let mut pending = crossdock_sql::table_references(&statement.parsed);
         while let Some(name) = pending.pop() {
             if context.tables.contains_key(&name) {
@@ -238,16 +260,27 @@ impl Session {
             return Ok(Some(Table::View(pg_catalog::restate_view(view.query.clone())?)));
         }
         let Some(table) = self.catalog.pin(name).await? else { return Ok(None) };
-        let columns = table.statistics().columns.iter().map(|column| ColumnStatistics {
-            min: column.min.clone(),
-            max: column.max.clone(),
-            nulls: column.nulls,
-            stored_bytes: Some(column.bytes),
-        });
-        let statistics =
-            Arc::new(TableStatistics { rows: table.statistics().rows, columns: columns.collect() });
-        let stored = Table::Stored { columns: table.columns().to_vec(), statistics, files: table.files() };
+        let found = stored(&table, table.columns());
         pinned.insert(name.clone(), table);
-        Ok(Some(stored))
+        Ok(Some(found))
     }
+}
+
+/// `table` as the binder sees it. Those of `columns` that are not its own have no statistics.
+fn stored(table: &crossdock_catalog::Table, columns: &[TableColumn]) -> Table {
+    let of_column = |(position, column): (usize, &TableColumn)| {
+        let is_own = table.columns().get(position).is_some_and(|own| own.field_id == column.field_id);
+        let known = table.statistics().columns.get(position).filter(|_| is_own);
+        known.map_or_else(ColumnStatistics::default, |known| ColumnStatistics {
+            min: known.min.clone(),
+            max: known.max.clone(),
+            nulls: known.nulls,
+            stored_bytes: Some(known.bytes),
+        })
+    };
+    let statistics = TableStatistics {
+        rows: table.statistics().rows,
+        columns: columns.iter().enumerate().map(of_column).collect(),
+    };
+    Table::Stored { columns: columns.to_vec(), statistics: Arc::new(statistics), files: table.files() }
 }

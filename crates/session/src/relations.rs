@@ -1,11 +1,14 @@
 //! Lists every table and view with its columns, for the tools that browse them.
 
-use crossdock_catalog::TEMPORARY_SCHEMA;
+use std::sync::Arc;
+
+use crossdock_catalog::{TEMPORARY_SCHEMA, Table, View};
 use crossdock_plan::TableRef;
 use crossdock_protocol::Result;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 
+use crate::tables::declarations::{COMMENT, QUERY, default_of};
 use crate::{Column, Session, system};
 
 const CONCURRENT_LOOKUPS: usize = 16;
@@ -16,14 +19,47 @@ pub struct Relation {
     pub kind: RelationKind,
     /// Empty if it cannot be read, such as a view of a dropped table. That hides no other relation.
     pub columns: Vec<Column>,
-    /// The names of the columns that are `NOT NULL`.
-    pub not_null: Vec<String>,
+    pub(crate) table: Option<Arc<Table>>,
+    pub(crate) view: Option<Arc<View>>,
 }
 
 pub enum RelationKind {
     Table { rows: u64, files: u64, bytes: u64 },
     View { definition: String },
     System,
+}
+
+impl Relation {
+    pub(crate) fn comment(&self) -> Option<&String> {
+        match (&self.table, &self.view) {
+            (Some(table), _) => table.properties().get(COMMENT),
+            (None, view) => view.as_ref()?.comments.get(""),
+        }
+    }
+
+    pub(crate) fn comment_on(&self, position: usize) -> Option<&str> {
+        match (&self.table, &self.view) {
+            (Some(table), _) => table.comment_on(&table.columns()[position]),
+            (None, view) => view.as_ref()?.comments.get(&self.columns[position].name).map(String::as_str),
+        }
+    }
+
+    pub fn is_not_null(&self, position: usize) -> bool {
+        self.table.as_ref().is_some_and(|table| table.is_not_null(&table.columns()[position]))
+    }
+
+    pub(crate) fn default_of(&self, position: usize) -> Option<&str> {
+        let table = self.table.as_ref()?;
+        default_of(table, &table.columns()[position])
+    }
+
+    /// The query of a view, materialized or not.
+    pub(crate) fn definition(&self) -> Option<&String> {
+        match (&self.table, &self.view) {
+            (Some(table), _) => table.properties().get(QUERY),
+            (None, view) => Some(&view.as_ref()?.query),
+        }
+    }
 }
 
 impl Session {
@@ -51,7 +87,8 @@ impl Session {
                 name,
                 kind: RelationKind::System,
                 columns,
-                not_null: Vec::new(),
+                table: None,
+                view: None,
             });
         }
         relations.sort_by(|left, right| (&left.schema, &left.name).cmp(&(&right.schema, &right.name)));
@@ -59,25 +96,26 @@ impl Session {
     }
 
     async fn relation(&self, name: TableRef) -> Relation {
-        let catalog = &self.catalog;
-        let mut not_null = Vec::new();
-        let (kind, columns) = if let Some(view) = catalog.view(&name) {
-            let definition = view.query.clone();
-            let columns = self.view_columns(definition.clone()).await.unwrap_or_default();
-            (RelationKind::View { definition }, columns)
-        } else if let Ok(Some(table)) = catalog.pin(&name).await {
-            let columns = table
-                .columns()
-                .iter()
-                .map(|column| Column { name: column.name.clone(), data_type: column.sql_type() });
-            let required = table.columns().iter().filter(|column| table.is_not_null(column));
-            not_null.extend(required.map(|column| column.name.clone()));
-            let size = table.statistics();
-            (RelationKind::Table { rows: size.rows, files: size.files, bytes: size.bytes }, columns.collect())
-        } else {
-            (RelationKind::Table { rows: 0, files: 0, bytes: 0 }, Vec::new())
+        let view = self.catalog.view(&name);
+        let table = self.catalog.pin(&name).await.ok().flatten();
+        let (kind, columns) = match (&view, &table) {
+            (Some(view), _) => {
+                let columns = self.view_columns(view.query.clone()).await.unwrap_or_default();
+                (RelationKind::View { definition: view.query.clone() }, columns)
+            }
+            (None, Some(table)) => {
+                let columns = table.columns().iter();
+                let columns =
+                    columns.map(|column| Column { name: column.name.clone(), data_type: column.sql_type() });
+                let size = table.statistics();
+                (
+                    RelationKind::Table { rows: size.rows, files: size.files, bytes: size.bytes },
+                    columns.collect(),
+                )
+            }
+            (None, None) => (RelationKind::Table { rows: 0, files: 0, bytes: 0 }, Vec::new()),
         };
-        Relation { schema: name.schema, name: name.name, kind, columns, not_null }
+        Relation { schema: name.schema, name: name.name, kind, columns, table, view }
     }
 
     /// Boxed because a view may read the catalog, which lists the views.

@@ -1,6 +1,7 @@
 //! One client's state, and the dispatch of each kind of statement to the code that runs it.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction};
 use crossdock_coordinator::Allowance;
@@ -15,7 +16,7 @@ use crate::cursors::Cursors;
 use crate::settings::Settings;
 use crate::tables::Ingestion;
 use crate::transaction::Block;
-use crate::{Canceller, CopyFormat, Database, Load, Role, Rows, Statement, User, blocking};
+use crate::{Backend, Canceller, CopyFormat, Database, Load, Role, Rows, Statement, User, blocking};
 
 /// Shorter text is parsed sooner than another thread would wake.
 const INLINE_PARSE_BYTES: usize = 256;
@@ -32,6 +33,7 @@ pub struct Session {
     pub(crate) block: Option<Block>,
     pub(crate) cursors: Cursors,
     pub(crate) canceller: Canceller,
+    pub(crate) backend: Arc<Backend>,
     pub(crate) warnings: Vec<String>,
 }
 
@@ -61,6 +63,7 @@ impl Session {
         Self {
             catalog: database.coordinator().catalog().transaction(),
             ingestions: HashMap::new(),
+            backend: database.backends().register(user.clone(), canceller.clone()),
             database,
             user,
             settings,
@@ -77,6 +80,16 @@ impl Session {
 
     pub fn canceller(&self) -> Canceller {
         self.canceller.clone()
+    }
+
+    pub fn backend(&self) -> &Arc<Backend> {
+        &self.backend
+    }
+
+    /// Shows other sessions the state that this one is in between statements.
+    pub fn publish_state(&self) {
+        self.backend.set_transaction(self.transaction_state());
+        self.settings.application_name().clone_into(&mut self.backend.status.lock().application_name);
     }
 
     /// What the last statement had to say beside its outcome.
@@ -101,6 +114,12 @@ impl Session {
         Box::pin(async move {
             let _executing = self.canceller.executing();
             self.warnings.clear();
+            // Statements that are ours alone may hold a password or a key.
+            self.backend.begin_statement(if statement.syntax().is_some() || statement.changes_tables() {
+                statement.parsed.text()
+            } else {
+                ""
+            });
             self.user = self.database.users().refresh(&self.user)?;
             self.check_transaction(statement)?;
             if !statement.leaves_inserts_gathered() {
@@ -116,11 +135,12 @@ impl Session {
     }
 
     async fn dispatch(&mut self, statement: &Statement, parameters: Vec<ScalarValue>) -> Result<Outcome> {
+        self.watch_tables_read_for_update(statement)?;
         match &statement.parsed.kind {
-            _ if statement.changes_tables() && self.block.is_none() => {
-                self.change_alone(statement, parameters).await
+            StatementKind::Optimize(_) | StatementKind::Refresh(_) => {
+                self.change(statement, parameters).await
             }
-            _ if statement.changes_tables() => self.change_tables(statement, parameters).await,
+            _ if statement.changes_tables() => self.change(statement, parameters).await,
             StatementKind::Sql(syntax) => self.execute_standard(statement, syntax, parameters).await,
             StatementKind::CancelQuery(id) => {
                 if !self.database.cancel(&self.user, id.parse()?)? {
@@ -208,6 +228,13 @@ impl Session {
             // Pools send this to clean a connection. Nobody can listen, so there is nothing to undo.
             Sql::UNLISTEN { .. } => Outcome::done("UNLISTEN"),
 
+            // A table's statistics are those of its files, and so are always up to date.
+            Sql::Analyze(analyze) => {
+                if let Some(name) = &analyze.table_name {
+                    self.table(&self.resolve(name)?).await?;
+                }
+                Outcome::done("ANALYZE")
+            }
             Sql::Call(call) => self.call(call).await,
             _ => {
                 let words = statement.parsed.text().split_whitespace().take(2).collect::<Vec<_>>().join(" ");

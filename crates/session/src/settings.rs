@@ -125,6 +125,10 @@ impl Settings {
         }
     }
 
+    pub fn application_name(&self) -> &str {
+        self.get("application_name")
+    }
+
     pub fn read_only_by_default(&self) -> bool {
         self.get("default_transaction_read_only") == "on"
     }

@@ -3,11 +3,14 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use crossdock_catalog::Table;
 use crossdock_coordinator::{Allowance, Charge, Meter};
+use crossdock_plan::{TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast};
 
-use crate::{copy, pg_catalog, set_config, shorthand};
+use crate::pg_catalog::{self, CatalogQuery};
+use crate::{Column, PostgresType, copy, set_config, shorthand};
 
 /// The wire protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -20,6 +23,43 @@ pub struct Statement {
     pub(crate) set_config: Vec<set_config::Call>,
     /// For all the statements of one text.
     pub(crate) charge: Arc<Charge>,
+    pub(crate) private_tables: Vec<PrivateTable>,
+    pub(crate) catalog_query: Option<Arc<CatalogQuery>>,
+}
+
+/// What is learnt of a statement while it is prepared.
+struct Findings {
+    parameter_count: usize,
+    set_config: Vec<set_config::Call>,
+    catalog_query: Option<Arc<CatalogQuery>>,
+}
+
+/// A table that exists only for the queries that run on a statement's behalf.
+#[derive(Clone)]
+pub(crate) struct PrivateTable {
+    pub name: &'static str,
+    /// They may be others than the table's own.
+    pub columns: Vec<TableColumn>,
+    pub table: Arc<Table>,
+}
+
+impl PrivateTable {
+    /// The table that the statement changes, or a part of it.
+    pub const TARGET: &str = "target of the statement";
+    pub const CHANGES: &str = "changes of the statement";
+
+    pub fn target(table: Arc<Table>) -> Self {
+        Self { name: Self::TARGET, columns: table.columns().to_vec(), table }
+    }
+
+    /// No schema of a user's can have this name.
+    pub fn reference(name: &str) -> TableRef {
+        TableRef::current("pg_private", name)
+    }
+
+    pub fn sql_name(name: &str) -> String {
+        format!("pg_private.\"{name}\"")
+    }
 }
 
 impl Statement {
@@ -29,17 +69,19 @@ impl Statement {
         let findings: Vec<_> = parsed.iter_mut().map(Self::prepare).collect::<Result<_>>()?;
         charge.resize(meter.held_bytes())?;
         let charge = Arc::new(charge);
-        let statement = |(parsed, (parameter_count, set_config))| Self {
-            parsed,
+        let statement = |(parsed, Findings { parameter_count, set_config, catalog_query })| Self {
             set_config,
+            catalog_query,
+            parsed,
             parameter_count,
             charge: charge.clone(),
+            private_tables: Vec::new(),
         };
         Ok(parsed.into_iter().zip(findings).map(statement).collect())
     }
 
-    /// Rewrites what the binder does not know, and returns the number of parameters and the calls of `set_config`.
-    fn prepare(parsed: &mut crossdock_sql::Statement) -> Result<(usize, Vec<set_config::Call>)> {
+    /// Rewrites what the binder does not know.
+    fn prepare(parsed: &mut crossdock_sql::Statement) -> Result<Findings> {
         if let StatementKind::Sql(syntax) = &mut parsed.kind
             && let Some(ast::Statement::Copy { source, to: true, .. }) = Arc::get_mut(syntax)
         {
@@ -56,9 +98,12 @@ impl Statement {
         if parameter_count > MAX_PARAMETERS {
             return Err(ErrorKind::TooComplex.with(format!("there is no parameter ${parameter_count}")));
         }
-        let calls = set_config::extract(parsed);
-        pg_catalog::restate(parsed)?;
-        Ok((parameter_count, calls))
+        let set_config = set_config::extract(parsed);
+        Ok(Findings {
+            parameter_count,
+            set_config,
+            catalog_query: pg_catalog::restate(parsed)?.map(Arc::new),
+        })
     }
 
     /// A query that runs on this statement's behalf. It keeps the text, which the history shows and
@@ -66,8 +111,30 @@ impl Statement {
     pub(crate) fn with_query(&self, query: ast::Query) -> Result<Self> {
         let mut statement = self.clone();
         statement.parsed.kind = StatementKind::Sql(Arc::new(ast::Statement::Query(Box::new(query))));
-        pg_catalog::restate(&mut statement.parsed)?;
+        statement.catalog_query = pg_catalog::restate(&mut statement.parsed)?.map(Arc::new);
         Ok(statement)
+    }
+
+    /// The type that a client is to be told one of the result's columns has.
+    pub fn column_type(&self, column: &Column) -> PostgresType {
+        let special = self.catalog_query.as_ref().and_then(|query| query.wire_types.of_column(column));
+        special.unwrap_or_else(|| PostgresType::of(&column.data_type))
+    }
+
+    /// The type of `$number`, if it is one that the engine's types cannot tell from another.
+    pub fn special_parameter_type(&self, number: usize) -> Option<PostgresType> {
+        self.catalog_query.as_ref()?.wire_types.of_parameter(number)
+    }
+
+    /// Applies `plan` to the statement's query, or failing that to one that asks less of the catalog.
+    pub(crate) fn planned<T>(&self, plan: impl Fn(&crossdock_sql::Statement) -> Result<T>) -> Result<T> {
+        plan(&self.parsed).or_else(|error| {
+            let simpler = self
+                .catalog_query
+                .as_ref()
+                .and_then(|_| pg_catalog::without_incidentals(&self.parsed, &error));
+            simpler.and_then(|simpler| plan(&simpler).ok()).ok_or(error)
+        })
     }
 
     /// The highest `$n` in it.
@@ -85,7 +152,8 @@ impl Statement {
     }
 
     pub fn changes_tables(&self) -> bool {
-        self.syntax().is_some_and(crate::tables::handles)
+        matches!(self.parsed.kind, StatementKind::Optimize(_) | StatementKind::Refresh(_))
+            || self.syntax().is_some_and(crate::tables::handles)
     }
 
     /// Whether its only effect is on the statements that follow it in the same session.
@@ -139,12 +207,16 @@ impl Statement {
             .is_some_and(|query| ast::visit_relations(query, |_| ControlFlow::Break(())).is_continue())
     }
 
-    /// `None` for the statements that are ours alone.
+    /// `None` for the statements that are ours alone. Of `WITH ... UPDATE` and its kin, only the change.
     pub(crate) fn syntax(&self) -> Option<&ast::Statement> {
-        match &self.parsed.kind {
-            StatementKind::Sql(statement) => Some(statement),
-            _ => None,
+        use ast::SetExpr::{Delete, Merge, Update};
+        let StatementKind::Sql(statement) = &self.parsed.kind else { return None };
+        if let ast::Statement::Query(query) = &**statement
+            && let Update(change) | Delete(change) | Merge(change) = &*query.body
+        {
+            return Some(change);
         }
+        Some(statement)
     }
 }
 

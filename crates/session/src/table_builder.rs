@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use arrow::array::{
-    Array, ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, StringViewArray,
+    Array, ArrayRef, BooleanArray, Float64Array, Int64Array, ListArray, RecordBatch, StringViewArray,
     TimestampMicrosecondArray,
 };
+use arrow::datatypes::Int16Type;
 use crossdock_protocol::Result;
 
 pub(crate) struct TableBuilder<'a, Row> {
@@ -38,6 +39,11 @@ impl<'a, Row> TableBuilder<'a, Row> {
         self.column(name, array)
     }
 
+    pub fn small_integers(self, name: &'static str, value: impl Fn(&'a Row) -> Option<Vec<i16>>) -> Self {
+        let lists = self.rows.iter().map(|row| value(row).map(|list| list.into_iter().map(Some)));
+        self.column(name, ListArray::from_iter_primitive::<Int16Type, _, _>(lists))
+    }
+
     pub fn boolean(self, name: &'static str, value: impl Fn(&'a Row) -> bool) -> Self {
         let array: BooleanArray = self.rows.iter().map(|row| Some(value(row))).collect();
         self.column(name, array)
@@ -56,9 +62,9 @@ impl<'a, Row> TableBuilder<'a, Row> {
         self.float(name, |row| value(row).into().map(|duration| duration.as_micros() as f64 / 1e6))
     }
 
-    pub fn time(self, name: &'static str, value: impl Fn(&'a Row) -> SystemTime) -> Self {
+    pub fn time<T: Into<Option<SystemTime>>>(self, name: &'static str, value: impl Fn(&'a Row) -> T) -> Self {
         let microseconds =
-            |row| value(row).duration_since(SystemTime::UNIX_EPOCH).ok()?.as_micros().try_into().ok();
+            |row| value(row).into()?.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_micros().try_into().ok();
         let array: TimestampMicrosecondArray = self.rows.iter().map(microseconds).collect();
         self.column(name, array.with_timezone("UTC"))
     }

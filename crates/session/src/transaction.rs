@@ -21,8 +21,9 @@ const MAX_SAVEPOINTS: usize = 1000;
 /// Statements that stand alone take turns, so one can lose only to a block, or to a change of columns.
 const MAX_TRIES: usize = 20;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum TransactionState {
+    #[default]
     Idle,
     Open,
     /// Only the end of the block, or a return to a savepoint, is accepted.
@@ -117,6 +118,18 @@ impl Session {
         }
     }
 
+    /// `SELECT ... FOR UPDATE` locks nothing. Its transaction fails instead, if it commits any change after
+    /// someone else has written to one of the tables.
+    pub(crate) fn watch_tables_read_for_update(&mut self, statement: &Statement) -> Result<()> {
+        if self.block.is_none() || statement.parsed.query().is_none_or(|query| query.locks.is_empty()) {
+            return Ok(());
+        }
+        let mut names = crossdock_sql::table_references(&statement.parsed);
+        // The others are common table expressions, or errors that binding will report.
+        names.retain(|name| self.catalog.contains(name));
+        names.iter().try_for_each(|name| self.catalog.watch(name))
+    }
+
     /// An idle session must not keep old files from being deleted.
     pub(crate) fn release_snapshot(&mut self) {
         if !self.is_in_repeatable_block() {
@@ -128,12 +141,15 @@ impl Session {
         self.block.as_ref().is_some_and(|block| block.repeatable_read)
     }
 
-    /// Runs a statement that changes tables, outside any block, and commits it.
-    pub(crate) async fn change_alone(
+    /// Runs a statement that changes tables. Outside any block, it is committed too.
+    pub(crate) async fn change(
         &mut self,
         statement: &Statement,
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
+        if self.block.is_some() {
+            return self.change_tables(statement, parameters).await;
+        }
         let mut tries = 0;
         loop {
             tries += 1;

@@ -28,6 +28,9 @@ pub enum ScalarType {
     Json,
     Jsonb,
     Uuid,
+    /// This and the next are only in queries of the catalog.
+    Oid,
+    Char,
 }
 
 /// A type as PostgreSQL's own catalog has it.
@@ -71,7 +74,8 @@ const DEFINITIONS: &[Definition] = &[
     define(ScalarType::Json, [114, 199], ["json", "json"], -1, "U"),
     define(ScalarType::Jsonb, [3802, 3807], ["jsonb", "jsonb"], -1, "U"),
     define(ScalarType::Uuid, [PostgresType::UUID_OID, 2951], ["uuid", "uuid"], 16, "U"),
-    define(ScalarType::Int8, [26, 1028], ["oid", "oid"], 4, "N"),
+    define(ScalarType::Oid, [26, 1028], ["oid", "oid"], 4, "N"),
+    define(ScalarType::Char, [18, 1002], ["char", "\"char\""], 1, "Z"),
     define(ScalarType::Text, [19, 1003], ["name", "name"], 64, "S"),
     define(ScalarType::Text, [1042, 1014], ["bpchar", "character"], -1, "S"),
     define(ScalarType::Text, [1043, 1015], ["varchar", "character varying"], -1, "S"),
@@ -132,11 +136,11 @@ impl PostgresType {
             ScalarType::Boolean => DataType::Boolean,
             ScalarType::Int2 => DataType::Int16,
             ScalarType::Int4 => DataType::Int32,
-            ScalarType::Int8 => DataType::Int64,
+            ScalarType::Int8 | ScalarType::Oid => DataType::Int64,
             ScalarType::Float4 => DataType::Float32,
             ScalarType::Float8 => DataType::Float64,
             ScalarType::Numeric => DataType::Decimal128(38, 10),
-            ScalarType::Text => DataType::Utf8View,
+            ScalarType::Text | ScalarType::Char => DataType::Utf8View,
             ScalarType::Bytes => DataType::BinaryView,
             ScalarType::Date => DataType::Date32,
             ScalarType::Time => DataType::Time64(TimeUnit::Microsecond),

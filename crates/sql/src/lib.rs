@@ -25,7 +25,7 @@ pub use sqlparser::ast;
 
 pub use context::{ColumnStatistics, Context, Table, TableStatistics};
 pub use references::{DATABASE_NAME, identifier, table_name, table_references};
-pub use syntax::{Statement, StatementKind, UserChange, parse, parse_within};
+pub use syntax::{Optimize, Statement, StatementKind, UserChange, parse, parse_within};
 pub use typing::names::{data_type, second_digits};
 pub use typing::zone::in_zone;
 

@@ -1,6 +1,8 @@
 //! `crossdock sql`: a shell at a terminal, and a way to run scripts anywhere else.
 
+mod completion;
 mod output;
+mod pager;
 mod statements;
 
 use std::cell::Cell;
@@ -10,15 +12,17 @@ use std::time::Instant;
 use anyhow::{Result, bail, ensure};
 use clap::{Args, ValueEnum};
 use futures::TryStreamExt;
-use rustyline::{DefaultEditor, error::ReadlineError};
+use rustyline::{CompletionType, Editor, error::ReadlineError, history::DefaultHistory};
 use tokio::runtime::Runtime;
 use tokio_postgres::error::{DbError, ErrorPosition};
 use tokio_postgres::{Config, SimpleQueryMessage};
 
+use self::completion::Names;
 use self::output::{Format, Printer};
 use crate::{client::Client, local::Home};
 
-const HELP: &str = r"End a statement with ;. Ctrl-C cancels it.
+const HELP: &str = r"End a statement with ;. Ctrl-C cancels it. Tab completes a name.
+Long results go through $PAGER, or less. Leaving it ends the query.
   \d                      list the tables
   \d TABLE                list a table's columns
   \format table|csv|json  choose how rows are shown
@@ -43,7 +47,7 @@ pub struct Options {
 pub fn run(options: Options) -> Result<()> {
     let runtime = Runtime::new()?;
     let client = runtime.block_on(Client::connect(connection_settings(&options)?))?;
-    let mut shell = Shell { client, format: options.format };
+    let mut shell = Shell { client, format: options.format, is_interactive: false };
     let script = match options.sql {
         Some(sql) => sql,
         None if std::io::stdin().is_terminal() => return shell.run_interactively(&runtime, &options.home),
@@ -68,11 +72,15 @@ fn connection_settings(options: &Options) -> Result<Config> {
 struct Shell {
     client: Client,
     format: Format,
+    is_interactive: bool,
 }
 
 impl Shell {
     fn run_interactively(&mut self, runtime: &Runtime, home: &Home) -> Result<()> {
-        let mut editor = DefaultEditor::new()?;
+        self.is_interactive = true;
+        let settings = rustyline::Config::builder().completion_type(CompletionType::List).build();
+        let mut editor: Editor<Names, DefaultHistory> = Editor::with_config(settings)?;
+        editor.set_helper(Some(runtime.block_on(Names::fetch(&self.client))));
         // The shell is still useful where its history cannot be kept.
         let history = home.history_file().unwrap_or_default();
         let _ = editor.load_history(&history);
@@ -95,8 +103,14 @@ impl Shell {
             if !input.to_ascii_lowercase().contains("password") && editor.add_history_entry(input.trim())? {
                 let _ = editor.append_history(&history);
             }
-            if let Err(error) = runtime.block_on(self.answer(input.trim())) {
-                eprintln!("{} {error:#}", console::style("error:").for_stderr().red().bold());
+            match runtime.block_on(self.answer(input.trim())) {
+                Ok(()) if may_change_names(&input) => {
+                    editor.set_helper(Some(runtime.block_on(Names::fetch(&self.client))))
+                }
+                Ok(()) => {}
+                // The user has left the pager, and wants no more rows.
+                Err(error) if output::is_closed_pipe(&error) => drop(runtime.block_on(self.client.cancel())),
+                Err(error) => eprintln!("{} {error:#}", console::style("error:").for_stderr().red().bold()),
             }
         }
     }
@@ -163,7 +177,7 @@ impl Shell {
     async fn print_result(&self, sql: &str, interrupted: &Cell<bool>) -> Result<Option<u64>> {
         // The simple protocol gives every type as text, but this library does not pass on which.
         let description = self.client.postgres.prepare(sql).await?;
-        let mut printer = Printer::new(self.format, description.columns());
+        let mut printer = Printer::new(self.format, description.columns(), self.is_interactive);
         let mut messages = std::pin::pin!(self.client.postgres.simple_query_raw(sql).await?);
         let (mut count, mut is_whole) = (0, true);
         let until_first_row = async {
@@ -190,6 +204,13 @@ impl Shell {
         ensure!(is_whole, "interrupted: not every row was shown");
         Ok((count > 0 || !description.columns().is_empty()).then_some(count))
     }
+}
+
+fn may_change_names(input: &str) -> bool {
+    let mut words = input.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    words.any(|word| {
+        ["create", "alter", "drop", "rollback"].iter().any(|verb| word.eq_ignore_ascii_case(verb))
+    })
 }
 
 /// Sets out the server's error with its SQLSTATE, a pointer into `sql`, and its hint.

@@ -1,10 +1,12 @@
 //! Prints rows as they arrive, so a result of any size passes through in bounded memory.
 
-use std::io::{BufWriter, Result, Stdout, Write};
+use std::io::{BufWriter, Result, Write};
 
 use clap::ValueEnum;
 use console::{Alignment, Term, measure_text_width, pad_str};
 use tokio_postgres::{Column, SimpleQueryRow, types::Type};
+
+use super::pager::Pager;
 
 /// A table's columns are as wide as these first rows need.
 const MEASURED_ROWS: usize = 1000;
@@ -22,7 +24,9 @@ pub enum Format {
 pub(super) struct Printer<'a> {
     format: Format,
     columns: &'a [Column],
-    output: BufWriter<Stdout>,
+    output: BufWriter<Box<dyn Write>>,
+    /// Whether someone is at the terminal to turn pages.
+    may_page: bool,
     /// Rows that wait for the header to be printed.
     held: Option<Vec<SimpleQueryRow>>,
     widths: Vec<usize>,
@@ -36,9 +40,17 @@ pub(super) fn is_closed_pipe(error: &anyhow::Error) -> bool {
 }
 
 impl<'a> Printer<'a> {
-    pub(super) fn new(format: Format, columns: &'a [Column]) -> Self {
-        let output = BufWriter::new(std::io::stdout());
-        Self { format, columns, output, held: Some(Vec::new()), widths: Vec::new(), name_width: None }
+    pub(super) fn new(format: Format, columns: &'a [Column], may_page: bool) -> Self {
+        let output = BufWriter::new(Box::new(std::io::stdout()) as Box<dyn Write>);
+        Self {
+            format,
+            columns,
+            output,
+            may_page,
+            held: Some(Vec::new()),
+            widths: Vec::new(),
+            name_width: None,
+        }
     }
 
     pub(super) fn row(&mut self, row: SimpleQueryRow) -> Result<()> {
@@ -60,8 +72,18 @@ impl<'a> Printer<'a> {
             cells.fold(measure_text_width(name), usize::max)
         };
         self.widths = names().enumerate().map(width).collect();
+        let is_vertical = matches!(self.format, Format::Table) && !rows.is_empty() && self.is_too_wide();
+        let lines = if is_vertical { rows.len() * (self.columns.len() + 1) } else { rows.len() + 2 };
+        let is_too_long =
+            Term::stdout().size_checked().is_some_and(|(height, _)| lines >= usize::from(height));
+        if self.may_page
+            && is_too_long
+            && let Some(pager) = Pager::start()
+        {
+            self.output = BufWriter::new(Box::new(pager));
+        }
         match self.format {
-            Format::Table if !rows.is_empty() && self.is_too_wide() => {
+            Format::Table if is_vertical => {
                 self.name_width = names().map(measure_text_width).max();
             }
             Format::Table => {

@@ -16,7 +16,9 @@ mod pages;
 mod plain;
 mod stream;
 
-use arrow::array::ArrayRef;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use crossdock_expression::cast;
@@ -40,6 +42,8 @@ pub(crate) struct Rows {
 pub(crate) enum Column {
     /// The file is older than the column.
     Missing(TableColumn),
+    /// Each row's number in the file, given that of the row group's first.
+    Position(u64),
     Flat(Box<flat::Decoder>),
     Library(Box<library::Decoder>),
 }
@@ -52,6 +56,9 @@ impl Column {
         column: &TableColumn,
         batch_rows: usize,
     ) -> Result<Self> {
+        if column.field_id == TableColumn::ROW_POSITION_ID {
+            return Ok(Self::Position(fetcher.footer.group_rows()[..fetcher.group].iter().sum()));
+        }
         let Some(field) = field else {
             return Ok(Self::Missing(column.clone()));
         };
@@ -64,6 +71,13 @@ impl Column {
     pub fn read(&mut self, rows: &Rows) -> Result<ArrayRef> {
         match self {
             Self::Missing(column) => defaults(column, rows.wanted_count),
+            Self::Position(group_start) => {
+                let position = |row: usize| (*group_start + (rows.first + row) as u64) as i64;
+                Ok(Arc::new(match &rows.wanted {
+                    Some(wanted) => Int64Array::from_iter_values(wanted.set_indices().map(position)),
+                    None => Int64Array::from_iter_values((0..rows.count).map(position)),
+                }))
+            }
             Self::Flat(decoder) => decoder.read(rows),
             Self::Library(decoder) => decoder.read(rows),
         }

@@ -7,13 +7,14 @@ use arrow_flight::sql::{Command, SqlInfo, SqlSupportedTransaction};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::{DATABASE_NAME, RelationKind, Session};
 
+use super::keys::{foreign_keys, primary_keys, types};
 use super::results::schema_of;
 
 const TABLE: &str = "TABLE";
 const VIEW: &str = "VIEW";
 const SYSTEM_TABLE: &str = "SYSTEM TABLE";
 
-pub async fn answer(session: &Session, command: Command) -> Result<RecordBatch> {
+pub async fn answer(session: &mut Session, command: Command) -> Result<RecordBatch> {
     let built = match command {
         Command::CommandGetCatalogs(command) => {
             let mut builder = command.into_builder();
@@ -48,6 +49,24 @@ pub async fn answer(session: &Session, command: Command) -> Result<RecordBatch> 
             });
             appended.and_then(|()| builder.build())
         }
+        Command::CommandGetPrimaryKeys(of) => {
+            return primary_keys(session, (of.db_schema, Some(of.table))).await;
+        }
+        Command::CommandGetImportedKeys(of) => {
+            return foreign_keys(session, (of.db_schema, Some(of.table)), (None, None)).await;
+        }
+        Command::CommandGetExportedKeys(of) => {
+            return foreign_keys(session, (None, None), (of.db_schema, Some(of.table))).await;
+        }
+        Command::CommandGetCrossReference(of) => {
+            return foreign_keys(
+                session,
+                (of.fk_db_schema, Some(of.fk_table)),
+                (of.pk_db_schema, Some(of.pk_table)),
+            )
+            .await;
+        }
+        Command::CommandGetXdbcTypeInfo(command) => types(command.data_type),
         Command::CommandGetSqlInfo(command) => about_the_server(command.info),
         other => return Err(ErrorKind::Unsupported.with(format!("{} is not supported", other.type_url()))),
     };
@@ -63,6 +82,7 @@ fn about_the_server(wanted: Vec<u32>) -> Result<RecordBatch, FlightError> {
     builder.append(SqlInfo::FlightSqlServerSql, true);
     builder.append(SqlInfo::FlightSqlServerSubstrait, false);
     builder.append(SqlInfo::FlightSqlServerTransaction, SqlSupportedTransaction::None as i32);
+    builder.append(SqlInfo::FlightSqlServerBulkIngestion, true);
     builder.append(SqlInfo::SqlIdentifierQuoteChar, "\"");
     let facts = builder.build()?;
     arrow_flight::sql::CommandGetSqlInfo { info: wanted }.into_builder(&facts).build()

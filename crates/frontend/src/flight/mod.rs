@@ -8,8 +8,11 @@
 
 mod endpoints;
 mod handle;
+mod ingest;
+mod keys;
 mod metadata;
 mod options;
+mod placeholders;
 mod results;
 mod service;
 
@@ -105,8 +108,9 @@ async fn admit(State(door): State<Arc<Door>>, mut request: Request, next: Next) 
             request.extensions_mut().insert(user);
             let options = Options::of(request.uri(), request.headers());
             request.extensions_mut().insert(options);
-            let (head, body) = request.into_parts();
-            let (body, _charge) = bodies::incoming(body, &allowance, status);
+            let (mut head, body) = request.into_parts();
+            let (body, charge) = bodies::incoming(body, &allowance, status);
+            head.extensions.insert(charge.clone());
             next.run(Request::from_parts(head, body)).await.map(|body| bodies::outgoing(body, allowance))
         }
         Err(error) => status(error).into_http(),

@@ -1,5 +1,6 @@
 //! Rows as Flight messages. Batches are converted and compressed side by side, off the I/O threads, and sent in order.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -30,7 +31,15 @@ pub type Messages = BoxStream<'static, Result<FlightData, Status>>;
 pub type Batches = BoxStream<'static, Result<FlightData>>;
 
 pub fn schema_of(columns: &[Column]) -> SchemaRef {
-    let fields = columns.iter().map(|column| Field::new(&column.name, portable(&column.data_type), true));
+    let fields = columns.iter().map(|column| {
+        let field = Field::new(&column.name, portable(&column.data_type), true);
+        // The JDBC driver looks for a decimal's digits here, and not in its type.
+        let DataType::Decimal128(precision, scale) = column.data_type else { return field };
+        let digits = [("PRECISION", precision.to_string()), ("SCALE", scale.to_string())];
+        field.with_metadata(HashMap::from(
+            digits.map(|(name, count)| (format!("ARROW:FLIGHT:SQL:{name}"), count)),
+        ))
+    });
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
 }
 

@@ -6,13 +6,12 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::{DataType, Schema, TimeUnit};
 use arrow::ipc::writer::IpcWriteOptions;
-use arrow_flight::decode::FlightRecordBatchStream;
-use arrow_flight::error::FlightError;
+use arrow_flight::decode::DecodedPayload;
 use arrow_flight::sql::server::{FlightSqlService, PeekableFlightDataStream};
 use arrow_flight::sql::{
-    ActionClosePreparedStatementRequest, ActionCreatePreparedStatementRequest,
+    self, ActionClosePreparedStatementRequest, ActionCreatePreparedStatementRequest,
     ActionCreatePreparedStatementResult, Any, Command, CommandGetCatalogs, CommandGetDbSchemas,
     CommandGetSqlInfo, CommandGetTableTypes, CommandGetTables, CommandPreparedStatementQuery,
     CommandPreparedStatementUpdate, CommandStatementQuery, CommandStatementUpdate,
@@ -32,9 +31,10 @@ use tonic::{Request, Response, Status, Streaming};
 
 use super::endpoints::PartedResults;
 use super::handle::Handle;
+use super::ingest::{decoder_of, ingest, next_payload};
 use super::options::Options;
 use super::results::{Messages, schema_of, send_batch, send_rows};
-use super::{metadata, status};
+use super::{metadata, placeholders, status};
 
 type Reply<T> = Result<Response<T>, Status>;
 type Submission = Request<FlightDescriptor>;
@@ -55,7 +55,7 @@ impl Service {
     }
 
     async fn metadata(&self, command: Command, request: Request<Ticket>) -> Reply<Messages> {
-        let batch = metadata::answer(&self.session(&request)?, command).await.map_err(status)?;
+        let batch = metadata::answer(&mut self.session(&request)?, command).await.map_err(status)?;
         send_batch(batch).map(Response::new).map_err(status)
     }
 
@@ -157,9 +157,9 @@ impl FlightSqlService for Service {
         command: CommandPreparedStatementUpdate,
         request: Upload,
     ) -> Result<i64, Status> {
-        let session = self.session(&request)?;
-        let handle = bind(&command.prepared_statement_handle, request).await.map_err(status)?;
-        update(session, handle).await.map_err(status)
+        update_each(self.session(&request)?, &command.prepared_statement_handle, request)
+            .await
+            .map_err(status)
     }
 
     async fn do_action_close_prepared_statement(
@@ -234,6 +234,94 @@ impl FlightSqlService for Service {
         self.metadata(Command::CommandGetSqlInfo(command), request).await
     }
 
+    async fn get_flight_info_primary_keys(
+        &self,
+        command: sql::CommandGetPrimaryKeys,
+        _: Submission,
+    ) -> Reply<FlightInfo> {
+        Ok(Response::new(ticket_for(command.as_any())))
+    }
+
+    async fn do_get_primary_keys(
+        &self,
+        command: sql::CommandGetPrimaryKeys,
+        request: Request<Ticket>,
+    ) -> Reply<Messages> {
+        self.metadata(Command::CommandGetPrimaryKeys(command), request).await
+    }
+
+    async fn get_flight_info_imported_keys(
+        &self,
+        command: sql::CommandGetImportedKeys,
+        _: Submission,
+    ) -> Reply<FlightInfo> {
+        Ok(Response::new(ticket_for(command.as_any())))
+    }
+
+    async fn do_get_imported_keys(
+        &self,
+        command: sql::CommandGetImportedKeys,
+        request: Request<Ticket>,
+    ) -> Reply<Messages> {
+        self.metadata(Command::CommandGetImportedKeys(command), request).await
+    }
+
+    async fn get_flight_info_exported_keys(
+        &self,
+        command: sql::CommandGetExportedKeys,
+        _: Submission,
+    ) -> Reply<FlightInfo> {
+        Ok(Response::new(ticket_for(command.as_any())))
+    }
+
+    async fn do_get_exported_keys(
+        &self,
+        command: sql::CommandGetExportedKeys,
+        request: Request<Ticket>,
+    ) -> Reply<Messages> {
+        self.metadata(Command::CommandGetExportedKeys(command), request).await
+    }
+
+    async fn get_flight_info_cross_reference(
+        &self,
+        command: sql::CommandGetCrossReference,
+        _: Submission,
+    ) -> Reply<FlightInfo> {
+        Ok(Response::new(ticket_for(command.as_any())))
+    }
+
+    async fn do_get_cross_reference(
+        &self,
+        command: sql::CommandGetCrossReference,
+        request: Request<Ticket>,
+    ) -> Reply<Messages> {
+        self.metadata(Command::CommandGetCrossReference(command), request).await
+    }
+
+    async fn get_flight_info_xdbc_type_info(
+        &self,
+        command: sql::CommandGetXdbcTypeInfo,
+        _: Submission,
+    ) -> Reply<FlightInfo> {
+        Ok(Response::new(ticket_for(command.as_any())))
+    }
+
+    async fn do_get_xdbc_type_info(
+        &self,
+        command: sql::CommandGetXdbcTypeInfo,
+        request: Request<Ticket>,
+    ) -> Reply<Messages> {
+        self.metadata(Command::CommandGetXdbcTypeInfo(command), request).await
+    }
+
+    async fn do_put_statement_ingest(
+        &self,
+        command: sql::CommandStatementIngest,
+        request: Upload,
+    ) -> Result<i64, Status> {
+        ingest(self.session(&request)?, command, request).await.map_err(status)
+    }
+
     async fn register_sql_info(&self, _: i32, _: &SqlInfo) {}
 }
 
@@ -257,7 +345,11 @@ fn ticket_for(command: Any) -> FlightInfo {
 }
 
 async fn parse(session: &Session, handle: &Handle) -> Result<Statement> {
-    let statements = session.parse(handle.sql.clone()).await?;
+    let statements = match session.parse(handle.sql.clone()).await {
+        // A question mark that makes sense as an operator is one.
+        Err(_) if handle.sql.contains('?') => session.parse(placeholders::numbered(&handle.sql)).await?,
+        parsed => parsed?,
+    };
     let [statement]: [Statement; 1] =
         statements.try_into().map_err(|_| ErrorKind::Syntax.with("expected exactly one statement"))?;
     if statement.lasts_for_the_session() {
@@ -283,13 +375,42 @@ async fn query(mut session: Session, statement: &Statement, handle: &Handle) -> 
     Err(ErrorKind::Protocol.with("that ticket is not for a query"))
 }
 
-/// Returns the number of rows written, or -1 if the statement does not count any.
 async fn update(mut session: Session, handle: Handle) -> Result<i64> {
     let statement = parse(&session, &handle).await?;
-    match session.execute(&statement, handle.parameters()?).await? {
-        Outcome::Done(tag) => Ok(tag.rsplit(' ').next().and_then(|count| count.parse().ok()).unwrap_or(-1)),
-        Outcome::Rows(rows) => rows.try_for_each(|_| std::future::ready(Ok(()))).await.map(|()| -1),
-        Outcome::Deallocate { .. } => Ok(-1),
+    rows_changed(session.execute(&statement, handle.parameters()?).await?).await
+}
+
+/// Runs a statement once for each row of parameters, all in one transaction.
+async fn update_each(mut session: Session, handle: &[u8], request: Upload) -> Result<i64> {
+    let mut handle = Handle::decode(handle)?;
+    let statement = parse(&session, &handle).await?;
+    let mut decoder = decoder_of(request);
+    let mut changed = 0;
+    let mut has_bound_a_row = false;
+    while let Some(payload) = next_payload(&mut decoder).await? {
+        let DecodedPayload::RecordBatch(batch) = payload else { continue };
+        // Each row is run when the next comes, so that a statement with only one stands alone.
+        for row in 0..batch.num_rows() {
+            if has_bound_a_row {
+                session.begin_implicit_block();
+                changed += rows_changed(session.execute(&statement, handle.parameters()?).await?).await?;
+            }
+            handle.bind(&batch.slice(row, 1))?;
+            has_bound_a_row = true;
+        }
+    }
+    if has_bound_a_row || handle.parameters()?.len() >= statement.parameter_count() {
+        changed += rows_changed(session.execute(&statement, handle.parameters()?).await?).await?;
+    }
+    session.end_implicit_block().await.map(|()| changed)
+}
+
+/// It is 0 for a statement that counts no rows. The JDBC driver takes -1 for a query, and runs it again.
+async fn rows_changed(outcome: Outcome) -> Result<i64> {
+    match outcome {
+        Outcome::Done(tag) => Ok(tag.rsplit(' ').next().and_then(|count| count.parse().ok()).unwrap_or(0)),
+        Outcome::Rows(rows) => rows.try_for_each(|_| std::future::ready(Ok(()))).await.map(|()| 0),
+        Outcome::Deallocate { .. } => Ok(0),
         Outcome::Copy(..) | Outcome::CopyIn(..) => {
             Err(ErrorKind::Unsupported.with("COPY needs a PostgreSQL client"))
         }
@@ -299,8 +420,9 @@ async fn update(mut session: Session, handle: Handle) -> Result<i64> {
 async fn prepare(session: Session, handle: Handle) -> Result<ActionCreatePreparedStatementResult> {
     let description = session.describe(&parse(&session, &handle).await?, Vec::new()).await?;
     let parameters = description.parameters.into_iter().zip(1..);
-    let parameters: Vec<_> =
-        parameters.map(|(data_type, number)| Column { name: format!("${number}"), data_type }).collect();
+    let parameters: Vec<_> = parameters
+        .map(|(data_type, number)| Column { name: format!("${number}"), data_type: as_parameter(data_type) })
+        .collect();
     let encode = |columns: &[Column]| -> Result<Bytes> {
         let IpcMessage(bytes) =
             SchemaAsIpc::new(&schema_of(columns), &IpcWriteOptions::default()).try_into()?;
@@ -313,20 +435,24 @@ async fn prepare(session: Session, handle: Handle) -> Result<ActionCreatePrepare
     })
 }
 
+/// The JDBC driver sends milliseconds in whatever kind of timestamp it is asked for. Other drivers send
+/// the types that they have, and those are taken as they come.
+fn as_parameter(data_type: DataType) -> DataType {
+    match data_type {
+        DataType::Timestamp(_, zone) => DataType::Timestamp(TimeUnit::Millisecond, zone),
+        other => other,
+    }
+}
+
 async fn bind(handle: &[u8], request: Upload) -> Result<Handle> {
     let mut handle = Handle::decode(handle)?;
-    // The first message may hold nothing but the command.
-    let messages =
-        request.into_inner().try_filter(|message| std::future::ready(!message.data_header.is_empty()));
-    let mut batches = FlightRecordBatchStream::new_from_flight_data(messages.map_err(FlightError::from));
+    let mut decoder = decoder_of(request);
     let mut rows = 0;
-    while let Some(batch) =
-        batches.try_next().await.map_err(|error| ErrorKind::Protocol.with(error.to_string()))?
-    {
+    while let Some(payload) = next_payload(&mut decoder).await? {
+        let DecodedPayload::RecordBatch(batch) = payload else { continue };
         rows += batch.num_rows();
         if rows > 1 {
-            let error = ErrorKind::Unsupported.with("a statement takes one row of parameters");
-            return Err(error.with_hint("To add many rows, use crossdock load."));
+            return Err(ErrorKind::Unsupported.with("a query takes one row of parameters"));
         }
         if batch.num_rows() == 1 {
             handle.bind(&batch)?;

@@ -70,15 +70,15 @@ pub(super) async fn workers(State(database): State<Database>, _: LoggedIn) -> An
 
 pub(super) async fn tables(State(database): State<Database>, LoggedIn(user): LoggedIn) -> Answer {
     let relations = database.session(user).relations().await?.into_iter().map(|relation| {
-        let mut table = match relation.kind {
+        let mut table = match &relation.kind {
             RelationKind::Table { rows, files, bytes } => {
                 json!({"kind": "table", "rows": rows, "files": files, "bytes": bytes})
             }
             RelationKind::View { definition } => json!({"kind": "view", "definition": definition}),
             RelationKind::System => json!({"kind": "system"}),
         };
-        let columns = relation.columns.iter().map(|Column { name, data_type }| {
-            json!({"name": name, "type": type_name(data_type), "not_null": relation.not_null.contains(name)})
+        let columns = relation.columns.iter().enumerate().map(|(position, Column { name, data_type })| {
+            json!({"name": name, "type": type_name(data_type), "not_null": relation.is_not_null(position)})
         });
         table["columns"] = columns.collect();
         (table["schema"], table["name"]) = (relation.schema.into(), relation.name.into());

@@ -1,7 +1,6 @@
 //! Carries a cancel request from the connection that it arrives on to the one that it names.
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -9,7 +8,7 @@ use tokio::sync::{mpsc, oneshot};
 
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Both halves are random, so a stranger must guess 63 bits.
+/// Both halves are random, so a stranger must guess 63 bits. The first is the session's `pg_backend_pid()`.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct CancelKey {
     pub process: i32,
@@ -23,15 +22,11 @@ type Receipt = oneshot::Sender<()>;
 pub struct CancelKeys(Mutex<HashMap<CancelKey, mpsc::Sender<Receipt>>>);
 
 impl CancelKeys {
-    pub fn register(&self) -> Cancels<'_> {
+    pub fn register(&self, process: i32) -> Cancels<'_> {
         let (sender, requests) = mpsc::channel(1);
-        loop {
-            let key = CancelKey { process: rand::random_range(1..=i32::MAX), secret: rand::random() };
-            if let Entry::Vacant(entry) = self.0.lock().entry(key) {
-                entry.insert(sender);
-                return Cancels { key, requests, keys: self };
-            }
-        }
+        let key = CancelKey { process, secret: rand::random() };
+        self.0.lock().insert(key, sender);
+        Cancels { key, requests, keys: self }
     }
 
     /// Returns once the target has seen the request. A client waits for that before it sends its

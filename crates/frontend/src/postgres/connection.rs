@@ -156,7 +156,7 @@ impl Connection {
             }
             match outcome {
                 Outcome::Rows(rows) => {
-                    let columns = wire_columns(rows.columns(), &[])?;
+                    let columns = wire_columns(rows.columns(), &[], Some(statement))?;
                     self.output.send(describe_rows(&columns))?;
                     OpenResult::new(rows, columns)?.send(&mut self.output, None).await?;
                 }
@@ -193,6 +193,7 @@ impl Connection {
     }
 
     fn ready(&mut self) -> Result<()> {
+        self.session.publish_state();
         for (name, value) in self.session.reported_settings() {
             if self.reported.get(name).is_none_or(|reported| reported != value) {
                 self.output.send(ParameterStatus::new(name.to_owned(), value.to_owned()))?;

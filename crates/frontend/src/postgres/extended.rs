@@ -163,12 +163,16 @@ impl Connection {
             self.output.send(ParameterDescription::new(prepared.parameter_types.clone()))?;
             prepared.described.clone_from(&columns);
             return match columns {
-                Some(columns) => self.output.send(describe_rows(&wire_columns(&columns, &[])?)),
+                Some(columns) => self.output.send(describe_rows(&wire_columns(
+                    &columns,
+                    &[],
+                    prepared.statement.as_ref(),
+                )?)),
                 None => self.output.send(NoData::new()),
             };
         }
         if let Some(columns) = self.session.cursor_columns(&name) {
-            return self.output.send(describe_rows(&wire_columns(columns, &[])?));
+            return self.output.send(describe_rows(&wire_columns(columns, &[], None)?));
         }
         // Drivers describe every portal just before they execute it. Starting it now saves binding
         // it twice, and is harmless, since a statement that returns rows changes no table.
@@ -223,7 +227,8 @@ impl Connection {
                 let Outcome::Rows(rows) = self.session.execute(&statement, values).await? else {
                     return Err(ErrorKind::Internal.with("a query returned no result"));
                 };
-                let columns = wire_columns(described.as_deref().unwrap_or(rows.columns()), &formats)?;
+                let columns =
+                    wire_columns(described.as_deref().unwrap_or(rows.columns()), &formats, Some(&statement))?;
                 Ok(Portal::Open(OpenResult::new(rows, columns)?))
             }
             portal => Ok(portal),
@@ -240,7 +245,8 @@ impl Connection {
         let description = description.await?;
         for (index, oid) in prepared.parameter_types.iter_mut().enumerate() {
             if *oid == UNSPECIFIED {
-                *oid = description.parameters.get(index).map_or(PostgresType::TEXT, PostgresType::of).oid();
+                let inferred = description.parameters.get(index).map_or(PostgresType::TEXT, PostgresType::of);
+                *oid = statement.special_parameter_type(index + 1).unwrap_or(inferred).oid();
             }
         }
         Ok(description.columns)

@@ -80,6 +80,7 @@ pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, 
 
 impl Server {
     async fn attend(&self, socket: TcpStream, login: OwnedSemaphorePermit) -> Result<()> {
+        let peer = socket.peer_addr()?;
         let greeting = tokio::select! {
             greeting = login::greet(self, socket) => greeting?,
             error = too_late_to_log_in() => return Err(error),
@@ -95,6 +96,11 @@ impl Server {
             return wire.output.refuse(ErrorKind::Overloaded.with("too many clients already")).await;
         };
         drop(login);
-        Connection::run(wire, *session, self.cancel_keys.register(), &self.closing).await
+        let backend = session.backend().clone();
+        backend.set_client(peer);
+        tokio::select! {
+            ended = Connection::run(wire, *session, self.cancel_keys.register(backend.pid()), &self.closing) => ended,
+            () = backend.terminated() => Err(ErrorKind::Cancelled.with("another session terminated it")),
+        }
     }
 }

@@ -87,15 +87,12 @@ fn from_binary(bytes: &[u8], scalar: ScalarType) -> Result<ScalarValue> {
         ScalarType::Boolean => ScalarValue::Boolean(Some(exactly::<1>(bytes)? != [0])),
         ScalarType::Int2 => ScalarValue::Int16(Some(i16::from_be_bytes(exactly(bytes)?))),
         ScalarType::Int4 => ScalarValue::Int32(Some(i32::from_be_bytes(exactly(bytes)?))),
-        // An `oid` is read as a `bigint`, and has half its bytes.
-        ScalarType::Int8 if bytes.len() == 4 => {
-            ScalarValue::Int64(Some(u32::from_be_bytes(exactly(bytes)?).into()))
-        }
+        ScalarType::Oid => ScalarValue::Int64(Some(u32::from_be_bytes(exactly(bytes)?).into())),
         ScalarType::Int8 => ScalarValue::Int64(Some(i64::from_be_bytes(exactly(bytes)?))),
         ScalarType::Float4 => ScalarValue::Float32(Some(f32::from_be_bytes(exactly(bytes)?))),
         ScalarType::Float8 => ScalarValue::Float64(Some(f64::from_be_bytes(exactly(bytes)?))),
         ScalarType::Numeric => numeric(&numeric_text(bytes).ok_or_else(|| invalid("numeric"))?)?,
-        ScalarType::Text => ScalarValue::Utf8View(Some(utf8(bytes)?.to_owned())),
+        ScalarType::Text | ScalarType::Char => ScalarValue::Utf8View(Some(utf8(bytes)?.to_owned())),
         ScalarType::Json | ScalarType::Jsonb | ScalarType::Uuid => {
             let text =
                 if scalar == ScalarType::Jsonb { bytes.strip_prefix(&[JSONB_VERSION]) } else { Some(bytes) };

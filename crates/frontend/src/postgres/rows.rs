@@ -151,7 +151,7 @@ impl Values {
     fn as_text(array: &ArrayRef, scalar: ScalarType) -> Result<Self> {
         Ok(match scalar {
             ScalarType::Boolean => Self::TextBoolean(array.as_boolean().values().clone()),
-            ScalarType::Int2 | ScalarType::Int4 | ScalarType::Int8 => {
+            ScalarType::Int2 | ScalarType::Int4 | ScalarType::Int8 | ScalarType::Oid => {
                 Self::TextInteger(cast_values::<Int64Type>(array)?)
             }
             ScalarType::Numeric => {
@@ -169,12 +169,12 @@ impl Values {
         Ok(match scalar {
             ScalarType::Boolean => Self::Boolean(array.as_boolean().values().clone()),
             ScalarType::Int2 => Self::Int2(cast_values::<Int16Type>(array)?),
-            ScalarType::Int4 => Self::Int4(cast_values::<Int32Type>(array)?),
+            ScalarType::Int4 | ScalarType::Oid => Self::Int4(cast_values::<Int32Type>(array)?),
             ScalarType::Int8 => Self::Int8(cast_values::<Int64Type>(array)?),
             ScalarType::Float4 => Self::Float4(cast_values::<Float32Type>(array)?),
             ScalarType::Float8 => Self::Float8(cast_values::<Float64Type>(array)?),
             ScalarType::Numeric => decimals(array).map(|(values, scale)| Self::Numeric { values, scale })?,
-            ScalarType::Text | ScalarType::Json => Self::as_text(array, scalar)?,
+            ScalarType::Text | ScalarType::Json | ScalarType::Char => Self::as_text(array, scalar)?,
             ScalarType::Jsonb => Self::Jsonb(cast(array, &DataType::Utf8View)?.as_string_view().clone()),
             ScalarType::Bytes | ScalarType::Uuid => {
                 Self::Bytes(cast(array, &DataType::BinaryView)?.as_binary_view().clone())

@@ -5,20 +5,27 @@ use std::sync::Arc;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::{
-    self, ArrayElemTypeDef, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
-    ObjectName, SelectItem, TableFactor, Value, VisitMut, VisitorMut,
+    self, ArrayElemTypeDef, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments,
+    Ident, ObjectName, SelectItem, TableFactor, Value, VisitMut, VisitorMut,
 };
 use crossdock_sql::{Statement, StatementKind, identifier, table_name};
 
-use super::{SCHEMAS, emptiness, functions};
+use super::signals::{Signals, signal_of};
+use super::wire_types::WireTypes;
+use super::{CatalogQuery, SCHEMAS, emptiness, functions};
 use crate::statement::parameter_number;
 
 /// An argument may be copied several times, so nested calls could otherwise grow without limit.
 const MAX_COPIED_EXPRESSIONS: usize = 20_000;
 
-/// Returns false, and touches nothing, if the statement has nothing to do with the catalog.
-pub(crate) fn restate(statement: &mut Statement) -> Result<bool> {
-    let Some(query) = statement.query() else { return Ok(false) };
+/// The columns of `pg_type` that name a function. PostgreSQL lets them be compared with its number too.
+const FUNCTION_COLUMNS: [&str; 4] = ["typinput", "typoutput", "typreceive", "typsend"];
+/// The columns of `pg_index` whose subscripts count from 0.
+const VECTOR_COLUMNS: [&str; 4] = ["indkey", "indoption", "indclass", "indcollation"];
+
+/// Returns `None`, and touches nothing, if the statement has nothing to do with the catalog.
+pub(crate) fn restate(statement: &mut Statement) -> Result<Option<CatalogQuery>> {
+    let Some(query) = statement.query() else { return Ok(None) };
     let in_catalog =
         |name: &ObjectName| table_name(name).is_ok_and(|table| SCHEMAS.contains(&table.schema.as_str()));
     let reads_catalog =
@@ -29,28 +36,51 @@ pub(crate) fn restate(statement: &mut Statement) -> Result<bool> {
         && let StatementKind::Sql(syntax) = &mut statement.kind
     {
         let syntax = Arc::make_mut(syntax);
-        emptiness::prune(syntax);
-        return expand(syntax).map(|()| true);
+        let found = CatalogQuery { wire_types: WireTypes::of(syntax), signals: Signals::take_from(syntax) };
+        spell_vectors(syntax)?;
+        emptiness::prune(syntax, super::is_always_empty);
+        return expand(syntax).map(|()| Some(found));
     }
-    Ok(false)
+    Ok(None)
+}
+
+/// Clients read a column such as `indkey` as text, in which spaces part the numbers.
+fn spell_vectors(statement: &mut ast::Statement) -> Result<()> {
+    let ast::Statement::Query(query) = statement else { return Ok(()) };
+    let ast::SetExpr::Select(select) = &mut *query.body else { return Ok(()) };
+    for item in &mut select.projection {
+        let (column, alias) = match item {
+            SelectItem::UnnamedExpr(column) => (&*column, column_name(column)),
+            SelectItem::ExprWithAlias { expr, alias } => (&*expr, Some(alias.clone())),
+            _ => continue,
+        };
+        if let Some(alias) = alias.filter(|_| is_one_of(column, &VECTOR_COLUMNS)) {
+            let expr = Expander::default()
+                .substitute(&functions::expression("array_to_string($1, ' ')"), &[column])?;
+            *item = SelectItem::ExprWithAlias { expr, alias };
+        }
+    }
+    Ok(())
 }
 
 /// The same for a view, which is kept as its author wrote it.
 pub(crate) fn restate_view(text: String) -> Result<String> {
     let Some(mut statement) = crossdock_sql::parse(&text)?.pop() else { return Ok(text) };
-    let restated = restate(&mut statement)?;
+    let restated = restate(&mut statement)?.is_some();
     Ok(statement.query().filter(|_| restated).map_or(text, ToString::to_string))
 }
 
 pub(super) fn expand(syntax: &mut impl VisitMut) -> Result<()> {
-    syntax.visit(&mut Expander { copied_expressions: 0 }).break_value().map_or(Ok(()), Err)
+    syntax.visit(&mut Expander::default()).break_value().map_or(Ok(()), Err)
 }
 
 /// Whether this is a call or a cast that [`Expander`] may have to restate.
 fn uses_catalog_syntax(expression: &Expr) -> bool {
     match expression {
-        Expr::Function(call) => local_name(&call.name)
-            .is_some_and(|name| call.name.0.len() > 1 || functions::body(&name).is_some()),
+        Expr::Function(_) if signal_of(expression).is_some() => true,
+        Expr::Function(call) => local_name(&call.name).is_some_and(|name| {
+            call.name.0.len() > 1 || functions::body(&name, arguments(&call.args).len()).is_some()
+        }),
         // `"char"` holds one byte. Text can stand in for it only among the catalog's own values.
         Expr::Cast { data_type: DataType::Custom(name, _), .. }
             if local_name(name).as_deref() == Some("char") =>
@@ -124,8 +154,11 @@ fn is_text(expression: &Expr) -> bool {
     }
 }
 
+#[derive(Default)]
 struct Expander {
     copied_expressions: usize,
+    /// Whether a call of `_pg_expandarray` has been seen.
+    expands_arrays: bool,
 }
 
 impl Expander {
@@ -144,6 +177,17 @@ impl Expander {
                 return Ok(Some((**expr).clone()));
             }
 
+            Expr::BinaryOp { left, op: BinaryOperator::Eq | BinaryOperator::NotEq, right } => {
+                compare_by_name(left, right);
+                compare_by_name(right, left);
+            }
+            Expr::CompoundFieldAccess { root, access_chain } => return self.element(root, access_chain),
+            Expr::Function(call) if is_expandarray(&call.name) => {
+                self.expands_arrays = true;
+                return self
+                    .substitute(&functions::expression("unnest($1)"), &arguments(&call.args))
+                    .map(Some);
+            }
             Expr::Cast { expr, data_type, .. } => match catalog_type(data_type) {
                 Some(CatalogType::Plain(plain)) => *data_type = plain,
                 Some(CatalogType::Reference(kind)) if is_text(expr) => {
@@ -167,8 +211,38 @@ impl Expander {
         Ok(None)
     }
 
+    /// `_pg_expandarray(list)` gives each element `x` with its number `n`. It has become `unnest(list)`,
+    /// which is the `x` alone.
+    fn element(&mut self, root: &Expr, chain: &mut [ast::AccessExpr]) -> Result<Option<Expr>> {
+        use ast::AccessExpr::{Dot, Subscript};
+        let (last, before) = match chain {
+            [before @ .., last] => (last, &*before),
+            [] => return Ok(None),
+        };
+        let owner = match before.last() {
+            Some(Dot(column)) => column,
+            _ => root,
+        };
+        match last {
+            Subscript(ast::Subscript::Index { index }) if is_one_of(owner, &VECTOR_COLUMNS) => {
+                *index = self.substitute(&functions::expression("$1 + 1"), &[index])?;
+            }
+            Dot(field) if self.expands_arrays && before.is_empty() && is_one_of(field, &["x"]) => {
+                return Ok(Some(root.clone()));
+            }
+            Dot(field) if self.expands_arrays && before.is_empty() && is_one_of(field, &["n"]) => {
+                if let Expr::Function(call) = unbracketed(root) {
+                    let numbers = functions::expression("generate_series(1, cardinality($1))");
+                    return self.substitute(&numbers, &arguments(&call.args)).map(Some);
+                }
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
     fn call(&mut self, name: &str, arguments: &[&Expr]) -> Result<Option<Expr>> {
-        functions::body(name).map(|body| self.substitute(body, arguments)).transpose()
+        functions::body(name, arguments.len()).map(|body| self.substitute(body, arguments)).transpose()
     }
 
     fn substitute(&mut self, body: &Expr, arguments: &[&Expr]) -> Result<Expr> {
@@ -249,11 +323,44 @@ impl VisitorMut for Expander {
     }
 }
 
-fn arguments(arguments: &FunctionArguments) -> Vec<&Expr> {
+pub(super) fn arguments(arguments: &FunctionArguments) -> Vec<&Expr> {
     let FunctionArguments::List(list) = arguments else { return Vec::new() };
     let plain = list.args.iter().filter_map(|argument| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(expression)) => Some(expression),
         _ => None,
     });
     plain.collect()
+}
+
+fn unbracketed(expression: &Expr) -> &Expr {
+    if let Expr::Nested(inner) = expression { unbracketed(inner) } else { expression }
+}
+
+pub(super) fn is_one_of(column: &Expr, names: &[&str]) -> bool {
+    matches!(column, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
+        && column_name(column).is_some_and(|name| names.contains(&identifier(&name).as_str()))
+}
+
+fn is_expandarray(name: &ObjectName) -> bool {
+    name.0
+        .last()
+        .and_then(ast::ObjectNamePart::as_ident)
+        .is_some_and(|name| identifier(name) == "_pg_expandarray")
+}
+
+/// If `column` holds a function's name, makes `other` a name too: that of function 0, or of the row of
+/// `pg_proc` whose number it is.
+fn compare_by_name(column: &Expr, other: &mut Expr) {
+    if !is_one_of(column, &FUNCTION_COLUMNS) {
+        return;
+    }
+    match other {
+        Expr::Value(number) if number.to_string() == "0" => {
+            *other = Expr::value(Value::SingleQuotedString("-".into()))
+        }
+        Expr::CompoundIdentifier(names) if names.len() == 2 && identifier(&names[1]) == "oid" => {
+            names[1] = "proname".into()
+        }
+        _ => {}
+    }
 }

@@ -1,8 +1,8 @@
 //! Removes the parts of a query that can only come out empty.
 //!
-//! Tools ask about indexes, constraints, policies and publications, and those questions hold nearly
-//! all the exotic SQL that they use. There are no such things here. A `SELECT` that inner-joins a
-//! table which is always empty has no rows, whatever else it says, so only its column names are kept.
+//! Tools ask about triggers, policies, domains and publications, and those questions hold nearly all
+//! the exotic SQL that they use. There are no such things here. A `SELECT` that inner-joins a table
+//! which is always empty has no rows, whatever else it says, so only its column names are kept.
 
 use std::convert::Infallible;
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -13,18 +13,20 @@ use crossdock_sql::ast::{
     SelectItem, SetExpr, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
 };
 
-use super::dialect::{column_name, local_name};
+use super::dialect::{column_name, is_one_of, local_name};
 use super::functions::expression;
-use super::is_always_empty;
 
-pub(super) fn prune(statement: &mut ast::Statement) {
-    if ast::Visit::visit(statement, &mut Shadows).is_continue() {
-        let Continue(()) = statement.visit(&mut Pruner);
+/// Whether a table is taken to have no rows.
+type IsEmpty = fn(&ast::ObjectName) -> bool;
+
+pub(super) fn prune(statement: &mut ast::Statement, is_empty: IsEmpty) {
+    if ast::Visit::visit(statement, &mut Shadows(is_empty)).is_continue() {
+        let Continue(()) = statement.visit(&mut Pruner(is_empty));
     }
 }
 
 /// Stops at a common table expression that hides an empty table of the same name.
-struct Shadows;
+struct Shadows(IsEmpty);
 
 impl ast::Visitor for Shadows {
     type Break = ();
@@ -32,24 +34,24 @@ impl ast::Visitor for Shadows {
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
         let mut names =
             query.with.iter().flat_map(|with| &with.cte_tables).map(|table| table.alias.name.clone());
-        if names.any(|name| is_always_empty(&name.into())) { Break(()) } else { Continue(()) }
+        if names.any(|name| self.0(&name.into())) { Break(()) } else { Continue(()) }
     }
 }
 
 /// Works from the inside out, so that emptiness spreads from a subquery to those around it.
-struct Pruner;
+struct Pruner(IsEmpty);
 
 impl VisitorMut for Pruner {
     type Break = Infallible;
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
-        if select.from.iter().any(joins_to_nothing) && !aggregates_all_rows(select) {
+        if select.from.iter().any(|from| joins_to_nothing(from, self.0)) && !aggregates_all_rows(select) {
             keep_only_names(select);
         }
         for join in select.from.iter_mut().flat_map(|from| &mut from.joins) {
             if let JoinOperator::Left(JoinConstraint::On(condition))
             | JoinOperator::LeftOuter(JoinConstraint::On(condition)) = &mut join.join_operator
-                && is_empty(&join.relation)
+                && is_empty(&join.relation, self.0)
             {
                 *condition = Expr::value(Value::Boolean(false));
             }
@@ -72,10 +74,22 @@ impl VisitorMut for Pruner {
             {
                 *node = expression("CAST('{}' AS text[])");
             }
+            // No type is a domain, so none has a base type to look for.
+            Expr::Case { operand: None, conditions, .. } => {
+                for case in conditions.iter_mut().filter(|case| asks_for_a_domain(&case.condition)) {
+                    if matches!(&case.result, Expr::Subquery(query) if query.with.is_some()) {
+                        case.result = expression("CAST(NULL AS bigint)");
+                    }
+                }
+            }
             _ => {}
         }
         Continue(())
     }
+}
+
+fn asks_for_a_domain(condition: &Expr) -> bool {
+    matches!(condition, Expr::BinaryOp { left, op: ast::BinaryOperator::Eq, right } if is_one_of(left, &["typtype"]) && right.to_string() == "'d'")
 }
 
 fn is_pruned(body: &SetExpr) -> bool {
@@ -86,21 +100,24 @@ fn is_pruned(body: &SetExpr) -> bool {
     })
 }
 
-fn is_empty(factor: &TableFactor) -> bool {
+fn is_empty(factor: &TableFactor, is_empty_table: IsEmpty) -> bool {
     match factor {
-        TableFactor::Table { name, args: None, .. } => is_always_empty(name),
+        TableFactor::Table { name, args: None, .. } => is_empty_table(name),
         // psql lists a table's storage options like this, and no table has any.
         TableFactor::Table { args: Some(call), name, .. } => {
             local_name(name).is_some_and(|name| name == "unnest")
                 && matches!(call.args.as_slice(), [list] if list.to_string().ends_with(".reloptions"))
         }
         TableFactor::Derived { subquery, .. } => is_pruned(&subquery.body),
-        TableFactor::NestedJoin { table_with_joins, .. } => joins_to_nothing(table_with_joins),
+        TableFactor::NestedJoin { table_with_joins, .. } => {
+            joins_to_nothing(table_with_joins, is_empty_table)
+        }
         _ => false,
     }
 }
 
-fn joins_to_nothing(from: &TableWithJoins) -> bool {
+fn joins_to_nothing(from: &TableWithJoins, is_empty_table: IsEmpty) -> bool {
+    let is_empty = |factor| is_empty(factor, is_empty_table);
     from.joins.iter().fold(is_empty(&from.relation), |left_is_empty, join| match join.join_operator {
         JoinOperator::Join(_) | JoinOperator::Inner(_) | JoinOperator::CrossJoin(_) => {
             left_is_empty || is_empty(&join.relation)

@@ -1,15 +1,19 @@
 //! What the catalog views are made from. Every name starts with an underscore, so that inside an
 //! expanded function none can capture a column of the query around it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use arrow::array::RecordBatch;
+use crossdock_expression::functions;
 use crossdock_protocol::Result;
+use crossdock_sql::ast;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::SCHEMAS;
+use super::{SCHEMAS, keys};
 use crate::table_builder::TableBuilder;
-use crate::types::listed_types;
+use crate::tables::declarations::{Key, KeyKind, quoted};
+use crate::tables::schema_comment_key;
+use crate::types::{Definition, listed_types};
 use crate::{Column, PostgresType, Relation, RelationKind, Session};
 
 /// Those below are PostgreSQL's own.
@@ -33,7 +37,15 @@ impl Facts {
         let table = match name {
             "_scalar_types" => scalar_types(),
             "_schemas" => schemas(session),
-            "_relations" => relations(self.relations(session).await?),
+            "_relations" => relations(self.relations(session).await?, session),
+            "_keys" => keys::keys(self.relations(session).await?),
+            "_key_columns" => keys::key_columns(self.relations(session).await?),
+            "_functions" => all_functions(),
+            "_sessions" => sessions(session),
+            "_session" => TableBuilder::new(&[session])
+                .integer("_pid", |session| session.backend.pid())
+                .time("_server_started", |session| session.database.started())
+                .finish(),
             "_columns" => columns(self.relations(session).await?),
             "_settings" => {
                 let settings = session.all_settings();
@@ -63,10 +75,14 @@ impl Facts {
 
 /// A tool looks an object up in one query and uses its number in the next, so numbers come from names.
 #[derive(Default)]
-struct Oids(HashSet<u64>);
+pub(super) struct Oids(HashSet<u64>);
 
 impl Oids {
-    fn of(&mut self, name: &str) -> u64 {
+    pub fn after(taken: impl Iterator<Item = u64>) -> Self {
+        Self(taken.collect())
+    }
+
+    pub fn of(&mut self, name: &str) -> u64 {
         let mut hash = xxh3_64(name.as_bytes());
         loop {
             let oid = FIRST_OID + hash % (OID_LIMIT - FIRST_OID);
@@ -86,6 +102,7 @@ fn scalar_types() -> Result<RecordBatch> {
         .text("_sql_name", |listed| listed.sql_name)
         .integer("_size", |listed| listed.size)
         .text("_category", |listed| listed.category)
+        .text("_prefix", |listed| function_prefix(listed))
         .finish()
 }
 
@@ -93,43 +110,129 @@ fn schemas(session: &Session) -> Result<RecordBatch> {
     let mut oids = Oids::default();
     let names = SCHEMAS.map(String::from).into_iter().chain(session.schemas());
     let schemas: Vec<_> = names.map(|name| (oids.of(&name), name)).collect();
-    TableBuilder::new(&schemas).integer("_oid", |(oid, _)| *oid).text("_name", |(_, name)| name).finish()
+    let comment =
+        |name: &str| session.catalog.value(&schema_comment_key(name)).ok()?.filter(|text| !text.is_empty());
+    TableBuilder::new(&schemas)
+        .integer("_oid", |(oid, _)| *oid)
+        .text("_name", |(_, name)| name)
+        .optional_text("_comment", |(_, name)| comment(name))
+        .finish()
 }
 
-fn relations(relations: &[(u64, Relation)]) -> Result<RecordBatch> {
+fn relations(relations: &[(u64, Relation)], session: &Session) -> Result<RecordBatch> {
     let size = |relation: &Relation| match relation.kind {
-        RelationKind::Table { rows, bytes, .. } => Some((rows, bytes)),
-        _ => None,
+        RelationKind::Table { rows, bytes, .. } => (rows, bytes),
+        _ => (0, 0),
+    };
+    let kind = |relation: &Relation| match relation.kind {
+        RelationKind::Table { .. } if relation.definition().is_some() => "m",
+        RelationKind::Table { .. } => "r",
+        _ => "v",
+    };
+    let is_visible = |relation: &Relation| {
+        let found = session.resolve(&ast::Ident::with_quote('"', &relation.name).into());
+        found.is_ok_and(|found| found.schema == relation.schema)
+    };
+    let shortest_name = |relation: &Relation| match is_visible(relation) {
+        true => quoted(&relation.name),
+        false => format!("{}.{}", quoted(&relation.schema), quoted(&relation.name)),
+    };
+    let has_index = |relation: &Relation| {
+        relation
+            .table
+            .iter()
+            .flat_map(|table| Key::all_of(table))
+            .any(|key| !matches!(key.kind, KeyKind::Foreign { .. }))
     };
     TableBuilder::new(relations)
         .integer("_oid", |(oid, _)| *oid)
         .text("_schema", |(_, relation)| &relation.schema)
         .text("_name", |(_, relation)| &relation.name)
-        .text("_kind", |(_, relation)| if size(relation).is_some() { "r" } else { "v" })
+        .text("_kind", |(_, relation)| kind(relation))
+        .boolean("_is_visible", |(_, relation)| is_visible(relation))
+        .text("_shortest_name", |(_, relation)| shortest_name(relation))
+        .boolean("_has_index", |(_, relation)| has_index(relation))
         .integer("_columns", |(_, relation)| relation.columns.len())
-        .integer("_rows", |(_, relation)| size(relation).unwrap_or_default().0)
-        .integer("_bytes", |(_, relation)| size(relation).unwrap_or_default().1)
-        .optional_text("_definition", |(_, relation)| match &relation.kind {
-            RelationKind::View { definition } => Some(definition),
-            _ => None,
-        })
+        .integer("_rows", |(_, relation)| size(relation).0)
+        .integer("_bytes", |(_, relation)| size(relation).1)
+        .optional_text("_definition", |(_, relation)| relation.definition())
+        .optional_text("_comment", |(_, relation)| relation.comment())
         .finish()
 }
 
 fn columns(relations: &[(u64, Relation)]) -> Result<RecordBatch> {
-    let columns: Vec<(u64, u32, &Relation, &Column)> = relations
+    let columns: Vec<(u64, usize, &Relation, &Column)> = relations
         .iter()
         .flat_map(|(oid, relation)| {
-            relation.columns.iter().zip(1..).map(move |(column, number)| (*oid, number, relation, column))
+            relation
+                .columns
+                .iter()
+                .enumerate()
+                .map(move |(position, column)| (*oid, position, relation, column))
         })
         .collect();
     TableBuilder::new(&columns)
         .integer("_relation", |(oid, ..)| *oid)
-        .integer("_number", |(_, number, ..)| *number)
+        .integer("_number", |(_, position, ..)| position + 1)
         .text("_name", |(.., column)| &column.name)
         .integer("_type", |(.., column)| PostgresType::of(&column.data_type).oid())
         .integer("_size", |(.., column)| PostgresType::of(&column.data_type).size())
         .integer("_modifier", |(.., column)| PostgresType::modifier(&column.data_type))
-        .boolean("_not_null", |(.., relation, column)| relation.not_null.contains(&column.name))
+        .integer("_dimensions", |(.., column)| PostgresType::of(&column.data_type).is_array)
+        .boolean("_not_null", |(_, position, relation, _)| relation.is_not_null(*position))
+        .optional_text("_default", |(_, position, relation, _)| relation.default_of(*position))
+        .optional_text("_comment", |(_, position, relation, _)| relation.comment_on(*position))
+        .finish()
+}
+
+/// One row for each name, whatever its signatures, with the kind that `prokind` has.
+fn all_functions() -> Result<RecordBatch> {
+    let mut all = BTreeMap::new();
+    all.extend(functions().window.keys().map(|name| (name.clone(), "w")));
+    all.extend(functions().aggregate.keys().map(|name| (name.clone(), "a")));
+    all.extend(functions().scalar.keys().map(|name| (name.clone(), "f")));
+    all.extend(super::functions::names().map(|name| (name.to_owned(), "f")));
+    // Drivers tell a type's binary format, and which types are arrays, by the names of these.
+    all.extend(listed_types().into_iter().map(|listed| (receiver_of(listed), "f")));
+    all.insert("array_recv".to_owned(), "f");
+    let mut oids = Oids::default();
+    let all: Vec<_> = all
+        .into_iter()
+        .filter(|(name, _)| !name.starts_with(['_', '$']))
+        .map(|(name, kind)| (oids.of(&name), name, kind))
+        .collect();
+    TableBuilder::new(&all)
+        .integer("_oid", |row| row.0)
+        .text("_name", |row| &row.1)
+        .text("_kind", |row| row.2)
+        .finish()
+}
+
+/// PostgreSQL's older types have no underscore in the names of their functions.
+fn function_prefix(listed: &Definition) -> String {
+    let is_old = listed.oid < 1082 && listed.name != "json";
+    format!("{}{}", listed.name, if is_old { "" } else { "_" })
+}
+
+fn receiver_of(listed: &Definition) -> String {
+    function_prefix(listed) + "recv"
+}
+
+fn sessions(session: &Session) -> Result<RecordBatch> {
+    let backends = session.database.backends().visible_to(&session.user);
+    let rows: Vec<_> = backends.iter().map(|backend| (backend, backend.status.lock().clone())).collect();
+    TableBuilder::new(&rows)
+        .integer("_pid", |(backend, _)| backend.pid())
+        .integer("_user", |(backend, _)| backend.user.id.0)
+        .text("_user_name", |(backend, _)| &backend.user.name)
+        .text("_application", |(_, status)| &status.application_name)
+        .optional_text("_address", |(_, status)| Some(status.client?.ip()))
+        .integer("_port", |(_, status)| status.client.map_or(-1, |client| i32::from(client.port())))
+        .time("_started", |(backend, _)| backend.started)
+        .time("_transaction_started", |(_, status)| status.transaction_started)
+        .time("_statement_started", |(_, status)| status.statement_started)
+        .text("_state", |(backend, _)| backend.state())
+        .optional_text("_query", |(_, status)| Some(status.query.as_ref()?.id()))
+        .text("_sql", |(_, status)| &status.sql)
         .finish()
 }

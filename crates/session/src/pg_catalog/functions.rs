@@ -8,29 +8,58 @@ use crossdock_sql::ast;
 use crate::settings::SERVER_VERSION;
 use crate::types::{Definition, listed_types};
 
-/// About things that no table here has: comments, defaults, constraints, indexes and the like.
+/// About things that do not exist here: sequences, PostgreSQL's kind of partitions, and functions of a user's.
 const ALWAYS_NULL: &[&str] = &[
-    "col_description",
-    "obj_description",
-    "pg_get_constraintdef",
-    "pg_get_expr",
-    "pg_get_indexdef",
+    "pg_get_function_arguments",
+    "pg_get_function_identity_arguments",
+    "pg_get_function_result",
+    "pg_get_functiondef",
     "pg_get_partkeydef",
     "pg_get_serial_sequence",
     "shobj_description",
+    // Nobody can take such a lock, so there is none to release. Pools call this to clean a connection.
+    "pg_advisory_unlock_all",
 ];
 
 const SIZES: &[&str] = &["pg_relation_size", "pg_table_size", "pg_total_relation_size"];
 
+/// A relation may be given by its number or by any spelling of its name.
+const RELATION: &str = "replace(CAST($1 AS text), '\"', '')";
+
+/// A name that ends in `/N` is for calls with N arguments.
 const FUNCTIONS: &[(&str, &str)] = &[
     ("current_database", "'crossdock'"),
     ("current_setting", "(SELECT _value FROM pg_catalog._settings WHERE lower(_name) = lower($1))"),
     ("has_database_privilege", "true"),
+    ("col_description", "(SELECT _comment FROM pg_catalog._columns WHERE _relation = $1 AND _number = $2)"),
+    ("obj_description", "(SELECT min(_comment) FROM pg_catalog._comments WHERE _oid = $1 AND _number = 0)"),
+    (
+        "parse_ident",
+        "string_to_array(CASE WHEN strpos($1, '\"') > 0 THEN replace($1, '\"', '') ELSE lower($1) END, '.')",
+    ),
+    ("pg_backend_pid", "(SELECT CAST(_pid AS integer) FROM pg_catalog._session)"),
+    ("pg_collation_is_visible", "true"),
+    ("pg_function_is_visible", "true"),
+    ("pg_get_constraintdef", "(SELECT _definition FROM pg_catalog._keys WHERE _oid = $1)"),
+    // An expression is kept as its text.
+    ("pg_get_expr", "CAST($1 AS text)"),
+    ("pg_get_indexdef", "(SELECT min(_index_definition) FROM pg_catalog._keys WHERE _index = $1)"),
+    (
+        "pg_get_indexdef/3",
+        "(SELECT min(_text) FROM pg_catalog._index_texts WHERE _index = $1 AND _place = $2)",
+    ),
+    // Indexes are only declared.
+    ("pg_indexes_size", "CAST(0 AS bigint)"),
+    ("pg_stat_get_numscans", "CAST(0 AS bigint)"),
+    // Other sessions' temporary schemas are not listed.
+    ("pg_is_other_temp_schema", "false"),
+    ("pg_my_temp_schema", "coalesce((SELECT _oid FROM pg_catalog._schemas WHERE _name = 'pg_temp'), 0)"),
+    ("pg_postmaster_start_time", "(SELECT _server_started FROM pg_catalog._session)"),
+    ("pg_tablespace_location", "CAST('' AS text)"),
     ("pg_database_size", "(SELECT CAST(sum(_bytes) AS bigint) FROM pg_catalog._relations)"),
     ("pg_encoding_to_char", "'UTF8'"),
     // Tables belong to the database, and to no one user.
     ("pg_get_userbyid", "'crossdock'"),
-    ("pg_get_viewdef", "(SELECT _definition FROM pg_catalog._relations WHERE _oid = $1)"),
     ("pg_is_in_recovery", "false"),
     (
         "pg_size_pretty",
@@ -39,21 +68,14 @@ const FUNCTIONS: &[(&str, &str)] = &[
            WHEN $1 < 10737418240 THEN CAST(($1 + 524288) / 1048576 AS text) || ' MB'
            ELSE CAST(($1 + 536870912) / 1073741824 AS text) || ' GB' END",
     ),
-    ("pg_table_is_visible", "$1 IN (SELECT _oid FROM pg_catalog._relations WHERE _schema = ANY (current_schemas(false)))"),
+    ("pg_table_is_visible", "$1 IN (SELECT _oid FROM pg_catalog._relations WHERE _is_visible)"),
     ("pg_type_is_visible", "true"),
-    (
-        "to_regclass",
-        "(SELECT arg_min(_oid, coalesce(array_position(current_schemas(false), _schema), 0)) FROM pg_catalog._relations
-          WHERE CAST(_oid AS text) = CAST($1 AS text) OR _schema || '.' || _name = replace($1, '\"', '')
-             OR _name = replace($1, '\"', '') AND _schema = ANY (current_schemas(false)))",
-    ),
     ("to_regnamespace", "(SELECT _oid FROM pg_catalog._schemas WHERE _name = $1)"),
     ("to_regtype", "(SELECT min(_oid) FROM pg_catalog._types WHERE lower($1) IN (_name, _sql_name))"),
     // What a number becomes when it is cast to one of the `reg` types.
     (
         "_regclass_name",
-        "(SELECT CASE WHEN _schema = ANY (current_schemas(false)) THEN _name ELSE _schema || '.' || _name END
-          FROM pg_catalog._relations WHERE _oid = $1)",
+        "(SELECT min(_shortest_name) FROM pg_catalog._spellings WHERE _spelling = CAST($1 AS text))",
     ),
     ("_regnamespace_name", "(SELECT _name FROM pg_catalog._schemas WHERE _oid = $1)"),
     ("_regtype_name", "(SELECT _sql_name FROM pg_catalog._types WHERE _oid = $1)"),
@@ -62,10 +84,18 @@ const FUNCTIONS: &[(&str, &str)] = &[
 static BODIES: LazyLock<HashMap<&str, ast::Expr>> = LazyLock::new(|| {
     let version = format!("'PostgreSQL {SERVER_VERSION}'");
     let nulls = ALWAYS_NULL.iter().map(|&name| (name, "CAST(NULL AS text)"));
-    let sizes =
-        SIZES.iter().map(|&name| (name, "(SELECT _bytes FROM pg_catalog._relations WHERE _oid = $1)"));
+    let of_relation =
+        |column| format!("(SELECT min({column}) FROM pg_catalog._spellings WHERE _spelling = {RELATION})");
+    let (size, oid, definition) = (of_relation("_bytes"), of_relation("_oid"), of_relation("_definition"));
+    let sizes = SIZES.iter().map(|&name| (name, size.as_str()));
     let format_type = format_type();
-    let composed = [("version", version.as_str()), ("format_type", format_type.as_str())];
+    let composed = [
+        ("version", &version),
+        ("format_type", &format_type),
+        ("to_regclass", &oid),
+        ("pg_get_viewdef", &definition),
+    ];
+    let composed = composed.map(|(name, text)| (name, text.as_str()));
     let all = FUNCTIONS.iter().copied().chain(nulls).chain(sizes).chain(composed);
     all.map(|(name, text)| (name, expression(text))).collect()
 });
@@ -82,8 +112,12 @@ fn format_type() -> String {
     )
 }
 
-pub(super) fn body(name: &str) -> Option<&'static ast::Expr> {
-    BODIES.get(name)
+pub(super) fn body(name: &str, argument_count: usize) -> Option<&'static ast::Expr> {
+    BODIES.get(format!("{name}/{argument_count}").as_str()).or_else(|| BODIES.get(name))
+}
+
+pub(super) fn names() -> impl Iterator<Item = &'static str> {
+    BODIES.keys().map(|name| name.split_once('/').map_or(*name, |(name, _)| name))
 }
 
 /// Only for text of our own.

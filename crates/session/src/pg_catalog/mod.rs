@@ -3,22 +3,59 @@
 //! A few tables of [`facts`] are built when a query needs them. `schema.sql` presents them in
 //! PostgreSQL's shape, and the query runs on the engine like any other. Before that, [`dialect`]
 //! restates the forms that only catalog queries use, and [`emptiness`] removes the parts that ask
-//! about things which cannot exist here, such as indexes. No query is recognised by its text.
+//! about things which cannot exist here, such as triggers. No query is recognised by its text.
 
 mod dialect;
 mod emptiness;
 mod facts;
 mod functions;
+mod keys;
+mod signals;
+mod wire_types;
 
 use std::collections::HashMap;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use crossdock_plan::TableRef;
+use crossdock_protocol::{Error, ErrorKind};
 use crossdock_sql::{StatementKind, ast, table_name};
 pub(crate) use dialect::{restate, restate_view};
 pub(crate) use facts::Facts;
 
 pub(crate) const SCHEMAS: [&str; 2] = ["pg_catalog", "information_schema"];
+
+/// What there is to know of a query that reads the catalog, besides what it has been restated as.
+pub(crate) struct CatalogQuery {
+    pub wire_types: wire_types::WireTypes,
+    pub signals: signals::Signals,
+}
+
+/// These describe keys, indexes and functions, on which no answer here depends.
+const INCIDENTAL: [&str; 4] = ["pg_constraint", "pg_index", "pg_indexes", "pg_proc"];
+
+/// What to plan in place of a catalog query that could not be. Tools ask about keys and functions in
+/// SQL that only PostgreSQL has, and then show nothing at all if that fails. They are told of none.
+pub(crate) fn without_incidentals(
+    statement: &crossdock_sql::Statement,
+    error: &Error,
+) -> Option<crossdock_sql::Statement> {
+    use ErrorKind::{TypeMismatch, UndefinedFunction, UndefinedObject, UndefinedTable, Unsupported};
+    let StatementKind::Sql(syntax) = &statement.kind else { return None };
+    if !matches!(
+        error.kind,
+        Unsupported | UndefinedFunction | UndefinedObject | UndefinedTable | TypeMismatch
+    ) {
+        return None;
+    }
+    let mut pruned = ast::Statement::clone(syntax);
+    emptiness::prune(&mut pruned, |name| {
+        table_name(name)
+            .is_ok_and(|name| name.schema == SCHEMAS[0] && INCIDENTAL.contains(&name.name.as_str()))
+    });
+    let mut simpler = statement.clone();
+    simpler.kind = StatementKind::Sql(Arc::new(pruned));
+    Some(simpler)
+}
 
 struct Definition {
     /// As a query.

@@ -16,6 +16,8 @@ use super::unsupported;
 
 /// The property that Spark and Trino use too.
 pub(crate) const COMMENT: &str = "comment";
+/// The query of a materialized view.
+pub(crate) const QUERY: &str = "crossdock.query";
 /// Followed by the key's name.
 const KEY: &str = "crossdock.key.";
 /// Followed by the column's field id.

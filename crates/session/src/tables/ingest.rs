@@ -109,7 +109,7 @@ impl Session {
     ) -> Result<Load> {
         let (handle, deadline) = self.begin_query_of(sql)?;
         let prepare = handle.attend(async {
-            let table = self.table(name).await?;
+            let table = self.writable_table(name).await?;
             let given = positions_of(columns, table.columns())?;
             let sent = given.iter().map(|&position| &table.columns()[position]);
             let sent: Vec<_> = sent

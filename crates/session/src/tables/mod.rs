@@ -2,17 +2,22 @@
 //! transaction, and none commits.
 
 mod alter;
+mod changes;
 pub(crate) mod declarations;
 mod definition;
 mod ingest;
+mod modify;
+mod replace;
 mod show_create;
 mod write;
 
+pub(crate) use alter::schema_comment_key;
 use crossdock_catalog::{Kind, TEMPORARY_SCHEMA, TableLock, View};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_sql::{ast, identifier, table_name};
+use crossdock_sql::{StatementKind, ast, identifier, table_name};
 use datafusion_common::ScalarValue;
+use futures::FutureExt;
 pub(crate) use ingest::Ingestion;
 pub use ingest::{IfExists, Load};
 pub(crate) use write::Insertion;
@@ -30,6 +35,10 @@ pub(crate) fn handles(syntax: &ast::Statement) -> bool {
             | CreateView(_)
             | CreateIndex(_)
             | Insert(_)
+            | Update(_)
+            | Delete(_)
+            | Merge(_)
+            | Truncate(_)
             | AlterTable(_)
             | Comment { .. }
             | Drop { .. }
@@ -42,10 +51,44 @@ impl Session {
         statement: &Statement,
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
-        use ast::Statement as Sql;
         self.permit_change(Role::Write)?;
         self.database.coordinator().confirm_epoch().await?;
-        let tag = match statement.syntax().ok_or_else(|| unsupported("this statement"))? {
+        let tag = match (&statement.parsed.kind, statement.syntax()) {
+            (StatementKind::Optimize(optimize), _) => {
+                let count = self.optimize(statement, optimize).await?;
+                if optimize.command == "VACUUM" {
+                    optimize.command.into()
+                } else {
+                    format!("OPTIMIZE {count}")
+                }
+            }
+            (StatementKind::Refresh(name), _) => self
+                .refresh(statement, &self.resolve(name)?)
+                .await
+                .map(|_| "REFRESH MATERIALIZED VIEW".into())?,
+            (_, Some(syntax)) => self.change_by_syntax(statement, syntax, parameters).await?,
+            (_, None) => return Err(unsupported("this statement")),
+        };
+        // A batch of inserts would fill the log.
+        if !statement.inserts_only_values() {
+            tracing::info!(user = %self.user.name, change = tag, "changed the catalog");
+        }
+        Outcome::done(tag)
+    }
+
+    /// Returns the command tag.
+    async fn change_by_syntax(
+        &mut self,
+        statement: &Statement,
+        syntax: &ast::Statement,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<String> {
+        use ast::Statement as Sql;
+        Ok(match syntax {
+            Sql::Update(_) => format!("UPDATE {}", self.modify(statement, parameters).await?),
+            Sql::Delete(_) => format!("DELETE {}", self.modify(statement, parameters).await?),
+            Sql::Merge(_) => format!("MERGE {}", self.modify(statement, parameters).await?),
+            Sql::Truncate(truncate) => self.truncate(truncate).await.map(|()| "TRUNCATE TABLE".into())?,
             Sql::Insert(insert) => format!("INSERT 0 {}", self.insert(statement, insert, parameters).await?),
             Sql::CreateTable(create) => {
                 let outcome = self.create_table(statement, create, parameters).await;
@@ -56,7 +99,8 @@ impl Session {
             }
             Sql::CreateView(create) => {
                 let outcome = self.create_view(statement, create).await;
-                self.unless_it_exists(create.if_not_exists, outcome).map(|_| "CREATE VIEW".into())?
+                self.unless_it_exists(create.if_not_exists, outcome)?;
+                if create.materialized { "CREATE MATERIALIZED VIEW".into() } else { "CREATE VIEW".into() }
             }
             Sql::CreateIndex(create) => {
                 let outcome = self.create_index(create).await;
@@ -82,17 +126,40 @@ impl Session {
                 self.comment(*object_type, object_name, comment.clone()).await.map(|()| "COMMENT".into())?
             }
             _ => return Err(unsupported("this form of the statement")),
-        };
-        // A batch of inserts would fill the log.
-        if !statement.inserts_only_values() {
-            tracing::info!(user = %self.user.name, change = tag, "changed the catalog");
-        }
-        Outcome::done(tag)
+        })
     }
 
-    /// Lets a statement that stands alone wait for others that rewrite the same table.
-    pub(crate) async fn wait_for_rivals(&self, _statement: &Statement) -> Result<Option<TableLock>> {
-        Ok(None)
+    /// Lets a statement that stands alone wait for others that replace files of the same table. Each would
+    /// otherwise do its work only to find that another had committed first.
+    pub(crate) async fn wait_for_rivals(&self, statement: &Statement) -> Result<Option<TableLock>> {
+        let name = match (&statement.parsed.kind, statement.syntax()) {
+            (StatementKind::Optimize(optimize), _) => Some(&optimize.table),
+            (StatementKind::Refresh(name), _) => Some(name),
+            (_, Some(ast::Statement::Truncate(truncate))) => {
+                truncate.table_names.first().map(|target| &target.name)
+            }
+            (
+                _,
+                Some(ast::Statement::Insert(ast::Insert {
+                    overwrite: true,
+                    table: ast::TableObject::TableName(name),
+                    ..
+                })),
+            ) => Some(name),
+            (_, syntax) => syntax.and_then(changes::target_of).map(|(name, _)| name),
+        };
+        let Some(name) = name else { return Ok(None) };
+        self.permit_change(Role::Write)?;
+        let name = self.resolve(name)?;
+        // The statement itself will say what is wrong with the name.
+        let mut turn = std::pin::pin!(async { Ok(self.catalog.wait_for_table(&name).await.ok()) });
+        if let Some(turn) = turn.as_mut().now_or_never() {
+            return turn;
+        }
+        // While it waits, it can be seen and cancelled.
+        let (handle, _deadline) = self.begin_query(statement)?;
+        let turn = handle.attend(turn).await?;
+        handle.succeed().map(|()| turn)
     }
 
     fn unless_it_exists<T>(&mut self, if_not_exists: bool, outcome: Result<T>) -> Result<Option<T>> {
@@ -107,8 +174,8 @@ impl Session {
 
     /// The view is kept as text, and bound anew by each query that reads it.
     async fn create_view(&mut self, statement: &Statement, create: &ast::CreateView) -> Result<()> {
-        if create.materialized || statement.parameter_count() > 0 {
-            return Err(unsupported("a view that is materialized or has parameters"));
+        if statement.parameter_count() > 0 {
+            return Err(unsupported("a view that has parameters"));
         }
         // As in PostgreSQL, a view of a temporary table is temporary itself.
         let read = crossdock_sql::table_references(&statement.parsed);
@@ -134,6 +201,9 @@ impl Session {
         if let Some([name, _]) = names.array_windows().find(|[left, right]| left == right) {
             return Err(ErrorKind::DuplicateColumn.with(format!("column \"{name}\" is named twice")));
         }
+        if create.materialized {
+            return self.create_materialized_view(statement, &name, query).await.map(drop);
+        }
         let comments = self.catalog.view(&name).map(|old| old.comments.clone()).unwrap_or_default();
         self.catalog.create_view(&name, View { query, comments }, create.or_replace)
     }
@@ -148,6 +218,18 @@ impl Session {
         match what {
             ast::ObjectType::Table => self.catalog.drop(Kind::Table, &[self.resolve(name)?], if_exists),
             ast::ObjectType::View => self.catalog.drop(Kind::View, &[self.resolve(name)?], if_exists),
+            ast::ObjectType::MaterializedView => {
+                let name = self.resolve(name)?;
+                if self
+                    .catalog
+                    .pin(&name)
+                    .await?
+                    .is_some_and(|table| !table.properties().contains_key(declarations::QUERY))
+                {
+                    return Err(replace::not_materialized(&name));
+                }
+                self.catalog.drop(Kind::Table, &[name], if_exists)
+            }
             ast::ObjectType::Index => self.drop_index(name, if_exists).await,
             ast::ObjectType::Schema => {
                 let schema = simple_name(name)?;

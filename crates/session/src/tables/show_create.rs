@@ -6,7 +6,7 @@ use crossdock_plan::{PartitionKey, TableRef, Transform, type_name};
 use crossdock_protocol::Result;
 use crossdock_sql::ast;
 
-use super::declarations::{COMMENT, Key, KeyKind, OPTIONS, default_of, literal, quoted};
+use super::declarations::{COMMENT, Key, KeyKind, OPTIONS, QUERY, default_of, literal, quoted};
 use crate::Session;
 use crate::table_builder::TableBuilder;
 
@@ -39,6 +39,9 @@ fn view_statements(name: &TableRef, view: &View) -> Vec<String> {
 fn table_statements(name: &TableRef, table: &Table) -> Vec<String> {
     let temporary = if name.schema == TEMPORARY_SCHEMA { "TEMPORARY " } else { "" };
     let name = full_name(name);
+    if let Some(query) = table.properties().get(QUERY) {
+        return vec![format!("CREATE MATERIALIZED VIEW {name} AS\n{query}")];
+    }
     let mut members = Vec::new();
     let mut later = Vec::new();
     later.extend(

@@ -4,6 +4,7 @@
 //! Until it has ended, a cancel stops the write. A commit that has begun is seen through.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::DataType;
@@ -14,7 +15,7 @@ use crossdock_expression::Evaluator;
 use crossdock_plan::{
     Expression, ExpressionKind, Query, Relation, SortKey, TableColumn, TableRef, Transform, WriteTarget,
 };
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, QueryId, Result};
 use crossdock_sql::{Bound, ast, identifier};
 use datafusion_common::ScalarValue;
 use futures::TryStreamExt;
@@ -24,7 +25,7 @@ use super::definition::{self, no_column};
 use super::{simple_name, unsupported};
 use crate::computing::planning;
 use crate::pg_catalog::Facts;
-use crate::statement::parse_expression;
+use crate::statement::{parse_expression, parse_query};
 use crate::{Session, Statement};
 
 /// How many tables may have rows gathered for them at once.
@@ -54,40 +55,53 @@ impl Session {
             }
             let table = match self.ingestions.get(&name) {
                 Some(ingestion) => ingestion.table.clone(),
-                None => self.table(&name).await?,
+                None => self.writable_table(&name).await?,
             };
             let Insertion { statement, given, types } = Insertion::of(statement, insert, &table)?;
             let (bound, pinned) = self.bind(&handle, &statement, parameters, Some(types)).await?;
             Ok((table, given, bound.query, pinned))
         });
         let (table, given, query, pinned) = plan.await?;
-        if let Relation::Values(rows) = &query.root {
-            handle.attend(self.insert_rows(&name, table, &given, &rows.0, &handle)).await?;
-            return handle.succeed().map(|()| rows.0.num_rows() as u64);
+        let is_at_hand = query
+            .nodes()
+            .all(|node| matches!(node, Relation::Values(_) | Relation::Project { .. } | Relation::Union(_)));
+        if is_at_hand && !insert.overwrite {
+            let id = handle.id();
+            let rows = match &query.root {
+                Relation::Values(rows) => handle.succeed().map(|()| vec![rows.0.clone()])?,
+                _ => handle.run(query, pinned).try_collect().await?,
+            };
+            return self.insert_rows(&name, table, &given, &rows, id).await;
         }
         let append = self.write(handle, &name, &table, &given, query, pinned).await?;
-        self.catalog.add(append)
+        if insert.overwrite {
+            self.overwrite(statement, &name, &table, append).await
+        } else {
+            self.catalog.add(append)
+        }
     }
 
     /// Rows that the statement itself holds are gathered with those of the statements around it.
     async fn insert_rows(
         &mut self,
         name: &TableRef,
-        table: std::sync::Arc<Table>,
+        table: Arc<Table>,
         given: &[usize],
-        rows: &RecordBatch,
-        handle: &QueryHandle,
-    ) -> Result<()> {
+        batches: &[RecordBatch],
+        query: QueryId,
+    ) -> Result<u64> {
         let mut ingestion = match self.ingestions.remove(name) {
             Some(ingestion) => ingestion,
-            None => self.begin_ingestion(name, table.clone(), handle.id()).await?,
+            None => self.begin_ingestion(name, table.clone(), query).await?,
         };
-        let types: Vec<_> = rows.columns().iter().map(|column| column.data_type().clone()).collect();
-        let values = self.whole_row(&table, given, &types, &mut ingestion.defaults).await?;
-        let arrays = values.iter().map(|value| Evaluator::new(value)?.evaluate(rows));
-        ingestion.push(arrays.collect::<Result<_>>()?).await?;
+        for rows in batches {
+            let types: Vec<_> = rows.columns().iter().map(|column| column.data_type().clone()).collect();
+            let values = self.whole_row(&table, given, &types, &mut ingestion.defaults).await?;
+            let arrays = values.iter().map(|value| Evaluator::new(value)?.evaluate(rows));
+            ingestion.push(arrays.collect::<Result<_>>()?).await?;
+        }
         self.ingestions.insert(name.clone(), ingestion);
-        Ok(())
+        Ok(batches.iter().map(|rows| rows.num_rows() as u64).sum())
     }
 
     /// Has the workers write the query's rows as new files of a table. `given` has the position in the
@@ -169,20 +183,16 @@ impl Session {
     }
 
     pub(crate) fn table_of(&self, insert: &ast::Insert) -> Result<TableRef> {
-        if insert.on.is_some() {
-            let hint = "Keys are not enforced, so no row conflicts with another. MERGE does the same job.";
-            return Err(unsupported("ON CONFLICT").with_hint(hint));
+        if insert.returning.is_some() {
+            return Err(unsupported("RETURNING"));
         }
-        let is_plain = insert.or.is_none()
-            && insert.returning.is_none()
-            && insert.output.is_none()
-            && insert.partitioned.is_none()
-            && insert.source.is_some()
-            && !(insert.overwrite || insert.ignore || insert.replace_into);
+        if insert.partitioned.is_some() {
+            let hint = "INSERT OVERWRITE replaces the partitions that its query has rows for.";
+            return Err(unsupported("PARTITION in an INSERT").with_hint(hint));
+        }
         match &insert.table {
-            ast::TableObject::TableName(name) if is_plain => self.resolve(name),
-            _ => Err(unsupported("this form of INSERT")
-                .with_hint("The form is INSERT INTO name [(columns)] query.")),
+            ast::TableObject::TableName(name) => self.resolve(name),
+            _ => Err(unsupported("this form of INSERT")),
         }
     }
 
@@ -225,17 +235,27 @@ impl Session {
         let (bound, _) = bound.map_err(|error| {
             Error { position: None, ..error }.context(format_args!("the default of \"{}\"", column.name))
         })?;
-        match bound.query.root {
-            Relation::Values(rows) if rows.0.num_rows() == 1 => {
-                Ok(Expression::literal(ScalarValue::try_from_array(rows.0.column(0), 0)?))
-            }
-            Relation::Project { mut columns, input }
-                if matches!(*input, Relation::Values(_)) && columns[0].columns().is_empty() =>
-            {
-                Ok(columns.remove(0))
-            }
-            _ => Err(refusal()),
+        one_row(&bound.query.root).and_then(|mut values| values.pop()).ok_or_else(refusal)
+    }
+}
+
+/// The values of a relation that is one row made from nothing, as expressions over no columns.
+fn one_row(relation: &Relation) -> Option<Vec<Expression>> {
+    match relation {
+        Relation::Values(rows) if rows.0.num_rows() == 1 => {
+            let values = rows.0.columns().iter().map(|column| ScalarValue::try_from_array(column, 0).ok());
+            values.map(|value| value.map(Expression::literal)).collect()
         }
+        Relation::Project { input, columns } => {
+            let inputs = one_row(input)?;
+            Some(
+                columns
+                    .iter()
+                    .map(|column| column.with_columns_replaced(&|input, _| inputs[input].clone()))
+                    .collect(),
+            )
+        }
+        _ => None,
     }
 }
 
@@ -244,6 +264,12 @@ impl<'a> Insertion<'a> {
         let names = insert.columns.iter().map(simple_name).collect::<Result<Vec<_>>>()?;
         let mut given = positions_of(&names, table.columns())?;
         let mut statement = Cow::Borrowed(statement);
+        // `DEFAULT VALUES`.
+        if insert.source.is_none() {
+            given.truncate(1);
+            let first = default_of(table, &table.columns()[0]).unwrap_or("NULL");
+            statement = Cow::Owned(statement.with_query(parse_query(&format!("VALUES ({first})"))?)?);
+        }
         if let Some(source) = &insert.source
             && let ast::SetExpr::Values(values) = &*source.body
         {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crossdock_plan::{AggregateCall, Expression};
+use crossdock_plan::{AggregateCall, Expression, TableColumn};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast;
@@ -214,6 +214,12 @@ impl Binder<'_> {
                 .with(format!("table reference \"{}\" is ambiguous", table.join("."))));
         }
         Ok(fields)
+    }
+
+    /// As [`Self::fields_of`], without the two that say where a row is stored.
+    pub(super) fn row_of<'a>(&'a self, table: &'a [String]) -> Result<impl Iterator<Item = &'a Field>> {
+        let hidden = [TableColumn::file_url().name, TableColumn::row_position().name];
+        Ok(self.fields_of(table)?.filter(move |field| !hidden.contains(&field.name)))
     }
 
     /// Each field gets a column of its own, even if two are equal, because grouping sets tell them apart.

@@ -206,7 +206,7 @@ impl Binder<'_> {
                 return Err(ErrorKind::Syntax.with("SELECT * with no tables specified is not valid"));
             }
             None => self.level().fields.iter().filter(|field| !field.is_merged).cloned().collect_vec(),
-            Some(table) => self.fields_of(table)?.cloned().collect(),
+            Some(table) => self.row_of(table)?.cloned().collect(),
         };
         let missing = |name: &str, clause| {
             ErrorKind::UndefinedColumn.with(format!("column \"{name}\" in {clause} is not among those of *"))

@@ -62,7 +62,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn values_of(&self, table: &[String]) -> Result<Vec<Expression>> {
-        Ok(self.fields_of(table)?.map(|field| field.value.clone()).collect())
+        Ok(self.row_of(table)?.map(|field| field.value.clone()).collect())
     }
 
     pub(super) fn whole_row(&self, table: &[String]) -> Result<Expression> {

@@ -1,9 +1,10 @@
-//! `INSERT`, `UPDATE`, `DELETE` and `MERGE`.
+//! `INSERT`, `UPDATE`, `DELETE` and `MERGE`, and the upkeep of tables.
 
 use crossdock_protocol::Result;
 use sqlparser::ast::helpers::attached_token::AttachedToken;
 use sqlparser::ast::{self, AssignmentTarget, MergeAction, MergeClauseKind, Statement, TableFactor};
 
+use super::Optimize;
 use super::grammar::Grammar;
 
 impl Grammar {
@@ -168,6 +169,57 @@ impl Grammar {
         let insert =
             ast::MergeInsertExpr { insert_token: token, columns, kind_token, kind, insert_predicate: None };
         Ok(MergeAction::Insert(insert))
+    }
+
+    pub fn optimize(&mut self) -> Result<Optimize> {
+        if self.eat("vacuum") {
+            self.after("(", |grammar| {
+                grammar.list_until(")", |grammar| grammar.borrow(|parser| Ok(parser.next_token())))
+            })?;
+            while self.at_one_of(0, "full freeze verbose analyze") {
+                self.advance();
+            }
+            if self.at_end(0) {
+                return Err(self.unsupported("VACUUM without the name of a table"));
+            }
+            return Ok(Optimize {
+                command: "VACUUM",
+                table: self.qualified_name()?,
+                condition: None,
+                order: Vec::new(),
+            });
+        }
+        self.expect("optimize")?;
+        self.eat("table");
+        Ok(Optimize {
+            command: "OPTIMIZE",
+            table: self.qualified_name()?,
+            condition: self.after("where", Self::expression)?,
+            order: if self.at("order by") { self.order_by()? } else { Vec::new() },
+        })
+    }
+
+    /// As in PostgreSQL, `ALTER TABLE` renames a view too.
+    pub fn rename_view(&mut self) -> Result<Statement> {
+        self.expect("alter")?;
+        self.eat("materialized");
+        self.expect("view")?;
+        let if_exists = self.eat("if exists");
+        let name = self.qualified_name()?;
+        if !self.eat("rename to") {
+            return Err(self.unsupported("this form of ALTER VIEW"));
+        }
+        let table_name = ast::RenameTableNameKind::To(self.qualified_name()?);
+        Ok(Statement::AlterTable(ast::AlterTable {
+            name,
+            if_exists,
+            only: false,
+            operations: vec![ast::AlterTableOperation::RenameTable { table_name }],
+            location: None,
+            on_cluster: None,
+            table_type: None,
+            end_token: AttachedToken::empty(),
+        }))
     }
 
     /// The table that a statement changes.

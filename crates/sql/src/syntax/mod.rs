@@ -59,6 +59,18 @@ pub enum StatementKind {
         name: String,
         change: UserChange,
     },
+    Optimize(Arc<Optimize>),
+    /// `REFRESH MATERIALIZED VIEW name`.
+    Refresh(ast::ObjectName),
+}
+
+/// `OPTIMIZE table [WHERE condition] [ORDER BY columns]`, or PostgreSQL's `VACUUM table`.
+#[derive(Debug)]
+pub struct Optimize {
+    pub command: &'static str,
+    pub table: ast::ObjectName,
+    pub condition: Option<ast::Expr>,
+    pub order: Vec<ast::OrderByExpr>,
 }
 
 impl Statement {
@@ -97,7 +109,7 @@ impl Statement {
     pub fn query(&self) -> Option<&ast::Query> {
         match &self.kind {
             StatementKind::Sql(statement) => query_of(statement),
-            StatementKind::CancelQuery(_) | StatementKind::User { .. } => None,
+            _ => None,
         }
     }
 }

@@ -70,7 +70,17 @@ impl Grammar {
         }
         self.limits(&mut query)?;
         self.eat("for read only");
-        self.refuse("for", "locking rows")?;
+        let strengths = ["for update", "for no key update", "for share", "for key share"];
+        if self.choose(strengths.map(|words| (words, ()))).is_some() {
+            // There is never a lock to wait for.
+            self.eat("nowait");
+            if !self.at_end(0) {
+                return Err(
+                    self.unsupported("locking rows, other than by a plain clause at the end of a statement,")
+                );
+            }
+            query.locks.push(ast::LockClause { lock_type: ast::LockType::Update, of: None, nonblock: None });
+        }
         Ok(query)
     }
 

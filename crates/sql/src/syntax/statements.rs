@@ -17,6 +17,12 @@ impl Grammar {
     pub fn statement(&mut self) -> Result<StatementKind> {
         let kind = if self.eat("cancel query") {
             StatementKind::CancelQuery(self.borrow(Parser::parse_literal_string)?)
+        } else if self.at_one_of(0, "optimize vacuum") {
+            StatementKind::Optimize(Arc::new(self.optimize()?))
+        } else if self.eat("refresh materialized view") {
+            // Readers are never held up, so every refresh is concurrent.
+            self.eat("concurrently");
+            StatementKind::Refresh(self.qualified_name()?)
         } else if let Some(kind) = self.borrow(parse_user_statement)? {
             kind
         } else {
@@ -33,6 +39,7 @@ impl Grammar {
             None if self.at("update") => self.update(),
             None if self.at("delete") => self.delete(),
             None if self.at("merge") => self.merge(),
+            None if self.at("alter view") || self.at("alter materialized view") => self.rename_view(),
             None if self.at("explain") => self.explain(),
             None if self.at("declare") => self.declare(),
             None if self.at("copy") => self.copy(),
@@ -42,8 +49,28 @@ impl Grammar {
         }
     }
 
-    /// `WITH ... INSERT INTO t query` becomes `INSERT INTO t WITH ... query`.
+    /// `WITH ... INSERT INTO t query` becomes `INSERT INTO t WITH ... query`. The other changes
+    /// become the body of a query.
     fn statement_after(&mut self, with: ast::With) -> Result<Statement> {
+        if self.at_one_of(0, "update delete merge") {
+            let body = match self.nested(Self::standard_statement)? {
+                update @ Statement::Update(_) => SetExpr::Update(update),
+                delete @ Statement::Delete(_) => SetExpr::Delete(delete),
+                merge => SetExpr::Merge(merge),
+            };
+            return Ok(Statement::Query(Box::new(ast::Query {
+                with: Some(with),
+                body: Box::new(body),
+                order_by: None,
+                limit_clause: None,
+                fetch: None,
+                locks: Vec::new(),
+                for_clause: None,
+                settings: None,
+                format_clause: None,
+                pipe_operators: Vec::new(),
+            })));
+        }
         if !self.at("insert") {
             return self.query_after(Some(with)).map(Statement::Query);
         }

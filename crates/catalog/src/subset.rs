@@ -1,0 +1,128 @@
+//! A table's files one by one, and views of a table that read only some: what a statement needs in
+//! order to rewrite them.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use crossdock_datafile::WrittenFile;
+use crossdock_datafile::prune::Outcomes;
+use crossdock_plan::{DeleteFile, FileSplit, Scan, SourceId, TableRef};
+use crossdock_protocol::{FileId, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::Table;
+use crate::deletes::DeleteIndex;
+use crate::manifest::File;
+use crate::table::Entry;
+use crate::version::CONCURRENT_READS;
+
+#[derive(Clone, Debug)]
+pub struct DataFile {
+    pub url: Arc<str>,
+    pub bytes: u64,
+    /// Deleted rows count too.
+    pub rows: u64,
+    /// Equal for files of one partition. `None` if the file was not cut up as new files are.
+    pub partition: Option<Box<[u8]>>,
+    pub has_deletes: bool,
+    /// Whether its bounds prove that all its rows pass the filter.
+    pub matches_wholly: bool,
+}
+
+/// Rows of a data file that a scan is to leave out.
+#[derive(Default)]
+pub struct RowsToSkip {
+    /// Files with the columns of position deletes.
+    pub lists: Vec<FileId>,
+    pub count: u64,
+}
+
+/// Which files the scans of a table read. Files are known by their URLs.
+#[derive(Default)]
+pub(crate) enum Subset {
+    #[default]
+    All,
+    Only(HashMap<Arc<str>, RowsToSkip>),
+    Without(HashSet<Arc<str>>),
+    /// These, which are no part of the table.
+    Scratch(Vec<FileSplit>),
+}
+
+impl Subset {
+    pub fn contains(&self, file: &File) -> bool {
+        match self {
+            Self::All => true,
+            Self::Only(files) => files.get(&file.url).is_some_and(|skipped| skipped.count < file.rows),
+            Self::Without(files) => !files.contains(&file.url),
+            Self::Scratch(_) => false,
+        }
+    }
+
+    /// `deletes`, and the lists of the rows of `file` that are to be skipped.
+    pub fn add_skipped(&self, file: &File, deletes: Arc<[DeleteFile]>) -> Arc<[DeleteFile]> {
+        let Self::Only(files) = self else { return deletes };
+        let lists = files.get(&file.url).into_iter().flat_map(|skipped| &skipped.lists);
+        deletes.iter().cloned().chain(lists.cloned().map(DeleteFile::Positions)).collect()
+    }
+}
+
+impl Table {
+    /// The files that may hold rows for `scan`, or all.
+    pub async fn data_files(&self, scan: Option<&Scan>) -> Result<Vec<DataFile>> {
+        let everything = Scan {
+            source: SourceId(0),
+            table: TableRef::current("", ""),
+            files: self.files(),
+            columns: Vec::new(),
+            filter: None,
+            output: Vec::new(),
+        };
+        let scan = scan.unwrap_or(&everything);
+        let (manifests, delete_manifests) = tokio::try_join!(
+            self.manifests(&self.version.data, scan),
+            self.manifests(&self.version.deletes, scan)
+        )?;
+        let deletes = DeleteIndex::new(self, &delete_manifests)?;
+        let mut files = Vec::new();
+        for (listed, manifest) in &manifests {
+            let bounds = |column: usize| manifest.bounds(&scan.columns[column]);
+            let outcomes = Outcomes::of_filter(scan.filter.as_ref(), manifest.files.len(), &bounds);
+            for position in manifest.files_for(scan) {
+                let file = &manifest.files[position];
+                files.push(DataFile {
+                    url: file.url.clone(),
+                    bytes: file.bytes,
+                    rows: file.rows,
+                    partition: (listed.spec_id == self.version.spec_id).then(|| file.partition.clone()),
+                    has_deletes: !deletes.files_for(Entry { listed, manifest, position }).is_empty(),
+                    matches_wholly: outcomes.is_always_true(position),
+                });
+            }
+        }
+        Ok(files)
+    }
+
+    pub fn only_files(&self, files: HashMap<Arc<str>, RowsToSkip>) -> Arc<Self> {
+        self.reading(Subset::Only(files))
+    }
+
+    pub fn without_files(&self, files: HashSet<Arc<str>>) -> Arc<Self> {
+        self.reading(Subset::Without(files))
+    }
+
+    /// A table that is nothing but these files, whose scans must bring their own columns. Also returns
+    /// each file's id and its number of rows.
+    pub async fn of_scratch_files(&self, written: &[WrittenFile]) -> Result<(Arc<Self>, Vec<(FileId, u64)>)> {
+        let reads = written.iter().map(|file| self.files.footer_of(file));
+        let footers: Vec<_> =
+            stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await?;
+        let splits =
+            footers.iter().flat_map(|footer| (0..footer.group_rows().len()).map(|group| footer.split(group)));
+        let counts = footers.iter().map(|footer| (footer.file.clone(), footer.rows())).collect();
+        Ok((self.reading(Subset::Scratch(splits.collect())), counts))
+    }
+
+    fn reading(&self, subset: Subset) -> Arc<Self> {
+        Arc::new(Self { subset: Arc::new(subset), ..self.clone() })
+    }
+}

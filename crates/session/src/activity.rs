@@ -1,0 +1,147 @@
+//! What every session is doing, for `pg_stat_activity`, and the means for one session to stop another.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::SystemTime;
+
+use crossdock_coordinator::QueryControl;
+use crossdock_protocol::{ErrorKind, Result};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::{Canceller, Role, TransactionState, User};
+
+/// As in PostgreSQL, no more of a statement is shown.
+const SHOWN_SQL_BYTES: usize = 1024;
+
+/// All the sessions of a coordinator.
+#[derive(Default)]
+pub(crate) struct Backends(Mutex<BTreeMap<i32, Weak<Backend>>>);
+
+/// A session as others see it. PostgreSQL calls that a backend, and numbers it like a process.
+pub struct Backend {
+    pub(crate) pid: i32,
+    pub(crate) user: User,
+    pub(crate) started: SystemTime,
+    pub(crate) status: Mutex<Status>,
+    canceller: Canceller,
+    termination: Notify,
+    backends: Arc<Backends>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Status {
+    pub client: Option<SocketAddr>,
+    pub application_name: String,
+    /// The latest statement, which may have ended.
+    pub sql: String,
+    pub statement_started: Option<SystemTime>,
+    pub query: Option<QueryControl>,
+    pub transaction_started: Option<SystemTime>,
+    pub transaction: TransactionState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Signal {
+    Cancel,
+    Terminate,
+}
+
+impl Backends {
+    pub fn register(self: &Arc<Self>, user: User, canceller: Canceller) -> Arc<Backend> {
+        let mut register = self.0.lock();
+        // The number is half of the key that cancels the session's statements, so it must be hard to guess.
+        let mut pid = 0;
+        while pid == 0 || register.contains_key(&pid) {
+            pid = rand::random_range(1..=i32::MAX);
+        }
+        let backend = Arc::new(Backend {
+            pid,
+            user,
+            started: SystemTime::now(),
+            status: Mutex::default(),
+            canceller,
+            termination: Notify::new(),
+            backends: self.clone(),
+        });
+        register.insert(backend.pid, Arc::downgrade(&backend));
+        backend
+    }
+
+    /// People see only their own sessions, as they do queries. An administrator sees all.
+    pub fn visible_to(&self, user: &User) -> Vec<Arc<Backend>> {
+        let mut backends: Vec<_> = self.0.lock().values().filter_map(Weak::upgrade).collect();
+        backends.retain(|backend| backend.is_visible_to(user));
+        backends
+    }
+
+    /// Returns whether there is such a session.
+    pub fn signal(&self, user: &User, pid: i64, signal: Signal) -> Result<bool> {
+        let backend = i32::try_from(pid).ok().and_then(|pid| self.0.lock().get(&pid)?.upgrade());
+        let Some(backend) = backend else { return Ok(false) };
+        if !backend.is_visible_to(user) {
+            return Err(ErrorKind::Forbidden.with("only an administrator may stop another user's session"));
+        }
+        let reason =
+            ErrorKind::Cancelled.with(format!("canceling statement at the request of {}", user.name));
+        backend.canceller.interrupt(reason.clone());
+        // Its rows may still be on their way, when the statement has done executing.
+        let query = backend.status.lock().query.clone();
+        query.inspect(|query| query.cancel(reason));
+        if signal == Signal::Terminate {
+            backend.termination.notify_one();
+        }
+        Ok(true)
+    }
+}
+
+impl Backend {
+    pub fn pid(&self) -> i32 {
+        self.pid
+    }
+
+    pub fn set_client(&self, address: SocketAddr) {
+        self.status.lock().client = Some(address);
+    }
+
+    /// Resolves when the session's connection is to be closed.
+    pub async fn terminated(&self) {
+        self.termination.notified().await;
+    }
+
+    pub(crate) fn begin_statement(&self, sql: &str) {
+        let mut status = self.status.lock();
+        status.sql = sql[..sql.floor_char_boundary(SHOWN_SQL_BYTES)].to_owned();
+        status.statement_started = Some(SystemTime::now());
+    }
+
+    pub(crate) fn set_transaction(&self, transaction: TransactionState) {
+        let mut status = self.status.lock();
+        let started = status.transaction_started.or(status.statement_started);
+        status.transaction_started = started.filter(|_| transaction != TransactionState::Idle);
+        status.transaction = transaction;
+    }
+
+    /// In the words of `pg_stat_activity`.
+    pub(crate) fn state(&self) -> &'static str {
+        let is_executing = self.canceller.is_executing();
+        let status = self.status.lock();
+        match status.transaction {
+            _ if is_executing || status.query.as_ref().is_some_and(QueryControl::is_in_flight) => "active",
+            TransactionState::Idle => "idle",
+            TransactionState::Open => "idle in transaction",
+            TransactionState::Failed => "idle in transaction (aborted)",
+        }
+    }
+
+    fn is_visible_to(&self, user: &User) -> bool {
+        user.role == Role::Administer || self.user.id == user.id
+    }
+}
+
+impl Drop for Backend {
+    fn drop(&mut self) {
+        self.backends.0.lock().remove(&self.pid);
+    }
+}

@@ -1,0 +1,85 @@
+//! `pg_cancel_backend` and `pg_terminate_backend`, the only functions that do something.
+//!
+//! No plan may have an effect, since any part of it may run twice or on a worker. So the query only
+//! computes the function's argument, and the signal is sent as each row leaves for the client. That
+//! works for a call that is a whole column of the result, as in `SELECT pg_cancel_backend(pid) FROM ...`.
+
+use std::sync::Arc;
+
+use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::datatypes::{DataType, Int64Type};
+use crossdock_plan::{batch_of, schema_of};
+use crossdock_protocol::Result;
+use crossdock_sql::ast::{self, Expr, SelectItem};
+use futures::StreamExt;
+
+use super::dialect::{arguments, column_name, local_name};
+use crate::activity::Signal;
+use crate::{Column, Rows, Session};
+
+/// The columns of a result that send a signal, by their positions.
+#[derive(Clone, Default)]
+pub(crate) struct Signals(Vec<(usize, Signal)>);
+
+pub(super) fn signal_of(expression: &Expr) -> Option<(Signal, &Expr)> {
+    let Expr::Function(call) = expression else { return None };
+    let signal = match local_name(&call.name)?.as_str() {
+        "pg_cancel_backend" => Signal::Cancel,
+        "pg_terminate_backend" => Signal::Terminate,
+        _ => return None,
+    };
+    Some((signal, arguments(&call.args).first()?))
+}
+
+impl Signals {
+    /// Replaces the calls by their arguments.
+    pub(super) fn take_from(statement: &mut ast::Statement) -> Self {
+        let mut signals = Vec::new();
+        let ast::Statement::Query(query) = statement else { return Self::default() };
+        let ast::SetExpr::Select(select) = &mut *query.body else { return Self::default() };
+        for (position, item) in select.projection.iter_mut().enumerate() {
+            let (expression, alias) = match item {
+                SelectItem::UnnamedExpr(expression) => (&*expression, column_name(expression)),
+                SelectItem::ExprWithAlias { expr, alias } => (&*expr, Some(alias.clone())),
+                // The positions of the columns after a `*` are not known.
+                _ => break,
+            };
+            if let Some(((signal, pid), alias)) = signal_of(expression).zip(alias) {
+                let data_type = ast::DataType::BigInt(None);
+                let expr = Expr::Cast {
+                    kind: ast::CastKind::Cast,
+                    expr: Box::new(pid.clone()),
+                    data_type,
+                    format: None,
+                };
+                *item = SelectItem::ExprWithAlias { expr, alias };
+                signals.push((position, signal));
+            }
+        }
+        Self(signals)
+    }
+
+    pub fn describe(&self, columns: &mut [Column]) {
+        self.0.iter().for_each(|&(position, _)| columns[position].data_type = DataType::Boolean);
+    }
+
+    pub fn send_with(&self, mut rows: Rows, session: &Session) -> Rows {
+        if self.0.is_empty() {
+            return rows;
+        }
+        self.describe(&mut rows.columns);
+        let schema = schema_of(rows.columns.iter().map(|column| column.data_type.clone()));
+        let (signals, backends, user) =
+            (self.0.clone(), session.database.backends().clone(), session.user.clone());
+        let send = move |batch: RecordBatch| {
+            let mut columns = batch.columns().to_vec();
+            for &(position, signal) in &signals {
+                let pids = columns[position].as_primitive::<Int64Type>().iter();
+                let sent = pids.map(|pid| pid.map(|pid| backends.signal(&user, pid, signal)).transpose());
+                columns[position] = Arc::new(sent.collect::<Result<BooleanArray>>()?);
+            }
+            batch_of(&schema, columns, batch.num_rows())
+        };
+        Rows { batches: rows.batches.map(move |batch| send(batch?)).boxed(), ..rows }
+    }
+}

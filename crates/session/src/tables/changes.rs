@@ -1,0 +1,469 @@
+//! Restates `UPDATE`, `DELETE` and `MERGE` as one query, which has a row for each row that they change.
+//!
+//! The query reads the target table with two more columns, a row's file and its position there. For
+//! each change it gives those two, which are null for an insert, then the number of the clause that
+//! applies, and then a whole new row for every clause that makes one.
+
+use std::convert::Infallible;
+use std::ops::ControlFlow::{self, Continue};
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use crossdock_catalog::Table;
+use crossdock_plan::{TableColumn, TableRef};
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_sql::ast::{self, Expr, MergeClauseKind, TableFactor, TableWithJoins, VisitMut, VisitorMut};
+use crossdock_sql::{DATABASE_NAME, identifier};
+
+use super::declarations::{default_of, quoted};
+use super::write::{fill_default, positions_of};
+use super::{simple_name, unsupported};
+use crate::statement::{PrivateTable, parse_expression, parse_query};
+use crate::{Session, Statement};
+
+const CLAUSE: &str = "\"crossdock clause\"";
+const IN_SOURCE: &str = "\"crossdock in source\"";
+
+pub(crate) struct ChangeQuery {
+    pub name: TableRef,
+    pub table: Arc<Table>,
+    pub statement: Statement,
+    /// Those that the query's columns are converted to.
+    pub types: Vec<DataType>,
+    /// The numbers of the clauses that make a new row, in the order of those rows.
+    pub writing_clauses: Vec<i32>,
+}
+
+/// The table that is changed, as the statement's expressions see it.
+struct Target<'a> {
+    table: &'a Table,
+    /// As SQL.
+    alias: String,
+}
+
+/// One way to change a row.
+struct Clause {
+    /// True for the rows that it applies to, unless an earlier clause does.
+    condition: Expr,
+    action: Action,
+}
+
+enum Action {
+    /// An expression for each of the table's columns.
+    Write(Vec<Expr>),
+    Delete,
+    Nothing,
+}
+
+/// The table in `UPDATE`, `DELETE` or `MERGE`.
+pub(super) fn target_of(syntax: &ast::Statement) -> Option<(&ast::ObjectName, Option<&ast::TableAlias>)> {
+    let factor = match syntax {
+        ast::Statement::Update(update) => &update.table.relation,
+        ast::Statement::Delete(ast::Delete { from: ast::FromTable::WithFromKeyword(from), .. }) => {
+            &from.first()?.relation
+        }
+        ast::Statement::Merge(merge) => &merge.table,
+        _ => return None,
+    };
+    let TableFactor::Table { name, alias, args: None, version: None, .. } = factor else { return None };
+    Some((name, alias.as_ref()))
+}
+
+impl Session {
+    /// `None` if the statement is of another kind.
+    pub(crate) async fn change_query(&self, statement: &Statement) -> Result<Option<ChangeQuery>> {
+        let Some(syntax) = statement.syntax() else { return Ok(None) };
+        let Some((written_name, alias)) = target_of(syntax) else { return Ok(None) };
+        let name = self.resolve(written_name)?;
+        let table = self.writable_table(&name).await?;
+        let target = Target {
+            table: &table,
+            alias: quoted(&alias.map_or(name.name.clone(), |alias| identifier(&alias.name))),
+        };
+        let (mut query, clauses) = match syntax {
+            ast::Statement::Update(update) => target.update(update)?,
+            ast::Statement::Delete(delete) => target.delete(delete)?,
+            ast::Statement::Merge(merge) => target.merge(merge)?,
+            _ => return Ok(None),
+        };
+
+        let mut types = vec![DataType::Utf8View, DataType::Int64, DataType::Int32];
+        let mut writing_clauses = Vec::new();
+        for (number, action) in (0..).zip(clauses) {
+            let Action::Write(values) = action else { continue };
+            select_of(&mut query)?.projection.extend(values.into_iter().map(ast::SelectItem::UnnamedExpr));
+            types.extend(table.columns().iter().map(TableColumn::sql_type));
+            writing_clauses.push(number);
+        }
+        if select_of(&mut query)?.distinct.is_some() {
+            query = with_constants_outside(query)?;
+        }
+        query.with = statement.parsed.query().and_then(|whole| whole.with.clone());
+        drop_schema_prefix(&mut query, &name);
+        let mut statement = statement.with_query(query)?;
+        let columns =
+            table.columns().iter().cloned().chain([TableColumn::file_url(), TableColumn::row_position()]);
+        statement.private_tables.push(PrivateTable {
+            name: PrivateTable::TARGET,
+            columns: columns.collect(),
+            table: table.clone(),
+        });
+        Ok(Some(ChangeQuery { name, table, statement, types, writing_clauses }))
+    }
+}
+
+impl Target<'_> {
+    fn update(&self, update: &ast::Update) -> Result<(ast::Query, Vec<Action>)> {
+        if update.returning.is_some() {
+            return Err(unsupported("RETURNING"));
+        }
+        let others = match &update.from {
+            Some(
+                ast::UpdateTableFromKind::AfterSet(tables) | ast::UpdateTableFromKind::BeforeSet(tables),
+            ) => &tables[..],
+            None => &[],
+        };
+        Ok((
+            self.matching_rows(others, &update.selection)?,
+            vec![Action::Write(self.updated_row(&update.assignments)?)],
+        ))
+    }
+
+    fn delete(&self, delete: &ast::Delete) -> Result<(ast::Query, Vec<Action>)> {
+        if delete.returning.is_some() {
+            return Err(unsupported("RETURNING"));
+        }
+        Ok((
+            self.matching_rows(delete.using.as_deref().unwrap_or_default(), &delete.selection)?,
+            vec![Action::Delete],
+        ))
+    }
+
+    /// As in PostgreSQL, a row that joins several rows of `others` is changed once, by any one of them.
+    fn matching_rows(&self, others: &[TableWithJoins], condition: &Option<Expr>) -> Result<ast::Query> {
+        let (place, relation) = (self.place(), self.relation());
+        let distinct = if others.is_empty() { String::new() } else { format!("DISTINCT ON ({place})") };
+        let mut query = parse_query(&format!("SELECT {distinct} {place}, 0 FROM {relation}"))?;
+        let select = select_of(&mut query)?;
+        select.from.extend_from_slice(others);
+        select.selection = condition.clone();
+        Ok(query)
+    }
+
+    fn merge(&self, merge: &ast::Merge) -> Result<(ast::Query, Vec<Action>)> {
+        let has = |kind| merge.clauses.iter().any(|clause| clause.clause_kind == kind);
+        let source_alias = alias_of(&merge.source);
+        let keeps_target = has(MergeClauseKind::NotMatchedBySource);
+        let join = match (has(MergeClauseKind::NotMatched), keeps_target) {
+            (false, false) => "INNER",
+            (true, false) => "LEFT",
+            (false, true) => "RIGHT",
+            (true, true) => "FULL",
+        };
+        let source = match &source_alias {
+            Some(alias) if keeps_target => format!("(SELECT *, true AS {IN_SOURCE} FROM source) AS {alias}"),
+            None if keeps_target => {
+                return Err(unsupported("NOT MATCHED BY SOURCE with a source that has no name"));
+            }
+            _ => "source".to_owned(),
+        };
+        let mut clauses = Vec::new();
+        for clause in &merge.clauses {
+            clauses.push(self.merge_clause(clause, source_alias.as_deref(), keeps_target)?);
+        }
+
+        // The clause is chosen once, in a subquery of its own, since its conditions may be volatile.
+        let mut holes = vec![Expr::clone(&merge.on)];
+        let mut cases = String::new();
+        for (number, Clause { condition, action }) in clauses.iter().enumerate() {
+            holes.push(condition.clone());
+            let number = if matches!(action, Action::Nothing) {
+                "CAST(NULL AS integer)".to_owned()
+            } else {
+                number.to_string()
+            };
+            cases += &format!(" WHEN ${} THEN {number}", holes.len());
+        }
+        let (place, relation) = (self.place(), self.relation());
+        let mut query = parse_query(&format!(
+            "SELECT {place}, {CLAUSE} FROM {source} {join} JOIN {relation} ON $1
+             CROSS JOIN LATERAL (SELECT CASE {cases} END AS {CLAUSE}) AS {CLAUSE} WHERE {CLAUSE} IS NOT NULL"
+        ))?;
+        let Continue(()) = query.visit(&mut Filler { holes: &holes, source: Some(&merge.source) });
+
+        let actions = clauses.into_iter().enumerate().map(|(number, clause)| match clause.action {
+            Action::Write(values) => values
+                .into_iter()
+                .map(|value| only_in_clause(value, number))
+                .collect::<Result<_>>()
+                .map(Action::Write),
+            other => Ok(other),
+        });
+        Ok((query, actions.collect::<Result<_>>()?))
+    }
+
+    fn merge_clause(
+        &self,
+        clause: &ast::MergeClause,
+        source: Option<&str>,
+        keeps_target: bool,
+    ) -> Result<Clause> {
+        let position = format!("{}.{}", self.alias, quoted(&TableColumn::row_position().name));
+        // A clause that has only one side's row sees only that side's columns.
+        let (test, side) = match clause.clause_kind {
+            MergeClauseKind::Matched if keeps_target => {
+                (format!("{position} IS NOT NULL AND {IN_SOURCE}"), None)
+            }
+            MergeClauseKind::Matched => (format!("{position} IS NOT NULL"), None),
+            MergeClauseKind::NotMatchedBySource => {
+                (format!("{IN_SOURCE} IS NULL"), Some(self.alias.as_str()))
+            }
+            MergeClauseKind::NotMatched | MergeClauseKind::NotMatchedByTarget => {
+                (format!("{position} IS NULL"), source)
+            }
+        };
+        let mut condition = match &clause.predicate {
+            Some(predicate) => filled(&format!("CASE WHEN {test} THEN $1 ELSE false END"), predicate)?,
+            None => parse_expression(&test)?,
+        };
+        let mut action = match &clause.action {
+            ast::MergeAction::Update(ast::MergeUpdateExpr {
+                kind: ast::MergeUpdateKind::Set(assignments),
+                ..
+            }) => Action::Write(self.updated_row(assignments)?),
+            ast::MergeAction::Insert(ast::MergeInsertExpr {
+                kind: ast::MergeInsertKind::Values(values),
+                columns,
+                ..
+            }) => Action::Write(self.inserted_row(columns, values)?),
+            ast::MergeAction::Update(_) | ast::MergeAction::Insert(_) => Action::Write(
+                self.row_of(source.ok_or_else(|| unsupported("* with a source that has no name"))?)?,
+            ),
+            ast::MergeAction::Delete { .. } => Action::Delete,
+            ast::MergeAction::DoNothing { .. } => Action::Nothing,
+        };
+        if let Some(side) = side {
+            let mut qualifier = Qualifier { table: self.table, side: parse_expression(side)?, depth: 0 };
+            let Continue(()) = condition.visit(&mut qualifier);
+            if let Action::Write(values) = &mut action {
+                let Continue(()) = values.visit(&mut qualifier);
+            }
+        }
+        Ok(Clause { condition, action })
+    }
+
+    fn updated_row(&self, assignments: &[ast::Assignment]) -> Result<Vec<Expr>> {
+        let mut names = Vec::new();
+        let mut values = Vec::new();
+        for assignment in assignments {
+            match &assignment.target {
+                ast::AssignmentTarget::ColumnName(name) => {
+                    names.push(name.clone());
+                    values.push(assignment.value.clone());
+                }
+                ast::AssignmentTarget::Tuple(columns) => {
+                    names.extend_from_slice(columns);
+                    values.extend(row_values(&assignment.value, columns.len())?);
+                }
+            }
+        }
+        self.assigned(self.row_of(&self.alias)?, &names, values)
+    }
+
+    fn inserted_row(&self, names: &[ast::ObjectName], values: &ast::Values) -> Result<Vec<Expr>> {
+        let [values] = values.rows.as_slice() else {
+            return Err(ErrorKind::Syntax.with("an INSERT in MERGE takes one row of values"));
+        };
+        let most = if names.is_empty() { self.table.columns().len() } else { names.len() };
+        if values.len() < names.len() || values.len() > most {
+            return Err(ErrorKind::Syntax.with("INSERT must have as many expressions as target columns"));
+        }
+        let defaults = self
+            .table
+            .columns()
+            .iter()
+            .map(|column| parse_expression(default_of(self.table, column).unwrap_or("NULL")));
+        self.assigned(defaults.collect::<Result<_>>()?, names, values.to_vec())
+    }
+
+    /// `row`, with `values` in the columns that have `names`.
+    fn assigned(
+        &self,
+        mut row: Vec<Expr>,
+        names: &[ast::ObjectName],
+        values: Vec<Expr>,
+    ) -> Result<Vec<Expr>> {
+        let names = names.iter().map(simple_name).collect::<Result<Vec<_>>>()?;
+        for (position, value) in positions_of(&names, self.table.columns())?.into_iter().zip(values) {
+            row[position] = value;
+            fill_default(&mut row[position], self.table, position)?;
+        }
+        Ok(row)
+    }
+
+    /// The columns of `alias` that have the names of the table's.
+    fn row_of(&self, alias: &str) -> Result<Vec<Expr>> {
+        self.table
+            .columns()
+            .iter()
+            .map(|column| parse_expression(&format!("{alias}.{}", quoted(&column.name))))
+            .collect()
+    }
+
+    fn relation(&self) -> String {
+        format!("{} AS {}", PrivateTable::sql_name(PrivateTable::TARGET), self.alias)
+    }
+
+    fn place(&self) -> String {
+        let [file, position] =
+            [TableColumn::file_url(), TableColumn::row_position()].map(|column| quoted(&column.name));
+        format!("{0}.{file}, {0}.{position}", self.alias)
+    }
+}
+
+fn select_of(query: &mut ast::Query) -> Result<&mut ast::Select> {
+    match &mut *query.body {
+        ast::SetExpr::Select(select) => Ok(select),
+        _ => Err(ErrorKind::Internal.with("a change was not restated as a SELECT")),
+    }
+}
+
+/// A constant or a parameter takes the type of its column only in the outermost query, so it must not
+/// pass through a `DISTINCT`.
+fn with_constants_outside(mut inner: ast::Query) -> Result<ast::Query> {
+    let mut outer = parse_query("SELECT 1 FROM (SELECT 1) AS changes")?;
+    let mut columns = Vec::new();
+    for (position, item) in std::mem::take(&mut select_of(&mut inner)?.projection).into_iter().enumerate() {
+        match item {
+            ast::SelectItem::UnnamedExpr(expr) if !matches!(expr, Expr::Value(_)) => {
+                let alias = ast::Ident::with_quote('"', format!("crossdock {position}"));
+                columns.push(ast::SelectItem::UnnamedExpr(Expr::Identifier(alias.clone())));
+                select_of(&mut inner)?.projection.push(ast::SelectItem::ExprWithAlias { expr, alias });
+            }
+            constant => columns.push(constant),
+        }
+    }
+    let select = select_of(&mut outer)?;
+    select.projection = columns;
+    if let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation {
+        **subquery = inner;
+    }
+    Ok(outer)
+}
+
+/// As SQL.
+fn alias_of(source: &TableFactor) -> Option<String> {
+    let name = match source {
+        TableFactor::Table { alias: Some(alias), .. }
+        | TableFactor::Derived { alias: Some(alias), .. }
+        | TableFactor::UNNEST { alias: Some(alias), .. }
+        | TableFactor::Function { alias: Some(alias), .. }
+        | TableFactor::NestedJoin { alias: Some(alias), .. } => &alias.name,
+        TableFactor::Table { name, .. } => name.0.last()?.as_ident()?,
+        _ => return None,
+    };
+    Some(quoted(&identifier(name)))
+}
+
+/// The right side of `SET (a, b) = (1, 2)`.
+fn row_values(row: &Expr, count: usize) -> Result<Vec<Expr>> {
+    let values = match row {
+        Expr::Tuple(values) => values.clone(),
+        Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("row") => {
+            super::definition::arguments(call).into_iter().flatten().cloned().collect()
+        }
+        _ => return Err(unsupported("assigning anything but a list of values to a list of columns")),
+    };
+    if values.len() != count {
+        return Err(ErrorKind::Syntax.with("number of columns does not match number of values"));
+    }
+    Ok(values)
+}
+
+/// Keeps a value from being computed, and perhaps failing, for the rows of other clauses. A bare
+/// constant is left alone, so that it still takes the type of its column.
+fn only_in_clause(value: Expr, clause: usize) -> Result<Expr> {
+    match value {
+        Expr::Nested(inner) => only_in_clause(*inner, clause),
+        Expr::Value(_) | Expr::Identifier(_) | Expr::CompoundIdentifier(_) => Ok(value),
+        _ => filled(&format!("CASE WHEN {CLAUSE} = {clause} THEN $1 END"), &value),
+    }
+}
+
+fn filled(template: &str, hole: &Expr) -> Result<Expr> {
+    let mut expression = parse_expression(template)?;
+    let Continue(()) = expression.visit(&mut Filler { holes: std::slice::from_ref(hole), source: None });
+    Ok(expression)
+}
+
+/// Puts parts of the user's statement into a template of ours: expressions for its parameters, and
+/// a relation for the table `source`. It works on the way out, so it never looks inside them.
+struct Filler<'a> {
+    holes: &'a [Expr],
+    source: Option<&'a TableFactor>,
+}
+
+impl VisitorMut for Filler<'_> {
+    type Break = Infallible;
+
+    fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Infallible> {
+        if let Some(number) = crate::statement::parameter_number(expression) {
+            *expression = self.holes[number - 1].clone();
+        }
+        Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Infallible> {
+        if let Some(source) =
+            self.source.filter(|_| matches!(factor, TableFactor::Table { name, .. } if name.0.len() == 1))
+        {
+            *factor = source.clone();
+        }
+        Continue(())
+    }
+}
+
+/// Gives the bare names of the table's columns to one side of the join. It leaves subqueries alone.
+struct Qualifier<'a> {
+    table: &'a Table,
+    side: Expr,
+    depth: usize,
+}
+
+impl VisitorMut for Qualifier<'_> {
+    type Break = Infallible;
+
+    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Infallible> {
+        self.depth += 1;
+        Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Infallible> {
+        self.depth -= 1;
+        Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Infallible> {
+        if let (Expr::Identifier(name), Expr::Identifier(side), 0) = (&*expression, &self.side, self.depth)
+            && self.table.columns().iter().any(|column| column.name == identifier(name))
+        {
+            *expression = Expr::CompoundIdentifier(vec![side.clone(), name.clone()]);
+        }
+        Continue(())
+    }
+}
+
+/// The target has an alias in the query, so `schema.table.column` becomes `table.column`.
+fn drop_schema_prefix(query: &mut ast::Query, target: &TableRef) {
+    let Continue(()) = ast::visit_expressions_mut(query, |expression| {
+        if let Expr::CompoundIdentifier(names) = expression
+            && let [database @ .., schema, table, _] = names.as_slice()
+            && database.iter().all(|database| identifier(database) == DATABASE_NAME)
+            && identifier(schema) == target.schema
+            && identifier(table) == target.name
+        {
+            names.drain(..names.len() - 2);
+        }
+        Continue::<Infallible>(())
+    });
+}

@@ -1,0 +1,277 @@
+//! Runs `UPDATE`, `DELETE` and `MERGE` by rewriting the files that hold the rows they change.
+//!
+//! 1. The statement's own query (`changes.rs`) runs once, and the workers write its rows to scratch
+//!    files, one for each data file that is touched. Nothing volatile is ever evaluated again.
+//! 2. The scratch files have the columns of Iceberg's position deletes. So a second query reads the
+//!    touched files without the old rows and without a join, adds the new rows, and writes both.
+//! 3. The transaction takes the new files in the place of the touched ones.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use arrow::array::AsArray;
+use arrow::datatypes::{DataType, Int64Type};
+use crossdock_catalog::{Append, Rewrite, RowsToSkip, Table};
+use crossdock_coordinator::{Pinned, QueryHandle, Tuning};
+use crossdock_datafile::WrittenFile;
+use crossdock_plan::{
+    BinaryOperator, DeleteFile, Expression, ExpressionKind, Literal, PartitionKey, Query, Relation, Scan,
+    SortKey, TableColumn, TableRef, Transform, WriteTarget,
+};
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_sql::ast;
+use datafusion_common::ScalarValue;
+use futures::TryStreamExt;
+
+use super::changes::ChangeQuery;
+use super::declarations::quoted_list;
+use super::write::{run_write, writing, written_files};
+use crate::statement::{PrivateTable, parse_query};
+use crate::{Session, Statement};
+
+/// The columns of the change query, and of the scratch files, that come before a new row's.
+const LEADING_COLUMNS: usize = 3;
+/// Far from any table's ids, and below those that Iceberg reserves.
+const IS_WRITTEN_FIELD_ID: i32 = 2_000_000_000;
+
+/// What the change query has written.
+struct Changes {
+    /// The scratch files, as a table.
+    table: PrivateTable,
+    /// By the URL of the data file that they are in.
+    old_rows: HashMap<Arc<str>, RowsToSkip>,
+    inserted_rows: u64,
+}
+
+impl Session {
+    /// Returns the number of rows that were changed.
+    pub(super) async fn modify(
+        &mut self,
+        statement: &Statement,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<u64> {
+        let (handle, _deadline) = self.begin_query(statement)?;
+        let plan = handle.attend(async {
+            let change =
+                self.change_query(statement).await?.ok_or_else(|| super::unsupported("this target"))?;
+            let (bound, mut pinned) =
+                self.bind(&handle, &change.statement, parameters, Some(change.types.clone())).await?;
+            let emptied = match statement.syntax() {
+                Some(ast::Statement::Delete(_)) => {
+                    leave_out_emptied_files(&change, &bound.query, &mut pinned).await?
+                }
+                _ => HashMap::new(),
+            };
+            // The scratch files' folder is never committed, so it is deleted when this is dropped.
+            let scratch = self.catalog.begin_append(&change.name).await?;
+            Ok((change, bound.query, pinned, emptied, scratch))
+        });
+        let (change, query, pinned, emptied, scratch) = plan.await?;
+        let may_repeat_rows = matches!(statement.syntax(), Some(ast::Statement::Merge(_)))
+            || query.nodes().any(|node| matches!(node, Relation::Unnest { .. }));
+        let changes = write_changes(handle, &change, query, pinned, scratch.target()?).await?;
+
+        let old_rows: u64 = changes.old_rows.values().map(|skipped| skipped.count).sum();
+        if may_repeat_rows && old_rows > 1 {
+            self.check_no_row_changes_twice(statement, &changes).await?;
+        }
+        let count = old_rows + changes.inserted_rows + emptied.values().sum::<u64>();
+        let rewrite = if changes.inserted_rows > 0 { Rewrite::Exclusive } else { Rewrite::Rows };
+        let removed: HashSet<_> = changes.old_rows.keys().chain(emptied.keys()).cloned().collect();
+        if old_rows + changes.inserted_rows > 0 {
+            let append = self.rewrite_files(statement, &change, changes).await?;
+            self.catalog.replace(append, removed, rewrite)?;
+        } else if !removed.is_empty() {
+            self.catalog.replace(scratch, removed, rewrite)?;
+        }
+        Ok(count)
+    }
+
+    async fn check_no_row_changes_twice(&self, statement: &Statement, changes: &Changes) -> Result<()> {
+        let text = format!(
+            "SELECT count(*) FROM (SELECT 1 FROM {} WHERE pos IS NOT NULL GROUP BY file_path, pos HAVING count(*) > 1) AS repeated",
+            PrivateTable::sql_name(PrivateTable::CHANGES)
+        );
+        let mut check = statement.with_query(parse_query(&text)?)?;
+        check.private_tables.push(changes.table.clone());
+        let counts: Vec<_> = self.select(&check, Vec::new()).await?.try_collect().await?;
+        if counts
+            .iter()
+            .any(|batch| batch.column(0).as_primitive::<Int64Type>().values().iter().any(|&count| count > 0))
+        {
+            let error = ErrorKind::Cardinality.with("the command cannot affect a row a second time");
+            return Err(
+                error.with_hint("Ensure that not more than one source row matches any one target row.")
+            );
+        }
+        Ok(())
+    }
+
+    /// Writes what is left of the touched files, and the new rows.
+    async fn rewrite_files(
+        &self,
+        statement: &Statement,
+        change: &ChangeQuery,
+        changes: Changes,
+    ) -> Result<Append> {
+        let mut text = format!("SELECT * FROM {}", PrivateTable::sql_name(PrivateTable::TARGET));
+        if !change.writing_clauses.is_empty() {
+            let names =
+                quoted_list(changes.table.columns[LEADING_COLUMNS..].iter().map(|column| &column.name));
+            text += &format!(
+                " UNION ALL SELECT {names} FROM {} WHERE is_written",
+                PrivateTable::sql_name(PrivateTable::CHANGES)
+            );
+        }
+        let mut rewrite = statement.with_query(parse_query(&text)?)?;
+        rewrite.private_tables =
+            vec![PrivateTable::target(change.table.only_files(changes.old_rows)), changes.table];
+        self.write_whole_rows(&rewrite, &change.name, Vec::new(), None).await
+    }
+
+    /// Runs a query that has the table's own columns, and writes its rows as new files of the table.
+    pub(super) async fn write_whole_rows(
+        &self,
+        statement: &Statement,
+        name: &TableRef,
+        order: Vec<SortKey>,
+        task_bytes: Option<u64>,
+    ) -> Result<Append> {
+        let (mut handle, _deadline) = self.begin_query(statement)?;
+        let tuning = self.settings.tuning();
+        handle.tune(Tuning { task_bytes: tuning.task_bytes.or(task_bytes), ..tuning });
+        let plan = handle.attend(async {
+            let (bound, pinned) = self.bind(&handle, statement, Vec::new(), None).await?;
+            let append = self.catalog.begin_append(name).await?;
+            Ok((
+                Query { root: writing(bound.query.root, append.target()?, order), ..bound.query },
+                pinned,
+                append,
+            ))
+        });
+        let (query, pinned, append) = plan.await?;
+        run_write(handle, query, pinned, append).await
+    }
+}
+
+/// The scan of the target, if that is all that the query does.
+pub(super) fn lone_scan(query: &Query) -> Option<&Scan> {
+    let mut node = &query.root;
+    while let Relation::Project { input, .. } = node {
+        node = input;
+    }
+    match node {
+        Relation::Scan(scan) if scan.table == PrivateTable::reference(PrivateTable::TARGET) => Some(scan),
+        _ => None,
+    }
+}
+
+/// Finds the files that a `DELETE` empties by their bounds alone, and keeps its query from reading
+/// them. Returns the rows of each, by its URL.
+async fn leave_out_emptied_files(
+    change: &ChangeQuery,
+    query: &Query,
+    pinned: &mut Pinned,
+) -> Result<HashMap<Arc<str>, u64>> {
+    let Some(scan) = lone_scan(query) else { return Ok(HashMap::new()) };
+    let files = change.table.data_files(Some(scan)).await?.into_iter();
+    let emptied: HashMap<_, _> = files
+        .filter(|file| file.matches_wholly && !file.has_deletes)
+        .map(|file| (file.url, file.rows))
+        .collect();
+    pinned.insert(scan.table.clone(), change.table.without_files(emptied.keys().cloned().collect()));
+    Ok(emptied)
+}
+
+async fn write_changes(
+    handle: QueryHandle,
+    change: &ChangeQuery,
+    query: Query,
+    pinned: Pinned,
+    target: WriteTarget,
+) -> Result<Changes> {
+    let columns = scratch_columns(change);
+    let rows = Relation::Project { columns: scratch_values(change), input: Box::new(query.root) };
+    let by_file = vec![PartitionKey { column: 0, transform: Transform::Identity }];
+    // The new rows keep the order of the old, which the table's bounds may rest on.
+    let by_position = vec![SortKey { column: 1, descending: false, nulls_first: true }];
+    let root =
+        writing(rows, WriteTarget { columns: columns.clone(), partitioning: by_file, ..target }, by_position);
+
+    let mut written = Vec::new();
+    let mut results = handle.run(Query { root, ..query }, pinned);
+    while let Some(batch) = results.try_next().await? {
+        written.extend(written_files(&batch)?);
+    }
+    read_back(&change.table, &written, columns).await
+}
+
+async fn read_back(table: &Table, written: &[WrittenFile], columns: Vec<TableColumn>) -> Result<Changes> {
+    let (scratch, counts) = table.of_scratch_files(written).await?;
+    let mut old_rows: HashMap<Arc<str>, RowsToSkip> = HashMap::new();
+    let mut inserted_rows = 0;
+    for (file, (id, count)) in written.iter().zip(counts) {
+        match file.partition.as_slice() {
+            [Literal(ScalarValue::Utf8View(Some(url)))] => {
+                let skipped = old_rows.entry(url.as_str().into()).or_default();
+                skipped.lists.push(id);
+                skipped.count += count;
+            }
+            [Literal(url)] if url.is_null() => inserted_rows += count,
+            _ => return Err(ErrorKind::Internal.with("a scratch file belongs to no data file")),
+        }
+    }
+    Ok(Changes {
+        table: PrivateTable { name: PrivateTable::CHANGES, columns, table: scratch },
+        old_rows,
+        inserted_rows,
+    })
+}
+
+fn scratch_columns(change: &ChangeQuery) -> Vec<TableColumn> {
+    let mut columns = vec![
+        TableColumn::new(DeleteFile::PATH_FIELD_ID, "file_path", DataType::Utf8View),
+        TableColumn::new(DeleteFile::POSITION_FIELD_ID, "pos", DataType::Int64),
+        TableColumn::new(IS_WRITTEN_FIELD_ID, "is_written", DataType::Boolean),
+    ];
+    if !change.writing_clauses.is_empty() {
+        // The table's own names might be one of those above.
+        columns.extend(change.table.columns().iter().map(|column| {
+            let name = format!("c{}", column.field_id);
+            TableColumn { stored_names: vec![name.clone()], name, ..column.clone() }
+        }));
+    }
+    columns
+}
+
+/// Picks, from the change query's columns, the new row of the clause that applies.
+fn scratch_values(change: &ChangeQuery) -> Vec<Expression> {
+    let column = |index: usize| Expression::column(index, change.types[index].clone());
+    let is_clause = |&number: &i32| {
+        Expression::predicate(column(2), BinaryOperator::Equal, Expression::literal(number.into()))
+    };
+    let tests: Vec<_> = change.writing_clauses.iter().map(is_clause).collect();
+    let is_written =
+        tests.iter().cloned().reduce(|left, right| Expression::predicate(left, BinaryOperator::Or, right));
+    let mut values =
+        vec![column(0), column(1), is_written.unwrap_or_else(|| Expression::literal(false.into()))];
+
+    let Some((_, earlier_tests)) = tests.split_last() else { return values };
+    let width = change.table.columns().len();
+    for position in 0..width {
+        let of_clause = |clause: usize| column(LEADING_COLUMNS + clause * width + position);
+        let last = of_clause(earlier_tests.len());
+        let mut operands: Vec<_> = earlier_tests
+            .iter()
+            .enumerate()
+            .flat_map(|(clause, test)| [test.clone(), of_clause(clause)])
+            .collect();
+        operands.push(last.clone());
+        values.push(if earlier_tests.is_empty() {
+            last
+        } else {
+            Expression { kind: ExpressionKind::Case, operands, data_type: last.data_type }
+        });
+    }
+    values
+}

@@ -1,0 +1,220 @@
+//! Statements that replace whole files: `TRUNCATE`, `INSERT OVERWRITE`, `OPTIMIZE`, and the making and
+//! refreshing of materialized views. Each removes only files that it has seen, so an append that commits
+//! meanwhile is kept.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use crossdock_catalog::{Append, DataFile, NewColumn, Rewrite, Table, TableDefinition};
+use crossdock_plan::{SortKey, TableRef};
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_sql::{Optimize, ast, identifier};
+
+use super::declarations::{QUERY, quoted};
+use super::modify::lone_scan;
+use super::unsupported;
+use super::write::positions_of;
+use crate::statement::{PrivateTable, parse_query};
+use crate::{Session, Statement};
+
+/// Compaction leaves larger files alone.
+const SMALL_FILE_BYTES: u64 = 32 << 20;
+/// A task writes files of its own. The planner makes none smaller than a twelfth of this, before compression.
+const COMPACTION_TASK_BYTES: u64 = 3 << 30;
+
+impl Session {
+    pub(super) async fn truncate(&mut self, truncate: &ast::Truncate) -> Result<()> {
+        if truncate.partitions.is_some() {
+            return Err(unsupported("TRUNCATE ... PARTITION")
+                .with_hint("DELETE drops whole files without reading them."));
+        }
+        for target in &truncate.table_names {
+            let name = self.resolve(&target.name)?;
+            if !truncate.if_exists || self.catalog.contains(&name) {
+                let files = self.writable_table(&name).await?.data_files(None).await?;
+                self.catalog.remove(&name, urls_of(&files), Rewrite::Exclusive).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the files in the place of all that `table` has in their partitions. A table without
+    /// partitions is replaced as a whole. Returns the number of rows added.
+    pub(super) async fn overwrite(
+        &mut self,
+        statement: &Statement,
+        name: &TableRef,
+        table: &Table,
+        append: Append,
+    ) -> Result<u64> {
+        let mut old = table.data_files(None).await?;
+        if table.partitioning().is_empty() {
+            return self.catalog.replace(append, urls_of(&old), Rewrite::Exclusive);
+        }
+        if append.file_count() == 0 {
+            return Ok(0);
+        }
+        // Loaded files may hold rows of any partition, so they are cut up first.
+        let unpartitioned: Vec<_> = old.iter().filter(|file| file.partition.is_none()).cloned().collect();
+        if !unpartitioned.is_empty() {
+            self.compact(statement, name, table, &unpartitioned, Vec::new()).await?;
+            old = self.table(name).await?.data_files(None).await?;
+        }
+        let rows = self.catalog.add(append)?;
+        let old_urls = urls_of(&old);
+        let all = self.table(name).await?.data_files(None).await?;
+        let partitions: HashSet<_> =
+            all.iter().filter(|file| !old_urls.contains(&file.url)).map(|file| &file.partition).collect();
+        old.retain(|file| partitions.contains(&file.partition));
+        self.catalog.remove(name, urls_of(&old), Rewrite::Exclusive).await?;
+        Ok(rows)
+    }
+
+    /// Returns the number of files that were rewritten.
+    pub(super) async fn optimize(&mut self, statement: &Statement, optimize: &Optimize) -> Result<usize> {
+        let name = self.resolve(&optimize.table)?;
+        let table = self.table(&name).await?;
+        let order = optimize.order.iter().map(|key| sort_key(key, &table)).collect::<Result<Vec<_>>>()?;
+        let mut files = match &optimize.condition {
+            Some(condition) => self.files_that_may_match(statement, &name, &table, condition).await?,
+            None => table.data_files(None).await?,
+        };
+        if order.is_empty() {
+            files = worth_compacting(files);
+        }
+        if !files.is_empty() {
+            self.compact(statement, &name, &table, &files, order).await?;
+        }
+        Ok(files.len())
+    }
+
+    async fn files_that_may_match(
+        &self,
+        statement: &Statement,
+        name: &TableRef,
+        table: &Arc<Table>,
+        condition: &ast::Expr,
+    ) -> Result<Vec<DataFile>> {
+        let mut query = parse_query(&format!(
+            "SELECT 1 FROM {} AS {}",
+            PrivateTable::sql_name(PrivateTable::TARGET),
+            quoted(&name.name)
+        ))?;
+        if let ast::SetExpr::Select(select) = &mut *query.body {
+            select.selection = Some(condition.clone());
+        }
+        let mut statement = statement.with_query(query)?;
+        statement.private_tables.push(PrivateTable::target(table.clone()));
+        let (handle, _deadline) = self.begin_query(&statement)?;
+        let files = handle.attend(async {
+            let (bound, _) = self.bind(&handle, &statement, Vec::new(), None).await?;
+            let scan = lone_scan(&bound.query).ok_or_else(|| {
+                unsupported("a condition of OPTIMIZE that is not on the table's own columns")
+            })?;
+            table.data_files(Some(scan)).await
+        });
+        let files = files.await?;
+        handle.succeed().map(|()| files)
+    }
+
+    async fn compact(
+        &mut self,
+        statement: &Statement,
+        name: &TableRef,
+        table: &Table,
+        files: &[DataFile],
+        order: Vec<SortKey>,
+    ) -> Result<()> {
+        let query = parse_query(&format!("SELECT * FROM {}", PrivateTable::sql_name(PrivateTable::TARGET)))?;
+        let mut statement = statement.with_query(query)?;
+        let chosen = files.iter().map(|file| (file.url.clone(), Default::default())).collect();
+        statement.private_tables.push(PrivateTable::target(table.only_files(chosen)));
+        let append = self.write_whole_rows(&statement, name, order, Some(COMPACTION_TASK_BYTES)).await?;
+        let added = self.catalog.replace(append, urls_of(files), Rewrite::Compaction)?;
+        let expected: u64 = files.iter().map(|file| file.rows).sum();
+        if added != expected && !files.iter().any(|file| file.has_deletes) {
+            return Err(ErrorKind::Internal.with(format!("a compaction of {expected} rows wrote {added}")));
+        }
+        Ok(())
+    }
+
+    /// A materialized view is a table that remembers its query. Returns the number of its rows.
+    pub(super) async fn create_materialized_view(
+        &mut self,
+        statement: &Statement,
+        name: &TableRef,
+        query: String,
+    ) -> Result<u64> {
+        let source = statement.with_query(parse_query(&query)?)?;
+        let columns = self.describe(&source, Vec::new()).await?.columns.unwrap_or_default().into_iter();
+        let columns = columns.map(|column| NewColumn {
+            name: column.name,
+            data_type: column.data_type,
+            second_digits: None,
+            not_null: false,
+        });
+        let properties = HashMap::from([(QUERY.to_owned(), query)]);
+        self.catalog.create_table(
+            name,
+            &TableDefinition { columns: columns.collect(), properties, ..TableDefinition::default() },
+        )?;
+        self.refresh(statement, name).await
+    }
+
+    pub(super) async fn refresh(&mut self, statement: &Statement, name: &TableRef) -> Result<u64> {
+        let table = self.table(name).await?;
+        let query = table.properties().get(QUERY).ok_or_else(|| not_materialized(name))?;
+        let source = statement.with_query(parse_query(query)?)?;
+        let (handle, _deadline) = self.begin_query(statement)?;
+        let types = table.columns().iter().map(|column| column.sql_type()).collect();
+        let bound = handle.attend(self.bind(&handle, &source, Vec::new(), Some(types))).await;
+        // A position would count from the start of the view's query, not of this statement.
+        let (bound, pinned) = bound.map_err(|error| crossdock_protocol::Error { position: None, ..error })?;
+        let append = self
+            .write(handle, name, &table, &positions_of(&[], table.columns())?, bound.query, pinned)
+            .await?;
+        self.catalog.replace(append, urls_of(&table.data_files(None).await?), Rewrite::Exclusive)
+    }
+
+    /// A table whose rows a statement may change.
+    pub(super) async fn writable_table(&self, name: &TableRef) -> Result<Arc<Table>> {
+        let table = self.table(name).await?;
+        if table.properties().contains_key(QUERY) {
+            let error =
+                ErrorKind::WrongObjectType.with(format!("cannot change materialized view \"{}\"", name.name));
+            return Err(error.with_hint("Use REFRESH MATERIALIZED VIEW."));
+        }
+        Ok(table)
+    }
+}
+
+pub(super) fn not_materialized(name: &TableRef) -> crossdock_protocol::Error {
+    ErrorKind::WrongObjectType.with(format!("\"{}\" is not a materialized view", name.name))
+}
+
+/// Files that have deletes, files that belong to no partition, and small files that have company in theirs.
+fn worth_compacting(mut files: Vec<DataFile>) -> Vec<DataFile> {
+    let mut small_counts = HashMap::new();
+    for file in files.iter().filter(|file| file.bytes < SMALL_FILE_BYTES) {
+        *small_counts.entry(file.partition.clone()).or_insert(0) += 1;
+    }
+    files.retain(|file| {
+        file.has_deletes
+            || file.partition.is_none()
+            || (file.bytes < SMALL_FILE_BYTES && small_counts[&file.partition] > 1)
+    });
+    files
+}
+
+fn sort_key(key: &ast::OrderByExpr, table: &Table) -> Result<SortKey> {
+    let ast::Expr::Identifier(name) = &key.expr else {
+        return Err(unsupported("sorting a table by anything but its columns"));
+    };
+    let descending = key.options.sort == Some(ast::OrderBySort::Desc);
+    let column = positions_of(&[identifier(name)], table.columns())?[0];
+    Ok(SortKey { column, descending, nulls_first: key.options.nulls_first.unwrap_or(descending) })
+}
+
+fn urls_of(files: &[DataFile]) -> HashSet<Arc<str>> {
+    files.iter().map(|file| file.url.clone()).collect()
+}

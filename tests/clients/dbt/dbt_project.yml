@@ -1,0 +1,4 @@
+name: depot
+profile: depot
+models:
+  +persist_docs: {relation: true, columns: true}

@@ -1,0 +1,2 @@
+{{ config(materialized='materialized_view') }}
+select id, status from {{ ref('parcels') }}

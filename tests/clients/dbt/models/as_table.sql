@@ -1,0 +1,2 @@
+{{ config(materialized='table') }}
+select id, status from {{ ref('parcels') }}

@@ -1,0 +1,2 @@
+{{ config(materialized='incremental', incremental_strategy='append', unique_key='id') }}
+select id, status from {{ ref('as_view') }} {% if is_incremental() %} where id > 1 {% endif %}

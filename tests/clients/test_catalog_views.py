@@ -1,0 +1,67 @@
+"""What tools read in pg_catalog is true: keys, defaults, comments, functions and sessions."""
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+import sqlalchemy
+from harness import wait_until
+from harness.clients import new_user, psql, silent_query, wait_for_state
+
+
+@pytest.fixture
+def keyed(start_cluster):
+    """A cluster of its own, since a key anywhere changes what every catalog query has to do."""
+    cluster = start_cluster(workers=1)
+    cluster.query("""
+        CREATE TABLE depots (region text, code int, name text UNIQUE DEFAULT 'new', PRIMARY KEY (code, region));
+        CREATE TABLE "Scans" (code int, region text, FOREIGN KEY (code, region) REFERENCES depots);
+        CREATE INDEX by_region ON "Scans" (region);
+        COMMENT ON TABLE depots IS 'where parcels rest'; COMMENT ON COLUMN depots.code IS 'its number'""")
+    return cluster
+
+
+def test_keys_defaults_and_comments_reach_psql_and_sqlalchemy(keyed):
+    shown = psql(keyed, "-c", r"\d+ depots")
+    assert all(part in shown for part in ["'new'", "its number", '"depots_pkey" PRIMARY KEY', "(code, region)"])
+    inspector = sqlalchemy.inspect(sqlalchemy.create_engine(keyed.url().replace("postgresql:", "postgresql+psycopg:")))
+    assert inspector.get_pk_constraint("depots")["constrained_columns"] == ["code", "region"]
+    assert [key["column_names"] for key in inspector.get_unique_constraints("depots")] == [["name"]]
+    assert [(key["referred_table"], key["referred_columns"]) for key in inspector.get_foreign_keys("Scans")] == [("depots", ["code", "region"])]
+    assert [index["column_names"] for index in inspector.get_indexes("Scans")] == [["region"]]
+    assert inspector.get_table_comment("depots") == {"text": "where parcels rest"}
+    assert [(column["default"], column["comment"]) for column in inspector.get_columns("depots")] == [
+        (None, None), (None, "its number"), ("'new'", None)]
+    assert keyed.query("SELECT DISTINCT enforced FROM information_schema.table_constraints") == [("NO",)]
+
+
+def test_functions_take_a_table_by_name_or_number_and_are_listed(cluster):
+    (by_name, by_number, by_text), = cluster.query("""SELECT pg_relation_size('orders'), pg_relation_size(oid),
+        pg_total_relation_size('public.' || relname) FROM pg_class WHERE oid = 'orders'::regclass""")
+    assert by_name == by_number == by_text > 0
+    assert cluster.query("SELECT proname, prokind FROM pg_proc WHERE proname IN ('sum', 'lower', 'rank') ORDER BY 1") == [
+        ("lower", "f"), ("rank", "w"), ("sum", "a")]
+    # This is how Npgsql tells arrays from other types.
+    assert cluster.query("""SELECT typname, proname FROM pg_type t JOIN pg_proc p ON p.oid = t.typreceive
+        WHERE typname IN ('int4', '_int4', 'date') AND typsend != 0 ORDER BY 1""") == [
+        ("_int4", "array_recv"), ("date", "date_recv"), ("int4", "int4recv")]
+    with pytest.raises(psycopg.errors.UndefinedColumn):
+        cluster.query("SELECT nothing FROM pg_index")
+
+
+def test_sessions_are_listed_and_can_be_cancelled_and_ended_by_those_who_may(cluster):
+    stranger = new_user(cluster, "read")
+    with cluster.connect(application_name="busy") as busy, cluster.connect(*stranger) as other, ThreadPoolExecutor(1) as pool:
+        pid = busy.execute("BEGIN; SELECT 1").connection.info.backend_pid
+        assert busy.execute("SELECT pg_backend_pid()").fetchone() == (pid,)
+        activity = f"SELECT application_name, state, query FROM pg_stat_activity WHERE pid = {pid}"
+        assert cluster.query(activity) == [("busy", "idle in transaction", "SELECT pg_backend_pid()")]
+        running = pool.submit(busy.execute, sql := silent_query())
+        wait_for_state(cluster, sql, "running")
+        assert (cluster.query(activity), other.execute(activity).fetchall()) == ([("busy", "active", sql)], [])
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            other.execute("SELECT pg_cancel_backend(%s)", [pid])
+        assert cluster.query("SELECT pid, pg_cancel_backend(pid) FROM pg_stat_activity WHERE query = %s", [sql]) == [(pid, True)]
+        assert isinstance(running.exception(), psycopg.errors.QueryCanceled)
+        assert cluster.query(f"SELECT pg_terminate_backend({pid}), pg_terminate_backend(0)") == [(True, False)]
+        wait_until(lambda: not cluster.query(activity), "the session to end")
+        busy.close()

@@ -1,0 +1,58 @@
+"""dbt with its PostgreSQL adapter, unmodified, on its first day and its second."""
+import fcntl
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from harness import BINARY
+
+PROJECT = Path(__file__).with_name("dbt")
+
+
+@pytest.fixture
+def dbt_program():
+    """Installed once, by itself, since it pins packages that other tests need newer."""
+    folder, wanted = BINARY.parent.parent / "test-data/dbt", PROJECT / "requirements.txt"
+    folder.mkdir(parents=True, exist_ok=True)
+    with open(folder / "installed.txt", "a+") as installed:
+        fcntl.flock(installed, fcntl.LOCK_EX)
+        installed.seek(0)
+        if installed.read() != wanted.read_text():
+            subprocess.run([sys.executable, "-m", "venv", folder], check=True)
+            subprocess.run([folder / "bin/pip", "install", "--quiet", "--requirement", wanted], check=True)
+            installed.truncate(0)
+            installed.write(wanted.read_text())
+    return folder / "bin/dbt"
+
+
+@pytest.mark.timeout(900)
+def test_incremental_models_snapshots_and_docs(cluster, dbt_program, tmp_path):
+    project = shutil.copytree(PROJECT, tmp_path / "project")
+    target = {"type": "postgres", "host": cluster.host, "port": cluster.postgres_port, "user": "admin",
+              "password": cluster.password, "dbname": "crossdock", "schema": "dbt", "threads": 4}
+    (project / "profiles.yml").write_text(json.dumps({"depot": {"target": "t", "outputs": {"t": target}}}))
+
+    def dbt(*words):
+        done = subprocess.run([dbt_program, "--no-version-check", *words], cwd=project, capture_output=True, text=True,
+                              env=os.environ | {"DO_NOT_TRACK": "1"})
+        assert done.returncode == 0, done.stdout
+
+    dbt("build")
+    (project / "seeds/parcels.csv").write_text("id,status\n1,lost\n2,arrived\n3,sent\n")
+    dbt("build")
+    dbt("docs", "generate")
+
+    rows = lambda table, where="true": cluster.query(f"SELECT id, status FROM dbt.{table} WHERE {where} ORDER BY 1, 2")
+    now = [(1, "lost"), (2, "arrived"), (3, "sent")]
+    assert rows("as_view") == rows("as_table") == rows("as_materialized_view") == rows("history", "dbt_valid_to IS NULL") == now
+    assert rows("by_merge") == rows("by_delete_insert") == [(1, "sent"), (2, "arrived"), (3, "sent")]
+    assert rows("by_append") == [(1, "sent"), (2, "arrived"), (2, "sent"), (3, "sent")]
+    assert rows("history", "dbt_valid_to IS NOT NULL") == [(1, "sent"), (2, "sent")]
+    nodes = json.loads((project / "target/catalog.json").read_text())["nodes"]
+    assert nodes["model.depot.as_view"]["metadata"]["comment"] == "What's on its way"
+    assert nodes["model.depot.as_table"]["columns"]["id"]["comment"] == "Its number"
+    cluster.query("DROP SCHEMA dbt CASCADE")
