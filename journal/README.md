@@ -58,12 +58,15 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 **Tables**
 
 - [The catalog's root](the-catalog-root.md): one small document fences every commit.
+- [Transactions](transactions.md): a value that is applied to the current version, and commits that share a write.
+- [Changing rows](changing-rows.md): `UPDATE`, `DELETE` and `MERGE` rewrite files, and evaluate their query once.
 - [Table metadata](table-metadata.md): planning on 700,000 files.
 - [Sharing tables](sharing-tables.md): how other Iceberg tools reach the files.
 
 **Clients**
 
 - [Client protocols](client-protocols.md): PostgreSQL's for every tool, and Flight SQL for large results.
+- [What tools ask of the catalog](what-tools-ask.md): views over a few true facts, and where that stops.
 - [Locks on the doors](locks-on-the-doors.md): one secret for a cluster, and no cookies.
 - [What one user can do to the others](one-user-too-many.md): calls that would not stop, the coordinator's memory, and clients that vanish.
 

@@ -19,8 +19,8 @@ These were weighed on paper, and only the last was built.
 | A log of numbered objects, each created only if absent | Correct, and commits stay small. But it needs checkpoints and their clean-up, and deleting an old entry lets a sleeper write it again |
 | One root document | Chosen |
 
-The price is that each commit rewrites the whole root, about 200 bytes for each table, and that commits take turns. That
-suits thousands of tables and tens of commits a second, and would not suit a hundred times either.
+The price is that each commit rewrites the whole root, about 200 bytes for each table, and that writes of it take turns, though
+[one write carries many commits](transactions.md). That suits thousands of tables, and would not suit a hundred times as many.
 
 ## Answers that get lost
 

@@ -169,6 +169,26 @@ def test_a_delete_file_that_is_missing_is_an_error_and_never_an_undeleted_row(cl
     assert cluster.value("SELECT n FROM merged_on_read FOR VERSION AS OF 1") == 1
 
 
+def test_changing_and_compacting_rows_brings_back_none_that_a_delete_file_removed(cluster):
+    cluster.query("CREATE TABLE with_deletes AS SELECT n::bigint, 0 AS changes FROM generate_series(0, 9) n")
+    cluster.query("INSERT INTO with_deletes SELECT n, 0 FROM generate_series(10, 19) n")
+    load = lambda: catalog_of(cluster).load_table("public.with_deletes")
+    [first] = [task.file.file_path for task in load().scan("n < 10").plan_files()]
+    places = {("file_path", 2147483546): pa.array([first] * 2), ("pos", 2147483545): pa.array([0, 3])}
+    commit_deletes(load(), content=DataFileContent.POSITION_DELETES, **write_parquet(load(), "places", places))
+    keys = {("n", 1): pa.array([5, 15])}
+    commit_deletes(load(), content=DataFileContent.EQUALITY_DELETES, equality_ids=[1], **write_parquet(load(), "keys", keys))
+    with cluster.connect() as connection:
+        assert connection.execute("UPDATE with_deletes SET changes = 1 WHERE n BETWEEN 3 AND 6").rowcount == 2
+        assert connection.execute("UPDATE with_deletes SET n = 15 WHERE n = 9").rowcount == 1
+        expected = [(n, int(n in (4, 6))) for n in range(20) if n not in (0, 3, 5, 9)]
+        assert cluster.query("SELECT * FROM with_deletes ORDER BY n") == expected
+        assert connection.execute("DELETE FROM with_deletes WHERE n >= 10").rowcount == 10
+        connection.execute("OPTIMIZE with_deletes")
+    assert cluster.query("SELECT * FROM with_deletes ORDER BY n") == expected[:6]
+    assert sorted(load().scan().to_arrow()["n"].to_pylist()) == [n for n, _ in expected[:6]]
+
+
 def test_more_equality_deletes_than_a_worker_has_memory_for(start_cluster):
     cluster = start_cluster(workers=1, memory_mib=256)
     cluster.query("CREATE TABLE t AS SELECT i * 5::bigint AS n FROM generate_series(0, 999999) g(i) ORDER BY md5(i::text)")
