@@ -40,6 +40,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [One registry of functions](one-registry-of-functions.md): our own signatures, and exact powers of decimals.
 - [ASOF JOIN](as-of-joins.md): a union and a window, and no new operator.
 - [Join order](join-order.md): dynamic programming over estimates, before the query starts.
+- [One cardinality estimator](one-cardinality-estimator.md): the stage planner uses the optimiser's formulas and statistics.
 - [Planning one stage at a time](planning-one-stage-at-a-time.md): real sizes decide each next stage.
 - [Hot keys](skew.md): a partition that turns out too large is split afterwards.
 
@@ -54,6 +55,9 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [One meaning for a query](one-meaning.md): what is computed once, and how copies are made to agree.
 - [Sorting and merging](sorting-and-merging.md): a radix sort that also merges spilled runs.
 - [Bounded windows](bounded-windows.md): partitions on a tape that overflows to disk.
+- [Large window partitions](large-partitions.md): running totals and percentiles in two passes, on every core.
+- [Operator profiles](operator-profiles.md): who is charged for what, and a progress bar by work.
+- [Fast on data that we did not choose](fast-on-other-data.md): text, regular expressions, shared hash tables, Bloom filters, top-N and CSV.
 
 **Tables**
 

@@ -48,7 +48,7 @@ the window adds up counts where it used to number rows. The two windows that ran
 
 The last line got worse, by the grouping that merges nothing, though its wall time did not grow (5.4 s before, 3.8 after). We took that trade because
 statistics do not say whether a float repeats. Its profile is flat, so only not sorting would mend it: a first pass could count values in buckets, and
-a second sort only the bucket that holds the answer. That reads the input two or three times, and is not built.
+a second sort only the bucket that holds the answer. That reads the input two or three times, and was built later: see [large partitions](large-partitions.md).
 
 Percentiles of several columns still sort every row once for each column. d7c69a0 merged their values too: it repeated each row
 for each column, and ranked them all in one sort. On two workers of two cores:

@@ -1,0 +1,40 @@
+# Operator profiles
+
+**Decision.** Every query is profiled. An attempt charges its time, I/O and memory to whichever operator is running, and
+the coordinator adds up the profiles of the winners. `EXPLAIN ANALYZE`, `system.operators` and the console show the same sums.
+
+## The problem
+
+`EXPLAIN ANALYZE` had totals for each stage, and after the first exchange every column was `#3`. To learn why a query was
+slow one needed `perf` on the workers, which tells of functions and not of a plan. Most of what the neighbouring entries
+mend was found with this profile, the same day that it was written.
+
+## Who is charged
+
+| Option | Verdict |
+|---|---|
+| Counters inside each operator | Not built. Every operator and every future one must remember them, and the scan and the exchange live in other crates |
+| Charge the growth of the attempt's totals at each switch of operator | Chosen. An attempt is one thread, and every operator's output already passes through one wrapper. No operator knows of it |
+| The thread's CPU clock at each switch | Not built. It is a system call, twice for each batch and operator. The elapsed clock is not |
+
+So "time" is elapsed time, less what was spent waiting for the network. On a crowded worker it exceeds the CPU time: at a load
+of 60 on 32 cores, a stage of 2.4 CPU s showed 6.9 s. The shares stay right, and the stage's CPU time is printed beside them.
+
+A profile is a flat list in the order of the fragment's nodes, so neither the plan nor the task needs an id for an operator.
+Attempts that lose are left out, or a retry would double the rows.
+
+## The progress bar
+
+It gave each round of stages half of what remained, however small the round was. It is now the work of finished tasks over
+that of all stages, where the stages still to be planned are estimated from what is left of the plan. It never goes back.
+
+| Shown at this share of the time | 10% | 25% | 50% | 75% | 90% |
+|---|--:|--:|--:|--:|--:|
+| Three tables joined and grouped, before | 50 | 52 | 76 | 83 | 85 |
+| The same, after | 10 | 21 | 56 | 56 | 59 |
+| The [main job](../docs/benchmarks.md), before | 15 | 27 | 48 | 52 | 64 |
+| The same, after | 6 | 13 | 43 | 55 | 69 |
+| TPC-DS 4, after | 5 | 7 | 13 | 21 | 95 |
+
+One run each, on a busy machine. It no longer runs ahead, but it lags where the groups of an aggregation are overestimated. These figures were taken
+before the estimate of a partial aggregation, which errs upward on purpose, was taken out of the sum.
