@@ -1,13 +1,17 @@
 """Bits flip in stored files. Each read then gives the right answer, or XX001 with the file's name."""
 import os
 import random
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import duckdb
 import psycopg
 import pyarrow.parquet as pq
 import pytest
+
+from harness import Running
 
 ROWS = "SELECT n AS id, md5(n::text) AS name, n % 7 AS kind, ARRAY[n, n + 1] AS pair FROM generate_series(1, 30000) AS s(n)"
 # Each test of random flips makes this many. Any seed must pass, so each run has a new one.
@@ -73,6 +77,44 @@ def test_flipped_bits_in_data_and_metadata_give_no_wrong_answer(start_cluster, t
             flip(path, bits[table])
     print(sorted(outcomes.items()))
     assert outcomes[".parquet", "XX001"] and outcomes[".avro", "XX001"] + outcomes[".json", "XX001"]
+
+
+NUMBERS = "generate_series(1, 600000) AS s(n)"
+# Each depends on every bit of every row that it exchanges or spills.
+SHUFFLED = f"SELECT sum(n), sum((digest = md5(n::text))::int) FROM (SELECT md5(n::text) AS digest, min(n) AS n FROM {NUMBERS} GROUP BY 1) AS g"
+SPILLED = f"""SELECT sum(n * place), sum((wide = md5(n::text) || md5((-n)::text))::int) FROM (SELECT n, wide, row_number() OVER (ORDER BY wide) AS place
+              FROM (SELECT n, md5(n::text) || md5((-n)::text) AS wide FROM {NUMBERS}) AS w) AS placed"""
+
+
+def workers_files(cluster):
+    return [path for worker in cluster.workers for path in worker.nameless_files()]
+
+
+@pytest.mark.parametrize("sql, files_of, worker_options, settings", [
+    (SHUFFLED, lambda cluster: cluster.spool_files(), ["--spill-limit", "1MiB"], {"crossdock.task_bytes": 1 << 20}),
+    (SHUFFLED, workers_files, [], {"crossdock.task_bytes": 1 << 20}),
+    (SPILLED, workers_files, [], {}),
+], ids=["the spool", "copies", "spill files"])
+def test_flipped_bits_in_a_running_querys_files_give_no_wrong_answer(start_cluster, sql, files_of, worker_options, settings):
+    cluster, rng, outcomes = start_cluster(workers=2, cores=1, memory_mib=192, worker_options=worker_options), random.Random(SEED), Counter()
+    answer = cluster.query(sql)
+    while outcomes["flips"] < FLIPS:
+        job, flips = Running(cluster, sql, settings), 0
+        while flips < 40 and not job.is_done():
+            # A file may be empty, or go at any moment.
+            with suppress(OSError, IndexError, ValueError):
+                flip_at_random(rng.choice(files_of(cluster)), rng)
+                flips += 1
+            time.sleep(0.01)
+        try:
+            assert job.rows() == answer, SEED
+            outcomes.update(exact=1, flips=flips)
+        except psycopg.errors.DataCorrupted:
+            outcomes.update(XX001=1, flips=flips)
+    noticed = cluster.value("SELECT count(*) FROM system.tasks WHERE error ~ 'checksum|damaged'")
+    noticed += sum(worker.log().count("trying another copy") for worker in cluster.workers)
+    print(outcomes, noticed, cluster.query("SELECT left(error, 60), count(*) FROM system.tasks GROUP BY 1 ORDER BY 2 DESC LIMIT 5"), cluster.query("SELECT max(spilled_bytes) FROM system.queries"))
+    assert noticed
 
 
 def test_a_flipped_bit_in_the_catalogs_root_stops_the_coordinator(start_cluster):

@@ -61,6 +61,14 @@ impl Container {
     }
 }
 
+/// The Avro library allocates what a length claims before it looks for that many bytes. So a file is
+/// walked through here before the library sees it.
+pub(crate) fn check_lengths(bytes: &[u8]) -> Result<()> {
+    let Container { shape, count, content, .. } = Container::decode(bytes)?;
+    let mut input = Input(&content);
+    (0..count).try_for_each(|_| input.skip(&shape))
+}
+
 fn decompress(codec: &[u8], block: &[u8], content: &mut Vec<u8>) -> Result<()> {
     let mut decoder: Box<dyn Read> = match codec {
         b"null" => Box::new(block),

@@ -19,6 +19,7 @@ use iceberg::spec::{
 use parking_lot::Mutex;
 use uuid::Uuid;
 
+use crate::avro::check_lengths;
 use crate::checksum;
 use crate::manifest::Manifest;
 
@@ -115,7 +116,9 @@ impl Files {
         format: FormatVersion,
     ) -> Result<Vec<ManifestFile>> {
         let url = snapshot.manifest_list();
-        let list = ManifestList::parse_with_version(&self.read(url).await?, format);
+        let bytes = self.read(url).await?;
+        check_lengths(&bytes).map_err(|error| error.context(url))?;
+        let list = ManifestList::parse_with_version(&bytes, format);
         Ok(list.map_err(|error| damaged(url, error))?.consume_entries().into_iter().collect())
     }
 
@@ -150,8 +153,9 @@ impl Files {
     ) -> Result<(ManifestMetadata, Vec<ManifestEntry>)> {
         let url = listed.manifest_path.as_str();
         let bytes = self.read(url).await?;
-        let decoded = tokio::task::spawn_blocking(move || iceberg::spec::Manifest::parse_avro(&bytes)).await;
-        let decoded = decoded.map_err(|error| damaged(url, error))?;
+        let decode = move || check_lengths(&bytes).map(|()| iceberg::spec::Manifest::parse_avro(&bytes));
+        let decoded = tokio::task::spawn_blocking(decode).await.map_err(|error| damaged(url, error))?;
+        let decoded = decoded.map_err(|error| error.context(url))?;
         let (entries, metadata) = decoded.map_err(|error| damaged(url, error))?.into_parts();
         let mut entries: Vec<_> =
             entries.into_iter().filter(|entry| entry.is_alive()).map(Arc::unwrap_or_clone).collect();

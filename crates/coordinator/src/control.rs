@@ -5,7 +5,6 @@
 //! it, and a stop is always queued before any later lease.
 
 use std::collections::{BTreeMap, HashMap};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -18,13 +17,13 @@ use crossdock_protocol::messages::{
 use crossdock_protocol::{
     AttemptId, Epoch, Error, ErrorKind, Manifest, Profile, QueryId, Result, StageId, WorkerId,
 };
+use crossdock_resources::EssentialMutex;
 use crossdock_scheduler::{
     AttemptCause, AttemptState, Capacity, Command, Copies, Event, Failure, Health, Output, Scheduler,
     StageSpec, WorkerSpec,
 };
 use crossdock_storage::Storage;
 use itertools::Itertools;
-use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use xxhash_rust::xxh3::xxh3_64;
@@ -53,7 +52,8 @@ pub(crate) struct Control {
     pub(crate) storage: Storage,
     /// Signalled when some exchange data may have become garbage.
     pub(crate) garbage: Notify,
-    state: Mutex<State>,
+    /// With its invariants broken the scheduler might pick two winners. A successor starts clean.
+    state: EssentialMutex<State>,
 }
 
 struct State {
@@ -86,7 +86,12 @@ impl Control {
             runs: HashMap::new(),
             held_bytes: 0,
         };
-        Self { registry: Registry::new(epoch), storage, garbage: Notify::new(), state: Mutex::new(state) }
+        Self {
+            registry: Registry::new(epoch),
+            storage,
+            garbage: Notify::new(),
+            state: EssentialMutex::new(state),
+        }
     }
 
     pub(crate) fn tick(&self) {
@@ -307,9 +312,7 @@ impl Control {
 
     /// `report` goes with a `Finished` event.
     fn apply(&self, state: &mut State, event: Event, mut report: Option<Report>) {
-        let commands = catch_unwind(AssertUnwindSafe(|| state.scheduler.handle(Instant::now(), event)));
-        // With its invariants broken the scheduler might pick two winners. A successor starts clean.
-        for command in commands.unwrap_or_else(|_| std::process::abort()) {
+        for command in state.scheduler.handle(Instant::now(), event) {
             match command {
                 Command::Start { worker, attempt, cause, memory_bytes, priority } => {
                     state.start(worker, attempt, cause, memory_bytes, priority);

@@ -1,6 +1,6 @@
 //! The lease by which several coordinators agree on which of them serves.
 //!
-//! The holder rewrites a small object on the first store twice a second. A standby reads it, and takes it
+//! The holder rewrites a small object on the first store several times a second. A standby reads it, and takes it
 //! by compare-and-swap once it has stood still for long enough. No clocks are compared. The lease only
 //! decides *when* to take over: what keeps two coordinators from both committing is the catalog's epoch.
 
@@ -13,14 +13,14 @@ use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
 
 const PATH: &str = "catalog/lease.json";
-const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(400);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a standby must see the lease stand still.
-const EXPIRY: Duration = Duration::from_millis(2500);
+const EXPIRY: Duration = Duration::from_secs(2);
 /// The same after the store was away, since the holder may take longer than the standby to reach it again.
 const EXPIRY_AFTER_AN_OUTAGE: Duration = Duration::from_secs(10);
 /// A longer gap between two answers means that the store, or the standby itself, stood still too.
-const LONGEST_GAP: Duration = Duration::from_millis(1500);
+const LONGEST_GAP: Duration = Duration::from_millis(1200);
 /// A request is given up and made afresh after this long.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 

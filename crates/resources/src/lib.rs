@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 pub use checkpoint_file::CheckpointFile;
 use crossdock_protocol::{AttemptId, Error, ErrorKind, Profile, Result, messages::Usage};
-pub use essential::{abort_on_panic, essential};
+pub use essential::{EssentialMutex, abort_on_panic, essential};
 pub use memory::Reservation;
 use memory::Share;
 use parking_lot::Mutex;

@@ -11,7 +11,7 @@ use crossdock_exchange::{Copies, Exchange, Peers};
 use crossdock_link::bulk::{BulkLinks, send_unpaced};
 use crossdock_protocol::StageId;
 use crossdock_protocol::messages::Welcome;
-use crossdock_resources::AbortOnDropHandle;
+use crossdock_resources::{AbortOnDropHandle, essential};
 use crossdock_storage::{Priority, Storage};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -66,11 +66,11 @@ impl Membership {
         let serve = |port: &Port| {
             let serving =
                 crossdock_exchange::serve(port.listener.clone(), exchange.with_priority(Priority::Bulk));
-            AbortOnDropHandle::new(port.runtime.spawn(serving))
+            AbortOnDropHandle::new(port.runtime.spawn(essential(serving)))
         };
         Self {
             _serving: worker.port.as_ref().map(serve),
-            _watching: AbortOnDropHandle::new(worker.io.spawn(peers.clone().watch())),
+            _watching: AbortOnDropHandle::new(worker.io.spawn(essential(peers.clone().watch()))),
             io: worker.io.clone(),
             exchange,
             peers,

@@ -1,6 +1,7 @@
 //! Decodes any column with the `parquet` crate, which holds one whole page of it at a time.
 
 use std::io::{Chain, Read};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray};
@@ -70,7 +71,10 @@ impl Decoder {
     }
 
     fn next(&mut self) -> Result<ArrayRef> {
-        let batch = self.batches.next().ok_or_else(uneven)?.map_err(|error| self.source.explain(&error))?;
+        // The crate panics on some pages that make no sense. Nothing more is read after an error.
+        let batch = catch_unwind(AssertUnwindSafe(|| self.batches.next()));
+        let batch = batch.map_err(|_| ErrorKind::Corrupt.with("one of its pages cannot be decoded"))?;
+        let batch = batch.ok_or_else(uneven)?.map_err(|error| self.source.explain(&error))?;
         self.source.0.lock().batches_read += 1;
         self.next_row += batch.num_rows();
         Ok(batch.column(0).clone())

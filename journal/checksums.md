@@ -1,0 +1,43 @@
+# Trusting nothing on a disk
+
+**Decision.** Every file that Crossdock writes or loads carries checksums inside itself. A store that has gone back in time is
+caught by those who remember a later revision. Nodes compare a hash of their executable. The decoders are fuzzed besides.
+
+## The problem
+
+The spool and spill files always had checksums, but tables had none. A flipped bit in a plain page gave a wrong sum, and one in a
+manifest's bound hid a file. Both ended as successes.
+
+## Where a table's checksums go
+
+| Option | Why not |
+|---|---|
+| In our store, beside each object | It does nothing on another S3 service, or for damage on the way |
+| S3's own checksums | They cover a whole object or part, and a scan reads ranges |
+| Parquet's page CRCs alone | They leave out page headers, indexes and the footer, and most loaded files have none. Adding them means rewriting the file |
+| A second object for each file | One more request for each file read, and one more thing to commit, copy and delete |
+| **CRCs of equal blocks, after the footer's Thrift** | Chosen. They come with the footer's request, a loaded file's pages stay where they are, and other readers stop before them |
+
+The price is that a read is widened to whole blocks, so blocks grow with the file, from 4 to 64 KiB. At 64 KiB the checksums add 0.006% to a file.
+Page CRCs are written and verified too, because they are all that other programs write or read. Metadata has one CRC in a member that
+other readers ignore. The effect on a query's time has not been measured by itself.
+
+`test_damage.py` flips bits at random in each kind of file. FLIP_RESULTS
+
+## An older disk
+
+No checksum shows that a store is valid but old. Only memory elsewhere does, so the root's revision is kept by the coordinator, each worker
+and the other stores, and any one of them can object. It is passed on after a commit and not as part of it, so that a commit stays one write.
+That leaves the last moments before a crash unwitnessed. Restoring a backup looks exactly the same, so it takes an option that names the revision.
+
+## Builds
+
+The handshake compared version numbers, which nobody raises between two commits. A hash of the sources from a build script would make
+every edit recompile the crates above it, and would miss the compiler and its flags. A hash of the executable misses nothing.
+Its cost is that all nodes need copies of one file, and so one architecture.
+
+## Fuzzing the decoders
+
+`scripts/fuzz` runs libFuzzer on Parquet, Avro, exchange blocks and the wire, with checksums out of the way. The first 100 s found nothing in
+2.0 million blocks and 2.9 million messages, and two bugs where a library is trusted. The `parquet` crate panicked on a page without its
+header. The Avro library asked for 10.9 GB because a length in a manifest list said so. FUZZ_RESULTS
