@@ -24,6 +24,8 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Leases and failure detection](leases-and-failure-detection.md): duplicate soon, and give up late.
 - [Stragglers and poison tasks](stragglers-and-poison-tasks.md): telling a bad task from bad luck.
 - [Clean-up](clean-up.md): a prompt deletion that may be lost, and a sweeper behind it.
+- [A standby coordinator](the-standby.md): a lease says when, and the epoch makes it safe.
+- [Trusting nothing on a disk](checksums.md): checksums inside each file, older disks, and mixed builds.
 
 **Sharing a cluster**
 

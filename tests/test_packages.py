@@ -1,0 +1,29 @@
+"""The wheel installs a working command, and the cluster definitions name only options that exist."""
+import subprocess
+import sys
+
+import yaml
+from harness import BINARY, ROOT, crossdock
+
+
+def test_the_wheel_gives_a_cluster_without_rust(start_cluster, tmp_path):
+    built = subprocess.run([sys.executable, ROOT / "packaging/build-wheel", tmp_path, BINARY], check=True, capture_output=True, text=True)
+    subprocess.run([sys.executable, "-m", "venv", tmp_path / "venv"], check=True)
+    subprocess.run([tmp_path / "venv/bin/pip", "install", "--quiet", "--no-index", built.stdout.strip()], check=True, cwd=tmp_path)
+    cluster = start_cluster(start=False, workers=1)
+    for node in cluster.nodes:
+        node.binary, node.environment["PATH"] = tmp_path / "venv/bin/crossdock", ""
+    assert cluster.restore().value("SELECT sum(n) FROM generate_series(1, 1000) AS s(n)") == 500500
+    for path in tmp_path / "venv/bin/crossdock", *tmp_path.glob("*.whl"):
+        path.unlink()
+
+
+def test_the_compose_file_and_the_manifests_use_real_options():
+    services = yaml.safe_load((ROOT / "packaging/compose.yaml").read_text())["services"].values()
+    manifests = yaml.safe_load_all((ROOT / "packaging/kubernetes.yaml").read_text())
+    pods = [manifest["spec"]["template"]["spec"] for manifest in manifests if "template" in manifest["spec"]]
+    commands = [service["command"] for service in services] + [pod["containers"][0]["args"] for pod in pods]
+    assert len(commands) == 5
+    for command in commands:
+        # The secret is the first thing that a node asks for once its options are accepted.
+        assert "CROSSDOCK_SECRET is not set" in crossdock(*command, "--dir", "unused").stderr, command
