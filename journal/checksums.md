@@ -40,4 +40,5 @@ Its cost is that all nodes need copies of one file, and so one architecture.
 
 `scripts/fuzz` runs libFuzzer on Parquet, Avro, exchange blocks and the wire, with checksums out of the way. The first 100 s found nothing in
 2.0 million blocks and 2.9 million messages, and two bugs where a library is trusted. The `parquet` crate panicked on a page without its
-header. The Avro library asked for 10.9 GB because a length in a manifest list said so. FUZZ_RESULTS
+header. The Avro library asked for 10.9 GB because a length in a manifest list said so. With those mended, 600,000 more Parquet files found a third:
+a list of lengths in a delta encoding that claimed 36 PB. Each input is kept in `crates/fuzz/regressions`. These are minutes of fuzzing, so more may be waiting.

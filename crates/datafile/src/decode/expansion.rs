@@ -17,6 +17,9 @@ const FEW_VALUES: usize = 32 << 10;
 /// A value's two levels, and its offset in a list.
 const OVERHEAD_BYTES: usize = 8;
 
+/// Writers use four to a block.
+const MAX_MINIBLOCKS: usize = 1 << 16;
+
 /// Enough of a page's header for [`decompressed_bytes`]. No whole header is shorter.
 pub(super) const HEADER_START_BYTES: usize = 8;
 
@@ -47,7 +50,62 @@ pub(super) fn decoded_bytes(page: &Page, column: &ColumnDescriptor, batch_rows: 
         PhysicalType::INT96 | PhysicalType::BYTE_ARRAY => 16,
         PhysicalType::FIXED_LEN_BYTE_ARRAY => column.type_length().max(16) as usize,
     };
-    Ok(values.saturating_mul(value_bytes + OVERHEAD_BYTES))
+    Ok(values.saturating_mul(value_bytes + OVERHEAD_BYTES).saturating_add(bytes_of_lengths(page, column)?))
+}
+
+/// In the delta encodings of strings, all of a page's lengths are decoded at once, as many as the page claims.
+fn bytes_of_lengths(page: &Page, column: &ColumnDescriptor) -> Result<usize> {
+    let lists = match page.encoding() {
+        Encoding::DELTA_LENGTH_BYTE_ARRAY => 1,
+        Encoding::DELTA_BYTE_ARRAY => 2,
+        _ => return Ok(0),
+    };
+    let mut body = &page.buffer()[..];
+    if let Page::DataPageV2 { rep_levels_byte_len, def_levels_byte_len, .. } = page {
+        take(&mut body, *rep_levels_byte_len as usize + *def_levels_byte_len as usize)?;
+    } else {
+        for _ in [column.max_rep_level(), column.max_def_level()].into_iter().filter(|&level| level > 0) {
+            let length = body.try_get_u32_le().map_err(|_| too_short())?;
+            take(&mut body, length as usize)?;
+        }
+    }
+    // A page of nulls may leave its lists out.
+    if !body.is_empty() {
+        (0..lists).try_for_each(|_| skip_deltas(&mut body, page.num_values() as usize))?;
+    }
+    Ok(page.num_values() as usize * lists * size_of::<i32>())
+}
+
+/// Passes over one list in the encoding `DELTA_BINARY_PACKED`, which may have `most` numbers.
+fn skip_deltas(body: &mut &[u8], most: usize) -> Result<()> {
+    let block_values = varint(body)?;
+    let miniblocks = varint(body)?;
+    let count = varint(body)?;
+    let _first = varint(body)?;
+    if count > most || miniblocks == 0 || miniblocks > block_values || miniblocks > MAX_MINIBLOCKS {
+        return Err(too_short());
+    }
+    let miniblock_values = block_values / miniblocks;
+    let mut left = count.saturating_sub(1);
+    while left > 0 {
+        let _least_delta = varint(body)?;
+        for &width in take(body, miniblocks)?.iter().take(left.div_ceil(miniblock_values)) {
+            let bytes = miniblock_values.saturating_mul(width.into()) / 8;
+            // Some writers do not pad the last one.
+            take(body, bytes.min(body.len()))?;
+            left = left.saturating_sub(miniblock_values);
+        }
+    }
+    Ok(())
+}
+
+fn take<'a>(body: &mut &'a [u8], length: usize) -> Result<&'a [u8]> {
+    body.split_off(..length).ok_or_else(too_short)
+}
+
+fn varint(body: &mut &[u8]) -> Result<usize> {
+    let last = body.iter().take(10).position(|&byte| byte < 0x80).ok_or_else(too_short)?;
+    Ok(take(body, last + 1)?.iter().rev().fold(0, |number, &byte| number << 7 | usize::from(byte & 0x7f)))
 }
 
 /// `None` if they are in the encoding that was retired in 2013.
