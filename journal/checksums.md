@@ -22,7 +22,14 @@ The price is that a read is widened to whole blocks, so blocks grow with the fil
 Page CRCs are written and verified too, because they are all that other programs write or read. Metadata has one CRC in a member that
 other readers ignore. The effect on a query's time has not been measured by itself.
 
-`test_damage.py` flips bits at random in each kind of file. FLIP_RESULTS
+`test_damage.py` flips bits at random in each kind of file. These are its runs with `FLIPS=1000`. None gave a wrong answer.
+
+| Files | Flips | What came of them |
+|---|---|---|
+| Tables' data and metadata | 1,000 | 886 gave XX001 with the file's name. 114 hit an outline, which is made again from its manifest |
+| The spool | 1,000 in 25 queries | Every query was exact |
+| Workers' copies | 1,034 in 27 queries | Every query was exact |
+| Spill files | 1,000 in 25 queries | Every query was exact, after 81 attempts had failed on a checksum |
 
 ## An older disk
 

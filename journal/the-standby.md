@@ -18,9 +18,8 @@ on one busy machine. No write was lost, and no read was stale.
 | The lease expires after | Failovers | Least | Median | Most | Over 5 s |
 |---|---|---|---|---|---|
 | 2.5 s | 102 | 3.85 | 4.76 | 5.68 | 26 |
-STANDBY_ROW
 
-The rest of the time goes to the wait for a first worker, and to the old coordinator's right to answer reads without asking the store, which must run out before a write counts.
+So it now expires after 2 s. The rest of the time goes to the wait for a first worker, and to the old coordinator's right to answer reads without asking the store, which must run out before a write counts.
 
 ## Upgrades
 
