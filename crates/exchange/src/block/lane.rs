@@ -101,15 +101,7 @@ impl Packing {
 
 fn bounds(values: &[i64]) -> (i64, i64) {
     let first = values.first().copied().unwrap_or_default();
-    // Several bounds side by side, so that one comparison need not wait for the last.
-    let (groups, rest) = values.as_chunks::<16>();
-    let (mut least, mut greatest) = ([first; 16], [first; 16]);
-    for group in groups {
-        least = std::array::from_fn(|index| least[index].min(group[index]));
-        greatest = std::array::from_fn(|index| greatest[index].max(group[index]));
-    }
-    let widen = |(low, high): (i64, i64), &value: &i64| (low.min(value), high.max(value));
-    least.iter().chain(&greatest).chain(rest).fold((first, first), widen)
+    values.iter().fold((first, first), |(least, greatest), &value| (least.min(value), greatest.max(value)))
 }
 
 /// Appends the bits alone. Every code must fit `width`, which is not zero.

@@ -14,7 +14,6 @@ use crossdock_protocol::Result;
 use super::hexadecimal::{TENS, digit_of, value_of};
 use super::list::List;
 use super::{NULL, Text, Views, check_size};
-use crate::block::lane::Packing;
 use crate::block::wire::{Input, capacity_bytes};
 use crate::block::{damaged, integers, runs};
 
@@ -234,8 +233,7 @@ impl<P: Pattern<N>, const N: usize> Identifiers<P, N> {
         output.extend_from_slice(&self.example);
         let mut numbers: Vec<[i64; N]> = rows.iter().map(|&row| self.numbers[row as usize]).collect();
         // Runs are found here and not by `integers`, so that the reader makes each run's string only once.
-        let bits = Packing::of(numbers.as_flattened()).width().max(16) * N;
-        runs::collapse(&mut numbers, bits, |left, right| left == right, output);
+        runs::collapse(&mut numbers, 64 * N, |left, right| left == right, output);
         for part in 0..N {
             integers::write(&mut numbers.iter().map(|row| row[part]).collect(), output);
         }
