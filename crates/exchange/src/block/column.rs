@@ -2,19 +2,16 @@
 //! then the values that are not null, in the encoding for their type.
 
 use arrow::array::{Array, ArrayRef, BooleanBufferBuilder};
-use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
 use crossdock_protocol::Result;
 
 use super::wire::{Input, capacity_bytes, words_of};
 use super::{Hints, damaged, ipc, numbers, strings};
 
-/// The order in which a batch's rows are to be staged, if it is not their own.
-pub type Order<'a> = Option<&'a [u32]>;
-
 pub trait ValueEncoder: Send {
     /// `nulls` is given only if it has any. What lies under them need not be kept.
-    fn push(&mut self, array: &ArrayRef, nulls: Option<&NullBuffer>, order: Order) -> Result<()>;
+    fn push(&mut self, array: &ArrayRef, nulls: Option<&NullBuffer>) -> Result<()>;
 
     /// Called after the last push, with the number of blocks that are about to be written.
     fn prepare(&mut self, _blocks: usize) -> Result<()> {
@@ -96,14 +93,14 @@ impl ColumnEncoder {
         }
     }
 
-    pub fn push(&mut self, array: &ArrayRef, order: Order) -> Result<()> {
+    pub fn push(&mut self, array: &ArrayRef) -> Result<()> {
         let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
         if let Some(nulls) = nulls.filter(|_| self.keeps_validity) {
             self.validity.append_n(self.rows - self.validity.len(), true);
-            self.validity.append_buffer(&reordered(nulls.inner(), order));
+            self.validity.append_buffer(nulls.inner());
         }
         self.rows += array.len();
-        self.values.push(array, nulls, order)
+        self.values.push(array, nulls)
     }
 
     pub fn prepare(&mut self, blocks: usize) -> Result<()> {
@@ -159,23 +156,6 @@ impl ColumnEncoder {
     pub fn memory_bytes(&self) -> usize {
         self.values.memory_bytes() + self.validity.capacity() / 8 + capacity_bytes(&self.valid_rows)
     }
-}
-
-fn reordered(bits: &BooleanBuffer, order: Order) -> BooleanBuffer {
-    let Some(order) = order else { return bits.clone() };
-    let bytes = bits.sliced();
-    let bytes = bytes.as_slice();
-    let bit = |row: u32| u64::from(bytes[row as usize / 8] >> (row % 8) & 1);
-    let word = |rows: &[u32]| rows.iter().rev().fold(0, |word, &row| word << 1 | bit(row)).to_le();
-    BooleanBuffer::new(order.chunks(64).map(word).collect(), 0, order.len())
-}
-
-/// Puts the values that a batch has just added into `order`.
-pub fn reorder_last<T: Copy>(values: &mut [T], order: Order) {
-    let Some(order) = order else { return };
-    let start = values.len() - order.len();
-    let added = values[start..].to_vec();
-    values[start..].iter_mut().zip(order).for_each(|(value, &row)| *value = added[row as usize]);
 }
 
 pub struct ColumnDecoder {

@@ -11,7 +11,7 @@ use arrow::ipc::{reader::StreamReader, writer::StreamWriter};
 use crossdock_plan::{batch_of, schema_of};
 use crossdock_protocol::Result;
 
-use super::column::{Order, Validity, ValueDecoder, ValueEncoder};
+use super::column::{Validity, ValueDecoder, ValueEncoder};
 use super::damaged;
 use super::wire::{Input, put_number};
 
@@ -55,11 +55,8 @@ impl Arrays {
 }
 
 impl ValueEncoder for Arrays {
-    fn push(&mut self, array: &ArrayRef, _: Option<&NullBuffer>, order: Order) -> Result<()> {
-        let array = match order {
-            Some(order) => own_strings(take(array, &UInt32Array::from(order.to_vec()), None)?)?,
-            None => compact(array)?,
-        };
+    fn push(&mut self, array: &ArrayRef, _: Option<&NullBuffer>) -> Result<()> {
+        let array = compact(array)?;
         self.bytes += array.get_array_memory_size();
         self.arrays.push(array);
         Ok(())

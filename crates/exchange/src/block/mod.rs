@@ -125,12 +125,7 @@ impl Encoder {
 
     /// `batch` must have the types that the encoder was made for.
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
-        self.push_in_order(batch, None)
-    }
-
-    /// Numbers the rows as they come in `order`, if it is given. That must name each of them once.
-    pub(crate) fn push_in_order(&mut self, batch: &RecordBatch, order: Option<&[u32]>) -> Result<()> {
-        self.columns.iter_mut().zip(batch.columns()).try_for_each(|(column, array)| column.push(array, order))
+        self.columns.iter_mut().zip(batch.columns()).try_for_each(|(column, array)| column.push(array))
     }
 
     /// Buffers are kept from one chunk to the next.

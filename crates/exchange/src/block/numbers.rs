@@ -7,7 +7,7 @@ use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use crossdock_protocol::Result;
 
-use super::column::{Order, Validity, ValueDecoder, ValueEncoder, reorder_last};
+use super::column::{Validity, ValueDecoder, ValueEncoder};
 use super::doubles::{self, Decimals};
 use super::quotients::{self, Partitioner};
 use super::wire::{Growing, Input, capacity_bytes};
@@ -108,14 +108,6 @@ impl Staged {
         self.large.extend(values());
     }
 
-    fn reorder_last(&mut self, order: Order) {
-        if self.is_large {
-            reorder_last(&mut self.large, order)
-        } else {
-            reorder_last(&mut self.small, order)
-        }
-    }
-
     fn gather(&mut self, rows: &[u32]) -> &mut Vec<i64> {
         let (small, large) = (self.small.as_slice(), self.large.as_slice());
         self.gathered.clear();
@@ -148,9 +140,8 @@ struct NarrowEncoder {
 }
 
 impl ValueEncoder for NarrowEncoder {
-    fn push(&mut self, array: &ArrayRef, _: Option<&NullBuffer>, order: Order) -> Result<()> {
+    fn push(&mut self, array: &ArrayRef, _: Option<&NullBuffer>) -> Result<()> {
         (self.widen)(array, &mut self.values);
-        self.values.reorder_last(order);
         Ok(())
     }
 
@@ -193,17 +184,15 @@ struct WideEncoder {
 }
 
 impl ValueEncoder for WideEncoder {
-    fn push(&mut self, array: &ArrayRef, _: Option<&NullBuffer>, order: Order) -> Result<()> {
+    fn push(&mut self, array: &ArrayRef, _: Option<&NullBuffer>) -> Result<()> {
         let data = array.to_data();
         let halves =
             || bytes_of(&data, 16).as_chunks().0.iter().map(|&bytes| split(i128::from_ne_bytes(bytes)));
         if halves().fold(0, |any, (_, high)| any | high) != 0 {
             self.high.resize(self.low.len(), 0);
             self.high.extend(halves().map(|(_, high)| high));
-            reorder_last(&mut self.high, order);
         }
         self.low.add(|| halves().map(|(low, _)| low));
-        self.low.reorder_last(order);
         Ok(())
     }
 

@@ -136,8 +136,8 @@ impl Writer {
             return self.add(&batch.slice(rows / 2, rows - rows / 2));
         }
         if rows > 0 {
-            let order = self.router.route(batch)?;
-            self.chunk.push_in_order(batch, order)?;
+            self.router.route(batch)?;
+            self.chunk.push(batch)?;
             self.chunk_bytes += bytes;
         }
         self.make_room()

@@ -4,7 +4,7 @@ use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Int64Type};
 use bytes::Bytes;
-use crossdock_keys::{KeyEncoder, hash_columns};
+use crossdock_keys::{KeyEncoder, hash_columns, prefetch};
 use crossdock_plan::{BATCH_ROWS, Partitioning, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 
@@ -22,6 +22,7 @@ const MAX_BLOCK_BYTES: usize = 1 << 20;
 /// Rows are picked from a chunk at random, which gets slow once a column is far larger than the cache.
 const MAX_CHUNK_ROWS: usize = 1 << 20;
 const MIN_SORTED_BLOCK_ROWS: usize = 32;
+const ROWS_IN_A_CACHE_LINE: usize = 16;
 
 /// What a segment needs to know about one block.
 pub struct Label {
@@ -52,21 +53,11 @@ pub struct Hashed {
     pub count: usize,
     /// Takes the place of hashing if the key is one integer.
     partitioner: Option<Partitioner>,
-    /// One for each row of the latest batch: its key's quotient, or else some bits of its hash.
-    batch_ranks: Vec<u64>,
-    /// One for each row of the latest batch.
-    batch_partitions: Vec<u16>,
-    /// The latest batch's row numbers, partition after partition.
-    batch_order: Vec<u32>,
-    /// One for each row of the chunk.
+    hashes: Vec<u64>,
+    /// One for each row of the chunk: its key's quotient, or else some bits of its hash.
     ranks: Vec<u64>,
-    /// The chunk's rows, as runs of one partition each.
-    runs: Vec<Run>,
-}
-
-struct Run {
-    partition: u16,
-    rows: u32,
+    /// One for each row of the chunk.
+    partitions: Vec<u16>,
 }
 
 pub struct Sorted {
@@ -92,11 +83,9 @@ impl Router {
                 count: checked(*count)?,
                 partitioner: Partitioner::new(*count as u16)
                     .filter(|_| matches!(columns[..], [key] if types[key].is_signed_integer())),
-                batch_ranks: Vec::new(),
-                batch_partitions: Vec::new(),
-                batch_order: Vec::new(),
+                hashes: Vec::new(),
                 ranks: Vec::new(),
-                runs: Vec::new(),
+                partitions: Vec::new(),
             }),
             Partitioning::Sorted { keys, count } => Rule::Sorted(Sorted::new(keys, checked(*count)?, types)?),
         };
@@ -131,25 +120,18 @@ impl Router {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let routes = match &self.rule {
-            Rule::Hash(Hashed { ranks, runs, .. }) => {
-                ranks.capacity() * size_of::<u64>() + runs.capacity() * size_of::<Run>()
-            }
-            Rule::Whole | Rule::Sorted(_) => 0,
-        };
-        routes + self.rows.max(self.order.capacity()) * size_of::<u32>()
+        self.rows.max(self.order.capacity()) * (size_of::<u32>() + size_of::<u16>() + size_of::<u64>())
     }
 
     /// Takes note of rows that are about to join the chunk. There is at least one.
-    /// Returns the order in which they must join it, if that is not their own.
-    pub fn route(&mut self, batch: &RecordBatch) -> Result<Option<&[u32]>> {
-        let first_row = self.rows;
-        self.rows += batch.num_rows();
+    pub fn route(&mut self, batch: &RecordBatch) -> Result<()> {
         match &mut self.rule {
-            Rule::Whole => Ok(None),
-            Rule::Hash(hashed) => hashed.route(batch).map(Some),
-            Rule::Sorted(sorted) => sorted.route(batch, first_row).map(|()| None),
+            Rule::Whole => {}
+            Rule::Hash(hashed) => hashed.route(batch)?,
+            Rule::Sorted(sorted) => sorted.route(batch, self.rows)?,
         }
+        self.rows += batch.num_rows();
+        Ok(())
     }
 
     /// Ends the chunk, whose rows take `decoded_bytes`, and returns each block's rows and its label. No block is empty.
@@ -162,7 +144,7 @@ impl Router {
         let runs: Vec<Label> = match &mut self.rule {
             Rule::Whole => vec![run(0, rows, None)],
             Rule::Hash(hashed) => {
-                let sizes = hashed.collect_partitions(&mut self.order);
+                let sizes = hashed.sort(&mut self.order);
                 cluster(&mut self.order, &sizes, &hashed.ranks, chunk)?;
                 hashed.ranks.clear();
                 sizes.into_iter().zip(0..).map(|(rows, number)| run(number, rows, None)).collect()
@@ -194,39 +176,30 @@ impl Router {
 }
 
 impl Hashed {
-    /// A chunk is far larger than a core's cache. So each batch is put in the order of its partitions while it is still
-    /// in that cache, and a block's rows are later picked from whole cache lines.
-    fn route(&mut self, batch: &RecordBatch) -> Result<&[u32]> {
-        self.batch_partitions.clear();
-        self.batch_partitions.resize(batch.num_rows(), 0);
-        self.batch_ranks.clear();
-        match self.partitioner {
-            Some(partitioner) => self.split_integers(batch, partitioner)?,
-            None if self.count > 1 && !self.columns.is_empty() => self.hash(batch)?,
-            None => self.batch_ranks.resize(batch.num_rows(), 0),
+    fn route(&mut self, batch: &RecordBatch) -> Result<()> {
+        if self.count == 1 || self.columns.is_empty() {
+            self.partitions.resize(self.partitions.len() + batch.num_rows(), 0);
+            self.ranks.resize(self.partitions.len(), 0);
+            return Ok(());
         }
-        self.sort_batch();
-        let ranks = self.batch_ranks.as_slice();
-        self.ranks.extend(self.batch_order.iter().map(|&row| ranks[row as usize]));
-        Ok(&self.batch_order)
-    }
-
-    fn hash(&mut self, batch: &RecordBatch) -> Result<()> {
+        if let Some(partitioner) = self.partitioner {
+            return self.route_integers(batch, partitioner);
+        }
         let keys: Vec<_> = self.columns.iter().map(|&column| batch.column(column).clone()).collect();
-        hash_columns(&keys, SEED, &mut self.batch_ranks)?;
-        let count = self.count as u64;
-        for (partition, hash) in self.batch_partitions.iter_mut().zip(&mut self.batch_ranks) {
-            *partition = (((*hash >> 32) * count) >> 32) as u16;
-            *hash &= u64::from(u32::MAX);
-        }
+        hash_columns(&keys, SEED, &mut self.hashes)?;
+        let count = self.count as u32;
+        let partition_of = |hash: &u64| (((hash >> 32) * u64::from(count)) >> 32) as u16;
+        self.partitions.extend(self.hashes.iter().map(partition_of));
+        self.ranks.extend(self.hashes.iter().map(|&hash| u64::from(hash as u32)));
         Ok(())
     }
 
-    fn split_integers(&mut self, batch: &RecordBatch, partitioner: Partitioner) -> Result<()> {
+    fn route_integers(&mut self, batch: &RecordBatch, partitioner: Partitioner) -> Result<()> {
         let keys = cast(batch.column(self.columns[0]), &DataType::Int64)?;
-        self.batch_ranks.resize(keys.len(), 0);
-        let partitions = self.batch_partitions.as_mut_slice();
-        let ranks = self.batch_ranks.as_mut_slice();
+        let start = self.partitions.len();
+        self.partitions.resize(start + keys.len(), 0);
+        self.ranks.resize(start + keys.len(), 0);
+        let (partitions, ranks) = (&mut self.partitions[start..], &mut self.ranks[start..]);
         for ((partition, rank), &key) in
             partitions.iter_mut().zip(&mut *ranks).zip(keys.as_primitive::<Int64Type>().values())
         {
@@ -240,42 +213,22 @@ impl Hashed {
         Ok(())
     }
 
-    /// A stable counting sort of the batch's row numbers by partition.
-    fn sort_batch(&mut self) {
-        let mut sizes = vec![0u32; self.count];
-        self.batch_partitions.iter().for_each(|&partition| sizes[usize::from(partition)] += 1);
-        let runs = sizes.iter().zip(0..=u16::MAX).map(|(&rows, partition)| Run { partition, rows });
-        self.runs.extend(runs.filter(|run| run.rows > 0));
-
-        let mut next = starts_of(&sizes);
-        self.batch_order.resize(self.batch_partitions.len(), 0);
-        let order = self.batch_order.as_mut_slice();
-        for (row, &partition) in self.batch_partitions.iter().enumerate() {
-            let position = &mut next[usize::from(partition)];
-            order[*position as usize] = row as u32;
-            *position += 1;
+    /// A stable counting sort of the row numbers by partition. Returns each partition's size.
+    fn sort(&mut self, order: &mut [u32]) -> Vec<usize> {
+        let mut sizes = vec![0; self.count];
+        self.partitions.iter().for_each(|&partition| sizes[usize::from(partition)] += 1);
+        let start = |total: &mut usize, size: &usize| Some(std::mem::replace(total, *total + size));
+        let mut next: Vec<usize> = sizes.iter().scan(0, start).collect();
+        for (row, &partition) in self.partitions.iter().enumerate() {
+            let next = &mut next[usize::from(partition)];
+            // The processor cannot follow hundreds of lists by itself.
+            prefetch(order, *next + ROWS_IN_A_CACHE_LINE);
+            order[*next] = row as u32;
+            *next += 1;
         }
+        self.partitions.clear();
+        sizes
     }
-
-    /// Fills `order` with the chunk's row numbers, partition after partition. Returns each partition's size.
-    fn collect_partitions(&mut self, order: &mut [u32]) -> Vec<usize> {
-        let mut sizes = vec![0u32; self.count];
-        self.runs.iter().for_each(|run| sizes[usize::from(run.partition)] += run.rows);
-        let mut next = starts_of(&sizes);
-        let mut first_row = 0;
-        for Run { partition, rows } in self.runs.drain(..) {
-            let position = &mut next[usize::from(partition)];
-            let places = &mut order[*position as usize..][..rows as usize];
-            places.iter_mut().zip(first_row..first_row + rows).for_each(|(place, row)| *place = row);
-            *position += rows;
-            first_row += rows;
-        }
-        sizes.into_iter().map(|rows| rows as usize).collect()
-    }
-}
-
-fn starts_of(sizes: &[u32]) -> Vec<u32> {
-    sizes.iter().scan(0, |total, size| Some(std::mem::replace(total, *total + size))).collect()
 }
 
 impl Sorted {

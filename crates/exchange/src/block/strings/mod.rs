@@ -18,7 +18,7 @@ use crossdock_protocol::Result;
 use dictionary::Dictionary;
 use list::{List, ListDecoder, Scratch};
 
-use super::column::{Order, Validity, ValueDecoder, ValueEncoder};
+use super::column::{Validity, ValueDecoder, ValueEncoder};
 use super::wire::{Growing, Input, capacity_bytes};
 use super::{Hints, damaged, frame, integers, runs};
 
@@ -77,7 +77,6 @@ struct StringEncoder {
     symbols: Symbols,
     scratch: Scratch,
     views_with_nulls: Vec<u128>,
-    views_in_order: Vec<u128>,
 }
 
 /// Strings are held as identifiers for as long as all fit one pattern, and then as a list. Only one of the three holds rows.
@@ -109,7 +108,7 @@ impl Distinct {
 }
 
 impl ValueEncoder for StringEncoder {
-    fn push(&mut self, array: &ArrayRef, nulls: Option<&NullBuffer>, order: Order) -> Result<()> {
+    fn push(&mut self, array: &ArrayRef, nulls: Option<&NullBuffer>) -> Result<()> {
         let mut rows = match array.as_string_view_opt() {
             Some(text) => Views { views: text.views(), buffers: text.data_buffers() },
             None => Views {
@@ -121,11 +120,6 @@ impl ValueEncoder for StringEncoder {
             rows.views.clone_into(&mut self.views_with_nulls);
             (!nulls.inner()).set_indices().for_each(|row| self.views_with_nulls[row] = NULL);
             rows.views = &self.views_with_nulls;
-        }
-        if let Some(order) = order {
-            self.views_in_order.clear();
-            self.views_in_order.extend(order.iter().map(|&row| rows.views[row as usize]));
-            rows.views = &self.views_in_order;
         }
         if self.distinct.is_empty() {
             let added = self.dictionary.add(rows)?;
@@ -190,10 +184,7 @@ impl ValueEncoder for StringEncoder {
     fn memory_bytes(&self) -> usize {
         let Distinct { serials, uuids, list } = &self.distinct;
         let distinct_bytes = serials.memory_bytes() + uuids.memory_bytes() + list.memory_bytes();
-        self.dictionary.memory_bytes()
-            + distinct_bytes
-            + capacity_bytes(&self.views_with_nulls)
-            + capacity_bytes(&self.views_in_order)
+        self.dictionary.memory_bytes() + distinct_bytes + capacity_bytes(&self.views_with_nulls)
     }
 }
 
