@@ -40,8 +40,9 @@ def psycopg_rows(url, sql):
         connection.execute(sql).fetchall()
 
 
-def flight_into(fetch, url, flight_url, sql):
+def flight_into(fetch, url, flight_url, sql, **headers):
     login = {"username": urlsplit(url).username, "password": urlsplit(url).password}
+    login |= {f"adbc.flight.sql.rpc.call_header.crossdock-{name}": value for name, value in headers.items()}
     with flight.connect(flight_url, db_kwargs=login, autocommit=True) as connection, connection.cursor() as cursor:
         fetch(cursor.execute(sql))
 
@@ -59,6 +60,8 @@ def main():
         "PostgreSQL, psql's \\copy to CSV": lambda: psql_copy(url, sql),
         "PostgreSQL, psycopg into tuples": lambda: psycopg_rows(url, sql),
         "Flight SQL, ADBC into Arrow": lambda: flight_into(flight.Cursor.fetch_arrow_table, url, flight_url, sql),
+        "… with zstd": lambda: flight_into(flight.Cursor.fetch_arrow_table, url, flight_url, sql, compression="zstd"),
+        "… and on 8 connections": lambda: flight_into(flight.Cursor.fetch_arrow_table, url, flight_url, sql, compression="zstd", connections="8"),
         "Flight SQL, ADBC into pandas": lambda: flight_into(flight.Cursor.fetch_df, url, flight_url, sql),
     }
     with psycopg.connect(url) as connection:

@@ -30,8 +30,6 @@ use super::results::{self, Batches, Messages, schema_of};
 
 const TICKET_TYPE: &str = "crossdock.ResultPart";
 const MESSAGES_IN_A_PART: usize = 5;
-/// Before compression. ADBC refuses messages of more than 16 MiB.
-const MESSAGE_BYTES: usize = 4 << 20;
 /// All are open at once, so this must be less than the calls that one connection may have.
 const PARTS_FOR_EACH_CONNECTION: usize = 48;
 /// How much may be encoded and waiting for its connection.
@@ -82,8 +80,8 @@ impl PartedResults {
         allowance: &Allowance,
     ) -> Result<Vec<FlightEndpoint>> {
         let schema = schema_of(rows.columns());
-        let charge = allowance.charge(QUEUED_BYTES + results::bytes_in_encoding(MESSAGE_BYTES))?;
-        let mut later = results::encode(rows, options, Some(MESSAGE_BYTES)).fuse();
+        let charge = allowance.charge(QUEUED_BYTES)?;
+        let mut later = results::encode(rows, options, allowance)?.fuse();
         let first: Vec<_> = later.by_ref().take(MESSAGES_IN_A_PART + 1).try_collect().await?;
         let count = if later.is_done() { 1 } else { options.locations.len() * PARTS_FOR_EACH_CONNECTION };
         let messages = stream::iter(first).map(Ok).chain(later).boxed();

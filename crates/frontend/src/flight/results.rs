@@ -9,6 +9,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use arrow_flight::{FlightData, SchemaAsIpc};
 use arrow_ipc::CompressionType;
 use arrow_ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteContext, IpcWriteOptions};
+use crossdock_coordinator::Allowance;
 use crossdock_plan::{Extension, batch_of};
 use crossdock_protocol::Result;
 use crossdock_session::{Column, Rows, blocking};
@@ -22,6 +23,9 @@ use super::status;
 const MESSAGES_AHEAD: usize = 8;
 /// Half of what gRPC's clients accept by default.
 const USUAL_MESSAGE_BYTES: usize = 2 << 20;
+/// Before compression. ADBC spends a fixed time on each compressed buffer, which with one batch to a message is more than
+/// the decompression itself. It refuses messages of more than 16 MiB.
+const JOINED_MESSAGE_BYTES: usize = 4 << 20;
 /// Higher levels are several times slower, and save little on columns.
 const ZSTD_LEVEL: i32 = 1;
 
@@ -43,8 +47,9 @@ pub fn schema_of(columns: &[Column]) -> SchemaRef {
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
 }
 
-pub fn send_rows(rows: Rows, options: &Options) -> Messages {
-    send(&schema_of(rows.columns()), encode(rows, options, None))
+pub fn send_rows(rows: Rows, options: &Options, allowance: &Allowance) -> Result<Messages> {
+    let schema = schema_of(rows.columns());
+    Ok(send(&schema, encode(rows, options, allowance)?))
 }
 
 pub fn send_batch(batch: RecordBatch) -> Result<Messages> {
@@ -57,15 +62,19 @@ pub fn send(schema: &Schema, batches: Batches) -> Messages {
     stream::iter([Ok(schema)]).chain(batches.map_err(status)).boxed()
 }
 
-/// With `joined_bytes`, batches are joined into messages of about that size. Otherwise each is sent when it comes.
-pub fn encode(rows: Rows, options: &Options, joined_bytes: Option<usize>) -> Batches {
+/// Each batch is sent when it comes, unless the options show that the client expects a large result.
+pub fn encode(rows: Rows, options: &Options, allowance: &Allowance) -> Result<Batches> {
     let schema = schema_of(rows.columns());
     let compression = options.compression;
-    let most_bytes = joined_bytes.map_or(USUAL_MESSAGE_BYTES, |bytes| 2 * bytes);
+    let joins_batches = compression.is_some() || !options.locations.is_empty();
+    let joined_bytes = if joins_batches { JOINED_MESSAGE_BYTES } else { 0 };
+    let most_bytes = USUAL_MESSAGE_BYTES.max(2 * joined_bytes);
+    // Each group is held as it came, and also converted or encoded.
+    let charge = allowance.charge(2 * MESSAGES_AHEAD * joined_bytes)?;
     let groups = stream::try_unfold(rows.fuse(), move |mut rows| async move {
         let mut group = Vec::new();
         let mut bytes = 0;
-        while bytes <= joined_bytes.unwrap_or(0)
+        while bytes <= joined_bytes
             && let Some(batch) = rows.try_next().await?
         {
             bytes += 1 + batch.get_array_memory_size();
@@ -74,18 +83,15 @@ pub fn encode(rows: Rows, options: &Options, joined_bytes: Option<usize>) -> Bat
         Result::Ok((!group.is_empty()).then_some((group, rows)))
     });
     let encodings = groups.map(move |group: Result<Vec<RecordBatch>>| {
+        let _held_until_the_end = &charge;
         let schema = schema.clone();
         blocking(move || {
             let converted = group?.iter().map(|batch| convert(batch, &schema)).collect::<Result<Vec<_>>>()?;
             messages_of(&concat_batches(&schema, &converted)?, compression, most_bytes)
         })
     });
-    encodings.buffered(MESSAGES_AHEAD).map_ok(|messages| stream::iter(messages).map(Ok)).try_flatten().boxed()
-}
-
-/// The memory that [`encode`] takes with these `joined_bytes`: each group as it came, and converted or encoded.
-pub fn bytes_in_encoding(joined_bytes: usize) -> usize {
-    2 * MESSAGES_AHEAD * joined_bytes
+    let messages = encodings.buffered(MESSAGES_AHEAD).map_ok(|messages| stream::iter(messages).map(Ok));
+    Ok(messages.try_flatten().boxed())
 }
 
 /// Cuts the batch into messages of about `most_bytes` at most.

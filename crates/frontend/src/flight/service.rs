@@ -119,8 +119,10 @@ impl FlightSqlService for Service {
         request: Request<Ticket>,
     ) -> Reply<Messages> {
         let options = options(&request)?;
-        let rows = redeem(self.session(&request)?, &ticket.statement_handle).await.map_err(status)?;
-        Ok(Response::new(send_rows(rows, &options)))
+        let session = self.session(&request)?;
+        let allowance = session.allowance();
+        let rows = redeem(session, &ticket.statement_handle).await.map_err(status)?;
+        send_rows(rows, &options, &allowance).map(Response::new).map_err(status)
     }
 
     async fn do_get_fallback(&self, request: Request<Ticket>, ticket: Any) -> Reply<Messages> {
