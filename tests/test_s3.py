@@ -40,7 +40,7 @@ def test_errors_and_cut_answers_cost_no_attempt(start_cluster, bucket, large_har
 
 def test_throttling_slows_the_requests_and_fails_nothing(start_cluster, bucket, large_harrowgate):
     cluster = loaded(start_cluster, bucket, large_harrowgate)
-    bucket.set(reads_per_s=40, writes_per_s=40)
+    bucket.set(reads_per_s=10, writes_per_s=10)
     bucket.requests(reset=True)
     Reference(large_harrowgate).check(MAIN_JOB, cluster.query(MAIN_JOB))
     assert 0 < outcomes(bucket, "SlowDown") < bucket.requests().total() * 0.6, bucket.requests()
