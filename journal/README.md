@@ -13,6 +13,8 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 
 - [The exchange](the-exchange.md): every attempt's output is in the stores before it counts.
 - [The block format](the-block-format.md): cheap encodings in place of a general compressor.
+- [Fewer bytes in the exchange](fewer-bytes.md): sorted keys, and nothing that a partition implies.
+- [The S3 client](the-s3-client.md): throttling, hedging, priorities, and one lost store.
 - [Merging outputs](merging-outputs.md): nothing merges them; consumers ask for many ranges at once.
 - [The store](the-store.md): S3, a small protocol for bulk bytes, and reaching a hundred stores.
 - [Reading from the producer](reading-from-the-producer.md): workers serve copies when the stores are slow.
@@ -73,6 +75,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 
 - [Client protocols](client-protocols.md): PostgreSQL's for every tool, and Flight SQL for large results.
 - [What tools ask of the catalog](what-tools-ask.md): views over a few true facts, and where that stops.
+- [Large results](large-results.md): compression, and ordered parts over several connections.
 - [Locks on the doors](locks-on-the-doors.md): one secret for a cluster, and no cookies.
 - [What one user can do to the others](one-user-too-many.md): calls that would not stop, the coordinator's memory, and clients that vanish.
 

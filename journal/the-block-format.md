@@ -2,7 +2,7 @@
 
 **Decision.** Blocks use encodings that cost a few instructions a value: bit-packed offsets, distances, runs, small
 dictionaries, shared prefixes, packed hexadecimal and [serial numbers](the-exchange.md#encoding). Arrow IPC serves only nested types. There is no general
-compressor.
+compressor. [A later entry](fewer-bytes.md) adds to these, and corrects the conclusion of this one.
 
 ## The problem
 
