@@ -16,7 +16,8 @@ and one key of the Harrowgate data holds 15% of the events.
 The last was built, in `crates/sql/src/sugar/as_of.rs`, and the others were not measured. It needs no change below the binder: the sort and the window already
 spill, and are divided by the equal keys. `tests/test_types.py` compares it with DuckDB's on workers of 256 MiB.
 
-## What is left
+## Conditions above it
 
-The optimiser does not know that the window is a join, so a condition written above it on the left side's columns does not reach that side's scan.
-A subquery in `FROM` does that by hand.
+A condition cannot usually pass a window, so at first `WHERE e.day = ..` left the whole left table to be read and sorted. But a left row has only nulls
+to carry forward, so no other row depends on it. The optimiser now copies such a condition into the left input (`optimize/filters.rs`).
+A condition on the right side's columns stays above, as it must: it would change which row is the nearest.

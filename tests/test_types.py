@@ -103,3 +103,5 @@ def test_an_as_of_join_is_divided_and_spills(start_cluster, large_harrowgate):
              ON r.order_id = e.order_id AND e.occurred_at >= r.read_at GROUP BY 1"""
     check_answer(Reference(large_harrowgate), sql, cluster.query(sql))
     assert cluster.value("SELECT sum(spilled_bytes) FROM system.tasks") > 0
+    plan = "\n".join(line for line, in cluster.query("EXPLAIN " + sql.replace("GROUP", "WHERE e.event_type = 'lost' GROUP")))
+    assert any("events" in line and "'lost'" in line for line in plan.splitlines()), plan

@@ -9,6 +9,7 @@ use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
 use super::simplify::conditions_of;
+use crate::sugar::as_of;
 use crate::tree::scalar::cannot_fail;
 use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, Source, Tree, scalar};
 
@@ -75,6 +76,7 @@ fn push(mut node: Node, mut conditions: Vec<Expression>, columns: &Columns) -> N
     {
         return columns.no_rows(node.visible());
     }
+    filter_bystanders(&mut node, &conditions);
     let passing: Vec<Expression> = match &mut node.operator {
         Operator::Filter(own) => {
             // A volatile condition must be tried once for each row that reaches it now.
@@ -127,6 +129,34 @@ fn push(mut node: Node, mut conditions: Vec<Expression>, columns: &Columns) -> N
     let mut passing = Some(passing);
     let node = node.map_inputs(|input| push(input, passing.take().unwrap_or_default(), columns));
     node.filter(conditions.into_iter().unique().collect())
+}
+
+/// A window that carries values forward over a union, as for `ASOF JOIN`, takes nothing from an input whose
+/// values are all null. So that input's rows can be filtered before the window, without changing other rows.
+fn filter_bystanders(window: &mut Node, conditions: &[Expression]) {
+    let (Operator::Window { calls, .. }, [Node { operator: Operator::Union(sources), inputs }]) =
+        (&window.operator, &mut window.inputs[..])
+    else {
+        return;
+    };
+    let Some(carried) = calls.iter().map(|(_, call)| as_of::carried_column(call)).collect::<Option<Vec<_>>>()
+    else {
+        return;
+    };
+    let own = sources.iter().map(|(column, _)| *column).collect();
+    for (index, input) in inputs.iter_mut().enumerate() {
+        let Operator::Map(added) = &input.operator else { continue };
+        let renamed: HashMap<_, _> =
+            sources.iter().map(|(column, sources)| (*column, sources[index])).collect();
+        let is_null = |column| {
+            let value = added.iter().find(|(added, _)| renamed.get(column) == Some(added));
+            value.and_then(|(_, value)| value.as_literal()).is_some_and(ScalarValue::is_null)
+        };
+        if carried.iter().all(is_null) {
+            let passing = conditions.iter().filter(|condition| condition.reads_only(&own));
+            *input = input.take().filter(passing.map(|condition| with_names(condition, &renamed)).collect());
+        }
+    }
 }
 
 fn with_names(condition: &Expression, renamed: &HashMap<Column, Column>) -> Expression {

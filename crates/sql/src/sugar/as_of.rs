@@ -134,6 +134,13 @@ impl Keys {
     }
 }
 
+/// The column whose latest value `call` carries forward, if that is what it does.
+pub fn carried_column(call: &WindowCall) -> Option<Column> {
+    let WindowFunction::Positional { arguments, .. } = &call.function else { return None };
+    let value = arguments.first()?;
+    value.identity().filter(|_| *call == latest(value.clone()))
+}
+
 /// The last value so far that is not null.
 fn latest(value: Expression) -> WindowCall {
     let data_type = value.data_type.clone();
