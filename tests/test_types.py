@@ -39,12 +39,38 @@ def test_a_table_keeps_json_and_uuids_as_their_own_types(cluster, binary):
         run("DROP TABLE @, @_copy")
 
 
+def test_rows_with_json_and_uuids_are_changed_and_compacted(cluster):
+    cluster.query("CREATE TABLE changed (id uuid DEFAULT gen_random_uuid(), doc jsonb DEFAULT '{}', at timestamp(0) DEFAULT now())")
+    cluster.query(f"INSERT INTO changed (id) VALUES ('{KEY}'); INSERT INTO changed (doc) VALUES ('[1]'), ('2')")
+    cluster.query(f"""UPDATE changed SET doc = doc || '{{"b":1,"a":2}}', at = '2020-01-01 10:00:00.6' WHERE id = '{KEY}'""")
+    cluster.query("DELETE FROM changed WHERE doc = '2.0'")
+    cluster.query(f"""MERGE INTO changed c USING (VALUES ('{KEY}'::uuid), (gen_random_uuid())) s (id) ON c.id = s.id
+                      WHEN MATCHED THEN UPDATE SET doc = doc - 'b' WHEN NOT MATCHED THEN INSERT (id, doc) VALUES (s.id, '[ 3 ]')""")
+    cluster.query("OPTIMIZE changed; CREATE MATERIALIZED VIEW kept AS SELECT * FROM changed; REFRESH MATERIALIZED VIEW kept")
+    assert cluster.query("SELECT doc FROM kept ORDER BY doc") == [([1],), ([3],), ({"a": 2},)]
+    assert cluster.query("SELECT id, at::text FROM kept WHERE doc ? 'a'") == [(KEY, "2020-01-01 10:00:01")]
+    cluster.query("CREATE OR REPLACE TABLE changed AS SELECT doc::text AS id, id::text AS doc, id AS at FROM kept")
+    assert [row[1] for row in cluster.query("DESCRIBE changed")] == ["text", "text", "uuid"]
+    cluster.query("DROP MATERIALIZED VIEW kept; DROP TABLE changed")
+
+
+def test_a_view_that_names_its_columns_never_shows_others(cluster):
+    cluster.query("CREATE TABLE shifting AS SELECT 1 AS a, 2 AS b; CREATE VIEW shifted (p, q) AS SELECT * FROM shifting")
+    cluster.query("ALTER TABLE shifting ADD COLUMN c integer")
+    assert cluster.query("SELECT * FROM shifted") == [(1, 2)]
+    cluster.query("ALTER TABLE shifting DROP COLUMN a")
+    with pytest.raises(psycopg.errors.UndefinedColumn):
+        cluster.query("SELECT * FROM shifted")
+    cluster.query("DROP VIEW shifted; DROP TABLE shifting")
+
+
 def test_a_column_of_times_rounds_to_its_precision(cluster):
     cluster.query("CREATE TABLE rounded (a timestamp(0), b timestamptz(3)) PARTITION BY (day(a))")
     cluster.query("ALTER TABLE rounded ADD COLUMN c time(1)")
     cluster.query("INSERT INTO rounded VALUES ('2020-01-01 23:59:59.7', '2020-01-01 00:00:00.12351+00', '10:00:00.26')")
     assert cluster.query("SELECT a::text, b::text, c::text FROM rounded WHERE a >= '2020-01-02'") == [
         ("2020-01-02 00:00:00", "2020-01-01 00:00:00.124+00", "10:00:00.3")]
+    assert "b timestamp(3) with time zone" in cluster.value("SHOW CREATE TABLE rounded")
     cluster.query("DROP TABLE rounded")
 
 

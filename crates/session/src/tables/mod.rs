@@ -20,6 +20,7 @@ use datafusion_common::ScalarValue;
 use futures::FutureExt;
 pub(crate) use ingest::Ingestion;
 pub use ingest::{IfExists, Load};
+use std::collections::HashSet;
 pub(crate) use write::Insertion;
 
 use crate::computing::planning;
@@ -183,20 +184,11 @@ impl Session {
         let name = self.place(&create.name, create.temporary || reads_temporaries)?;
         let mut query =
             statement.parsed.view_text().ok_or_else(|| unsupported("this form of CREATE VIEW"))?;
+        let mut names = self.check_view(&name, &query, create.or_replace).await?;
         if !create.columns.is_empty() {
-            let names: Vec<_> = create.columns.iter().map(|column| column.name.to_string()).collect();
-            query = format!("SELECT * FROM (\n{query}\n) AS renamed ({})", names.join(", "));
+            query = with_columns_renamed(&query, &names, &create.columns);
+            names = self.check_view(&name, &query, create.or_replace).await?;
         }
-        let stored = self.parse(query.clone()).await?.pop().ok_or_else(|| unsupported("an empty view"))?;
-        let (context, _pinned, _rows_charge) = self.pin_tables(&stored, Vec::new(), Facts::default()).await?;
-        if context.tables.contains_key(&name) && create.or_replace {
-            return Err(
-                ErrorKind::InvalidArgument.with(format!("view \"{}\" would depend on itself", name.name))
-            );
-        }
-        let bound = planning(&self.allowance(), move || crossdock_sql::bind(&stored.parsed, &context)).await;
-        // A position would count from the start of the query, not of the statement.
-        let mut names = bound.map_err(|error| Error { position: None, ..error })?.0.column_names;
         names.sort();
         if let Some([name, _]) = names.array_windows().find(|[left, right]| left == right) {
             return Err(ErrorKind::DuplicateColumn.with(format!("column \"{name}\" is named twice")));
@@ -206,6 +198,20 @@ impl Session {
         }
         let comments = self.catalog.view(&name).map(|old| old.comments.clone()).unwrap_or_default();
         self.catalog.create_view(&name, View { query, comments }, create.or_replace)
+    }
+
+    /// Checks a view's query, and gives the names of its columns.
+    async fn check_view(&self, name: &TableRef, query: &str, replaces: bool) -> Result<Vec<String>> {
+        let stored = self.parse(query.to_owned()).await?.pop().ok_or_else(|| unsupported("an empty view"))?;
+        let (context, _pinned, _rows_charge) = self.pin_tables(&stored, Vec::new(), Facts::default()).await?;
+        if context.tables.contains_key(name) && replaces {
+            return Err(
+                ErrorKind::InvalidArgument.with(format!("view \"{}\" would depend on itself", name.name))
+            );
+        }
+        let bound = planning(&self.allowance(), move || crossdock_sql::bind(&stored.parsed, &context)).await;
+        // A position would count from the start of the query, not of the statement.
+        Ok(bound.map_err(|error| Error { position: None, ..error })?.0.column_names)
     }
 
     async fn drop(
@@ -286,4 +292,16 @@ fn unsupported(what: impl std::fmt::Display) -> Error {
 
 fn missing(name: &TableRef) -> Error {
     ErrorKind::UndefinedTable.with(format!("relation \"{}.{}\" does not exist", name.schema, name.name))
+}
+
+/// Takes a query's columns by name if it can, since `*` gives them other positions once a column is dropped.
+fn with_columns_renamed(query: &str, old: &[String], new: &[ast::ViewColumnDef]) -> String {
+    let new: Vec<_> = new.iter().map(|column| column.name.to_string()).collect();
+    if new.len() > old.len() || old.iter().collect::<HashSet<_>>().len() < old.len() {
+        return format!("SELECT * FROM (\n{query}\n) AS renamed ({})", new.join(", "));
+    }
+    let items = old.iter().map(|name| declarations::quoted(name)).enumerate();
+    let items: Vec<_> =
+        items.map(|(index, name)| format!("renamed.{name} AS {}", new.get(index).unwrap_or(&name))).collect();
+    format!("SELECT {} FROM (\n{query}\n) AS renamed", items.join(", "))
 }

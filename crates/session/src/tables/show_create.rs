@@ -2,7 +2,7 @@
 
 use arrow::array::RecordBatch;
 use crossdock_catalog::{TEMPORARY_SCHEMA, Table, View};
-use crossdock_plan::{PartitionKey, TableRef, Transform, type_name};
+use crossdock_plan::{PartitionKey, TableColumn, TableRef, Transform, type_name};
 use crossdock_protocol::Result;
 use crossdock_sql::ast;
 
@@ -36,6 +36,14 @@ fn view_statements(name: &TableRef, view: &View) -> Vec<String> {
     std::iter::once(format!("CREATE VIEW {name} AS\n{}", view.query)).chain(comments).collect()
 }
 
+fn declared_type(column: &TableColumn) -> String {
+    let mut name = type_name(&column.sql_type()).to_string();
+    if let Some(digits) = column.second_digits {
+        name.insert_str(name.find(' ').unwrap_or(name.len()), &format!("({digits})"));
+    }
+    name
+}
+
 fn table_statements(name: &TableRef, table: &Table) -> Vec<String> {
     let temporary = if name.schema == TEMPORARY_SCHEMA { "TEMPORARY " } else { "" };
     let name = full_name(name);
@@ -51,7 +59,7 @@ fn table_statements(name: &TableRef, table: &Table) -> Vec<String> {
         let column_name = quoted(&column.name);
         let not_null = if table.is_not_null(column) { " NOT NULL" } else { "" };
         let default = default_of(table, column).map_or_else(String::new, |text| format!(" DEFAULT {text}"));
-        members.push(format!("{column_name} {}{not_null}{default}", type_name(&column.sql_type())));
+        members.push(format!("{column_name} {}{not_null}{default}", declared_type(column)));
         later.extend(
             table
                 .comment_on(column)
