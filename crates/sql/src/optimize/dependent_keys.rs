@@ -25,8 +25,8 @@ pub fn compute_after_grouping(node: Node, columns: &mut Columns) -> Node {
                 && value.reads_only(&sources)
                 && !value.is_volatile()
         };
-        // With no key left, an empty input would give a row.
-        if computed.iter().filter(|pair| is_dependent(pair)).count() == keys.len() {
+        // With no key left, an empty input would give a row. A column may be a key twice.
+        if keys.iter().all(|key| computed.iter().any(|pair| pair.0 == *key && is_dependent(pair))) {
             return node;
         }
         let dependent: Vec<_> = computed.extract_if(.., |pair| is_dependent(pair)).collect();
