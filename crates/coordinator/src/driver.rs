@@ -63,6 +63,12 @@ impl Driver {
         loop {
             graph.set_workers(self.control().capacity().workers);
             let stages = graph.advance()?;
+            // First, since rows may be delivered once the result stage starts. An output that was then
+            // still being recomputed, for nobody, could come out differently and so fail the query.
+            for stage in graph.release() {
+                unreleased.remove(&stage);
+                self.control().release(stage);
+            }
             self.start(&stages);
             self.record.expect_work(graph.unplanned_work_bytes());
             unreleased.extend(stages.iter().map(|stage| stage.id));
@@ -71,10 +77,6 @@ impl Driver {
                 // No more will be planned. The scheduler keeps what the result stage still reads.
                 unreleased.into_iter().for_each(|stage| self.control().release(stage));
                 return Ok(result);
-            }
-            for stage in graph.release() {
-                unreleased.remove(&stage);
-                self.control().release(stage);
             }
             for Completed { stage, manifests, homes } in self.until(Run::take_completed).await? {
                 graph.finish(stage, manifests, homes);

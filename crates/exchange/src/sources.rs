@@ -26,10 +26,10 @@ const LARGE_PIECE_BYTES: u32 = 1 << 20;
 pub(crate) struct Wanted {
     pub(crate) segment: SegmentId,
     pub(crate) range: Range<u32>,
-    holders: [Option<WorkerId>; 2],
-    may_be_local: bool,
+    pub(crate) holders: [Option<WorkerId>; 2],
+    pub(crate) may_be_local: bool,
     /// The size of the segment, if that should be restored whole rather than read by range.
-    restore_bytes: Option<u32>,
+    pub(crate) restore_bytes: Option<u32>,
 }
 
 /// Some bytes could not be had from any source.

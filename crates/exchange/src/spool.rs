@@ -8,6 +8,7 @@ use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, QueryId, Result, Segment, SegmentId};
 
 use crate::Exchange;
+use crate::block::frame::{self, Place};
 use crate::sources::Wanted;
 
 pub const ROOT: &str = crossdock_storage::wire::SPOOL;
@@ -34,7 +35,7 @@ pub fn parse(path: &str) -> Option<SegmentId> {
 
 impl Exchange {
     /// Puts segments in the store, from this worker's copies or else from other workers'. The error is
-    /// `Corrupt` if some part cannot be found, and `Cancelled` if their stage is discarded meanwhile.
+    /// `Corrupt` if some part is missing or damaged, and `Cancelled` if their stage is discarded meanwhile.
     pub async fn upload(&self, segments: &[Segment]) -> Result<()> {
         let copies = self.copies.as_ref().expect("only a worker uploads");
         for segment in segments {
@@ -50,12 +51,30 @@ impl Exchange {
         Ok(())
     }
 
+    /// From this worker's own copy of the whole, unless there is none or it is damaged.
     async fn gather(&self, segment: &Segment) -> Result<Vec<Bytes>> {
-        let pieces = match self.find_locally(segment.id, 0..segment.size().bytes) {
-            Some(_) => Vec::from_iter(segment.piece(0..segment.ends.len())),
-            None => segment.pieces_by_replica(0..segment.ends.len()),
-        };
-        let wanted: Vec<_> = pieces.iter().map(Wanted::of).collect();
-        self.fetch(&wanted).await.map_err(|failure| failure.error)
+        let extents = 0..segment.ends.len();
+        let has_whole = self.find_locally(segment.id, 0..segment.size().bytes).is_some();
+        if has_whole {
+            let whole = segment.piece(extents.clone());
+            let own_copy = self.fetch_checked(whole.iter().map(Wanted::of)).await;
+            if own_copy.is_ok() {
+                return own_copy;
+            }
+        }
+        let parts = segment.pieces_by_replica(extents);
+        let wanted = parts.iter().map(|part| Wanted { may_be_local: !has_whole, ..Wanted::of(part) });
+        self.fetch_checked(wanted).await
+    }
+
+    /// Damage must not reach the store, since an output's inputs are deleted once it is there.
+    async fn fetch_checked(&self, wanted: impl Iterator<Item = Wanted>) -> Result<Vec<Bytes>> {
+        // A restorer would wait for a buffer, perhaps for the very one that this upload holds.
+        let wanted: Vec<_> = wanted.map(|wanted| Wanted { restore_bytes: None, ..wanted }).collect();
+        let chunks = self.fetch(&wanted).await.map_err(|failure| failure.error)?;
+        for (wanted, chunk) in wanted.iter().zip(&chunks) {
+            frame::check_all(chunk, Place::start_of(wanted.segment).after(wanted.range.start as usize))?;
+        }
+        Ok(chunks)
     }
 }

@@ -162,7 +162,7 @@ impl Scheduler {
         if is_pausing || current.is_some_and(can_upload) {
             return;
         }
-        let uploader = if can_upload(producer) { Some(producer) } else { self.deputy_uploader() };
+        let uploader = if can_upload(producer) { Some(producer) } else { self.deputy_uploader(task) };
         let Some(uploader) = uploader else { return };
         self.unstored(task).expect("it was found above").upload = Upload::Queued(uploader);
         self.pool.change(uploader, |worker| worker.queued_uploads.push_back(task));
@@ -170,10 +170,15 @@ impl Scheduler {
     }
 
     /// A worker to gather and upload an output whose producer cannot.
-    fn deputy_uploader(&self) -> Option<WorkerId> {
+    ///
+    /// A replica is preferred, since it is never on the producer's machine. A worker there may share the
+    /// producer's trouble, and would then report the output as lost.
+    fn deputy_uploader(&self, task: TaskId) -> Option<WorkerId> {
+        let output = &self.queries[&task.stage.query].stages[&task.stage.number].unstored[&task.number];
+        let is_replica = |worker: &Worker| output.replicas.binary_search(&worker.spec.id).is_ok();
         let able = self.pool.iter().filter(|worker| worker.can_upload() && worker.reach == Reach::Full);
-        let least_busy = able.min_by_key(|worker| worker.uploads.len() + worker.queued_uploads.len());
-        least_busy.map(|worker| worker.spec.id)
+        let uploads = |worker: &Worker| worker.uploads.len() + worker.queued_uploads.len();
+        able.min_by_key(|worker| (!is_replica(worker), uploads(worker))).map(|worker| worker.spec.id)
     }
 
     fn start_uploads(&mut self, id: WorkerId) {

@@ -111,7 +111,10 @@ impl Scheduler {
         let id = attempt.id.task;
         if let Some(input) = unreadable_input {
             self.doubt_input(attempt, input, error);
-            return self.retry_freely(id, AttemptCause::InputLost);
+            return match self.pause_before_rereading(input) {
+                Some(pause) => self.retry_after(pause, id, AttemptCause::InputLost),
+                None => self.retry_freely(id, AttemptCause::InputLost),
+            };
         }
         let now = self.now;
         let task = self.task(id).expect("the task is unsettled");

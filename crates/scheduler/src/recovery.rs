@@ -29,6 +29,9 @@ const MAX_DAMAGES: u32 = 3;
 /// Workers remember for less than this that an object was not in the store.
 const ABSENCE_MARGIN: Duration = Duration::from_secs(1);
 
+/// A reader that fails within that margin waits this long. At once, it could use up all of its attempts.
+const ABSENCE_PAUSE: Duration = Duration::from_millis(100);
+
 impl Scheduler {
     /// Works out afresh what each stage is needed for and may do. It is due after any change to a
     /// query's outputs.
@@ -89,6 +92,12 @@ impl Scheduler {
                 self.withdraw(task);
             }
         }
+    }
+
+    /// Whether a reader of `input` should pause before it tries again, and for how long.
+    pub(crate) fn pause_before_rereading(&mut self, input: AttemptId) -> Option<Duration> {
+        let stored_at = self.stage(input.task.stage)?.winner(input.task.number)?.stored_at?;
+        (self.now < stored_at + ABSENCE_MARGIN).then_some(ABSENCE_PAUSE)
     }
 
     /// Compares a task's new output with the one that its readers may have read.

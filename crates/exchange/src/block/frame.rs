@@ -74,6 +74,18 @@ pub fn length(bytes: &[u8]) -> Option<usize> {
     bytes.first_chunk().map(|header| (u128::from_le_bytes(*header) >> 64) as u32 as usize)
 }
 
+/// Checks a run of whole blocks, the first of which belongs at `place`.
+pub fn check_all(mut blocks: &[u8], mut place: Place) -> Result<()> {
+    while !blocks.is_empty() {
+        let split = length(blocks).and_then(|length| blocks.split_at_checked(length));
+        let (block, rest) = split.ok_or_else(|| damaged("its length is wrong"))?;
+        Frame::open(block, place)?;
+        place = place.after(block.len());
+        blocks = rest;
+    }
+    Ok(())
+}
+
 /// The checksum of a block that has not been [bound](bind), which depends only on its contents.
 pub fn checksum(block: &[u8]) -> &[u8] {
     &block[..CHECKSUM_BYTES]

@@ -250,8 +250,19 @@ impl Peers {
             self.directory().get(worker).filter(|contact| is_possible && contact.is_worth_asking())?.clone();
         let bytes = |part: &Part| part.restore_bytes.map_or(part.range.len(), |bytes| bytes as usize);
         let patience = patience_for(parts.iter().map(bytes).sum());
+        let needs_the_store = parts.iter().any(|part| part.restore_bytes.is_some());
         let fetch = self.call(&contact, |stream| client::fetch(stream, parts));
-        self.supervise(&contact, patience, fetch).await
+        tokio::select! {
+            answers = self.supervise(&contact, patience, fetch) => answers,
+            // A worker that has lost the store would keep trying it for minutes.
+            () = self.until_unwell(worker), if needs_the_store => None,
+        }
+    }
+
+    async fn until_unwell(&self, worker: WorkerId) {
+        let is_well = |contact: &Contact| contact.peer.status == PeerStatus::Well;
+        let mut directory = self.directory.subscribe();
+        let _ = directory.wait_for(|directory| !directory.get(worker).is_some_and(is_well)).await;
     }
 
     async fn ping(&self, contact: &Contact) -> io::Result<()> {

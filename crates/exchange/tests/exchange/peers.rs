@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
@@ -20,6 +21,8 @@ use crate::{ROOMY, attempt, batch, read_from, write_to};
 
 const PARTITIONS: usize = 8;
 const ROWS: usize = 100_000;
+/// Far less than a worker waits for another that is restoring a segment.
+const SOON: Duration = Duration::from_secs(10);
 
 /// How one worker differs from the usual.
 #[derive(Clone, Copy)]
@@ -27,9 +30,10 @@ struct Setup {
     machine: Option<u64>,
     disk_bytes: u64,
     secret: &'static str,
+    reaches_the_store: bool,
 }
 
-const USUAL: Setup = Setup { machine: None, disk_bytes: 1 << 30, secret: "shared" };
+const USUAL: Setup = Setup { machine: None, disk_bytes: 1 << 30, secret: "shared", reaches_the_store: true };
 
 struct Node {
     exchange: Exchange,
@@ -63,8 +67,8 @@ impl Cluster {
             let folder = tempfile::tempdir().unwrap();
             let peers = Peers::new(BulkLinks::new(&Secret::new(setup.secret), encrypted), Epoch(3), Some(id));
             let copies = Copies::new(Scratch::new(folder.path().into(), setup.disk_bytes), 1 << 20);
-            let exchange =
-                Exchange::new(storage.clone()).with_peers(peers.clone()).with_copies(copies.clone());
+            let storage = if setup.reaches_the_store { storage.clone() } else { unreachable_store(&io) };
+            let exchange = Exchange::new(storage).with_peers(peers.clone()).with_copies(copies.clone());
             let listener = Arc::new(listener);
             let server = Some(io.spawn(serve(listener.clone(), exchange.clone())));
             nodes.push(Node { exchange, peers, copies, listener, server, folder });
@@ -122,6 +126,10 @@ impl Cluster {
         }
         assert!(damaged > 0, "the worker has no copies");
     }
+}
+
+fn unreachable_store(io: &Resources) -> Storage {
+    io.wait(async { Storage::connect(&["http://127.0.0.1:1".into()], &Secret::new("shared")) }).unwrap()
 }
 
 fn pieces_of(manifest: &Manifest, partition: usize) -> Vec<Piece> {
@@ -188,6 +196,23 @@ fn a_home_that_is_full_silent_or_a_stranger_is_passed_over() {
 }
 
 #[test]
+fn a_silent_holder_is_waited_for_only_once() {
+    let cluster = Cluster::new(&[USUAL; 5], false);
+    let manifest = cluster.write();
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = silent.local_addr().unwrap();
+    let producer = Peer { id: WorkerId(0), address, machine: 0, status: PeerStatus::Well };
+    cluster.nodes[4].peers.update(&[PeerChange::Updated(producer)]);
+    for _ in 0..5 {
+        let pieces = pieces_of(&manifest, 2);
+        read_from(&cluster.rows, pieces, None, &cluster.nodes[4].exchange, Resources::standalone(ROOMY))
+            .unwrap();
+    }
+    silent.set_nonblocking(true).unwrap();
+    assert_eq!(silent.incoming().map_while(std::io::Result::ok).count(), 1);
+}
+
+#[test]
 fn a_worker_at_anothers_address_is_not_taken_for_it() {
     let cluster = Cluster::new(&[USUAL; 5], false);
     let address = cluster.nodes[4].listener.local_addr().unwrap();
@@ -244,6 +269,60 @@ fn a_part_with_no_copy_left_is_an_error_for_readers_and_for_an_upload() {
     assert_eq!(resources.unreadable_input(), Some(attempt(0)));
     let upload = cluster.io.wait(cluster.nodes[4].exchange.upload(&manifest.segments));
     assert_eq!(upload.unwrap_err().kind, ErrorKind::Corrupt);
+}
+
+#[test]
+fn an_upload_that_lacks_a_part_does_not_wait_for_the_buffer_that_it_holds_itself() {
+    let mut cluster = Cluster::new(&[USUAL; 4], false);
+    let manifest = cluster.write();
+    // The one worker that is left would be asked to restore the segment, and has room for it only once.
+    [0, 2, 3].into_iter().for_each(|worker| cluster.kill(worker));
+    let began = Instant::now();
+    let upload = cluster.io.wait(cluster.nodes[1].exchange.upload(&manifest.segments));
+    assert_eq!(upload.unwrap_err().kind, ErrorKind::Corrupt);
+    assert!(began.elapsed() < SOON);
+}
+
+#[test]
+fn a_damaged_copy_never_reaches_the_store() {
+    let mut cluster = Cluster::new(&[USUAL; 5], false);
+    let manifest = cluster.write();
+    cluster.damage(0);
+    cluster.io.wait(cluster.nodes[0].exchange.upload(&manifest.segments)).unwrap();
+    (0..4).for_each(|worker| cluster.kill(worker));
+    cluster.read(&manifest, 4).unwrap();
+
+    let cluster = Cluster::new(&[USUAL; 5], false);
+    let manifest = cluster.write();
+    [0, 2].into_iter().for_each(|worker| cluster.damage(worker));
+    let upload = cluster.io.wait(cluster.nodes[0].exchange.upload(&manifest.segments));
+    assert_eq!(upload.unwrap_err().kind, ErrorKind::Corrupt);
+    assert_eq!(cluster.stored_objects(), 0);
+}
+
+#[test]
+fn a_reader_does_not_wait_for_a_restorer_that_has_lost_the_store() {
+    let mut cluster = Cluster::new(
+        &[USUAL, USUAL, USUAL, USUAL, USUAL, Setup { reaches_the_store: false, ..USUAL }],
+        false,
+    );
+    let manifest = cluster.write();
+    cluster.io.wait(cluster.nodes[0].exchange.upload(&manifest.segments)).unwrap();
+    (0..4).for_each(|worker| cluster.kill(worker));
+    let reader = &cluster.nodes[4];
+    // It does not list itself, so the other worker is the restorer of every segment.
+    reader.peers.update(&[PeerChange::Left(WorkerId(4))]);
+    let address = cluster.nodes[5].listener.local_addr().unwrap();
+    let cut_off = Peer { id: WorkerId(5), address, machine: 5, status: PeerStatus::Retiring };
+    let began = Instant::now();
+    std::thread::scope(|scope| {
+        let reading = scope.spawn(|| cluster.read_with(&manifest, 4, Resources::standalone(ROOMY)));
+        std::thread::sleep(Duration::from_millis(500));
+        assert!(!reading.is_finished(), "the restorer was not asked");
+        reader.peers.update(&[PeerChange::Updated(cut_off)]);
+        reading.join().unwrap().unwrap();
+    });
+    assert!(began.elapsed() < SOON);
 }
 
 #[test]

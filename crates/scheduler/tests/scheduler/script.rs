@@ -53,6 +53,7 @@ scripts! {
     out_of_memory
     short_query_passes_a_claim
     enough_rows
+    input_just_stored_is_unreadable
     input_outlasts_its_readers
     slow_client
     large_queries_queue
@@ -71,9 +72,7 @@ scripts! {
 
 fn run(path: &str) {
     let script = std::fs::read_to_string(path).unwrap();
-    let now = Instant::now();
-    let mut player =
-        Player { scheduler: Scheduler::new(now), now, workers: BTreeMap::new(), hosts: BTreeMap::new() };
+    let mut player = Player::new();
     let mut transcript = String::new();
     for line in script.lines().filter(|line| !line.starts_with('>')) {
         transcript += &format!("{line}\n");
@@ -90,6 +89,20 @@ fn run(path: &str) {
         return std::fs::write(path, transcript).unwrap();
     }
     assert!(transcript == script, "the scheduler did this instead:\n{transcript}");
+}
+
+/// It would be too long as a script.
+#[test]
+fn a_task_whose_workers_die_without_a_word_is_given_up_in_the_end() {
+    let mut player = Player::new();
+    player.play(&["query", "1"]);
+    player.play(&["stage", "1.1"]);
+    let is_given_up = |number: &u32| {
+        let name = format!("w{number}");
+        assert!(matches!(player.play(&["join", &name])[..], [Command::Start { .. }]));
+        player.play(&["kill", &name]).iter().any(|command| matches!(command, Command::Fail { .. }))
+    };
+    assert_eq!((1..2000).find(is_given_up), Some(1000));
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -109,6 +122,11 @@ struct Player {
 }
 
 impl Player {
+    fn new() -> Self {
+        let now = Instant::now();
+        Self { scheduler: Scheduler::new(now), now, workers: BTreeMap::new(), hosts: BTreeMap::new() }
+    }
+
     fn play(&mut self, words: &[&str]) -> Vec<Command> {
         let option = |name: &str| words.iter().find_map(|word| word.strip_prefix(name)?.strip_prefix('='));
         let number = |name: &str| option(name).map(|text| text.parse::<u64>().unwrap());
