@@ -11,13 +11,21 @@ from promises.judge import CHECKS, History, breaches
 from promises.record import read_record
 
 
-def test_no_fault_breaks_a_promise(tmp_path):
+def check_promises(*arguments):
     for command in "ip", "nft", "unshare", "nsenter":
         require(shutil.which(command), command)
     require(subprocess.run(["unshare", "--map-root-user", "--net", "--mount-proc", "--pid", "--fork", "true"]).returncode == 0,
             "root, or leave to make namespaces")
-    done = subprocess.run([sys.executable, "-m", "promises", "local", tmp_path / "record"], cwd=Path(__file__).parent)
+    done = subprocess.run([sys.executable, "-m", "promises", *arguments], cwd=Path(__file__).parent)
     assert done.returncode == 0
+
+
+def test_no_loss_of_exchange_data_breaks_a_promise(tmp_path):
+    check_promises("exchange", tmp_path / "record")
+
+
+def test_no_fault_breaks_a_promise(tmp_path):
+    check_promises("local", tmp_path / "record")
 
     record, caught = read_record(tmp_path / "record"), set()
     for check, lie in LIES:

@@ -134,7 +134,7 @@ def test_the_nodes_own_protocols_without_the_secret(target):
     assert clients.refuses_a_wrong_proof(store)
     trusting = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     trusting.check_hostname, trusting.verify_mode = False, ssl.CERT_NONE
-    for address in store, (target.host, target.worker_port):
+    for address in store, (target.host, target.worker_port), (target.workers[0].host, 7401):
         with suppress(ssl.SSLError, ConnectionError), trusting.wrap_socket(socket.create_connection(address, 60)) as link:
             link.sendall(b"GET /crossdock/catalog/root.json HTTP/1.1\r\n\r\n")
             assert link.recv(100) == b""

@@ -1,7 +1,6 @@
 """Run from tests/ as `python -m promises`. docs/promises.md says how."""
 import argparse
 import os
-import shutil
 import sys
 import threading
 import time
@@ -9,37 +8,52 @@ from pathlib import Path
 
 from harness.network import enter_namespaces
 
-from . import faults
+from . import faults, losses
 from .clients import Client, Crowd
 from .judge import DELETE_S, History, breaches, leftovers, tally
 from .record import Recorder, read_record
+from .reruns import Rerunner
 from .testbed import Testbed
 from .watch import look, watch
+from .workload import Workload
 
 
 def local(options):
     """Start a cluster on this machine, harm it under load, and judge the record."""
+    return harm_and_judge(options, Workload, faults.play)
+
+
+def exchange(options):
+    """The same, with faults that take exchange data away, and queries whose reruns differ. No --stores means real S3."""
+    return harm_and_judge(options, Rerunner, losses.play, losses.NEEDED)
+
+
+def harm_and_judge(options, chooser, play, needed=None):
     enter_namespaces()
-    testbed = Testbed(options.record / "nodes", options.workers, options.stores, options.cores, options.memory_mib)
+    testbed = Testbed(options.record / "nodes", options.workers, options.stores, options.cores, options.memory_mib,
+                      options.workers_a_machine)
     client = Client([node.host for node in testbed.coordinators], testbed.password, options.record, 0)
-    threading.Thread(target=watch, args=(testbed.folder, client.recorder, threading.Event()), daemon=True).start()
+    has_stopped = threading.Event()
+    watcher = threading.Thread(target=watch, args=(testbed.folder, client.recorder, has_stopped, testbed.bucket), daemon=True)
+    watcher.start()
+    if needed:
+        client.recorder.note("aim", needed=needed)
     try:
         if options.store_mbit:
             testbed.slow_stores(options.store_mbit)
         testbed.start()
         client.set_up(options.orders)
-        with Crowd(client, options.clients, options.seed).sending() as crowd:
-            faults.play(testbed, crowd, options.seed, options.rounds, options.longest_outage_s)
+        with Crowd(client, options.clients, options.seed, chooser).sending() as crowd:
+            play(testbed, crowd, options.seed, options.rounds, options.longest_outage_s)
         # First with nothing restarted, since a restart cleans up too. Then with only the stores' disks left.
         if settle(testbed, client):
             restart_everything(testbed, client)
             settle(testbed, client)
         return judge(options)
     finally:
-        for node in testbed.nodes:
-            if node.is_running():
-                node.kill(wipe_disk=True)
-            shutil.rmtree(node.dir, ignore_errors=True)
+        has_stopped.set()
+        watcher.join()
+        testbed.stop()
 
 
 def settle(testbed, client):
@@ -47,7 +61,7 @@ def settle(testbed, client):
     client.audit()
     deadline = time.monotonic() + DELETE_S
     while time.monotonic() < deadline:
-        look(testbed.folder, client.recorder)
+        look(testbed.folder, client.recorder, testbed.bucket)
         if not any(leftovers(History(read_record(client.folder)))):
             return True
         time.sleep(1)
@@ -55,7 +69,7 @@ def settle(testbed, client):
 
 
 def restart_everything(testbed, client):
-    running = [*testbed.stores, testbed.coordinator, *testbed.workers]
+    running = [*testbed.own_stores, testbed.coordinator, *testbed.workers]
     client.recorder.note("fault", kind="kill", nodes=[node.name for node in running])
     for node in running:
         node.kill(wipe_disk=node not in testbed.stores)
@@ -116,7 +130,9 @@ def parse():
         return options
 
     load = {"seed": 1, "clients": 8, "orders": 60_000}
-    command(local, **load, rounds=1, longest_outage_s=8, workers=4, stores=2, cores=1, memory_mib=256, store_mbit=0)
+    shape = {"rounds": 1, "stores": 2, "cores": 1, "memory_mib": 256, "store_mbit": 0}
+    command(local, **load, **shape, longest_outage_s=8, workers=4, workers_a_machine=1)
+    command(exchange, **load, **shape, longest_outage_s=4, workers=6, workers_a_machine=2)
     for options in command(drive, **load, seconds=120), command(audit):
         options.add_argument("coordinators", help="HOST,...: wherever a coordinator may be, on its usual ports")
     command(observe).add_argument("nodes", type=Path, help="the folder that holds the nodes' folders")

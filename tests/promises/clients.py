@@ -16,6 +16,7 @@ from harness import Reference, crossdock
 from . import bank
 from .protocols import PATIENCE_S, PROTOCOLS, Manner, is_serving, over_postgres, request, texts
 from .record import Recorder
+from .reruns import EXPORTS, RERUNS
 from .workload import FOR_DUCKDB, LEDGER, LISTING, LOG_FILES, READS, REWRITTEN_READS, SET_UP, SUMMARY, Statement, Workload, digest
 
 # Clients are processes, so that none waits for another's interpreter. Flight's driver does not survive a fork.
@@ -47,7 +48,7 @@ class Client:
         self.recorder.note("sent", number=number, host=host, kind=statement.kind, protocol=statement.protocol, text=text,
                            **asdict(statement.manner), **statement.facts)
         answer = PROTOCOLS[statement.protocol](host, self.password, text, statement.manner, **options)
-        rows = digest(answer.rows) if statement.kind == "read" else answer.rows
+        rows = digest(answer.rows, statement.facts.get("has_ties")) if statement.kind == "read" else answer.rows
         self.recorder.note("answered", number=number, **vars(answer) | {"rows": rows})
         return answer
 
@@ -56,8 +57,8 @@ class Client:
             assert crossdock("generate", data, "--orders", orders).returncode == 0
             write_log(Path(data))
             reference = Reference(Path(data))
-            reads = {name: sql for name, (sql, _) in (READS | REWRITTEN_READS).items()} | FOR_DUCKDB
-            answers = {name: digest(list(map(texts, reference.rows(sql)))) for name, sql in reads.items()}
+            reads = {name: sql for name, (sql, _) in (READS | REWRITTEN_READS).items()} | FOR_DUCKDB | RERUNS
+            answers = {name: digest(list(map(texts, reference.rows(sql))), name in EXPORTS) for name, sql in reads.items()}
             self.recorder.note("expected", answers=answers)
             loads = [Statement("set up", [table, f"{data}/{table}"], "load") for table in ("orders", "events", "sensor_readings", "log")]
             for statement in loads + [Statement("set up", sql) for sql in SET_UP + bank.SET_UP]:
@@ -88,10 +89,10 @@ def write_log(data):
 class Crowd:
     """Clients that keep sending. `busy_since` has the time at which each began its current statement."""
 
-    def __init__(self, client, count, seed):
+    def __init__(self, client, count, seed, chooser=Workload):
         self.client, self.is_over, self.busy_since = client, PROCESSES.Event(), PROCESSES.Array("d", count, lock=False)
         shared = (client.hosts, client.password, client.folder, seed, self.is_over, self.busy_since)
-        self.processes = [PROCESSES.Process(target=keep_sending, args=(Workload, index, *shared), daemon=True) for index in range(count)]
+        self.processes = [PROCESSES.Process(target=keep_sending, args=(chooser, index, *shared), daemon=True) for index in range(count)]
         # Faults are timed by the clients above, whatever these are doing.
         unwatched = (*shared[:-1], [0] * (count + BANKERS))
         self.processes += [PROCESSES.Process(target=keep_sending, args=(bank.Banker, count + index, *unwatched), daemon=True)
@@ -118,8 +119,10 @@ class Crowd:
         known = set()
         queries = r"SELECT query_id, substring(sql FROM '/\* #(\d+)'), spilled_bytes > 0, NULL FROM system.queries"
         retries = "SELECT DISTINCT query_id, NULL, NULL::boolean, cause FROM system.tasks WHERE attempt > 0"
+        cascades = """SELECT query_id, NULL, NULL::boolean, 'recomputation in several stages' FROM system.tasks
+                      WHERE cause = 'recomputation' GROUP BY query_id HAVING count(DISTINCT stage) > 1"""
         while not has_stopped.wait(0.5):
-            rows = over_postgres(host, self.client.password, f"{queries} UNION ALL {retries}", Manner()).rows
+            rows = over_postgres(host, self.client.password, f"{queries} UNION ALL {retries} UNION ALL {cascades}", Manner()).rows
             for query, number, spilled, cause in set(map(tuple, rows)) - known:
                 if number or cause:
                     self.client.recorder.note("query", query=query, number=number and int(number), spilled=spilled == "t", cause=cause)

@@ -250,6 +250,21 @@ def no_node_exits_by_itself(history):
             yield f"{seen.node} exited by itself after {seen.at:.2f}"
 
 
+def survivals(history):
+    """What the statements that ended well had been through."""
+    completed = {statement.number: statement for statement in history.statements if statement.complete}
+    statement_of = {query.query: completed.get(query.number) for query in history.events["query"] if query.number is not None}
+    for query in history.events["query"]:
+        statement = statement_of.get(query.query)
+        if statement and (query.cause or "").startswith("recomputation"):
+            yield f"complete after {query.cause}"
+            if query.cause == "recomputation":
+                yield f"recomputed: {statement.name or statement.kind}"
+    for statement in completed.values():
+        if statement.first_rows_at and any(statement.first_rows_at < fault.at < statement.at for fault in history.faults_on("worker")):
+            yield "complete after a fault while it was read"
+
+
 def tally(history):
     """What the run put to the test."""
     counts = Counter(f"fault: {fault.kind} {fault.nodes[0].rstrip('0123456789')}" for fault in history.faults)
@@ -259,6 +274,9 @@ def tally(history):
     counts.update(f"retried: {query.cause}" for query in history.events["query"] if query.cause)
     counts["spilled"] = sum(query.spilled for query in history.events["query"])
     counts["threads seen"], counts["spools seen"] = (sum(bool(seen.queries) for seen in history.seen(role)) for role in ("worker", "store"))
+    for damage in history.events["damaged"]:
+        counts[f"damaged {damage.what}"] += damage.files
+    counts.update(survivals(history))
     counts["audits"] = sum(bool(read.is_audit) for read in history.completed("ledger"))
     return counts
 
@@ -269,6 +287,8 @@ def the_run_proves_something(history):
               "transfer: complete", "compact: complete", "balances: complete",
               *(f"complete over {protocol}" for protocol in ("postgres", "flight", "http", "load")),
               "retried: worker lost", "retried: worker silent", "spilled", "threads seen", "spools seen", "audits"]
+    for aim in history.events["aim"]:
+        needed = aim.needed
     yield from (f"there was no \"{what}\"" for what in needed if not counts[what])
 
 

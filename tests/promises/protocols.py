@@ -42,6 +42,7 @@ class Answer:
     sqlstate: str | None = None
     error: str | None = None
     gave_up: bool = False
+    first_rows_at: float | None = None
 
 
 def is_serving(host):
@@ -90,7 +91,7 @@ def read_postgres(connection, manner, answer):
             continue
         result = link.get_result()
         if result.status == ExecStatus.TUPLES_CHUNK:
-            time.sleep(0 if answer.rows else manner.stall_s)
+            stall_at_first_rows(answer, manner)
             values = ((result.get_value(row, column) for column in range(result.nfields)) for row in range(result.ntuples))
             answer.rows += [[None if value is None else value.decode() for value in row] for row in values]
         elif result.status in (ExecStatus.TUPLES_OK, ExecStatus.COMMAND_OK):
@@ -99,6 +100,12 @@ def read_postgres(connection, manner, answer):
         else:
             answer.sqlstate = (result.error_field(DiagnosticField.SQLSTATE) or b"").decode() or None
             answer.error = result.error_message.decode()
+
+
+def stall_at_first_rows(answer, manner):
+    if not answer.rows:
+        answer.first_rows_at = time.time()
+        time.sleep(manner.stall_s)
 
 
 def over_flight(host, password, sql, manner):
@@ -112,7 +119,7 @@ def over_flight(host, password, sql, manner):
             statement.set_sql_query(sql)
             with pyarrow.RecordBatchReader.from_stream(statement.execute_query()[0]) as batches:
                 for batch in batches:
-                    time.sleep(0 if answer.rows else manner.stall_s)
+                    stall_at_first_rows(answer, manner)
                     answer.rows += map(texts, zip(*(column.to_pylist() for column in batch.columns)))
             answer.complete = True
     except (adbc_driver_manager.Error, pyarrow.ArrowException, OSError) as error:

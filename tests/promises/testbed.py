@@ -2,13 +2,15 @@
 
 It lives in namespaces of its own, so nothing of it is seen outside, or outlasts the run.
 """
+import os
 import secrets
+import shutil
 import subprocess
 from contextlib import contextmanager
 from itertools import count
 from pathlib import Path
 
-from harness import Node
+from harness import Bucket, Node, SeaweedFS
 from harness.cluster import base_environment
 
 # Workers know the coordinator by this name, and so follow it when it moves.
@@ -20,20 +22,36 @@ def shell(script, node=None):
 
 
 class Testbed:
-    """There are two places for a coordinator. `coordinator` is the one that ought to be serving."""
+    """There are two places for a coordinator. `coordinator` is the one that ought to be serving.
 
-    def __init__(self, folder, workers, stores, cores, memory_mib):
+    With no `stores` of ours it uses real S3. Its one store is then only a host, on which the `bucket`'s proxy runs."""
+
+    USUAL_S3 = {"median_ms": 10, "p99_ms": 100, "fail": 0.01, "fail_after": 0.01, "cut": 0.01, "reads_per_s": 5500, "writes_per_s": 3500}
+
+    def __init__(self, folder, workers, stores, cores, memory_mib, workers_a_machine=1):
         self.folder, self.nodes, self.password, self._cuts = folder, [], secrets.token_hex(12), count()
         self._environment = base_environment() | {"CROSSDOCK_SECRET": secrets.token_hex(24), "CROSSDOCK_PASSWORD": self.password}
         folder.mkdir(parents=True)
         shell("""mount -t tmpfs run /run; touch /run/hosts; mount --bind /run/hosts /etc/hosts; ip link set lo up
                  ip link add switch type bridge; ip address add 10.0.0.254/24 dev switch; ip link set switch up""")
-        self.stores = [self._add("store", number, []) for number in range(stores)]
-        urls = ",".join(f"http://{store.host}:9000" for store in self.stores)
+        self.stores = [self._add("store", number, []) for number in range(stores or 1)]
+        self.bucket = None if stores else self._start_s3()
+        self.own_stores = self.stores[:stores]
+        urls = ",".join(f"http://{store.host}:9000" for store in self.own_stores) or self.bucket.cluster_options["store_urls"][0]
         self.coordinators = [self._add("coordinator", number, ["--store", urls]) for number in range(2)]
         options = ["--coordinator", f"{COORDINATOR_NAME}:7400", "--cores", cores, "--memory", f"{memory_mib}MiB"]
         self.workers = [self._add("worker", number, options) for number in range(workers)]
+        for number, worker in enumerate(self.workers):
+            worker.machine = f"machine{number // workers_a_machine}"
+            worker.options = [*options, "--machine", worker.machine]
         self.appoint(self.coordinators[0])
+
+    def _start_s3(self):
+        [host], folder = self.stores, self.folder.with_name("s3")
+        folder.mkdir()
+        bucket = Bucket(SeaweedFS(folder, "10.0.0.254"), host.host, host.launcher, **self.USUAL_S3)
+        self._environment |= bucket.environment
+        return bucket
 
     def _add(self, role, number, options):
         node = Node(f"{role}{number}", role, f"10.0.0.{len(self.nodes) + 1}", self.folder, options, self._environment)
@@ -56,8 +74,21 @@ class Testbed:
         Path("/run/hosts").write_text(f"{coordinator.host} {COORDINATOR_NAME}\n")
 
     def start(self):
-        for node in [*self.stores, self.coordinator, *self.workers]:
+        for node in [*self.own_stores, self.coordinator, *self.workers]:
             node.start()
+
+    def stop(self):
+        for node in self.nodes:
+            if node.is_running():
+                node.kill()
+            shutil.rmtree(node.dir, ignore_errors=True)
+        if self.bucket:
+            self.bucket.stop()
+            self.bucket.server.stop()
+
+    def is_on_a_workers_disk(self, file):
+        path = Path(os.readlink(f"/proc/self/fd/{file.fileno()}"))
+        return any(path.is_relative_to(worker.dir / part) for worker in self.workers for part in ("spill", "cache"))
 
     @contextmanager
     def cut(self, senders, receivers):

@@ -13,12 +13,14 @@ INTERVAL_S = 0.25
 QUERY_ID = re.compile(r"q\d+_\d+")
 
 
-def watch(nodes_folder, recorder, has_stopped):
+def watch(nodes_folder, recorder, has_stopped, bucket=None):
     while not has_stopped.wait(INTERVAL_S):
-        look(nodes_folder, recorder)
+        look(nodes_folder, recorder, bucket)
 
 
-def look(nodes_folder, recorder):
+def look(nodes_folder, recorder, bucket=None):
+    if bucket:
+        recorder.note("seen", at=time.time(), node="store0", role="store", **in_bucket(bucket))
     for process in Path("/proc").glob("[0-9]*"):
         # A process may end at any point of this.
         with suppress(OSError, KeyError):
@@ -43,9 +45,9 @@ def at_worker(process, folder):
     for descriptor in (process / "fd").iterdir():
         with suppress(OSError):
             open_files.append(os.readlink(descriptor))
-    named = [name for name in files_under(folder) if name != "cluster-id"]
+    named = [name for name in files_under(folder, but="cache") if name != "cluster-id"]
     return {"queries": sorted(set(filter(QUERY_ID.fullmatch, names))),
-            "spill_files": len(named) + sum(path.startswith(f"{folder}/") for path in open_files)}
+            "spill_files": len(named) + sum(path.startswith(f"{folder}/") and not path.startswith(f"{folder}/cache") for path in open_files)}
 
 
 def at_store(folder):
@@ -56,5 +58,13 @@ def at_store(folder):
             "drafts": len(files_under(folder / "incoming") + files_under(folder / "uploads"))}
 
 
-def files_under(folder):
-    return [name for _, _, names in os.walk(folder) for name in names]
+def in_bucket(bucket):
+    tables = [key.split("/")[2:] for key in bucket.keys("crossdock/tables/")]
+    return {"queries": sorted({QUERY_ID.search(key)[0] for key in bucket.keys("crossdock/spool/")}),
+            "tables": sorted({path[0][:8] for path in tables}),
+            "data_files": sum(path[-1].endswith(".parquet") for path in tables),
+            "drafts": len(bucket.unfinished_uploads())}
+
+
+def files_under(folder, but=None):
+    return [name for parent, _, names in os.walk(folder) if not but or Path(parent) != folder / but for name in names]

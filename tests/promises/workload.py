@@ -89,8 +89,10 @@ class Statement:
     facts: dict = field(default_factory=dict)  # What the judge needs to know of it.
 
 
-def digest(rows):
-    return f"{len(rows)} rows, {hashlib.sha256(json.dumps(rows).encode()).hexdigest()[:16]}"
+def digest(rows, has_ties=False):
+    """With `has_ties`, only the first column has to come in the same order."""
+    canonical = [[row[0] for row in rows], sorted(rows)] if has_ties else rows
+    return f"{len(rows)} rows, {hashlib.sha256(json.dumps(canonical).encode()).hexdigest()[:16]}"
 
 
 class Workload:

@@ -12,7 +12,9 @@ use std::time::{Duration, Instant};
 
 use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, LEASE};
 use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, TaskId, UserId, WorkerId};
-use crossdock_scheduler::{Command, Event, Failure, Health, Output, Scheduler, TICK, WorkerSpec};
+use crossdock_scheduler::{
+    AttemptState, Command, Event, Failure, Health, Output, Scheduler, TICK, WorkerSpec,
+};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -120,6 +122,8 @@ pub struct World {
     queries: BTreeMap<QueryId, Query>,
     unfinished: u64,
     store: BTreeSet<AttemptId>,
+    /// Attempts that the scheduler has given up for lost. Only the sweeper finds what they write afterwards.
+    lost: BTreeSet<AttemptId>,
     holders: BTreeMap<AttemptId, Holders>,
     /// What each attempt was told to read, until it ends.
     inputs: BTreeMap<AttemptId, Vec<Rc<StageRows>>>,
@@ -148,6 +152,7 @@ impl World {
             queries: BTreeMap::new(),
             unfinished: scenario.queries,
             store: BTreeSet::new(),
+            lost: BTreeSet::new(),
             holders: BTreeMap::new(),
             inputs: BTreeMap::new(),
             outputs: BTreeMap::new(),
@@ -180,6 +185,8 @@ impl World {
                 self.now
             );
         }
+        let litter: Vec<_> = self.store.difference(&self.lost).collect();
+        assert!(litter.is_empty(), "left in the store: {litter:?}");
         self.checker.finish();
         self.checker
     }
@@ -272,6 +279,7 @@ impl World {
             }
             Command::Stop { worker, attempt } => self.send_down(worker, Order::Stop(attempt)),
             Command::Upload { worker, attempt } => self.send_down(worker, Order::Upload(attempt)),
+            Command::Ended { attempt, state: AttemptState::Lost } => _ = self.lost.insert(attempt),
             Command::Expel(_) | Command::Ended { .. } | Command::Queued(_) => {}
             Command::StageComplete { stage, tasks } => {
                 // A later command of the same step may have discarded the stage already.
@@ -509,6 +517,7 @@ impl World {
         let outcome = match failure {
             None => Ok(self.write_output(index, attempt, &inputs)),
             Some(kind) => {
+                self.store.insert(attempt);
                 let unreadable_input = unreadable.filter(|_| kind == ErrorKind::Corrupt);
                 Err(Failure { error: kind.with("simulated"), unreadable_input })
             }

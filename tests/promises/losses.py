@@ -1,0 +1,171 @@
+"""Faults that take exchange data away: workers lose, damage or cannot serve their copies, while the store has trouble of its own.
+
+They follow each other quickly, and each waits until the victims hold copies. The coordinator is left alone, so no error has an excuse.
+"""
+import random
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from functools import partial
+
+from harness import wait_until
+
+from .faults import WAYS, CoreFaults, Faults, wait_for_workers
+from .protocols import PATIENCE_S
+
+# What the record must show, or else the faults have missed.
+NEEDED = ["read: complete", "append: complete", "ledger: complete", "audits", "threads seen", "spools seen",
+          "retried: worker lost", "retried: worker silent", "retried: peers unreachable", "retried: input lost",
+          "complete after recomputation", "complete after recomputation in several stages",
+          "complete after a fault while it was read", "damaged copies", "damaged cache files"]
+
+
+class Losses(Faults):
+    def all(self):
+        cuts = [partial(self.cut_off, peers) for peers in ("other half", "every worker", "workers and stores")]
+        return [self.lose_machine, *[self.lose_half] * 8, *[self.lose_one_by_one] * 6, self.lose_all, self.pause_half, self.drain_half,
+                self.come_back_with_old_disks, self.damage_copies, self.damage_copies, self.damage_caches, self.cut_all_apart, *cuts]
+
+    def holders(self, count=None):
+        """Half of the workers, or `count`, at a moment when each holds some exchange data."""
+        workers = self.testbed.workers
+        for worker in workers:
+            assert worker.is_running(), f"{worker.name} exited by itself, with {worker.process.returncode}"
+        wait_for_workers(self.client, len(workers))
+        victims = self.rng.sample(workers, count or len(workers) // 2)
+        wait_until(lambda: all(victim.nameless_files() for victim in victims), "the victims to hold copies", PATIENCE_S)
+        return victims
+
+    def kill(self, victims, gap_s=0):
+        with self.noted("kill", victims):
+            for victim in victims:
+                victim.kill(wipe_disk=self.rng.random() < 0.5)
+                self.linger(gap_s)
+            self.linger(2)
+            for victim in victims:
+                victim.start()
+
+    def lose_machine(self):
+        [victim] = self.holders(1)
+        self.kill([worker for worker in self.testbed.workers if worker.machine == victim.machine])
+
+    def lose_half(self):
+        self.kill(self.holders())
+
+    def lose_one_by_one(self):
+        """Each dies while the others are saving what the one before has left them."""
+        self.kill(self.holders(), gap_s=0.4)
+
+    def lose_all(self):
+        self.kill(self.holders(len(self.testbed.workers)))
+
+    def pause_half(self):
+        """For about as long as it takes to be given up, so that some wake with copies that have been written off."""
+        victims = self.holders()
+        with self.noted("pause", victims):
+            for victim in victims:
+                victim.pause()
+            for victim in victims:
+                time.sleep(self.rng.uniform(0.5, 1.8))
+                victim.resume()
+
+    def drain_half(self):
+        victims = self.holders()
+        with self.noted("drain", victims):
+            for victim in victims:
+                victim.terminate()
+            assert all(victim.wait() == 0 for victim in victims), "a drained worker must exit with 0"
+            for victim in victims:
+                victim.start()
+
+    def come_back_with_old_disks(self):
+        """Each gets the disk that another had a while ago, with a cache of files that have since been dropped."""
+        victims = self.holders()
+        snapshots = [victim.dir.with_suffix(".old") for victim in victims]
+        for victim, snapshot in zip(victims, snapshots):
+            # Files come and go meanwhile.
+            with suppress(shutil.Error):
+                shutil.copytree(victim.dir, snapshot)
+        time.sleep(2)
+        with self.noted("kill", victims):
+            for victim, snapshot in zip(victims, snapshots[1:] + snapshots[:1]):
+                victim.kill(wipe_disk=True)
+                snapshot.rename(victim.dir)
+            for victim in victims:
+                victim.start()
+
+    def damage_copies(self):
+        """On every worker, so that many parts lose both copies. Spill files are hit too."""
+        victims = self.holders(len(self.testbed.workers))
+        self.damage("copies", [file for victim in victims for file in victim.nameless_files()])
+
+    def damage_caches(self):
+        """The workers restart, since they would otherwise answer from memory."""
+        cached = lambda: [file for worker in self.testbed.workers for file in worker.dir.glob("cache/*")]
+        wait_until(cached, "a worker to cache something", PATIENCE_S)
+        victims = self.holders(len(self.testbed.workers))
+        with self.noted("kill", victims):
+            for victim in victims:
+                victim.kill()
+            self.damage("cache files", cached())
+            for victim in victims:
+                victim.start()
+
+    def damage(self, what, paths):
+        rng, damaged = random.Random(self.rng.random()), 0
+        for path in paths:
+            # The file may be gone by now, and its descriptor may even be another file's.
+            with suppress(OSError), open(path, "r+b", buffering=0) as file:
+                if self.testbed.is_on_a_workers_disk(file):
+                    for offset in range(0, file.seek(0, 2) - 8, 64 << 10):
+                        file.seek(rng.randrange(offset, min(offset + (64 << 10), file.seek(0, 2) - 8)))
+                        file.write(rng.randbytes(8))
+                    damaged += 1
+        self.client.recorder.note("damaged", what=what, files=damaged)
+
+    def cut_off(self, peers):
+        victims, testbed = self.holders(), self.testbed
+        others = {"other half": [worker for worker in testbed.workers if worker not in victims],
+                  "every worker": testbed.workers,
+                  "workers and stores": testbed.workers + testbed.stores}[peers]
+        self.cut_each(victims, others, peers)
+
+    def cut_all_apart(self):
+        """Workers then have only the store in common."""
+        self.cut_each(self.holders(len(self.testbed.workers)), self.testbed.workers, "every worker")
+
+    def cut_each(self, victims, others, peers):
+        way = self.rng.choice(WAYS)
+        with self.noted("cut", victims, way=way, peers=peers), ExitStack() as cuts:
+            for victim in victims:
+                cuts.enter_context(self.cut([victim], [other for other in others if other is not victim], way))
+            self.let_every_client_finish()
+
+
+class StoreTrouble(CoreFaults):
+    def all(self):
+        if self.testbed.bucket:
+            return [partial(self.misbehave, **{way: 0.25}) for way in ("fail", "fail_after", "cut")] + [self.throttle]
+        return [self.restart_store, self.pause_store]
+
+    def throttle(self):
+        self.misbehave(reads_per_s=30, writes_per_s=15)
+
+    def misbehave(self, **behaviour):
+        bucket = self.testbed.bucket
+        with self.noted("errors", self.testbed.stores, **behaviour):
+            bucket.set(**behaviour)
+            self.linger(self.outage_s)
+            bucket.set(**self.testbed.USUAL_S3)
+
+
+def play(testbed, crowd, seed, rounds, outage_s):
+    """The store's trouble comes and goes for as long as the workers' does."""
+    losses, trouble = (lane(testbed, crowd, random.Random(f"{seed} {lane.__name__}"), outage_s) for lane in (Losses, StoreTrouble))
+    with ThreadPoolExecutor() as pool:
+        playing = pool.submit(losses.play, rounds)
+        while not playing.done():
+            trouble.rng.choice(trouble.all())()
+            time.sleep(trouble.rng.uniform(2, 8))
+        playing.result()
