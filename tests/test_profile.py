@@ -54,7 +54,8 @@ def test_a_spill_is_charged_to_the_operator_that_spilled(cluster):
         profile = analyze(connection, "SELECT sum(n) FROM (SELECT row_number() OVER (PARTITION BY i % 1 ORDER BY md5(i::text)) AS n"
                                       " FROM generate_series(1, 1000000) t(i)) t")
     spilled = {each["description"].split()[0] for stage in profile["stages"] for each in stage["operators"] if each["spilled_bytes"]}
-    assert spilled == {"Sort:", "Window"}
+    # Whether the window spills too depends on how much memory the sort leaves it.
+    assert {"Sort:"} <= spilled <= {"Sort:", "Window"}
 
 
 def test_an_unknown_format_is_refused(connection):

@@ -95,8 +95,7 @@ pub(crate) fn open(
         build: open_side(build_side, inherited(build_side))?,
         probe: open_side(probe_side, probe_filters)?,
         promises,
-        // A search among ranges changes its table.
-        table_key: if shape.lines.is_empty() { table_key(plan, pipeline) } else { None },
+        table_key: table_key(plan, &shape, pipeline),
     };
     let mut join = HashJoin {
         memory: pipeline.resources.reservation("join"),
@@ -112,7 +111,12 @@ pub(crate) fn open(
     Ok(stream(move || join.next()))
 }
 
-fn table_key(plan: &Join, pipeline: &Pipeline) -> Option<TableKey> {
+/// `None` if the table cannot be shared. A search among ranges changes it while probing, and so does a
+/// join that marks its build rows.
+fn table_key(plan: &Join, shape: &Shape, pipeline: &Pipeline) -> Option<TableKey> {
+    if !shape.lines.is_empty() || !plan.kind.may_replicate(plan.build) {
+        return None;
+    }
     let rows = pipeline.leaves.fingerprint(shared::only_source(plan.side(plan.build))?)?;
     Some(TableKey::new(rows, pipeline.position?, plan.build))
 }
@@ -140,6 +144,13 @@ struct Inputs {
     promises: Vec<(usize, PromisedFilter)>,
     /// Set if other tasks may need the same table.
     table_key: Option<TableKey>,
+}
+
+enum BuildOutcome {
+    NothingToJoin,
+    InMemory(Box<Built>),
+    /// All the rows of the build side, which must be partitioned to disk.
+    TooLarge(Batches),
 }
 
 /// The rows of both sides that have some range of hashes.
@@ -181,39 +192,73 @@ impl HashJoin {
         }
     }
 
-    fn start(&mut self, Inputs { build_side, mut build, probe, promises, table_key }: Inputs) -> Result<()> {
-        let shared = table_key.map(SharedTable::find_or_add);
-        let mut state = shared.as_ref().map(|shared| shared.lock(&self.resources)).transpose()?;
-        if let Some(State::Built(built)) = state.as_deref()
+    fn start(&mut self, Inputs { build_side, build, probe, promises, table_key }: Inputs) -> Result<()> {
+        let read = |join: &mut Self| join.read_build_side(build_side, build, &promises);
+        let outcome = match table_key {
+            Some(key) => self.find_or_build(key, read)?,
+            None => read(self)?,
+        };
+        match outcome {
+            BuildOutcome::NothingToJoin => Ok(()),
+            BuildOutcome::InMemory(built) => self.start_probing(*built, probe, &promises),
+            BuildOutcome::TooLarge(build) => {
+                let count = if self.shape.nulls_match.is_empty() { 1 } else { FAN_OUT };
+                self.partition(build_side, build, probe, count, 0, usize::MAX)
+            }
+        }
+    }
+
+    /// Takes the table that another task has built, or calls `read` and offers the result to the others.
+    fn find_or_build(
+        &mut self,
+        key: TableKey,
+        read: impl FnOnce(&mut Self) -> Result<BuildOutcome>,
+    ) -> Result<BuildOutcome> {
+        let table = SharedTable::find_or_add(key);
+        let mut state = table.lock(&self.resources)?;
+        if let State::Built(built) = &*state
             && self.memory.try_resize(built.memory_bytes())
         {
-            self.shared = shared.clone();
-            return self.start_probing(Built::clone(built), probe, &promises);
+            self.shared = Some(table.clone());
+            return Ok(BuildOutcome::InMemory(built.clone()));
         }
-        // From here on the lock is held only by a task that is building the table for the others.
-        state.take_if(|state| !matches!(**state, State::Unbuilt));
+        if !matches!(*state, State::Unbuilt) {
+            // This task must neither hold up the others, nor keep a table alive that it has not reserved.
+            drop(state);
+            drop(table);
+            return read(self);
+        }
+        let outcome = read(self)?;
+        match &outcome {
+            BuildOutcome::NothingToJoin => {}
+            BuildOutcome::InMemory(built) => {
+                *state = State::Built(built.clone());
+                self.shared = Some(table.clone());
+            }
+            BuildOutcome::TooLarge(_) => *state = State::TooLarge,
+        }
+        Ok(outcome)
+    }
 
+    fn read_build_side(
+        &mut self,
+        side: Side,
+        mut build: Batches,
+        promises: &[(usize, PromisedFilter)],
+    ) -> Result<BuildOutcome> {
         let mut rows = BuildRows::new(&self.shape);
         rows.keep_spare(self.partition_buffer_bytes());
         while let Some(batch) = build.next().transpose()? {
             if !rows.try_push(&batch, &mut self.memory)? {
-                if let Some(mut state) = state.take() {
-                    *state = State::TooLarge;
-                }
-                let build = rows.into_batches().into_iter().chain([batch]).map(Ok).chain(build);
-                let count = if self.shape.nulls_match.is_empty() { 1 } else { FAN_OUT };
-                return self.partition(build_side, Box::new(build), probe, count, 0, usize::MAX);
+                let all = rows.into_batches().into_iter().chain([batch]).map(Ok).chain(build);
+                return Ok(BuildOutcome::TooLarge(Box::new(all)));
             }
         }
-        if rows.is_empty() && !self.shape.kind.keeps_unmatched(build_side.other()) {
-            return Ok(());
+        if rows.is_empty() && !self.shape.kind.keeps_unmatched(side.other()) {
+            return Ok(BuildOutcome::NothingToJoin);
         }
-        let built = self.with_filters(rows.finish(&self.shape, build_side, &self.resources)?, &promises)?;
-        if let Some(mut state) = state {
-            *state = State::Built(Box::new(built.clone()));
-            self.shared = shared.clone();
-        }
-        self.start_probing(built, probe, &promises)
+        let build = rows.finish(&self.shape, side, &self.resources)?;
+        Ok(BuildOutcome::InMemory(Box::new(self.with_filters(build, promises)?)))
     }
 
     /// Makes the runtime filters for which there is room.
