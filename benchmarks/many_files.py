@@ -2,6 +2,7 @@
 
 PyIceberg writes the manifests, a day to each, so they are real and not ours. The table is not
 partitioned, which leaves only column bounds to prune by. Only one day's data files exist.
+With `--elsewhere` it is in SeaweedFS's catalog, behind a proxy with S3's latency. `--partitioned` partitions it by day.
 """
 import argparse
 import datetime
@@ -14,6 +15,7 @@ import tempfile
 import time
 import uuid
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
@@ -25,23 +27,21 @@ from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestEn
 from pyiceberg.manifest import write_manifest, write_manifest_list
 from pyiceberg.table.snapshots import Operation, Snapshot, Summary
 from pyiceberg.table.update import AddSnapshotUpdate, SetSnapshotRefUpdate
+from pyiceberg.transforms import DayTransform
 from pyiceberg.typedef import Record
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 os.environ.setdefault("CROSSDOCK_PROFILE", "release")
-from harness import Cluster  # noqa: E402
+from harness import Bucket, Cluster, SeaweedFS  # noqa: E402
+from lake.catalogs import Warehouse  # noqa: E402
 
 DAYS, REAL_DAY, SNAPSHOT = 365, 180, 1
 DAY_MICROSECONDS = 86_400_000_000
 SCHEMA = pa.schema([("at", pa.timestamp("us")), *[(f"n{n}", pa.int64()) for n in range(8)], *[(f"s{n}", pa.string()) for n in range(4)]])
 
 
-def catalog_at(url, password):
-    return RestCatalog("crossdock", uri=f"{url}/iceberg", auth={"type": "basic", "basic": {"username": "admin", "password": password}})
-
-
-def write_day(url, password, files, day):
-    table = catalog_at(url, password).load_table("public.wide")
+def write_day(properties, files, day):
+    table = RestCatalog("catalog", **properties).load_table("public.wide")
     step, entries, uploads = DAY_MICROSECONDS // files, [], []
     for start in range(day * DAY_MICROSECONDS, day * DAY_MICROSECONDS + files * step, step):
         low = [start, *(random.getrandbits(20) for _ in range(8)), *(f"a{random.getrandbits(60):015x}" for _ in range(4))]
@@ -54,7 +54,7 @@ def write_day(url, password, files, day):
         fields = table.schema().fields
         low, high = ({field.field_id: to_bytes(field.field_type, value) for field, value in zip(fields, side)} for side in (low, high))
         entries.append(DataFile.from_args(
-            content=DataFileContent.DATA, file_path=path, file_format=FileFormat.PARQUET, partition=Record(),
+            content=DataFileContent.DATA, file_path=path, file_format=FileFormat.PARQUET, partition=Record(*[day] * len(table.spec().fields)),
             record_count=rows, file_size_in_bytes=size, lower_bounds=low, upper_bounds=high,
             column_sizes={id: random.randrange(size // 10) for id in low}, value_counts=dict.fromkeys(low, rows),
             null_value_counts=dict.fromkeys(low, 0)))
@@ -72,10 +72,14 @@ def write_day(url, password, files, day):
     return manifest.to_manifest_file()
 
 
-def build(cluster, files):
-    table = catalog_at(cluster.http_url, cluster.password).create_table("public.wide", SCHEMA)
+def build(properties, files, is_partitioned):
+    catalog = RestCatalog("catalog", **properties)
+    catalog.create_namespace_if_not_exists("public")
+    table = catalog.create_table("public.wide", SCHEMA)
+    if is_partitioned:
+        table.update_spec().add_field("at", DayTransform()).commit()
     with ProcessPoolExecutor(8) as pool:
-        manifests = list(pool.map(partial(write_day, cluster.http_url, cluster.password, -(-files // DAYS)), range(DAYS)))
+        manifests = list(pool.map(partial(write_day, properties, -(-files // DAYS)), range(DAYS)))
     path = f"{table.location()}/metadata/list.avro"
     with write_manifest_list(2, table.io.new_output(path), SNAPSHOT, None, 1, "deflate") as writer:
         writer.add_manifests(manifests)
@@ -83,12 +87,8 @@ def build(cluster, files):
     table.catalog.commit_table(table, (), (AddSnapshotUpdate(snapshot=snapshot), SetSnapshotRefUpdate(ref_name="main", type="branch", snapshot_id=SNAPSHOT)))
 
 
-def one_day(day):
-    return f"SELECT count(*) FROM wide WHERE at::date = '{datetime.date(1970, 1, 1) + datetime.timedelta(day)}'"
-
-
-def cpu_seconds(node):
-    return sum(map(int, Path(f"/proc/{node.process.pid}/stat").read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
+def one_day(table, day):
+    return f"SELECT count(*) FROM {table} WHERE at::date = '{datetime.date(1970, 1, 1) + datetime.timedelta(day)}'"
 
 
 def measure(cluster, label, sql, runs=3, cold=False):
@@ -98,32 +98,42 @@ def measure(cluster, label, sql, runs=3, cold=False):
             cluster.coordinator.restart(wipe_disk=True)
             cluster.restore()
         with cluster.connect() as connection:
-            used, start = cpu_seconds(cluster.coordinator), time.monotonic()
+            used, start = cluster.coordinator.cpu_seconds(), time.monotonic()
             connection.execute(sql).fetchall()
             times.append(time.monotonic() - start)
-            cpu.append(cpu_seconds(cluster.coordinator) - used)
+            cpu.append(cluster.coordinator.cpu_seconds() - used)
     print(f"{label:44} median {statistics.median(times):.3f} s, worst {max(times):.3f} s, {statistics.median(cpu):.2f} CPU s", flush=True)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--files", type=int, default=700_000)
-    files = parser.parse_args().files
+    parser.add_argument("--elsewhere", action="store_true")
+    parser.add_argument("--partitioned", action="store_true")
+    options = parser.parse_args()
     os.environ["no_proxy"] = "*"
-    with tempfile.TemporaryDirectory() as folder:
+    with tempfile.TemporaryDirectory() as folder, ExitStack() as cleanup:
         cluster = Cluster(folder, workers=2)
-        try:
-            build(cluster.restore(), files)
-            measure(cluster, "plan one day, first ever", f"EXPLAIN {one_day(7)}", runs=1)
-            measure(cluster, "plan one day, cold", f"EXPLAIN {one_day(REAL_DAY)}", cold=True)
-            measure(cluster, "plan one day, warm", f"EXPLAIN {one_day(REAL_DAY)}", runs=20)
-            measure(cluster, "run one day", one_day(REAL_DAY))
-            assert cluster.value(one_day(REAL_DAY)) == 2 * -(-files // DAYS)
-            measure(cluster, "plan the whole table, cold", "EXPLAIN SELECT sum(n0) FROM wide", cold=True)
-            measure(cluster, "plan the whole table, warm", "EXPLAIN SELECT sum(n0) FROM wide")
-            print(f"the coordinator's peak memory: {cluster.coordinator.peak_memory() >> 20} MiB")
-        finally:
-            cluster.stop()
+        cleanup.callback(cluster.stop)
+        cluster.restore()
+        properties = {"uri": f"{cluster.http_url}/iceberg", "auth": {"type": "basic", "basic": {"username": "admin", "password": cluster.password}}}
+        if options.elsewhere:
+            proxy = Bucket(SeaweedFS(tempfile.mkdtemp(dir=folder)))
+            cleanup.callback(proxy.server.stop)
+            cleanup.callback(proxy.stop)
+            warehouse = Warehouse(proxy.server)
+            warehouse.attach(cluster, endpoint=proxy.url)
+            properties = warehouse.properties
+        build(properties, options.files, options.partitioned)
+        table = "lake.public.wide" if options.elsewhere else "wide"
+        measure(cluster, "plan one day, first ever", f"EXPLAIN {one_day(table, 7)}", runs=1)
+        measure(cluster, "plan one day, cold", f"EXPLAIN {one_day(table, REAL_DAY)}", cold=True)
+        measure(cluster, "plan one day, warm", f"EXPLAIN {one_day(table, REAL_DAY)}", runs=20)
+        measure(cluster, "run one day", one_day(table, REAL_DAY))
+        assert cluster.value(one_day(table, REAL_DAY)) == 2 * -(-options.files // DAYS)
+        measure(cluster, "plan the whole table, cold", f"EXPLAIN SELECT sum(n0) FROM {table}", cold=True)
+        measure(cluster, "plan the whole table, warm", f"EXPLAIN SELECT sum(n0) FROM {table}")
+        print(f"the coordinator's peak memory: {cluster.coordinator.peak_memory() >> 20} MiB")
 
 
 if __name__ == "__main__":

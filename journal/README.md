@@ -69,6 +69,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Transactions](transactions.md): a value that is applied to the current version, and commits that share a write.
 - [Changing rows](changing-rows.md): `UPDATE`, `DELETE` and `MERGE` rewrite files, and evaluate their query once.
 - [Table metadata](table-metadata.md): planning on 700,000 files.
+- [Data in place](data-in-place.md): folders, other parties' catalogs, and delete files.
 - [Sharing tables](sharing-tables.md): how other Iceberg tools reach the files.
 
 **Clients**

@@ -7,7 +7,8 @@ import time
 import urllib.request
 import uuid
 from base64 import b64encode
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from decimal import Decimal
 
 import duckdb
@@ -147,11 +148,40 @@ def test_a_load_waits_its_turn_however_long(start_cluster, tmp_path):
             upload.sendall(f"PUT /api/loads/{hog}/files/{number} HTTP/1.1\r\nHost: x\r\n{login}\r\n"
                            "Content-Length: 9\r\n\r\n".encode())
         time.sleep(2)
-        load = subprocess.Popen([BINARY, "load", "--server", cluster.http_url, "patient", rows], env=cluster.environment)
+        load = subprocess.Popen([BINARY, "load", "--server", cluster.http_url, "--through-coordinator", "patient", rows], env=cluster.environment)
         with pytest.raises(subprocess.TimeoutExpired):
             load.wait(36)
     assert load.wait(60) == 0
     assert cluster.value("SELECT count(*) FROM patient") == 3000000
+
+
+@pytest.mark.parametrize("store", ["ours", "S3"])
+def test_files_go_to_the_store_and_not_through_the_coordinator(start_cluster, request, tmp_path, store):
+    cluster = start_cluster(workers=1, **(request.getfixturevalue("bucket").cluster_options if store == "S3" else {}))
+    rows = parquet(tmp_path / "rows.parquet", "SELECT hash(range)::HUGEINT::TEXT AS n FROM range(3000000)")
+    # The kernel counts what a process receives only if it calls read, so a relay counts what is sent to the coordinator.
+    with socket.create_server((cluster.host, 0)) as listener, ThreadPoolExecutor(64) as threads:
+        sent = []
+
+        def pump(source, sink, counts):
+            with suppress(OSError):
+                while chunk := source.recv(1 << 16):
+                    counts.append(len(chunk))
+                    sink.sendall(chunk)
+                sink.shutdown(socket.SHUT_RDWR)
+
+        def relay():
+            while client := listener.accept()[0]:
+                server = socket.create_connection((cluster.host, cluster.http_port))
+                threads.submit(pump, client, server, sent)
+                threads.submit(pump, server, client, [])
+
+        threads.submit(relay)
+        done = cluster.command("load", "--server", "http://%s:%d" % listener.getsockname(), "t", rows)
+        listener.shutdown(socket.SHUT_RDWR)
+    assert done.returncode == 0, done.stderr
+    assert 0 < sum(sent) < 10_000 < 20 << 20 < rows.stat().st_size
+    assert cluster.value("SELECT count(DISTINCT n) FROM t") == 3000000
 
 
 def test_the_coordinator_checks_what_a_client_sends(cluster):

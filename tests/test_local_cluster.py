@@ -59,6 +59,13 @@ def test_tables_outlast_down_and_up_and_no_credentials_are_typed(home, harrowgat
         assert succeed("sql", "--home", home, "--format", "csv", "SELECT count(*) AS n FROM depots") == "n\n400\n"
 
 
+def test_files_on_this_machine_need_no_loading_and_the_clusters_own_stay_closed(home, harrowgate):
+    with up(home):
+        assert succeed("sql", "--home", home, "--format", "csv", f"SELECT count(*) AS n FROM '{harrowgate}/depots'") == "n\n400\n"
+        for path in [home / "local/access.json", "/proc/self/environ"]:
+            assert "42501" in crossdock("sql", "--home", home, f"SELECT * FROM read_csv('{path}')").stderr
+
+
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
 def test_no_node_outlives_up(home, ending):
     with up(home) as process:

@@ -4,8 +4,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness.clients import flight
+from lake.catalogs import Warehouse
 from lake.histories import History
-from lake.spark import attach_crossdock, start_spark
+from lake.spark import attach, attach_crossdock, java_table, start_spark
 
 SEEDS = range(*map(int, os.environ.get("HISTORIES", "0:4").split(":")))
 HISTORIES_AT_ONCE = 4
@@ -19,16 +20,52 @@ def spark(tmp_path_factory):
 
 
 @pytest.mark.timeout(600 + 60 * len(SEEDS))
-def test_random_histories_are_read_as_spark_reads_them_at_every_snapshot(spark, start_cluster):
-    cluster = start_cluster()
-    catalog = attach_crossdock(spark, cluster)
+def test_random_histories_are_read_as_spark_reads_them_at_every_snapshot(spark, start_cluster, seaweedfs):
+    cluster, warehouse = start_cluster(), Warehouse(seaweedfs)
+    warehouse.attach(cluster, "theirs")
+    cluster.query("CREATE SCHEMA theirs.public")
+    catalogs = {"crossdock": attach_crossdock(spark, cluster), "theirs": attach(spark, warehouse.properties)}
 
     def try_history(seed):
-        history = History(spark, catalog, f"public.history_{seed}", seed).unfold()
+        # Odd seeds use format version 3, so both catalogs get both versions.
+        catalog = list(catalogs)[seed // 2 % 2]
+        history = History(spark, catalogs[catalog], f"public.history_{seed}", seed).unfold()
         with flight(cluster) as connection, connection.cursor() as cursor:
-            snapshots = history.check(lambda sql: cursor.execute(sql).fetch_arrow_table(), history.name)
+            snapshots = history.check(lambda sql: cursor.execute(sql).fetch_arrow_table(), f"{catalog}.{history.name}")
         print(f"history {seed}: {snapshots} snapshots", *sorted(history.delete_kinds()), *(line for line in history.log if "refused" in line))
         return history.delete_kinds()
 
     with ThreadPoolExecutor(HISTORIES_AT_ONCE) as threads:
         assert set().union(*threads.map(try_history, SEEDS)) == {"positions", "vectors", "equality"}
+
+
+def test_spark_creates_expires_and_branches_in_our_catalog(spark, start_cluster):
+    cluster = start_cluster()
+    catalog = attach_crossdock(spark, cluster)
+    spark.sql(f"CREATE TABLE {catalog}.public.t USING iceberg PARTITIONED BY (k) AS SELECT id, id % 3 AS k FROM range(100)")
+    spark.sql(f"ALTER TABLE {catalog}.public.t CREATE BRANCH work")
+    spark.sql(f"INSERT INTO {catalog}.public.t.branch_work VALUES (100, 0)")
+    for edge in [10, 20]:
+        spark.sql(f"DELETE FROM {catalog}.public.t WHERE id < {edge}")
+    spark.sql(f"ALTER TABLE {catalog}.public.t ADD COLUMN later int")
+    spark.sql(f"CALL {catalog}.system.expire_snapshots('public.t', timestamp'2099-01-01', 1)").collect()
+    assert cluster.value("SELECT count(*) FROM system.table_versions") == 2
+    assert cluster.value("SELECT count(*) FROM t") == 80
+    assert cluster.query("SELECT count(*), count(later) FROM t FOR VERSION AS OF 'work'") == [(101, 0)]
+
+
+@pytest.mark.parametrize("version", [1, 3])
+def test_spark_reads_what_we_append_in_other_format_versions(spark, start_cluster, version):
+    cluster = start_cluster(workers=1)
+    table = f"{attach_crossdock(spark, cluster)}.public.t"
+    spark.sql(f"CREATE TABLE {table} USING iceberg TBLPROPERTIES ('format-version'='{version}') AS SELECT 0 AS id, struct(1 AS a) AS s")
+    cluster.query("INSERT INTO t SELECT 1, s FROM t")
+    spark.sql(f"ALTER TABLE {table} RENAME COLUMN s.a TO b")
+    spark.sql(f"INSERT INTO {table} VALUES (2, struct(1))")
+    assert sorted(map(tuple, spark.sql(f"SELECT id, s.b FROM {table}").collect())) == [(0, 1), (1, 1), (2, 1)]
+    if version == 3:
+        assert sorted(map(tuple, spark.sql(f"SELECT id, _row_id FROM {table}").collect())) == [(0, 0), (1, 1), (2, 2)]
+        iceberg = spark._jvm.org.apache.iceberg
+        java_table(spark, table).updateSchema().addColumn("note", iceberg.types.Types.StringType.get(), iceberg.expressions.Expressions.lit("it's")).commit()
+        cluster.query("INSERT INTO t (id) VALUES (3)")
+        assert cluster.query("SELECT note, count(*) FROM t GROUP BY 1") == [("it's", 4)]

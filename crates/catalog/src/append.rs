@@ -6,22 +6,19 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use crossdock_datafile::{Footer, WrittenFile};
+use crossdock_datafile::WrittenFile;
 use crossdock_plan::{TableColumn, TableRef, WriteTarget};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use futures::future::BoxFuture;
-use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{DataFile, FormatVersion, Literal, Struct, TableMetadata};
+use iceberg::spec::{DataFile, FormatVersion, Struct, TableMetadata};
 use uuid::Uuid;
 
 use crate::draft::{Batch, Draft};
-use crate::layout::{NewColumn, TableDefinition, columns_of, partitioning_of};
+use crate::layout::{NewColumn, TableDefinition, columns_of};
 use crate::names::{check_name, missing_schema, not_a_table};
 use crate::root::{Entry, Pointer, Root};
 use crate::sweep::Writer;
 use crate::transaction::Change;
-use crate::types::to_datum;
-use crate::version::CONCURRENT_READS;
 use crate::{Catalog, TableChange, TableLock, Transaction, fit};
 
 /// Dropping it deletes everything in its folder, unless a transaction has taken its files.
@@ -101,7 +98,9 @@ impl Transaction {
     /// Puts the append's files in the place of those with the `removed` URLs, which must have been read
     /// in the snapshot that the append began in. Returns the number of rows added.
     pub fn replace(&mut self, append: Append, removed: HashSet<Arc<str>>, rewrite: Rewrite) -> Result<u64> {
-        let read_sequence = append.layout.as_ref().ok_or_else(undefined)?.metadata.last_sequence_number();
+        let metadata = &append.layout.as_ref().ok_or_else(undefined)?.metadata;
+        check_changeable(metadata)?;
+        let read_sequence = metadata.last_sequence_number();
         let (mut draft, rows) = self.draft_with(append)?;
         draft.remove(removed, rewrite, read_sequence);
         self.keep(draft).map(|()| rows)
@@ -115,7 +114,7 @@ impl Transaction {
         rewrite: Rewrite,
     ) -> Result<()> {
         let (mut draft, base) = self.draft_of(name).await?;
-        check_writable(&base)?;
+        check_changeable(&base)?;
         draft.remove(removed, rewrite, base.last_sequence_number());
         self.keep(draft)
     }
@@ -177,9 +176,12 @@ impl Append {
 
     /// How a query should write the files for [`Self::add_written_files`].
     pub fn target(&self) -> Result<WriteTarget> {
-        let Layout { metadata, columns, .. } = self.layout.as_ref().ok_or_else(undefined)?;
-        let partitioning = partitioning_of(metadata.default_partition_spec(), columns)?;
-        Ok(WriteTarget { folder: self.folder(), columns: columns.clone(), partitioning })
+        let files = &self.catalog.shared.files;
+        fit::target(
+            files.storage.url_of(self.writer.folder()),
+            files,
+            &self.layout.as_ref().ok_or_else(undefined)?.metadata,
+        )
     }
 
     /// Takes a file that was put in this append's folder as it came.
@@ -204,37 +206,17 @@ impl Append {
             self.layout = Some(Layout::of(Draft::of_new_table(folder, metadata.clone()), metadata)?);
         }
         self.has_loaded_files = true;
-        self.add(&footer, Struct::empty())
-    }
-
-    /// Reading each footer back gives its statistics, and proves that the file is there.
-    pub async fn add_written_files(&mut self, written: Vec<WrittenFile>) -> Result<()> {
-        let files = &self.catalog.shared.files.clone();
-        let partition_type =
-            self.layout.as_ref().ok_or_else(undefined)?.metadata.default_partition_type().clone();
-        let reads = written
-            .into_iter()
-            .map(|file| async move { Ok::<_, Error>((files.footer_of(&file).await?, file.partition)) });
-        let mut reads = stream::iter(reads).buffered(CONCURRENT_READS);
-        while let Some((footer, partition)) = reads.try_next().await? {
-            let values = partition.iter().zip(partition_type.fields());
-            self.add(
-                &footer,
-                values
-                    .map(|(value, field)| to_datum(&value.0, &field.field_type).map(Literal::from))
-                    .collect(),
-            )?;
-        }
+        self.has_files_without_ids |=
+            (0..footer.fields().len()).any(|field| footer.field_id(field).is_none());
+        let Layout { metadata, columns, .. } = self.layout.as_ref().ok_or_else(undefined)?;
+        self.files.push(fit::describe(&footer, metadata.current_schema(), columns, Struct::empty())?);
         Ok(())
     }
 
-    fn add(&mut self, footer: &Footer, partition: Struct) -> Result<()> {
+    pub async fn add_written_files(&mut self, written: Vec<WrittenFile>) -> Result<()> {
         let Layout { metadata, columns, .. } = self.layout.as_ref().ok_or_else(undefined)?;
-        fit::check(footer, metadata.current_schema(), columns)?;
-        let url = footer.file.url.to_string();
-        self.files.push(fit::describe(footer, url, metadata.current_schema(), columns, partition)?);
-        self.has_files_without_ids |=
-            (0..footer.fields().len()).any(|field| footer.field_id(field).is_none());
+        self.files
+            .extend(fit::describe_written(&self.catalog.shared.files, written, metadata, columns).await?);
         Ok(())
     }
 
@@ -255,7 +237,6 @@ impl Append {
 
 impl Layout {
     fn of(draft: Draft, metadata: TableMetadata) -> Result<Self> {
-        check_writable(&metadata)?;
         Ok(Self { columns: columns_of(&metadata, metadata.current_schema())?, metadata, draft })
     }
 }
@@ -268,10 +249,11 @@ fn undefined() -> Error {
     ErrorKind::InvalidArgument.with("a new table needs at least one file")
 }
 
-fn check_writable(metadata: &TableMetadata) -> Result<()> {
+/// Version 1 has no sequence numbers to find conflicts by, and version 3 wants rows to keep their ids.
+fn check_changeable(metadata: &TableMetadata) -> Result<()> {
     if metadata.format_version() != FormatVersion::V2 {
         return Err(
-            ErrorKind::Unsupported.with("only tables of Iceberg's format version 2 can be written to")
+            ErrorKind::Unsupported.with("rows can be changed only in tables of Iceberg's format version 2")
         );
     }
     Ok(())

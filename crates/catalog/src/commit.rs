@@ -124,7 +124,7 @@ impl Prepared {
             }
         }
         if let Some(base) = self.base.as_ref().filter(|_| self.applied.has_expired_versions) {
-            root.note_expiry(base, &self.applied.path);
+            root.note_expiry(base, &self.applied.path, std::time::Duration::ZERO);
         }
         Ok(())
     }

@@ -95,7 +95,9 @@ impl Transaction {
             match (self.entry(name), kind) {
                 (None, _) if if_exists => {}
                 (None, _) => return Err(missing(name)),
-                (Some(Entry::View(_)), Kind::Table) => return Err(not_a_table(name)),
+                (Some(Entry::View(view)), Kind::Table) if !view.is_external_table => {
+                    return Err(not_a_table(name));
+                }
                 (Some(Entry::View(_)), Kind::View) | (Some(_), Kind::Table) => self.unbind(name)?,
                 (Some(_), Kind::View) => {
                     let message = format!("{} is a table, not a view", quoted(name));

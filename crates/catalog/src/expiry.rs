@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use crossdock_protocol::{ErrorKind, Result};
 
-use crate::files::{Files, METADATA_SUFFIX, beside, path_of};
+use crate::files::{Files, METADATA_SUFFIX, beside};
 use crate::outline;
 
 /// `before` and `after` are the paths of the table's metadata on either side of the expiry.
@@ -21,7 +21,10 @@ pub(crate) async fn delete_expired(
     let after = files.metadata(after).await?;
     let (mut kept_manifests, mut manifests, mut lists) = (HashSet::new(), HashSet::new(), Vec::new());
     for snapshot in after.snapshots() {
-        let list = files.manifest_list(snapshot, after.format_version()).await?;
+        // Another client may have expired this one too by now, and deleted files for itself.
+        let Some(list) = unless_gone(files.manifest_list(snapshot, after.format_version()).await)? else {
+            return Ok(());
+        };
         kept_manifests.extend(list.into_iter().map(|manifest| manifest.manifest_path));
     }
     for snapshot in
@@ -34,7 +37,7 @@ pub(crate) async fn delete_expired(
                 .map(|manifest| manifest.manifest_path)
                 .filter(|url| !kept_manifests.contains(url)),
         );
-        let path = path_of(&files.storage, snapshot.manifest_list())?;
+        let Some(path) = files.own_path(snapshot.manifest_list()) else { continue };
         lists.extend([path.to_owned(), beside(path, outline::SUFFIX), beside(path, METADATA_SUFFIX)]);
     }
     let mut data = HashSet::new();

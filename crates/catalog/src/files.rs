@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crossdock_datafile::{Cache, Footer, Reader, WrittenFile};
-use crossdock_protocol::{Error, ErrorKind, FileId, FileVersion, Result};
+use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Grant, Result};
 use crossdock_storage::Storage;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::io::FileIO;
@@ -17,11 +17,14 @@ use iceberg::spec::{
     Type,
 };
 use parking_lot::Mutex;
+use serde::Deserialize;
+use serde_json::Value;
 use uuid::Uuid;
 
 use crate::avro::check_lengths;
 use crate::checksum;
 use crate::manifest::Manifest;
+use crate::sources::connections::Connections;
 
 pub(crate) const METADATA_SUFFIX: &str = "metadata.json";
 /// Deeper types make JSON that we could write but not read back.
@@ -36,6 +39,8 @@ pub(crate) struct Files {
     /// What the ids of the table's files have in common.
     pub version: FileVersion,
     manifests: Arc<Cache<(FileVersion, String), Arc<Manifest>>>,
+    /// The locations in which any table may have files. `Catalog::connections` keeps this current.
+    pub connections: Arc<Mutex<Arc<Connections>>>,
     /// If set, what is written stays here, by path. It is how a transaction reads its own writes.
     memory: Option<Arc<Mutex<HashMap<String, Bytes>>>>,
 }
@@ -43,7 +48,54 @@ pub(crate) struct Files {
 impl Files {
     pub fn new(storage: Storage, reader: Reader) -> Self {
         let manifests = Cache::new(MANIFEST_CACHE_BYTES, |manifest: &Arc<Manifest>| manifest.memory_bytes());
-        Self { storage, reader, version: FileVersion::Unique, manifests: Arc::new(manifests), memory: None }
+        Self {
+            storage,
+            reader,
+            version: FileVersion::Unique,
+            manifests: Arc::new(manifests),
+            connections: Arc::default(),
+            memory: None,
+        }
+    }
+
+    /// A view of the files that `access` covers. It shares this one's caches.
+    pub fn with_access(&self, access: &Access, version: FileVersion) -> Self {
+        Self {
+            storage: self.storage.with_access(access),
+            reader: self.reader.with_access(access),
+            version,
+            ..self.clone()
+        }
+    }
+
+    /// A view whose access grows by the locations that one query turns out to need. See [`Self::admit`].
+    pub fn for_own_table(&self) -> Self {
+        self.with_access(&Access::to_own_tables(), FileVersion::Unique)
+    }
+
+    /// Fails unless tasks may read `url`. If a location is what allows that, its grant is added to their access.
+    pub fn admit(&self, url: &str) -> Result<()> {
+        self.storage.check_access(url).or_else(|refusal| {
+            self.storage.access().add(self.location_of(url).ok_or(refusal)?);
+            self.storage.check_access(url)
+        })
+    }
+
+    /// The store that holds `url`, and the path within it. Unlike [`Self::admit`], it gives tasks nothing.
+    pub fn resolve<'a>(&self, url: &'a str) -> Result<(Storage, &'a str)> {
+        self.storage.resolve(url).or_else(|refusal| {
+            self.storage.with_access(&Access::to(vec![self.location_of(url).ok_or(refusal)?])).resolve(url)
+        })
+    }
+
+    /// Any user may read a table, so the locations that are for administrators do not count.
+    fn location_of(&self, url: &str) -> Option<Grant> {
+        self.connections.lock().grant_for(url, false, false)
+    }
+
+    /// The path of `url`, if that is in the cluster's own tables.
+    pub fn own_path<'a>(&self, url: &'a str) -> Option<&'a str> {
+        path_of(&self.storage, url).ok().filter(|_| self.storage.access().covers_own_tables())
     }
 
     /// A view of the same files whose writes never reach the store.
@@ -73,12 +125,24 @@ impl Files {
         if let Some(bytes) = self.storage.path_of(url).and_then(|path| self.in_memory(path)) {
             return Ok(bytes);
         }
-        let (store, path) = self.storage.resolve(url)?;
+        let (store, path) = self.resolve(url)?;
         checksum::verify(url, store.get(path).await?)
     }
 
+    async fn write(&self, url: &str, bytes: Bytes) -> Result<()> {
+        if let Some(path) = self.own_path(url) {
+            return self.put(path, bytes).await;
+        }
+        let (store, path) = self.storage.resolve(url)?;
+        store.put(path, bytes).await
+    }
+
     pub async fn footer_of(&self, file: &WrittenFile) -> Result<Arc<Footer>> {
-        self.reader.footer(&FileId::unique(self.storage.url_of(&file.path), file.bytes)).await
+        // With several stores, the URL of a folder need not begin as those of its files do.
+        let url = self.own_path(&file.url).map_or_else(|| file.url.clone(), |path| self.storage.url_of(path));
+        self.reader
+            .footer(&FileId { url: url.into(), bytes: file.bytes, version: self.version.clone() })
+            .await
     }
 
     pub async fn metadata(&self, path: &str) -> Result<TableMetadata> {
@@ -122,17 +186,29 @@ impl Files {
         Ok(list.map_err(|error| damaged(url, error))?.consume_entries().into_iter().collect())
     }
 
-    pub async fn write_manifest_list(&self, snapshot: &Snapshot, manifests: Vec<ManifestFile>) -> Result<()> {
+    pub async fn write_manifest_list(
+        &self,
+        snapshot: &Snapshot,
+        format: FormatVersion,
+        manifests: Vec<ManifestFile>,
+    ) -> Result<()> {
         let (memory, url) = (FileIO::new_with_memory(), snapshot.manifest_list());
         let encode = async {
             let output = memory.new_output(url)?.writer().await?;
             let (id, parent) = (snapshot.snapshot_id(), snapshot.parent_snapshot_id());
-            let mut writer = ManifestListWriter::v2(output, id, parent, snapshot.sequence_number());
+            let sequence = snapshot.sequence_number();
+            let mut writer = match format {
+                FormatVersion::V1 => ManifestListWriter::v1(output, id, parent),
+                FormatVersion::V2 => ManifestListWriter::v2(output, id, parent, sequence),
+                FormatVersion::V3 => {
+                    ManifestListWriter::v3(output, id, parent, sequence, snapshot.first_row_id())
+                }
+            };
             writer.add_manifests(manifests.into_iter())?;
             writer.close().await?;
             memory.new_input(url)?.read().await
         };
-        self.put(path_of(&self.storage, url)?, checksum::add(&encode.await.map_err(refused)?)).await
+        self.write(url, checksum::add(&encode.await.map_err(refused)?)).await
     }
 
     pub async fn manifest(&self, url: &str) -> Result<Arc<Manifest>> {
@@ -174,14 +250,14 @@ impl Files {
     /// Added files take their sequence number from whichever snapshot adds the manifest.
     pub async fn write_manifest(
         &self,
-        folder: &str,
+        url: String,
+        format: FormatVersion,
         snapshot_id: i64,
         schema: &SchemaRef,
         spec: &PartitionSpec,
         entries: Vec<ManifestEntry>,
     ) -> Result<ManifestFile> {
-        let path = format!("{folder}/manifest-{}.avro", Uuid::new_v4());
-        let (memory, url) = (FileIO::new_with_memory(), self.storage.url_of(&path));
+        let memory = FileIO::new_with_memory();
         let builder = ManifestWriterBuilder::new(
             memory.new_output(&url).map_err(refused)?,
             Some(snapshot_id),
@@ -190,7 +266,11 @@ impl Files {
         );
         let runtime = tokio::runtime::Handle::current();
         let encode = async move {
-            let mut writer = builder.build_v2_data();
+            let mut writer = match format {
+                FormatVersion::V1 => builder.build_v1(),
+                FormatVersion::V2 => builder.build_v2_data(),
+                FormatVersion::V3 => builder.build_v3_data(),
+            };
             entries.into_iter().try_for_each(|entry| add_entry(&mut writer, entry))?;
             Ok((writer.write_manifest_file().await?, memory.new_input(&url)?.read().await?))
         };
@@ -199,8 +279,31 @@ impl Files {
             encoded.map_err(|error| ErrorKind::Internal.with(error.to_string()))?.map_err(refused)?;
         let bytes = checksum::add(&bytes);
         manifest.manifest_length = bytes.len() as i64;
-        self.put(&path, bytes).await?;
+        self.write(&manifest.manifest_path, bytes).await?;
         Ok(manifest)
+    }
+}
+
+/// For metadata that another party wrote, which may use parts of Iceberg that we do not know.
+pub(crate) fn parse_metadata(json: &Value) -> Result<TableMetadata> {
+    TableMetadata::deserialize(json).map_err(|error| match unknown_type(&json["schemas"]) {
+        Some(name) => ErrorKind::Unsupported.with(format!("the Iceberg type {name} cannot be read")),
+        None => ErrorKind::Unsupported.with(format!(
+            "its metadata, of format version {}, cannot be read: {error}",
+            json["format-version"]
+        )),
+    })
+}
+
+fn unknown_type(schema: &Value) -> Option<&str> {
+    match schema {
+        Value::Array(items) => items.iter().find_map(unknown_type),
+        Value::Object(members) => ["fields", "type", "element", "key", "value"]
+            .iter()
+            .find_map(|key| unknown_type(members.get(*key)?)),
+        Value::String(name) => Some(name.as_str())
+            .filter(|name| ["unknown", "geometry", "geography"].iter().any(|new| name.starts_with(new))),
+        _ => None,
     }
 }
 

@@ -3,19 +3,26 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
-use crossdock_datafile::Footer;
-use crossdock_plan::TableColumn;
+use crossdock_datafile::{Footer, WrittenFile};
+use crossdock_plan::{FileFormat, TableColumn, TableFiles, WriteTarget};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
-use iceberg::spec::{DataContentType, DataFile, DataFileBuilder, DataFileFormat, Schema, Struct};
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
+use iceberg::spec::{
+    DataContentType, DataFile, DataFileBuilder, DataFileFormat, Literal, Schema, Struct, TableMetadata,
+};
 
+use crate::files::Files;
+use crate::layout::{columns_of, partitioning_of};
 use crate::types::{from_iceberg, to_datum, to_iceberg};
+use crate::version::CONCURRENT_READS;
 
 /// Longer bounds are left out of manifests, which hold two for every column of every file.
 const LONGEST_BOUND_BYTES: usize = 64;
 
 /// The file must have exactly the table's columns, in any order, each of the same or a narrower type.
-pub(crate) fn check(footer: &Footer, schema: &Schema, columns: &[TableColumn]) -> Result<()> {
+fn check(footer: &Footer, schema: &Schema, columns: &[TableColumn]) -> Result<()> {
     let fields = footer.fields();
     for (index, field) in fields.iter().enumerate() {
         let name = field.name();
@@ -72,13 +79,42 @@ fn misfit(reason: String) -> Error {
     ErrorKind::TypeMismatch.with(format!("the schema does not fit: {reason}"))
 }
 
+/// How a query should write new files of `table` in `folder`.
+pub(crate) fn target(folder: String, files: &Files, table: &TableMetadata) -> Result<WriteTarget> {
+    let columns = columns_of(table, table.current_schema())?;
+    Ok(WriteTarget {
+        folder,
+        files: TableFiles { access: files.storage.access().clone(), format: FileFormat::Parquet },
+        is_one_file: false,
+        partitioning: partitioning_of(table.default_partition_spec(), &columns)?,
+        columns,
+    })
+}
+
+/// Reading each footer back gives its statistics, and proves that the file is there.
+pub(crate) fn describe_written<'a>(
+    files: &'a Files,
+    written: Vec<WrittenFile>,
+    table: &'a TableMetadata,
+    columns: &'a [TableColumn],
+) -> BoxFuture<'a, Result<Vec<DataFile>>> {
+    let descriptions = written.into_iter().map(move |file| async move {
+        let values = file.partition.iter().zip(table.default_partition_type().fields());
+        let partition =
+            values.map(|(value, field)| to_datum(&value.0, &field.field_type).map(Literal::from)).collect();
+        describe(&*files.footer_of(&file).await?, table.current_schema(), columns, partition)
+    });
+    Box::pin(stream::iter(descriptions).buffered(CONCURRENT_READS).try_collect())
+}
+
+/// Fails unless the file fits the table.
 pub(crate) fn describe(
     footer: &Footer,
-    url: String,
     schema: &Schema,
     columns: &[TableColumn],
     partition: Struct,
 ) -> Result<DataFile> {
+    check(footer, schema, columns)?;
     let (mut sizes, mut values, mut nulls, mut nans) =
         (HashMap::new(), HashMap::new(), HashMap::new(), HashMap::new());
     let (mut lower, mut upper) = (HashMap::new(), HashMap::new());
@@ -104,7 +140,7 @@ pub(crate) fn describe(
     }
     let mut file = DataFileBuilder::default();
     file.content(DataContentType::Data)
-        .file_path(url)
+        .file_path(footer.file.url.to_string())
         .file_format(DataFileFormat::Parquet)
         .partition(partition);
     file.record_count(footer.rows()).file_size_in_bytes(footer.file.bytes).column_sizes(sizes);

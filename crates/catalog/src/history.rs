@@ -98,7 +98,7 @@ impl Catalog {
     /// many went. Files that only they had are deleted once no query can be reading them.
     pub async fn expire_versions(&self, name: &TableRef, keep: usize) -> Result<usize> {
         let mut expired_count = 0;
-        let update = self.update_table(name, |metadata, previous| {
+        let update = self.update_table(name, Duration::ZERO, |metadata, previous| {
             let expired = Retention { versions: keep, milliseconds: 0 }.expired(&metadata);
             expired_count = expired.len();
             built(Ok(changing(metadata, Some(previous))?.remove_snapshots(&expired)))
@@ -117,6 +117,7 @@ impl Catalog {
     pub(crate) async fn update_table(
         &self,
         name: &TableRef,
+        expiry_grace: std::time::Duration,
         change: impl FnOnce(TableMetadata, String) -> Result<TableMetadata>,
     ) -> Result<(String, TableMetadata)> {
         let files = &self.shared.files;
@@ -137,7 +138,7 @@ impl Catalog {
         let commit = turn.commit(|root| {
             root.swap_table(name, Some(&pointer), &pointer.folder, &path)?;
             if has_expired {
-                root.note_expiry(&pointer, &path);
+                root.note_expiry(&pointer, &path, expiry_grace);
             }
             Ok(())
         });

@@ -9,7 +9,7 @@
 //! `partitions` and `top`, and finds in `deletes` what has been deleted. A write goes from `append` into a
 //! `transaction`, which keeps a `draft` of each table, and then through `commit` and `snapshot` to `root`.
 //! `sweep` deletes the files that no version needs. `checksum` and `rollback` make sure that what is read
-//! is what was last written.
+//! is what was last written. `sources` reads the tables that are defined elsewhere, in the same way.
 
 mod alter;
 mod append;
@@ -35,6 +35,7 @@ mod partitions;
 mod rollback;
 mod root;
 mod snapshot;
+mod sources;
 mod stores;
 mod subset;
 mod sweep;
@@ -65,6 +66,11 @@ pub use layout::{NewColumn, TableDefinition};
 pub use locks::TableLock;
 pub use root::{EPOCH_TRUSTED_FOR, View};
 use root::{Ledger, Pointer};
+pub use sources::TableSource;
+pub use sources::connections::{Connection, ConnectionKind};
+pub use sources::export::Export;
+pub use sources::folder::hive;
+pub use sources::rest::{AttachedAppend, AttachedCatalog};
 pub use subset::{DataFile, RowsToSkip};
 pub use table::{ColumnStatistics, Table, TableStatistics};
 pub use top::Top;
@@ -112,7 +118,9 @@ impl Catalog {
         sweep::abort_uploads_in(&shared, &[TABLES_FOLDER]).await;
         let background = join(sweep::run(shared.clone()), rollback::keep_marks_current(shared.clone()));
         let background = crossdock_resources::spawn(essential(background.map(drop)));
-        Ok(Self { shared, _background: Arc::new(background) })
+        let catalog = Self { shared, _background: Arc::new(background) };
+        catalog.connections();
+        Ok(catalog)
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -190,6 +198,6 @@ impl Catalog {
             self.shared.versions.get_or_load((pointer.metadata.clone(), name.version.clone()), load).await;
         let version =
             version.map_err(|error| error.context(format_args!("table {}", names::quoted(name))))?;
-        Ok(Arc::new(Table { version, files: files.clone(), subset: Arc::default(), _held: pointer }))
+        Ok(Arc::new(Table::new(version, files.for_own_table(), pointer)))
     }
 }

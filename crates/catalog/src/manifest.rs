@@ -8,7 +8,7 @@ use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use crossdock_datafile::prune::{Bounds, Outcomes};
 use crossdock_plan::{DeleteFile, Literal, Scan, TableColumn, Transform};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{ErrorKind, FileVersion, Result};
 use datafusion_common::ScalarValue;
 use iceberg::spec::{NestedField, PartitionField, PrimitiveType, Schema, Type};
 
@@ -30,6 +30,8 @@ pub(crate) struct Manifest {
 pub(crate) struct File {
     pub url: Arc<str>,
     pub bytes: u64,
+    /// Only a file that was listed in a folder has one of its own. Its rows are then an estimate.
+    pub version: Option<FileVersion>,
     pub rows: u64,
     /// `None` if it is that of the manifest.
     pub sequence: Option<i64>,
@@ -185,6 +187,7 @@ impl File {
             url: text(entry.url).ok_or_else(damaged)?,
             bytes: entry.bytes.ok_or_else(damaged)?,
             rows: entry.rows.ok_or_else(damaged)?,
+            version: None,
             sequence: entry.sequence,
             partition: partition_key(entry, partition_types),
             content,

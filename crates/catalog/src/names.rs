@@ -22,7 +22,7 @@ pub(crate) fn not_a_table(name: &TableRef) -> Error {
 }
 
 pub(crate) fn quoted(name: &TableRef) -> String {
-    format!("\"{}.{}\"", name.schema, name.name)
+    format!("\"{name}\"")
 }
 
 pub(crate) fn already_exists(name: &TableRef) -> Error {

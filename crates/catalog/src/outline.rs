@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashMap};
 use crossdock_datafile::prune::Bounds;
 use crossdock_plan::TableColumn;
 use crossdock_protocol::Result;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use iceberg::spec::{ManifestFile, Snapshot, TableMetadata};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -22,6 +22,8 @@ use crate::version::CONCURRENT_READS;
 pub(crate) const SUFFIX: &str = "outline";
 /// Other writers' commits have no outline until they are first read.
 const ANCESTORS_TRIED: usize = 8;
+/// Manifests of this size, about 20,000 files, are decoded in a few tenths of a second.
+const WHOLLY_READ_BYTES: i64 = 2 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Outline {
@@ -49,11 +51,14 @@ pub(crate) async fn of_snapshot(
     snapshot: &Snapshot,
     manifests: &[ManifestFile],
 ) -> Result<Vec<Outline>> {
+    if files.own_path(snapshot.manifest_list()).is_none() {
+        return of_sample(files, manifests).await;
+    }
     let parent = |child: &&Snapshot| metadata.snapshot_by_id(child.parent_snapshot_id()?).map(AsRef::as_ref);
     let lineage: Vec<_> = std::iter::successors(Some(snapshot), parent).take(ANCESTORS_TRIED).collect();
     let (mut known, mut is_saved) = (HashMap::new(), false);
     for ancestor in lineage {
-        let path = path(files, ancestor)?;
+        let Ok(path) = path(files, ancestor) else { break };
         let bytes = match files.in_memory(&path) {
             Some(bytes) => Some(bytes),
             None => files.storage.get_versioned(&path).await?.map(|(bytes, _)| bytes),
@@ -80,6 +85,34 @@ pub(crate) async fn of_snapshot(
         }
     }
     Ok(outlines.into_iter().map(|(_, outline)| outline).collect())
+}
+
+/// For a snapshot that lies elsewhere, beside which nothing can be saved. Of a large one only a few manifests are
+/// read, for the sake of the statistics. The others' outlines have no columns, and their bytes are a guess.
+async fn of_sample(files: &Files, manifests: &[ManifestFile]) -> Result<Vec<Outline>> {
+    let stored_bytes: i64 = manifests.iter().map(|manifest| manifest.manifest_length).sum();
+    let is_small = manifests.len() <= 2 * CONCURRENT_READS && stored_bytes <= WHOLLY_READ_BYTES;
+    let reads = manifests.iter().enumerate().map(|(index, listed)| async move {
+        let is_sampled = is_small || index == 0 || index == manifests.len() - 1;
+        let counts = listed.added_files_count.zip(listed.existing_files_count);
+        match counts.zip(listed.added_rows_count.zip(listed.existing_rows_count)) {
+            Some(((added, existing), (added_rows, existing_rows))) if !is_sampled => {
+                let files = u64::from(added) + u64::from(existing);
+                Ok(Outline { files, rows: added_rows + existing_rows, bytes: 0, columns: BTreeMap::new() })
+            }
+            _ => files.manifest(&listed.manifest_path).await.map(|manifest| Outline::of(&manifest)),
+        }
+    });
+    // The first and the last must not wait for each other.
+    let reads = reads.enumerate().map(|(index, read)| read.map_ok(move |outline| (index, outline)));
+    let outlines: BTreeMap<_, _> =
+        stream::iter(reads.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_READS).try_collect().await?;
+    let mut outlines: Vec<_> = outlines.into_values().collect();
+    let bytes_per_row = outlines.first().map_or(0, |first| first.bytes / first.rows.max(1));
+    for outline in outlines.iter_mut().filter(|outline| outline.bytes == 0) {
+        outline.bytes = outline.rows.saturating_mul(bytes_per_row);
+    }
+    Ok(outlines)
 }
 
 /// For each of `outlines`.

@@ -73,6 +73,9 @@ pub struct View {
     /// By the column's name. The empty name is for the view itself.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub comments: BTreeMap<String, String>,
+    /// Whether it was made by `CREATE EXTERNAL TABLE`, and so is a table to its users.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_external_table: bool,
 }
 
 /// Older roots hold only a view's query.
@@ -84,6 +87,8 @@ enum StoredView {
         query: String,
         #[serde(default)]
         comments: BTreeMap<String, String>,
+        #[serde(default)]
+        is_external_table: bool,
     },
 }
 
@@ -91,7 +96,9 @@ impl From<StoredView> for View {
     fn from(stored: StoredView) -> Self {
         match stored {
             StoredView::Query(query) => Self { query, ..Self::default() },
-            StoredView::Whole { query, comments } => Self { query, comments },
+            StoredView::Whole { query, comments, is_external_table } => {
+                Self { query, comments, is_external_table }
+            }
         }
     }
 }

@@ -10,7 +10,7 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{
-    DataFile, MAIN_BRANCH, ManifestContentType, ManifestEntry, ManifestFile, ManifestMetadata,
+    DataFile, FormatVersion, MAIN_BRANCH, ManifestContentType, ManifestEntry, ManifestFile, ManifestMetadata,
     ManifestStatus, Operation, Snapshot, Summary, TableMetadata, TableMetadataBuilder,
 };
 use uuid::Uuid;
@@ -24,7 +24,7 @@ use crate::outline;
 use crate::version::CONCURRENT_READS;
 
 /// A query that wants one file decodes its whole manifest.
-const FILES_IN_A_MANIFEST: usize = 2000;
+pub(crate) const FILES_IN_A_MANIFEST: usize = 2000;
 const CONCURRENT_WRITES: usize = 4;
 const MERGED_AT_ONCE: usize = 8;
 /// Manifests with this many files are not merged.
@@ -45,6 +45,7 @@ pub(crate) struct NewSnapshot<'a> {
 struct ManifestWriter<'a> {
     files: &'a Files,
     folder: &'a str,
+    format: FormatVersion,
     snapshot_id: i64,
     removed: &'a HashSet<Arc<str>>,
 }
@@ -65,23 +66,23 @@ impl<'a> NewSnapshot<'a> {
         inherited.retain(|manifest| manifest.has_added_files() || manifest.has_existing_files());
         check_later_commits(draft, base, &inherited, name)?;
 
-        let snapshot_id = (Uuid::new_v4().as_u64_pair().1 >> 2) as i64 + 1;
-        let writer = ManifestWriter { files, folder, snapshot_id, removed: &draft.removed };
+        let snapshot_id = new_snapshot_id();
+        let writer = ManifestWriter {
+            files,
+            folder,
+            format: base.format_version(),
+            snapshot_id,
+            removed: &draft.removed,
+        };
         let (mut manifests, added) =
             tokio::try_join!(writer.carry_over(inherited, name), writer.add(draft, base))?;
         let added_manifests = added.iter().map(|manifest| manifest.manifest_path.clone()).collect();
         manifests.extend(added);
 
         let list_path = format!("{folder}/snapshot-{snapshot_id}.avro");
-        let snapshot = Snapshot::builder()
-            .with_snapshot_id(snapshot_id)
-            .with_parent_snapshot_id(base.current_snapshot_id())
-            .with_sequence_number(base.next_sequence_number())
-            .with_timestamp_ms(now_ms().max(base.last_updated_ms()))
-            .with_manifest_list(files.storage.url_of(&list_path))
-            .with_summary(summary_of(draft, &manifests, snapshot_id))
-            .with_schema_id(base.current_schema_id())
-            .build();
+        let summary = summary_of(draft, &manifests, snapshot_id);
+        let snapshot =
+            snapshot_after(base, snapshot_id, files.storage.url_of(&list_path), summary, &manifests);
         Ok(Self { files, snapshot, list_path, manifests, added_manifests })
     }
 
@@ -102,12 +103,46 @@ impl<'a> NewSnapshot<'a> {
         let mut live = manifests.clone();
         live.retain(|manifest| manifest.content == ManifestContentType::Data && live_files(manifest) > 0);
         tokio::try_join!(
-            files.write_manifest_list(snapshot, manifests.clone()),
+            files.write_manifest_list(snapshot, metadata.format_version(), manifests.clone()),
             files.write_metadata(&path, &metadata),
             outline::of_snapshot(files, &with_parent, snapshot, &live),
         )?;
         Ok((path, metadata))
     }
+}
+
+pub(crate) fn new_snapshot_id() -> i64 {
+    (Uuid::new_v4().as_u64_pair().1 >> 2) as i64 + 1
+}
+
+/// A child of the current snapshot of `base`, whose manifest list will be at `list` and name `manifests`.
+pub(crate) fn snapshot_after(
+    base: &TableMetadata,
+    id: i64,
+    list: String,
+    summary: Summary,
+    manifests: &[ManifestFile],
+) -> Snapshot {
+    let snapshot = Snapshot::builder()
+        .with_snapshot_id(id)
+        .with_parent_snapshot_id(base.current_snapshot_id())
+        .with_sequence_number(base.next_sequence_number())
+        .with_timestamp_ms(now_ms().max(base.last_updated_ms()))
+        .with_manifest_list(list)
+        .with_summary(summary)
+        .with_schema_id(base.current_schema_id());
+    if base.format_version() < FormatVersion::V3 {
+        return snapshot.build();
+    }
+    // Writing the list gives ids to the rows of each manifest that has none yet.
+    let unnumbered = manifests
+        .iter()
+        .filter(|manifest| manifest.content == ManifestContentType::Data && manifest.first_row_id.is_none());
+    let rows = unnumbered
+        .flat_map(|manifest| [manifest.added_rows_count, manifest.existing_rows_count])
+        .flatten()
+        .sum();
+    snapshot.with_row_range(base.next_row_id(), rows).build()
 }
 
 /// Fails if a commit that the draft did not see would be undone by it, or has made its reasoning false.
@@ -139,6 +174,10 @@ fn check_later_commits(
 }
 
 impl ManifestWriter<'_> {
+    fn new_url(&self) -> String {
+        self.files.storage.url_of(&format!("{}/manifest-{}.avro", self.folder, Uuid::new_v4()))
+    }
+
     /// Manifests for the draft's new files, which take their sequence number from the snapshot.
     async fn add(&self, draft: &Draft, base: &TableMetadata) -> Result<Vec<ManifestFile>> {
         let mut writes = Vec::new();
@@ -154,7 +193,8 @@ impl ManifestWriter<'_> {
                 let spec = spec.ok_or_else(|| ErrorKind::Internal.with("a partition spec was not added"))?;
                 let entries = files.iter().map(|&file| added_entry(file)).collect();
                 writes.push(self.files.write_manifest(
-                    self.folder,
+                    self.new_url(),
+                    self.format,
                     self.snapshot_id,
                     base.current_schema(),
                     spec,
@@ -181,7 +221,8 @@ impl ManifestWriter<'_> {
         for (manifest, removed_count) in data.into_iter().zip(counts) {
             match live_files(&manifest) {
                 _ if removed_count > 0 => rewrites.push(vec![manifest]),
-                count @ 1..LARGE_MANIFEST_FILES => {
+                // In version 3, moving an entry would have to keep the ids of its rows.
+                count @ 1..LARGE_MANIFEST_FILES if self.format == FormatVersion::V2 => {
                     let size_class = count.ilog(MERGED_AT_ONCE as u64);
                     small_by_size.entry((manifest.partition_spec_id, size_class)).or_default().push(manifest);
                 }
@@ -233,7 +274,14 @@ impl ManifestWriter<'_> {
                 let (schema, spec) = (metadata.schema(), metadata.partition_spec());
                 written.push(
                     self.files
-                        .write_manifest(self.folder, self.snapshot_id, schema, spec, entries.to_vec())
+                        .write_manifest(
+                            self.new_url(),
+                            self.format,
+                            self.snapshot_id,
+                            schema,
+                            spec,
+                            entries.to_vec(),
+                        )
                         .await?,
                 );
             }
@@ -242,7 +290,7 @@ impl ManifestWriter<'_> {
     }
 }
 
-fn added_entry(file: &DataFile) -> ManifestEntry {
+pub(crate) fn added_entry(file: &DataFile) -> ManifestEntry {
     ManifestEntry::builder().status(ManifestStatus::Added).data_file(file.clone()).build()
 }
 

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::expiry::{delete_expired, unless_gone};
+use crate::history::now_ms;
 use crate::root::{Pointer, Root};
 use crate::{Shared, TABLES_FOLDER};
 
@@ -43,7 +44,14 @@ pub(crate) enum Chore {
     /// The folder of a table, which queries that began before `revision` may still be reading.
     Dropped { revision: u64 },
     /// A table's metadata as it was until `revision`. What only its expired snapshots had is waste.
-    Expired { table_folder: String, successor: String, revision: u64 },
+    Expired {
+        table_folder: String,
+        successor: String,
+        revision: u64,
+        /// Nothing is deleted before this many milliseconds after 1970.
+        #[serde(default)]
+        not_before: i64,
+    },
 }
 
 impl Chore {
@@ -92,11 +100,12 @@ impl Root {
     }
 
     /// For a table whose metadata at `successor` lacks versions that it had at `before`.
-    pub fn note_expiry(&mut self, before: &Pointer, successor: &str) {
+    pub fn note_expiry(&mut self, before: &Pointer, successor: &str, grace: Duration) {
         let chore = Chore::Expired {
             table_folder: before.folder.clone(),
             successor: successor.to_owned(),
             revision: self.revision,
+            not_before: if grace.is_zero() { 0 } else { now_ms() + grace.as_millis() as i64 },
         };
         self.chores.insert(before.metadata.clone(), chore);
     }
@@ -298,7 +307,8 @@ impl Sweeper {
         let waste = match chore {
             Chore::Open { .. } => return Ok(false),
             Chore::Dropped { revision } if ledger.is_pinned_before(path, *revision) => return Ok(false),
-            Chore::Expired { table_folder, successor, revision } => {
+            Chore::Expired { not_before, .. } if *not_before > now_ms() => return Ok(false),
+            Chore::Expired { table_folder, successor, revision, .. } => {
                 // An earlier expiry must still read what a later one deletes.
                 let is_earlier =
                     |other: &Chore| other.expiry_in(table_folder).is_some_and(|at| at < *revision);

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use crossdock_datafile::Footer;
 use crossdock_datafile::prune::{Bounds, Outcomes};
-use crossdock_plan::{DeleteFile, FileSplit, PartitionKey, Scan, TableColumn, TableFiles};
-use crossdock_protocol::{ErrorKind, FileId, Result};
+use crossdock_plan::{Codec, DeleteFile, FileFormat, FileSplit, PartitionKey, Scan, TableColumn, TableFiles};
+use crossdock_protocol::{ErrorKind, FileId, FileVersion, Result};
 use datafusion_common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -23,6 +23,7 @@ const MAX_FOOTERS: usize = 1024;
 /// Footers are small, so it is the round trips that take the time.
 const CONCURRENT_FOOTERS: usize = 256;
 const BLIND_SPLIT_BYTES: u64 = 256 << 20;
+const TEXT_SPLIT_BYTES: u64 = 16 << 20;
 
 #[derive(Clone)]
 pub struct Table {
@@ -34,7 +35,7 @@ pub struct Table {
 }
 
 /// Estimates for planning. No answer may depend on them.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct TableStatistics {
     pub rows: u64,
     pub files: u64,
@@ -52,6 +53,11 @@ pub struct ColumnStatistics {
 }
 
 impl Table {
+    /// `held` is whatever must last for as long as the table is read.
+    pub(crate) fn new(version: Arc<Version>, files: Files, held: Arc<dyn Send + Sync>) -> Self {
+        Self { version, files, subset: Arc::default(), _held: held }
+    }
+
     pub fn columns(&self) -> &[TableColumn] {
         &self.version.columns
     }
@@ -62,6 +68,11 @@ impl Table {
 
     pub fn comment_on(&self, column: &TableColumn) -> Option<&str> {
         self.version.comments.get(&column.field_id).map(String::as_str)
+    }
+
+    /// What Iceberg says that a column is given when a write leaves it out, as an SQL literal.
+    pub fn write_default(&self, column: &TableColumn) -> Option<&str> {
+        self.version.write_defaults.get(&column.field_id).map(String::as_str)
     }
 
     pub fn properties(&self) -> &HashMap<String, String> {
@@ -79,7 +90,7 @@ impl Table {
 
     /// What a scan of the table must carry.
     pub fn files(&self) -> TableFiles {
-        TableFiles::default()
+        TableFiles { access: self.files.storage.access().clone(), format: self.version.format.clone() }
     }
 
     /// The parts of files that may hold rows for `scan`. With `tops`, only for the first rows in those orders.
@@ -95,9 +106,13 @@ impl Table {
         tighten_by_files(&mut tops, scan, &manifests, &deletes);
         let mut entries = entries_for(&manifests, &narrowed(scan, &tops));
         entries.retain(|entry| self.subset.contains(entry.file()));
-        if entries.len() > MAX_FOOTERS {
+        if entries.len() > MAX_FOOTERS || self.version.format != FileFormat::Parquet {
             let files = entries.iter().map(|&entry| self.whole(entry, scan, &deletes));
-            return Ok(files.collect::<Result<Vec<_>>>()?.iter().flat_map(cut_blindly).collect());
+            return Ok(files
+                .collect::<Result<Vec<_>>>()?
+                .iter()
+                .flat_map(|file| cut_blindly(file, self.split_bytes(&file.file)))
+                .collect());
         }
         let opened = self.open(&entries, scan, &deletes).await?;
         for top in &mut tops {
@@ -116,7 +131,7 @@ impl Table {
     /// The row groups that end first in the order of `top`, in that order, from at most a quarter of the
     /// files. Each comes with a value that none of its rows comes after.
     pub async fn first_splits(&self, scan: &Scan, top: &Top) -> Result<Vec<(FileSplit, ScalarValue)>> {
-        if !matches!(*self.subset, Subset::All) {
+        if !matches!(*self.subset, Subset::All) || self.version.format != FileFormat::Parquet {
             return Ok(Vec::new());
         }
         let key = &scan.columns[top.key.column];
@@ -179,6 +194,9 @@ impl Table {
         let wanted = list.may_match(scan);
         let reads = wanted.set_indices().map(|index| async move {
             let listed = &list.manifests[index];
+            if let Some(manifest) = &listed.in_memory {
+                return Ok((listed, manifest.clone()));
+            }
             let manifest = self.files.manifest(&listed.url).await?;
             listed.check_count(manifest.files.len() as u64)?;
             Ok((listed, manifest))
@@ -192,8 +210,28 @@ impl Table {
             return Err(ErrorKind::Unsupported
                 .with(format!("{} is in the {format} format, which cannot be read", file.url)));
         }
-        self.files.storage.check_access(&file.url)?;
-        Ok(FileId { url: file.url.clone(), bytes: file.bytes, version: self.files.version.clone() })
+        self.files.admit(&file.url)?;
+        let version = match (&file.version, &self.files.version) {
+            (Some(own), _) => own.clone(),
+            // A table that was registered keeps its files where they were.
+            (None, FileVersion::Unique) if self.files.own_path(&file.url).is_none() => {
+                FileVersion::OfTable(self.version.uuid)
+            }
+            (None, shared) => shared.clone(),
+        };
+        Ok(FileId { url: file.url.clone(), bytes: file.bytes, version })
+    }
+
+    fn split_bytes(&self, file: &FileId) -> u64 {
+        match &self.version.format {
+            FileFormat::Parquet => BLIND_SPLIT_BYTES,
+            FileFormat::Text(text)
+                if self.version.has_one_line_records && text.codec_of(&file.url) == Codec::Plain =>
+            {
+                TEXT_SPLIT_BYTES
+            }
+            FileFormat::Text(_) => u64::MAX,
+        }
     }
 
     /// A split of the whole file.
@@ -252,7 +290,10 @@ fn tighten_by_files(tops: &mut [Top], scan: &Scan, manifests: &Manifests, delete
     for top in tops {
         let files = manifests.iter().map(|(listed, manifest)| {
             let entries = (0..manifest.files.len()).map(|position| Entry { listed, manifest, position });
-            let rows = entries.map(|entry| deletes.surviving_rows(entry)).collect();
+            let is_counted = |entry: Entry| entry.file().version.is_none();
+            let rows = entries
+                .map(|entry| if is_counted(entry) { deletes.surviving_rows(entry) } else { 0 })
+                .collect();
             containers(scan, rows, |column| manifest.bounds(column))
         });
         top.tighten(scan, files);
@@ -306,10 +347,10 @@ fn containers<'a>(
     (rows, Box::new(move |column| bounds(&scan.columns[column])))
 }
 
-/// A row group belongs to the split that it begins in, so a file may be cut anywhere.
-fn cut_blindly(whole: &FileSplit) -> impl Iterator<Item = FileSplit> {
+/// A row group or a line belongs to the split that it begins in, so a file may be cut anywhere.
+fn cut_blindly(whole: &FileSplit, split_bytes: u64) -> impl Iterator<Item = FileSplit> {
     let file = &whole.file;
-    let count = file.bytes.div_ceil(BLIND_SPLIT_BYTES).max(1);
+    let count = file.bytes.div_ceil(split_bytes).max(1);
     let step = file.bytes.div_ceil(count);
     (0..count).map(move |index| FileSplit {
         range: index * step..file.bytes.min((index + 1) * step),

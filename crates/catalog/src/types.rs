@@ -139,6 +139,11 @@ pub(crate) fn from_literal(value: &Literal, data_type: &DataType) -> Result<Scal
     if decoded.is_null() { Err(unsupported()) } else { Ok(decoded) }
 }
 
+pub(crate) fn sql_literal(value: &Literal, data_type: &DataType) -> Result<String> {
+    let text = crossdock_expression::shown(&from_literal(value, data_type)?.to_array()?)?;
+    Ok(format!("'{}'", text.value(0).replace('\'', "''")))
+}
+
 pub(crate) fn to_datum(value: &ScalarValue, iceberg: &Type) -> Option<Datum> {
     Datum::try_from_bytes(&encode_value(value)?, iceberg.as_primitive_type()?.clone()).ok()
 }

@@ -1,27 +1,38 @@
 //! One version of a table, as far as it is needed to plan a query.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
 use crossdock_datafile::prune::{Bounds, Outcomes};
-use crossdock_plan::{AsOf, PartitionKey, Scan, TableColumn};
+use crossdock_plan::{AsOf, FileFormat, PartitionKey, Scan, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
 use iceberg::spec::{ManifestContentType, ManifestFile, SchemaRef, SnapshotRef, TableMetadata};
+use uuid::Uuid;
 
 use crate::files::{Files, refused};
 use crate::layout::{columns_of, key_columns, partitioning_of};
+use crate::manifest::Manifest;
 use crate::outline::{self, Outline};
 use crate::partitions::{self, PartitionBounds};
+use crate::types::sql_literal;
 use crate::{ColumnStatistics, TableStatistics};
 
 pub(crate) const CONCURRENT_READS: usize = 32;
 
+#[derive(Default)]
 pub(crate) struct Version {
+    pub uuid: Uuid,
+    pub format: FileFormat,
+    /// Whether a text file that is not compressed may be cut at any line break.
+    pub has_one_line_records: bool,
     pub columns: Vec<TableColumn>,
     /// The field ids of the columns that are `NOT NULL`.
     pub required: Vec<i32>,
     /// By field id.
     pub comments: HashMap<i32, String>,
+    /// By field id, as SQL literals.
+    pub write_defaults: HashMap<i32, String>,
     pub properties: HashMap<String, String>,
     pub partitioning: Vec<PartitionKey>,
     /// The partition spec of new files.
@@ -42,8 +53,11 @@ pub(crate) struct ManifestList {
     partitions: Vec<PartitionBounds>,
 }
 
+#[derive(Default)]
 pub(crate) struct ListedManifest {
     pub url: String,
+    /// Set for the listing of a folder, which has no URL.
+    pub in_memory: Option<Arc<Manifest>>,
     files: Option<u64>,
     /// How many of its files' rows are sure not to have been deleted.
     pub surviving_rows: u64,
@@ -55,7 +69,8 @@ pub(crate) struct ListedManifest {
 impl Version {
     pub async fn load(files: &Files, metadata: &TableMetadata, as_of: Option<&AsOf>) -> Result<Self> {
         let (snapshot, schema) = snapshot_and_schema(metadata, as_of)?;
-        let columns = columns_of(metadata, &schema)?;
+        let layout = Self::without_rows(metadata, &schema)?;
+        let columns = &layout.columns;
         let mut manifests = match snapshot {
             Some(snapshot) => files.manifest_list(snapshot, metadata.format_version()).await?,
             None => Vec::new(),
@@ -69,7 +84,7 @@ impl Version {
         };
         let bounds =
             columns.iter().map(|column| (column.field_id, outline::bounds(&outlines, column))).collect();
-        let statistics = statistics_of(&outlines, &columns, &bounds);
+        let statistics = statistics_of(&outlines, columns);
 
         let newest_delete = deletes.iter().map(|manifest| manifest.sequence_number).max();
         let mut data_list = ManifestList { bounds, ..ManifestList::of(&data, metadata) };
@@ -79,19 +94,46 @@ impl Version {
                 listed.surviving_rows = outline.rows;
             }
         }
-        let fields = || schema.as_struct().fields().iter();
         Ok(Self {
-            required: fields().filter(|field| field.required).map(|field| field.id).collect(),
-            comments: fields().filter_map(|field| Some((field.id, field.doc.clone()?))).collect(),
-            spec_id: metadata.default_partition_spec_id(),
-            properties: metadata.properties().clone(),
-            partitioning: partitioning_of(metadata.default_partition_spec(), &columns).unwrap_or_default(),
-            columns,
             data: data_list,
             deletes: ManifestList::of(&deletes, metadata),
             key_columns: if deletes.is_empty() { HashMap::new() } else { key_columns(metadata)? },
             statistics,
+            ..layout
         })
+    }
+
+    pub fn without_rows(metadata: &TableMetadata, schema: &SchemaRef) -> Result<Self> {
+        let columns = columns_of(metadata, schema)?;
+        let fields = || schema.as_struct().fields().iter();
+        let write_defaults = fields().zip(&columns).filter_map(|(field, column)| {
+            Some(sql_literal(field.write_default.as_ref()?, &column.data_type).map(|text| (field.id, text)))
+        });
+        Ok(Self {
+            uuid: metadata.uuid(),
+            required: fields().filter(|field| field.required).map(|field| field.id).collect(),
+            comments: fields().filter_map(|field| Some((field.id, field.doc.clone()?))).collect(),
+            write_defaults: write_defaults.collect::<Result<_>>()?,
+            spec_id: metadata.default_partition_spec_id(),
+            properties: metadata.properties().clone(),
+            partitioning: partitioning_of(metadata.default_partition_spec(), &columns).unwrap_or_default(),
+            columns,
+            ..Self::default()
+        })
+    }
+
+    /// A table that has no Iceberg metadata, only a list of files.
+    pub fn of_files(
+        columns: Vec<TableColumn>,
+        files: Manifest,
+        statistics: TableStatistics,
+        format: FileFormat,
+        has_one_line_records: bool,
+    ) -> Self {
+        let manifests =
+            vec![ListedManifest { in_memory: Some(Arc::new(files)), ..ListedManifest::default() }];
+        let data = ManifestList { manifests, ..ManifestList::default() };
+        Self { columns, data, statistics, format, has_one_line_records, ..Self::default() }
     }
 
     pub fn key_column(&self, field_id: i32) -> Result<TableColumn> {
@@ -142,6 +184,7 @@ impl ListedManifest {
         let counts = listed.added_files_count.zip(listed.existing_files_count);
         Self {
             url: listed.manifest_path.clone(),
+            in_memory: None,
             files: counts.map(|(added, existing)| u64::from(added) + u64::from(existing)),
             surviving_rows: 0,
             spec_id: listed.partition_spec_id,
@@ -161,17 +204,23 @@ impl ListedManifest {
     }
 }
 
-fn statistics_of(
-    outlines: &[Outline],
-    columns: &[TableColumn],
-    bounds: &HashMap<i32, Bounds>,
-) -> TableStatistics {
+/// The columns of the manifests that have been outlined stand for those of any that have not.
+fn statistics_of(outlines: &[Outline], columns: &[TableColumn]) -> TableStatistics {
+    let known: Vec<_> = outlines.iter().filter(|outline| !outline.columns.is_empty()).cloned().collect();
+    let rows_in =
+        |outlines: &[Outline]| outlines.iter().map(|outline| outline.rows).sum::<u64>().max(1) as f64;
+    let scaled = |count: u64| (count as f64 * (rows_in(outlines) / rows_in(&known))) as u64;
     let columns = columns.iter().map(|column| {
-        let all = bounds[&column.field_id].merged();
-        let each = || outlines.iter().map(|outline| outline.columns.get(&column.field_id));
-        let (nulls, bytes) =
-            (each().map(|found| found?.nulls).sum(), each().flatten().map(|found| found.bytes).sum());
-        ColumnStatistics { min: all.least(), max: all.greatest(), nulls, bytes }
+        let all = outline::bounds(&known, column).merged();
+        let each = || known.iter().map(|outline| outline.columns.get(&column.field_id));
+        let nulls: Option<u64> = each().map(|found| found?.nulls).sum();
+        let bytes = each().flatten().map(|found| found.bytes).sum();
+        ColumnStatistics {
+            min: all.least(),
+            max: all.greatest(),
+            nulls: nulls.map(scaled),
+            bytes: scaled(bytes),
+        }
     });
     let total = |of: fn(&Outline) -> u64| outlines.iter().map(of).sum();
     let (rows, files, bytes) = (total(|each| each.rows), total(|each| each.files), total(|each| each.bytes));

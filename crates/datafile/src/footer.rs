@@ -18,12 +18,12 @@ use parquet::arrow::{ArrowBinaryType, ArrowStringType};
 use parquet::basic::{SortOrder, Type as PhysicalType};
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{
-    ColumnChunkMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
+    ColumnChunkMetaData, FileMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
 };
 
 use crate::calendar::LegacyCalendar;
 use crate::checksums::BlockChecksums;
-use crate::decode::defaults;
+use crate::decode::{defaults, fits};
 use crate::fetch::tail_of;
 use crate::limits::check_footer_limits;
 use crate::prune::Bounds;
@@ -95,7 +95,7 @@ impl Footer {
     fn decode(file: FileId, checksums: Option<BlockChecksums>, bytes: &[u8]) -> Result<Self> {
         let damaged = |error| ErrorKind::Corrupt.with(format!("its footer is damaged: {error}"));
         check_footer_limits(bytes)?;
-        let metadata = ParquetMetaDataReader::decode_metadata(bytes).map_err(damaged)?;
+        let metadata = ParquetMetaDataReader::decode_metadata(bytes).map(with_row_count).map_err(damaged)?;
         check_layout(&metadata, file.bytes)?;
         // A writer's Arrow schema would bring dictionaries and other spellings that we only undo.
         let options = ArrowReaderOptions::new()
@@ -227,6 +227,9 @@ impl Footer {
             return defaults(column, count)
                 .map_or_else(|_| Bounds::unknown(&column.data_type, count), Bounds::exactly);
         };
+        if !fits(self.fields()[field].data_type(), column) {
+            return Bounds::unknown(&column.data_type, count);
+        }
         let stored = self.bounds[field].get_or_init(|| {
             let data_type = canonical_type(self.fields()[field].data_type());
             self.read_bounds(field, &data_type).unwrap_or_else(|| Bounds::unknown(&data_type, count))
@@ -341,6 +344,23 @@ pub(crate) fn range_of(chunk: &ColumnChunkMetaData) -> Range<u64> {
 fn span_of(group: &RowGroupMetaData) -> Range<u64> {
     let ranges = group.columns().iter().map(range_of);
     ranges.reduce(|all, one| all.start.min(one.start)..all.end.max(one.end)).unwrap_or_default()
+}
+
+/// Some writers leave the file's own count of rows at zero.
+fn with_row_count(metadata: ParquetMetaData) -> ParquetMetaData {
+    let (file, groups) = (metadata.file_metadata(), metadata.row_groups());
+    if file.num_rows() != 0 {
+        return metadata;
+    }
+    let counted = FileMetaData::new(
+        file.version(),
+        groups.iter().map(RowGroupMetaData::num_rows).fold(0, i64::saturating_add),
+        file.created_by().map(str::to_owned),
+        file.key_value_metadata().cloned(),
+        file.schema_descr_ptr(),
+        file.column_orders().cloned(),
+    );
+    ParquetMetaData::new(counted, groups.to_vec())
 }
 
 /// Splits rely on this: each row group lies in a part of the file that no other shares.

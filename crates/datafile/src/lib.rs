@@ -1,4 +1,4 @@
-//! Reads and writes a table's Parquet files.
+//! Reads and writes a table's Parquet files. `text` does the same for CSV and JSON lines.
 //!
 //! A scan skips what the files' statistics and indexes rule out, fetches the rest ahead of its decoders
 //! within its memory, and decodes a column only for the rows that have passed the filters so far. Files
@@ -17,6 +17,7 @@ mod limits;
 mod memory;
 pub mod prune;
 mod scan;
+pub mod text;
 mod values;
 mod write;
 
@@ -24,11 +25,11 @@ use std::sync::Arc;
 
 pub use cache::{Cache, TableCache};
 pub use checksums::ChecksumWriter;
-use crossdock_plan::{Batches, FileSplit, KeyFilter, Scan};
+use crossdock_plan::{Batches, FileFormat, FileSplit, KeyFilter, Scan};
 use crossdock_protocol::{Access, FileId, Result};
 use crossdock_resources::Resources;
 use crossdock_storage::{Priority, Storage};
-pub use decode::{PageCache, PageFiller};
+pub use decode::{PageCache, PageFiller, widens};
 pub use footer::Footer;
 pub use limits::check_footer_limits;
 pub use write::{ParquetWriter, WrittenFile, parquet_writer, transform, write};
@@ -69,7 +70,7 @@ impl Reader {
 
     pub async fn footer(&self, file: &FileId) -> Result<Arc<Footer>> {
         // A cached footer must not bypass the check of access.
-        self.storage.resolve(&file.url)?;
+        self.storage.check_access(&file.url)?;
         let read =
             async { Footer::read(file, |range| self.storage.read_file(file, range)).await.map(Arc::new) };
         self.cache.footers.get_or_load(file.clone(), read).await
@@ -83,12 +84,10 @@ impl Reader {
         key_filters: Vec<(usize, Arc<dyn KeyFilter>)>,
         resources: Resources,
     ) -> Result<Batches> {
-        Ok(Box::new(scan::Scanner::new(
-            self.with_access(&scan.files.access),
-            scan,
-            splits,
-            key_filters,
-            resources,
-        )?))
+        let reader = self.with_access(&scan.files.access);
+        if let FileFormat::Text(format) = &scan.files.format {
+            return text::Scanner::open(reader.storage, scan, format, splits, resources);
+        }
+        Ok(Box::new(scan::Scanner::new(reader, scan, splits, key_filters, resources)?))
     }
 }

@@ -128,7 +128,7 @@ fn describe_scan(scan: &Scan) -> (String, Names) {
     let names = Names(scan.columns.iter().map(|column| Some(column.name.clone())).collect());
     let filter = clause(" where ", scan.filter.as_ref().map(|filter| names.expression(filter)));
     let (table, columns) = (&scan.table, clause(": ", Some(names.columns(&scan.output))));
-    (format!("Scan {}.{}{columns}{filter}", table.schema, table.name), names.picked(&scan.output))
+    (format!("Scan {table}{columns}{filter}"), names.picked(&scan.output))
 }
 
 fn describe_join(join: &Join, left: &Names, right: &Names) -> (String, Names) {

@@ -11,6 +11,7 @@ mod batches;
 pub mod cardinality;
 mod display;
 mod expression;
+mod format;
 mod inequality;
 mod join;
 mod relation;
@@ -25,6 +26,7 @@ pub use expression::{
     AggregateCall, BinaryOperator, Exclusion, Expression, ExpressionKind, Frame, FrameBound, FrameUnits,
     SortKey, UnaryOperator, WindowCall, WindowFunction,
 };
+pub use format::{Codec, CsvDialect, FileFormat, TextFormat};
 pub use inequality::{Inequality, Margin};
 pub use join::{Join, JoinKey, JoinKind, Side};
 pub use relation::{

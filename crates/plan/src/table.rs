@@ -1,6 +1,6 @@
 //! Where plans meet stored tables.
 
-use std::{borrow::Cow, collections::BTreeMap, fmt::Debug, ops::Range, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, fmt, fmt::Debug, ops::Range, sync::Arc};
 
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::datatypes::DataType;
@@ -8,7 +8,7 @@ use crossdock_protocol::{Access, FileId, Result};
 use datafusion_common::ScalarValue;
 use serde::{Deserialize, Serialize};
 
-use crate::{Expression, Extension, Literal, SourceId};
+use crate::{Expression, Extension, FileFormat, Literal, SourceId};
 
 /// A table, by the name under which the query pinned it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,6 +28,17 @@ impl TableRef {
     }
 }
 
+impl fmt::Display for TableRef {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { schema, name, .. } = self;
+        match &self.origin {
+            Origin::Cluster => write!(formatter, "{schema}.{name}"),
+            Origin::Catalog(catalog) => write!(formatter, "{catalog}.{schema}.{name}"),
+            Origin::Files(_) => write!(formatter, "{schema}('{name}')"),
+        }
+    }
+}
+
 /// Where a table is defined.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Origin {
@@ -44,8 +55,10 @@ pub enum Origin {
 pub struct FileSet {
     /// URLs of files or folders, which may have wildcards.
     pub patterns: Vec<String>,
-    /// As the user gave them, with `format` among them.
+    /// As the user gave them, but with their names in lower case.
     pub options: BTreeMap<String, String>,
+    /// Empty if they are to be inferred.
+    pub columns: Vec<(String, DataType)>,
 }
 
 /// Picks one version of a table.
@@ -121,6 +134,18 @@ impl TableColumn {
         }
     }
 
+    /// A column that files know only by its name, at every depth. `place` counts from 0.
+    pub fn by_name(place: usize, name: &str, data_type: &DataType) -> Self {
+        let fields = match data_type {
+            DataType::Struct(members) => members.to_vec(),
+            DataType::List(element) => vec![element.clone()],
+            DataType::Map(entries, _) if let DataType::Struct(pair) = entries.data_type() => pair.to_vec(),
+            _ => Vec::new(),
+        };
+        let children = fields.iter().map(|field| Self::by_name(0, field.name(), field.data_type())).collect();
+        Self { children, ..Self::new(-1 - place as i32, name, data_type.clone()) }
+    }
+
     /// Whether a file's field, which may have no id, is this column.
     pub fn is_stored_as(&self, field_id: Option<i32>, name: &str) -> bool {
         match field_id {
@@ -130,10 +155,11 @@ impl TableColumn {
     }
 }
 
-/// What a scan needs to know of all the files of its table.
+/// What a scan or a write needs to know of all the files of its table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TableFiles {
     pub access: Access,
+    pub format: FileFormat,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -211,7 +237,11 @@ pub trait KeyFilter: Debug + Send + Sync {
 /// Where and how new data files are written.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WriteTarget {
+    /// A URL.
     pub folder: String,
+    pub files: TableFiles,
+    /// Whether all the rows must go into one file, which takes one task.
+    pub is_one_file: bool,
     pub columns: Vec<TableColumn>,
     /// All the rows of a file have the same value for each of these.
     pub partitioning: Vec<PartitionKey>,

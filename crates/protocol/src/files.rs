@@ -47,6 +47,8 @@ pub struct Grant {
     pub prefix: String,
     /// The endpoint, the keys and so on, under the names that the `object_store` crate gives them.
     pub settings: BTreeMap<String, String>,
+    /// Whether the keys came from a catalog, and will be renewed. If they are refused, another attempt may succeed.
+    pub is_vended: bool,
 }
 
 /// Leaves out the settings, which hold secrets.
@@ -75,8 +77,9 @@ impl Access {
         Self::new(false, grants)
     }
 
-    pub fn to_own_tables_and(grants: Vec<Grant>) -> Self {
-        Self::new(true, grants)
+    /// Like the default, but grants can be added to it.
+    pub fn to_own_tables() -> Self {
+        Self::new(true, Vec::new())
     }
 
     fn new(covers_own_tables: bool, grants: Vec<Grant>) -> Self {
@@ -84,11 +87,13 @@ impl Access {
         Self(Some(Arc::new(RwLock::new(Grants { covers_own_tables, grants }))))
     }
 
-    /// Replaces the grants of this value and of all its clones.
-    pub fn renew(&self, grants: Vec<Grant>) {
+    /// Gives a grant to this value and all its clones, in place of any with the same prefix. The default
+    /// value stays as it is.
+    pub fn add(&self, grant: Grant) {
         if let Some(shared) = &self.0 {
             let mut current = shared.write().unwrap_or_else(PoisonError::into_inner);
-            current.grants = grants.into_iter().map(Arc::new).collect();
+            current.grants.retain(|known| known.prefix != grant.prefix);
+            current.grants.push(Arc::new(grant));
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle};
-use crossdock_plan::{TableColumn, TableRef};
+use crossdock_plan::{Origin, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
 use crossdock_sql::{Bound, ColumnStatistics, Context, Table, TableStatistics, ast, identifier};
@@ -203,7 +203,7 @@ impl Session {
             context.tables.insert(name.clone(), stored(&private.table, &private.columns));
             pinned.insert(name, private.table.clone());
         }
-        let mut pending = crossdock_sql::table_references(&statement.parsed);
+        let mut pending = crossdock_sql::table_references(&statement.parsed, &context);
         while let Some(name) = pending.pop() {
             if context.tables.contains_key(&name) {
                 continue;
@@ -217,7 +217,7 @@ impl Session {
             if let Table::View(text) = &table {
                 let mut charge = self.allowance().nothing();
                 let view = crossdock_sql::parse_within(text, |bytes| charge.resize(bytes))?;
-                pending.extend(view.iter().flat_map(crossdock_sql::table_references));
+                pending.extend(view.iter().flat_map(|view| crossdock_sql::table_references(view, &context)));
             }
             if let Table::Rows(rows) = &table {
                 rows_charge.resize(rows_charge.bytes() + rows.get_array_memory_size())?;
@@ -235,16 +235,17 @@ impl Session {
     ) -> Result<Option<Table>> {
         let coordinator = self.database.coordinator();
         // The cluster's state is left out, so that it can be looked at while a store is away.
-        if name.schema != system::SCHEMA {
+        let is_ours = name.origin == Origin::Cluster;
+        if name.schema != system::SCHEMA || !is_ours {
             coordinator.confirm_epoch().await?;
         }
-        if pg_catalog::SCHEMAS.contains(&name.schema.as_str()) {
+        if is_ours && pg_catalog::SCHEMAS.contains(&name.schema.as_str()) {
             return match pg_catalog::view(name) {
                 Some(text) => Ok(Some(Table::View(text))),
                 None => Ok(facts.table(&name.name, self).await?.map(Table::Rows)),
             };
         }
-        if name.schema == system::SCHEMA {
+        if is_ours && name.schema == system::SCHEMA {
             if let Some(rows) = system::catalog_table(&name.name, &self.database).await? {
                 return Ok(Some(Table::Rows(rows)));
             }
@@ -259,7 +260,9 @@ impl Session {
         if let Some(view) = self.catalog.view(name) {
             return Ok(Some(Table::View(pg_catalog::restate_view(view.query.clone())?)));
         }
-        let Some(table) = self.catalog.pin(name).await? else { return Ok(None) };
+        let Some(table) = self.catalog.source(&name.origin, self.is_administrator())?.pin(name).await? else {
+            return Ok(None);
+        };
         let found = stored(&table, table.columns());
         pinned.insert(name.clone(), table);
         Ok(Some(found))

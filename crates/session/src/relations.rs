@@ -101,7 +101,10 @@ impl Session {
         let (kind, columns) = match (&view, &table) {
             (Some(view), _) => {
                 let columns = self.view_columns(view.query.clone()).await.unwrap_or_default();
-                (RelationKind::View { definition: view.query.clone() }, columns)
+                match view.is_external_table {
+                    true => (RelationKind::Table { rows: 0, files: 0, bytes: 0 }, columns),
+                    false => (RelationKind::View { definition: view.query.clone() }, columns),
+                }
             }
             (None, Some(table)) => {
                 let columns = table.columns().iter();

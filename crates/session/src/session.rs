@@ -137,6 +137,9 @@ impl Session {
     async fn dispatch(&mut self, statement: &Statement, parameters: Vec<ScalarValue>) -> Result<Outcome> {
         self.watch_tables_read_for_update(statement)?;
         match &statement.parsed.kind {
+            _ if let Some((catalog, name)) = crate::tables::lake::attached_target(statement) => {
+                self.change_attached(statement, &catalog, &name, parameters).await
+            }
             StatementKind::Optimize(_) | StatementKind::Refresh(_) => {
                 self.change(statement, parameters).await
             }
@@ -148,6 +151,8 @@ impl Session {
                 }
                 Outcome::done("CANCEL QUERY")
             }
+            StatementKind::Connection(connection) => self.change_connection(connection).await,
+            StatementKind::Export(export) => self.export(statement, export).await,
             StatementKind::User { name, change } => self.change_user(name, change).await,
         }
     }

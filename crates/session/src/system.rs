@@ -1,7 +1,7 @@
 //! The `system` schema: the cluster's state as tables, as of the moment that a query is planned.
 
 use arrow::array::RecordBatch;
-use crossdock_catalog::PastVersion;
+use crossdock_catalog::{Connection, ConnectionKind, PastVersion};
 use crossdock_coordinator::{
     AttemptStatus, OperatorStatus, QueryDetail, QueryStatus, StageStatus, WorkerStatus,
 };
@@ -9,7 +9,7 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, QueryId, Result};
 
 use crate::table_builder::TableBuilder;
-use crate::{Database, User};
+use crate::{Database, Role, User};
 
 pub(crate) const SCHEMA: &str = "system";
 
@@ -18,6 +18,10 @@ pub(crate) fn table(name: &str, database: &Database, user: &User) -> Result<Opti
         database.queries(user).iter().filter_map(|query| database.query(user, query.id).ok()).collect()
     };
     let table = match name {
+        "connections" if user.role == Role::Administer => {
+            connections(&database.coordinator().catalog().list_connections())
+        }
+        "connections" => connections(&[]),
         "operators" => operators(&details()),
         "queries" => queries(&database.queries(user)),
         "stages" => stages(&details()),
@@ -31,6 +35,17 @@ pub(crate) fn table(name: &str, database: &Database, user: &User) -> Result<Opti
 
 /// The tables that are read from the catalog, and so may wait for the store.
 pub(crate) async fn catalog_table(name: &str, database: &Database) -> Result<Option<RecordBatch>> {
+    if name == "attached_tables" {
+        let catalog = database.coordinator().catalog();
+        let mut tables = Vec::new();
+        for attached in
+            catalog.list_connections().into_iter().filter(|found| found.kind == ConnectionKind::Catalog)
+        {
+            let found = catalog.attached(&attached.name)?.tables().await?;
+            tables.extend(found.into_iter().map(|(schema, table)| [attached.name.clone(), schema, table]));
+        }
+        return attached_tables(&tables).map(Some);
+    }
     if name != "table_versions" {
         return Ok(None);
     }
@@ -47,8 +62,10 @@ pub(crate) async fn catalog_table(name: &str, database: &Database) -> Result<Opt
 }
 
 /// Every table, with no rows.
-pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 7]> {
+pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 9]> {
     Ok([
+        ("attached_tables", attached_tables(&[])?),
+        ("connections", connections(&[])?),
         ("operators", operators(&[])?),
         ("queries", queries(&[])?),
         ("stages", stages(&[])?),
@@ -57,6 +74,31 @@ pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 7]> {
         ("users", users(&[])?),
         ("workers", workers(&[])?),
     ])
+}
+
+fn attached_tables(tables: &[[String; 3]]) -> Result<RecordBatch> {
+    TableBuilder::new(tables)
+        .text("catalog_name", |[catalog, ..]| catalog)
+        .text("schema_name", |[_, schema, _]| schema)
+        .text("table_name", |[.., table]| table)
+        .finish()
+}
+
+fn connections(connections: &[Connection]) -> Result<RecordBatch> {
+    let options = |connection: &Connection| {
+        connection
+            .options
+            .iter()
+            .map(|(name, value)| format!("{name} = {value}"))
+            .collect::<Vec<_>>()
+            .join(", ")
+    };
+    TableBuilder::new(connections)
+        .text("kind", |connection| connection.kind)
+        .text("name", |connection| &connection.name)
+        .optional_text("url", |connection| Some(&connection.url).filter(|url| !url.is_empty()))
+        .text("options", options)
+        .finish()
 }
 
 fn workers(workers: &[WorkerStatus]) -> Result<RecordBatch> {

@@ -124,7 +124,7 @@ impl Session {
         if self.block.is_none() || statement.parsed.query().is_none_or(|query| query.locks.is_empty()) {
             return Ok(());
         }
-        let mut names = crossdock_sql::table_references(&statement.parsed);
+        let mut names = crossdock_sql::table_references(&statement.parsed, &Default::default());
         // The others are common table expressions, or errors that binding will report.
         names.retain(|name| self.catalog.contains(name));
         names.iter().try_for_each(|name| self.catalog.watch(name))

@@ -8,6 +8,7 @@
 
 mod bind;
 mod context;
+mod files;
 mod limits;
 mod lower;
 mod optimize;
@@ -24,7 +25,9 @@ use crossdock_protocol::Result;
 pub use sqlparser::ast;
 
 pub use context::{ColumnStatistics, Context, Table, TableStatistics};
-pub use references::{DATABASE_NAME, identifier, table_name, table_references};
+pub use files::READ_FILES;
+pub use references::{DATABASE_NAME, any_table_name, identifier, table_name, table_references};
+pub use syntax::{ConnectionChange, ConnectionStatement, Export};
 pub use syntax::{Optimize, Statement, StatementKind, UserChange, parse, parse_within};
 pub use typing::names::{data_type, second_digits};
 pub use typing::zone::in_zone;

@@ -3,11 +3,12 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
-use crossdock_plan::{AsOf, TableRef};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_plan::{AsOf, Origin, Relation, TableRef};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use datafusion_common::ScalarValue;
 use sqlparser::ast::{self, Visit, Visitor};
 
-use crate::Statement;
+use crate::{Context, Statement, StatementKind, files, typing};
 
 /// A cluster has one database.
 pub const DATABASE_NAME: &str = "crossdock";
@@ -21,58 +22,113 @@ pub(crate) fn name_parts(name: &ast::ObjectName) -> Vec<String> {
     name.0.iter().filter_map(ast::ObjectNamePart::as_ident).map(identifier).collect()
 }
 
-/// A name without a schema is in `public`, or in `pg_catalog` if it starts with `pg_`.
-pub fn table_name(name: &ast::ObjectName) -> Result<TableRef> {
-    let parts = name_parts(name);
-    let (schema, name) = match parts.as_slice() {
-        [name] if name.starts_with("pg_") => ("pg_catalog", name),
-        [name] => ("public", name),
-        [schema, name] => (schema.as_str(), name),
-        [database, schema, name] if database == DATABASE_NAME => (schema.as_str(), name),
-        _ => {
-            return Err(
-                ErrorKind::Unsupported.with(format!("cross-database references are not supported: {name}"))
-            );
-        }
-    };
-    Ok(TableRef::current(schema, name))
+/// A name without a schema is in `public`, or in `pg_catalog` if it starts with `pg_`. One of three or more parts
+/// begins with its catalog, and the parts in the middle are the levels of its namespace.
+pub fn any_table_name(name: &ast::ObjectName) -> TableRef {
+    let mut parts = name_parts(name);
+    let table = parts.pop().unwrap_or_default();
+    match parts.as_slice() {
+        [] if table.starts_with("pg_") => TableRef::current("pg_catalog", table),
+        [] => TableRef::current("public", table),
+        [schema] => TableRef::current(schema, table),
+        [database, schema] if database == DATABASE_NAME => TableRef::current(schema, table),
+        [catalog, levels @ ..] => TableRef {
+            origin: Origin::Catalog(catalog.clone()),
+            ..TableRef::current(levels.join("."), table)
+        },
+    }
 }
 
-/// The version in `t FOR VERSION AS OF n`.
-pub(crate) fn requested_version(version: &Option<ast::TableVersion>) -> Result<Option<AsOf>> {
+/// For the statements that work only in the cluster's own catalog.
+pub fn table_name(name: &ast::ObjectName) -> Result<TableRef> {
+    Some(any_table_name(name)).filter(|table| table.origin == Origin::Cluster).ok_or_else(|| {
+        let error = ErrorKind::Unsupported
+            .with(format!("this statement is not supported in another catalog: {name}"));
+        error.with_hint("There, tables can be read, created, inserted into and dropped.")
+    })
+}
+
+/// From `FOR VERSION AS OF` a number, a branch or a tag, or from `FOR TIMESTAMP AS OF` a constant.
+pub(crate) fn requested_version(
+    version: &Option<ast::TableVersion>,
+    context: &Context,
+) -> Result<Option<AsOf>> {
+    let unsupported = || ErrorKind::Unsupported.with("AS OF takes a constant");
     match version {
         None => Ok(None),
-        Some(ast::TableVersion::VersionAsOf(number)) if let Ok(number) = number.to_string().parse() => {
-            Ok(Some(AsOf::Number(number)))
+        Some(ast::TableVersion::VersionAsOf(version)) => {
+            let text = files::literal(version).ok_or_else(unsupported)?;
+            Ok(Some(text.parse().map_or(AsOf::Reference(text), AsOf::Number)))
         }
-        Some(other) => Err(ErrorKind::Unsupported.with(format!("{other} is not supported"))),
+        Some(ast::TableVersion::TimestampAsOf(moment)) => {
+            match moment_of(moment, context)?.ok_or_else(unsupported)? {
+                ScalarValue::TimestampMicrosecond(Some(microseconds), _) => {
+                    Ok(Some(AsOf::Time(microseconds.div_euclid(1000))))
+                }
+                // A parameter is null while its statement is described.
+                _ if matches!(moment, ast::Expr::Value(value) if matches!(value.value, ast::Value::Placeholder(_))) => {
+                    Ok(None)
+                }
+                _ => Err(ErrorKind::InvalidArgument.with("the time of AS OF cannot be null")),
+            }
+        }
+        Some(_) => Err(unsupported()),
+    }
+}
+
+/// The value of an expression as a `timestamptz`. `None` if it is not a constant.
+fn moment_of(moment: &ast::Expr, context: &Context) -> Result<Option<ScalarValue>> {
+    let mut statement = crate::parse("SELECT CAST(NULL AS timestamptz)")?.remove(0);
+    if let StatementKind::Sql(syntax) = &mut statement.kind {
+        let _: ControlFlow<()> = ast::visit_expressions_mut(std::sync::Arc::make_mut(syntax), |expression| {
+            *expression = moment.clone();
+            ControlFlow::Break(())
+        });
+    }
+    let context = Context { tables: Default::default(), result_types: None, ..context.clone() };
+    let bound = crate::bind(&statement, &context).map_err(|error| Error { position: None, ..error })?;
+    match bound.query.root {
+        Relation::Values(rows) if rows.0.num_rows() == 1 => {
+            Ok(Some(ScalarValue::try_from_array(rows.0.column(0), 0)?))
+        }
+        Relation::Project { columns, .. } if typing::is_constant(&columns[0]) => {
+            typing::evaluate(&columns[0]).map(Some)
+        }
+        _ => Ok(None),
     }
 }
 
 /// Every table that [`Statement::query`] may read, once each. Some may be the names of common table
-/// expressions, so it is no error if one does not exist.
-pub fn table_references(statement: &Statement) -> Vec<TableRef> {
-    let mut references = References(Vec::new());
+/// expressions, so it is no error if one does not exist. The context gives the times of `AS OF`.
+pub fn table_references(statement: &Statement, context: &Context) -> Vec<TableRef> {
+    let mut references = References { context, found: Vec::new() };
     if let Some(query) = statement.query() {
         let ControlFlow::Continue(()) = query.visit(&mut references);
     }
-    references.0
+    references.found
 }
 
-struct References(Vec<TableRef>);
+struct References<'a> {
+    context: &'a Context,
+    found: Vec<TableRef>,
+}
 
-impl Visitor for References {
+impl Visitor for References<'_> {
     type Break = std::convert::Infallible;
 
+    /// Whatever is wrong with a reference is for the binder to report.
     fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<Self::Break> {
-        if let ast::TableFactor::Table { name, args: None, version, .. } = factor
-            && let (Ok(table), Ok(version)) = (table_name(name), requested_version(version))
-        {
-            let table = TableRef { version, ..table };
-            if !self.0.contains(&table) {
-                self.0.push(table);
+        let table = match factor {
+            ast::TableFactor::Table { name, args: Some(call), .. } => {
+                files::table_of_call(name, &call.args).ok().flatten()
             }
-        }
+            ast::TableFactor::Table { name, version, .. } => requested_version(version, self.context)
+                .ok()
+                .map(|version| TableRef { version, ..any_table_name(name) }),
+            _ => None,
+        };
+        let new = table.filter(|table| !self.found.contains(table));
+        self.found.extend(new);
         ControlFlow::Continue(())
     }
 }

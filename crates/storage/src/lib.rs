@@ -10,11 +10,15 @@
 
 mod bulk;
 mod conditional;
+mod external;
 mod failover;
 mod hedge;
 mod limiter;
+mod local;
+mod presigned;
 mod ranges;
 mod retry;
+mod sealing;
 mod shard;
 mod transport;
 mod unfinished;
@@ -29,6 +33,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 pub use conditional::Version;
 use crossdock_protocol::{Access, Error, ErrorKind, Result, Secret};
+pub use external::AwsSigner;
 use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt};
 pub use limiter::Priority;
@@ -38,7 +43,7 @@ use shard::Shard;
 use tokio::sync::Semaphore;
 pub use unfinished::UnfinishedUpload;
 pub use upload::Upload;
-pub use urls::TABLES_FOLDER;
+pub use urls::{ListedFile, Listing, TABLES_FOLDER, canonical_url, split_url};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A cheap handle; clones share connections, which belong to the runtime that first used them.
@@ -50,6 +55,8 @@ pub struct Storage {
     scattered_requests: Arc<Semaphore>,
     /// Which URLs may be resolved. It does not restrict the calls that take paths.
     access: Access,
+    external: Arc<external::ExternalStores>,
+    secret: Secret,
 }
 
 /// An entry of a listing.
@@ -75,20 +82,22 @@ impl Storage {
             return Err(ErrorKind::Configuration.with("at least one store is needed"));
         }
         let shards = urls.iter().map(|url| Shard::connect(url, secret, patience).map(Arc::new));
-        Ok(Self::of(shards.collect::<Result<_>>()?))
+        Ok(Self::of(shards.collect::<Result<_>>()?, secret.clone()))
     }
 
     /// For tests.
     pub fn in_memory() -> Self {
-        Self::of(Arc::new([Arc::new(Shard::in_memory())]))
+        Self::of(Arc::new([Arc::new(Shard::in_memory())]), Secret::new(""))
     }
 
-    fn of(shards: Arc<[Arc<Shard>]>) -> Self {
+    fn of(shards: Arc<[Arc<Shard>]>, secret: Secret) -> Self {
         Self {
             shards,
             priority: Priority::default(),
             scattered_requests: Arc::new(Semaphore::new(ranges::MAX_SCATTERED_REQUESTS)),
             access: Access::default(),
+            external: Arc::default(),
+            secret,
         }
     }
 

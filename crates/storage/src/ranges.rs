@@ -116,10 +116,26 @@ impl Storage {
             return shard.persist(demand, || read_in_turn(shard, bulk, ranges, turns)).await.map_err(explain);
         }
         let (path, range) = &ranges[0];
+        Ok(vec![self.download(shard, path, range.clone(), None).await?])
+    }
+
+    /// Like [`Self::get_range`], but fails unless the object still has this ETag.
+    pub(crate) async fn get_range_if(&self, path: &str, range: Range<u64>, e_tag: &str) -> Result<Bytes> {
+        self.download(self.shard_of(path), path, range, Some(e_tag.to_owned())).await
+    }
+
+    async fn download(
+        &self,
+        shard: &Shard,
+        path: &str,
+        range: Range<u64>,
+        e_tag: Option<String>,
+    ) -> Result<Bytes> {
         let location = parse(path)?;
-        let download = Mutex::new(Download { range: range.clone(), received: Vec::new(), e_tag: None });
+        let demand = self.read(range.end - range.start);
+        let download = Mutex::new(Download { range, received: Vec::new(), e_tag });
         shard.persist(demand, || async { download.lock().await.resume(shard, &location).await }).await?;
-        Ok(vec![download.into_inner().received.into()])
+        Ok(download.into_inner().received.into())
     }
 }
 
@@ -149,10 +165,9 @@ struct Download {
 
 impl Download {
     async fn resume(&mut self, shard: &Shard, location: &Path) -> Result<()> {
+        let changed = || ErrorKind::Corrupt.with(format!("{location} changed while it was being read"));
         let explain = |error| match error {
-            object_store::Error::Precondition { .. } => {
-                ErrorKind::Corrupt.with(format!("{location} changed while it was being read"))
-            }
+            object_store::Error::Precondition { .. } => changed(),
             error => shard.explain(location.as_ref(), &error),
         };
         let rest = self.range.start + self.received.len() as u64..self.range.end;
@@ -163,6 +178,14 @@ impl Download {
         let answer = shard.objects.get_opts(location, options).await.map_err(explain)?;
         if answer.range != rest {
             return Err(ErrorKind::Corrupt.with(format!("{location} is shorter than {} bytes", rest.end)));
+        }
+        // Not every service honours the condition.
+        let unquoted = |e_tag: &Option<String>| Some(e_tag.as_ref()?.trim_matches('"').to_owned());
+        if unquoted(&self.e_tag)
+            .zip(unquoted(&answer.meta.e_tag))
+            .is_some_and(|(wanted, found)| wanted != found)
+        {
+            return Err(changed());
         }
         self.e_tag.clone_from(&answer.meta.e_tag);
         self.received.reserve_exact((rest.end - rest.start) as usize);

@@ -120,6 +120,9 @@ impl Shard {
                     let _waiting = self.contact.wait();
                     backoff.pause_after(error, self.patience).await?;
                 }
+                Err(error) if error.kind == ErrorKind::Configuration && self.has_expiring_credentials => {
+                    return Err(Error { kind: ErrorKind::StoreUnavailable, ..error });
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -137,6 +140,9 @@ impl Shard {
             }
             // What `object_store` finds wrong with a range, it says in words only.
             (Generic { store: "InMemory", .. }, _) => ErrorKind::Corrupt.with(root_cause()),
+            (Generic { store: crate::local::STORE_NAME, .. }, _) => {
+                ErrorKind::Configuration.with(root_cause())
+            }
             (Generic { .. }, _) => ErrorKind::StoreUnavailable.with(root_cause()),
             _ => ErrorKind::Configuration.with(root_cause()),
         };

@@ -14,6 +14,7 @@ use url::Url;
 use crate::bulk::Bulk;
 use crate::hedge::Hedger;
 use crate::limiter::Limiter;
+use crate::presigned::Presigner;
 use crate::transport::{Identity, Transport};
 use crate::unfinished::Bucket;
 use crate::watch::Contact;
@@ -33,12 +34,16 @@ pub(crate) struct Shard {
     pub bulk: Option<Bulk>,
     /// Only other services have it.
     pub bucket: Option<Bucket>,
+    /// `None` if no client outside the cluster could use a signed URL.
+    pub presigner: Option<Presigner>,
     pub contact: Arc<Contact>,
     pub hedger: Arc<Hedger>,
     pub reads: Limiter,
     pub writes: Limiter,
     /// How long a request is tried again, counted from its first failure.
     pub patience: Duration,
+    /// If so, a refusal is reported as an outage, so that the task is sent out again with new credentials.
+    pub has_expiring_credentials: bool,
 }
 
 impl Shard {
@@ -79,17 +84,25 @@ impl Shard {
             service.with_http_connector(transport.clone()).build().map_err(|error| invalid(&error))?;
         let root = crate::parse(prefix)?;
         let key_prefix = root.parts().map(|part| format!("{}/", part.as_ref())).collect();
+        // Only nodes can check the certificate of one of our stores.
+        let presigner = (parsed.scheme() != "https").then(|| Presigner {
+            client: service.clone(),
+            root: root.clone(),
+            is_ours: bulk.is_some(),
+        });
         Ok(Self {
             url: url.to_owned(),
             root_url: format!("s3://{bucket}/{prefix}").trim_end_matches('/').to_owned(),
             objects: Arc::new(PrefixStore::new(service.clone(), root)),
             bucket: bulk.is_none().then_some(Bucket { client: service, transport, key_prefix }),
             bulk,
+            presigner,
             contact,
             hedger,
             reads: Limiter::new(),
             writes: Limiter::new(),
             patience,
+            has_expiring_credentials: false,
         })
     }
 
@@ -100,11 +113,13 @@ impl Shard {
             objects: Arc::new(InMemory::new()),
             bulk: None,
             bucket: None,
+            presigner: None,
             contact: Arc::new(Contact::new()),
             hedger: Arc::new(Hedger::new()),
             reads: Limiter::new(),
             writes: Limiter::new(),
             patience: Duration::ZERO,
+            has_expiring_credentials: false,
         }
     }
 }

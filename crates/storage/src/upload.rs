@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result};
+use http::Method;
 use object_store::multipart::PartId;
 use object_store::path::Path;
+use object_store::signer::SignedUrlOptions;
 use object_store::{MultipartId, ObjectStoreExt, PutPayload};
 use tokio::runtime::Handle;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -84,6 +86,36 @@ impl Upload {
         if self.multipart.is_some() {
             self.send_part().await?;
         }
+        self.complete().await
+    }
+
+    /// A URL to which someone else may `PUT` the part with this index, instead of [`Self::write`].
+    pub async fn presign_part(&mut self, index: usize) -> Result<String> {
+        let multipart = match &mut self.multipart {
+            Some(multipart) => multipart,
+            none => none.insert(Multipart::begin(&self.shard, &self.location).await?),
+        };
+        let presigner = self.shard.presigner.as_ref().filter(|_| index < TOUCHED_PART);
+        let presigner = presigner
+            .ok_or_else(|| ErrorKind::Unsupported.with("that part cannot be sent to the store directly"))?;
+        let query = [("partNumber", (index + 1).to_string()), ("uploadId", multipart.id.clone())];
+        let options = SignedUrlOptions::new().with_query(query);
+        presigner.url(Method::PUT, &self.location, &options).await
+    }
+
+    /// Joins the parts that were sent to signed URLs, given the ETag that the store answered for each. Those URLs
+    /// can change nothing afterwards.
+    pub async fn finish_presigned(mut self, e_tags: Vec<String>, bytes: u64) -> Result<()> {
+        let multipart = self
+            .multipart
+            .as_mut()
+            .ok_or_else(|| ErrorKind::InvalidArgument.with("no part has been sent"))?;
+        multipart.parts = e_tags.into_iter().map(|content_id| PartId { content_id }).collect();
+        self.total_bytes = bytes;
+        self.complete().await.map(drop)
+    }
+
+    async fn complete(mut self) -> Result<u64> {
         let demand = self.demand();
         let (objects, location, path) = (&self.shard.objects, &self.location, self.location.as_ref());
         let Some(multipart) = &mut self.multipart else {

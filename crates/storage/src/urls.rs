@@ -1,17 +1,57 @@
 //! Finds the store that holds a table's file, given its URL.
 //!
 //! Plans and table metadata name files by URL, and users can write both. So every such URL comes through
-//! [`Storage::resolve`], which refuses whatever this handle's [`Access`] does not cover.
+//! [`Storage::resolve`], which refuses whatever this handle's [`Access`] does not cover. Of the cluster's own
+//! part of a store it allows only the tables, even where a grant covers the whole bucket.
 
+use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use crossdock_protocol::{Access, ErrorKind, FileId, Result};
+use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Grant, Result};
+use futures::{StreamExt, TryStreamExt};
+use object_store::{ObjectMeta, ObjectStoreExt};
 
-use crate::Storage;
+use crate::{Storage, local, parse};
 
 /// Every folder of the cluster's own tables is in this one, and nothing else is.
 pub const TABLES_FOLDER: &str = "tables";
+
+/// An entry of a listing by URL.
+#[derive(Clone, Debug)]
+pub struct ListedFile {
+    pub id: FileId,
+    /// In milliseconds after 1970, by the store's clock.
+    pub modified: i64,
+}
+
+/// What is directly inside a folder.
+#[derive(Default)]
+pub struct Listing {
+    pub files: Vec<ListedFile>,
+    /// Their URLs, with no final slash.
+    pub folders: Vec<String>,
+}
+
+/// Gives the usual spelling to Hadoop's `s3a://bucket/key` and `file:/folder/name`, and to a bare absolute path.
+pub fn canonical_url(url: &str) -> Cow<'_, str> {
+    match url.split_once(':') {
+        _ if url.starts_with('/') => format!("file://{url}").into(),
+        Some(("s3a" | "s3n", rest)) => format!("s3:{rest}").into(),
+        Some(("file", rest)) if rest.starts_with('/') && !rest.starts_with("//") => {
+            format!("file://{rest}").into()
+        }
+        _ => url.into(),
+    }
+}
+
+/// Splits a canonical URL into its bucket, such as `s3://bucket` or `file://`, and the path in that.
+pub fn split_url(url: &str) -> Option<(&str, &str)> {
+    let (scheme, rest) = url.split_once("://")?;
+    let (bucket, path) = rest.split_once('/').unwrap_or((rest, ""));
+    Some((&url[..scheme.len() + "://".len() + bucket.len()], path))
+}
 
 impl Storage {
     /// A handle that resolves the URLs that `access` covers.
@@ -19,23 +59,136 @@ impl Storage {
         Self { access: access.clone(), ..self.clone() }
     }
 
+    pub fn access(&self) -> &Access {
+        &self.access
+    }
+
     /// Fails unless [`Self::resolve`] would allow `url`. What is cached must be checked with this before it is used.
     pub fn check_access(&self, url: &str) -> Result<()> {
-        self.resolve(url).map(drop)
+        self.authorize(url).map(drop)
     }
 
     /// The store that holds `url`, and the path within it.
     pub fn resolve<'a>(&self, url: &'a str) -> Result<(Storage, &'a str)> {
-        let is_of_table = |path: &&str| path.split('/').next() == Some(TABLES_FOLDER);
-        match self.path_of(url).filter(is_of_table) {
-            Some(path) if self.access.covers_own_tables() => Ok((self.clone(), path)),
-            _ => Err(ErrorKind::Forbidden.with(format!("{url} lies outside the cluster's tables"))),
+        match self.authorize(url)? {
+            (None, path) => Ok((self.clone(), path)),
+            (Some(grant), path) => {
+                let shard = self.external.client_for(&canonical_url(url), &grant)?;
+                Ok((Self { shards: Arc::new([shard]), ..self.clone() }, path))
+            }
         }
+    }
+
+    /// The grant that covers `url`, unless that is in the cluster's own tables, and the path in its store.
+    fn authorize<'a>(&self, url: &'a str) -> Result<(Option<Arc<Grant>>, &'a str)> {
+        let is_of_table = |path: &&str| path.split('/').next() == Some(TABLES_FOLDER);
+        if let Some(path) = self.path_of(url).filter(is_of_table).filter(|_| self.access.covers_own_tables())
+        {
+            return Ok((None, path));
+        }
+        let canonical = canonical_url(url);
+        let as_folder = format!("{canonical}/");
+        let grant = self.access.grant_for(&as_folder).ok_or_else(|| outside(url))?;
+        // Our own stores call their bucket `crossdock`, but no grant can reach them.
+        let mut in_buckets = self.shards.iter().filter(|shard| shard.bucket.is_some());
+        if in_buckets
+            .any(|shard| as_folder.strip_prefix(&shard.root_url).is_some_and(|rest| rest.starts_with('/')))
+        {
+            return Err(ErrorKind::Forbidden.with(format!("{url} lies among the cluster's own files")));
+        }
+        let (bucket, path) = split_url(&canonical).ok_or_else(|| outside(url))?;
+        if path.starts_with('/') || path.split('/').any(|part| part == "..") {
+            return Err(outside(url));
+        }
+        if bucket == local::BUCKET && !local::is_within(path, &grant) {
+            return Err(outside(url));
+        }
+        Ok((Some(grant), &url[url.len() - path.len()..]))
     }
 
     /// Exactly the bytes asked for, of exactly that version of the file, or an error.
     pub async fn read_file(&self, file: &FileId, range: Range<u64>) -> Result<Bytes> {
         let (store, path) = self.resolve(&file.url)?;
-        store.get_range(path, range).await
+        match &file.version {
+            FileVersion::ETag(e_tag) => store.get_range_if(path, range, e_tag).await,
+            FileVersion::Unique | FileVersion::OfTable(_) => store.get_range(path, range).await,
+        }
     }
+
+    /// `None` if there is no file at `url`, which may be because it is a folder.
+    pub async fn find_file(&self, url: &str) -> Result<Option<ListedFile>> {
+        let (store, path) = self.resolve(url)?;
+        if path.is_empty() {
+            return Ok(None);
+        }
+        let (shard, location) = store.locate(path)?;
+        let head = || async {
+            match shard.objects.head(&location).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                found => found.map(Some),
+            }
+        };
+        shard.retry(self.read(0), path, head).await?.map(|found| listed(&shard.root_url, found)).transpose()
+    }
+
+    pub async fn list_folder(&self, url: &str) -> Result<Listing> {
+        let (store, path) = self.resolve(url)?;
+        let (shard, location) = store.locate(path)?;
+        let found =
+            shard.retry(self.read(0), path, || shard.objects.list_with_delimiter(Some(&location))).await?;
+        Ok(Listing {
+            files: found
+                .objects
+                .into_iter()
+                .map(|found| listed(&shard.root_url, found))
+                .collect::<Result<_>>()?,
+            folders: found
+                .common_prefixes
+                .iter()
+                .map(|folder| format!("{}/{folder}", shard.root_url))
+                .collect(),
+        })
+    }
+
+    /// The files at any depth under `url`, up to `limit` of them.
+    pub async fn list_files(&self, url: &str, limit: usize) -> Result<Vec<ListedFile>> {
+        let (store, path) = self.resolve(url)?;
+        let (shard, location) = store.locate(path)?;
+        let list = || shard.objects.list(Some(&location)).take(limit).try_collect::<Vec<_>>();
+        let found = shard.retry(self.read(0), path, list).await?;
+        found.into_iter().map(|found| listed(&shard.root_url, found)).collect()
+    }
+
+    /// Has the store copy a file within its bucket, so that none of it passes through this node.
+    pub async fn copy_file(&self, from: &str, to: &str) -> Result<()> {
+        let (store, path) = self.resolve(from)?;
+        let (shard, source) = store.locate(path)?;
+        let destination = parse(self.resolve(to)?.1)?;
+        shard.retry(self.write(0), path, || shard.objects.copy(&source, &destination)).await
+    }
+
+    pub async fn delete_folder(&self, url: &str) -> Result<()> {
+        let (store, path) = self.resolve(url)?;
+        store.delete_prefix(path).await?;
+        if store.shards[0].root_url == local::BUCKET {
+            // It is not there if nothing was ever written to it.
+            tokio::fs::remove_dir(format!("/{path}")).await.ok();
+        }
+        Ok(())
+    }
+}
+
+fn listed(bucket: &str, object: ObjectMeta) -> Result<ListedFile> {
+    let url = format!("{bucket}/{}", object.location);
+    let Some(e_tag) = object.e_tag else {
+        return Err(ErrorKind::Unsupported
+            .with(format!("the store gives no ETag for {url}, so a change to it would go unseen")));
+    };
+    let id = FileId { url: url.into(), bytes: object.size, version: FileVersion::ETag(e_tag.into()) };
+    Ok(ListedFile { id, modified: object.last_modified.timestamp_millis() })
+}
+
+fn outside(url: &str) -> Error {
+    let error = ErrorKind::Forbidden.with(format!("{url} lies outside the locations that may be used here"));
+    error.with_hint("An administrator can add one with CREATE LOCATION.")
 }

@@ -3,12 +3,17 @@
 use anyhow::{Context, Result, anyhow};
 use crossdock_plan::TableColumn;
 use crossdock_resources::AbortOnDropHandle;
+use futures::{Stream, StreamExt};
 use reqwest::{Body, Client, Method, RequestBuilder, Response};
 use serde::Deserialize;
+use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
 use super::Login;
+use super::store::Store;
 
+/// A file has at most 10,000 parts, so they grow after every thousand.
+const PART_BYTES: usize = 8 << 20;
 const CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
 
 /// The coordinator drops the load, and its files, when this is dropped or the process ends.
@@ -17,6 +22,8 @@ pub struct Load<'a> {
     id: String,
     /// `None` if the table is new.
     pub columns: Option<Vec<TableColumn>>,
+    /// `None` if the files go through the coordinator.
+    store: Option<Store>,
     lapsed: CancellationToken,
     _lease: AbortOnDropHandle<()>,
 }
@@ -32,6 +39,7 @@ impl<'a> Load<'a> {
         struct Greeting {
             id: String,
             columns: Option<Vec<TableColumn>>,
+            probe: Option<String>,
         }
         // A busy coordinator leaves an upload unread for minutes. The lease tells whether it is still there.
         let mut client = Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).tcp_user_timeout(None);
@@ -45,7 +53,7 @@ impl<'a> Load<'a> {
         while !line.contains(&b'\n') {
             line.extend(response.chunk().await?.context("the coordinator hung up")?);
         }
-        let Greeting { id, columns } =
+        let Greeting { id, columns, probe } =
             serde_json::from_slice(&line).context("the server is not a coordinator")?;
         let lapsed = CancellationToken::new();
         let lapse = lapsed.clone();
@@ -53,13 +61,61 @@ impl<'a> Load<'a> {
             while let Ok(Some(_)) = response.chunk().await {}
             lapse.cancel();
         });
-        Ok(Self { api, id, columns, lapsed, _lease: lease })
+        let store = match probe.filter(|_| !login.through_coordinator) {
+            Some(probe) => Store::reach(&probe, &login.server).await,
+            None => None,
+        };
+        Ok(Self { api, id, columns, store, lapsed, _lease: lease })
     }
 
-    pub async fn upload(&self, number: usize, file: Body) -> Result<()> {
-        let request = self.api.request(Method::PUT, &format!("/{}/files/{number}", self.id));
-        let sent = self.lapsed.run_until_cancelled(self.api.send(request.body(file))).await;
-        sent.with_context(|| self.api.no_answer())?.map(drop)
+    pub async fn upload(
+        &self,
+        number: usize,
+        chunks: impl Stream<Item = Vec<u8>> + Send + Unpin + 'static,
+    ) -> Result<()> {
+        let route = format!("/{}/files/{number}", self.id);
+        let send = async {
+            match &self.store {
+                Some(store) => self.upload_to(store, &route, chunks).await,
+                None => {
+                    let body = Body::wrap_stream(chunks.map(anyhow::Ok));
+                    self.api.send(self.api.request(Method::PUT, &route).body(body)).await.map(drop)
+                }
+            }
+        };
+        self.lapsed.run_until_cancelled(send).await.with_context(|| self.api.no_answer())?
+    }
+
+    async fn upload_to(
+        &self,
+        store: &Store,
+        route: &str,
+        chunks: impl Stream<Item = Vec<u8>> + Unpin,
+    ) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Signed {
+            url: String,
+        }
+        let mut chunks = chunks.fuse();
+        let mut e_tags = Vec::new();
+        let mut bytes = 0;
+        while !chunks.is_done() {
+            let mut part = Vec::new();
+            while part.len() < PART_BYTES << (e_tags.len() / 1000)
+                && let Some(chunk) = chunks.next().await
+            {
+                part.extend(chunk);
+            }
+            if part.is_empty() && bytes > 0 {
+                break;
+            }
+            bytes += part.len();
+            let request = self.api.request(Method::POST, &format!("{route}/parts/{}", e_tags.len()));
+            let Signed { url } = self.api.send(request).await?.json().await?;
+            e_tags.push(store.put(&url, part.into()).await?);
+        }
+        let parts = json!({"e_tags": e_tags, "bytes": bytes});
+        self.api.send(self.api.request(Method::POST, route).json(&parts)).await.map(drop)
     }
 
     /// Returns the number of rows added.
@@ -77,7 +133,7 @@ impl<'a> Load<'a> {
 
 impl Api<'_> {
     fn request(&self, method: Method, route: &str) -> RequestBuilder {
-        let Login { server, user, password } = self.login;
+        let Login { server, user, password, .. } = self.login;
         let url = format!("{}/api/loads{route}", server.trim_end_matches('/'));
         self.client.request(method, url).basic_auth(user, Some(password.reveal()))
     }

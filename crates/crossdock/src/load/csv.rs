@@ -16,8 +16,8 @@ use csv::StringRecord;
 use indicatif::ProgressBar;
 
 use super::csv_parts::Part;
-use super::infer::Inference;
 use super::{hive, in_parallel};
+use crossdock_datafile::text::infer::Inference;
 
 pub fn is_csv(path: &Path) -> bool {
     path.extension().is_some_and(|extension| {

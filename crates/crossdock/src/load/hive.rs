@@ -12,6 +12,8 @@ use anyhow::{Context, Result};
 use arrow::array::{ArrayRef, RecordBatch, StringViewArray, UInt32Array};
 use arrow::compute::take_record_batch;
 use bytes::Bytes;
+use crossdock_catalog::hive;
+pub use crossdock_catalog::hive::Key;
 use crossdock_datafile::ChecksumWriter;
 use crossdock_expression::cast;
 use crossdock_plan::{BATCH_ROWS, TableColumn};
@@ -22,30 +24,11 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::reader::ChunkReader;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::types::Type;
-use percent_encoding::percent_decode_str;
 
-use super::infer;
+use crossdock_datafile::text::infer;
 
-const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
-
-/// What one folder's name says of every row below it. An empty value is null.
-pub struct Key {
-    pub name: String,
-    pub value: String,
-}
-
-/// From the unbroken run of `name=value` folders that ends at the file's own, outermost first.
 pub fn keys_of(path: &Path) -> Vec<Key> {
-    let key = |folder: &Path| {
-        let (name, value) =
-            folder.file_name()?.to_str()?.split_once('=').filter(|(name, _)| !name.is_empty())?;
-        let [name, value] = [name, if value == NULL { "" } else { value }]
-            .map(|text| percent_decode_str(text).decode_utf8_lossy().into_owned());
-        Some(Key { name, value })
-    };
-    let mut keys: Vec<_> = path.ancestors().skip(1).map_while(key).collect();
-    keys.reverse();
-    keys
+    hive::keys_of(&path.to_string_lossy())
 }
 
 /// For a new table: the first file's keys, each of the first type that holds its values in all the files.

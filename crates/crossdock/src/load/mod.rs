@@ -4,8 +4,8 @@ mod client;
 mod csv;
 mod csv_parts;
 mod hive;
-mod infer;
 mod send;
+mod store;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -40,6 +40,9 @@ pub struct Options {
     /// Parquet or CSV files, or folders of them. A CSV file ends in .csv or .tsv, and its first line names its columns
     #[arg(required = true, value_name = "FILE_OR_FOLDER")]
     paths: Vec<PathBuf>,
+    /// Send the files through the coordinator. That also happens by itself if the store cannot be reached from here
+    #[arg(long)]
+    through_coordinator: bool,
     #[command(flatten)]
     home: Home,
 }
@@ -56,13 +59,20 @@ pub struct Login {
     pub server: String,
     pub user: String,
     pub password: Secret,
+    pub through_coordinator: bool,
 }
 
 pub fn run(options: Options) -> Result<()> {
     let login = match options.server {
-        Some(server) => Login { server, user: options.user, password: settings::required_password()? },
+        Some(server) => Login {
+            server,
+            user: options.user,
+            password: settings::required_password()?,
+            through_coordinator: false,
+        },
         None => options.home.running_cluster("--server")?.login(options.user),
     };
+    let login = Login { through_coordinator: options.through_coordinator, ..login };
     let runtime = tokio::runtime::Runtime::new()?;
     let outcome = runtime.block_on(load(&login, &options.table, &options.paths));
     runtime.shutdown_background();

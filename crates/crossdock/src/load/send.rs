@@ -13,12 +13,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use crossdock_datafile::{ChecksumWriter, check_footer_limits};
 use crossdock_plan::TableColumn;
-use futures::{StreamExt, stream};
+use futures::stream;
 use indicatif::ProgressBar;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{FooterTail, ParquetMetaData};
-use reqwest::Body;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
@@ -83,8 +82,8 @@ impl Sender<'_> {
     ) -> Result<()> {
         let (output, mut input) = mpsc::channel(2);
         let conversion = spawn_blocking(|| convert(BufWriter::with_capacity(CHUNK_BYTES, Pipe(output))));
-        let chunks = stream::poll_fn(move |context| input.poll_recv(context)).map(anyhow::Ok);
-        let sent = self.load.upload(number, Body::wrap_stream(chunks)).await;
+        let chunks = stream::poll_fn(move |context| input.poll_recv(context));
+        let sent = self.load.upload(number, chunks).await;
         // Each side's failure breaks the other, so report the cause and not its echo.
         match conversion.await? {
             Err(error) if !format!("{error:#}").contains(UPLOAD_ENDED) => Err(error),

@@ -16,6 +16,8 @@ use crate::settings::{PASSWORD_VARIABLE, SECRET_VARIABLE};
 
 const START_LIMIT: Duration = Duration::from_secs(60);
 
+const SYSTEM_FOLDERS: &str = "/dev:/etc:/proc:/sys";
+
 /// The store and the coordinator come first among the nodes.
 const FIRST_WORKER: usize = 2;
 
@@ -57,7 +59,18 @@ impl LocalCluster {
             cluster.add(&format!("worker{number}"), &worker)?;
         }
         cluster.restore().await?;
+        cluster.allow_local_files().await?;
         Ok(cluster)
+    }
+
+    /// Lets administrators query the files of whoever started the cluster, except those that hold its secrets.
+    async fn allow_local_files(&self) -> Result<()> {
+        let own_folder = std::path::absolute(self.folder())?.display().to_string().replace('\'', "''");
+        let statement = format!(
+            "CREATE OR REPLACE LOCATION this_machine 'file:///' \
+             WITH (administrators_only, writable, except = '{SYSTEM_FOLDERS}:{own_folder}')"
+        );
+        self.connect().await?.rows(&statement).await.map(drop)
     }
 
     pub fn access(&self) -> &Access {

@@ -175,6 +175,7 @@ impl Access {
     pub fn login(&self, user: String) -> Login {
         let password = settings::password().filter(|_| user != "admin");
         Login {
+            through_coordinator: false,
             server: self.http_url(),
             user,
             password: password.unwrap_or_else(|| Secret::new(&self.password)),

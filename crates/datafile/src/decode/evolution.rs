@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray, new_null_array};
 use arrow::datatypes::{DataType, Field, Fields};
+use crossdock_expression::canonical_type;
 use crossdock_plan::TableColumn;
 use crossdock_protocol::Result;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
@@ -69,6 +70,41 @@ fn evolved_struct(
         }
     });
     Ok(StructArray::try_new(fields.clone(), columns.collect::<Result<_>>()?, stored.nulls().cloned())?)
+}
+
+/// Whether a stored column can be read as `column` exactly. Iceberg sees to that itself, but a folder may hold anything.
+pub(crate) fn fits(stored: &DataType, column: &TableColumn) -> bool {
+    match (stored, column.children.as_slice()) {
+        _ if column.field_id >= 0 => true,
+        (DataType::Struct(fields), members @ [_, ..]) => members
+            .iter()
+            .all(|member| fields.find(&member.name).is_none_or(|(_, field)| fits(field.data_type(), member))),
+        (DataType::List(field), [element]) => fits(field.data_type(), element),
+        (DataType::Map(entries, _), [key, value]) if let DataType::Struct(pair) = entries.data_type() => {
+            pair.iter().zip([key, value]).all(|(field, child)| fits(field.data_type(), child))
+        }
+        _ => widens(&canonical_type(stored), &column.data_type),
+    }
+}
+
+/// Whether every value of one plain type is also a value of the other.
+pub fn widens(from: &DataType, to: &DataType) -> bool {
+    use DataType::*;
+    let bytes = |number: &DataType| number.primitive_width().unwrap_or_default();
+    match (from, to) {
+        (Null, _) | (Float32, Float64) => true,
+        (_, Int16 | Int32 | Int64) if from.is_integer() => from == to || bytes(from) < bytes(to),
+        (_, Float64) if from.is_integer() => bytes(from) <= 4,
+        (_, &Decimal128(precision, scale)) if from.is_integer() => {
+            i16::from(precision) - i16::from(scale) >= 20
+        }
+        (&Decimal128(precision, scale), &Decimal128(wider, finer)) => {
+            scale <= finer && i16::from(precision) - i16::from(scale) <= i16::from(wider) - i16::from(finer)
+        }
+        // Spark's 96-bit timestamps are instants, though they are read without a zone.
+        (Timestamp(_, from), Timestamp(_, to)) => from.is_none() || to.is_some(),
+        _ => from == to,
+    }
 }
 
 /// The values of a column that the file does not have.

@@ -25,7 +25,8 @@ use crossdock_expression::cast;
 use crossdock_plan::TableColumn;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
-pub(crate) use self::evolution::defaults;
+pub use self::evolution::widens;
+pub(crate) use self::evolution::{defaults, fits};
 pub use self::page_cache::{PageCache, PageFiller};
 use crate::calendar::LegacyCalendar;
 use crate::fetch::Fetcher;
@@ -62,6 +63,15 @@ impl Column {
         let Some(field) = field else {
             return Ok(Self::Missing(column.clone()));
         };
+        let stored = fetcher.footer.fields()[field].data_type();
+        if !fits(stored, column) {
+            let [stored, wanted] = [stored, &column.data_type].map(crossdock_plan::type_name);
+            let message = format!(
+                "column \"{}\" is {stored} in {}, and {wanted} in the table",
+                column.name, fetcher.footer.file
+            );
+            return Err(ErrorKind::TypeMismatch.with(message));
+        }
         Ok(match flat::Decoder::open(fetcher, field, &column.data_type)? {
             Some(decoder) => Self::Flat(Box::new(decoder)),
             None => Self::Library(Box::new(library::Decoder::open(fetcher, field, column, batch_rows)?)),

@@ -14,7 +14,9 @@ use arrow::array::{ArrayRef, AsArray, BinaryViewArray, FixedSizeBinaryArray, Rec
 use arrow::compute::take_record_batch;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
 use crossdock_expression::{cast, with_second_digits};
-use crossdock_plan::{Batches, Extension, Literal, TableColumn, WriteTarget, batch_of, schema_of};
+use crossdock_plan::{
+    Batches, Extension, FileFormat, Literal, TableColumn, WriteTarget, batch_of, schema_of,
+};
 use crossdock_protocol::{AttemptId, ErrorKind, Result};
 use crossdock_resources::{Reservation, Resources};
 use crossdock_storage::{Storage, Upload};
@@ -35,8 +37,9 @@ const ZSTD_COLUMN_BYTES: usize = 1 << 20;
 /// What a write reports of each file, as one row.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WrittenFile {
-    pub path: String,
+    pub url: String,
     pub bytes: u64,
+    pub rows: u64,
     /// A value for each of the target's partition keys.
     pub partition: Vec<Literal>,
 }
@@ -56,6 +59,14 @@ pub fn write(
     storage: Storage,
     resources: Resources,
 ) -> Result<Batches> {
+    let storage = storage.with_access(&target.files.access);
+    if let FileFormat::Text(format) = target.files.format.clone() {
+        let url = format!("{}/{attempt}{}", target.folder, target.files.format.extension());
+        let target = target.clone();
+        return Ok(Box::new(std::iter::once_with(move || {
+            described(crate::text::write(rows, url, &target, &format, &storage, &resources)?.as_slice())
+        })));
+    }
     let mut writer = Writer {
         schema: file_schema(target),
         memory: resources.reservation("writing files"),
@@ -112,8 +123,9 @@ struct Partition {
 }
 
 struct File {
-    path: String,
+    url: String,
     encoder: ParquetWriter<Vec<u8>>,
+    rows: u64,
     codec_bytes: usize,
     upload: Upload,
 }
@@ -178,14 +190,15 @@ impl Writer {
             Some(file) => file,
             none => {
                 self.file_count += 1;
-                let path = format!("{}/{}-{:05}.parquet", self.target.folder, self.attempt, self.file_count);
+                let url = format!("{}/{}-{:05}.parquet", self.target.folder, self.attempt, self.file_count);
                 // A table too wide for zstd's contexts takes Snappy, and has no room for dictionaries either.
                 let (codec, codec_bytes) = match ZSTD_COLUMN_BYTES * self.schema.fields().len() {
                     bytes if bytes > self.resources.memory_bytes() / 2 => (Compression::SNAPPY, 0),
                     bytes => (Compression::ZSTD(ZstdLevel::default()), bytes),
                 };
                 let encoder = writer_with(codec, Vec::new(), self.schema.clone())?;
-                none.insert(File { upload: self.storage.upload(&path)?, path, encoder, codec_bytes })
+                let (store, path) = self.storage.resolve(&url)?;
+                none.insert(File { upload: store.upload(path)?, url, encoder, rows: 0, codec_bytes })
             }
         };
         partition.waiting_bytes = 0;
@@ -201,10 +214,12 @@ impl Writer {
                 }
                 _ => Ok(values.clone()),
             });
+            file.rows += rows.num_rows() as u64;
             file.encoder.write(&batch_of(&self.schema, columns.collect::<Result<_>>()?, rows.num_rows())?)?;
         }
         file.send(&self.resources)?;
-        if file.encoder.bytes_written() >= FILE_BYTES { self.finish_file(key) } else { Ok(()) }
+        let is_full = file.encoder.bytes_written() >= FILE_BYTES && !self.target.is_one_file;
+        if is_full { self.finish_file(key) } else { Ok(()) }
     }
 
     fn close(&mut self, key: &[Literal]) -> Result<()> {
@@ -217,21 +232,28 @@ impl Writer {
             file.encoder.finish()?;
             file.send(&self.resources)?;
             let bytes = self.resources.wait(file.upload.finish())?;
-            self.written.push(WrittenFile { path: file.path, bytes, partition: key.to_vec() });
+            self.written.push(WrittenFile { url: file.url, bytes, rows: file.rows, partition: key.to_vec() });
         }
         Ok(())
     }
 
     fn finish(mut self) -> Result<RecordBatch> {
+        if self.target.is_one_file && self.written.is_empty() {
+            self.partitions.entry(Vec::new()).or_default();
+        }
         for key in self.partitions.keys().cloned().collect::<Vec<_>>() {
             self.close(&key)?;
         }
-        let encode = |file| {
-            postcard::to_stdvec(file).map(Some).map_err(|error| ErrorKind::Internal.with(error.to_string()))
-        };
-        let descriptions: BinaryViewArray = self.written.iter().map(encode).collect::<Result<_>>()?;
-        batch_of(&schema_of([DataType::BinaryView]), vec![Arc::new(descriptions)], self.written.len())
+        described(&self.written)
     }
+}
+
+fn described(files: &[WrittenFile]) -> Result<RecordBatch> {
+    let encode = |file| {
+        postcard::to_stdvec(file).map(Some).map_err(|error| ErrorKind::Internal.with(error.to_string()))
+    };
+    let descriptions: BinaryViewArray = files.iter().map(encode).collect::<Result<_>>()?;
+    batch_of(&schema_of([DataType::BinaryView]), vec![Arc::new(descriptions)], files.len())
 }
 
 impl Partition {

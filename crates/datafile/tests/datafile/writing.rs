@@ -26,7 +26,13 @@ fn write_and_read_back(partitioning: Vec<PartitionKey>, memory_bytes: usize) -> 
         .reader
         .scan(&scan, vec![source.whole.clone()], Vec::new(), Resources::standalone(ROOMY))
         .unwrap();
-    let target = WriteTarget { folder: "tables".into(), columns: scan.columns.clone(), partitioning };
+    let target = WriteTarget {
+        folder: storage.url_of("tables"),
+        files: Default::default(),
+        is_one_file: false,
+        columns: scan.columns.clone(),
+        partitioning,
+    };
     let attempt = QueryId { epoch: Epoch(1), number: 1 }.stage(0).task(0).attempt(0);
     let report = write(batches, &target, attempt, storage.clone(), resources.clone())
         .unwrap()
@@ -37,8 +43,7 @@ fn write_and_read_back(partitioning: Vec<PartitionKey>, memory_bytes: usize) -> 
     let (reader, mut parts) = (Reader::new(storage.clone(), 1 << 20), Vec::new());
     for description in report.column(0).as_binary_view() {
         let file = WrittenFile::decode(description.unwrap()).unwrap();
-        let split =
-            FileSplit::whole(crossdock_protocol::FileId::unique(storage.url_of(&file.path), file.bytes), 0);
+        let split = FileSplit::whole(crossdock_protocol::FileId::unique(file.url, file.bytes), 0);
         let part =
             gather(&scan, reader.scan(&scan, vec![split], Vec::new(), Resources::standalone(ROOMY)).unwrap())
                 .unwrap();

@@ -1,9 +1,11 @@
-//! The routes that `crossdock load` uses. Files pass through to the store without touching our disk.
+//! The routes that `crossdock load` uses. The client sends its files to the store, by URLs that are signed here.
 //!
 //! ```text
-//! POST /api/loads?table=NAME         one line of JSON, then blank lines for as long as the load lasts
-//! PUT  /api/loads/ID/files/NUMBER    one Parquet file; several may be sent at once
-//! POST /api/loads/ID/commit?files=N  makes them one new version
+//! POST /api/loads?table=NAME                          one line of JSON, then blank lines for as long as the load lasts
+//! POST /api/loads/ID/files/NUMBER/parts/INDEX         a URL for one part of a Parquet file
+//! POST /api/loads/ID/files/NUMBER                     joins its parts; several files may be under way at once
+//! PUT  /api/loads/ID/files/NUMBER                     a whole file, from a client that cannot reach the store
+//! POST /api/loads/ID/commit?files=N                   makes the files one new version
 //! ```
 //!
 //! The first response is the load's lease: when its connection closes, however the client ended,
@@ -22,6 +24,7 @@ use crossdock_catalog::{Append, DEFAULT_SCHEMA};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_session::{Database, Role, User};
+use crossdock_storage::Upload;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -34,7 +37,8 @@ use uuid::Uuid;
 use super::{HttpError, LoggedIn};
 
 const MAX_LOADS: usize = 256;
-/// Each holds about 10 MiB. Further ones wait.
+const MAX_DIRECT_FILES: usize = 64;
+/// Of the files that pass through here. Each holds about 10 MiB. Further ones wait.
 const MAX_UPLOADS: usize = 32;
 /// Writing to a client that has vanished is how we find out.
 const PULSE: Duration = Duration::from_secs(1);
@@ -50,6 +54,8 @@ struct Load {
     folder: String,
     /// The numbers of the files that have been begun. None may be sent twice.
     numbers: Mutex<HashSet<u32>>,
+    /// The files that are being sent to the store directly, by their numbers.
+    direct: Mutex<HashMap<u32, Arc<tokio::sync::Mutex<Option<Upload>>>>>,
     /// `None` once the commit has begun.
     append: tokio::sync::Mutex<Option<Append>>,
 }
@@ -71,7 +77,8 @@ pub(super) fn routes() -> Router<Database> {
     let loads = Loads { open: Mutex::default(), uploads: Semaphore::new(MAX_UPLOADS) };
     Router::new()
         .route("/api/loads", post(begin))
-        .route("/api/loads/{id}/files/{number}", put(upload))
+        .route("/api/loads/{id}/files/{number}", put(upload).post(join_parts))
+        .route("/api/loads/{id}/files/{number}/parts/{index}", post(sign_part))
         .route("/api/loads/{id}/commit", post(commit))
         .layer(Extension(Arc::new(loads)))
 }
@@ -94,8 +101,16 @@ async fn begin(
     }
     let append = database.coordinator().catalog().begin_load(&table_name(&request.table)?).await?;
     let id = Uuid::new_v4();
-    let greeting = format!("{}\n", json!({"id": id, "columns": append.columns()}));
-    let load = Load { user, folder: append.folder(), numbers: Mutex::default(), append: Some(append).into() };
+    let probe =
+        database.coordinator().storage().presigned_probe(&format!("{}/probe", append.folder())).await?;
+    let greeting = format!("{}\n", json!({"id": id, "columns": append.columns(), "probe": probe}));
+    let load = Load {
+        user,
+        folder: append.folder(),
+        numbers: Mutex::default(),
+        direct: Mutex::default(),
+        append: Some(append).into(),
+    };
     loads.open.lock().insert(id, Arc::new(load));
     let pulses = stream::unfold(Lease { loads, id, _under_way: under_way.token() }, async |lease| {
         tokio::time::sleep(PULSE).await;
@@ -112,11 +127,9 @@ async fn upload(
     body: Body,
 ) -> Result<(), HttpError> {
     let load = loads.find(id, &user)?;
-    if !load.numbers.lock().insert(number) {
-        return Err(ErrorKind::AlreadyExists.with(format!("file {number} has been sent already")).into());
-    }
+    load.claim(number)?;
     let _turn = loads.uploads.acquire().await;
-    let path = format!("{}/{number:08}.parquet", load.folder);
+    let path = load.path_of(number);
     let mut upload = database.coordinator().storage().upload(&path)?;
     let mut chunks = body.into_data_stream();
     let broken =
@@ -128,6 +141,64 @@ async fn upload(
     }
     let bytes = upload.finish().await?;
     Ok(load.append.lock().await.as_mut().ok_or_else(load_is_over)?.add_loaded_file(&path, bytes).await?)
+}
+
+async fn sign_part(
+    State(database): State<Database>,
+    Extension(loads): Extension<Arc<Loads>>,
+    LoggedIn(user): LoggedIn,
+    Path((id, number, index)): Path<(Uuid, u32, usize)>,
+) -> Result<Json<Value>, HttpError> {
+    let load = loads.find(id, &user)?;
+    if index == 0 {
+        let mut direct = load.direct.lock();
+        if direct.len() >= MAX_DIRECT_FILES {
+            return Err(ErrorKind::Overloaded
+                .with(format!("a load may send at most {MAX_DIRECT_FILES} files at once"))
+                .into());
+        }
+        load.claim(number)?;
+        direct.insert(
+            number,
+            Arc::new(Some(database.coordinator().storage().upload(&load.path_of(number))?).into()),
+        );
+    }
+    let upload = load.direct.lock().get(&number).cloned().ok_or_else(|| not_under_way(number))?;
+    let url = upload.lock().await.as_mut().ok_or_else(|| not_under_way(number))?.presign_part(index).await?;
+    Ok(Json(json!({"url": url})))
+}
+
+#[derive(Deserialize)]
+struct Parts {
+    e_tags: Vec<String>,
+    bytes: u64,
+}
+
+async fn join_parts(
+    State(database): State<Database>,
+    Extension(loads): Extension<Arc<Loads>>,
+    LoggedIn(user): LoggedIn,
+    Path((id, number)): Path<(Uuid, u32)>,
+    Json(parts): Json<Parts>,
+) -> Result<(), HttpError> {
+    let load = loads.find(id, &user)?;
+    let upload = load.direct.lock().remove(&number).ok_or_else(|| not_under_way(number))?;
+    let upload = upload.lock().await.take().ok_or_else(|| not_under_way(number))?;
+    upload.finish_presigned(parts.e_tags, parts.bytes).await?;
+    let path = load.path_of(number);
+    if database.coordinator().storage().find(&path).await?.map(|found| found.bytes) != Some(parts.bytes) {
+        return Err(ErrorKind::BadFile
+            .with(format!("the store does not hold {} bytes of file {number}", parts.bytes))
+            .into());
+    }
+    Ok(load
+        .append
+        .lock()
+        .await
+        .as_mut()
+        .ok_or_else(load_is_over)?
+        .add_loaded_file(&path, parts.bytes)
+        .await?)
 }
 
 #[derive(Deserialize)]
@@ -147,6 +218,23 @@ async fn commit(
         return Err(ErrorKind::InvalidArgument.with(message).into());
     }
     Ok(Json(json!({"rows": append.commit().await?})))
+}
+
+impl Load {
+    fn claim(&self, number: u32) -> Result<()> {
+        let is_new = self.numbers.lock().insert(number);
+        is_new
+            .then_some(())
+            .ok_or_else(|| ErrorKind::AlreadyExists.with(format!("file {number} has been sent already")))
+    }
+
+    fn path_of(&self, number: u32) -> String {
+        format!("{}/{number:08}.parquet", self.folder)
+    }
+}
+
+fn not_under_way(number: u32) -> Error {
+    ErrorKind::InvalidArgument.with(format!("file {number} is not being sent"))
 }
 
 impl Loads {

@@ -44,6 +44,9 @@ impl StageGraph {
             Relation::Project { input, columns } => {
                 Some(self.place(input)?.with_columns(columns.iter().map(Expression::as_column)))
             }
+            Relation::Write { input, target } if target.is_one_file => {
+                Some(self.place_in_one_task(input)?.with_columns([]))
+            }
             Relation::Expand { input, .. }
             | Relation::Unnest { input, .. }
             | Relation::Write { input, .. } => Some(self.place(input)?.with_columns([])),
@@ -106,7 +109,7 @@ impl StageGraph {
         (!waiting).then_some(union)
     }
 
-    /// For a recursion. Only the parts that do not depend on the previous round are distributed.
+    /// Of a recursion, only the parts that do not depend on the previous round are distributed.
     fn place_in_one_task(&mut self, relation: &mut Relation) -> Option<Flow> {
         let loops = |node: &Relation| matches!(node, Relation::PreviousRound { .. } | Relation::Recursion(_));
         if !relation.nodes().any(loops) {

@@ -69,8 +69,11 @@ impl CopyFormat {
             to: false, target: ast::CopyTarget::Stdin, options, legacy_options, ..
         }) = statement
         else {
-            let error = ErrorKind::Unsupported.with("COPY can only exchange rows with the client");
-            return Err(error.with_hint("Use psql's \\copy, or crossdock load."));
+            let error =
+                ErrorKind::Unsupported.with("COPY can only exchange rows with the client, or write files");
+            return Err(error.with_hint(
+                "To read files, use INSERT INTO name SELECT * FROM read_csv('url'), or psql's \\copy.",
+            ));
         };
         match (&options[..], &legacy_options[..]) {
             ([CopyOption::Format(name)], []) if name.value.eq_ignore_ascii_case("binary") => Ok(Self::Binary),

@@ -121,7 +121,11 @@ pub(super) fn default_property(field_id: i32) -> String {
 
 /// The text of a column's default value.
 pub(crate) fn default_of<'a>(table: &'a Table, column: &TableColumn) -> Option<&'a str> {
-    table.properties().get(&default_property(column.field_id)).map(String::as_str)
+    table
+        .properties()
+        .get(&default_property(column.field_id))
+        .map(String::as_str)
+        .or(table.write_default(column))
 }
 
 /// The properties that the options of `WITH (...)` or `SET (...)` stand for.

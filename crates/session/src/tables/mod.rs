@@ -6,6 +6,7 @@ mod changes;
 pub(crate) mod declarations;
 mod definition;
 mod ingest;
+pub(crate) mod lake;
 mod modify;
 mod replace;
 mod show_create;
@@ -91,6 +92,10 @@ impl Session {
             Sql::Merge(_) => format!("MERGE {}", self.modify(statement, parameters).await?),
             Sql::Truncate(truncate) => self.truncate(truncate).await.map(|()| "TRUNCATE TABLE".into())?,
             Sql::Insert(insert) => format!("INSERT 0 {}", self.insert(statement, insert, parameters).await?),
+            Sql::CreateTable(create) if create.external => {
+                let outcome = self.create_external_table(create).await;
+                self.unless_it_exists(create.if_not_exists, outcome).map(|_| "CREATE TABLE".into())?
+            }
             Sql::CreateTable(create) => {
                 let outcome = self.create_table(statement, create, parameters).await;
                 match self.unless_it_exists(create.if_not_exists, outcome)? {
@@ -179,7 +184,7 @@ impl Session {
             return Err(unsupported("a view that has parameters"));
         }
         // As in PostgreSQL, a view of a temporary table is temporary itself.
-        let read = crossdock_sql::table_references(&statement.parsed);
+        let read = crossdock_sql::table_references(&statement.parsed, &Default::default());
         let reads_temporaries = read.iter().any(|name| name.schema == TEMPORARY_SCHEMA);
         let name = self.place(&create.name, create.temporary || reads_temporaries)?;
         let mut query =
@@ -197,7 +202,7 @@ impl Session {
             return self.create_materialized_view(statement, &name, query).await.map(drop);
         }
         let comments = self.catalog.view(&name).map(|old| old.comments.clone()).unwrap_or_default();
-        self.catalog.create_view(&name, View { query, comments }, create.or_replace)
+        self.catalog.create_view(&name, View { query, comments, ..View::default() }, create.or_replace)
     }
 
     /// Checks a view's query, and gives the names of its columns.
@@ -249,7 +254,7 @@ impl Session {
         }
     }
 
-    /// `CALL expire_versions(table, versions_to_keep)` is the only procedure.
+    /// `CALL expire_versions(table, versions_to_keep)` and `CALL register_table(table, url)` are the procedures.
     pub(crate) async fn call(&mut self, call: &ast::Function) -> Result<Outcome> {
         self.permit_change(Role::Write)?;
         let usage = || {
@@ -257,7 +262,9 @@ impl Session {
             error.with_hint("To keep a table's newest 3 versions: CALL expire_versions(orders, 3)")
         };
         let (procedure, arguments) = (table_name(&call.name)?.name, definition::arguments(call));
-        let ("expire_versions", Some([table, keep])) = (procedure.as_str(), arguments.as_deref()) else {
+        let ("expire_versions" | "register_table", Some([table, second])) =
+            (procedure.as_str(), arguments.as_deref())
+        else {
             return Err(usage());
         };
         let table = match table {
@@ -265,7 +272,10 @@ impl Session {
             ast::Expr::CompoundIdentifier(parts) => parts.clone(),
             _ => return Err(usage()),
         };
-        let keep = definition::positive_number(keep).ok_or_else(usage)?;
+        if procedure == "register_table" {
+            return self.register_table(&table_name(&table.into())?, second).await;
+        }
+        let keep = definition::positive_number(second).ok_or_else(usage)?;
         let expired = self
             .database
             .coordinator()
@@ -291,7 +301,7 @@ fn unsupported(what: impl std::fmt::Display) -> Error {
 }
 
 fn missing(name: &TableRef) -> Error {
-    ErrorKind::UndefinedTable.with(format!("relation \"{}.{}\" does not exist", name.schema, name.name))
+    ErrorKind::UndefinedTable.with(format!("relation \"{name}\" does not exist"))
 }
 
 /// Takes a query's columns by name if it can, since `*` gives them other positions once a column is dropped.

@@ -16,7 +16,7 @@ use crossdock_plan::{
     Expression, ExpressionKind, Query, Relation, SortKey, TableColumn, TableRef, Transform, WriteTarget,
 };
 use crossdock_protocol::{Error, ErrorKind, QueryId, Result};
-use crossdock_sql::{Bound, ast, identifier};
+use crossdock_sql::{Bound, any_table_name, ast, identifier};
 use datafusion_common::ScalarValue;
 use futures::TryStreamExt;
 
@@ -35,7 +35,7 @@ const MAX_INGESTIONS: usize = 16;
 pub(crate) struct Insertion<'a> {
     pub statement: Cow<'a, Statement>,
     /// The position in the table of each of the query's columns.
-    given: Vec<usize>,
+    pub given: Vec<usize>,
     pub types: Vec<DataType>,
 }
 
@@ -191,7 +191,9 @@ impl Session {
             return Err(unsupported("PARTITION in an INSERT").with_hint(hint));
         }
         match &insert.table {
-            ast::TableObject::TableName(name) => self.resolve(name),
+            ast::TableObject::TableName(name) => {
+                Ok(self.resolve(name).unwrap_or_else(|_| any_table_name(name)))
+            }
             _ => Err(unsupported("this form of INSERT")),
         }
     }

@@ -14,9 +14,9 @@ use super::scope::{Clause, Field, FromItem, Level, rename_columns};
 use super::{Binder, Named, unsupported};
 use crate::references::{name_parts, requested_version};
 
+use crate::files::table_of_call;
 use crate::tree::{Source, StoredTable};
-use crate::typing;
-use crate::{DATABASE_NAME, Table, identifier, parse, table_name};
+use crate::{DATABASE_NAME, Table, any_table_name, identifier, parse, typing};
 
 /// Throughout, `lateral` holds the fields of the items to the left.
 impl Binder<'_> {
@@ -47,11 +47,17 @@ impl Binder<'_> {
                 TableFactor::Table { args: Some(_), sample: Some(_), .. } => {
                     return Err(unsupported("TABLESAMPLE of a function"));
                 }
+                TableFactor::Table {
+                    name, alias, args: Some(call), with_ordinality: false, sample, ..
+                } if let Some(files) = table_of_call(name, &call.args)? => {
+                    let table = binder.defined_table(name, files)?;
+                    (binder.sampled(table, sample)?, alias)
+                }
                 TableFactor::Table { name, alias, args: Some(call), with_ordinality, .. } => {
                     (binder.table_function(name, &call.args, *with_ordinality, alias, beside())?, alias)
                 }
                 TableFactor::Table { name, alias, version, sample, .. } => {
-                    let table = binder.table(name, requested_version(version)?)?;
+                    let table = binder.table(name, requested_version(version, binder.context)?)?;
                     (binder.sampled(table, sample)?, alias)
                 }
                 TableFactor::Derived { lateral: is_lateral, subquery, alias, sample: None } => {
@@ -98,7 +104,7 @@ impl Binder<'_> {
     }
 
     fn table(&mut self, name: &ast::ObjectName, version: Option<AsOf>) -> Result<FromItem> {
-        let reference = TableRef { version, ..table_name(name)? };
+        let reference = TableRef { version, ..any_table_name(name) };
         let label = Some(reference.name.clone());
         if name.0.len() == 1
             && reference.version.is_none()
@@ -106,6 +112,12 @@ impl Binder<'_> {
         {
             return Ok(self.as_from_item(result, label));
         }
+        self.defined_table(name, reference)
+    }
+
+    /// A table or a view from the context.
+    fn defined_table(&mut self, name: &ast::ObjectName, reference: TableRef) -> Result<FromItem> {
+        let label = name_parts(name).pop();
         let database = if let Origin::Catalog(name) = &reference.origin { name } else { DATABASE_NAME };
         let schema: Arc<[String]> = [database.to_owned(), reference.schema.clone()].into();
         let missing = || {

@@ -1,4 +1,4 @@
-//! Functions in `FROM`. None of them can reach a file.
+//! Functions in `FROM` that compute their rows. Those that read files are bound as tables.
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{BinaryOperator, Expression};

@@ -7,6 +7,7 @@
 mod calls;
 mod changes;
 mod grammar;
+mod lake;
 mod lexer;
 mod modifiers;
 mod operators;
@@ -27,6 +28,7 @@ use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 use crate::limits::too_deep;
 use grammar::{Grammar, MAX_NESTING, is};
+pub use lake::{ConnectionChange, ConnectionStatement, Export};
 pub(crate) use modifiers::Modifier;
 pub use users::UserChange;
 
@@ -55,6 +57,8 @@ pub enum StatementKind {
     Sql(Arc<ast::Statement>),
     /// `CANCEL QUERY 'id'`.
     CancelQuery(String),
+    Connection(Arc<ConnectionStatement>),
+    Export(Arc<Export>),
     User {
         name: String,
         change: UserChange,

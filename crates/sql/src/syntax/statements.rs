@@ -23,6 +23,8 @@ impl Grammar {
             // Readers are never held up, so every refresh is concurrent.
             self.eat("concurrently");
             StatementKind::Refresh(self.qualified_name()?)
+        } else if let Some(kind) = self.lake_statement()? {
+            kind
         } else if let Some(kind) = self.borrow(parse_user_statement)? {
             kind
         } else {
@@ -150,7 +152,7 @@ impl Grammar {
     }
 
     fn at_creation_of(&self, object: &str) -> bool {
-        const MODIFIERS: &str = "or replace global local temp temporary unlogged materialized";
+        const MODIFIERS: &str = "or replace global local temp temporary unlogged materialized external";
         let modifiers = (1..).take_while(|&ahead| self.at_one_of(ahead, MODIFIERS)).count();
         self.at("create") && self.at_offset(1 + modifiers, object)
     }
@@ -207,6 +209,7 @@ impl Grammar {
         let temporary = self.temporary();
         // An unlogged table may be lost in a crash. It does no harm to keep it.
         self.eat("unlogged");
+        let is_external = self.eat("external");
         self.expect("table")?;
         let if_not_exists = self.eat("if not exists");
         let mut table = CreateTableBuilder::new(self.qualified_name()?)
@@ -214,6 +217,12 @@ impl Grammar {
             .temporary(temporary)
             .if_not_exists(if_not_exists);
         self.after("(", |grammar| grammar.list_until(")", |grammar| grammar.table_element(&mut table)))?;
+        if is_external {
+            let (url, options) = self.external_clauses()?;
+            let table =
+                table.external(true).location(Some(url)).table_options(CreateTableOptions::With(options));
+            return Ok(Statement::CreateTable(table.build()));
+        }
         table.partition_by = self.after("partition by", Self::expression)?.map(Box::new);
         table.table_options = self.options()?;
         table.on_commit = self.choose([

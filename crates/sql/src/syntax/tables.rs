@@ -5,9 +5,12 @@ use sqlparser::ast::{
     self, Expr, JoinConstraint, JoinOperator, ObjectNamePart, TableFactor, TableVersion, TableWithJoins,
 };
 
+use sqlparser::tokenizer::Token;
+
 use super::grammar::Grammar;
 use super::modifiers::Modifier;
 use super::operators::Precedence;
+use crate::READ_FILES;
 
 const STARTS_A_JOIN: &str = "join inner left right full cross natural";
 const AFTER_AN_ALIAS: &str =
@@ -159,9 +162,16 @@ impl Grammar {
             let table_with_joins = Box::new(self.bracketed(Self::joined_table)?);
             return Ok(TableFactor::NestedJoin { table_with_joins, alias: self.table_alias()? });
         }
-        let mut table = self.plain_table()?;
+        let is_path = matches!(self.peek(0), Token::SingleQuotedString(_));
+        let mut table =
+            if is_path { table_named(vec![ast::Ident::new(READ_FILES)].into()) } else { self.plain_table()? };
         if let TableFactor::Table { args, with_ordinality, version, alias, sample, .. } = &mut table {
-            let arguments = self.after("(", |grammar| grammar.list_until(")", Self::argument))?;
+            let arguments = if is_path {
+                let path = Expr::value(ast::Value::SingleQuotedString(self.text()?));
+                Some(vec![ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(path))])
+            } else {
+                self.after("(", |grammar| grammar.list_until(")", Self::argument))?
+            };
             *args = arguments.map(|args| ast::TableFunctionArgs { args, settings: None });
             *with_ordinality = args.is_some() && self.eat("with ordinality");
             *version = if args.is_none() { self.version()? } else { None };
@@ -176,18 +186,7 @@ impl Grammar {
         let is_bracketed = self.eat("only") && self.at("(");
         let name = if is_bracketed { self.bracketed(Self::qualified_name)? } else { self.qualified_name()? };
         self.eat("*");
-        Ok(TableFactor::Table {
-            name,
-            alias: None,
-            args: None,
-            with_hints: Vec::new(),
-            version: None,
-            with_ordinality: false,
-            partitions: Vec::new(),
-            json_path: None,
-            sample: None,
-            index_hints: Vec::new(),
-        })
+        Ok(table_named(name))
     }
 
     fn version(&mut self) -> Result<Option<TableVersion>> {
@@ -242,5 +241,20 @@ impl Grammar {
         };
         let columns = if self.at("(") { self.bracketed_list(column)? } else { Vec::new() };
         Ok(ast::TableAlias { explicit, name, columns, at: None })
+    }
+}
+
+fn table_named(name: ast::ObjectName) -> TableFactor {
+    TableFactor::Table {
+        name,
+        alias: None,
+        args: None,
+        with_hints: Vec::new(),
+        version: None,
+        with_ordinality: false,
+        partitions: Vec::new(),
+        json_path: None,
+        sample: None,
+        index_hints: Vec::new(),
     }
 }

@@ -52,7 +52,7 @@ fn references_are_found_in_subqueries_with_their_versions() {
     let statement =
         &parse("SELECT (SELECT 1 FROM Other.\"T\") FROM t FOR VERSION AS OF 3 x, generate_series(1, 2)")
             .unwrap()[0];
-    let found = table_references(statement)
+    let found = table_references(statement, &Default::default())
         .into_iter()
         .map(|table| (table.schema, table.name, table.version))
         .sorted_by_key(|(schema, ..)| schema.clone())

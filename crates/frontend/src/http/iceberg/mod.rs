@@ -9,15 +9,19 @@ use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Extension, Json, Router};
+use axum::{Extension, Form, Json, Router};
 use crossdock_catalog::{Catalog, ForeignCommit, ForeignCreation, ForeignTable, Kind};
 use crossdock_plan::TableRef;
-use crossdock_protocol::{Error, ErrorKind};
+use crossdock_protocol::{Error, ErrorKind, Secret};
 use crossdock_session::{Database, Role, User};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::login::{Peer, authenticate};
 use super::{HttpError, LoggedIn};
+
+/// A token lasts longer, but not beyond a restart, so clients are told to come back sooner.
+const TOKEN_SECONDS: u32 = 3600;
 
 type Answer<T = Json<Value>> = Result<T, Refusal>;
 
@@ -28,10 +32,14 @@ struct Scheme(&'static str);
 pub(super) fn routes(database: &Database, has_tls: bool) -> Router<Database> {
     let catalog = Router::new()
         .route("/config", get(async |_: LoggedIn| Json(json!({"defaults": {}, "overrides": {}}))))
+        .route("/oauth/tokens", post(issue_token))
         .route("/namespaces", get(list_namespaces).post(create_namespace))
         .route("/namespaces/{schema}", get(load_namespace).delete(drop_namespace))
         .route("/namespaces/{schema}/tables", get(list_tables).post(create_table))
         .route("/namespaces/{schema}/tables/{name}", get(load_table).post(commit_table).delete(drop_table))
+        .route("/namespaces/{schema}/tables/{name}/metrics", post(async |_: LoggedIn| StatusCode::NO_CONTENT))
+        .route("/namespaces/{schema}/register", post(register_table))
+        .route("/transactions/commit", post(commit_transaction))
         .route("/tables/rename", post(rename_table))
         .layer(Extension(Scheme(if has_tls { "https" } else { "http" })));
     Router::new().nest("/iceberg/v1", catalog).merge(objects::routes(database))
@@ -57,6 +65,60 @@ struct Identifier {
 struct Rename {
     source: Identifier,
     destination: Identifier,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct Registration {
+    name: String,
+    metadata_location: String,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct TransactionRequest {
+    table_changes: Vec<TableChange>,
+}
+
+#[derive(Deserialize)]
+struct TableChange {
+    identifier: Identifier,
+    #[serde(flatten)]
+    commit: ForeignCommit,
+}
+
+#[derive(Deserialize)]
+struct TokenRequest {
+    client_id: Option<String>,
+    client_secret: Option<String>,
+}
+
+/// OAuth2's client credentials flow, with a user's name and password. Those may also come in the usual header.
+async fn issue_token(
+    State(database): State<Database>,
+    Extension(Peer(peer)): Extension<Peer>,
+    headers: HeaderMap,
+    Form(request): Form<TokenRequest>,
+) -> Response {
+    let user = match request.client_id.zip(request.client_secret) {
+        Some((name, password)) => database.users().log_in(&name, Secret::new(&password), peer).await,
+        None => authenticate(&headers, peer, &database).await,
+    };
+    match user {
+        Ok(user) => {
+            let token = database.users().issue_token(&user);
+            let kind = "urn:ietf:params:oauth:token-type:access_token";
+            Json(json!({"access_token": token, "token_type": "bearer", "issued_token_type": kind, "expires_in": TOKEN_SECONDS})).into_response()
+        }
+        Err(error) => {
+            tracing::warn!(%peer, error = ?error.message, "refused a login");
+            (
+                StatusCode::UNAUTHORIZED,
+                Json(json!({"error": "invalid_client", "error_description": error.message})),
+            )
+                .into_response()
+        }
+    }
 }
 
 async fn list_namespaces(
@@ -137,6 +199,35 @@ async fn commit_table(
     Ok(Json(catalog(&database).commit_foreign(&TableRef::current(schema, name), commit).await?))
 }
 
+/// Several tables cannot be changed together, but some clients send every commit this way.
+async fn commit_transaction(
+    State(database): State<Database>,
+    LoggedIn(user): LoggedIn,
+    Json(request): Json<TransactionRequest>,
+) -> Answer<StatusCode> {
+    user.require(Role::Write)?;
+    let Ok([TableChange { identifier, commit }]) = <[_; 1]>::try_from(request.table_changes) else {
+        return Err(ErrorKind::Unsupported.with("a transaction must change exactly one table").into());
+    };
+    let Identifier { namespace: [schema], name } = identifier;
+    catalog(&database).commit_foreign(&TableRef::current(schema, name), commit).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+async fn register_table(
+    State(database): State<Database>,
+    LoggedIn(user): LoggedIn,
+    Path(schema): Path<String>,
+    Json(request): Json<Registration>,
+) -> Answer<Json<ForeignTable>> {
+    user.require(Role::Write)?;
+    Ok(Json(
+        catalog(&database)
+            .register_foreign(&TableRef::current(schema, request.name), &request.metadata_location)
+            .await?,
+    ))
+}
+
 async fn drop_table(
     State(database): State<Database>,
     LoggedIn(user): LoggedIn,
@@ -179,7 +270,9 @@ fn with_credentials(
 ) -> Json<Value> {
     let mut answer = json!(table);
     let host = headers.get(header::HOST).and_then(|host| host.to_str().ok());
-    if let Some(host) = host.filter(|_| objects::serves(database.coordinator().storage())) {
+    if let Some(host) =
+        host.filter(|_| table.is_stored_here && objects::serves(database.coordinator().storage()))
+    {
         let key = database.users().issue_s3_key(user);
         answer["config"] = json!({
             "s3.endpoint": format!("{}://{host}", scheme.0),

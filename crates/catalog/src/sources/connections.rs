@@ -1,0 +1,300 @@
+//! The credentials, locations and catalogs that an administrator has added.
+//!
+//! Each is a name, a URL and some options. They are kept in the root, encrypted under the cluster's secret,
+//! because other engines may well be able to read the bucket that the root is in.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use crossdock_protocol::{ErrorKind, Grant, Result};
+use crossdock_storage::{Storage, canonical_url, split_url};
+use serde::{Deserialize, Serialize};
+
+use super::rest::{AttachedCatalog, Client};
+use crate::Catalog;
+use crate::names::check_name;
+
+/// The key of the root's value that holds them.
+const VALUE: &str = "connections";
+/// They are kept in the root, which every commit rewrites.
+const LARGEST_VALUE_BYTES: usize = 1 << 20;
+
+/// A credential holds only these. A location or a catalog may hold its own, or name a credential.
+const SECRETS: &[&str] = &[
+    "access_key_id",
+    "secret_access_key",
+    "session_token",
+    "token",
+    "client_id",
+    "client_secret",
+    "user",
+    "password",
+];
+const OF_A_LOCATION: &[&str] =
+    &["credential", "endpoint", "region", "anonymous", "writable", "administrators_only", "except"];
+const OF_A_CATALOG: &[&str] =
+    &["credential", "endpoint", "region", "warehouse", "scope", "oauth2_server_uri", "signing_name"];
+const FLAGS: &[&str] = &["anonymous", "writable", "administrators_only"];
+/// The options that the storage client takes as they are.
+const OF_STORAGE: &[&str] = &["access_key_id", "secret_access_key", "session_token", "endpoint", "region"];
+
+pub type Options = BTreeMap<String, String>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ConnectionKind {
+    Credential,
+    Location,
+    Catalog,
+}
+
+/// It has no `Debug`, since its options hold secrets.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Connection {
+    pub kind: ConnectionKind,
+    pub name: String,
+    /// Empty for a credential.
+    pub url: String,
+    pub options: Options,
+}
+
+/// Each connection, encrypted, by its kind and its name.
+type Stored = BTreeMap<ConnectionKind, BTreeMap<String, String>>;
+
+/// The connections of one root, ready for use.
+#[derive(Default)]
+pub(crate) struct Connections {
+    /// The value that they were read from.
+    stored: Option<String>,
+    all: Vec<Connection>,
+    clients: BTreeMap<String, Result<Arc<Client>>>,
+}
+
+impl Catalog {
+    /// With their secrets left out.
+    pub fn list_connections(&self) -> Vec<Connection> {
+        let mut connections = self.connections().all.clone();
+        for connection in &mut connections {
+            connection.options.retain(|name, _| !SECRETS.contains(&name.as_str()));
+        }
+        connections
+    }
+
+    /// A catalog is added only if it answers, and accepts the login.
+    pub async fn create_connection(&self, mut connection: Connection, replace: bool) -> Result<()> {
+        connection.check()?;
+        let options = self.connections().options_of(&connection)?;
+        if connection.kind == ConnectionKind::Catalog {
+            Client::new(&connection, options)?.check().await?;
+        }
+        let Connection { kind, name, .. } = &connection;
+        let sealed = self.shared.files.storage.seal(&serde_json::json!(connection).to_string())?;
+        let change = self.change_connections(|stored| {
+            match stored.entry(*kind).or_default().insert(name.clone(), sealed.clone()) {
+                Some(_) if !replace => {
+                    Err(ErrorKind::AlreadyExists.with(format!("{kind} \"{name}\" already exists")))
+                }
+                _ => Ok(()),
+            }
+        });
+        change.await
+    }
+
+    pub async fn drop_connection(&self, kind: ConnectionKind, name: &str, if_exists: bool) -> Result<()> {
+        let connections = self.connections();
+        let uses_it = |user: &&Connection| user.options.get("credential").is_some_and(|used| used == name);
+        if let Some(user) =
+            connections.all.iter().find(uses_it).filter(|_| kind == ConnectionKind::Credential)
+        {
+            return Err(ErrorKind::HasDependents
+                .with(format!("{} \"{}\" uses {kind} \"{name}\"", user.kind, user.name)));
+        }
+        let change = self.change_connections(|stored| match stored.entry(kind).or_default().remove(name) {
+            None if !if_exists => Err(missing(kind, name)),
+            _ => Ok(()),
+        });
+        change.await
+    }
+
+    pub fn attached(&self, name: &str) -> Result<AttachedCatalog> {
+        let client = self.connections().clients.get(name).cloned().ok_or_else(|| {
+            let error = ErrorKind::UndefinedDatabase.with(format!("catalog \"{name}\" does not exist"));
+            error.with_hint("An administrator can attach one with CREATE CATALOG.")
+        })?;
+        Ok(AttachedCatalog::new(self.clone(), client?))
+    }
+
+    /// Those of the latest root.
+    pub(crate) fn connections(&self) -> Arc<Connections> {
+        let files = &self.shared.files;
+        let mut current = files.connections.lock();
+        let root = self.shared.ledger.root();
+        if current.stored.as_ref() != root.values.get(VALUE) {
+            *current = Arc::new(Connections::of(root.values.get(VALUE).cloned(), &files.storage));
+        }
+        current.clone()
+    }
+
+    async fn change_connections(
+        &self,
+        change: impl Fn(&mut Stored) -> Result<()> + Send + Sync,
+    ) -> Result<()> {
+        let update = self.update_value(VALUE, |value| {
+            let mut stored = decode(value)?;
+            change(&mut stored)?;
+            let value = serde_json::json!(stored).to_string();
+            if value.len() > LARGEST_VALUE_BYTES {
+                return Err(
+                    ErrorKind::TooComplex.with("there are too many credentials, locations and catalogs")
+                );
+            }
+            Ok(value)
+        });
+        update.await?;
+        self.connections();
+        Ok(())
+    }
+}
+
+fn decode(value: Option<&str>) -> Result<Stored> {
+    let stored = serde_json::from_str(value.unwrap_or("{}"));
+    stored.map_err(|error| {
+        ErrorKind::Corrupt.with(format!("the list of locations and catalogs is damaged: {error}"))
+    })
+}
+
+impl Connections {
+    fn of(value: Option<String>, storage: &Storage) -> Self {
+        let mut connections = Self::default();
+        for (kind, names) in decode(value.as_deref()).unwrap_or_default() {
+            for (name, sealed) in names {
+                match storage.unseal(&sealed).and_then(|json| serde_json::from_str(&json).ok()) {
+                    Some(connection) => connections.all.push(connection),
+                    None => {
+                        tracing::warn!(%kind, name, "it was saved under another cluster secret, and must be created again")
+                    }
+                }
+            }
+        }
+        let catalogs = connections.all.iter().filter(|connection| connection.kind == ConnectionKind::Catalog);
+        let client = |catalog| Ok(Arc::new(Client::new(catalog, connections.options_of(catalog)?)?));
+        let clients = catalogs.map(|catalog| (catalog.name.clone(), client(catalog))).collect();
+        Self { stored: value, clients, ..connections }
+    }
+
+    /// The grant of the most specific location that holds `url` and that this user may use.
+    pub fn grant_for(&self, url: &str, is_administrator: bool, is_for_writing: bool) -> Option<Grant> {
+        let as_folder = format!("{}/", canonical_url(url));
+        let usable = self.all.iter().filter(|location| {
+            location.kind == ConnectionKind::Location
+                && as_folder.starts_with(&location.url)
+                && (is_administrator || !location.has_flag("administrators_only"))
+                && (!is_for_writing || location.has_flag("writable"))
+        });
+        let location = usable.max_by_key(|location| location.url.len())?;
+        let mut settings = storage_settings(&self.options_of(location).ok()?);
+        settings.extend(
+            location.options.get_key_value("except").map(|(name, folders)| (name.clone(), folders.clone())),
+        );
+        if location.has_flag("anonymous") {
+            settings.insert("skip_signature".into(), "true".into());
+        }
+        Some(Grant { prefix: location.url.clone(), settings, is_vended: false })
+    }
+
+    /// Its own options, and those of the credential that it names.
+    fn options_of(&self, connection: &Connection) -> Result<Options> {
+        let Some(name) = connection.options.get("credential") else { return Ok(connection.options.clone()) };
+        let is_named = |other: &&Connection| other.kind == ConnectionKind::Credential && other.name == *name;
+        let credential =
+            self.all.iter().find(is_named).ok_or_else(|| missing(ConnectionKind::Credential, name))?;
+        Ok(credential.options.clone().into_iter().chain(connection.options.clone()).collect())
+    }
+}
+
+pub(crate) fn storage_settings(options: &Options) -> Options {
+    let mut settings = options.clone();
+    settings.retain(|name, _| OF_STORAGE.contains(&name.as_str()));
+    settings
+}
+
+impl Connection {
+    fn has_flag(&self, name: &str) -> bool {
+        self.options.get(name).is_some_and(|value| value == "true")
+    }
+
+    /// Also brings the URL into its usual form.
+    fn check(&mut self) -> Result<()> {
+        check_name(&self.name)?;
+        let invalid = |message: String| Err(ErrorKind::InvalidArgument.with(message));
+        let own: &[&str] = match self.kind {
+            ConnectionKind::Credential => &[],
+            ConnectionKind::Location => OF_A_LOCATION,
+            ConnectionKind::Catalog => OF_A_CATALOG,
+        };
+        let known = [own, SECRETS].concat();
+        for (name, value) in &self.options {
+            if !known.contains(&name.as_str()) {
+                return invalid(format!(
+                    "a {} has no option \"{name}\", only {}",
+                    self.kind,
+                    known.join(", ")
+                ));
+            } else if FLAGS.contains(&name.as_str()) && value != "true" && value != "false" {
+                return invalid(format!("{name} must be true or false"));
+            } else if name == "endpoint" && !is_http(value) {
+                return invalid("an endpoint begins with http:// or https://".into());
+            }
+        }
+        if self.options.contains_key("access_key_id") != self.options.contains_key("secret_access_key") {
+            return invalid("access_key_id and secret_access_key go together".into());
+        }
+        match self.kind {
+            ConnectionKind::Location => {
+                let url = canonical_url(&self.url).into_owned();
+                if !split_url(&url).is_some_and(|(bucket, _)| is_bucket(bucket)) {
+                    return invalid("a location is s3://BUCKET/PREFIX or file:///FOLDER".into());
+                }
+                self.url = if url.ends_with('/') { url } else { url + "/" };
+            }
+            ConnectionKind::Catalog if self.name == "crossdock" => {
+                return invalid("crossdock is the name of the cluster's own catalog".into());
+            }
+            ConnectionKind::Catalog if !is_http(&self.url) => {
+                return invalid(
+                    "a catalog's URL begins with http:// or https://, and holds no password".into(),
+                );
+            }
+            ConnectionKind::Catalog | ConnectionKind::Credential => {}
+        }
+        Ok(())
+    }
+}
+
+fn is_bucket(bucket: &str) -> bool {
+    match bucket.split_once("://") {
+        Some(("file", host)) => host.is_empty(),
+        Some(("s3", name)) => !name.is_empty(),
+        _ => false,
+    }
+}
+
+fn is_http(url: &str) -> bool {
+    reqwest::Url::parse(url)
+        .is_ok_and(|url| matches!(url.scheme(), "http" | "https") && url.password().is_none())
+}
+
+fn missing(kind: ConnectionKind, name: &str) -> crossdock_protocol::Error {
+    ErrorKind::UndefinedObject.with(format!("{kind} \"{name}\" does not exist"))
+}
+
+impl fmt::Display for ConnectionKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Credential => "credential",
+            Self::Location => "location",
+            Self::Catalog => "catalog",
+        })
+    }
+}

@@ -1,0 +1,150 @@
+//! Finds the files that a URL stands for: one file, all those under a folder, or those that match wildcards.
+//!
+//! `*`, `?` and `[a-z]` match within one name, and `**` matches any number of folders.
+
+use std::path::{Component, PathBuf};
+
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_storage::{ListedFile, Storage, canonical_url};
+use futures::{StreamExt, TryStreamExt, stream};
+use regex_automata::meta::Regex;
+
+use crate::version::CONCURRENT_READS;
+
+/// Each query lists them anew, and holds the list. A larger table should be an Iceberg table.
+pub(super) const MAX_FILES: usize = 500_000;
+const WILDCARDS: [char; 3] = ['*', '?', '['];
+
+/// A local path is taken from the coordinator's working folder. The result has no final slash.
+pub(crate) fn absolute_url(given: &str) -> Result<String> {
+    let url = canonical_url(given);
+    if url.contains("://") && !url.starts_with("file://") {
+        return Ok(url.trim_end_matches('/').to_owned());
+    }
+    let path = match (url.strip_prefix("file://"), url.strip_prefix("~/").zip(std::env::home_dir())) {
+        (Some(path), _) => PathBuf::from(path),
+        (None, Some((path, home))) => home.join(path),
+        (None, None) => std::env::current_dir()?.join(given),
+    };
+    let mut direct = PathBuf::new();
+    for part in path.components() {
+        match part {
+            Component::ParentDir => _ = direct.pop(),
+            part => direct.push(part),
+        }
+    }
+    Ok(format!("file://{}", direct.display()))
+}
+
+/// Such as `_SUCCESS`, `_temporary` and `.part-0.crc`, but not the folder of a column called `_day`.
+pub(crate) fn is_hidden(name: &str) -> bool {
+    name.starts_with(['.', '_']) && !name.contains('=')
+}
+
+/// The part of `pattern` before the first name that has a wildcard.
+pub(super) fn fixed_part(pattern: &str) -> &str {
+    let folder_before = |wildcard| pattern[..wildcard].rsplit_once('/').map_or("", |(folder, _)| folder);
+    pattern.find(WILDCARDS).map_or(pattern, folder_before)
+}
+
+/// In order of name, and without hidden or empty files.
+pub(super) async fn files_matching(storage: &Storage, pattern: &str) -> Result<Vec<ListedFile>> {
+    let base = fixed_part(pattern);
+    if base == pattern
+        && let Some(file) = storage.find_file(pattern).await?
+    {
+        return Ok(vec![file]);
+    }
+    let wanted = pattern.get(base.len() + 1..).unwrap_or("**");
+    let mut files = candidates(storage, base, wanted).await?;
+    if files.len() > MAX_FILES {
+        return Err(too_many(pattern));
+    }
+    let matcher = matcher_of(wanted)?;
+    let shows_hidden = wanted.split('/').any(is_hidden);
+    files.retain(|file| {
+        let path = file.id.url.get(base.len() + 1..).unwrap_or_default();
+        file.id.bytes > 0 && matcher.is_match(path) && (shows_hidden || !path.split('/').any(is_hidden))
+    });
+    files.sort_unstable_by(|left, right| left.id.url.cmp(&right.id.url));
+    Ok(files)
+}
+
+/// Goes down one level at a time, into only the folders that match, until `**` calls for all that is below.
+async fn candidates(storage: &Storage, base: &str, wanted: &str) -> Result<Vec<ListedFile>> {
+    let mut folders = vec![base.to_owned()];
+    let mut files = Vec::new();
+    for name in wanted.split('/') {
+        files.clear();
+        let parents = stream::iter(std::mem::take(&mut folders));
+        if name.contains("**") {
+            let listings =
+                parents.map(|folder| async move { storage.list_files(&folder, MAX_FILES + 1).await });
+            let mut listings = listings.buffer_unordered(CONCURRENT_READS);
+            while files.len() <= MAX_FILES
+                && let Some(found) = listings.try_next().await?
+            {
+                files.extend(found);
+            }
+            break;
+        }
+        let matcher = matcher_of(name)?;
+        let matches = |url: &str| url.rsplit('/').next().is_some_and(|name| matcher.is_match(name));
+        let listings = parents.map(|folder| async move { storage.list_folder(&folder).await });
+        let mut listings = listings.buffer_unordered(CONCURRENT_READS);
+        while let Some(listing) = listings.try_next().await? {
+            files.extend(listing.files.into_iter().filter(|file| matches(&file.id.url)));
+            folders.extend(listing.folders.into_iter().filter(|folder| matches(folder)));
+            if files.len() + folders.len() > MAX_FILES {
+                return Err(too_many(base));
+            }
+        }
+    }
+    Ok(files)
+}
+
+fn matcher_of(pattern: &str) -> Result<Regex> {
+    let mut expression = String::from("(?s)^");
+    let mut rest = pattern;
+    while let Some(first) = rest.chars().next() {
+        let (length, translated) = match first {
+            '*' if rest.starts_with("**/") => (3, "(.*/)?".to_owned()),
+            '*' if rest.starts_with("**") => (2, ".*".to_owned()),
+            '*' => (1, "[^/]*".to_owned()),
+            '?' => (1, "[^/]".to_owned()),
+            '[' if let Some(end) = rest.find(']') => (end + 1, rest[..=end].replacen("[!", "[^", 1)),
+            _ => (first.len_utf8(), format!("\\x{{{:x}}}", u32::from(first))),
+        };
+        expression.push_str(&translated);
+        rest = &rest[length..];
+    }
+    Regex::new(&(expression + "$"))
+        .map_err(|_| ErrorKind::InvalidPattern.with(format!("the wildcards in {pattern} are not valid")))
+}
+
+pub(super) fn too_many(pattern: &str) -> crossdock_protocol::Error {
+    ErrorKind::TooComplex
+        .with(format!("{pattern} has more than {MAX_FILES} files"))
+        .with_hint("Name fewer of its folders.")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_double_star_crosses_folders() {
+        for (pattern, path, expected) in [
+            ("*.csv", "a.csv", true),
+            ("*.csv", "x/a.csv", false),
+            ("*.csv", "a_csv", false),
+            ("**/*.csv", "a.csv", true),
+            ("**/*.csv", "x/y/a.csv", true),
+            ("day=0[1-3]/?.csv", "day=02/é.csv", true),
+            ("day=0[!1-3]/?.csv", "day=02/a.csv", false),
+            ("a+(b)*", "a+(b).json", true),
+        ] {
+            assert_eq!(matcher_of(pattern).unwrap().is_match(path), expected, "{pattern} on {path}");
+        }
+    }
+}

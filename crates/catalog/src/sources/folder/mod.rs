@@ -1,0 +1,269 @@
+//! Files that are read where they lie, as one table.
+//!
+//! Pinning lists the files with their sizes and ETags, and every later read insists on those. The list becomes
+//! one manifest in memory, so Hive's partitions are pruned by the same code as Iceberg's.
+
+pub mod hive;
+mod listing;
+pub(crate) mod options;
+mod shape;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, StringViewArray};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::DataType;
+use crossdock_datafile::prune::Bounds;
+use crossdock_datafile::text::infer;
+use crossdock_expression::cast;
+use crossdock_plan::{FileFormat, FileSet, TableColumn, TableRef};
+use crossdock_protocol::{Access, ErrorKind, FileVersion, Result};
+use crossdock_storage::ListedFile;
+use futures::future::BoxFuture;
+pub(crate) use listing::{absolute_url, is_hidden};
+use options::{Given, format_of_name};
+use shape::Shape;
+
+use super::TableSource;
+use crate::files::Files;
+use crate::manifest::{Constants, Content, File, Manifest, ManifestColumn};
+use crate::version::Version;
+use crate::{Catalog, ColumnStatistics, Table, TableStatistics};
+
+const OPTIONS: &[&str] = &[
+    "format",
+    "hive_partitioning",
+    "union_by_name",
+    "filename",
+    "compression",
+    "header",
+    "delimiter",
+    "quote",
+    "escape",
+    "null",
+    "multiline",
+    "all_varchar",
+];
+/// The column that the option of the same name adds.
+const FILENAME: &str = "filename";
+
+pub(crate) struct Folder {
+    catalog: Catalog,
+    set: Arc<FileSet>,
+    is_administrator: bool,
+}
+
+/// A column whose values come from the files' paths.
+struct PathColumn {
+    name: String,
+    /// For each file.
+    texts: Vec<Option<String>>,
+    /// If not, the other files may hold the column themselves.
+    is_in_every_path: bool,
+}
+
+impl TableSource for Folder {
+    fn pin<'a>(&'a self, _: &'a TableRef) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
+        Box::pin(async move {
+            let given = Given::check(&self.set.options, OPTIONS)?;
+            let (files, listed) = self.list().await?;
+            let first = &listed[0].id.url;
+            let format = given.format(format_of_name(first).unwrap_or("parquet"), first)?;
+            let mut shape = Shape::of(&files, &listed, format, &given).await?;
+            let from_paths = path_columns(&listed, &given)?;
+            let columns = self.columns(&mut shape, &from_paths)?;
+            let manifest = manifest_of(listed, &shape, &columns, &from_paths)?;
+            let statistics = statistics_of(&manifest, &shape, &columns);
+            let version =
+                Version::of_files(columns, manifest, statistics, shape.format, shape.has_one_line_records);
+            Ok(Some(Arc::new(Table::new(Arc::new(version), files, Arc::new(())))))
+        })
+    }
+}
+
+impl Folder {
+    pub fn new(catalog: &Catalog, set: Arc<FileSet>, is_administrator: bool) -> Self {
+        Self { catalog: catalog.clone(), set, is_administrator }
+    }
+
+    /// There is at least one file.
+    async fn list(&self) -> Result<(Files, Vec<ListedFile>)> {
+        let patterns =
+            self.set.patterns.iter().map(|pattern| absolute_url(pattern)).collect::<Result<Vec<_>>>()?;
+        let connections = self.catalog.connections();
+        let access = Access::to(Vec::new());
+        for pattern in &patterns {
+            let grant = connections.grant_for(listing::fixed_part(pattern), self.is_administrator, false);
+            grant.into_iter().for_each(|grant| access.add(grant));
+        }
+        let files = self.catalog.shared.files.with_access(&access, FileVersion::Unique);
+        let mut listed = Vec::new();
+        for pattern in &patterns {
+            let found = listing::files_matching(&files.storage, pattern).await?;
+            if found.is_empty() {
+                return Err(ErrorKind::UndefinedTable.with(format!("no files match {pattern}")));
+            }
+            listed.extend(found);
+            if listed.len() > listing::MAX_FILES {
+                return Err(listing::too_many(pattern));
+            }
+        }
+        Ok((files, listed))
+    }
+
+    /// The declared columns or else the files' own, and then those that only the paths give.
+    fn columns(&self, shape: &mut Shape, from_paths: &[PathColumn]) -> Result<Vec<TableColumn>> {
+        let is_declared = !self.set.columns.is_empty();
+        let mut named = if is_declared { self.set.columns.clone() } else { shape.columns.clone() };
+        for column in from_paths {
+            if !named.iter().any(|(name, _)| *name == column.name) {
+                named.push((
+                    column.name.clone(),
+                    infer::type_of_all(column.texts.iter().flatten().map(String::as_str)),
+                ));
+            }
+        }
+        if named.is_empty() {
+            return Err(ErrorKind::BadFile.with(format!("{} has no columns", self.set.patterns[0])));
+        }
+        let is_stored = |name: &str| {
+            !from_paths.iter().any(|column| column.name == name)
+                || shape.columns.iter().any(|(stored, _)| stored == name)
+        };
+        // A CSV field's id says where it is in a line. The columns that are in no line count on from the last field.
+        let field_count = named.iter().filter(|(name, _)| is_stored(name)).count();
+        let mut field_places = 0..field_count;
+        let mut other_places = field_count..;
+        let mut columns = Vec::new();
+        for (name, data_type) in &named {
+            let place = if is_stored(name) { field_places.next() } else { other_places.next() };
+            let mut column = TableColumn::by_name(place.unwrap_or_default(), name, data_type);
+            if from_paths.iter().any(|given| given.name == *name && given.is_in_every_path)
+                || !is_stored(name)
+            {
+                column.stored_names.clear();
+            } else if let Some((stored, _)) =
+                shape.columns.iter().find(|(stored, _)| stored.eq_ignore_ascii_case(name))
+                && !shape.columns.iter().any(|(stored, _)| stored == name)
+            {
+                // SQL folds a declared name to lower case.
+                column.stored_names = vec![stored.clone()];
+            }
+            columns.push(column);
+        }
+        if let FileFormat::Text(format) = &mut shape.format
+            && let Some(dialect) = format.csv.as_mut().filter(|dialect| is_declared || !dialect.has_header)
+        {
+            dialect.field_count = Some(field_count);
+        }
+        Ok(columns)
+    }
+}
+
+fn path_columns(listed: &[ListedFile], given: &Given) -> Result<Vec<PathColumn>> {
+    let mut columns: Vec<PathColumn> = Vec::new();
+    if given.flag("hive_partitioning", true)? {
+        for (index, file) in listed.iter().enumerate() {
+            for hive::Key { name, value } in hive::keys_of(&file.id.url) {
+                let place = columns.iter().position(|column| column.name == name).unwrap_or(columns.len());
+                if place == columns.len() {
+                    columns.push(PathColumn {
+                        name,
+                        texts: vec![None; listed.len()],
+                        is_in_every_path: true,
+                    });
+                }
+                columns[place].texts[index] = Some(value);
+            }
+        }
+    }
+    for column in &mut columns {
+        column.is_in_every_path = column.texts.iter().all(Option::is_some);
+    }
+    if given.flag(FILENAME, false)? {
+        let texts =
+            listed.iter().map(|file| Some(file.id.url.trim_start_matches("file://").to_owned())).collect();
+        columns.push(PathColumn { name: FILENAME.to_owned(), texts, is_in_every_path: true });
+    }
+    Ok(columns)
+}
+
+fn manifest_of(
+    listed: Vec<ListedFile>,
+    shape: &Shape,
+    columns: &[TableColumn],
+    from_paths: &[PathColumn],
+) -> Result<Manifest> {
+    let mut bounded = HashMap::new();
+    let mut constants = Vec::new();
+    for column in columns {
+        let Some(given) = from_paths.iter().find(|given| given.name == column.name) else { continue };
+        let texts: StringViewArray =
+            given.texts.iter().map(|text| text.as_deref().filter(|text| !text.is_empty())).collect();
+        let values = cast(&(Arc::new(texts) as ArrayRef), &column.data_type);
+        let values = values
+            .map_err(|error| error.context(format_args!("the folders of column \"{}\"", column.name)))?;
+        if column.stored_names.is_empty() {
+            bounded.insert(
+                column.field_id,
+                ManifestColumn { bounds: Bounds::exactly(values.clone()), nulls: None, bytes: 0 },
+            );
+        }
+        constants.push(Constants {
+            field_id: column.field_id,
+            values,
+            may_be_left_out: BooleanBuffer::new_set(listed.len()),
+        });
+    }
+    let files = listed.into_iter().map(|ListedFile { id, .. }| File {
+        rows: ((id.bytes as f64 * shape.rows_per_byte) as u64).max(1),
+        url: id.url,
+        bytes: id.bytes,
+        version: Some(id.version),
+        sequence: None,
+        partition: Box::default(),
+        content: Content::Data,
+        foreign_format: None,
+    });
+    Ok(Manifest {
+        files: files.collect(),
+        columns: bounded,
+        partitions: Vec::new(),
+        constants,
+        is_unpartitioned: true,
+    })
+}
+
+/// Scales up what the sampled footers say.
+fn statistics_of(manifest: &Manifest, shape: &Shape, columns: &[TableColumn]) -> TableStatistics {
+    let bytes: u64 = manifest.files.iter().map(|file| file.bytes).sum();
+    let sampled_bytes: u64 = shape.footers.iter().map(|footer| footer.file.bytes).sum();
+    let columns = columns.iter().map(|column| {
+        let sampled = shape.footers.iter().filter_map(|footer| Some((footer, footer.locate(column)?)));
+        let mut bounds: Vec<_> = sampled.clone().map(|(footer, _)| footer.bounds(column).merged()).collect();
+        bounds.extend(manifest.columns.get(&column.field_id).map(|found| found.bounds.merged()));
+        let share = match sampled_bytes {
+            0 => 1.0 / columns.len() as f64,
+            _ => {
+                sampled.map(|(footer, field)| footer.bytes_of(field)).sum::<u64>() as f64
+                    / sampled_bytes as f64
+            }
+        };
+        let is_ordered =
+            !matches!(column.data_type, DataType::Struct(_) | DataType::List(_) | DataType::Map(..));
+        let bounds = || bounds.iter().filter(|_| is_ordered);
+        ColumnStatistics {
+            min: bounds()
+                .filter_map(Bounds::least)
+                .reduce(|least, other| if other < least { other } else { least }),
+            max: bounds()
+                .filter_map(Bounds::greatest)
+                .reduce(|most, other| if other > most { other } else { most }),
+            nulls: None,
+            bytes: (bytes as f64 * share) as u64,
+        }
+    });
+    let rows = manifest.files.iter().map(|file| file.rows).sum();
+    TableStatistics { rows, files: manifest.files.len() as u64, bytes, columns: columns.collect() }
+}

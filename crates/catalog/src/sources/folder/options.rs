@@ -1,0 +1,103 @@
+//! The options with which files are read and written.
+
+use crossdock_plan::{Codec, CsvDialect, FileFormat, TextFormat};
+use crossdock_protocol::{Error, ErrorKind, Result};
+
+use crate::sources::connections::Options;
+
+/// Other engines' names for the same options.
+const SYNONYMS: &[(&str, &str)] = &[("delim", "delimiter"), ("sep", "delimiter"), ("nullstr", "null")];
+
+/// Options whose names are all known.
+pub(crate) struct Given(Options);
+
+impl Given {
+    pub fn check(options: &Options, known: &[&str]) -> Result<Self> {
+        let mut checked = Options::new();
+        for (name, value) in options {
+            let name =
+                SYNONYMS.iter().find(|(synonym, _)| synonym == name).map_or(name.as_str(), |(_, name)| name);
+            if !known.contains(&name) {
+                let error = ErrorKind::InvalidArgument.with(format!("there is no option \"{name}\""));
+                return Err(error.with_hint(format!("The options are {}.", known.join(", "))));
+            }
+            checked.insert(name.to_owned(), value.clone());
+        }
+        Ok(Self(checked))
+    }
+
+    pub fn text(&self, name: &str) -> Option<&str> {
+        self.0.get(name).map(String::as_str)
+    }
+
+    pub fn flag(&self, name: &str, usual: bool) -> Result<bool> {
+        match self.text(name).map(str::to_ascii_lowercase).as_deref() {
+            None => Ok(usual),
+            Some("true" | "on" | "1") => Ok(true),
+            Some("false" | "off" | "0") => Ok(false),
+            Some(_) => Err(invalid(name, "true or false")),
+        }
+    }
+
+    /// `usual` is the format to take if none is given, and `url` that of one of the files.
+    pub fn format(&self, usual: &str, url: &str) -> Result<FileFormat> {
+        let csv = match self.text("format").unwrap_or(usual).to_ascii_lowercase().as_str() {
+            "parquet" => return Ok(FileFormat::Parquet),
+            "csv" => Some(self.dialect(url)?),
+            "json" | "jsonl" | "ndjson" => None,
+            _ => return Err(invalid("format", "parquet, csv or json")),
+        };
+        let codec = match self.text("compression").map(str::to_ascii_lowercase).as_deref() {
+            None | Some("auto") => None,
+            Some("none") => Some(Codec::Plain),
+            Some("gzip") => Some(Codec::Gzip),
+            Some("zstd") => Some(Codec::Zstd),
+            Some(_) => return Err(invalid("compression", "none, gzip or zstd")),
+        };
+        Ok(FileFormat::Text(TextFormat { csv, codec }))
+    }
+
+    fn dialect(&self, url: &str) -> Result<CsvDialect> {
+        let usual_delimiter = if extension(url) == "tsv" { b'\t' } else { b',' };
+        Ok(CsvDialect {
+            delimiter: self
+                .character("delimiter", Some(usual_delimiter))?
+                .ok_or_else(|| invalid("delimiter", "one character"))?,
+            quote: self.character("quote", Some(b'"'))?,
+            escape: self.character("escape", None)?,
+            null: self.text("null").unwrap_or_default().to_owned(),
+            has_header: self.flag("header", true)?,
+            field_count: None,
+        })
+    }
+
+    fn character(&self, name: &str, usual: Option<u8>) -> Result<Option<u8>> {
+        match self.text(name).map(str::as_bytes) {
+            None => Ok(usual),
+            Some([]) => Ok(None),
+            Some(b"\\t") => Ok(Some(b'\t')),
+            Some(&[character]) if !matches!(character, b'\n' | b'\r' | 0) => Ok(Some(character)),
+            Some(_) => Err(invalid(name, "one character of one byte")),
+        }
+    }
+}
+
+/// The format that a file's name suggests.
+pub(crate) fn format_of_name(url: &str) -> Option<&'static str> {
+    match extension(url).to_ascii_lowercase().as_str() {
+        "parquet" => Some("parquet"),
+        "csv" | "tsv" => Some("csv"),
+        "json" | "jsonl" | "ndjson" => Some("json"),
+        _ => None,
+    }
+}
+
+/// The one before that of any compression.
+fn extension(url: &str) -> &str {
+    let is_compressed = Codec::of_name(url) != Codec::Plain;
+    url.rsplit('.').nth(is_compressed.into()).unwrap_or_default()
+}
+
+fn invalid(name: &str, expected: &str) -> Error {
+    ErrorKind::InvalidArgument.with(format!("the option {name} must be {expected}"))
+}

@@ -1,0 +1,216 @@
+//! Works out the columns of a set of files, and roughly how many rows it has, from a sample of them.
+//!
+//! A file outside the sample may lack columns, which are then null. If it has another type for one, and its
+//! values might not fit, reading it is an error.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, FieldRef};
+use crossdock_datafile::text::Sample;
+use crossdock_datafile::{Footer, widens};
+use crossdock_plan::{FileFormat, TextFormat, type_name};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_storage::ListedFile;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::options::Given;
+use crate::files::Files;
+use crate::types::{from_iceberg, to_iceberg};
+
+const FOOTERS_SAMPLED: usize = 128;
+/// A sample of text is far larger than a footer.
+const TEXTS_SAMPLED: usize = 16;
+const CONCURRENT_SAMPLES: usize = 128;
+
+pub(super) struct Shape {
+    pub columns: Vec<(String, DataType)>,
+    pub format: FileFormat,
+    /// Whether a file that is not compressed may be cut at any line break.
+    pub has_one_line_records: bool,
+    pub rows_per_byte: f64,
+    /// Those of the sampled files, if they are Parquet.
+    pub footers: Vec<Arc<Footer>>,
+}
+
+impl Shape {
+    pub async fn of(files: &Files, listed: &[ListedFile], format: FileFormat, given: &Given) -> Result<Self> {
+        let usual_count = if format == FileFormat::Parquet { FOOTERS_SAMPLED } else { TEXTS_SAMPLED };
+        let sampled =
+            sample(listed, if given.flag("union_by_name", false)? { listed.len() } else { usual_count });
+        match format {
+            FileFormat::Parquet => Self::of_parquet(files, &sampled).await,
+            FileFormat::Text(format) => Self::of_text(files, &sampled, format, given).await,
+        }
+    }
+
+    async fn of_parquet(files: &Files, sampled: &[&ListedFile]) -> Result<Self> {
+        let reads = sampled
+            .iter()
+            .map(|&file| async move { files.reader.footer(&file.id).await.map_err(in_file(file)) });
+        let mut reads = stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_SAMPLES);
+        let mut fields = Vec::new();
+        let mut footers = Vec::new();
+        while let Some(footer) = reads.try_next().await? {
+            merge_fields(&mut fields, footer.fields()).map_err(|error| error.context(&footer.file))?;
+            if footers.len() < FOOTERS_SAMPLED {
+                footers.push(footer);
+            }
+        }
+        let rows: u64 = footers.iter().map(|footer| footer.rows()).sum();
+        let bytes: u64 = footers.iter().map(|footer| footer.file.bytes).sum();
+        let rows_per_byte = rows as f64 / bytes.max(1) as f64;
+        Ok(Self {
+            columns: columns_of(&fields)?,
+            format: FileFormat::Parquet,
+            has_one_line_records: false,
+            rows_per_byte,
+            footers,
+        })
+    }
+
+    async fn of_text(
+        files: &Files,
+        sampled: &[&ListedFile],
+        mut format: TextFormat,
+        given: &Given,
+    ) -> Result<Self> {
+        let reads = sampled.iter().map(|&file| {
+            let codec = format.codec_of(&file.id.url);
+            async move {
+                Ok::<_, Error>((
+                    file,
+                    Sample::read(&files.storage, &file.id, codec).await.map_err(in_file(file))?,
+                ))
+            }
+        });
+        let mut reads = stream::iter(reads.collect::<Vec<_>>()).buffered(TEXTS_SAMPLED);
+        let mut is_multiline = given.flag("multiline", false)?;
+        let mut inferences = Vec::new();
+        let mut fields = Vec::new();
+        let mut lines = 0;
+        let mut bytes = 0;
+        while let Some((file, sample)) = reads.try_next().await? {
+            match &mut format.csv {
+                Some(dialect) => {
+                    if bytes == 0 && given.text("delimiter").is_none() {
+                        dialect.delimiter = sample.likely_delimiter();
+                    }
+                    is_multiline |= dialect.escape.is_some()
+                        | sample.infer_csv(dialect, &mut inferences).map_err(in_file(file))?;
+                }
+                None => merge_json(&mut fields, &sample.json_fields().map_err(in_file(file))?),
+            }
+            lines += sample.lines();
+            bytes += sample.stored_bytes;
+            tokio::task::yield_now().await;
+        }
+        let mut columns = columns_of(&fields)?;
+        columns.extend(inferences.into_iter().map(|(name, inference)| (name, inference.data_type())));
+        if given.flag("all_varchar", false)? {
+            columns
+                .iter_mut()
+                .filter(|(_, kind)| !kind.is_nested())
+                .for_each(|(_, kind)| *kind = DataType::Utf8View);
+        }
+        Ok(Self {
+            columns,
+            format: FileFormat::Text(format),
+            has_one_line_records: !is_multiline,
+            rows_per_byte: lines as f64 / bytes.max(1) as f64,
+            footers: Vec::new(),
+        })
+    }
+}
+
+/// Half are the newest files, where a new column shows first. The rest are spread evenly. All are in order of name.
+fn sample(listed: &[ListedFile], count: usize) -> Vec<&ListedFile> {
+    if listed.len() <= count {
+        return listed.iter().collect();
+    }
+    let mut chosen: Vec<_> = (0..listed.len()).collect();
+    chosen.sort_by_key(|&index| std::cmp::Reverse((listed[index].modified, index)));
+    chosen.truncate(count / 2);
+    chosen.extend((0..count / 2).map(|step| step * (listed.len() - 1) / (count / 2 - 1)));
+    chosen.sort_unstable();
+    chosen.dedup();
+    chosen.into_iter().map(|index| &listed[index]).collect()
+}
+
+fn in_file(file: &ListedFile) -> impl Fn(Error) -> Error {
+    |error| error.context(format_args!("cannot read {}", file.id))
+}
+
+fn columns_of(fields: &[FieldRef]) -> Result<Vec<(String, DataType)>> {
+    let column = |field: &FieldRef| {
+        let data_type = table_type(field.data_type());
+        Ok((
+            field.name().clone(),
+            data_type.map_err(|error| error.context(format_args!("column \"{}\"", field.name())))?,
+        ))
+    };
+    fields.iter().map(column).collect()
+}
+
+/// The type that a table would give to such values.
+fn table_type(stored: &DataType) -> Result<DataType> {
+    from_iceberg(&to_iceberg(stored, &mut 0)?)
+}
+
+fn merge_fields(known: &mut Vec<FieldRef>, found: &[FieldRef]) -> Result<()> {
+    merge_with(known, found, &|left, right| {
+        let [left, right] = [table_type(left)?, table_type(right)?];
+        let holds_both = |wider: &&DataType| widens(&left, wider) && widens(&right, wider);
+        let common = [&left, &right, &DataType::Float64].into_iter().find(holds_both).cloned();
+        common.ok_or_else(|| {
+            ErrorKind::TypeMismatch.with(format!(
+                "it is {} here, and {} in another file",
+                type_name(&right),
+                type_name(&left)
+            ))
+        })
+    })
+}
+
+/// Any two JSON values can be read as text. If their shapes differ, reading them says so.
+fn merge_json(known: &mut Vec<FieldRef>, found: &[FieldRef]) {
+    let common = |left: &DataType, right: &DataType| {
+        Ok(if left.is_numeric() && right.is_numeric() { DataType::Float64 } else { DataType::Utf8View })
+    };
+    merge_with(known, found, &common).expect("any two types have a common one");
+}
+
+/// Gives a type for the values of two different plain ones.
+type CommonType<'a> = &'a dyn Fn(&DataType, &DataType) -> Result<DataType>;
+
+/// Matches fields by name. New ones come last.
+fn merge_with(known: &mut Vec<FieldRef>, found: &[FieldRef], common: CommonType) -> Result<()> {
+    for field in found {
+        match known.iter_mut().find(|known| known.name() == field.name()) {
+            Some(known) => {
+                let merged = merged(known, field, common);
+                *known =
+                    merged.map_err(|error| error.context(format_args!("column \"{}\"", field.name())))?;
+            }
+            None => known.push(field.clone()),
+        }
+    }
+    Ok(())
+}
+
+fn merged(left: &FieldRef, right: &FieldRef, common: CommonType) -> Result<FieldRef> {
+    let data_type = match (left.data_type(), right.data_type()) {
+        (one, other) if one == other => return Ok(left.clone()),
+        (DataType::Null, only) | (only, DataType::Null) => only.clone(),
+        (DataType::List(one), DataType::List(other)) => DataType::List(merged(one, other, common)?),
+        (DataType::Map(one, sorted), DataType::Map(other, _)) => {
+            DataType::Map(merged(one, other, common)?, *sorted)
+        }
+        (DataType::Struct(one), DataType::Struct(other)) => {
+            let mut members = one.to_vec();
+            merge_with(&mut members, other, common)?;
+            DataType::Struct(members.into())
+        }
+        (one, other) => common(one, other)?,
+    };
+    Ok(Arc::new(Field::new(left.name(), data_type, true)))
+}

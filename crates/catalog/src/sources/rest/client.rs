@@ -1,0 +1,299 @@
+//! Requests to an Iceberg REST catalog: logging in, finding its routes, and giving its errors a kind.
+//!
+//! Only `StoreUnavailable` leaves it open whether a request was carried out.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_storage::AwsSigner;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{Method, RequestBuilder, StatusCode};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use tokio::sync::{Mutex, OnceCell};
+use tokio::time::Instant;
+
+use crate::sources::connections::{Connection, Options, storage_settings};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the catalog may say nothing to a request that reads, and to one that changes something.
+const READ_TIMEOUT: Duration = Duration::from_secs(8);
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A read that fails quickly is tried again for this long.
+const READ_PATIENCE: Duration = Duration::from_secs(2);
+const LARGEST_ANSWER_BYTES: usize = 256 << 20;
+const USUAL_TOKEN_LIFETIME_S: u64 = 3600;
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
+
+pub(crate) struct Client {
+    pub name: String,
+    pub url: String,
+    pub options: Options,
+    http: reqwest::Client,
+    signer: Option<AwsSigner>,
+    /// From an OAuth2 login, with the time at which to get the next.
+    token: Mutex<Option<(String, Instant)>>,
+    configuration: OnceCell<Options>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Configuration {
+    defaults: Options,
+    overrides: Options,
+}
+
+#[derive(Deserialize)]
+struct Token {
+    access_token: String,
+    expires_in: Option<u64>,
+}
+
+impl Client {
+    pub fn new(catalog: &Connection, options: Options) -> Result<Self> {
+        // A redirect could lead a request, and its login, anywhere.
+        let mut http = reqwest::Client::builder()
+            .connect_timeout(CONNECT_TIMEOUT)
+            .redirect(reqwest::redirect::Policy::none());
+        if !std::iter::once(&catalog.url)
+            .chain(options.get("oauth2_server_uri"))
+            .any(|url| url.starts_with("https:"))
+        {
+            // A machine with no certificates installed can still speak plain HTTP.
+            http = http.tls_certs_only([]);
+        }
+        let signer =
+            options.get("signing_name").map(|service| AwsSigner::new(&storage_settings(&options), service));
+        Ok(Self {
+            name: catalog.name.clone(),
+            url: catalog.url.trim_end_matches('/').to_owned(),
+            http: http.build().map_err(|error| {
+                ErrorKind::Configuration.with(format!("cannot make an HTTP client: {error}"))
+            })?,
+            signer: signer.transpose()?,
+            options,
+            token: Mutex::default(),
+            configuration: OnceCell::new(),
+        })
+    }
+
+    /// Some catalogs give their configuration to anyone, so this also asks for something that needs the login.
+    pub async fn check(&self) -> Result<()> {
+        match self.get::<Value>("namespaces?pageSize=1").await {
+            Err(error) if error.kind == ErrorKind::Forbidden && self.configuration.initialized() => Ok(()),
+            outcome => outcome.map(drop),
+        }
+    }
+
+    /// What the catalog tells all its clients.
+    pub async fn configuration(&self) -> Result<&Options> {
+        let load = || async {
+            let query =
+                self.options.get("warehouse").map(|warehouse| format!("?warehouse={}", escaped(warehouse)));
+            let url = format!("{}/v1/config{}", self.url, query.unwrap_or_default());
+            let Configuration { mut defaults, overrides } =
+                self.read(&url).await.map_err(|error| match error.kind {
+                    ErrorKind::UndefinedTable | ErrorKind::UndefinedObject => {
+                        Error { kind: ErrorKind::Configuration, ..error }
+                            .with_hint("Check its URL, which ends before /v1, and its warehouse.")
+                    }
+                    _ => error,
+                })?;
+            defaults.extend(overrides);
+            Ok(defaults)
+        };
+        self.configuration.get_or_try_init(load).await
+    }
+
+    /// A namespace of several levels has dots between them.
+    pub async fn route_of(&self, namespace: &str) -> Result<String> {
+        let separator = self.configuration().await?.get("namespace-separator").map_or("%1F", String::as_str);
+        let separator = escaped(&percent_decode_str(separator).decode_utf8_lossy());
+        Ok(namespace.split('.').map(escaped).collect::<Vec<_>>().join(&separator))
+    }
+
+    pub async fn get<T: DeserializeOwned + Send + 'static>(&self, route: &str) -> Result<T> {
+        self.read(&self.url_of(route).await?).await
+    }
+
+    /// It is sent once, unless the login has to be renewed first.
+    pub async fn change<T: DeserializeOwned + Send + 'static>(
+        &self,
+        method: Method,
+        route: &str,
+        body: Option<&Value>,
+    ) -> Result<T> {
+        let body = body.map(Value::to_string).unwrap_or_default();
+        self.parse(self.send(method, &self.url_of(route).await?, body.into()).await?).await
+    }
+
+    async fn url_of(&self, route: &str) -> Result<String> {
+        Ok(match self.configuration().await?.get("prefix").filter(|prefix| !prefix.is_empty()) {
+            Some(prefix) => format!("{}/v1/{prefix}/{route}", self.url),
+            None => format!("{}/v1/{route}", self.url),
+        })
+    }
+
+    async fn read<T: DeserializeOwned + Send + 'static>(&self, url: &str) -> Result<T> {
+        let began = Instant::now();
+        let mut pause = Duration::from_millis(50);
+        loop {
+            match self.send(Method::GET, url, Bytes::new()).await {
+                Err(error)
+                    if matches!(error.kind, ErrorKind::StoreUnavailable | ErrorKind::Overloaded)
+                        && began.elapsed() + pause < READ_PATIENCE =>
+                {
+                    tokio::time::sleep(pause).await;
+                    pause *= 2;
+                }
+                outcome => return self.parse(outcome?).await,
+            }
+        }
+    }
+
+    async fn parse<T: DeserializeOwned + Send + 'static>(&self, body: Vec<u8>) -> Result<T> {
+        let parse = move || serde_json::from_slice(if body.is_empty() { b"null" } else { &body });
+        let parsed = tokio::task::spawn_blocking(parse).await.ok().and_then(Result::ok);
+        // The parser's own message could quote a credential.
+        parsed.ok_or_else(|| {
+            self.error(ErrorKind::StoreUnavailable, "its answer is not that of an Iceberg REST catalog")
+        })
+    }
+
+    async fn send(&self, method: Method, url: &str, body: Bytes) -> Result<Vec<u8>> {
+        let timeout = if method == Method::GET { READ_TIMEOUT } else { CHANGE_TIMEOUT };
+        match self.exchange(self.request(method.clone(), url, body.clone()).await?, timeout).await {
+            // A token may have been revoked, or the catalog restarted.
+            Err(error)
+                if error.kind == ErrorKind::Authentication && self.options.contains_key("client_secret") =>
+            {
+                *self.token.lock().await = None;
+                self.exchange(self.request(method, url, body).await?, timeout).await
+            }
+            outcome => outcome,
+        }
+        // To a client, that kind would mean that its own password was wrong.
+        .map_err(|error| match error.kind {
+            ErrorKind::Authentication => Error { kind: ErrorKind::Configuration, ..error },
+            _ => error,
+        })
+    }
+
+    async fn request(&self, method: Method, url: &str, body: Bytes) -> Result<RequestBuilder> {
+        let mut request = self
+            .http
+            .request(method.clone(), url)
+            .header("X-Iceberg-Access-Delegation", "vended-credentials");
+        if !body.is_empty() {
+            request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
+        }
+        Ok(if let Some(signer) = &self.signer {
+            request.headers(signer.headers_for(method, url, body).await?)
+        } else if let Some(secret) = self.options.get("client_secret") {
+            request.bearer_auth(self.oauth2_token(secret).await?)
+        } else if let Some(token) = self.options.get("token") {
+            request.bearer_auth(token)
+        } else if let Some(user) = self.options.get("user") {
+            request.basic_auth(user, self.options.get("password"))
+        } else {
+            request
+        })
+    }
+
+    /// By the client credentials flow. A token is replaced when half its life has passed.
+    async fn oauth2_token(&self, secret: &str) -> Result<String> {
+        let mut current = self.token.lock().await;
+        if let Some((token, _)) = current.as_ref().filter(|(_, renew_at)| Instant::now() < *renew_at) {
+            return Ok(token.clone());
+        }
+        let option = |name: &str| self.options.get(name).map(String::as_str);
+        let url = option("oauth2_server_uri")
+            .map_or_else(|| format!("{}/v1/oauth/tokens", self.url), str::to_owned);
+        let mut form = format!(
+            "grant_type=client_credentials&client_secret={}&scope={}",
+            escaped(secret),
+            escaped(option("scope").unwrap_or("catalog"))
+        );
+        if let Some(id) = option("client_id") {
+            form += &format!("&client_id={}", escaped(id));
+        }
+        let request =
+            self.http.post(url).header(CONTENT_TYPE, "application/x-www-form-urlencoded").body(form);
+        let answer = self.exchange(request, READ_TIMEOUT).await.map_err(|error| match error.kind {
+            ErrorKind::StoreUnavailable | ErrorKind::Overloaded => error,
+            _ => ErrorKind::Configuration.with(format!("cannot log in: {error}")),
+        })?;
+        let Token { access_token, expires_in } = self.parse(answer).await?;
+        let lifetime = Duration::from_secs(
+            expires_in.unwrap_or(USUAL_TOKEN_LIFETIME_S).min(24 * USUAL_TOKEN_LIFETIME_S),
+        );
+        *current = Some((access_token.clone(), Instant::now() + lifetime / 2));
+        Ok(access_token)
+    }
+
+    async fn exchange(&self, request: RequestBuilder, timeout: Duration) -> Result<Vec<u8>> {
+        let silent = |_| {
+            self.error(
+                ErrorKind::StoreUnavailable,
+                &format!("it gave no answer within {} s", timeout.as_secs()),
+            )
+        };
+        let broken = |error: reqwest::Error| {
+            let causes =
+                std::iter::successors(Some(&error as &dyn std::error::Error), |cause| cause.source());
+            self.error(
+                ErrorKind::StoreUnavailable,
+                &format!("it cannot be reached: {}", causes.last().unwrap_or(&error)),
+            )
+        };
+        let mut response =
+            tokio::time::timeout(timeout, request.send()).await.map_err(silent)?.map_err(broken)?;
+        let mut body = Vec::new();
+        while let Some(chunk) =
+            tokio::time::timeout(timeout, response.chunk()).await.map_err(silent)?.map_err(broken)?
+        {
+            if body.len() > LARGEST_ANSWER_BYTES {
+                return Err(self.error(ErrorKind::StoreUnavailable, "its answer is too large"));
+            }
+            body.extend(chunk);
+        }
+        if response.status().is_success() { Ok(body) } else { Err(self.refusal(response.status(), &body)) }
+    }
+
+    fn refusal(&self, status: StatusCode, body: &[u8]) -> Error {
+        let body: Value = serde_json::from_slice(body).unwrap_or_default();
+        let exception = body["error"]["type"].as_str().unwrap_or_default();
+        let kind = match status.as_u16() {
+            401 | 419 => ErrorKind::Authentication,
+            403 => ErrorKind::Forbidden,
+            404 if exception.contains("Namespace") => ErrorKind::UndefinedObject,
+            404 => ErrorKind::UndefinedTable,
+            405 | 406 | 501 => ErrorKind::Unsupported,
+            409 if exception.contains("AlreadyExists") => ErrorKind::AlreadyExists,
+            409 => ErrorKind::Conflict,
+            429 => ErrorKind::Overloaded,
+            408 | 500.. => ErrorKind::StoreUnavailable,
+            _ => ErrorKind::InvalidArgument,
+        };
+        let said = [&body["error"]["message"], &body["error_description"], &body["message"], &body["error"]];
+        let said: String =
+            said.into_iter().find_map(Value::as_str).unwrap_or_default().chars().take(500).collect();
+        let secrets =
+            ["client_secret", "token", "password"].into_iter().filter_map(|name| self.options.get(name));
+        let said = secrets
+            .filter(|secret| !secret.is_empty())
+            .fold(said, |said, secret| said.replace(secret, "..."));
+        self.error(kind, format!("it answered {status}: {said}").trim_end_matches([':', ' ']))
+    }
+
+    fn error(&self, kind: ErrorKind, what: &str) -> Error {
+        kind.with(format!("catalog \"{}\": {what}", self.name))
+    }
+}
+
+pub(super) fn escaped(text: &str) -> String {
+    utf8_percent_encode(text, ESCAPED).to_string()
+}

@@ -1,0 +1,71 @@
+//! Sends parts of files straight to the cluster's store, by URLs that the coordinator has signed.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
+use reqwest::header::ETAG;
+use reqwest::{Client, StatusCode};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const PART_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long a part is tried again while the store is away, or asks us to slow down.
+const PATIENCE: Duration = Duration::from_secs(60);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+pub struct Store(Client);
+
+impl Store {
+    /// `None` if the store cannot be reached from here, or not as safely as the coordinator at `server`.
+    pub async fn reach(probe: &str, server: &str) -> Option<Self> {
+        let is_encrypted = probe.starts_with("https:");
+        if server.starts_with("https:") && !is_encrypted {
+            return None;
+        }
+        let mut client = Client::builder().connect_timeout(CONNECT_TIMEOUT).timeout(PART_TIMEOUT);
+        if !is_encrypted {
+            client = client.no_proxy().tls_certs_only([]);
+        }
+        let client = client.build().ok()?;
+        let answer = client.head(probe).timeout(CONNECT_TIMEOUT).send().await.ok()?;
+        // The object does not exist. Only a store that accepts the signature says so.
+        (answer.status() == StatusCode::NOT_FOUND || answer.status().is_server_error())
+            .then_some(Self(client))
+    }
+
+    /// Returns the part's ETag.
+    pub async fn put(&self, url: &str, part: Bytes) -> Result<String> {
+        let mut first_failure = None;
+        let mut pause = Duration::from_millis(50);
+        loop {
+            let (failure, may_pass) = match self.0.put(url).body(part.clone()).send().await {
+                Ok(answer) if answer.status().is_success() => {
+                    return Ok(answer
+                        .headers()
+                        .get(ETAG)
+                        .context("the store gave no ETag")?
+                        .to_str()?
+                        .to_owned());
+                }
+                Ok(answer) => {
+                    let status = answer.status();
+                    let body = answer.text().await.unwrap_or_default();
+                    let message = body
+                        .split_once("<Message>")
+                        .and_then(|(_, rest)| rest.split_once('<'))
+                        .unwrap_or_default()
+                        .0;
+                    let is_full = status == StatusCode::INSUFFICIENT_STORAGE;
+                    let is_passing = status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS;
+                    (anyhow!("the store answered {status}: {message}"), is_passing && !is_full)
+                }
+                Err(error) => (anyhow!(error.without_url()).context("no answer from the store"), true),
+            };
+            if !may_pass || first_failure.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
+                return Err(failure);
+            }
+            tokio::time::sleep(pause).await;
+            pause = (pause * 2).min(LONGEST_PAUSE);
+        }
+    }
+}

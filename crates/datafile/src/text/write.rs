@@ -1,0 +1,123 @@
+//! Writes an attempt's rows as one text file.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Field, Schema};
+use arrow::json::writer::{LineDelimited, WriterBuilder};
+use crossdock_expression::shown;
+use crossdock_plan::{Batches, Codec, CsvDialect, TextFormat, WriteTarget, batch_of};
+use crossdock_protocol::Result;
+use crossdock_resources::Resources;
+use crossdock_storage::Storage;
+
+use crate::WrittenFile;
+
+/// The upload, the compressor and the text of a batch.
+const MEMORY_BYTES: usize = 24 << 20;
+/// Text is compressed in frames of about this size, which both formats allow to follow one another.
+const FRAME_BYTES: usize = 2 << 20;
+
+/// `None` if there were no rows, and the target does not insist on a file.
+pub(crate) fn write(
+    rows: Batches,
+    url: String,
+    target: &WriteTarget,
+    format: &TextFormat,
+    storage: &Storage,
+    resources: &Resources,
+) -> Result<Option<WrittenFile>> {
+    let mut memory = resources.reservation("writing files");
+    memory.resize(MEMORY_BYTES)?;
+    let (store, path) = storage.resolve(&url)?;
+    let mut upload = store.upload(path)?;
+    let codec = format.codec.unwrap_or(Codec::Plain);
+    let mut text = Vec::new();
+    if let Some(dialect) = format.csv.as_ref().filter(|dialect| dialect.has_header) {
+        write_record(target.columns.iter().map(|column| Some(column.name.as_str())), dialect, &mut text);
+    }
+    let mut row_count = 0;
+    for batch in rows {
+        let batch = batch?;
+        row_count += batch.num_rows() as u64;
+        match &format.csv {
+            Some(dialect) => write_csv(&batch, dialect, &mut text)?,
+            None => write_json(&batch, target, &mut text)?,
+        }
+        if text.len() >= FRAME_BYTES {
+            resources.wait(upload.write(compressed(std::mem::take(&mut text), codec)?.into()))?;
+        }
+    }
+    if row_count == 0 && !target.is_one_file {
+        return Ok(None);
+    }
+    resources.wait(upload.write(compressed(text, codec)?.into()))?;
+    let bytes = resources.wait(upload.finish())?;
+    Ok(Some(WrittenFile { url, bytes, rows: row_count, partition: Vec::new() }))
+}
+
+fn write_csv(batch: &RecordBatch, dialect: &CsvDialect, text: &mut Vec<u8>) -> Result<()> {
+    let columns = batch.columns().iter().map(shown).collect::<Result<Vec<_>>>()?;
+    let mut values: Vec<_> = columns.iter().map(|column| column.iter()).collect();
+    for _ in 0..batch.num_rows() {
+        write_record(values.iter_mut().map(|column| column.next().flatten()), dialect, text);
+    }
+    Ok(())
+}
+
+fn write_record<'a>(
+    values: impl ExactSizeIterator<Item = Option<&'a str>>,
+    dialect: &CsvDialect,
+    text: &mut Vec<u8>,
+) {
+    let quote = dialect.quote.unwrap_or(b'"');
+    let escape = dialect.escape.unwrap_or(quote);
+    let is_special =
+        |byte: u8| matches!(byte, b'\n' | b'\r') || [quote, escape, dialect.delimiter].contains(&byte);
+    let is_alone = values.len() == 1;
+    for (place, value) in values.enumerate() {
+        if place > 0 {
+            text.push(dialect.delimiter);
+        }
+        match value {
+            // Most readers pass over an empty line.
+            None if is_alone && dialect.null.is_empty() => text.extend([quote, quote]),
+            None => text.extend(dialect.null.bytes()),
+            Some(value) if value == dialect.null || value.bytes().any(is_special) => {
+                text.push(quote);
+                for byte in value.bytes() {
+                    text.extend((byte == quote || byte == escape).then_some(escape));
+                    text.push(byte);
+                }
+                text.push(quote);
+            }
+            Some(value) => text.extend(value.bytes()),
+        }
+    }
+    text.push(b'\n');
+}
+
+fn write_json(batch: &RecordBatch, target: &WriteTarget, text: &mut Vec<u8>) -> Result<()> {
+    let fields = target.columns.iter().map(|column| Field::new(&column.name, column.data_type.clone(), true));
+    let named = batch_of(
+        &Arc::new(Schema::new(fields.collect::<Vec<_>>())),
+        batch.columns().to_vec(),
+        batch.num_rows(),
+    )?;
+    let mut writer = WriterBuilder::new().with_explicit_nulls(true).build::<_, LineDelimited>(text);
+    writer.write(&named)?;
+    Ok(writer.finish()?)
+}
+
+fn compressed(text: Vec<u8>, codec: Codec) -> std::io::Result<Vec<u8>> {
+    match codec {
+        Codec::Plain => Ok(text),
+        Codec::Zstd => zstd::encode_all(&text[..], 0),
+        Codec::Gzip => {
+            let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+            encoder.write_all(&text)?;
+            encoder.finish()
+        }
+    }
+}

@@ -1,0 +1,286 @@
+//! Statements that reach outside the cluster: its connections, external tables, exports, and writes to
+//! other parties' catalogs.
+//!
+//! Only an external table is part of the session's transaction. The others commit by themselves.
+
+use arrow::datatypes::DataType;
+use crossdock_catalog::{AttachedAppend, AttachedCatalog, Connection, ConnectionKind, NewColumn, View};
+use crossdock_coordinator::{Pinned, QueryHandle};
+use crossdock_datafile::WrittenFile;
+use crossdock_plan::{Expression, ExpressionKind, Extension, Origin, Query, Relation, TableColumn, TableRef};
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_sql::{
+    Bound, ConnectionChange, ConnectionStatement, Export, READ_FILES, any_table_name, ast, identifier,
+};
+use datafusion_common::ScalarValue;
+use futures::TryStreamExt;
+
+use super::declarations::literal;
+use super::write::{Insertion, writing, written_files};
+use super::{definition, unsupported};
+use crate::{Outcome, Role, Session, Statement, copy};
+
+/// The attached catalog that a statement changes, and the table or the schema in it.
+pub(crate) fn attached_target(statement: &Statement) -> Option<(String, TableRef)> {
+    let name = match statement.syntax()? {
+        ast::Statement::Insert(ast::Insert { table: ast::TableObject::TableName(name), .. }) => name.clone(),
+        ast::Statement::CreateTable(create) if !create.external => create.name.clone(),
+        ast::Statement::Drop { object_type: ast::ObjectType::Table, names, .. } if names.len() == 1 => {
+            names[0].clone()
+        }
+        ast::Statement::CreateSchema { schema_name: ast::SchemaName::Simple(name), .. } => {
+            ast::ObjectName([&name.0[..], &[ast::ObjectNamePart::Identifier("".into())]].concat())
+        }
+        _ => return None,
+    };
+    let name = any_table_name(&name);
+    let Origin::Catalog(catalog) = &name.origin else { return None };
+    Some((catalog.clone(), name))
+}
+
+impl Session {
+    pub(crate) fn is_administrator(&self) -> bool {
+        self.user.role == Role::Administer
+    }
+
+    /// These never enter the query history, since their text may hold secrets.
+    pub(crate) async fn change_connection(&mut self, statement: &ConnectionStatement) -> Result<Outcome> {
+        self.permit_change(Role::Administer)?;
+        let catalog = self.database.coordinator().catalog();
+        let name = &statement.name;
+        let kind = match statement.kind {
+            "CREDENTIAL" => ConnectionKind::Credential,
+            "LOCATION" => ConnectionKind::Location,
+            _ => ConnectionKind::Catalog,
+        };
+        let verb = match &statement.change {
+            ConnectionChange::Create { url, options, or_replace, if_not_exists } => {
+                let options =
+                    options.iter().map(|(name, value)| (name.clone(), value.reveal().to_owned())).collect();
+                let connection = Connection { kind, name: name.clone(), url: url.clone(), options };
+                let outcome = catalog.create_connection(connection, *or_replace).await;
+                self.unless_it_exists(*if_not_exists, outcome).map(|_| "CREATE")?
+            }
+            ConnectionChange::Drop { if_exists } => {
+                catalog.drop_connection(kind, name, *if_exists).await.map(|()| "DROP")?
+            }
+        };
+        let tag = format!("{verb} {}", statement.kind);
+        tracing::info!(by = %self.user.name, name, change = tag, "changed a connection");
+        self.changed(tag)
+    }
+
+    /// It is kept as a view of `read_files`, so each query lists the files anew, with its own user's rights.
+    pub(super) async fn create_external_table(&mut self, create: &ast::CreateTable) -> Result<()> {
+        let name = self.place(&create.name, create.temporary)?;
+        let mut arguments = vec![literal(create.location.as_deref().unwrap_or_default())];
+        if let ast::CreateTableOptions::With(options) = &create.table_options {
+            arguments.extend(options.iter().filter_map(|option| match option {
+                ast::SqlOption::KeyValue { key, value } => {
+                    Some(format!("{key} => {}", literal(&text_of(value)?)))
+                }
+                _ => None,
+            }));
+        }
+        if !create.columns.is_empty() {
+            let columns: Vec<_> = create.columns.iter().map(ToString::to_string).collect();
+            arguments.push(format!("columns => {}", literal(&columns.join(", "))));
+        }
+        let query = format!("SELECT * FROM {READ_FILES}({})", arguments.join(", "));
+        for statement in self.parse(query.clone()).await? {
+            let described = self.describe(&statement, Vec::new()).await;
+            described.map_err(|error| crossdock_protocol::Error { position: None, ..error })?;
+        }
+        self.catalog.create_view(
+            &name,
+            View { query, is_external_table: true, ..View::default() },
+            create.or_replace,
+        )
+    }
+
+    pub(crate) async fn export(&mut self, statement: &Statement, export: &Export) -> Result<Outcome> {
+        self.permit_change(Role::Write)?;
+        let mut source = export.source.clone();
+        copy::select_from_table(&mut source)?;
+        let ast::CopySource::Query(query) = source else { return Err(unsupported("this form of COPY")) };
+        let statement = statement.with_query(*query)?;
+        let statement = self.qualify(&statement);
+        let (handle, _deadline) = self.begin_query(&statement)?;
+        let plan = handle.attend(async {
+            let (Bound { query, column_names, .. }, pinned) =
+                self.bind(&handle, &statement, Vec::new(), None).await?;
+            let rows = with_plain_types(query.root);
+            let columns = columns_to_export(&column_names, &rows)?;
+            let catalog = self.database.coordinator().catalog();
+            let files =
+                catalog.begin_export(&export.url, &export.options, columns, self.is_administrator()).await?;
+            Ok((Query { root: writing(rows, files.target(), Vec::new()), ..query }, pinned, files))
+        });
+        let (query, pinned, files) = plan.await?;
+        let written = run_for_files(handle, query, pinned).await?;
+        let rows: u64 = written.iter().map(|file| file.rows).sum();
+        files.finish(written).await?;
+        self.changed(format!("COPY {rows}"))
+    }
+
+    pub(crate) async fn change_attached(
+        &mut self,
+        statement: &Statement,
+        catalog: &str,
+        name: &TableRef,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Outcome> {
+        self.permit_change(Role::Write)?;
+        self.database.coordinator().confirm_epoch().await?;
+        let catalog = self.database.coordinator().catalog().attached(catalog)?;
+        let tag = match statement.syntax() {
+            Some(ast::Statement::Insert(insert)) if !insert.overwrite && insert.on.is_none() => {
+                format!("INSERT 0 {}", self.insert_attached(statement, insert, &catalog, parameters).await?)
+            }
+            Some(ast::Statement::CreateTable(create)) if !create.or_replace && !create.temporary => {
+                let outcome = self.create_attached(statement, create, &catalog, name, parameters).await;
+                match self.unless_it_exists(create.if_not_exists, outcome)? {
+                    Some(rows) if create.query.is_some() => format!("SELECT {rows}"),
+                    _ => "CREATE TABLE".into(),
+                }
+            }
+            Some(ast::Statement::CreateSchema { if_not_exists, or_replace: false, .. }) => {
+                let outcome = catalog.create_namespace(&name.schema).await;
+                self.unless_it_exists(*if_not_exists, outcome).map(|_| "CREATE SCHEMA".into())?
+            }
+            Some(ast::Statement::Drop { if_exists, .. }) => match catalog.drop_table(name).await {
+                Err(error) if !(*if_exists && error.kind == ErrorKind::UndefinedTable) => return Err(error),
+                _ => "DROP TABLE".into(),
+            },
+            _ => return Err(unsupported("in another catalog, this form of the statement")),
+        };
+        tracing::info!(user = %self.user.name, change = tag, "changed another catalog");
+        self.changed(tag)
+    }
+
+    async fn insert_attached(
+        &self,
+        statement: &Statement,
+        insert: &ast::Insert,
+        catalog: &AttachedCatalog,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<u64> {
+        let name = self.table_of(insert)?;
+        let (handle, _deadline) = self.begin_query(statement)?;
+        let plan = handle.attend(async {
+            let append = catalog.begin_append(&name).await?;
+            let Insertion { statement, given, types } = Insertion::of(statement, insert, &append.layout()?)?;
+            let (bound, pinned) = self.bind(&handle, &statement, parameters, Some(types)).await?;
+            Ok((append, given, bound.query, pinned))
+        });
+        let (append, given, query, pinned) = plan.await?;
+        self.fill(handle, append, &given, query, pinned).await
+    }
+
+    async fn create_attached(
+        &mut self,
+        statement: &Statement,
+        create: &ast::CreateTable,
+        catalog: &AttachedCatalog,
+        name: &TableRef,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<u64> {
+        let mut columns = definition::declared_columns(create)?;
+        if create.query.is_none() {
+            let definition = self.table_definition(create, &name.name, columns).await?;
+            return catalog.begin_creation(name, &definition).await?.commit().await;
+        }
+        let (handle, _deadline) = self.begin_query(statement)?;
+        let plan = handle.attend(async {
+            let declared = (!columns.is_empty())
+                .then(|| columns.iter().map(|column| column.data_type.clone()).collect());
+            let (Bound { query, column_names, .. }, pinned) =
+                self.bind(&handle, statement, parameters, declared).await?;
+            if columns.is_empty() {
+                let found = column_names.into_iter().zip(query.root.types());
+                columns = found
+                    .map(|(name, data_type)| NewColumn {
+                        name,
+                        data_type,
+                        second_digits: None,
+                        not_null: false,
+                    })
+                    .collect();
+            }
+            let given: Vec<_> = (0..columns.len()).collect();
+            let definition = self.table_definition(create, &name.name, columns).await?;
+            Ok((catalog.begin_creation(name, &definition).await?, given, query, pinned))
+        });
+        let (append, given, query, pinned) = plan.await?;
+        self.fill(handle, append, &given, query, pinned).await
+    }
+
+    /// Has the workers write the query's rows, and commits them. `given` has the position in the table of each
+    /// of the query's columns.
+    async fn fill(
+        &self,
+        handle: QueryHandle,
+        mut append: AttachedAppend,
+        given: &[usize],
+        query: Query,
+        pinned: Pinned,
+    ) -> Result<u64> {
+        let prepare = handle.attend(async {
+            let table = append.layout()?;
+            let mut defaults = vec![None; table.columns().len()];
+            let columns = self.whole_row(&table, given, &query.root.types(), &mut defaults).await?;
+            let rows = Relation::Project { columns, input: Box::new(query.root) };
+            Ok(Query { root: writing(rows, append.target()?, Vec::new()), ..query })
+        });
+        let query = prepare.await?;
+        append.add_written_files(run_for_files(handle, query, pinned).await?).await?;
+        append.commit().await
+    }
+
+    /// `CALL register_table(name, 'URL of its metadata file')`.
+    pub(super) async fn register_table(&mut self, name: &TableRef, url: &ast::Expr) -> Result<Outcome> {
+        let url =
+            text_of(url).ok_or_else(|| ErrorKind::InvalidArgument.with("the URL goes in single quotes"))?;
+        self.database.coordinator().catalog().register_foreign(name, &url).await?;
+        self.changed("CALL")
+    }
+}
+
+fn text_of(value: &ast::Expr) -> Option<String> {
+    match value {
+        ast::Expr::Value(value) => value.value.clone().into_string(),
+        ast::Expr::Identifier(word) => Some(identifier(word)),
+        _ => None,
+    }
+}
+
+/// Exports `json` and `uuid` as text, which every format has.
+fn with_plain_types(rows: Relation) -> Relation {
+    let plain = |(index, data_type)| match Expression::column(index, data_type) {
+        value if Extension::of(&value.data_type).is_some() => Expression {
+            kind: ExpressionKind::Cast { null_on_failure: false },
+            operands: vec![value],
+            data_type: DataType::Utf8View,
+        },
+        value => value,
+    };
+    Relation::Project {
+        columns: rows.types().into_iter().enumerate().map(plain).collect(),
+        input: Box::new(rows),
+    }
+}
+
+fn columns_to_export(names: &[String], rows: &Relation) -> Result<Vec<TableColumn>> {
+    let columns = names.iter().zip(rows.types()).enumerate().map(|(place, (name, data_type))| {
+        if names[..place].contains(name) {
+            return Err(ErrorKind::DuplicateColumn.with(format!("column \"{name}\" is named twice")));
+        }
+        Ok(TableColumn::by_name(place, name, &data_type))
+    });
+    columns.collect()
+}
+
+/// Runs a query whose root is a `Write`, and returns the winners' files.
+async fn run_for_files(handle: QueryHandle, query: Query, pinned: Pinned) -> Result<Vec<WrittenFile>> {
+    handle.run(query, pinned).and_then(async |batch| written_files(&batch)).try_concat().await
+}

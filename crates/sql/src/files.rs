@@ -1,0 +1,105 @@
+//! `read_parquet`, `read_csv`, `read_json` and `read_files`: calls in `FROM` that name a table of files.
+//!
+//! The files must be listed before the query is bound, so the arguments must be literals.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{FileSet, Origin, TableRef};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use sqlparser::ast::{self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, Value};
+
+use crate::references::name_parts;
+use crate::{StatementKind, data_type, identifier, parse};
+
+/// It takes the format from an option, or else from the files' names. A path in quotes stands for a call of it.
+pub const READ_FILES: &str = "read_files";
+
+/// `None` if the function is another.
+pub(crate) fn table_of_call(
+    function: &ast::ObjectName,
+    arguments: &[FunctionArg],
+) -> Result<Option<TableRef>> {
+    let function = name_parts(function).join(".");
+    let format = match function.as_str() {
+        READ_FILES => None,
+        "read_parquet" => Some("parquet"),
+        "read_csv" | "read_csv_auto" => Some("csv"),
+        "read_json" | "read_json_auto" | "read_ndjson" => Some("json"),
+        _ => return Ok(None),
+    };
+    let usage = || {
+        let error = ErrorKind::InvalidArgument
+            .with(format!("{function} takes a URL or an array of them, and then named options"));
+        error.with_hint(format!(
+            "All must be literals, as in {function}('s3://bucket/folder/**', filename => true)."
+        ))
+    };
+    let [FunctionArg::Unnamed(FunctionArgExpr::Expr(urls)), options @ ..] = arguments else {
+        return Err(usage());
+    };
+    let patterns = match urls {
+        Expr::Array(array) if !array.elem.is_empty() => array.elem.iter().map(literal).collect(),
+        url => literal(url).map(|url| vec![url]),
+    };
+    let patterns: Vec<_> = patterns.ok_or_else(usage)?;
+    let mut options: BTreeMap<_, _> = options.iter().map(option).collect::<Option<_>>().ok_or_else(usage)?;
+    options.extend(format.map(|format| ("format".to_owned(), format.to_owned())));
+    let columns =
+        options.remove("columns").map(|text| declared_columns(&text)).transpose()?.unwrap_or_default();
+    let name = patterns[0].clone();
+    let origin = Origin::Files(Arc::new(FileSet { patterns, options, columns }));
+    Ok(Some(TableRef { origin, schema: function, name, version: None }))
+}
+
+/// DuckDB's `name = value` is taken as well as `name => value`.
+fn option(argument: &FunctionArg) -> Option<(String, String)> {
+    match argument {
+        FunctionArg::Named { name, arg: FunctionArgExpr::Expr(value), .. } => {
+            Some((identifier(name), literal(value)?))
+        }
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::BinaryOp {
+            left,
+            op: BinaryOperator::Eq,
+            right,
+        })) => {
+            let Expr::Identifier(name) = &**left else { return None };
+            Some((identifier(name), literal(right)?))
+        }
+        _ => None,
+    }
+}
+
+pub(crate) fn literal(expression: &Expr) -> Option<String> {
+    match expression {
+        Expr::Value(value) => match &value.value {
+            Value::Number(number, _) => Some(number.clone()),
+            Value::Boolean(flag) => Some(flag.to_string()),
+            text => text.clone().into_string(),
+        },
+        _ => None,
+    }
+}
+
+fn declared_columns(text: &str) -> Result<Vec<(String, DataType)>> {
+    let invalid = || {
+        ErrorKind::InvalidArgument
+            .with("columns must be names with their types, as in 'id bigint, note text'")
+    };
+    let statements = parse(&format!("CREATE TABLE files ({text})")).map_err(|_| invalid())?;
+    let [crate::Statement { kind: StatementKind::Sql(statement), .. }] = &statements[..] else {
+        return Err(invalid());
+    };
+    let ast::Statement::CreateTable(table) = &**statement else { return Err(invalid()) };
+    let mut columns = Vec::new();
+    for column in &table.columns {
+        let name = identifier(&column.name);
+        if !column.options.is_empty() || columns.iter().any(|(other, _)| *other == name) {
+            return Err(invalid());
+        }
+        columns
+            .push((name, data_type(&column.data_type).map_err(|error| Error { position: None, ..error })?));
+    }
+    Ok(columns)
+}

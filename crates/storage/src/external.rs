@@ -1,0 +1,171 @@
+//! Clients for other parties' buckets, each made from a [`Grant`] when it is first needed.
+//!
+//! Such a bucket is read as the cluster's own stores are, with the same limits, hedging and retries. But it says
+//! nothing about this node's health, and a request to it gives up sooner, since its address may simply be wrong.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossdock_protocol::{Error, ErrorKind, Grant, Result};
+use object_store::RetryConfig;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsAuthorizer};
+use object_store::client::HttpRequest;
+use parking_lot::Mutex;
+
+use crate::hedge::Hedger;
+use crate::limiter::Limiter;
+use crate::local::{self, LocalFiles};
+use crate::shard::{Objects, Shard};
+use crate::transport::Transport;
+use crate::urls::split_url;
+use crate::watch::Contact;
+
+const PATIENCE: Duration = Duration::from_secs(4);
+/// A catalog may vend new credentials for every query. The oldest clients make room for them.
+const MAX_CLIENTS: usize = 256;
+
+type Settings = BTreeMap<String, String>;
+
+#[derive(Default)]
+pub(crate) struct ExternalStores(Mutex<VecDeque<Client>>);
+
+struct Client {
+    settings: Settings,
+    transport: Transport,
+    shard: Arc<Shard>,
+}
+
+impl ExternalStores {
+    pub fn client_for(&self, url: &str, grant: &Grant) -> Result<Arc<Shard>> {
+        let (bucket, _) = split_url(url).ok_or_else(|| unusable(url, "it is not a URL"))?;
+        let mut clients = self.0.lock();
+        let of_bucket = || clients.iter().rev().filter(|client| client.shard.root_url == bucket);
+        if let Some(client) = of_bucket().find(|client| client.settings == grant.settings) {
+            return Ok(client.shard.clone());
+        }
+        // Other credentials for the same bucket can use the same connections.
+        let sibling =
+            of_bucket().find(|client| client.settings.get("endpoint") == grant.settings.get("endpoint"));
+        let client = Client::connect(bucket, grant, sibling)?;
+        let shard = client.shard.clone();
+        if clients.len() == MAX_CLIENTS {
+            clients.pop_front();
+        }
+        clients.push_back(client);
+        Ok(shard)
+    }
+}
+
+impl Client {
+    fn connect(bucket: &str, grant: &Grant, sibling: Option<&Client>) -> Result<Self> {
+        let contact =
+            sibling.map_or_else(|| Arc::new(Contact::new()), |sibling| sibling.shard.contact.clone());
+        let hedger = sibling.map_or_else(|| Arc::new(Hedger::new()), |sibling| sibling.shard.hedger.clone());
+        let transport = match sibling {
+            Some(sibling) => sibling.transport.clone(),
+            None => Transport::public(contact.clone(), hedger.clone())?,
+        };
+        let objects: Arc<dyn Objects> = match bucket.split_once("://") {
+            _ if bucket == local::BUCKET => Arc::new(LocalFiles::default()),
+            Some(("s3", name)) => {
+                let builder = s3_builder(&grant.settings)?.with_bucket_name(name).with_retry(no_retries());
+                Arc::new(
+                    builder
+                        .with_http_connector(transport.clone())
+                        .build()
+                        .map_err(|error| unusable(bucket, error))?,
+                )
+            }
+            _ => return Err(unusable(bucket, "that kind of URL is not supported")),
+        };
+        let shard = Shard {
+            url: bucket.to_owned(),
+            root_url: bucket.to_owned(),
+            objects,
+            bulk: None,
+            bucket: None,
+            presigner: None,
+            contact,
+            hedger,
+            reads: Limiter::new(),
+            writes: Limiter::new(),
+            patience: PATIENCE,
+            has_expiring_credentials: grant.is_vended,
+        };
+        Ok(Self { settings: grant.settings.clone(), transport, shard: Arc::new(shard) })
+    }
+}
+
+fn no_retries() -> RetryConfig {
+    RetryConfig { max_retries: 0, ..RetryConfig::default() }
+}
+
+/// What the settings leave out comes from this node's `AWS_*` variables, but keys are never mixed with the node's.
+fn s3_builder(settings: &Settings) -> Result<AmazonS3Builder> {
+    use AmazonS3ConfigKey::{DefaultRegion, Endpoint, Region, S3Endpoint};
+    let environment = AmazonS3Builder::from_env();
+    let endpoint = settings.get("endpoint").cloned();
+    let endpoint =
+        endpoint.or(environment.get_config_value(&S3Endpoint)).or(environment.get_config_value(&Endpoint));
+    let region = environment.get_config_value(&Region).or(environment.get_config_value(&DefaultRegion));
+    let mut builder =
+        if settings.contains_key("access_key_id") { AmazonS3Builder::new() } else { environment };
+    if let Some(region) = region {
+        builder = builder.with_region(region);
+    }
+    for (name, value) in settings {
+        builder = builder.with_config(name.parse().map_err(|error| unusable("S3", error))?, value);
+    }
+    let is_plain_http = endpoint.as_ref().is_some_and(|endpoint| endpoint.starts_with("http://"));
+    if let Some(endpoint) = endpoint {
+        builder = builder.with_config(S3Endpoint, endpoint.trim_end_matches('/'));
+    }
+    Ok(builder.with_allow_http(true).with_unsigned_payload(!is_plain_http))
+}
+
+/// Signs requests to an AWS service other than S3 with the credentials that S3 would be given.
+pub struct AwsSigner {
+    client: AmazonS3,
+    service: String,
+    region: String,
+}
+
+impl AwsSigner {
+    pub fn new(settings: &Settings, service: &str) -> Result<Self> {
+        let builder = s3_builder(settings)?.with_bucket_name(service);
+        let region =
+            builder.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or_else(|| "us-east-1".into());
+        let client = builder.build().map_err(|error| unusable(service, error))?;
+        Ok(Self { client, service: service.to_owned(), region })
+    }
+
+    /// The headers that make a request one with Signature Version 4.
+    pub async fn headers_for(
+        &self,
+        method: http::Method,
+        url: &str,
+        body: bytes::Bytes,
+    ) -> Result<http::HeaderMap> {
+        let failed = |error| unusable(&self.service, error);
+        let credential = self.client.credentials().get_credential().await.map_err(failed)?;
+        let mut request = HttpRequest::new(body.into());
+        *request.method_mut() = method;
+        *request.uri_mut() = url.parse().map_err(|error| unusable(url, error))?;
+        AwsAuthorizer::new(&credential, &self.service, &self.region)
+            .try_authorize(&mut request, None)
+            .map_err(failed)?;
+        Ok(request.into_parts().0.headers)
+    }
+}
+
+fn unusable(what: &str, reason: impl std::fmt::Display) -> Error {
+    ErrorKind::Configuration.with(format!("cannot use {what}: {reason}"))
+}
+
+/// Leaves out the settings, which hold secrets.
+impl std::fmt::Debug for ExternalStores {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("ExternalStores")
+    }
+}

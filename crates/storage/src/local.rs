@@ -1,0 +1,127 @@
+//! This node's own file system as a bucket. It serves where every node sees the same files, as on one machine.
+
+use std::path::{Path as FilePath, PathBuf};
+
+use async_trait::async_trait;
+use crossdock_protocol::Grant;
+use futures::stream::BoxStream;
+use object_store::local::LocalFileSystem;
+use object_store::multipart::{MultipartStore, PartId};
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartId, MultipartUpload, ObjectMeta, ObjectStore,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use tokio::io::AsyncWriteExt;
+
+pub(crate) const BUCKET: &str = "file://";
+/// The name that `object_store` gives to the errors of local files.
+pub(crate) const STORE_NAME: &str = "LocalFileSystem";
+
+/// Whether `path` is still covered once its symbolic links are followed. The setting `except` lists folders
+/// that are not covered, separated by colons.
+pub(crate) fn is_within(path: &str, grant: &Grant) -> bool {
+    let real = without_links(&FilePath::new("/").join(path));
+    let is_under = |folder: &str| real.starts_with(without_links(FilePath::new(folder)));
+    let mut exceptions = grant.settings.get("except").into_iter().flat_map(|folders| folders.split(':'));
+    grant.prefix.strip_prefix(BUCKET).is_some_and(is_under) && !exceptions.any(is_under)
+}
+
+/// The last parts of `path` need not exist yet.
+fn without_links(path: &FilePath) -> PathBuf {
+    let resolved = path
+        .ancestors()
+        .find_map(|existing| Some(existing.canonicalize().ok()?.join(path.strip_prefix(existing).ok()?)));
+    resolved.unwrap_or_else(|| path.to_owned())
+}
+
+/// Adds uploads in parts to `object_store`'s local files.
+#[derive(Debug, Default)]
+pub(crate) struct LocalFiles(LocalFileSystem);
+
+impl LocalFiles {
+    /// Listings pass over a name that ends in `#` and a number.
+    fn unfinished(&self, path: &Path, id: &MultipartId) -> Result<PathBuf> {
+        let mut name = self.0.path_to_filesystem(path)?.into_os_string();
+        name.push(format!("#{id}"));
+        Ok(name.into())
+    }
+}
+
+#[async_trait]
+impl MultipartStore for LocalFiles {
+    async fn create_multipart(&self, path: &Path) -> Result<MultipartId> {
+        let id = rand::random::<u64>().to_string();
+        let name = self.unfinished(path, &id)?;
+        tokio::fs::create_dir_all(name.parent().unwrap_or(&name)).await.map_err(failed)?;
+        tokio::fs::File::create_new(name).await.map_err(failed)?;
+        Ok(id)
+    }
+
+    /// An `Upload` sends its parts one at a time and in order, and no local error is retried.
+    async fn put_part(&self, path: &Path, id: &MultipartId, _: usize, part: PutPayload) -> Result<PartId> {
+        let mut file =
+            tokio::fs::File::options().append(true).open(self.unfinished(path, id)?).await.map_err(failed)?;
+        for chunk in &part {
+            file.write_all(chunk).await.map_err(failed)?;
+        }
+        file.flush().await.map_err(failed)?;
+        Ok(PartId { content_id: String::new() })
+    }
+
+    async fn complete_multipart(&self, path: &Path, id: &MultipartId, _: Vec<PartId>) -> Result<PutResult> {
+        tokio::fs::rename(self.unfinished(path, id)?, self.0.path_to_filesystem(path)?)
+            .await
+            .map_err(failed)?;
+        Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
+    }
+
+    async fn abort_multipart(&self, path: &Path, id: &MultipartId) -> Result<()> {
+        tokio::fs::remove_file(self.unfinished(path, id)?).await.map_err(failed)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for LocalFiles {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        self.0.put_opts(path, payload, options).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.0.put_multipart_opts(path, options).await
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        self.0.get_opts(path, options).await
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        self.0.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.0.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.0.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.0.copy_opts(from, to, options).await
+    }
+}
+
+impl std::fmt::Display for LocalFiles {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+fn failed(error: std::io::Error) -> object_store::Error {
+    object_store::Error::Generic { store: STORE_NAME, source: Box::new(error) }
+}
