@@ -202,12 +202,13 @@ class History:
             try:
                 self.compare(lambda sql: ask(sql.format(f"{name} {version}")).to_pylist(), theirs)
             except Exception as error:
-                raise AssertionError(f"{name} {version}, after:\n" + "\n".join(line[:200] for line in self.log)) from error
+                raise AssertionError(f"{name} {version}, of {snapshots}, after:\n" + "\n".join(line[:200] for line in self.log)) from error
         return len(snapshots)
 
     def compare(self, ask, theirs):
         """The whole table, and then the queries that statistics, partitions or row counts could cut short."""
-        assert counted(ask("SELECT * FROM {}")) == counted(theirs)
+        our_rows, their_rows = counted(ask("SELECT * FROM {}")), counted(theirs)
+        assert our_rows == their_rows, f"only ours: {list(our_rows - their_rows)[:3]}\nonly Spark's: {list(their_rows - our_rows)[:3]}"
         ids = sorted(row["id"] for row in theirs)
         assert ask("SELECT count(*) AS rows FROM {}") == [{"rows": len(ids)}]
         assert ask("SELECT min(id), max(id) FROM {}") == [{"min": min(ids, default=None), "max": max(ids, default=None)}]
