@@ -20,6 +20,8 @@ def start_spark(folder, cores=2, memory="2g"):
         "spark.ui.enabled": "false",
         "spark.ui.showConsoleProgress": "false",
         "spark.sql.extensions": "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions",
+        # That cache keeps equality deletes in the type that they were first read in, and misses them once the key is widened.
+        "spark.sql.iceberg.executor-cache.enabled": "false",
         "spark.sql.session.timeZone": "UTC",
         "spark.sql.shuffle.partitions": str(cores),
         "spark.sql.warehouse.dir": f"{folder}/warehouse",
