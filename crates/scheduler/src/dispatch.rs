@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use crossdock_protocol::{QueryId, TaskId, WorkerId};
 
+use crate::affinity::Choice;
 use crate::fairness::Lane;
 use crate::homes;
 use crate::stage::Task;
@@ -23,14 +24,15 @@ const SAME_WORKER_PAUSE: Duration = Duration::from_secs(1);
 
 impl Scheduler {
     pub(crate) fn dispatch(&mut self) {
+        self.serve_waiting_tasks();
         for lane in Lane::ALL {
             // These queries wait for workers that have no room. Others get their turns meanwhile.
             let mut passed_over = Vec::new();
             while self.pool.has_room(lane) {
-                let Some(id) = self.turns[lane as usize].next() else { break };
+                let Some(id) = self.turns[lane as usize].next(lane) else { break };
                 let Some(task) = self.take_work(id, lane) else {
                     let query = &self.queries[&id];
-                    self.turns[lane as usize].update(query.user, id, false, query.running);
+                    self.turns[lane as usize].update(query.user, id, None, query.running);
                     passed_over.push(id);
                     continue;
                 };
@@ -40,6 +42,28 @@ impl Scheduler {
                 self.requeue(id);
             }
             passed_over.into_iter().for_each(|id| self.requeue(id));
+        }
+    }
+
+    /// Tasks that wait for a warm worker have had their turn, so they go before any other.
+    fn serve_waiting_tasks(&mut self) {
+        for worker in self.affinities.awaited_workers() {
+            while let Some(id) = self.affinities.take_due(worker, &self.pool, self.now) {
+                if self.may_start(id) {
+                    self.start_or_enqueue(id, worker);
+                }
+                self.requeue(id.stage.query);
+            }
+        }
+    }
+
+    /// For a task that has waited for `worker`. If that has no room yet, the task runs elsewhere.
+    fn start_or_enqueue(&mut self, id: TaskId, worker: WorkerId) {
+        let is_express = self.queries[&id.stage.query].lane == Lane::Express;
+        match self.pool.open_worker(worker, Lane::Express).filter(|_| is_express) {
+            Some(open) => self.start(id, worker, open.grant_for(Need::Usual(Lane::Express))),
+            None if is_express && self.pool.has_room(Lane::Express) => self.place(id, Lane::Express),
+            None => self.enqueue(id),
         }
     }
 
@@ -106,8 +130,18 @@ impl Scheduler {
         let need = task.need.unwrap_or(Need::Usual(lane));
         let chosen = if task.need.is_none() && task.failures.is_empty() {
             let home = stage.home(id.number).and_then(|home| self.pool.open_worker(home, lane));
-            let cached = || self.pool.home(stage.affinity(id.number)?, lane);
-            home.or_else(cached).or_else(|| self.pool.open(lane).next())
+            let choice = match (home, stage.affinity(id.number)) {
+                (Some(home), _) => Choice::Start(home),
+                (None, Some(affinity)) => {
+                    self.affinities.choose(affinity, &self.pool, lane, !task.has_waited)
+                }
+                (None, None) => Choice::Anywhere,
+            };
+            match choice {
+                Choice::Start(worker) => Some(worker),
+                Choice::WaitFor(worker) => return self.wait_for(worker, id),
+                Choice::Anywhere => self.pool.open(lane).next(),
+            }
         } else {
             self.choose_with_care(task, need)
         };
@@ -121,6 +155,11 @@ impl Scheduler {
         } else {
             self.pool.change(worker_id, |worker| worker.claim = Some(Claim { task: id, need }));
         }
+    }
+
+    fn wait_for(&mut self, worker: WorkerId, id: TaskId) {
+        self.task(id).expect("the task is wanted").has_waited = true;
+        self.affinities.wait_for(worker, id, self.now);
     }
 
     /// For a task that has had trouble. That is rare, so this may look at every worker.
@@ -166,6 +205,7 @@ impl Scheduler {
         let query = self.queries.get_mut(&id.stage.query).expect("the task is wanted");
         let stage = query.stages.get_mut(&id.stage.number).expect("the task is wanted");
         let prepaid = stage.cpu_per_task();
+        let warmth = stage.affinity(id.number).map(|affinity| self.affinities.record_read(affinity, worker));
         let attempt = id.attempt(stage.history(id.number).attempts);
         stage.history(id.number).attempts += 1;
         let task = query.task(id).expect("the task is wanted");
@@ -186,6 +226,7 @@ impl Scheduler {
                 started: self.now,
                 prepaid,
                 preempted: false,
+                warmth,
             });
             worker.priority(lane)
         });

@@ -3,6 +3,7 @@
 //! Queries that need little CPU run in the express lane and the rest in the bulk lane. Every worker
 //! keeps slots and memory for both, so neither waits behind the other. Within a lane the cluster is
 //! shared evenly among users, and each user's part among that user's queries, the oldest first.
+//! A short query that is much cheaper than the one whose turn it is may pass it, but never twice in a row.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,6 +23,9 @@ impl Lane {
 /// How many of a user's oldest waiting queries are owed slots: a half, a quarter, an eighth.
 const SENIORS: usize = 3;
 
+/// A query passes those of its user's that are expected to take this many times as much CPU.
+const PASSING_RATIO: u32 = 4;
+
 /// One lane's queries.
 #[derive(Default)]
 pub(crate) struct Turns {
@@ -36,12 +40,12 @@ impl Turns {
     }
 
     /// The query that should start a task now.
-    pub(crate) fn next(&mut self) -> Option<QueryId> {
-        self.queries.get_mut(&self.users.next()?)?.next()
+    pub(crate) fn next(&mut self, lane: Lane) -> Option<QueryId> {
+        self.queries.get_mut(&self.users.next()?)?.next(lane == Lane::Express)
     }
 
-    /// Records whether the query has a task to start, and how many attempts it is running.
-    pub(crate) fn update(&mut self, user: UserId, query: QueryId, waiting: bool, running: u32) {
+    /// Records how many attempts the query is running and, if it has a task to start, what it will cost in all.
+    pub(crate) fn update(&mut self, user: UserId, query: QueryId, waiting: Option<Duration>, running: u32) {
         let queries = self.queries.entry(user).or_default();
         queries.update(query, waiting, running);
         self.users.set_waiting(user, queries.any_waits());
@@ -75,29 +79,37 @@ impl Turns {
 #[derive(Default)]
 struct UsersQueries {
     by_service: FairQueue<QueryId>,
-    waiting_by_age: BTreeSet<QueryId>,
+    /// With the cost of each.
+    waiting_by_age: BTreeMap<QueryId, Duration>,
+    waiting_by_cost: BTreeSet<(Duration, QueryId)>,
+    /// Whether the latest turn went to a query that passed others.
+    was_passed: bool,
     running: BTreeMap<QueryId, u32>,
     running_in_all: u32,
 }
 
 impl UsersQueries {
-    fn next(&mut self) -> Option<QueryId> {
+    fn next(&mut self, allows_passing: bool) -> Option<QueryId> {
         let slots = self.running_in_all + 1;
-        let mut seniors = self.waiting_by_age.iter().take(SENIORS).zip(1..);
+        let mut seniors = self.waiting_by_age.keys().take(SENIORS).zip(1..);
         let owed = seniors.find(|&(query, rank)| self.running[query] < slots >> rank);
-        owed.map(|(&query, _)| query).or_else(|| self.by_service.next())
+        let due = owed.map(|(&query, _)| query).or_else(|| self.by_service.next())?;
+        let &(least_cost, cheapest) = self.waiting_by_cost.first()?;
+        let may_pass = allows_passing && !self.was_passed;
+        self.was_passed = may_pass && least_cost * PASSING_RATIO < self.waiting_by_age[&due];
+        Some(if self.was_passed { cheapest } else { due })
     }
 
     fn any_waits(&self) -> bool {
         !self.waiting_by_age.is_empty()
     }
 
-    fn update(&mut self, query: QueryId, waiting: bool, running: u32) {
-        self.by_service.set_waiting(query, waiting);
-        if waiting {
-            self.waiting_by_age.insert(query);
-        } else {
-            self.waiting_by_age.remove(&query);
+    fn update(&mut self, query: QueryId, waiting: Option<Duration>, running: u32) {
+        self.by_service.set_waiting(query, waiting.is_some());
+        self.leave_line(query);
+        if let Some(cost) = waiting {
+            self.waiting_by_age.insert(query, cost);
+            self.waiting_by_cost.insert((cost, query));
         }
         self.running_in_all += running;
         self.running_in_all -= self.running.insert(query, running).unwrap_or(0);
@@ -105,8 +117,14 @@ impl UsersQueries {
 
     fn remove(&mut self, query: QueryId) {
         self.by_service.remove(query);
-        self.waiting_by_age.remove(&query);
+        self.leave_line(query);
         self.running_in_all -= self.running.remove(&query).unwrap_or(0);
+    }
+
+    fn leave_line(&mut self, query: QueryId) {
+        if let Some(cost) = self.waiting_by_age.remove(&query) {
+            self.waiting_by_cost.remove(&(cost, query));
+        }
     }
 }
 

@@ -17,6 +17,17 @@ use crate::worker::Worker;
 /// A task that would wait longer than this for its home runs on an idle core elsewhere.
 const LOCALITY_WAIT: Duration = Duration::from_millis(300);
 
+/// What a stage's tasks find at their homes, if they have any.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Locality {
+    /// Their partitions of an exchange.
+    Exchange,
+    /// Their table data.
+    WarmCaches,
+    /// Nothing yet, so no slot should stay empty for the sake of a home.
+    ColdCaches,
+}
+
 /// The home of each partition.
 pub(crate) struct Homes {
     /// Empty if no worker could be a home.
@@ -73,7 +84,7 @@ pub(crate) fn next_task(stage: &Stage, pool: &Pool, lane: Lane, now: Instant) ->
         return Some(task);
     }
     let (home, task, waiting) = stage.lines().max_by_key(|&(_, _, waiting)| waiting)?;
-    if lane == Lane::Express {
+    if lane == Lane::Express || stage.locality == Locality::ColdCaches {
         return Some(task);
     }
     let cores = home.and_then(|home| pool.get(home)).map_or(1, |worker| worker.spec.cores.max(1));
@@ -82,5 +93,6 @@ pub(crate) fn next_task(stage: &Stage, pool: &Pool, lane: Lane, now: Instant) ->
     let expected_wait = stage.mean_elapsed().unwrap_or_default() * rounds;
     let is_overdue = expected_wait.max(now - stage.last_begun) > LOCALITY_WAIT;
     let has_idle_core = pool.open(lane).next().is_some_and(|worker| worker.has_idle_core(lane));
-    (is_overdue && has_idle_core).then_some(task)
+    // A scan that misses the cache waits for the store, for which it needs no core.
+    (is_overdue && (has_idle_core || stage.locality == Locality::WarmCaches)).then_some(task)
 }

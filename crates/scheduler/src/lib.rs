@@ -14,11 +14,12 @@
 //! - A stage's output is deleted only when all that was made from it is in the store, or not needed.
 //!
 //! `dispatch` places the tasks of the queries that `admission` lets run, in the order that
-//! `fairness` chooses, where `pool` has room and `homes` has their input. `outcomes` decides what
+//! `fairness` chooses, where `pool` has room and `homes` or `affinity` has their input. `outcomes` decides what
 //! follows an attempt, and `timers` and `preemption` what follows from time passing. `durability` gets
 //! outputs into the store, and `recovery` has those that were lost computed again.
 
 mod admission;
+mod affinity;
 mod dispatch;
 mod durability;
 mod fairness;
@@ -38,15 +39,16 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use admission::{Admission, Standing};
+use affinity::Affinities;
 use crossdock_protocol::{Error, QueryId, StageId, TaskId, WorkerId};
 use fairness::{Lane, Turns};
-use homes::Homes;
+use homes::{Homes, Locality};
 pub use interface::{
     AttemptCause, AttemptState, Capacity, Command, Copies, Event, Failure, Health, Output, StageSpec,
     WorkerLoad, WorkerSpec, WorkerState,
 };
 use pool::Pool;
-use query::Query;
+use query::{Query, heavy_cpu};
 use stage::{Stage, Task};
 pub use timers::{STORE_PATIENCE, TICK};
 
@@ -56,6 +58,7 @@ pub struct Scheduler {
     pool: Pool,
     queries: BTreeMap<QueryId, Query>,
     admission: Admission,
+    affinities: Affinities,
     /// Whose turn it is, in each lane.
     turns: [Turns; 2],
     /// Tasks that wait out a pause before their next attempt.
@@ -74,6 +77,7 @@ impl Scheduler {
             pool: Pool::default(),
             queries: BTreeMap::new(),
             admission: Admission::default(),
+            affinities: Affinities::new(),
             turns: Default::default(),
             delayed: BTreeSet::new(),
             last_staffed: now,
@@ -146,7 +150,16 @@ impl Scheduler {
         for home in &mut spec.homes {
             *home = home.filter(|&home| self.pool.get(home).is_some_and(worker::Worker::can_be_home));
         }
-        let previous = query.stages.insert(id.number, Stage::new(spec, self.now));
+        let is_heavy =
+            query.lane == Lane::Bulk || spec.task_cpu * spec.tasks > heavy_cpu(self.pool.capacity().cores);
+        let locality = if !is_heavy || spec.homes.iter().any(Option::is_some) {
+            Locality::Exchange
+        } else if self.affinities.deal_out(&mut spec, &self.pool) {
+            Locality::WarmCaches
+        } else {
+            Locality::ColdCaches
+        };
+        let previous = query.stages.insert(id.number, Stage::new(spec, locality, self.now));
         assert!(previous.is_none(), "stage {id} was added twice");
         self.complete_if_due(id);
         self.review(id.query);
@@ -202,7 +215,7 @@ impl Scheduler {
     /// Puts a query in line, or takes it out, after anything that may change what it can start.
     fn requeue(&mut self, id: QueryId) {
         let Some(query) = self.queries.get_mut(&id).filter(|query| !query.ended) else { return };
-        if query.lane == Lane::Express && query.is_heavy() {
+        if query.lane == Lane::Express && query.is_heavy(self.pool.capacity().cores) {
             return self.make_bulk(id);
         }
         let before = query.standing;
@@ -213,7 +226,8 @@ impl Scheduler {
         };
         let (user, after) = (query.user, query.standing);
         let waiting = after != Standing::Waiting && query.has_work();
-        self.turns[query.lane as usize].update(user, id, waiting, query.running);
+        let cost = waiting.then(|| query.cpu_in_sight());
+        self.turns[query.lane as usize].update(user, id, cost, query.running);
         match (before, after) {
             (Standing::Small, Standing::Waiting) => {
                 self.admission.join(id, user);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use crossdock_protocol::{AttemptId, ErrorKind, TaskId, WorkerId};
 
+use crate::fairness::Lane;
 use crate::stage::Winner;
 use crate::timers::STORE_PATIENCE;
 use crate::worker::{Attempt, Need, Reach};
@@ -95,6 +96,9 @@ impl Scheduler {
     fn commit(&mut self, attempt: &Attempt, worker: WorkerId, output: Output, cpu: Duration) {
         let id = attempt.id.task;
         let elapsed = self.now - attempt.started;
+        if let Some(warmth) = attempt.warmth.filter(|_| attempt.grant.lane == Lane::Express) {
+            self.affinities.record_time(warmth, elapsed, cpu);
+        }
         let stored_at = output.copies.is_none().then_some(self.now);
         let winner = Winner { attempt: attempt.id, rows: output.rows, stored_at };
         let task = self.stage(id.stage).expect("the task is unsettled").commit(winner, cpu, elapsed);

@@ -7,14 +7,14 @@ use crossdock_protocol::WorkerId;
 
 use crate::fairness::Lane;
 use crate::worker::Worker;
-use crate::{Capacity, WorkerSpec};
+use crate::{Capacity, WorkerSpec, WorkerState};
 
 /// Each worker's points on the ring. More of them spread files more evenly.
 const RING_POINTS: u64 = 32;
 
 /// A file that is too popular for one worker spreads to the next few on the ring, whose caches then
 /// have it. Sent to whichever worker was least busy, its tasks would miss in every cache in turn.
-const HOMES: usize = 4;
+const CHOICES: usize = 6;
 
 #[derive(Default)]
 pub(crate) struct Pool {
@@ -95,13 +95,11 @@ impl Pool {
         entry.crowding[lane as usize].map(|_| &entry.worker)
     }
 
-    /// The first of the workers that tasks of this affinity prefer on which one would not have to wait.
-    pub(crate) fn home(&self, affinity: u64, lane: Lane) -> Option<&Worker> {
+    /// The active workers that tasks of this affinity prefer, best first. One may come twice.
+    pub(crate) fn on_ring(&self, affinity: u64) -> impl Iterator<Item = &Worker> {
         let onwards = self.ring.range((mix(affinity), WorkerId(0))..).chain(&self.ring);
-        onwards.take(HOMES).find_map(|(_, id)| {
-            let Entry { worker, crowding } = &self.workers[id];
-            (crowding[lane as usize].is_some() && worker.has_idle_core(lane)).then_some(worker)
-        })
+        let workers = onwards.take(CHOICES).map(|(_, id)| &self.workers[id].worker);
+        workers.filter(|worker| worker.state == WorkerState::Active)
     }
 
     pub(crate) fn capacity(&self) -> Capacity {

@@ -45,7 +45,8 @@ impl Scheduler {
         if self.now - self.last_bulk_start < STANDSTILL {
             return;
         }
-        let Some(starved) = self.turns[Lane::Bulk as usize].next().map(|id| &self.queries[&id]) else {
+        let Some(starved) = self.turns[Lane::Bulk as usize].next(Lane::Bulk).map(|id| &self.queries[&id])
+        else {
             return;
         };
         let live = self.queries.iter().filter(|(_, query)| !query.ended);

@@ -11,8 +11,10 @@ use crate::fairness::Lane;
 use crate::homes::Homes;
 use crate::stage::{Stage, Task};
 
-/// A query that has used this much CPU, or is about to, leaves the express lane.
-const HEAVY_CPU: Duration = Duration::from_secs(1);
+/// A query that has used this much CPU, or is about to, leaves the express lane. A large cluster holds large
+/// tables, so there the limit is what all its cores do in a moment.
+const MIN_HEAVY_CPU: Duration = Duration::from_secs(1);
+const HEAVY_CPU_PER_CORE: Duration = Duration::from_millis(25);
 
 /// One that would have the whole cluster busy for this long is large, and needs admission.
 const LARGE_CPU_PER_CORE: Duration = Duration::from_millis(250);
@@ -41,6 +43,10 @@ pub(crate) struct Query {
     pub(crate) is_delivering: bool,
 }
 
+pub(crate) fn heavy_cpu(cluster_cores: u32) -> Duration {
+    (HEAVY_CPU_PER_CORE * cluster_cores).max(MIN_HEAVY_CPU)
+}
+
 impl Query {
     pub(crate) fn new(user: UserId, now: Instant) -> Self {
         Self {
@@ -59,12 +65,12 @@ impl Query {
         }
     }
 
-    fn cpu_in_sight(&self) -> Duration {
+    pub(crate) fn cpu_in_sight(&self) -> Duration {
         self.cpu + self.stages.values().map(Stage::cpu_in_sight).sum::<Duration>()
     }
 
-    pub(crate) fn is_heavy(&self) -> bool {
-        self.cpu_in_sight() > HEAVY_CPU
+    pub(crate) fn is_heavy(&self, cluster_cores: u32) -> bool {
+        self.cpu_in_sight() > heavy_cpu(cluster_cores)
     }
 
     pub(crate) fn is_large(&self, cluster_cores: u32) -> bool {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use crossdock_protocol::{AttemptId, Fingerprint, TaskId, WorkerId};
 
 use crate::durability::Unstored;
+use crate::homes::Locality;
 use crate::worker::Need;
 use crate::{AttemptCause, StageSpec};
 
@@ -22,6 +23,7 @@ pub(crate) struct Stage {
     /// No stage that is added from now on reads this one.
     pub(crate) released: bool,
     pub(crate) demand: Demand,
+    pub(crate) locality: Locality,
     /// Whether every input is complete and can be read.
     pub(crate) has_inputs: bool,
     /// The tasks that have begun and have no winner.
@@ -97,6 +99,8 @@ pub(crate) struct Task {
     pub(crate) store_failures: Option<(Instant, usize)>,
     /// How many workers have reported that it crashed them.
     pub(crate) crashes: u32,
+    /// It has waited for a warm worker once, and does not do so again.
+    pub(crate) has_waited: bool,
 }
 
 /// A stage has just become complete.
@@ -110,10 +114,11 @@ pub(crate) struct Completion {
 }
 
 impl Stage {
-    pub(crate) fn new(spec: StageSpec, now: Instant) -> Self {
+    pub(crate) fn new(spec: StageSpec, locality: Locality, now: Instant) -> Self {
         let mut stage = Self {
             released: false,
             demand: Demand::Needed,
+            locality,
             has_inputs: false,
             unsettled: BTreeMap::new(),
             unstored: BTreeMap::new(),

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use crossdock_protocol::messages::Priority;
 use crossdock_protocol::{AttemptId, TaskId};
 
+use crate::affinity::Warmth;
 use crate::fairness::Lane;
 use crate::{Health, TICK, WorkerLoad, WorkerSpec, WorkerState};
 
@@ -61,6 +62,8 @@ pub(crate) struct Attempt {
     pub(crate) prepaid: Duration,
     /// It was stopped to make room, so its task still needs running.
     pub(crate) preempted: bool,
+    /// `None` unless it reads a table.
+    pub(crate) warmth: Option<Warmth>,
 }
 
 #[derive(Clone, Copy)]

@@ -16,14 +16,28 @@ struct Cluster {
     served: BTreeMap<QueryId, (Duration, Vec<WorkerId>)>,
     /// Of each query's latest attempt.
     priority: BTreeMap<QueryId, Priority>,
+    guessed_task_ms: u64,
+    affinity: BTreeMap<QueryId, Vec<Option<u64>>>,
+    /// The files that each worker has read, and how much longer a task takes that reads another.
+    cached: BTreeSet<(WorkerId, u64)>,
+    miss_time: Duration,
 }
 
 impl Cluster {
     fn new(workers: u64, cores: u32, grantable_mib: u64) -> Self {
         let now = Instant::now();
-        let (scheduler, task_time, served) = (Scheduler::new(now), BTreeMap::new(), BTreeMap::new());
-        let mut cluster =
-            Self { scheduler, now, running: BTreeSet::new(), task_time, served, priority: BTreeMap::new() };
+        let mut cluster = Self {
+            scheduler: Scheduler::new(now),
+            now,
+            running: BTreeSet::new(),
+            task_time: BTreeMap::new(),
+            served: BTreeMap::new(),
+            priority: BTreeMap::new(),
+            guessed_task_ms: 20,
+            affinity: BTreeMap::new(),
+            cached: BTreeSet::new(),
+            miss_time: Duration::ZERO,
+        };
         for id in 0..workers {
             let spec = WorkerSpec { id: WorkerId(id), home: id, cores, grantable_bytes: grantable_mib << 20 };
             cluster.handle(Event::WorkerJoined(spec));
@@ -37,7 +51,15 @@ impl Cluster {
                 Command::Start { worker, attempt, priority, .. } => {
                     self.priority.insert(attempt.query(), priority);
                     let time = self.task_time[&attempt.query()];
-                    self.running.insert((self.now + time, attempt, worker));
+                    let file =
+                        self.affinity[&attempt.query()].get(attempt.task.number as usize).copied().flatten();
+                    let is_miss = file.is_some_and(|file| !self.cached.contains(&(worker, file)));
+                    self.cached.extend(file.map(|file| (worker, file)));
+                    self.running.insert((
+                        self.now + time + self.miss_time * u32::from(is_miss),
+                        attempt,
+                        worker,
+                    ));
                     let served = self.served.entry(attempt.query()).or_default();
                     served.0 += time;
                     served.1.push(worker);
@@ -51,12 +73,13 @@ impl Cluster {
     fn submit(&mut self, user: u32, tasks: u32, task_ms: u64, affinity: Vec<Option<u64>>) -> QueryId {
         let query = QueryId { epoch: Epoch(1), number: self.task_time.len() as u64 };
         self.task_time.insert(query, Duration::from_millis(task_ms));
+        self.affinity.insert(query, affinity.clone());
         self.handle(Event::QueryStarted { query, user: UserId(user) });
         let id = query.stage(1);
         let spec = StageSpec {
             id,
             tasks,
-            task_cpu: Duration::from_millis(20),
+            task_cpu: Duration::from_millis(self.guessed_task_ms),
             inputs: Vec::new(),
             enough_rows: None,
             horizon: None,
@@ -223,9 +246,24 @@ fn one_users_queries_share_by_time_not_by_tasks() {
 }
 
 #[test]
-fn a_task_goes_where_its_file_is_cached_unless_that_worker_is_busy() {
-    let mut cluster = Cluster::new(8, 2, 1600);
-    let homes = |cluster: &mut Cluster| -> Vec<WorkerId> {
+fn a_short_query_passes_its_own_users_backlog_of_medium_ones() {
+    let mut cluster = Cluster::new(1, 2, 1600);
+    cluster.guessed_task_ms = 400;
+    let backlog: Vec<_> = (0..150).map(|_| cluster.submit(1, 1, 400, Vec::new())).collect();
+    cluster.guessed_task_ms = 30;
+    let short = cluster.submit(1, 1, 30, Vec::new());
+    cluster.run_for(400);
+    assert_eq!(cluster.hosts(short).len(), 1);
+
+    // A flood of short ones gets every other turn, and no more.
+    (0..900).for_each(|_| _ = cluster.submit(1, 1, 30, Vec::new()));
+    cluster.run_for(10_000);
+    assert!(cluster.seconds(&backlog) > 35.0);
+}
+
+#[test]
+fn a_file_has_a_worker_and_one_that_leaves_or_restarts_moves_only_its_share() {
+    let hosts = |cluster: &mut Cluster| -> Vec<WorkerId> {
         let host = |file| {
             let query = cluster.submit(1, 1, 10, vec![Some(file)]);
             cluster.run_for(10);
@@ -233,21 +271,53 @@ fn a_task_goes_where_its_file_is_cached_unless_that_worker_is_busy() {
         };
         (0..200).map(host).collect()
     };
-    let before = homes(&mut cluster);
+    let mut cluster = Cluster::new(8, 2, 1600);
+    let before = hosts(&mut cluster);
     assert_eq!(before.iter().collect::<BTreeSet<_>>().len(), 8);
-
-    let crowd = cluster.submit(1, 3, 10, vec![Some(0); 3]);
-    assert_eq!(cluster.hosts(crowd).iter().filter(|&&host| host == before[0]).count(), 2);
-    cluster.run_for(10);
-
-    let second_homes = (0..20).filter_map(|file| {
-        let crowd = cluster.submit(1, 3, 10, vec![Some(file); 3]);
-        cluster.run_for(10);
-        cluster.hosts(crowd).last().copied()
-    });
-    assert!(second_homes.collect::<BTreeSet<_>>().len() > 4, "each file overflows to a worker of its own");
+    assert_eq!(before, hosts(&mut Cluster::new(8, 2, 1600)), "another coordinator chooses the same");
 
     cluster.handle(Event::WorkerLeft(WorkerId(3)));
-    let mut moves = before.iter().zip(homes(&mut cluster));
+    let mut moves = before.iter().zip(hosts(&mut cluster));
     assert!(moves.all(|(&before, after)| before == after || before == WorkerId(3)));
+}
+
+/// Sends 100 queries for one file at once. Returns on how many workers they ran, and how long they took.
+fn crowd_on_one_file(miss_ms: u64) -> (usize, Duration) {
+    let mut cluster = Cluster::new(64, 1, 1600);
+    cluster.miss_time = Duration::from_millis(miss_ms);
+    for file in (0..100).chain(0..100) {
+        cluster.submit(1, 1, 10, vec![Some(file)]);
+        cluster.run_for(10 + miss_ms);
+    }
+    let began = cluster.now;
+    let crowd: Vec<_> = (0..100).map(|user| cluster.submit(user, 1, 10, vec![Some(7)])).collect();
+    while !cluster.scheduler.is_idle() {
+        cluster.tick_for(50);
+    }
+    (crowd.iter().flat_map(|&query| cluster.hosts(query)).collect::<BTreeSet<_>>().len(), cluster.now - began)
+}
+
+#[test]
+fn a_crowd_waits_for_warm_workers_if_the_store_is_slow_and_spreads_if_it_is_fast() {
+    let (workers, elapsed) = crowd_on_one_file(300);
+    assert!(workers <= 20 && elapsed <= Duration::from_millis(700), "{workers} {elapsed:?}");
+    let (workers, elapsed) = crowd_on_one_file(0);
+    assert!(workers >= 40 && elapsed <= Duration::from_millis(100), "{workers} {elapsed:?}");
+}
+
+#[test]
+fn a_heavy_scan_finds_its_files_where_the_last_one_left_them_and_a_cold_one_fills_every_slot() {
+    let mut cluster = Cluster::new(8, 4, 1600);
+    cluster.miss_time = Duration::from_millis(100);
+    let files = || (0..400).map(Some).collect::<Vec<_>>();
+    let cold = cluster.submit(1, 400, 100, files());
+    for round in 1..=10 {
+        assert_eq!(cluster.hosts(cold).len(), 40 * round);
+        cluster.run_for(200);
+    }
+    cluster.submit(2, 333, 70, Vec::new());
+    cluster.run_for(30);
+    cluster.submit(1, 400, 100, files());
+    cluster.tick_for(5000);
+    assert!(cluster.scheduler.is_idle() && cluster.cached.len() < 440, "{}", cluster.cached.len());
 }
