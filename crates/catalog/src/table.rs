@@ -88,6 +88,12 @@ impl Table {
         &self.version.statistics
     }
 
+    /// `None` for a column that the table does not store.
+    pub fn statistics_of(&self, column: &TableColumn) -> Option<&ColumnStatistics> {
+        let position = self.columns().iter().position(|own| own.field_id == column.field_id)?;
+        self.statistics().columns.get(position)
+    }
+
     /// What a scan of the table must carry.
     pub fn files(&self) -> TableFiles {
         TableFiles { access: self.files.storage.access().clone(), format: self.version.format.clone() }

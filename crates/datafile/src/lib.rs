@@ -32,6 +32,7 @@ use crossdock_storage::{Priority, Storage};
 pub use decode::{PageCache, PageFiller, widens};
 pub use footer::Footer;
 pub use limits::check_footer_limits;
+pub use scan::RARE_VALUE_BYTES;
 pub use write::{ParquetWriter, WrittenFile, parquet_writer, transform, write};
 
 /// A cheap handle; clones share their caches.

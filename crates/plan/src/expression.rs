@@ -123,6 +123,16 @@ impl Expression {
         }
     }
 
+    /// The column and the constants, if this is `column = constant` or `column IN (constants)`.
+    pub fn as_lookup(&self) -> Option<(usize, Vec<&ScalarValue>)> {
+        let (ExpressionKind::Binary(BinaryOperator::Equal) | ExpressionKind::InList, [column, values @ ..]) =
+            (&self.kind, self.operands.as_slice())
+        else {
+            return None;
+        };
+        Some((column.as_column()?, values.iter().map(Self::as_literal).collect::<Option<_>>()?))
+    }
+
     pub fn as_literal(&self) -> Option<&ScalarValue> {
         match &self.kind {
             ExpressionKind::Literal(Literal(value)) => Some(value),

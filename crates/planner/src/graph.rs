@@ -17,6 +17,9 @@ use crate::{ClusterShape, Stage};
 
 const MAX_STAGES: u32 = 2000;
 
+/// The work in a row of a lookup: between that of its Bloom filter, and that of its key if there is none yet.
+const LOOKUP_ROW_BYTES: u64 = 3;
+
 pub struct StageGraph {
     id: QueryId,
     pub(crate) shape: ClusterShape,
@@ -83,6 +86,16 @@ impl StageGraph {
             graph.shared_sizes.push(graph.estimate(&graph.shared[shared]));
         }
         graph
+    }
+
+    /// For scans that look up a rare value, and so decode few of their rows.
+    pub fn with_lookups(mut self, scans: &[SourceId]) -> Self {
+        for scan in scans {
+            if let Some(Leaf::Files { row_bytes, .. }) = self.leaves.get_mut(scan) {
+                *row_bytes = LOOKUP_ROW_BYTES.min(*row_bytes);
+            }
+        }
+        self
     }
 
     /// For a query that has run `count` stages before this plan.

@@ -94,9 +94,7 @@ impl Scouts<'_> {
     /// Whether a value from the middle of the key's range rules out most of what is left of the scan.
     async fn is_clustered(&self, candidate: &Candidate<'_>) -> Result<bool> {
         let table = table_of(&candidate.large, self.tables)?;
-        let field_id = candidate.large.columns[candidate.large_column].field_id;
-        let position = table.columns().iter().position(|column| column.field_id == field_id);
-        let statistics = position.and_then(|position| table.statistics().columns.get(position));
+        let statistics = table.statistics_of(&candidate.large.columns[candidate.large_column]);
         let Some(middle) = statistics.and_then(|found| middle_of(found.min.as_ref()?, found.max.as_ref()?))
         else {
             return Ok(false);

@@ -13,6 +13,7 @@ mod descent;
 mod first_rows;
 mod key_ranges;
 mod late_materialization;
+mod lookups;
 mod trial;
 mod values;
 
@@ -73,7 +74,10 @@ pub(crate) async fn plan(
     scouts.find_values(&mut query).await?;
     scouts.find_key_ranges(&query).await?;
     scouts.try_few_splits(&query).await?;
-    Ok(StageGraph::new(driver.query(), query, scouts.files, shape).after_stages(scouts.stages))
+    let lookups = lookups::find_lookups(&query, &scouts.files, tables);
+    Ok(StageGraph::new(driver.query(), query, scouts.files, shape)
+        .with_lookups(&lookups)
+        .after_stages(scouts.stages))
 }
 
 struct Scouts<'a> {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use crossdock_expression::cast;
-use crossdock_plan::{BinaryOperator, Expression, ExpressionKind};
+use crossdock_plan::Expression;
 use crossdock_protocol::{FileId, Result};
 use datafusion_common::ScalarValue;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
@@ -32,7 +32,7 @@ const LARGEST_INDEX_BYTES: u64 = 2 << 20;
 
 /// A column that takes this much for each row, even compressed, has so many different values that any
 /// one of them is rare.
-const RARE_VALUE_BYTES: i64 = 2;
+pub const RARE_VALUE_BYTES: u64 = 2;
 
 /// A row group whose indexes have been requested.
 pub(super) struct Probing {
@@ -197,21 +197,13 @@ impl<'a> Probe<'a> {
 
     /// `None` unless the predicate passes only rows that equal one of some constants.
     fn sought_values(&self) -> Option<Vec<&'a ScalarValue>> {
-        let (ExpressionKind::Binary(BinaryOperator::Equal) | ExpressionKind::InList, [column, values @ ..]) =
-            (&self.predicate.kind, self.predicate.operands.as_slice())
-        else {
-            return None;
-        };
-        column.as_column()?;
+        let (_, values) = self.predicate.as_lookup()?;
         let data_type = &self.job.columns[self.column].data_type;
-        values
-            .iter()
-            .map(|value| value.as_literal().filter(|value| value.data_type() == *data_type))
-            .collect()
+        values.iter().all(|value| value.data_type() == *data_type).then_some(values)
     }
 
     fn has_rare_values(&self) -> bool {
-        self.chunk.compressed_size() / RARE_VALUE_BYTES >= self.chunk.num_values()
+        self.chunk.compressed_size() as u64 / RARE_VALUE_BYTES >= self.chunk.num_values() as u64
     }
 
     fn sought_bytes(&self) -> Option<Vec<Vec<u8>>> {

@@ -17,6 +17,7 @@ use crossdock_plan::{BATCH_ROWS, Expression, FileSplit, KeyFilter, Scan, TableCo
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use group::{Group, Selected};
+pub use indexes::RARE_VALUE_BYTES;
 use prefetch::Prefetcher;
 
 use crate::cache::ScanKind;
