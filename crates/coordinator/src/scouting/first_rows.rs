@@ -13,6 +13,7 @@ use crossdock_planner::Stage;
 use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
 
+use super::lookups::finds_few_rows;
 use super::{Files, Scouts, table_of};
 
 /// A scan of fewer splits is over before a scout would be back.
@@ -25,6 +26,9 @@ impl Scouts<'_> {
             let (mut tops, splits) = (Top::of(scan, query), self.files[&scan.source].len());
             // Without a filter, statistics have already told all that a scout could.
             if tops.is_empty() || splits < MIN_SPLITS || !scan.filter.as_ref().is_some_and(is_repeatable) {
+                continue;
+            }
+            if finds_few_rows(scan, self.tables) {
                 continue;
             }
             for top in &mut tops {

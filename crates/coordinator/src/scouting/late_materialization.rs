@@ -15,6 +15,7 @@ use crossdock_plan::{
 use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
 
+use super::lookups::finds_few_rows;
 use super::{Files, Scouts, table_of};
 
 /// With more, the wanted rows lie in nearly every page.
@@ -72,6 +73,7 @@ impl Scouts<'_> {
         let rows: u64 = self.files[&top.scan.source].iter().map(|split| split.rows).sum();
         late_cost >= LATE_COST_FOR_EACH_EARLY * early.iter().map(cost).sum::<u64>()
             && late_cost.saturating_mul(rows) >= MIN_LATE_COST
+            && !finds_few_rows(&top.scan, self.tables)
     }
 }
 

@@ -99,7 +99,10 @@ impl Scouts<'_> {
         for scan in query.scans() {
             files.entry(scan.source).or_insert_with(|| self.files[&scan.source].clone());
         }
-        StageGraph::new(self.driver.query(), query, files, self.shape).after_stages(self.stages)
+        let lookups = lookups::find_lookups(&query, &files, self.tables);
+        StageGraph::new(self.driver.query(), query, files, self.shape)
+            .with_lookups(&lookups)
+            .after_stages(self.stages)
     }
 
     /// The rows of `root`, unless they are large.
