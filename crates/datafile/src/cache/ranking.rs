@@ -24,10 +24,6 @@ const MARGIN: f64 = 0.5;
 /// What an entry takes of memory, with the slack in the tables that hold it.
 const ENTRY_MEMORY_BYTES: usize = 128;
 
-/// For comparison: admit everything, and evict what was read longest ago.
-static IS_PLAIN_LRU: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("CROSSDOCK_PLAIN_LRU").is_some());
-
 pub(super) struct Ranking {
     limit_bytes: u64,
     /// For cached entries, and as many again for ghosts.
@@ -93,7 +89,6 @@ impl Ranking {
         };
         let before = self.take(key);
         let score = weight + before.map_or(0.0, |entry| entry.rank.score(now));
-        let score = if *IS_PLAIN_LRU { 2.0 } else { score };
         self.put(key, Entry { rank: Rank::of(score, now), bytes: before.and_then(|entry| entry.bytes) });
     }
 
@@ -110,7 +105,7 @@ impl Ranking {
         let limit_bytes = self.limit_bytes.min(room_bytes);
         while total_bytes > limit_bytes || self.cached.len() - victims.len() >= self.max_entries {
             let &(rank, victim) = lowest.next()?;
-            if !*IS_PLAIN_LRU && rank.value() + MARGIN > entry.rank.value() {
+            if rank.value() + MARGIN > entry.rank.value() {
                 return None;
             }
             total_bytes -= u64::from(self.bytes_of(victim)?);
