@@ -32,7 +32,7 @@ from pyiceberg.typedef import Record
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 os.environ.setdefault("CROSSDOCK_PROFILE", "release")
-from harness import Bucket, Cluster, SeaweedFS  # noqa: E402
+from harness import Bucket, Cluster, Reading, SeaweedFS  # noqa: E402
 from lake.catalogs import Warehouse  # noqa: E402
 
 DAYS, REAL_DAY, SNAPSHOT = 365, 180, 1
@@ -105,6 +105,20 @@ def measure(cluster, label, sql, runs=3, cold=False):
     print(f"{label:44} median {statistics.median(times):.3f} s, worst {max(times):.3f} s, {statistics.median(cpu):.2f} CPU s", flush=True)
 
 
+def crowd(cluster, table, count=300):
+    """Full scans that cannot end, since the workers stand still. All must queue, and hold up nobody else."""
+    for worker in cluster.workers:
+        worker.pause()
+    sql = f"SELECT sum(n0) FROM {table}"
+    queries = [Reading(cluster, sql) for _ in range(count)]
+    measure(cluster, f"plan one day, beside {count} full scans", f"EXPLAIN {one_day(table, REAL_DAY)}", runs=200)
+    time.sleep(3)
+    states = cluster.query("SELECT state, count(*) FROM system.queries WHERE sql = %s GROUP BY 1", [sql])
+    print(f"those scans: {dict(states)}; the coordinator's peak memory: {cluster.coordinator.peak_memory() >> 20} MiB")
+    for query in queries:
+        query.connection.close()
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--files", type=int, default=700_000)
@@ -134,6 +148,7 @@ def main():
         measure(cluster, "plan the whole table, cold", f"EXPLAIN SELECT sum(n0) FROM {table}", cold=True)
         measure(cluster, "plan the whole table, warm", f"EXPLAIN SELECT sum(n0) FROM {table}")
         print(f"the coordinator's peak memory: {cluster.coordinator.peak_memory() >> 20} MiB")
+        crowd(cluster, table)
 
 
 if __name__ == "__main__":

@@ -35,6 +35,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [The memory ceiling](the-memory-ceiling.md): a gate on every allocation in a worker.
 - [Fair sharing and admission](fair-sharing.md): two lanes, by the CPU that a query turns out to need.
 - [The short path](the-short-path.md): short queries have no mode of their own, and read less.
+- [The table cache, and affinity](the-table-cache.md): what a worker keeps on disk, and how tasks find it.
 
 **From SQL to stages**
 
@@ -51,6 +52,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 **Inside a task**
 
 - [Reading Parquet](parquet-decoder.md): our own decoder for flat columns, and three caches.
+- [Fetching ahead in scans](fetching-ahead.md): few large requests, many row groups at once.
 - [The spilling hash join](the-spilling-hash-join.md): one operator for every kind of join.
 - [Joins without equal keys](joins-without-equal-keys.md): ranges are searched in the hash join, and an `OR` is split.
 - [The first rows of each group](first-rows-of-each-group.md): a shortlist before the exchange, and percentiles over counted values.

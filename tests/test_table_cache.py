@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness import Reference, require, wait_until
+from harness import ROOT, Reference, require, wait_until
 
 SQL = "SELECT count(DISTINCT scanned_ref), sum(order_id % 1000), max(occurred_at) FROM events WHERE depot_id > 1"
 
@@ -69,3 +69,22 @@ def test_the_cache_gives_its_disk_up_to_whatever_else_needs_it(events):
         assert not os.listdir(worker.dir / "cache")
     finally:
         subprocess.run(["umount", "--lazy", worker.dir])
+
+
+def test_lookups_by_unsorted_ids_get_cheap_and_the_heavier_mix_is_exact(start_cluster, large_harrowgate):
+    cluster, reference = start_cluster(workers=1), Reference(large_harrowgate)
+    for table in ["events", "orders"]:
+        cluster.load(table, large_harrowgate / table)
+    orders = reference.rows("SELECT order_id, tracking_ref, customer_id FROM orders ORDER BY ordered_at LIMIT 2 OFFSET 50000")
+    rows_read = {}
+    for order_id, tracking_ref, customer in orders:
+        for path in sorted((ROOT / "benchmarks/harrowgate/queries/heavier_mix").iterdir()):
+            sql = path.read_text().strip().format(
+                order_id=order_id, tracking_ref=tracking_ref, customer=customer, unit=order_id % 90, depot=1, day="2026-03-01")
+            reference.check(sql, cluster.query(sql))
+            rows = cluster.value("SELECT min(input_rows) FROM system.queries WHERE sql = %s", [sql])
+            rows_read.setdefault(path.stem, []).append(rows)
+    for first, second in [rows_read["order_history"], rows_read["order_by_tracking"]]:
+        assert second < first / 4
+    # A scout would have read some rows twice.
+    assert rows_read["order_history"][0] < 1.01 * cluster.value("SELECT count(*) FROM events")
