@@ -317,11 +317,11 @@ impl Control {
                 Command::Start { worker, attempt, cause, memory_bytes, priority } => {
                     state.start(worker, attempt, cause, memory_bytes, priority);
                 }
-                Command::Upload { worker, attempt } => {
+                Command::Upload { worker, attempt, scope } => {
                     let segments =
                         state.change_run(attempt.query(), |run| run.unstored_segments(attempt.task));
                     state.send_peer_changes(worker);
-                    let upload = ToWorker::Upload { attempt, segments: segments.unwrap_or_default() };
+                    let upload = ToWorker::Upload { attempt, segments: segments.unwrap_or_default(), scope };
                     state.send(worker, Outgoing::Message(upload));
                 }
                 Command::Stop { worker, attempt } => {
@@ -403,9 +403,7 @@ impl State {
 
     /// What the coordinator reads may reach a client at once, so it must outlast any number of workers.
     fn placement(&self, stage: &Stage) -> Placement {
-        if std::env::var_os("CROSSDOCK_WRITE_THROUGH").is_some() {
-            Placement::StoreAndProducer
-        } else if !stage.is_last {
+        if !stage.is_last {
             Placement::Workers { homes: self.scheduler.homes(stage.id) }
         } else if stage.output_bytes() <= MAX_KEPT_RESULT_BYTES {
             Placement::StoreAndProducer

@@ -13,6 +13,7 @@
 
 pub mod block;
 mod copies;
+mod parts;
 mod peers;
 mod reader;
 mod sources;

@@ -5,7 +5,7 @@
 //! path begins with one of a few fixed shards, and not with the query.
 
 use bytes::Bytes;
-use crossdock_protocol::{ErrorKind, QueryId, Result, Segment, SegmentId};
+use crossdock_protocol::{ErrorKind, QueryId, Result, Segment, SegmentId, WorkerId};
 
 use crate::Exchange;
 use crate::block::frame::{self, Place};
@@ -24,10 +24,15 @@ pub fn segment_path(segment: SegmentId) -> String {
     format!("{ROOT}/{shard:x}/{query}/{}/{name}", task.stage.number)
 }
 
-/// The inverse of [`segment_path`].
+/// Where the part of a segment goes that was on a lost worker.
+pub(crate) fn part_path(segment: SegmentId, worker: WorkerId) -> String {
+    format!("{}.{worker}", segment_path(segment))
+}
+
+/// The segment that an object is, or is a part of.
 pub fn parse(path: &str) -> Option<SegmentId> {
     let parts: Vec<_> = path.split(['/', '.']).collect();
-    let [ROOT, _shard, query, stage, task, attempt, segment] = parts[..] else { return None };
+    let [ROOT, _shard, query, stage, task, attempt, segment, ..] = parts[..] else { return None };
     let stage = query.parse::<QueryId>().ok()?.stage(stage.parse().ok()?);
     let attempt = stage.task(task.parse().ok()?).attempt(attempt.parse().ok()?);
     Some(attempt.segment(segment.parse().ok()?))

@@ -170,7 +170,7 @@ impl StageGraph {
         };
         output.measure_partitions();
         output.cut_into_units(self.shape.tasks_for(decoded_bytes));
-        if output.segments().any(|segment| !segment.replicas.is_empty()) {
+        if output.segments().any(|segment| segment.replicas.len() > 1) {
             output.homes = homes;
         }
         if !stage.is_result {

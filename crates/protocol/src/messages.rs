@@ -59,6 +59,7 @@ pub enum ToWorker {
     Upload {
         attempt: AttemptId,
         segments: Vec<Segment>,
+        scope: UploadScope,
     },
     /// What has changed among the workers since the last such message. The first lists them all.
     Peers(Vec<PeerChange>),
@@ -153,6 +154,15 @@ pub struct Assignment {
     pub inline_bytes: u32,
     pub placement: Placement,
     pub priority: Priority,
+}
+
+/// How much of each segment to upload.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UploadScope {
+    /// Only what was pushed to these workers, which are lost. The uploader is the producer.
+    PartsOn(Vec<WorkerId>),
+    /// All of it. What was pushed to these workers has been uploaded before.
+    Whole { stored_parts: Vec<WorkerId> },
 }
 
 /// Where an attempt puts an output that is too large to ride in `Finished`.

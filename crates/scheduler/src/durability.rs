@@ -7,11 +7,13 @@
 //! - otherwise when it is a few seconds old, so that a short query ends without any upload and a
 //!   long one never has much to redo. If uploads fall further behind, the query waits for them.
 //!
+//! If it has lost only a few of many replicas, just their parts are uploaded, and it stays as it is.
 //! An output that has lost both copies of some part is handed to `recovery`.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use crossdock_protocol::messages::UploadScope;
 use crossdock_protocol::{AttemptId, Error, ErrorKind, QueryId, TaskId, WorkerId};
 
 use crate::query::Query;
@@ -21,13 +23,16 @@ use crate::worker::{Reach, Worker};
 use crate::{Command, Copies, Scheduler};
 
 /// An output that is still needed at this age is uploaded.
-const UPLOAD_AGE: Duration = Duration::from_secs(6);
+const UPLOAD_AGE: Duration = Duration::from_secs(8);
 
 /// While a query has an output of this age outside the store, it starts no more tasks.
 const MAX_UNSTORED_AGE: Duration = Duration::from_secs(10);
 
 /// The rest wait here, where they cost nothing if they turn out not to be needed.
 const UPLOADS_PER_WORKER: usize = 4;
+
+/// Each lost replica's part takes a request. With more of them than this, or than a third, the whole is uploaded.
+const MAX_PARTS: usize = 8;
 
 const UPLOAD_RETRY_PAUSE: Duration = Duration::from_millis(250);
 
@@ -40,6 +45,11 @@ pub(crate) struct Unstored {
     /// The worst that the producer, and any of the replicas, has been since the commit.
     producer_reach: Reach,
     replica_reach: Reach,
+    /// The replicas that can no longer be relied on: those whose parts are not in the store, and those whose are.
+    failing: BTreeMap<WorkerId, Reach>,
+    stored_parts: Vec<WorkerId>,
+    /// It is old, or a client waits for it.
+    is_due: bool,
     /// A reader has failed on it, so others wait until it is in the store.
     is_doubted: bool,
     upload: Upload,
@@ -61,19 +71,39 @@ impl Unstored {
 
     /// Whether some part of it has no copy that could still be read or uploaded.
     fn is_lost(&self) -> bool {
-        self.producer_reach == Reach::Gone && self.replica_reach > Reach::Leaving
+        self.producer_reach == Reach::Gone && self.failing.values().any(|&reach| reach > Reach::Leaving)
     }
 
-    fn is_urgent(&self) -> bool {
-        self.is_doubted || self.producer_reach.max(self.replica_reach) > Reach::Full
+    fn needs_upload(&self) -> bool {
+        self.needs_whole_upload() || !self.failing.is_empty()
+    }
+
+    fn needs_whole_upload(&self) -> bool {
+        self.is_due || self.is_doubted || self.producer_reach > Reach::Full
+    }
+
+    fn scope_for(&self, uploader: WorkerId) -> UploadScope {
+        let are_few = self.failing.len() + self.stored_parts.len() <= MAX_PARTS.min(self.replicas.len() / 3);
+        // After a failure the whole is tried, since that can also be gathered from the replicas.
+        let may_be_parts = are_few && uploader == self.producer && self.failures.is_none();
+        if may_be_parts && !self.needs_whole_upload() {
+            UploadScope::PartsOn(self.failing.keys().copied().collect())
+        } else {
+            UploadScope::Whole { stored_parts: self.stored_parts.clone() }
+        }
     }
 
     fn note(&mut self, worker: WorkerId, reach: Reach) {
         if worker == self.producer {
             self.producer_reach = self.producer_reach.max(reach);
         }
-        if self.replicas.binary_search(&worker).is_ok() {
-            self.replica_reach = self.replica_reach.max(reach);
+        if reach == Reach::Full || self.replicas.binary_search(&worker).is_err() {
+            return;
+        }
+        self.replica_reach = self.replica_reach.max(reach);
+        if !self.stored_parts.contains(&worker) {
+            let worst = self.failing.entry(worker).or_insert(reach);
+            *worst = reach.max(*worst);
         }
     }
 
@@ -89,22 +119,27 @@ impl Scheduler {
     /// Begins to follow an output that has just been committed. A holder may be gone already.
     pub(crate) fn follow_output(&mut self, task: TaskId, producer: WorkerId, copies: Copies) {
         let reach = |worker: &WorkerId| self.pool.get(*worker).map_or(Reach::Gone, |worker| worker.reach);
-        let output = Unstored {
+        let holders: Vec<_> = copies.replicas.iter().map(|replica| (*replica, reach(replica))).collect();
+        let mut output = Unstored {
             committed: self.now,
             producer,
             producer_reach: reach(&producer),
-            replica_reach: copies.replicas.iter().map(reach).max().unwrap_or(Reach::Gone),
+            replica_reach: Reach::Full,
             replicas: copies.replicas,
+            failing: BTreeMap::new(),
+            stored_parts: Vec::new(),
+            is_due: false,
             is_doubted: false,
             upload: Upload::NotDue,
             failures: None,
         };
-        let (is_lost, is_urgent) = (output.is_lost(), output.is_urgent());
+        holders.into_iter().for_each(|(replica, reach)| output.note(replica, reach));
+        let (is_lost, needs_upload) = (output.is_lost(), output.needs_upload());
         let stage = self.stage(task.stage).expect("the task has just been committed");
         stage.unstored.insert(task.number, output);
         if is_lost {
             self.withdraw(task);
-        } else if is_urgent {
+        } else if needs_upload {
             self.queue_upload(task);
         }
     }
@@ -183,6 +218,8 @@ impl Scheduler {
 
     fn start_uploads(&mut self, id: WorkerId) {
         while let Some(task) = self.pool.change(id, next_upload).flatten() {
+            let running = self.pool.get(id).into_iter().flat_map(|worker| &worker.uploads);
+            let orders: Vec<_> = running.map(|&(attempt, _)| attempt).collect();
             let Some(stage) = self.stage(task.stage) else { continue };
             let (demand, winner) = (stage.demand, stage.winner(task.number));
             let output = stage.unstored.get_mut(&task.number);
@@ -191,27 +228,32 @@ impl Scheduler {
                 output.upload = Upload::NotDue;
                 continue;
             }
-            output.upload = Upload::Running(id);
+            // A worker's answers name only the output, so it must not have two orders for one.
             let attempt = winner.expect("an output has a winner").attempt;
-            self.pool.change(id, |worker| worker.uploads.push(attempt));
-            self.commands.push(Command::Upload { worker: id, attempt });
+            if orders.contains(&attempt) {
+                output.upload = Upload::NotDue;
+                continue;
+            }
+            output.upload = Upload::Running(id);
+            let scope = output.scope_for(id);
+            self.pool.change(id, |worker| worker.uploads.push((attempt, scope.clone())));
+            self.commands.push(Command::Upload { worker: id, attempt, scope });
         }
     }
 
     pub(crate) fn finish_upload(&mut self, worker: WorkerId, attempt: AttemptId, outcome: Result<(), Error>) {
         let was_running = self.pool.change(worker, |worker| {
-            let index = worker.uploads.iter().position(|&upload| upload == attempt)?;
+            let index = worker.uploads.iter().position(|(upload, _)| *upload == attempt)?;
             Some(worker.uploads.swap_remove(index))
         });
-        if was_running.flatten().is_none() {
-            return;
-        }
+        let Some((_, scope)) = was_running.flatten() else { return };
         let task = attempt.task;
         let winner = self.stage(task.stage).and_then(|stage| stage.winner(task.number));
         if winner.is_some_and(|winner| winner.attempt == attempt && winner.stored_at.is_none()) {
-            match outcome {
-                Ok(()) => self.mark_stored(task),
-                Err(error) => self.fail_upload(worker, task, error),
+            match (outcome, scope) {
+                (Ok(()), UploadScope::Whole { .. }) => self.mark_stored(task),
+                (Ok(()), UploadScope::PartsOn(replicas)) => self.mark_parts_stored(worker, task, replicas),
+                (Err(error), _) => self.fail_upload(worker, task, error),
             }
             self.review(attempt.query());
         }
@@ -221,6 +263,17 @@ impl Scheduler {
     fn mark_stored(&mut self, task: TaskId) {
         let now = self.now;
         self.stage(task.stage).expect("the task has a winner").mark_stored(task.number, now);
+    }
+
+    fn mark_parts_stored(&mut self, worker: WorkerId, task: TaskId, replicas: Vec<WorkerId>) {
+        let output = self.unstored(task).expect("the winner is not stored");
+        // An answer from a worker that had been given up may be to an earlier order than the latest.
+        if output.upload != Upload::Running(worker) {
+            return;
+        }
+        output.upload = Upload::NotDue;
+        output.failing.retain(|replica, _| !replicas.contains(replica));
+        output.stored_parts.extend(replicas);
     }
 
     fn fail_upload(&mut self, worker: WorkerId, task: TaskId, error: Error) {
@@ -254,14 +307,14 @@ fn next_upload(worker: &mut Worker) -> Option<TaskId> {
 ///
 /// An output counts as being as old as the inputs that are kept for its sake. So it is the output
 /// that is uploaded, which is usually far smaller, and the inputs are then deleted.
-fn due_uploads(query: &Query, now: Instant) -> (Vec<TaskId>, Instant) {
+fn due_uploads(query: &mut Query, now: Instant) -> (Vec<TaskId>, Instant) {
     // A result that cannot be made in full before its client reads is held up by its inputs.
     let paced_result = query.result().filter(|result| result.spec.horizon < Some(result.spec.tasks));
-    let awaited = paced_result.map_or(&[][..], |result| &result.spec.inputs);
+    let awaited = paced_result.map_or(Vec::new(), |result| result.spec.inputs.clone());
     let mut due = Vec::new();
     let mut oldest = now;
     let mut kept_since = BTreeMap::new();
-    for (number, stage) in &query.stages {
+    for (number, stage) in &mut query.stages {
         let inherited = stage.spec.inputs.iter().filter_map(|input| kept_since.get(input)).copied().min();
         let finished = |output: &Unstored| output.committed.min(inherited.unwrap_or(now));
         if stage.demand == Demand::Kept {
@@ -269,9 +322,10 @@ fn due_uploads(query: &Query, now: Instant) -> (Vec<TaskId>, Instant) {
             kept_since.extend(since.map(|since| (*number, since)));
             continue;
         }
-        for (&task, output) in &stage.unstored {
+        for (&task, output) in &mut stage.unstored {
             oldest = oldest.min(finished(output));
-            if output.is_urgent() || awaited.contains(number) || now - finished(output) >= UPLOAD_AGE {
+            output.is_due |= awaited.contains(number) || now - finished(output) >= UPLOAD_AGE;
+            if output.needs_upload() {
                 due.push(stage.spec.id.task(task));
             }
         }

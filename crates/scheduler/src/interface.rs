@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crossdock_protocol::messages::Priority;
+use crossdock_protocol::messages::{Priority, UploadScope};
 use crossdock_protocol::{AttemptId, Error, Fingerprint, QueryId, StageId, TaskId, UserId, WorkerId};
 use serde::{Serialize, Serializer};
 
@@ -99,6 +99,7 @@ pub enum Command {
     Upload {
         worker: WorkerId,
         attempt: AttemptId,
+        scope: UploadScope,
     },
     /// Close this worker's connection. The scheduler has already forgotten it.
     Expel(WorkerId),

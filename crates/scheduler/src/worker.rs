@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::messages::Priority;
+use crossdock_protocol::messages::{Priority, UploadScope};
 use crossdock_protocol::{AttemptId, TaskId};
 
 use crate::affinity::Warmth;
@@ -33,7 +33,7 @@ pub(crate) struct Worker {
     pub(crate) reach: Reach,
     pub(crate) last_heard: Instant,
     /// The outputs that it is uploading, and the tasks whose outputs it is to upload next.
-    pub(crate) uploads: Vec<AttemptId>,
+    pub(crate) uploads: Vec<(AttemptId, UploadScope)>,
     pub(crate) queued_uploads: VecDeque<TaskId>,
     pub(crate) attempts: Vec<Attempt>,
     /// A task that starts here as soon as there is room. Other bulk tasks stay away until then.

@@ -25,6 +25,7 @@ mod unfinished;
 mod upload;
 mod urls;
 mod watch;
+pub mod window;
 pub mod wire;
 
 use std::sync::Arc;

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
 use futures::TryFutureExt;
+use futures::future::OptionFuture;
 use tokio::time::{Instant, sleep};
 
 use crate::shard::Shard;
+use crate::window::{Place, Window};
 use crate::{Priority, Storage};
 
 /// Enough for a restart. After that a worker had better give its task back.
@@ -18,6 +20,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 const LONGEST_THROTTLED_PAUSE: Duration = Duration::from_secs(2);
+
+const SMALL_REQUEST_BYTES: u64 = 256 << 10;
 
 /// What a request asks of the store and the link.
 #[derive(Clone, Copy)]
@@ -100,6 +104,8 @@ impl Shard {
         let limiter = if demand.is_write { &self.writes } else { &self.reads };
         let mut backoff = Backoff::new();
         loop {
+            let place =
+                OptionFuture::from(self.window_for(demand).map(|window| window.admit(demand.bytes))).await;
             let permit = limiter.admit(demand.priority, demand.bytes).await;
             // A store is rightly silent during a long upload, and nobody is waiting for one in the background.
             let expects_answer = demand.priority != Priority::Background || self.bulk.is_some();
@@ -109,6 +115,7 @@ impl Shard {
             match outcome {
                 Ok(answer) => {
                     permit.succeeded();
+                    place.into_iter().for_each(Place::delivered);
                     return Ok(answer);
                 }
                 Err(error) if error.kind == ErrorKind::Overloaded => {
@@ -116,7 +123,7 @@ impl Shard {
                     backoff.pause_after(error, self.patience).await?;
                 }
                 Err(error) if error.kind == ErrorKind::StoreUnavailable => {
-                    drop(permit);
+                    drop((place, permit));
                     let _waiting = self.contact.wait();
                     backoff.pause_after(error, self.patience).await?;
                 }
@@ -125,6 +132,16 @@ impl Shard {
                 }
                 Err(error) => return Err(error),
             }
+        }
+    }
+
+    /// A short query's requests never wait for the link, and nor do those too small to fill it.
+    fn window_for(&self, demand: Demand) -> Option<&Window> {
+        match demand.priority {
+            _ if demand.bytes < SMALL_REQUEST_BYTES => None,
+            Priority::Bulk if !demand.is_write => Some(&self.downloads),
+            Priority::Background if demand.is_write => Some(&self.background_uploads),
+            Priority::Interactive | Priority::Bulk | Priority::Background => None,
         }
     }
 

@@ -18,7 +18,12 @@ use crate::presigned::Presigner;
 use crate::transport::{Identity, Transport};
 use crate::unfinished::Bucket;
 use crate::watch::Contact;
+use crate::window::Window;
 use crate::wire::{BUCKET, secret_key};
+
+/// A large request takes about a third of this on an idle link, so the link stays full while some wait for their first byte.
+const TRANSFER_LATENCY: Duration = Duration::from_millis(300);
+const MIN_WINDOW_BYTES: u64 = 4 << 20;
 
 pub(crate) trait Objects: ObjectStore + MultipartStore {}
 
@@ -39,6 +44,8 @@ pub(crate) struct Shard {
     pub contact: Arc<Contact>,
     pub hedger: Arc<Hedger>,
     pub reads: Limiter,
+    pub downloads: Window,
+    pub background_uploads: Window,
     pub writes: Limiter,
     /// How long a request is tried again, counted from its first failure.
     pub patience: Duration,
@@ -100,6 +107,8 @@ impl Shard {
             contact,
             hedger,
             reads: Limiter::new(),
+            downloads: Window::new(TRANSFER_LATENCY, MIN_WINDOW_BYTES),
+            background_uploads: Window::new(TRANSFER_LATENCY, MIN_WINDOW_BYTES),
             writes: Limiter::new(),
             patience,
             has_expiring_credentials: false,
@@ -117,6 +126,8 @@ impl Shard {
             contact: Arc::new(Contact::new()),
             hedger: Arc::new(Hedger::new()),
             reads: Limiter::new(),
+            downloads: Window::new(TRANSFER_LATENCY, MIN_WINDOW_BYTES),
+            background_uploads: Window::new(TRANSFER_LATENCY, MIN_WINDOW_BYTES),
             writes: Limiter::new(),
             patience: Duration::ZERO,
             has_expiring_credentials: false,

@@ -147,10 +147,10 @@ impl Lease<'_> {
                 self.worker.attempts.start(assignment, self.stores.clients(), self.outbox.clone())?;
             }
             ToWorker::Stop { attempt } => self.worker.attempts.stop(attempt),
-            ToWorker::Upload { attempt, segments } => {
+            ToWorker::Upload { attempt, segments, scope } => {
                 self.unanswered.iter_mut().for_each(|sent| sent.is_farewell = false);
                 let exchange = self.stores.membership.exchange.with_priority(Priority::Background);
-                let upload = async move { (attempt, exchange.upload(&segments).await) };
+                let upload = async move { (attempt, exchange.upload_scope(&segments, &scope).await) };
                 self.uploads.spawn_on(upload, &self.worker.io);
             }
             ToWorker::Remember(checkpoint) => _ = self.worker.checkpoint.send_replace(Some(checkpoint)),

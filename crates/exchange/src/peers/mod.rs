@@ -21,7 +21,9 @@ use crossdock_link::bulk::{BulkLinks, BulkStream};
 use crossdock_protocol::messages::{PeerChange, PeerStatus};
 use crossdock_protocol::{Epoch, SegmentId, WorkerId};
 use crossdock_storage::Priority;
+use crossdock_storage::window::Window;
 use directory::{Contact, Directory};
+use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 pub use server::serve;
@@ -34,10 +36,14 @@ use crate::block::frame::Place;
 
 /// How many requests of each kind may be under way. More would only share the same link, and each
 /// would take longer. A short query's requests have places of their own, and so never wait for these.
-const BULK_PUSHES: usize = 16;
+const BULK_PUSHES: usize = 32;
 const BULK_FETCHES: usize = 32;
 const INTERACTIVE_REQUESTS: usize = 64;
 const BACKGROUND_FETCHES: usize = 4;
+
+/// Every worker pushes to every other, so what each has in flight is about what queues in front of each.
+const PUSH_LATENCY: Duration = Duration::from_millis(80);
+const MIN_PUSH_WINDOW_BYTES: u64 = 768 << 10;
 
 /// A worker that moves bytes more slowly than this is treated as one that has failed.
 const MIN_BYTES_PER_SECOND: f64 = 64e3;
@@ -57,6 +63,7 @@ pub struct Peers {
     /// `None` on the coordinator.
     own_id: Option<WorkerId>,
     directory: watch::Sender<Arc<Directory>>,
+    push_window: Window,
     bulk_pushes: Semaphore,
     bulk_fetches: Semaphore,
     interactive_requests: Semaphore,
@@ -83,6 +90,7 @@ impl Peers {
             epoch,
             own_id,
             directory: watch::Sender::default(),
+            push_window: Window::new(PUSH_LATENCY, MIN_PUSH_WINDOW_BYTES),
             bulk_pushes: Semaphore::new(BULK_PUSHES),
             bulk_fetches: Semaphore::new(BULK_FETCHES),
             interactive_requests: Semaphore::new(INTERACTIVE_REQUESTS),
@@ -219,13 +227,19 @@ impl Peers {
         let places =
             if priority == Priority::Interactive { &self.interactive_requests } else { &self.bulk_pushes };
         let _place = places.acquire().await;
+        let bytes: usize = chunks.iter().map(Bytes::len).sum();
+        let admission = (priority != Priority::Interactive).then(|| self.push_window.admit(bytes as u64));
+        let in_window = OptionFuture::from(admission).await;
         let Some(contact) = self.directory().get(worker).filter(|contact| contact.takes_copies()).cloned()
         else {
             return false;
         };
-        let patience = patience_for(chunks.iter().map(Bytes::len).sum());
+        let patience = patience_for(bytes);
         let push = self.call(&contact, |stream| client::push(stream, segment, ranges, chunks));
         let outcome = self.supervise(&contact, patience, push).await;
+        if let Some(place) = in_window.filter(|_| outcome.is_some()) {
+            place.delivered();
+        }
         if outcome == Some(false) {
             contact.record_refusal();
         }

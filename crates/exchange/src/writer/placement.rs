@@ -21,8 +21,9 @@ use crate::{Exchange, spool};
 const HOT_FACTOR: u64 = 3;
 const MIN_HOT_BYTES: u32 = 16 << 10;
 
-/// A segment with less than this for each home goes to one spare, since parts would be mostly overhead.
-const MIN_PART_BYTES: usize = 1 << 10;
+/// A segment with less than this for each home goes to one spare, since a request costs as much as
+/// moving several kilobytes. A consumer then fetches its parts of all of a worker's segments in one.
+const MIN_PART_BYTES: usize = 12 << 10;
 
 /// How many workers a part is offered to before its segment goes to the store.
 const OFFERS: usize = 3;

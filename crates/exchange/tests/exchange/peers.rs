@@ -9,7 +9,7 @@ use arrow::datatypes::Int64Type;
 use crossdock_exchange::{Copies, Destination, Exchange, Peers, serve, spool};
 use crossdock_link::bulk::BulkLinks;
 use crossdock_plan::Partitioning;
-use crossdock_protocol::messages::{Peer, PeerChange, PeerStatus, Placement};
+use crossdock_protocol::messages::{Peer, PeerChange, PeerStatus, Placement, UploadScope};
 use crossdock_protocol::{Epoch, ErrorKind, Manifest, Piece, Result, Secret, WorkerId};
 use crossdock_resources::{AbortOnDropHandle, Resources, Scratch};
 use crossdock_storage::Storage;
@@ -337,6 +337,29 @@ fn a_lost_producers_output_is_gathered_and_uploaded_and_later_restored_whole() {
     // Whichever worker restored it now serves it, so the store is not asked again.
     cluster.io.wait(cluster.storage.delete_prefix(spool::ROOT)).unwrap();
     cluster.read(&manifest, 5).unwrap();
+}
+
+#[test]
+fn a_lost_replicas_part_is_uploaded_alone_and_saves_the_output_when_the_producer_goes_too() {
+    let mut cluster = Cluster::new(&[USUAL; 5], false);
+    let manifest = cluster.write();
+    let upload = |cluster: &Cluster, worker: usize, scope| {
+        cluster.io.wait(cluster.nodes[worker].exchange.upload_scope(&manifest.segments, &scope))
+    };
+    cluster.kill(2);
+    upload(&cluster, 0, UploadScope::PartsOn(vec![WorkerId(2)])).unwrap();
+    let stored = cluster.io.wait(cluster.storage.list(spool::ROOT)).unwrap();
+    assert!(stored.iter().map(|object| object.bytes).sum::<u64>() < manifest.bytes() * 2 / 3);
+    assert_eq!(
+        spool::parse(&stored[0].path),
+        Some(attempt(0).segment(0)),
+        "the sweeper must know whose it is"
+    );
+
+    cluster.kill(0);
+    upload(&cluster, 1, UploadScope::Whole { stored_parts: vec![WorkerId(2)] }).unwrap();
+    [1, 3].into_iter().for_each(|worker| cluster.kill(worker));
+    cluster.read(&manifest, 4).unwrap();
 }
 
 #[test]

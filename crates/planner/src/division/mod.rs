@@ -22,7 +22,7 @@ pub(crate) fn divide(flow: &mut Flow, shape: &ClusterShape) -> Vec<Portion> {
     let portions = match &flow.spread {
         _ if tasks == 1 => Vec::new(),
         Spread::Single => Vec::new(),
-        Spread::Scattered(leaves) => scatter(leaves, tasks),
+        Spread::Scattered(leaves) => scatter(leaves, tasks, shape),
         Spread::Hashed(hashed) => partitions::divide(hashed, tasks, shape, &mut flow.notes),
         Spread::Ranged(source, output) => key_ranges(*source, output, tasks),
     };
@@ -30,7 +30,7 @@ pub(crate) fn divide(flow: &mut Flow, shape: &ClusterShape) -> Vec<Portion> {
 }
 
 /// Lays the leaves end to end, and gives each task one run of their units.
-fn scatter(leaves: &[(SourceId, Leaf)], tasks: u64) -> Vec<Portion> {
+fn scatter(leaves: &[(SourceId, Leaf)], tasks: u64, shape: &ClusterShape) -> Vec<Portion> {
     let units: Vec<_> = leaves.iter().map(|(_, leaf)| leaf.units()).collect();
     let portion = |run: Range<usize>| {
         let mut first = 0;
@@ -42,7 +42,15 @@ fn scatter(leaves: &[(SourceId, Leaf)], tasks: u64) -> Vec<Portion> {
         });
         slices.collect()
     };
-    even_runs(&units.concat(), tasks).into_iter().map(portion).collect()
+    let weights = units.concat();
+    // With one and a half units for each, some tasks would have twice the work of others.
+    let has_few_units = tasks >= u64::from(shape.cores) && (weights.len() as u64) < 2 * tasks;
+    let runs = if has_few_units {
+        (0..weights.len()).map(|unit| unit..unit + 1).collect()
+    } else {
+        even_runs(&weights, tasks)
+    };
+    runs.into_iter().map(portion).collect()
 }
 
 /// Every fence is a sample of the keys, weighted by its extent. Boundaries are chosen here, once,

@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::messages::Priority;
+use crossdock_protocol::messages::{Priority, UploadScope};
 use crossdock_protocol::{AttemptId, Epoch, ErrorKind, Fingerprint, QueryId, StageId, UserId, WorkerId};
 use crossdock_scheduler::{
     AttemptCause, Command, Copies, Event, Failure, Output, Scheduler, StageSpec, TICK, WorkerSpec,
@@ -60,6 +60,7 @@ scripts! {
     endless_tasks_make_room
     tasks_wait_for_their_homes
     one_copy_left
+    one_replica_of_many_lost
     both_copies_lost
     recomputation_with_other_rows
     unreadable_input
@@ -235,7 +236,17 @@ fn show(command: &Command) -> String {
         Command::Expel(worker) => format!("expel {worker}"),
         Command::Ended { attempt, state } => format!("{} {attempt}", state.name()),
         Command::StageComplete { stage, tasks } => format!("complete {stage} with {tasks}"),
-        Command::Upload { worker, attempt } => format!("upload {attempt} from {worker}"),
+        Command::Upload { worker, attempt, scope } => {
+            let names = |workers: &[WorkerId]| workers.iter().map(|id| format!(" {id}")).collect::<String>();
+            let detail = match scope {
+                UploadScope::PartsOn(workers) => format!(", only what was on{}", names(workers)),
+                UploadScope::Whole { stored_parts } if stored_parts.is_empty() => String::new(),
+                UploadScope::Whole { stored_parts } => {
+                    format!(", with the stored parts of{}", names(stored_parts))
+                }
+            };
+            format!("upload {attempt} from {worker}{detail}")
+        }
         Command::Withdraw(task) => format!("withdraw {task}"),
         Command::Discard(stage) => format!("discard {stage}"),
         Command::Deliver(query) => format!("deliver {query}"),

@@ -5,13 +5,15 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use crossdock_protocol::messages::UploadScope;
 use crossdock_protocol::{AttemptId, ErrorKind, QueryId, StageId, TaskId, WorkerId};
 use crossdock_scheduler::{AttemptCause, AttemptState, Command, Event, StageSpec};
 
 /// How often each thing worth testing came about.
 pub type Coverage = BTreeMap<&'static str, u64>;
 
-pub const MUST_HAPPEN: [&str; 24] = [
+pub const MUST_HAPPEN: [&str; 25] = [
+    "upload of parts",
     "peers unreachable",
     "input lost",
     "recomputation",
@@ -56,6 +58,8 @@ pub struct Checker {
     unstored: BTreeMap<TaskId, (WorkerId, Duration)>,
     /// The stage of which a task has got a second winner in this step.
     recomputed: Option<StageId>,
+    /// The orders to upload that were only for parts.
+    uploading_parts: BTreeSet<(WorkerId, AttemptId)>,
     last_tick: Duration,
     delivering: BTreeSet<QueryId>,
     /// `true` once ended. Removed once drained.
@@ -219,8 +223,9 @@ impl Checker {
                 _ = self.stages.entry(*stage).and_modify(|stage| stage.released = true)
             }
             Event::QueryEnded(query) => _ = self.queries.entry(*query).and_modify(|ended| *ended = true),
-            Event::Uploaded { attempt, outcome: Ok(()), .. }
-                if self.winner(attempt.task) == Some(*attempt) =>
+            Event::Uploaded { worker, attempt, outcome: Ok(()) }
+                if !self.uploading_parts.contains(&(*worker, *attempt))
+                    && self.winner(attempt.task) == Some(*attempt) =>
             {
                 self.unstored.remove(&attempt.task);
             }
@@ -259,7 +264,13 @@ impl Checker {
             }
             Command::Ended { attempt, state } => self.end(now, event, attempt, state),
             Command::StageComplete { stage, tasks } => self.complete(stage, tasks),
-            Command::Upload { worker, attempt } => {
+            Command::Upload { worker, attempt, ref scope } => {
+                if matches!(scope, UploadScope::PartsOn(_)) {
+                    self.count("upload of parts");
+                    self.uploading_parts.insert((worker, attempt));
+                } else {
+                    self.uploading_parts.remove(&(worker, attempt));
+                }
                 assert_eq!(self.winner(attempt.task), Some(attempt), "only a winner is uploaded");
                 let is_own =
                     self.unstored.get(&attempt.task).is_some_and(|&(producer, _)| producer == worker);

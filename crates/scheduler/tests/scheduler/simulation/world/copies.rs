@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use crossdock_protocol::messages::UploadScope;
 use crossdock_protocol::{AttemptId, ErrorKind, WorkerId};
 use crossdock_scheduler::{Copies, Event};
 use rand::Rng;
@@ -21,6 +22,8 @@ const SAMPLED_INPUTS: usize = 12;
 pub(super) struct Holders {
     producer: WorkerId,
     replicas: [WorkerId; PARTS],
+    /// The replicas whose parts have been uploaded by themselves.
+    stored_parts: Vec<WorkerId>,
 }
 
 impl World {
@@ -51,7 +54,7 @@ impl World {
             self.store.insert(attempt);
             return None;
         };
-        self.holders.insert(attempt, Holders { producer, replicas: parts });
+        self.holders.insert(attempt, Holders { producer, replicas: parts, stored_parts: Vec::new() });
         replicas.sort_unstable();
         replicas.dedup();
         Some(Copies { replicas })
@@ -85,24 +88,48 @@ impl World {
         sample.find(|&&output| !self.can_read(reader, output, task % PARTS)).copied()
     }
 
-    pub(super) fn begin_upload(&mut self, index: usize, worker: WorkerId, attempt: AttemptId) {
+    pub(super) fn begin_upload(
+        &mut self,
+        index: usize,
+        worker: WorkerId,
+        attempt: AttemptId,
+        scope: UploadScope,
+    ) {
         let is_slow = self.machines[index].harm == Some(Harm::Slow);
         let longest = Duration::from_millis(if is_slow { 8000 } else { 100 });
-        self.within(longest, Happening::UploadDone(worker, attempt));
+        self.within(longest, Happening::UploadDone(worker, attempt, scope));
     }
 
-    pub(super) fn end_upload(&mut self, worker: WorkerId, attempt: AttemptId) {
+    fn can_gather(&self, uploader: usize, output: AttemptId, scope: &UploadScope) -> bool {
+        let Some(holders) = self.holders.get(&output) else { return false };
+        let UploadScope::Whole { stored_parts } = scope else {
+            return self.machine_of(holders.producer) == Some(uploader);
+        };
+        assert!(
+            stored_parts.iter().all(|part| holders.stored_parts.contains(part)),
+            "a part is not in the store"
+        );
+        (0..PARTS).all(|part| {
+            self.can_read(uploader, output, part) || stored_parts.contains(&holders.replicas[part])
+        })
+    }
+
+    pub(super) fn end_upload(&mut self, worker: WorkerId, attempt: AttemptId, scope: UploadScope) {
         let Some(index) = self.machine_of(worker) else { return };
         let outcome = match self.machines[index].harm {
             Some(Harm::Paused) => {
-                return self.within(Duration::from_secs(1), Happening::UploadDone(worker, attempt));
+                return self.within(Duration::from_secs(1), Happening::UploadDone(worker, attempt, scope));
             }
             Some(Harm::NoStore | Harm::Isolated) => Err(ErrorKind::StoreUnavailable),
-            _ if (0..PARTS).all(|part| self.can_read(index, attempt, part)) => Ok(()),
+            _ if self.can_gather(index, attempt, &scope) => Ok(()),
             _ => Err(ErrorKind::Corrupt),
         };
-        if outcome.is_ok() {
-            self.store.insert(attempt);
+        match scope {
+            _ if outcome.is_err() => {}
+            UploadScope::PartsOn(replicas) => {
+                self.holders.get_mut(&attempt).unwrap().stored_parts.extend(replicas)
+            }
+            UploadScope::Whole { .. } => _ = self.store.insert(attempt),
         }
         let outcome = outcome.map_err(|kind| kind.with("simulated"));
         self.send_up(index, Event::Uploaded { worker, attempt, outcome });

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, LEASE};
+use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, LEASE, UploadScope};
 use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, TaskId, UserId, WorkerId};
 use crossdock_scheduler::{
     AttemptState, Command, Event, Failure, Health, Output, Scheduler, TICK, WorkerSpec,
@@ -71,7 +71,7 @@ const DOWN: usize = 1;
 enum Order {
     Start(AttemptId, u64),
     Stop(AttemptId),
-    Upload(AttemptId),
+    Upload(AttemptId, UploadScope),
     LeaseUntil(Duration),
 }
 
@@ -85,7 +85,7 @@ enum Happening {
     Up(Event, Duration),
     Down(WorkerId, Order),
     AttemptDone(WorkerId, AttemptId, u64),
-    UploadDone(WorkerId, AttemptId),
+    UploadDone(WorkerId, AttemptId, UploadScope),
     Submit(QueryId),
     Plan(QueryId),
     Read(QueryId),
@@ -230,7 +230,7 @@ impl World {
             }
             Happening::Down(worker, order) => self.obey(worker, order),
             Happening::AttemptDone(worker, attempt, memory) => self.end_attempt(worker, attempt, memory),
-            Happening::UploadDone(worker, attempt) => self.end_upload(worker, attempt),
+            Happening::UploadDone(worker, attempt, scope) => self.end_upload(worker, attempt, scope),
             Happening::Submit(id) => self.submit(id),
             Happening::Plan(id) => self.plan(id),
             Happening::Read(id) => self.read(id),
@@ -278,7 +278,9 @@ impl World {
                 self.send_down(worker, Order::Start(attempt, memory_bytes));
             }
             Command::Stop { worker, attempt } => self.send_down(worker, Order::Stop(attempt)),
-            Command::Upload { worker, attempt } => self.send_down(worker, Order::Upload(attempt)),
+            Command::Upload { worker, attempt, scope } => {
+                self.send_down(worker, Order::Upload(attempt, scope))
+            }
             Command::Ended { attempt, state: AttemptState::Lost } => _ = self.lost.insert(attempt),
             Command::Expel(_) | Command::Ended { .. } | Command::Queued(_) => {}
             Command::StageComplete { stage, tasks } => {
@@ -402,14 +404,15 @@ impl World {
     }
 
     fn send_up(&mut self, machine: usize, event: Event) {
-        for delay in self.transit(machine, UP, true) {
+        // A repeated answer to an order to upload could be taken for that to a later one. TCP never repeats.
+        for delay in self.transit(machine, UP, !matches!(event, Event::Uploaded { .. })) {
             self.after(delay, Happening::Up(event.clone(), self.now));
         }
     }
 
     fn send_down(&mut self, worker: WorkerId, order: Order) {
         let Some(machine) = self.machine_of(worker) else { return };
-        for delay in self.transit(machine, DOWN, !matches!(order, Order::Start(..))) {
+        for delay in self.transit(machine, DOWN, !matches!(order, Order::Start(..) | Order::Upload(..))) {
             self.after(delay, Happening::Down(worker, order.clone()));
         }
     }
@@ -479,7 +482,7 @@ impl World {
                     self.within(Duration::from_millis(20), Happening::AttemptDone(worker, attempt, 0));
                 }
             }
-            Order::Upload(attempt) => self.begin_upload(index, worker, attempt),
+            Order::Upload(attempt, scope) => self.begin_upload(index, worker, attempt, scope),
             Order::Start(attempt, memory_bytes) => {
                 machine.attempts.insert(attempt, false);
                 let slowdown = if machine.harm == Some(Harm::Slow) { 40 } else { 2 };

@@ -1,0 +1,196 @@
+//! Keeps only as many bytes in flight as the link can carry in a short time.
+//!
+//! Requests beyond that gain nothing. They share the same link, so they all end late. Worse, they fill
+//! the queue in front of it until packets are dropped, and TCP then waits out its timers while the link
+//! stands idle. They also put that queue in the way of short queries.
+//!
+//! The window is the measured rate times a target latency. While requests end sooner than the target,
+//! it therefore grows by that factor in each round trip, and it stops growing when the link is full.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+/// A measured rate counts half as much after this long, so that the window follows a link that slows down.
+const RATE_HALF_LIFE: Duration = Duration::from_secs(1);
+
+/// If each connection is slow by itself, the window allows this many times the connections that the rate needs.
+const PROBING_FACTOR: f64 = 1.3;
+
+/// A request that takes this many times as long as the window should stops counting, since it is probably stuck.
+const OVERDUE_FACTOR: f64 = 4.0;
+
+pub struct Window {
+    target_latency: Duration,
+    min_bytes: u64,
+    state: Mutex<State>,
+    /// Requests queue for this lock, which is fair. The first in line holds it.
+    queue: tokio::sync::Mutex<()>,
+    released: Notify,
+}
+
+struct State {
+    in_flight: Vec<Flight>,
+    admitted: u64,
+    delivered_bytes: u64,
+    /// The highest recent rates, in bytes a second: of all requests together, and of a single one.
+    total_rate: f64,
+    single_rate: f64,
+    measured: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct Flight {
+    number: u64,
+    bytes: u64,
+    began: Instant,
+    delivered_bytes_before: u64,
+}
+
+/// One request's place in the window, which is given back on drop.
+pub struct Place<'a> {
+    window: &'a Window,
+    flight: Flight,
+}
+
+impl Window {
+    /// A request may always start while less than `min_bytes` are in flight.
+    pub fn new(target_latency: Duration, min_bytes: u64) -> Self {
+        let state = State {
+            in_flight: Vec::new(),
+            admitted: 0,
+            delivered_bytes: 0,
+            total_rate: 0.0,
+            single_rate: 0.0,
+            measured: Instant::now(),
+        };
+        Self {
+            target_latency,
+            min_bytes,
+            state: Mutex::new(state),
+            queue: Default::default(),
+            released: Notify::new(),
+        }
+    }
+
+    /// Waits until a request that moves `bytes` may be sent.
+    pub async fn admit(&self, bytes: u64) -> Place<'_> {
+        let _first_in_line = self.queue.lock().await;
+        loop {
+            let released = self.released.notified();
+            if let Some(flight) = self.try_start(bytes, Instant::now()) {
+                return Place { window: self, flight };
+            }
+            // Time alone can make room, since requests become overdue.
+            let _ = timeout(self.target_latency, released).await;
+        }
+    }
+
+    fn try_start(&self, bytes: u64, now: Instant) -> Option<Flight> {
+        let state = &mut *self.state.lock();
+        let target = self.target_latency.as_secs_f64();
+        let connections = PROBING_FACTOR * state.total_rate / state.single_rate.max(1.0);
+        let window_bytes =
+            (state.total_rate * target).max(connections * bytes as f64).max(self.min_bytes as f64);
+        // Until something is known, the link is taken to carry the least window in the target time.
+        let rate = if state.total_rate > 0.0 { state.total_rate } else { window_bytes / target };
+        let counts = |flight: &&Flight| {
+            let expected = target.max(window_bytes.max(flight.bytes as f64) / rate);
+            (now - flight.began).as_secs_f64() < OVERDUE_FACTOR * expected
+        };
+        let in_flight_bytes: u64 = state.in_flight.iter().filter(counts).map(|flight| flight.bytes).sum();
+        if in_flight_bytes as f64 >= window_bytes {
+            return None;
+        }
+        state.admitted += 1;
+        let flight = Flight {
+            number: state.admitted,
+            bytes,
+            began: now,
+            delivered_bytes_before: state.delivered_bytes,
+        };
+        state.in_flight.push(flight);
+        Some(flight)
+    }
+}
+
+impl Place<'_> {
+    /// The request's bytes have all arrived.
+    pub fn delivered(self) {
+        self.delivered_at(Instant::now());
+    }
+
+    fn delivered_at(self, now: Instant) {
+        let state = &mut *self.window.state.lock();
+        let Flight { bytes, began, delivered_bytes_before, .. } = self.flight;
+        let decay = 0.5_f64.powf((now - state.measured).div_duration_f64(RATE_HALF_LIFE));
+        // A link may pass a burst far faster than it can go on, so a very quick request proves only so much.
+        let seconds = (now - began).max(self.window.target_latency / 4).as_secs_f64();
+        state.delivered_bytes += bytes;
+        let delivered_meanwhile = state.delivered_bytes - delivered_bytes_before;
+        state.total_rate = (state.total_rate * decay).max(delivered_meanwhile as f64 / seconds);
+        state.single_rate = (state.single_rate * decay).max(bytes as f64 / seconds);
+        state.measured = now;
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.window.state.lock().in_flight.retain(|flight| flight.number != self.flight.number);
+        self.window.released.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TARGET: Duration = Duration::from_millis(300);
+    const REQUEST_BYTES: u64 = 4 << 20;
+
+    /// Sends as many requests as are admitted, round after round, and returns how many the last round had.
+    fn settle(window: &Window, round_trip: impl Fn(usize) -> Duration) -> usize {
+        let mut now = window.state.lock().measured;
+        let mut count = 0;
+        for _ in 0..20 {
+            let flights: Vec<_> =
+                std::iter::from_fn(|| window.try_start(REQUEST_BYTES, now)).take(1000).collect();
+            count = flights.len();
+            now += round_trip(count);
+            flights.into_iter().for_each(|flight| Place { window, flight }.delivered_at(now));
+        }
+        count
+    }
+
+    /// Each request takes `alone` by itself, and they share a link of so many bytes a second.
+    fn link(alone: Duration, bytes_per_second: f64) -> impl Fn(usize) -> Duration {
+        move |count| {
+            alone.max(Duration::from_secs_f64(count as f64 * REQUEST_BYTES as f64 / bytes_per_second))
+        }
+    }
+
+    #[test]
+    fn the_window_fills_a_fast_link_and_does_not_flood_a_slow_one() {
+        let window = Window::new(TARGET, REQUEST_BYTES);
+        let near = Duration::from_millis(80);
+        assert!((50..100).contains(&settle(&window, link(near, 1e9))));
+        assert!((1..=3).contains(&settle(&window, link(near, 15e6))));
+    }
+
+    #[test]
+    fn the_window_fills_the_link_even_if_every_request_takes_longer_than_the_target() {
+        let window = Window::new(TARGET, REQUEST_BYTES);
+        assert!(settle(&window, link(Duration::from_secs(1), 100e6)) >= 24);
+    }
+
+    #[test]
+    fn a_request_that_is_stuck_does_not_hold_up_the_others_for_long() {
+        let window = Window::new(TARGET, REQUEST_BYTES);
+        let now = Instant::now();
+        assert!(window.try_start(REQUEST_BYTES, now).is_some());
+        assert!(window.try_start(REQUEST_BYTES, now + TARGET).is_none());
+        assert!(window.try_start(REQUEST_BYTES, now + 5 * TARGET).is_some());
+    }
+}
