@@ -11,21 +11,24 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 
 **Moving rows between stages**
 
-- [The exchange](the-exchange.md): every attempt's output is in the stores before it counts.
+- [The first exchange](the-exchange.md): every attempt's output was in the stores before it counted.
+- [Pushing outputs to workers](pushing-to-workers.md): two copies on two machines, and the store only when needed.
+- [Bytes in flight](bytes-in-flight.md): a window keeps a link full and its queue short.
 - [The block format](the-block-format.md): cheap encodings in place of a general compressor.
 - [Fewer bytes in the exchange](fewer-bytes.md): sorted keys, and nothing that a partition implies.
 - [The S3 client](the-s3-client.md): throttling, hedging, priorities, and one lost store.
 - [Merging outputs](merging-outputs.md): nothing merges them; consumers ask for many ranges at once.
 - [The store](the-store.md): S3, a small protocol for bulk bytes, and reaching a hundred stores.
-- [Reading from the producer](reading-from-the-producer.md): workers serve copies when the stores are slow.
+- [Reading from the producer](reading-from-the-producer.md): the step between those two exchanges.
 - [Six hundred workers](six-hundred-workers.md): the full job on real machines, and what limits it there.
 
 **Surviving faults**
 
 - [Fencing](fencing.md): one winner for each task, and nobody locked out.
+- [Computing lost outputs again](recomputation.md): exactly, even when a second run writes other rows.
 - [Leases and failure detection](leases-and-failure-detection.md): duplicate soon, and give up late.
 - [Stragglers and poison tasks](stragglers-and-poison-tasks.md): telling a bad task from bad luck.
-- [Clean-up](clean-up.md): a prompt deletion that may be lost, and a sweeper behind it.
+- [Clean-up](clean-up.md): a sweeper deletes whatever belongs to no live query.
 - [A standby coordinator](the-standby.md): a lease says when, and the epoch makes it safe.
 - [Trusting nothing on a disk](checksums.md): checksums inside each file, older disks, and mixed builds.
 

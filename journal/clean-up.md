@@ -1,5 +1,7 @@
 # Clean-up
 
+*Now that [most outputs stay on workers](pushing-to-workers.md), the chore is gone and the sweeper alone deletes from the spool.*
+
 **Decision.** Spooled data is deleted twice over. A chore deletes it promptly, and may be lost. A sweeper lists the spool
 every second, and deletes whatever belongs to no live query. Nobody keeps a record of what was written.
 

@@ -1,5 +1,7 @@
 # One object for each attempt, or merged outputs
 
+*Outputs are still not merged, but consumers now mostly read them [from their own disk](pushing-to-workers.md).*
+
 **Decision.** Each attempt writes its own objects, and nothing merges them. A consumer asks each store for all the
 ranges that it wants there in one request, and the store sends them back to back.
 

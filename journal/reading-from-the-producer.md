@@ -1,5 +1,7 @@
 # Reading from the producer, and starting early
 
+*Replaced by [pushing to workers](pushing-to-workers.md).*
+
 **Decision.** Consumers wait until their input is durable. They read it from the stores, unless its producer found the
 stores slow: then the producer also keeps a copy, which consumers try first. Nothing ever depends on a copy.
 

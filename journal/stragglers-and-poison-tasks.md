@@ -1,5 +1,7 @@
 # Stragglers and poison tasks
 
+*The part on poison tasks is replaced: a task is now [blamed only on evidence](recomputation.md#blaming-a-task).*
+
 **Decision.** A slow attempt gets one duplicate, on an idle core. A task that sees workers die is run alone, and fails its
 query only when bad luck no longer explains the deaths. Each kind of trouble has a budget of its own.
 

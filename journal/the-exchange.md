@@ -1,5 +1,7 @@
 # The exchange
 
+*Replaced by [pushing to workers](pushing-to-workers.md). Segments, manifests and pieces remain as described here.*
+
 **Decision.** Every attempt writes its output to the stores, as one or a few indexed objects under its own name, before
 it reports success. The index goes to the coordinator, which tells each consumer exactly which byte ranges to read.
 Three other entries test parts of this: [the block format](the-block-format.md), [reading from the
