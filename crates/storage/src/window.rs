@@ -131,7 +131,10 @@ impl Place<'_> {
         state.delivered_bytes += bytes;
         let delivered_meanwhile = state.delivered_bytes - delivered_bytes_before;
         state.total_rate = (state.total_rate * decay).max(delivered_meanwhile as f64 / seconds);
-        state.single_rate = (state.single_rate * decay).max(bytes as f64 / seconds);
+        // A request among many is slow because of the others. To learn from it would widen the window for ever.
+        let had_little_company = state.in_flight.len() <= 2 && delivered_meanwhile <= 2 * bytes;
+        let single_decay = if had_little_company { decay } else { 1.0 };
+        state.single_rate = (state.single_rate * single_decay).max(bytes as f64 / seconds);
         state.measured = now;
     }
 }
