@@ -10,6 +10,7 @@ use std::ops::Range;
 use crossdock_protocol::messages::UploadScope;
 use crossdock_protocol::{ErrorKind, Result, Segment, WorkerId};
 
+use crate::block::frame::{self, Place};
 use crate::{Exchange, spool};
 
 impl Exchange {
@@ -43,7 +44,10 @@ impl Exchange {
         let read = |range: &Range<u32>| {
             let region = copies.find(segment.id, range.clone());
             let bytes = region.and_then(|region| region.read().ok());
-            bytes.ok_or_else(|| ErrorKind::Corrupt.with("the producer's own copy cannot be read"))
+            let bytes =
+                bytes.ok_or_else(|| ErrorKind::Corrupt.with("the producer's own copy cannot be read"))?;
+            frame::check_all(&bytes, Place::start_of(segment.id).after(range.start as usize))?;
+            Ok(bytes)
         };
         let chunks = ranges.iter().map(read).collect::<Result<_>>()?;
         self.storage.put_chunks(&spool::part_path(segment.id, worker), chunks).await

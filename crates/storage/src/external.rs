@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use crate::hedge::Hedger;
 use crate::limiter::Limiter;
 use crate::local::{self, LocalFiles};
-use crate::shard::{Objects, Shard};
+use crate::shard::{self, Objects, Shard};
 use crate::transport::Transport;
 use crate::urls::split_url;
 use crate::watch::Contact;
@@ -89,6 +89,8 @@ impl Client {
             contact,
             hedger,
             reads: Limiter::new(),
+            downloads: shard::transfer_window(),
+            background_uploads: shard::transfer_window(),
             writes: Limiter::new(),
             patience: PATIENCE,
             has_expiring_credentials: grant.is_vended,

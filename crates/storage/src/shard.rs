@@ -53,6 +53,10 @@ pub(crate) struct Shard {
     pub has_expiring_credentials: bool,
 }
 
+pub fn transfer_window() -> Window {
+    Window::new(TRANSFER_LATENCY, MIN_WINDOW_BYTES)
+}
+
 impl Shard {
     /// Only for the cluster's own store.
     pub fn is_encrypted(&self) -> bool {
@@ -107,8 +111,8 @@ impl Shard {
             contact,
             hedger,
             reads: Limiter::new(),
-            downloads: Window::new(TRANSFER_LATENCY, MIN_WINDOW_BYTES),
-            background_uploads: Window::new(TRANSFER_LATENCY, MIN_WINDOW_BYTES),
+            downloads: transfer_window(),
+            background_uploads: transfer_window(),
             writes: Limiter::new(),
             patience,
             has_expiring_credentials: false,
@@ -126,8 +130,8 @@ impl Shard {
             contact: Arc::new(Contact::new()),
             hedger: Arc::new(Hedger::new()),
             reads: Limiter::new(),
-            downloads: Window::new(TRANSFER_LATENCY, MIN_WINDOW_BYTES),
-            background_uploads: Window::new(TRANSFER_LATENCY, MIN_WINDOW_BYTES),
+            downloads: transfer_window(),
+            background_uploads: transfer_window(),
             writes: Limiter::new(),
             patience: Duration::ZERO,
             has_expiring_credentials: false,
