@@ -195,7 +195,9 @@ def test_copy_to_the_client_but_never_to_a_file(connection, tmp_path):
     assert copied(f"COPY {query} TO STDOUT") == 'a\\t"b",\\\\\t\t\\N\tt\n'
     assert copied(f"COPY {query} TO STDOUT (FORMAT csv, HEADER)") == '"x,y",empty,nothing,yes\n"a\t""b"",\\","",,t\n'
     assert copied("COPY orders (order_id) TO STDOUT").count("\n") == 60_000
-    for sql in f"COPY orders TO '{tmp_path}/out'", "COPY orders FROM '/etc/passwd'", "COPY orders TO PROGRAM 'true'":
+    with pytest.raises(errors.InsufficientPrivilege):
+        connection.execute(f"COPY orders TO '{tmp_path}/out'")
+    for sql in "COPY orders FROM '/etc/passwd'", "COPY orders TO PROGRAM 'true'":
         with pytest.raises(errors.FeatureNotSupported):
             connection.execute(sql)
 

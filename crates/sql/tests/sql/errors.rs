@@ -26,7 +26,7 @@ fn errors_have_a_state_and_point_at_their_cause() {
         ("SELECT 1 FROM sales WHERE ^id = 'one'", "22P02"),
         ("SELECT id FROM sales ORDER BY ^2", "42703"),
         ("SELECT ^$1", "42704"),
-        ("SELECT * FROM ^pg_read_file('/etc/passwd')", "42883"),
+        ("SELECT * FROM ^pg_read_file('/etc/passwd')", "0A000"),
         ("SELECT * FROM ^\"/etc/passwd\"", "42P01"),
         ("SELECT 1 FROM sales FOR KEY SHARE ^SKIP LOCKED", "0A000"),
         ("SELECT * FROM sales TABLESAMPLE SYSTEM (1) ^REPEATABLE (7)", "0A000"),
