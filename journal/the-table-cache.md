@@ -87,3 +87,5 @@ as alone, because earlier scans had put its tables in the caches when it was tim
 The heavier mix, from 450 users on the 8 workers, had a p50 of 0.12 s and a p99 of 3.8 s in its first 25 s. In the next 25 s they were 0.047 and 2.0 s,
 and 98% of its bytes came from caches. The slowest kind was a lookup of an order's events with `ORDER BY ... LIMIT`, at a median of 1.06 s. We had forgotten
 that such a query sends scouts, which were planned as full scans. They are now left out for lookups by a unique id. That has not been timed again.
+
+Not measured since these changes: the highest rate on loopback with a p99 under 0.5 s, which was about 700 queries a second.
