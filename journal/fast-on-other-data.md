@@ -69,3 +69,19 @@ Each part is then inferred, converted and sent as a file of its own. The CPU tim
 ## The main job
 
 Its profile is flat: zstd has 12%, and nothing else over 4%. None of the above touches it much.
+
+## Where it stands
+
+Time over DuckDB's on a quiet machine, on 16 cores as four workers. "After" is 56654c3, which is before the single estimator, the semi joins, the sums of few groups
+and the new exchange. It is the better of two runs, and of three for TPC-H. No quiet run of a later commit was made.
+
+| | bbb308d | After | Goal |
+|---|--:|--:|--:|
+| The main job, at 15 million orders | 0.66 | 0.63 | 0.55 |
+| With a UUID key; with 17% of the orders; with 1% | 1.00; 1.22; 0.92 | 0.77; 0.93; 0.95 | 0.85 |
+| 26 everyday queries: geometric mean; the worst | 1.16; 10.6 | 0.74; 2.7 | 0.8; 2 |
+| TPC-H at scale factor 10, in all | 1.08 | 0.98 | 0.85 |
+| TPC-DS at scale factor 10: in all; the worst | 1.06; 4.2 | 0.97; 3.2 | 0.85; 2 |
+
+On the busy machine, the 38 queries on visits took 1.93 times DuckDB's time before. Afterwards three runs gave 0.95, 1.31 and 0.95, and their CPU time 0.87, 1.11 and 1.00 times.
+Loading a CSV file of 660 MB took 5.4 times DuckDB's on 8 cores before, and 0.92, 1.48 and 0.93 times on 16 cores afterwards.

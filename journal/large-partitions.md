@@ -38,3 +38,9 @@ The last line is the price: twice the CPU, spread over all cores and not four. S
 
 `lag`, moving frames, running sums of floats and orders that begin with text still sort a partition in one task. So does one
 hot partition among hundreds. That task spills once it outgrows its grant, even if its worker has memory to spare.
+
+## What went wrong
+
+These are the first rewrites that put a join directly below a filter after predicate pushdown has run. Join ordering silently dropped a condition that
+read only one input, since it had never met one, so a `HAVING` on a percentile, or a `WHERE` above such a window, was lost. The tests written with the
+rewrites had no filter above them, and the usual fuzzing has tables too small to trigger them. The fuzzer's large tables found it at their twelfth seed.

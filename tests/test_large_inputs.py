@@ -69,6 +69,17 @@ def test_percentiles_of_large_groups_are_selected(cluster, large, sql):
     check_answer(large, sql, cluster.query(sql))
 
 
+@pytest.mark.parametrize("sql", [
+    "SELECT kind, stddev(price) FROM large_groups GROUP BY 1 HAVING median(number) > 50000",
+    "SELECT count(*), sum(id) FROM (SELECT id, sum(price) OVER (PARTITION BY kind) AS total FROM large_groups) t WHERE total > 500000",
+    "SELECT count(*), sum(total) FROM (SELECT id, sum(price) OVER (PARTITION BY kind) AS total FROM large_groups) t WHERE id < 5",
+    "SELECT count(*), max(total) FROM (SELECT id, sum(price) OVER (ORDER BY seen) AS total FROM large_groups) t WHERE id < 5",
+])
+def test_a_filter_above_a_plan_in_two_passes_still_applies(cluster, large, sql):
+    assert "Inner join" in plan_of(cluster, sql)
+    check_answer(large, sql, cluster.query(sql))
+
+
 def operators_of(connection, sql):
     [(document,)] = connection.execute(f"EXPLAIN (ANALYZE, FORMAT JSON) {sql}").fetchall()
     return [operator | {"tasks": stage["tasks"]} for stage in json.loads(document)["stages"] for operator in stage["operators"]]

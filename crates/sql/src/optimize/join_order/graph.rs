@@ -217,10 +217,8 @@ impl Graph {
             own.tuple_windows()
                 .map(|(first, second)| scalar::equal(first.value.clone(), second.value.clone()))
         });
-        node.filter(
-            equalities
-                .chain(self.conditions_between(0, 1 << index).map(|condition| condition.test.clone()))
-                .collect(),
-        )
+        // Predicate pushdown leaves none of these, but a later pass may put a join below a filter.
+        let own_conditions = self.conditions.iter().filter(|condition| condition.inputs == 1 << index);
+        node.filter(equalities.chain(own_conditions.map(|condition| condition.test.clone())).collect())
     }
 }
