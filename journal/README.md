@@ -83,6 +83,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [What tools ask of the catalog](what-tools-ask.md): views over a few true facts, and where that stops.
 - [Large results](large-results.md): compression, and ordered parts over several connections.
 - [Locks on the doors](locks-on-the-doors.md): one secret for a cluster, and no cookies.
+- [Rights, and a record of their use](rights.md): checked by the transaction, lent by views, and written to plain files.
 - [What one user can do to the others](one-user-too-many.md): calls that would not stop, the coordinator's memory, and clients that vanish.
 
 **How we know that it works**

@@ -18,8 +18,9 @@ on one busy machine. No write was lost, and no read was stale.
 | The lease expires after | Failovers | Least | Median | Most | Over 5 s |
 |---|---|---|---|---|---|
 | 2.5 s | 102 | 3.85 | 4.76 | 5.68 | 26 |
+| 2 s, with the load average over 90 | 18 | 4.09 | 4.80 | 6.52 | 7 |
 
-So it now expires after 2 s. The rest of the time goes to the wait for a first worker, and to the old coordinator's right to answer reads without asking the store, which must run out before a write counts.
+It now expires after 2 s, but that was measured on a far busier machine, and the aim of 5 s has not been shown to hold. The rest of the time goes to the wait for a first worker, and to the old coordinator's right to answer reads without asking the store, which must run out before a write counts.
 
 ## Upgrades
 

@@ -7,7 +7,7 @@ import sys
 import time
 
 from harness import ROOT, Reference, Running, harrowgate_query, require, wait_until
-from harness.cluster import PROFILE
+from harness.cluster import BINARY, PROFILE, base_environment
 
 MAIN_JOB = harrowgate_query("reconciliation")
 LARGE_WRITE = "CREATE TABLE digests AS SELECT md5(n::text) AS digest FROM generate_series(1, 3000000) t(n)"
@@ -99,3 +99,14 @@ def test_the_main_job_is_exact_over_capped_links_while_s3_fails_and_throttles_an
                           env={"CROSSDOCK_PROFILE": PROFILE} | os.environ, stdout=subprocess.PIPE, text=True, check=True)
     figures = json.loads(done.stdout.splitlines()[-1])["killed"]
     assert figures["kills"] and figures["s3_failed"] and figures["s3_throttled"], figures
+
+
+def test_the_path_from_an_empty_bucket_works_as_it_is_written(bucket, tmp_path):
+    require(shutil.which("psql") and shutil.which("openssl"), "psql and openssl")
+    section = (ROOT / "docs/operations.md").read_text().split("## From an empty bucket")[1]
+    script = "trap 'kill -9 $(jobs -p)' EXIT\n" + section.split("```")[1].removeprefix("bash")
+    settings = {"STORE": bucket.cluster_options["store_urls"][0], "HOST": f"127.127.{os.getpid() % 256}.1",
+                "PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
+    done = subprocess.run(["bash", "-e", "-c", script], env=base_environment() | bucket.environment | settings,
+                          cwd=tmp_path, capture_output=True, text=True)
+    assert done.returncode == 0 and done.stdout.split()[-3:] == ["1000", "(1", "row)"], done.stderr

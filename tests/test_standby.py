@@ -132,7 +132,7 @@ def test_failovers_under_load_lose_no_write_and_give_no_stale_read(start_cluster
             wait_until(lambda: old.log().count("starting role") > lives, "the old coordinator to start again")
             pair.stand_by(old)
             ledger.wait_for_a_write()
-    print("seconds from each fault to the next acknowledged write:", sorted(gaps))
+    print("Seconds from each fault to the next acknowledged write:", *sorted(gaps), sep="\n")
 
 
 @pytest.mark.parametrize("harm, heal", [("kill", "start"), ("pause", "resume")])

@@ -19,7 +19,10 @@ use crate::names::{check_name, missing_schema, not_a_table};
 use crate::root::{Entry, Pointer, Root};
 use crate::sweep::Writer;
 use crate::transaction::Change;
-use crate::{Catalog, TableChange, TableLock, Transaction, fit};
+use crate::{Catalog, Object, Privilege, TableChange, TableLock, Transaction, fit};
+
+/// Any of these lets files be added and removed. Which one a statement needs is for the session to check.
+const WRITING: [Privilege; 4] = [Privilege::Insert, Privilege::Update, Privilege::Delete, Privilege::Alter];
 
 /// Dropping it deletes everything in its folder, unless a transaction has taken its files.
 pub struct Append {
@@ -82,6 +85,7 @@ impl Catalog {
 impl Transaction {
     pub async fn begin_append(&self, name: &TableRef) -> Result<Append> {
         let (folder, _) = self.locate(name)?;
+        self.require_one_of(&WRITING, &Object::relation(name))?;
         let (writer, (draft, base)) =
             tokio::try_join!(Writer::open(&self.catalog.shared, &folder), self.draft_of(name))?;
         let metadata = draft.layout_on(base)?;
@@ -114,6 +118,7 @@ impl Transaction {
         rewrite: Rewrite,
     ) -> Result<()> {
         let (mut draft, base) = self.draft_of(name).await?;
+        self.require_one_of(&WRITING, &Object::relation(name))?;
         check_changeable(&base)?;
         draft.remove(removed, rewrite, base.last_sequence_number());
         self.keep(draft)
@@ -222,8 +227,17 @@ impl Append {
 
     /// Commits a load. Returns the number of rows added, once they are durable.
     pub fn commit(self) -> BoxFuture<'static, Result<u64>> {
+        let transaction = self.catalog.transaction();
+        self.commit_in(transaction)
+    }
+
+    /// The same, with the rights of the actor of `transaction`, which has no changes yet.
+    pub fn commit_in(self, mut transaction: Transaction) -> BoxFuture<'static, Result<u64>> {
         Box::pin(async move {
-            let mut transaction = self.catalog.transaction();
+            transaction.require_loading(&self.name)?;
+            if !transaction.contains(&self.name) {
+                transaction.own_new(&Object::relation(&self.name))?;
+            }
             if self.layout.as_ref().ok_or_else(undefined)?.draft.is_of_new_table() {
                 let table = Entry::Table(Arc::new(Pointer::unsaved(self.writer.table_folder())));
                 let name = (self.name.schema.clone(), self.name.name.clone());

@@ -62,8 +62,12 @@ impl Transaction {
             temporary.drafts.extend(lasting.drafts.remove_entry(&pointer.folder));
         }
         self.changes = Arc::new(temporary);
-        let Changes { schemas, names, drafts, values, watched: _ } = &lasting;
-        let is_empty = schemas.is_empty() && names.is_empty() && drafts.is_empty() && values.is_empty();
+        let Changes { schemas, names, drafts, values, acls, watched: _ } = &lasting;
+        let is_empty = schemas.is_empty()
+            && names.is_empty()
+            && drafts.is_empty()
+            && values.is_empty()
+            && acls.is_empty();
         (!is_empty).then_some(lasting)
     }
 }
@@ -82,7 +86,8 @@ impl Catalog {
         tables.iter().flat_map(|table| &table.writers).for_each(|writer| writer.leave_to_root());
         let commit = turn.commit(|root| {
             tables.iter().try_for_each(|table| table.settle_folders(root))?;
-            changes.apply_to(root, &tables)
+            changes.apply_to(root, &tables)?;
+            root.apply_acls(&changes.acls)
         });
         commit.await?;
         for table in tables {

@@ -10,7 +10,10 @@ use crate::draft::Draft;
 use crate::names::{already_exists, check_name, missing, missing_schema, not_a_table, quoted};
 use crate::root::{Entry, Pointer, View};
 use crate::transaction::Change;
-use crate::{Catalog, DEFAULT_SCHEMA, TEMPORARY_SCHEMA, TableChange, TableDefinition, Transaction};
+use crate::{
+    Acl, Catalog, DEFAULT_SCHEMA, Object, Privilege, TEMPORARY_SCHEMA, TableChange, TableDefinition,
+    Transaction,
+};
 
 /// Views are kept in the root, which is rewritten by every commit.
 const LONGEST_VIEW_BYTES: usize = 256 << 10;
@@ -30,22 +33,25 @@ impl Transaction {
         if self.has_schema(schema) {
             return Err(ErrorKind::AlreadyExists.with(format!("schema \"{schema}\" already exists")));
         }
+        self.own_new(&Object::schema(schema))?;
         self.set_schema(schema, true)
     }
 
     /// With `cascade`, its tables and views go too.
     pub fn drop_schema(&mut self, schema: &str, cascade: bool) -> Result<()> {
-        if schema == DEFAULT_SCHEMA || schema == TEMPORARY_SCHEMA {
-            return Err(ErrorKind::InvalidArgument.with(format!("schema \"{schema}\" cannot be dropped")));
-        }
         if !self.has_schema(schema) {
             return Err(missing_schema(schema));
+        }
+        self.require(Privilege::Alter, &Object::schema(schema))?;
+        if schema == DEFAULT_SCHEMA || schema == TEMPORARY_SCHEMA {
+            return Err(ErrorKind::InvalidArgument.with(format!("schema \"{schema}\" cannot be dropped")));
         }
         if !cascade && self.names(|_| true).iter().any(|name| name.schema == schema) {
             let error = ErrorKind::HasDependents.with(format!("schema \"{schema}\" is not empty"));
             return Err(error.with_hint("Use DROP SCHEMA ... CASCADE to drop what it holds too."));
         }
         self.empty_schema(schema)?;
+        self.set_acl(&Object::schema(schema), Acl::default())?;
         self.set_schema(schema, false)
     }
 
@@ -70,6 +76,7 @@ impl Transaction {
         if self.contains(name) {
             return Err(already_exists(name));
         }
+        self.own_new(&Object::relation(name))?;
         self.bind(name, Some(Entry::Table(Arc::new(Pointer::unsaved(&draft.folder)))))?;
         self.changes_mut()?.drafts.insert(draft.folder.clone(), Arc::new(draft));
         Ok(())
@@ -81,10 +88,16 @@ impl Transaction {
             let message = format!("a view may have at most {LONGEST_VIEW_BYTES} bytes");
             return Err(ErrorKind::TooComplex.with(message));
         }
+        let object = Object::relation(name);
         match self.entry(name) {
-            Some(Entry::View(_)) if replace => {}
+            Some(Entry::View(old)) if replace => {
+                self.require(Privilege::Alter, &object)?;
+                if old.query != view.query {
+                    self.take_ownership(&object)?;
+                }
+            }
             Some(_) => return Err(already_exists(name)),
-            None => {}
+            None => self.own_new(&object)?,
         }
         self.bind(name, Some(Entry::View(Arc::new(view))))
     }
@@ -109,6 +122,8 @@ impl Transaction {
     }
 
     fn unbind(&mut self, name: &TableRef) -> Result<()> {
+        self.require(Privilege::Alter, &Object::relation(name))?;
+        self.set_acl(&Object::relation(name), Acl::default())?;
         if let Some(Entry::Table(pointer)) = self.entry(name) {
             self.changes_mut()?.drafts.remove(&pointer.folder);
         }
@@ -126,6 +141,7 @@ impl Transaction {
         if self.contains(to) {
             return Err(already_exists(to));
         }
+        self.move_acl(&Object::relation(from), &Object::relation(to))?;
         self.bind(to, Some(entry))?;
         self.bind(from, None)
     }
@@ -133,6 +149,7 @@ impl Transaction {
     /// No data file is rewritten.
     pub async fn alter_table(&mut self, name: &TableRef, changes: Vec<TableChange>) -> Result<()> {
         let (mut draft, base) = self.draft_of(name).await?;
+        self.require(Privilege::Alter, &Object::relation(name))?;
         draft.changes.extend(changes);
         draft.layout_on(base)?;
         self.keep(draft)

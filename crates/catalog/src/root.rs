@@ -24,6 +24,7 @@ use uuid::Uuid;
 
 use crate::locks::{TableLock, TableLocks};
 use crate::names::{already_exists, changed_meanwhile, missing_schema};
+use crate::rights::Acls;
 use crate::rollback::{self, Progress};
 use crate::sweep::Chore;
 use crate::{DEFAULT_SCHEMA, checksum, stores};
@@ -55,6 +56,8 @@ pub(crate) struct Root {
     coordinator: Uuid,
     pub schemas: BTreeMap<String, BTreeMap<String, Entry>>,
     pub values: BTreeMap<String, String>,
+    #[serde(default)]
+    pub acls: Acls,
     /// Where there may be files to delete, by path.
     pub chores: BTreeMap<String, Chore>,
 }
@@ -138,6 +141,7 @@ impl Root {
             coordinator: Uuid::nil(),
             schemas: BTreeMap::from([(DEFAULT_SCHEMA.to_owned(), BTreeMap::new())]),
             values: BTreeMap::new(),
+            acls: Acls::default(),
             chores: BTreeMap::new(),
         }
     }

@@ -17,7 +17,7 @@ use futures::future::BoxFuture;
 use crate::draft::Draft;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
 use crate::root::{Entry, Pointer, Root, View};
-use crate::{Catalog, Table};
+use crate::{Acl, Actor, Catalog, Object, Table};
 
 /// Holds the temporary tables and views of whoever names it.
 pub const TEMPORARY_SCHEMA: &str = "pg_temp";
@@ -32,6 +32,7 @@ pub struct Transaction {
     /// The root that reads see. Without one, each read sees the latest.
     snapshot: Option<Arc<Root>>,
     pub(crate) changes: Arc<Changes>,
+    pub(crate) actor: Option<Actor>,
 }
 
 #[derive(Clone, Default)]
@@ -43,6 +44,7 @@ pub(crate) struct Changes {
     /// By the table's folder, which a rename leaves alone.
     pub drafts: BTreeMap<String, Arc<Draft>>,
     pub values: Vec<(String, ValueChange)>,
+    pub acls: BTreeMap<Object, Change<Acl>>,
     /// By their folders, tables that must still be as they were read, and their names.
     pub watched: BTreeMap<String, (Arc<Pointer>, TableRef)>,
 }
@@ -58,7 +60,7 @@ pub type ValueChange = Arc<dyn Fn(Option<&str>) -> Result<String> + Send + Sync>
 
 impl Catalog {
     pub fn transaction(&self) -> Transaction {
-        Transaction { catalog: self.clone(), snapshot: None, changes: Arc::default() }
+        Transaction { catalog: self.clone(), snapshot: None, changes: Arc::default(), actor: None }
     }
 }
 
@@ -96,12 +98,24 @@ impl Transaction {
         }
     }
 
+    /// Only those that the actor may see. So with the views.
     pub fn tables(&self) -> Vec<TableRef> {
         self.names(|entry| matches!(entry, Entry::Table(_)))
+            .into_iter()
+            .filter(|name| self.may_see(name))
+            .collect()
     }
 
     pub fn views(&self) -> Vec<TableRef> {
         self.names(|entry| matches!(entry, Entry::View(_)))
+            .into_iter()
+            .filter(|name| self.may_see(name))
+            .collect()
+    }
+
+    /// The table whose files are in `folder`.
+    pub fn table_in(&self, folder: &str) -> Option<TableRef> {
+        self.root().name_of(folder)
     }
 
     pub fn has_temporaries(&self) -> bool {
@@ -206,8 +220,10 @@ impl Transaction {
     }
 
     pub(crate) fn changes_mut(&mut self) -> Result<&mut Changes> {
-        let Changes { schemas, names, drafts, values, watched } = &*self.changes;
-        if schemas.len() + names.len() + drafts.len() + values.len() + watched.len() > MAX_CHANGES {
+        let Changes { schemas, names, drafts, values, watched, acls } = &*self.changes;
+        if schemas.len() + names.len().max(acls.len()) + drafts.len() + values.len() + watched.len()
+            > MAX_CHANGES
+        {
             let message = format!("a transaction may change at most {MAX_CHANGES} objects");
             return Err(ErrorKind::TooComplex.with(message));
         }

@@ -12,7 +12,7 @@ use crossdock_exchange::Peers;
 use crossdock_plan::Partitioning;
 use crossdock_planner::Stage;
 use crossdock_protocol::messages::{
-    Assignment, Heartbeat, Placement, Priority, Registration, ToWorker, Usage, Welcome,
+    Assignment, Heartbeat, Placement, Priority, Registration, ToWorker, Usage, Vitals, Welcome,
 };
 use crossdock_protocol::{
     AttemptId, Epoch, Error, ErrorKind, Manifest, Profile, QueryId, Result, StageId, WorkerId,
@@ -28,12 +28,12 @@ use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::WorkerStatus;
 use crate::connections::Outgoing;
 use crate::directory::Directory;
 use crate::record::{Record, Report};
 use crate::registry::Registry;
 use crate::run::Run;
+use crate::{Floor, WorkerStatus};
 
 /// Queries that are running or queued. Past this they are refused, unless their user has only a few.
 const MAX_QUERIES: usize = 1000;
@@ -69,7 +69,7 @@ struct State {
 struct Peer {
     registration: Registration,
     joined: SystemTime,
-    resident_bytes: u64,
+    vitals: Vitals,
     outbox: mpsc::Sender<Outgoing>,
     /// Closes the connection, even in the middle of a write.
     expelled: CancellationToken,
@@ -120,7 +120,7 @@ impl Control {
         let peer = Peer {
             registration,
             joined: SystemTime::now(),
-            resident_bytes: 0,
+            vitals: Vitals::default(),
             outbox,
             _expel_on_drop: expelled.clone().drop_guard(),
             expelled,
@@ -143,7 +143,7 @@ impl Control {
     pub(crate) fn hear(&self, worker: WorkerId, heartbeat: Heartbeat) {
         let Heartbeat {
             number,
-            resident_bytes,
+            vitals,
             unreachable_stores,
             reaches_peers,
             draining,
@@ -152,7 +152,7 @@ impl Control {
         } = heartbeat;
         let reaches_stores = !self.storage.is_cut_off(&unreachable_stores);
         let state = &mut *self.state.lock();
-        state.peers.entry(worker).and_modify(|peer| peer.resident_bytes = resident_bytes);
+        state.peers.entry(worker).and_modify(|peer| peer.vitals = vitals);
         let health = Health { reaches_stores, reaches_peers, draining };
         self.apply(state, Event::Heartbeat { worker, health }, None);
         state.send_peer_changes(worker);
@@ -203,7 +203,9 @@ impl Control {
                 running_attempts: load.attempts,
                 budget_bytes: peer.registration.budget_bytes,
                 granted_bytes: load.granted_bytes,
-                resident_bytes: peer.resident_bytes,
+                resident_bytes: peer.vitals.resident_bytes,
+                scratch_bytes: peer.vitals.scratch_bytes,
+                cpu: peer.vitals.cpu,
                 joined: peer.joined,
             })
         });
@@ -226,7 +228,12 @@ impl Control {
         }
         state.held_bytes += run.held_bytes();
         state.runs.insert(record.id, run);
-        self.apply(state, Event::QueryStarted { query: record.id, user: record.user_id }, None);
+        let floor = record.limits.get().and_then(|limits| limits.floor);
+        if let Some(Floor { group, percent }) = floor {
+            self.apply(state, Event::FloorSet { user: group, percent }, None);
+        }
+        let user = floor.map_or(record.user_id, |floor| floor.group);
+        self.apply(state, Event::QueryStarted { query: record.id, user }, None);
         self.enforce_limits(state, record.id);
         Ok(())
     }
@@ -296,7 +303,9 @@ impl Control {
     }
 
     fn enforce_limits(&self, state: &mut State, query: QueryId) {
-        if let Some(Err(error)) = state.change_run(query, |run| run.check_spool()) {
+        if let Some(Err(error)) =
+            state.change_run(query, |run| run.check_spool().and(run.record.check_scanned()))
+        {
             self.fail(state, query, error);
         }
         if state.held_bytes > MAX_HELD_BYTES

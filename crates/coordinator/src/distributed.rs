@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 
 use crate::admission::{FEW_FILES, Turn};
 use crate::driver::Driver;
+use crate::limits::Permits;
 use crate::rows::Rows;
 use crate::run::{Delivery, Run};
 use crate::scouting;
@@ -51,6 +52,7 @@ pub(crate) async fn preview(handle: &QueryHandle, query: Query, tables: &Pinned)
 /// Returns once the last stage has been planned.
 pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> Result<Delivering> {
     handle.coordinator.confirm_epoch().await?;
+    let permits = pass_gates(handle).await;
     let turn = wait_for_turn(handle, &query, &tables).await?;
     let (files, shape) = (scouting::files(&query, &tables).await?, shape(handle));
     let plan_bytes = files.values().map(|splits| size_of_val(splits.as_slice()) as u64).sum();
@@ -76,7 +78,15 @@ pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> R
         reading: None,
         turn,
         _tables: tables,
+        _permits: permits,
     })
+}
+
+/// `None` if none of the user's groups limits its queries at once.
+async fn pass_gates(handle: &QueryHandle) -> Option<Permits> {
+    let limits = handle.record.limits.get().filter(|limits| !limits.gates.is_empty())?;
+    handle.record.set_queued(true);
+    Some(limits.pass_gates().await)
 }
 
 /// `None` for a query that is small enough to need no turn.
@@ -112,6 +122,7 @@ pub(crate) struct Delivering {
     turn: Option<Turn>,
     /// Keeps the files of the pinned versions from being deleted.
     _tables: Pinned,
+    _permits: Option<Permits>,
 }
 
 impl Delivering {

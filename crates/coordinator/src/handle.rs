@@ -15,7 +15,9 @@ use crate::control::Control;
 use crate::distributed::{self, Delivering};
 use crate::record::Record;
 use crate::rows::{Backlog, Rows};
-use crate::{Allowance, Charge, Coordinator, ExplainFormat, Pinned, QueryDetail, Tuning, explain, local};
+use crate::{
+    Allowance, Charge, Coordinator, ExplainFormat, Limits, Pinned, QueryDetail, Tuning, explain, local,
+};
 
 /// One statement. Dropping it before it has ended cancels it.
 pub struct QueryHandle {
@@ -46,6 +48,11 @@ impl QueryHandle {
 
     pub fn tune(&mut self, tuning: Tuning) {
         self.tuning = tuning;
+    }
+
+    /// Only the first call counts.
+    pub fn limit(&self, limits: Limits) {
+        self.record.limits.get_or_init(|| limits);
     }
 
     /// Keeps the charge for its plan until the statement ends.

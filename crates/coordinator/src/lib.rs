@@ -9,6 +9,7 @@
 //!   from stage to stage, and then reads the result.
 //!
 //! `allowance` bounds the memory that clients hold here, and `meter` measures what nothing reserves.
+//! `limits` are those of a user's groups, and `load` remembers how busy the cluster has been.
 //! `run` holds a query's manifests, and `directory` tells workers about each other.
 //! `record` and `registry` remember what happened, and `janitor` deletes what is no longer needed.
 //! `identity` and `tenure` make sure that these are our stores, and that we are their coordinator.
@@ -26,6 +27,8 @@ mod explain;
 mod handle;
 mod identity;
 mod janitor;
+mod limits;
+mod load;
 mod local;
 mod meter;
 mod record;
@@ -59,7 +62,10 @@ use crossdock_storage::Storage;
 pub use explain::ExplainFormat;
 pub use handle::{QueryControl, QueryHandle, Results};
 use janitor::Janitor;
+pub use limits::{Floor, Limits, Seat};
+pub use load::Load;
 pub use meter::Meter;
+use parking_lot::Mutex;
 pub use standby::{ClientAddresses, Lease};
 pub use status::{
     AttemptStatus, OperatorStatus, QueryDetail, QueryState, QueryStatus, StageStatus, WorkerStatus,
@@ -117,6 +123,8 @@ struct Parts {
     _cleaning: AbortOnDropHandle<()>,
     _renewing: AbortOnDropHandle<()>,
     _watching: AbortOnDropHandle<()>,
+    load: Arc<Mutex<Load>>,
+    _sampling: AbortOnDropHandle<()>,
     _threads: ControlThreads,
 }
 
@@ -157,7 +165,13 @@ impl Coordinator {
             storage: storage.clone(),
             epoch: catalog.epoch(),
         };
+        let load = Arc::<Mutex<Load>>::default();
         Ok(Self(Arc::new(Parts {
+            _sampling: crossdock_resources::spawn(essential(load::keep_sampling(
+                control.clone(),
+                load.clone(),
+            ))),
+            load,
             catalog,
             _watching: crossdock_resources::spawn(essential(storage.clone().watch())),
             storage,
@@ -242,6 +256,14 @@ impl Coordinator {
 
     pub fn query(&self, query: QueryId) -> Option<QueryDetail> {
         self.0.control.registry.find(query).map(|record| record.detail())
+    }
+
+    pub fn query_status(&self, query: QueryId) -> Option<QueryStatus> {
+        self.0.control.registry.find(query).map(|record| record.status())
+    }
+
+    pub fn load(&self) -> Load {
+        self.0.load.lock().clone()
     }
 
     pub fn totals(&self) -> Totals {

@@ -13,6 +13,7 @@ use crossdock_scheduler::{AttemptCause, AttemptState};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use crate::Limits;
 use crate::explain;
 use crate::run::spooled_bytes;
 use crate::{AttemptStatus, QueryDetail, QueryState, QueryStatus, StageStatus};
@@ -37,6 +38,7 @@ pub(crate) struct Report {
 pub(crate) struct Record {
     pub(crate) id: QueryId,
     pub(crate) user_id: UserId,
+    pub(crate) limits: OnceLock<Limits>,
     user: Arc<str>,
     sql: Arc<str>,
     submitted: (SystemTime, Instant),
@@ -69,6 +71,7 @@ impl Record {
             id,
             user: user.into(),
             user_id,
+            limits: OnceLock::new(),
             sql: shortened(sql, MAX_TEXT_BYTES).into(),
             submitted: (SystemTime::now(), Instant::now()),
             ending: OnceLock::new(),
@@ -123,6 +126,10 @@ impl Record {
     pub(crate) async fn failed(&self) -> Error {
         self.failed.cancelled().await;
         self.check().expect_err("only a failure cancels the token")
+    }
+
+    pub(crate) fn check_scanned(&self) -> Result<()> {
+        self.limits.get().map_or(Ok(()), |limits| limits.check_scanned(|| self.status().usage))
     }
 
     pub(crate) fn set_queued(&self, queued: bool) {

@@ -43,6 +43,8 @@ pub struct WorkerStatus {
     pub budget_bytes: u64,
     pub granted_bytes: u64,
     pub resident_bytes: u64,
+    pub scratch_bytes: u64,
+    pub cpu: Duration,
     pub joined: SystemTime,
 }
 

@@ -22,12 +22,14 @@ pub async fn alone(
     else {
         return Ok(());
     };
+    let handover = frontend.handover.clone();
     // Clients are still served during the shutdown, so that they hear why their queries failed.
     let leave = async {
         if let Some(error) = shutdown.run_until_cancelled(coordinator.deposed()).await {
             return Err(error.into());
         }
         coordinator.shut_down().await;
+        handover.save_audit_trail().await;
         Ok(())
     };
     tokio::select! {
@@ -76,6 +78,7 @@ pub async fn with_standbys(
             () = drain => {}
         }
         coordinator.shut_down().await;
+        handover.save_audit_trail().await;
         release.cancel();
         if let Some(successor) = holding.await?? {
             tracing::info!(successor = successor.postgres, "handed over");

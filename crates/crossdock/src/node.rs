@@ -94,6 +94,9 @@ pub struct CoordinatorOptions {
     /// With --standby, how long SIGTERM lets statements and transactions go on before a standby takes over
     #[arg(long, env = "CROSSDOCK_DRAIN_SECONDS", value_name = "SECONDS", default_value_t = 25)]
     drain_seconds: u64,
+    /// How long the audit trail and the history of queries are kept
+    #[arg(long, env = "CROSSDOCK_HISTORY_DAYS", value_name = "DAYS", default_value_t = 90, value_parser = clap::value_parser!(u32).range(1..))]
+    history_days: u32,
     /// Accept stores that were put back to a backup, and give up later writes. The refusal without it names the revision
     #[arg(long, env = "CROSSDOCK_RESTORE_REVISION", value_name = "NUMBER")]
     restore_revision: Option<u64>,
@@ -174,6 +177,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         admin_password: settings::password(),
         tls,
         token_secret: options.standby.then(|| node.secret.clone()),
+        history_retention: Duration::from_hours(24 * u64::from(options.history_days)),
         handover: Handover::default(),
     };
     let runtime =

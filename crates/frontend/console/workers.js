@@ -1,4 +1,4 @@
-// Every worker's memory against its budget. Those that need attention come first.
+// Every worker's memory against its budget, the cluster's recent load, and the workers that have gone.
 
 import { call } from "./api.js";
 import { empty, figures, h, panel, percent, render, state, table, tip } from "./dom.js";
@@ -41,8 +41,34 @@ function byConcern(a, b) {
   return Number(a.state === "active") - Number(b.state === "active") || used(b) - used(a);
 }
 
+const BARS = 120;
+
+const DEPARTURE_COLUMNS = [
+  ["Last seen as", worker => state(worker.state), "status"],
+  ["Worker", worker => h("span.id", worker.id)],
+  ["Host", worker => worker.host, "wide"],
+  ["Attempts", worker => worker.attempts, "number minor"],
+  ["Left", worker => moment(worker.at), "number"],
+];
+
+// Each bar is the mean of its samples. The pale part is the cores that there were.
+function loadChart(samples) {
+  const size = Math.ceil(samples.length / BARS);
+  const most = Math.max(1, ...samples.map(sample => sample.cores));
+  const bar = (_, index) => {
+    const group = samples.slice(index * size, (index + 1) * size);
+    const cores = sum(group, sample => sample.cores) / group.length;
+    const busy = sum(group, sample => sample.busy_cores) / group.length;
+    return h("span", {
+      onmouseleave: event => tip(event),
+      onmousemove: event => tip(event, h("b", moment(group[0].at)), `${busy.toFixed(1)} of ${cores.toFixed(0)} cores`),
+    }, h("i.present", { style: { height: percent(cores / most) } }), h("i.busy", { style: { height: percent(busy / most) } }));
+  };
+  return h("div.load", Array.from({ length: Math.ceil(samples.length / size) }, bar));
+}
+
 export const workersPage = root => async () => {
-  const workers = await call("workers");
+  const [workers, { samples, departures }] = await Promise.all([call("workers"), call("load")]);
   const ailing = workers.filter(worker => worker.state !== "active").length;
   const many = workers.length > LISTED;
   const listed = many ? workers.toSorted(byConcern).slice(0, Math.max(LISTED, ailing)) : workers;
@@ -56,6 +82,8 @@ export const workersPage = root => async () => {
       ["Budget", bytes(sum(workers, worker => worker.budget_bytes))]),
     many && panel(plural(workers.length, "worker"), legend(TILE_KEYS), h("div.tiles", workers.map(tile))),
     panel(many ? "Not active, then fullest" : "Workers", !many && workers.length > 0 && legend(MEMORY_KEYS),
-      workers.length ? table(COLUMNS, listed) : empty("No worker has joined. ", h("code", "crossdock worker"), " starts one.")));
+      workers.length ? table(COLUMNS, listed) : empty("No worker has joined. ", h("code", "crossdock worker"), " starts one.")),
+    samples.length > 0 && panel("Busy cores", `since ${moment(samples[0].at)}`, loadChart(samples)),
+    departures.length > 0 && panel("Gone", null, table(DEPARTURE_COLUMNS, departures.toReversed())));
   return 1000;
 };

@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use crossdock_coordinator::ClientAddresses;
 use crossdock_protocol::Result;
+use crossdock_session::Audit;
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
@@ -24,6 +26,7 @@ const GRACE: Duration = Duration::from_secs(2);
 /// A client may have been refused by the successor a moment before it served, and be on its way here.
 const LAST_CALL: Duration = Duration::from_secs(1);
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(30);
+const AUDIT_PATIENCE: Duration = Duration::from_secs(2);
 const CONNECT_PAUSE: Duration = Duration::from_millis(20);
 /// For each port. Further clients wait in the kernel's queue.
 const MAX_FORWARDED: usize = 4096;
@@ -36,6 +39,7 @@ pub struct Handover {
     pub(crate) http: Gate,
     /// A load opens new connections as it goes, so the HTTP port stays open until the last one has ended.
     pub(crate) loads: TaskTracker,
+    pub(crate) audit: Arc<Mutex<Option<Audit>>>,
 }
 
 /// The state of one port.
@@ -59,6 +63,14 @@ impl Handover {
             self.http.drain().await;
         };
         tokio::join!(self.postgres.drain(), self.flight.drain(), http);
+    }
+
+    /// The last thing that a coordinator writes. It gives up soon if the store is away.
+    pub async fn save_audit_trail(&self) {
+        let Some(audit) = self.audit.lock().take() else { return };
+        if !matches!(timeout(AUDIT_PATIENCE, audit.flush()).await, Ok(Ok(()))) {
+            tracing::warn!("the end of the audit trail could not be written");
+        }
     }
 
     /// Passes waiting clients on, and closes the ports once the successor's are open.

@@ -31,6 +31,8 @@ pub struct FrontendConfig {
     pub tls: Option<Tls>,
     /// Coordinators that share one accept each other's tokens. Without it, tokens end with this process.
     pub token_secret: Option<Secret>,
+    /// How long the audit trail is kept.
+    pub history_retention: std::time::Duration,
     pub handover: Handover,
 }
 
@@ -40,8 +42,14 @@ pub struct FrontendConfig {
 /// awaits, in each crate that awaits it.
 pub fn serve(config: FrontendConfig, coordinator: Coordinator) -> BoxFuture<'static, Result<()>> {
     Box::pin(async move {
-        let database =
-            Database::open(coordinator, config.admin_password.as_ref(), config.token_secret.as_ref()).await?;
+        let database = Database::open(
+            coordinator,
+            config.admin_password.as_ref(),
+            config.token_secret.as_ref(),
+            config.history_retention,
+        )
+        .await?;
+        *config.handover.audit.lock() = Some(database.audit().clone());
         let listen = |port| crossdock_link::listen(SocketAddr::new(config.host, port));
         let (postgres, http) = (listen(config.postgres_port).await?, listen(config.http_port).await?);
         let flight = listen(config.flight_port).await?;

@@ -68,6 +68,7 @@ pub struct Access(Option<Arc<RwLock<Grants>>>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Grants {
     covers_own_tables: bool,
+    covers_history: bool,
     grants: Vec<Arc<Grant>>,
 }
 
@@ -82,9 +83,18 @@ impl Access {
         Self::new(true, Vec::new())
     }
 
+    /// Covers only the cluster's audit trail.
+    pub fn to_history() -> Self {
+        Self(Some(Arc::new(RwLock::new(Grants {
+            covers_own_tables: false,
+            covers_history: true,
+            grants: Vec::new(),
+        }))))
+    }
+
     fn new(covers_own_tables: bool, grants: Vec<Grant>) -> Self {
         let grants = grants.into_iter().map(Arc::new).collect();
-        Self(Some(Arc::new(RwLock::new(Grants { covers_own_tables, grants }))))
+        Self(Some(Arc::new(RwLock::new(Grants { covers_own_tables, covers_history: false, grants }))))
     }
 
     /// Gives a grant to this value and all its clones, in place of any with the same prefix. The default
@@ -99,6 +109,10 @@ impl Access {
 
     pub fn covers_own_tables(&self) -> bool {
         self.read(|current| current.covers_own_tables).unwrap_or(true)
+    }
+
+    pub fn covers_history(&self) -> bool {
+        self.read(|current| current.covers_history).unwrap_or(false)
     }
 
     /// The most specific grant that covers `url`.

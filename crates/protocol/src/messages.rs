@@ -132,7 +132,7 @@ pub enum PeerChange {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub number: u64,
-    pub resident_bytes: u64,
+    pub vitals: Vitals,
     /// By their positions in [`Stores::urls`].
     pub unreachable_stores: Vec<usize>,
     pub reaches_peers: bool,
@@ -142,6 +142,16 @@ pub struct Heartbeat {
     pub spooled_bytes: Vec<(AttemptId, u64)>,
     /// Those of which the worker holds copies of segments.
     pub kept_stages: Vec<StageId>,
+}
+
+/// What a worker's process uses, for those who watch the cluster.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Vitals {
+    pub resident_bytes: u64,
+    /// Spill files and copies of exchange data.
+    pub scratch_bytes: u64,
+    /// Since it started.
+    pub cpu: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -31,6 +31,10 @@ impl Scratch {
         Ok(ScratchFile { file, bytes: AtomicU64::new(0), scratch: self.clone(), spilled_bytes })
     }
 
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes.load(Relaxed)
+    }
+
     /// Whether half of the limit would still be free with `bytes` more.
     pub fn would_stay_half_empty(&self, bytes: u64) -> bool {
         self.used_bytes.load(Relaxed) + bytes <= self.limit_bytes / 2

@@ -4,7 +4,7 @@
 //! and all their exchanges would be in the spool together. Which queries are large is learned by
 //! running them, so a short query never waits here, whatever its plan looked like.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crossdock_protocol::{QueryId, UserId};
 
@@ -27,6 +27,8 @@ pub(crate) enum Standing {
 pub(crate) struct Admission {
     placed: BTreeMap<QueryId, UserId>,
     waiting: BTreeMap<QueryId, UserId>,
+    /// Each of these gets one place, however many are taken.
+    pub(crate) users_with_floors: BTreeSet<UserId>,
 }
 
 impl Admission {
@@ -43,10 +45,13 @@ impl Admission {
     /// Gives a free place to the oldest query of the user who has the fewest.
     pub(crate) fn place_next(&mut self) -> Option<QueryId> {
         let places_of = |user: &UserId| self.placed.values().filter(|&holder| holder == user).count();
-        let (places, &query) = self.waiting.iter().map(|(query, user)| (places_of(user), query)).min()?;
-        if self.placed.len() >= if places == 0 { PLACES_WITH_NEWCOMERS } else { PLACES } {
-            return None;
-        }
+        let limit_for = |user| match places_of(user) {
+            0 if self.users_with_floors.contains(user) => usize::MAX,
+            0 => PLACES_WITH_NEWCOMERS,
+            _ => PLACES,
+        };
+        let eligible = self.waiting.iter().filter(|(_, user)| self.placed.len() < limit_for(user));
+        let (_, &query) = eligible.map(|(query, user)| (places_of(user), query)).min()?;
         self.placed.extend(self.waiting.remove_entry(&query));
         Some(query)
     }

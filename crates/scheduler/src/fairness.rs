@@ -4,6 +4,7 @@
 //! keeps slots and memory for both, so neither waits behind the other. Within a lane the cluster is
 //! shared evenly among users, and each user's part among that user's queries, the oldest first.
 //! A short query that is much cheaper than the one whose turn it is may pass it, but never twice in a row.
+//! A user with a floor is first made up to it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,6 +33,8 @@ pub(crate) struct Turns {
     /// A user's bill outlasts their queries, or cancelling and asking again would wipe it.
     users: FairQueue<UserId>,
     queries: BTreeMap<UserId, UsersQueries>,
+    /// In percent of the running attempts.
+    floors: BTreeMap<UserId, u32>,
 }
 
 impl Turns {
@@ -41,7 +44,22 @@ impl Turns {
 
     /// The query that should start a task now.
     pub(crate) fn next(&mut self, lane: Lane) -> Option<QueryId> {
-        self.queries.get_mut(&self.users.next()?)?.next(lane == Lane::Express)
+        let user = self.furthest_below_floor().or_else(|| self.users.next())?;
+        self.queries.get_mut(&user)?.next(lane == Lane::Express)
+    }
+
+    pub(crate) fn set_floor(&mut self, user: UserId, percent: u32) {
+        self.floors.insert(user, percent);
+    }
+
+    fn furthest_below_floor(&self) -> Option<UserId> {
+        let shortfalls = self.floors.iter().filter_map(|(user, &percent)| {
+            let own = self.queries.get(user).filter(|own| own.any_waits())?;
+            let slots = 1 + self.queries.values().map(|queries| queries.running_in_all).sum::<u32>();
+            let shortfall = (slots * percent).saturating_sub(own.running_in_all * 100);
+            (shortfall > 0).then_some((shortfall, *user))
+        });
+        shortfalls.max().map(|(_, user)| user)
     }
 
     /// Records how many attempts the query is running and, if it has a task to start, what it will cost in all.

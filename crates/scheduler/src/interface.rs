@@ -30,6 +30,11 @@ pub enum Event {
         attempt: AttemptId,
         outcome: Result<(), Error>,
     },
+    /// From now on, whenever the user has tasks to start, this many in a hundred running attempts are owed to them.
+    FloorSet {
+        user: UserId,
+        percent: u32,
+    },
     QueryStarted {
         query: QueryId,
         user: UserId,

@@ -103,6 +103,10 @@ impl Scheduler {
             }
             Event::Uploaded { worker, attempt, outcome } => self.finish_upload(worker, attempt, outcome),
             Event::Finished { worker, attempt, outcome, cpu } => self.finish(worker, attempt, outcome, cpu),
+            Event::FloorSet { user, percent } => {
+                self.turns.iter_mut().for_each(|turns| turns.set_floor(user, percent));
+                self.admission.users_with_floors.insert(user);
+            }
             Event::QueryStarted { query, user } => {
                 self.queries.entry(query).or_insert_with(|| Query::new(user, now));
             }

@@ -1,19 +1,21 @@
 //! What all sessions share, and the one place that decides whose queries a user may see.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
+use crossdock_catalog::{Principal, Transaction};
 use crossdock_coordinator::{Allowance, Coordinator, QueryDetail, QueryStatus};
 use crossdock_protocol::{ErrorKind, QueryId, Result, Secret};
 
 use crate::activity::Backends;
-use crate::{Role, Session, User, Users};
+use crate::{Audit, Role, Session, User, Users};
 
 /// A cheap handle; clones share everything.
 #[derive(Clone)]
 pub struct Database {
     coordinator: Coordinator,
     users: Users,
+    audit: Audit,
     backends: Arc<Backends>,
     started: SystemTime,
 }
@@ -25,9 +27,12 @@ impl Database {
         coordinator: Coordinator,
         admin_password: Option<&Secret>,
         token_secret: Option<&Secret>,
+        history_retention: Duration,
     ) -> Result<Self> {
-        let users = Users::open(coordinator.catalog().clone(), admin_password, token_secret).await?;
-        Ok(Self { coordinator, users, backends: Arc::default(), started: SystemTime::now() })
+        let audit = Audit::start(coordinator.clone(), history_retention);
+        let users =
+            Users::open(coordinator.catalog().clone(), audit.clone(), admin_password, token_secret).await?;
+        Ok(Self { coordinator, users, audit, backends: Arc::default(), started: SystemTime::now() })
     }
 
     pub fn coordinator(&self) -> &Coordinator {
@@ -36,6 +41,28 @@ impl Database {
 
     pub fn users(&self) -> &Users {
         &self.users
+    }
+
+    pub fn audit(&self) -> &Audit {
+        &self.audit
+    }
+
+    /// The catalog, as `user` may see and change it.
+    pub fn transaction(&self, user: &User) -> Transaction {
+        let mut transaction = self.coordinator.catalog().transaction();
+        transaction.act_as(self.principal(user));
+        transaction
+    }
+
+    /// With the rights that they have now, which are none if they have been dropped.
+    pub(crate) fn principal(&self, user: &User) -> Principal {
+        let nobody = || Principal {
+            id: user.id,
+            name: user.name.clone(),
+            roles: Arc::default(),
+            is_administrator: false,
+        };
+        self.users.principal(user.id).unwrap_or_else(nobody)
     }
 
     pub(crate) fn backends(&self) -> &Arc<Backends> {

@@ -5,14 +5,17 @@
 //! This crate knows nothing of sockets or message formats, nor of tasks beyond showing them.
 
 mod activity;
+mod audit;
 mod canceller;
 mod computing;
 mod copy;
 mod cursors;
 mod database;
+mod groups;
 mod pg_catalog;
 mod query;
 mod relations;
+mod rights;
 mod rows;
 mod search_path;
 mod session;
@@ -30,6 +33,7 @@ mod users;
 mod verifier;
 
 pub use activity::Backend;
+pub use audit::{Audit, Entry};
 pub use canceller::Canceller;
 pub use computing::blocking;
 pub use copy::{BadRow, CopyFormat, LineFormat};

@@ -7,7 +7,7 @@ use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle};
 use crossdock_plan::{Origin, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
-use crossdock_sql::{Bound, ColumnStatistics, Context, Table, TableStatistics, ast, identifier};
+use crossdock_sql::{Bound, ColumnStatistics, Context, ReadRights, Table, TableStatistics, ast, identifier};
 use datafusion_common::ScalarValue;
 use futures::StreamExt;
 use tokio::sync::Semaphore;
@@ -17,7 +17,7 @@ use crate::pg_catalog::{self, Facts};
 use crate::statement::PrivateTable;
 use crate::table_builder::TableBuilder;
 use crate::tables::Insertion;
-use crate::{Column, Rows, Session, Statement, blocking, system};
+use crate::{Column, Rows, Session, Statement, audit, blocking, system};
 
 /// Counting those that views read.
 const MAX_TABLES: usize = 1000;
@@ -148,7 +148,10 @@ impl Session {
         handle.tune(self.settings.tuning());
         self.canceller.aim_at(handle.control());
         self.backend.status.lock().query = Some(handle.control());
-        let deadline = self.settings.statement_timeout().map(|timeout| {
+        self.details.queries.lock().push(handle.id());
+        let (limits, longest) = self.database.users().limits_of(&self.user, &self.seat);
+        handle.limit(limits);
+        let deadline = self.settings.statement_timeout().into_iter().chain(longest).min().map(|timeout| {
             let control = handle.control();
             // A statement may run several queries, and the time is for all of them.
             let timeout = timeout.saturating_sub(self.canceller.elapsed());
@@ -170,6 +173,7 @@ impl Session {
     ) -> Result<(Bound, Pinned)> {
         let (mut context, pinned, rows_charge) =
             self.pin_tables(statement, parameters, Facts::default()).await?;
+        self.note_reads(&context);
         context.result_types = result_types;
         let statement = statement.clone();
         // The context comes back too, since freeing it there would hide as much of the plan from the count.
@@ -198,14 +202,18 @@ impl Session {
             ..Context::default()
         };
         let (mut pinned, mut rows_charge) = (Pinned::new(), self.allowance().nothing());
+        let mut rights = ReadRights::default();
         for private in &statement.private_tables {
             let name = PrivateTable::reference(private.name);
             context.tables.insert(name.clone(), stored(&private.table, &private.columns));
+            rights.may_read.insert((None, name.clone()), true);
             pinned.insert(name, private.table.clone());
         }
-        let mut pending = crossdock_sql::table_references(&statement.parsed, &context);
-        while let Some(name) = pending.pop() {
-            if context.tables.contains_key(&name) {
+        let named = crossdock_sql::table_references(&statement.parsed, &context);
+        let mut pending: Vec<_> = named.into_iter().map(|name| (None, name)).collect();
+        while let Some((reading_view, name)) = pending.pop() {
+            let is_allowed = self.judge_read(&mut rights, reading_view, &name);
+            if !is_allowed || context.tables.contains_key(&name) {
                 continue;
             }
             if context.tables.len() >= MAX_TABLES {
@@ -217,14 +225,24 @@ impl Session {
             if let Table::View(text) = &table {
                 let mut charge = self.allowance().nothing();
                 let view = crossdock_sql::parse_within(text, |bytes| charge.resize(bytes))?;
-                pending.extend(view.iter().flat_map(|view| crossdock_sql::table_references(view, &context)));
+                let named = view.iter().flat_map(|view| crossdock_sql::table_references(view, &context));
+                pending.extend(named.map(|read| (Some(name.clone()), read)));
             }
             if let Table::Rows(rows) = &table {
                 rows_charge.resize(rows_charge.bytes() + rows.get_array_memory_size())?;
             }
             context.tables.insert(name, table);
         }
+        context.rights = Some(rights);
         Ok((context, pinned, rows_charge))
+    }
+
+    async fn look_up_audit_trail(&self, name: &TableRef, pinned: &mut Pinned) -> Result<Table> {
+        let Some(table) = self.database.audit().table().await? else {
+            return audit::empty_table().map(Table::Rows);
+        };
+        pinned.insert(name.clone(), table.clone());
+        Ok(stored(&table, table.columns()))
     }
 
     async fn look_up(
@@ -246,7 +264,13 @@ impl Session {
             };
         }
         if is_ours && name.schema == system::SCHEMA {
-            if let Some(rows) = system::catalog_table(&name.name, &self.database).await? {
+            match name.name.as_str() {
+                "audit" => return self.look_up_audit_trail(name, pinned).await.map(Some),
+                "history" => return Ok(Some(Table::View(audit::HISTORY.into()))),
+                "grants" => return Ok(Some(Table::Rows(self.grants()?))),
+                _ => {}
+            }
+            if let Some(rows) = system::catalog_table(&name.name, &self.database, &self.catalog).await? {
                 return Ok(Some(Table::Rows(rows)));
             }
             let (database, user, name) = (self.database.clone(), self.user.clone(), name.name.clone());

@@ -8,7 +8,7 @@ use crossdock_protocol::Result;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 
-use crate::tables::declarations::{COMMENT, QUERY, default_of};
+use crate::tables::declarations::{COMMENT, QUERY, default_of, quoted};
 use crate::{Column, Session, system};
 
 const CONCURRENT_LOOKUPS: usize = 16;
@@ -100,7 +100,7 @@ impl Session {
         let table = self.catalog.pin(&name).await.ok().flatten();
         let (kind, columns) = match (&view, &table) {
             (Some(view), _) => {
-                let columns = self.view_columns(view.query.clone()).await.unwrap_or_default();
+                let columns = self.view_columns(&name).await.unwrap_or_default();
                 match view.is_external_table {
                     true => (RelationKind::Table { rows: 0, files: 0, bytes: 0 }, columns),
                     false => (RelationKind::View { definition: view.query.clone() }, columns),
@@ -122,9 +122,10 @@ impl Session {
     }
 
     /// Boxed because a view may read the catalog, which lists the views.
-    pub(crate) fn view_columns(&self, definition: String) -> BoxFuture<'_, Option<Vec<Column>>> {
+    pub(crate) fn view_columns(&self, view: &TableRef) -> BoxFuture<'_, Option<Vec<Column>>> {
+        let query = format!("SELECT * FROM {}.{}", quoted(&view.schema), quoted(&view.name));
         Box::pin(async move {
-            let statement = self.parse(definition).await.ok()?.pop()?;
+            let statement = self.parse(query).await.ok()?.pop()?;
             self.describe(&statement, Vec::new()).await.ok()?.columns
         })
     }

@@ -4,19 +4,20 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction};
-use crossdock_coordinator::Allowance;
 use crossdock_coordinator::ExplainFormat;
+use crossdock_coordinator::{Allowance, Seat};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, UserChange, ast, identifier};
 use datafusion_common::ScalarValue;
 use futures::future::BoxFuture;
 
+use crate::audit::Details;
 use crate::cursors::Cursors;
 use crate::settings::Settings;
 use crate::tables::Ingestion;
 use crate::transaction::Block;
-use crate::{Backend, Canceller, CopyFormat, Database, Load, Role, Rows, Statement, User, blocking};
+use crate::{Backend, Canceller, CopyFormat, Database, Entry, Load, Role, Rows, Statement, User, blocking};
 
 /// Shorter text is parsed sooner than another thread would wake.
 const INLINE_PARSE_BYTES: usize = 256;
@@ -35,6 +36,11 @@ pub struct Session {
     pub(crate) canceller: Canceller,
     pub(crate) backend: Arc<Backend>,
     pub(crate) warnings: Vec<String>,
+    pub(crate) seat: Seat,
+    /// Of the latest statement, for its entry in the audit trail.
+    pub(crate) details: Details,
+    /// The materialized view that the statement refreshes. What it reads, the view's owner must be allowed to read too.
+    pub(crate) refreshing: Option<TableRef>,
 }
 
 pub enum Outcome {
@@ -61,7 +67,10 @@ impl Session {
     pub(crate) fn new(database: Database, user: User) -> Self {
         let (settings, canceller) = (Settings::new(&user), Canceller::default());
         Self {
-            catalog: database.coordinator().catalog().transaction(),
+            catalog: database.transaction(&user),
+            seat: Seat::default(),
+            details: Details::default(),
+            refreshing: None,
             ingestions: HashMap::new(),
             backend: database.backends().register(user.clone(), canceller.clone()),
             database,
@@ -112,26 +121,45 @@ impl Session {
         parameters: Vec<ScalarValue>,
     ) -> BoxFuture<'a, Result<Outcome>> {
         Box::pin(async move {
-            let _executing = self.canceller.executing();
-            self.warnings.clear();
-            // Statements that are ours alone may hold a password or a key.
-            self.backend.begin_statement(if statement.syntax().is_some() || statement.changes_tables() {
-                statement.parsed.text()
-            } else {
-                ""
-            });
-            self.user = self.database.users().refresh(&self.user)?;
-            self.check_transaction(statement)?;
-            if !statement.leaves_inserts_gathered() {
-                self.finish_ingestions().await?;
-            }
-            if statement.takes_a_snapshot() {
-                self.take_snapshot();
-            }
-            let outcome = self.dispatch(&self.qualify(statement), parameters).await;
-            self.release_snapshot();
-            outcome
+            let mut entry = self.begin_entry("statement").of_sql(&statement.text_without_secrets());
+            let outcome = self.execute_unrecorded(statement, parameters).await;
+            entry.note(outcome).map(|outcome| entry.until_end_of(outcome))
         })
+    }
+
+    /// Takes up the user's present rights, and begins to note what they are used for.
+    pub(crate) fn begin_entry(&mut self, action: &'static str) -> Entry {
+        let entry = self.database.audit().begin(action, &self.user);
+        self.details = entry.details.clone();
+        self.catalog.act_as(self.database.principal(&self.user));
+        self.refreshing = None;
+        entry.watching(&self.catalog)
+    }
+
+    async fn execute_unrecorded(
+        &mut self,
+        statement: &Statement,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Outcome> {
+        let _executing = self.canceller.executing();
+        self.warnings.clear();
+        // Statements that are ours alone may hold a password or a key.
+        self.backend.begin_statement(if statement.syntax().is_some() || statement.changes_tables() {
+            statement.parsed.text()
+        } else {
+            ""
+        });
+        self.user = self.database.users().refresh(&self.user)?;
+        self.check_transaction(statement)?;
+        if !statement.leaves_inserts_gathered() {
+            self.finish_ingestions().await?;
+        }
+        if statement.takes_a_snapshot() {
+            self.take_snapshot();
+        }
+        let outcome = self.dispatch(&self.qualify(statement), parameters).await;
+        self.release_snapshot();
+        outcome
     }
 
     async fn dispatch(&mut self, statement: &Statement, parameters: Vec<ScalarValue>) -> Result<Outcome> {
@@ -140,7 +168,7 @@ impl Session {
             _ if let Some((catalog, name)) = crate::tables::lake::attached_target(statement) => {
                 self.change_attached(statement, &catalog, &name, parameters).await
             }
-            StatementKind::Optimize(_) | StatementKind::Refresh(_) => {
+            StatementKind::Optimize(_) | StatementKind::Refresh(_) | StatementKind::Rights(_) => {
                 self.change(statement, parameters).await
             }
             _ if statement.changes_tables() => self.change(statement, parameters).await,
@@ -153,6 +181,12 @@ impl Session {
             }
             StatementKind::Connection(connection) => self.change_connection(connection).await,
             StatementKind::Export(export) => self.export(statement, export).await,
+            StatementKind::Membership { is_grant, roles, members } => {
+                self.user.require(Role::Administer)?;
+                self.permit_change()?;
+                self.database.users().set_membership(roles, members, *is_grant).await?;
+                self.changed(if *is_grant { "GRANT ROLE" } else { "REVOKE ROLE" })
+            }
             StatementKind::User { name, change } => self.change_user(name, change).await,
         }
     }
@@ -252,17 +286,23 @@ impl Session {
     /// These never enter the query history, since their text may hold a password.
     async fn change_user(&mut self, name: &str, change: &UserChange) -> Result<Outcome> {
         let own_password = name == &*self.user.name && matches!(change, UserChange::Alter { role: None, .. });
-        self.permit_change(if own_password { Role::Read } else { Role::Administer })?;
+        self.user.require(if own_password { Role::None } else { Role::Administer })?;
+        self.permit_change()?;
         let users = self.database.users();
         let before = users.find(name);
         let tag = match change {
-            UserChange::Create { password, role } => {
-                let role = role.as_deref().map_or(Ok(Role::Read), str::parse)?;
+            UserChange::Create { password, role, is_group } => {
+                let role = role
+                    .as_deref()
+                    .map_or(Ok(if *is_group { Role::None } else { Role::Read }), str::parse)?;
                 users.create(name, password.as_ref(), role).await.map(|()| "CREATE ROLE")
             }
             UserChange::Alter { password, role } => {
                 let role = role.as_deref().map(str::parse).transpose()?;
                 users.alter(name, password.as_ref(), role).await.map(|()| "ALTER ROLE")
+            }
+            UserChange::Limit { name: limit, value } => {
+                users.set_limit(name, limit, *value).await.map(|()| "ALTER ROLE")
             }
             UserChange::Drop { if_exists } => users.remove(name, *if_exists).await.map(|()| "DROP ROLE"),
         }?;

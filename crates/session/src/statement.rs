@@ -7,7 +7,7 @@ use crossdock_catalog::Table;
 use crossdock_coordinator::{Allowance, Charge, Meter};
 use crossdock_plan::{TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_sql::{StatementKind, ast};
+use crossdock_sql::{ConnectionChange, StatementKind, UserChange, ast};
 
 use crate::pg_catalog::{self, CatalogQuery};
 use crate::{Column, PostgresType, copy, set_config, shorthand};
@@ -137,6 +137,28 @@ impl Statement {
         })
     }
 
+    pub(crate) fn text_without_secrets(&self) -> String {
+        match &self.parsed.kind {
+            StatementKind::User {
+                name,
+                change:
+                    UserChange::Create { password: Some(_), role, .. }
+                    | UserChange::Alter { password: Some(_), role },
+            } => {
+                let is_new =
+                    matches!(self.parsed.kind, StatementKind::User { change: UserChange::Create { .. }, .. });
+                let role = role.as_ref().map(|role| format!(" ROLE {role}")).unwrap_or_default();
+                format!("{} USER {name} PASSWORD ...{role}", if is_new { "CREATE" } else { "ALTER" })
+            }
+            StatementKind::Connection(connection)
+                if matches!(connection.change, ConnectionChange::Create { .. }) =>
+            {
+                format!("CREATE {} {} ...", connection.kind, connection.name)
+            }
+            _ => self.parsed.text().to_owned(),
+        }
+    }
+
     /// The highest `$n` in it.
     pub fn parameter_count(&self) -> usize {
         self.parameter_count
@@ -152,8 +174,10 @@ impl Statement {
     }
 
     pub fn changes_tables(&self) -> bool {
-        matches!(self.parsed.kind, StatementKind::Optimize(_) | StatementKind::Refresh(_))
-            || self.syntax().is_some_and(crate::tables::handles)
+        matches!(
+            self.parsed.kind,
+            StatementKind::Optimize(_) | StatementKind::Refresh(_) | StatementKind::Rights(_)
+        ) || self.syntax().is_some_and(crate::tables::handles)
     }
 
     /// Whether its only effect is on the statements that follow it in the same session.

@@ -1,7 +1,7 @@
 //! The `system` schema: the cluster's state as tables, as of the moment that a query is planned.
 
 use arrow::array::RecordBatch;
-use crossdock_catalog::{Connection, ConnectionKind, PastVersion};
+use crossdock_catalog::{Connection, ConnectionKind, Object, PastVersion, Privilege, Transaction};
 use crossdock_coordinator::{
     AttemptStatus, OperatorStatus, QueryDetail, QueryStatus, StageStatus, WorkerStatus,
 };
@@ -9,7 +9,7 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, QueryId, Result};
 
 use crate::table_builder::TableBuilder;
-use crate::{Database, Role, User};
+use crate::{Database, Role, User, audit, groups, rights};
 
 pub(crate) const SCHEMA: &str = "system";
 
@@ -24,6 +24,7 @@ pub(crate) fn table(name: &str, database: &Database, user: &User) -> Result<Opti
         "connections" => connections(&[]),
         "operators" => operators(&details()),
         "queries" => queries(&database.queries(user)),
+        "roles" => groups::roles_table(&database.users().roles_visible_to(user)),
         "stages" => stages(&details()),
         "tasks" => tasks(&details()),
         "users" => users(&database.users().visible_to(user)),
@@ -34,7 +35,11 @@ pub(crate) fn table(name: &str, database: &Database, user: &User) -> Result<Opti
 }
 
 /// The tables that are read from the catalog, and so may wait for the store.
-pub(crate) async fn catalog_table(name: &str, database: &Database) -> Result<Option<RecordBatch>> {
+pub(crate) async fn catalog_table(
+    name: &str,
+    database: &Database,
+    rights: &Transaction,
+) -> Result<Option<RecordBatch>> {
     if name == "attached_tables" {
         let catalog = database.coordinator().catalog();
         let mut tables = Vec::new();
@@ -44,6 +49,9 @@ pub(crate) async fn catalog_table(name: &str, database: &Database) -> Result<Opt
             let found = catalog.attached(&attached.name)?.tables().await?;
             tables.extend(found.into_iter().map(|(schema, table)| [attached.name.clone(), schema, table]));
         }
+        tables.retain(|[catalog, schema, table]| {
+            rights.may(Privilege::Select, &Object::catalog(catalog).child(schema).child(table))
+        });
         return attached_tables(&tables).map(Some);
     }
     if name != "table_versions" {
@@ -51,7 +59,7 @@ pub(crate) async fn catalog_table(name: &str, database: &Database) -> Result<Opt
     }
     database.coordinator().confirm_epoch().await?;
     let (catalog, mut versions) = (database.coordinator().catalog(), Vec::new());
-    for table in catalog.tables() {
+    for table in catalog.tables().into_iter().filter(|table| rights.may_see(table)) {
         match catalog.history(&table).await {
             Ok(history) => versions.extend(history.into_iter().map(|version| (table.clone(), version))),
             Err(error) if error.kind == ErrorKind::UndefinedTable => {}
@@ -62,12 +70,15 @@ pub(crate) async fn catalog_table(name: &str, database: &Database) -> Result<Opt
 }
 
 /// Every table, with no rows.
-pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 9]> {
+pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 12]> {
     Ok([
         ("attached_tables", attached_tables(&[])?),
+        ("audit", audit::empty_table()?),
         ("connections", connections(&[])?),
+        ("grants", rights::grants_table(&[])?),
         ("operators", operators(&[])?),
         ("queries", queries(&[])?),
+        ("roles", groups::roles_table(&[])?),
         ("stages", stages(&[])?),
         ("table_versions", table_versions(&[])?),
         ("tasks", tasks(&[])?),

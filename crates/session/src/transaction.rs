@@ -15,7 +15,7 @@ use crossdock_sql::ast::{self, TransactionAccessMode, TransactionIsolationLevel,
 use datafusion_common::ScalarValue;
 
 use crate::settings::Settings;
-use crate::{Outcome, Role, Session, Statement};
+use crate::{Outcome, Session, Statement};
 
 const MAX_SAVEPOINTS: usize = 1000;
 /// Statements that stand alone take turns, so one can lose only to a block, or to a change of columns.
@@ -183,8 +183,7 @@ impl Session {
     }
 
     /// Every statement that changes something starts with this.
-    pub(crate) fn permit_change(&self, role: Role) -> Result<()> {
-        self.user.require(role)?;
+    pub(crate) fn permit_change(&self) -> Result<()> {
         if self.is_read_only() {
             return Err(
                 ErrorKind::ReadOnlyTransaction.with("cannot change anything in a read-only transaction")

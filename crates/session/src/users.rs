@@ -1,7 +1,7 @@
 //! Who may log in, and what each may do. Users are kept with the catalog, so they outlast the
 //! coordinator and a replaced coordinator cannot change them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::IpAddr;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -15,6 +15,8 @@ use crossdock_protocol::{Error, ErrorKind, Result, Secret, UserId};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
+use crate::audit::Audit;
+use crate::groups::{Gates, Limit, Standing, standings_of};
 use crate::throttle::Throttle;
 use crate::{Verifier, blocking};
 
@@ -28,9 +30,11 @@ const TOKEN_SECONDS: i64 = 24 * 3600;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
-    /// Queries every table. Sees and cancels only their own queries.
+    /// Has only what is granted.
+    None,
+    /// At first, queries every table. Sees and cancels only their own queries.
     Read,
-    /// Creates, changes and drops tables.
+    /// At first, creates, changes and drops any table.
     Write,
     /// Manages users. Sees and cancels everyone's queries.
     Administer,
@@ -39,6 +43,7 @@ pub enum Role {
 impl Role {
     pub fn name(self) -> &'static str {
         match self {
+            Self::None => "none",
             Self::Read => "read",
             Self::Write => "write",
             Self::Administer => "administer",
@@ -50,12 +55,13 @@ impl FromStr for Role {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        [Self::Read, Self::Write, Self::Administer].into_iter().find(|role| role.name() == text).ok_or_else(
-            || {
+        [Self::None, Self::Read, Self::Write, Self::Administer]
+            .into_iter()
+            .find(|role| role.name() == text)
+            .ok_or_else(|| {
                 let error = ErrorKind::UndefinedObject.with(format!("role \"{text}\" does not exist"));
-                error.with_hint("The roles are read, write and administer.")
-            },
-        )
+                error.with_hint("The roles are none, read, write and administer.")
+            })
     }
 }
 
@@ -72,6 +78,10 @@ pub struct User {
 }
 
 impl User {
+    pub fn at(self, address: Option<IpAddr>) -> Self {
+        Self { address, ..self }
+    }
+
     pub fn require(&self, role: Role) -> Result<()> {
         if self.role < role {
             let message = format!("permission denied: {} does not have the {} role", self.name, role.name());
@@ -109,16 +119,23 @@ fn wrong_password(name: &str) -> Error {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Directory {
+pub(crate) struct Directory {
     /// Random, so that a stranger cannot tell a decoy's salt from a real one.
     decoy_seed: String,
-    accounts: BTreeMap<String, Account>,
+    pub accounts: BTreeMap<String, Account>,
+    /// Worked out from the accounts.
+    #[serde(skip)]
+    pub standings: HashMap<UserId, Standing>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Account {
-    id: UserId,
-    role: Role,
+pub(crate) struct Account {
+    pub id: UserId,
+    pub role: Role,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub member_of: BTreeSet<UserId>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub limits: BTreeMap<Limit, u32>,
     /// A user without one cannot log in.
     verifier: Option<String>,
 }
@@ -128,7 +145,9 @@ struct Account {
 pub struct Users {
     catalog: Catalog,
     /// The catalog's value, already parsed.
-    directory: Arc<RwLock<Directory>>,
+    pub(crate) directory: Arc<RwLock<Directory>>,
+    pub(crate) gates: Arc<Gates>,
+    audit: Audit,
     token_key: Arc<hmac::Key>,
     throttle: Arc<Throttle>,
 }
@@ -136,6 +155,7 @@ pub struct Users {
 impl Users {
     pub(crate) async fn open(
         catalog: Catalog,
+        audit: Audit,
         admin_password: Option<&Secret>,
         token_secret: Option<&Secret>,
     ) -> Result<Self> {
@@ -148,6 +168,8 @@ impl Users {
         let users = Self {
             catalog,
             directory: Arc::new(RwLock::new(directory)),
+            gates: Arc::default(),
+            audit,
             token_key,
             throttle: Arc::new(Throttle::new()),
         };
@@ -181,8 +203,11 @@ impl Users {
 
     /// Every check of a password ends here. `proved` is the user of [`Self::challenge`] if the password was right.
     pub async fn conclude_login(&self, name: &str, proved: Option<User>, address: IpAddr) -> Result<User> {
+        // A guesser who hangs up is recorded too.
+        let outcome = proved.clone().ok_or_else(|| wrong_password(name));
+        let user = self.audit.begin_as("login", name, Some(address)).note(outcome);
         self.throttle.wait_for_verdict(name, address, proved.is_some()).await;
-        Ok(User { address: Some(address), ..proved.ok_or_else(|| wrong_password(name))? })
+        Ok(User { address: Some(address), ..user? })
     }
 
     /// Stands in for a password for a day, or until the password changes.
@@ -262,12 +287,22 @@ impl Users {
             let message = format!("a user's name has 1 to {MAX_NAME_BYTES} bytes, and no colon");
             return Err(ErrorKind::InvalidArgument.with(message));
         }
+        if name == "public" || name.parse::<Role>().is_ok() {
+            return Err(ErrorKind::InvalidArgument.with(format!("the name \"{name}\" is reserved")));
+        }
         let (id, verifier) = (UserId(rand::random_range(1 << 20..1 << 31)), verifier_of(password).await?);
         self.change(|accounts| {
             if accounts.len() >= MAX_USERS {
                 return Err(ErrorKind::TooComplex.with(format!("there may be at most {MAX_USERS} users")));
             }
-            match accounts.insert(name.to_owned(), Account { id, role, verifier: verifier.clone() }) {
+            let account = Account {
+                id,
+                role,
+                member_of: BTreeSet::new(),
+                limits: BTreeMap::new(),
+                verifier: verifier.clone(),
+            };
+            match accounts.insert(name.to_owned(), account) {
                 Some(_) => Err(ErrorKind::AlreadyExists.with(format!("user \"{name}\" already exists"))),
                 None => Ok(()),
             }
@@ -299,7 +334,7 @@ impl Users {
         .await
     }
 
-    async fn change(
+    pub(crate) async fn change(
         &self,
         edit: impl Fn(&mut BTreeMap<String, Account>) -> Result<()> + Send + Sync,
     ) -> Result<()> {
@@ -326,7 +361,9 @@ impl Directory {
         let Some(text) = text else {
             return Ok(Self { decoy_seed: format!("{:x}", rand::random::<u128>()), ..Self::default() });
         };
-        serde_json::from_str(text).map_err(|_| ErrorKind::Corrupt.with("the list of users is damaged"))
+        let stored: Self = serde_json::from_str(text)
+            .map_err(|_| ErrorKind::Corrupt.with("the list of users is damaged"))?;
+        Ok(Self { standings: standings_of(&stored.accounts), ..stored })
     }
 }
 
@@ -347,6 +384,6 @@ async fn verifier_of(password: Option<&Secret>) -> Result<Option<String>> {
     blocking(move || Ok(Some(Verifier::new(password.reveal())?.to_string()))).await
 }
 
-fn no_user(name: &str) -> Error {
+pub(crate) fn no_user(name: &str) -> Error {
     ErrorKind::UndefinedObject.with(format!("user \"{name}\" does not exist"))
 }

@@ -1,6 +1,6 @@
 //! Everything outside a statement's text that its meaning depends on.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -13,6 +13,8 @@ use datafusion_common::ScalarValue;
 pub struct Context {
     /// A table that is missing here does not exist.
     pub tables: HashMap<TableRef, Table>,
+    /// Without them, every table may be read.
+    pub rights: Option<ReadRights>,
     /// The values of `$1`, `$2` and so on.
     pub parameters: Vec<ScalarValue>,
     pub now: DateTime<Utc>,
@@ -23,6 +25,14 @@ pub struct Context {
     pub time_zone: Option<String>,
     /// For `INSERT`: the types that the result's columns are converted to.
     pub result_types: Option<Vec<DataType>>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct ReadRights {
+    /// Whether a view, or with `None` the statement itself, may read a table. For a pair that is missing, the table does not exist.
+    pub may_read: HashMap<(Option<TableRef>, TableRef), bool>,
+    /// Views that read what the user may not. The rows that they leave out must reach none of the user's expressions.
+    pub guarded_views: HashSet<TableRef>,
 }
 
 #[derive(Clone, Debug)]

@@ -24,10 +24,10 @@ use crossdock_plan::Query;
 use crossdock_protocol::Result;
 pub use sqlparser::ast;
 
-pub use context::{ColumnStatistics, Context, Table, TableStatistics};
+pub use context::{ColumnStatistics, Context, ReadRights, Table, TableStatistics};
 pub use files::READ_FILES;
 pub use references::{DATABASE_NAME, any_table_name, identifier, table_name, table_references};
-pub use syntax::{ConnectionChange, ConnectionStatement, Export};
+pub use syntax::{ConnectionChange, ConnectionStatement, Export, ObjectKind, RightsChange};
 pub use syntax::{Optimize, Statement, StatementKind, UserChange, parse, parse_within};
 pub use typing::names::{data_type, second_digits};
 pub use typing::zone::in_zone;

@@ -190,6 +190,7 @@ impl Lowering {
             Operator::Sort(keys) => {
                 Relation::Sort { input: Box::new(relation), keys: layout.sort_keys(&keys)?, limit: None }
             }
+            Operator::Barrier => relation,
             Operator::Limit { skip, fetch } => limit(relation, skip, fetch),
             Operator::Map(added) => return self.map(Lowered { relation, layout }, added, needed),
             Operator::Unnest(lists) => {

@@ -44,7 +44,7 @@ use shard::Shard;
 use tokio::sync::Semaphore;
 pub use unfinished::UnfinishedUpload;
 pub use upload::Upload;
-pub use urls::{ListedFile, Listing, TABLES_FOLDER, canonical_url, split_url};
+pub use urls::{HISTORY_FOLDER, ListedFile, Listing, TABLES_FOLDER, canonical_url, split_url};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A cheap handle; clones share connections, which belong to the runtime that first used them.

@@ -2,7 +2,7 @@
 //!
 //! Plans and table metadata name files by URL, and users can write both. So every such URL comes through
 //! [`Storage::resolve`], which refuses whatever this handle's [`Access`] does not cover. Of the cluster's own
-//! part of a store it allows only the tables, even where a grant covers the whole bucket.
+//! part of a store it allows only the tables or the audit trail, even where a grant covers the whole bucket.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -17,6 +17,8 @@ use crate::{Storage, local, parse};
 
 /// Every folder of the cluster's own tables is in this one, and nothing else is.
 pub const TABLES_FOLDER: &str = "tables";
+/// The audit trail's files.
+pub const HISTORY_FOLDER: &str = "history";
 
 /// An entry of a listing by URL.
 #[derive(Clone, Debug)]
@@ -81,9 +83,12 @@ impl Storage {
 
     /// The grant that covers `url`, unless that is in the cluster's own tables, and the path in its store.
     fn authorize<'a>(&self, url: &'a str) -> Result<(Option<Arc<Grant>>, &'a str)> {
-        let is_of_table = |path: &&str| path.split('/').next() == Some(TABLES_FOLDER);
-        if let Some(path) = self.path_of(url).filter(is_of_table).filter(|_| self.access.covers_own_tables())
-        {
+        let is_covered = |path: &&str| match path.split('/').next() {
+            Some(TABLES_FOLDER) => self.access.covers_own_tables(),
+            Some(HISTORY_FOLDER) => self.access.covers_history(),
+            _ => false,
+        };
+        if let Some(path) = self.path_of(url).filter(is_covered) {
             return Ok((None, path));
         }
         let canonical = canonical_url(url);

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crossdock_link::{Receiver, Sender};
-use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, Heartbeat, LEASE, ToCoordinator, ToWorker};
+use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, Heartbeat, LEASE, ToCoordinator, ToWorker, Vitals};
 use crossdock_protocol::{AttemptId, Error, ErrorKind, Result};
 use crossdock_storage::Priority;
 use tokio::sync::mpsc;
@@ -122,7 +122,11 @@ impl Lease<'_> {
         });
         let heartbeat = Heartbeat {
             number,
-            resident_bytes: memory::resident_bytes(),
+            vitals: Vitals {
+                resident_bytes: memory::resident_bytes(),
+                scratch_bytes: self.worker.scratch.used_bytes(),
+                cpu: process_cpu(),
+            },
             unreachable_stores: self.stores.unreachable(),
             reaches_peers: self.worker.port.is_some() && self.stores.membership.peers.are_reachable(),
             draining,
@@ -170,4 +174,8 @@ impl Lease<'_> {
         }
         is_farewell
     }
+}
+
+fn process_cpu() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }

@@ -257,7 +257,7 @@ impl Puppet {
 pub fn heartbeat(spooled_bytes: Vec<(AttemptId, u64)>) -> ToCoordinator {
     let heartbeat = Heartbeat {
         number: 0,
-        resident_bytes: 0,
+        vitals: Default::default(),
         unreachable_stores: Vec::new(),
         reaches_peers: true,
         draining: false,

@@ -95,11 +95,12 @@ async fn begin(
     LoggedIn(user): LoggedIn,
     Query(request): Query<Begin>,
 ) -> Result<Body, HttpError> {
-    user.require(Role::Write)?;
+    let (name, rights) = (table_name(&request.table)?, database.transaction(&user));
+    database.audit().begin("begin load", &user).watching(&rights).note(rights.require_loading(&name))?;
     if loads.open.lock().len() >= MAX_LOADS {
         return Err(ErrorKind::Overloaded.with(format!("{MAX_LOADS} loads are under way already")).into());
     }
-    let append = database.coordinator().catalog().begin_load(&table_name(&request.table)?).await?;
+    let append = database.coordinator().catalog().begin_load(&name).await?;
     let id = Uuid::new_v4();
     let probe =
         database.coordinator().storage().presigned_probe(&format!("{}/probe", append.folder())).await?;
@@ -207,6 +208,7 @@ struct Commit {
 }
 
 async fn commit(
+    State(database): State<Database>,
     Extension(loads): Extension<Arc<Loads>>,
     LoggedIn(user): LoggedIn,
     Path(id): Path<Uuid>,
@@ -217,7 +219,9 @@ async fn commit(
         let message = format!("{} of {} files have been accepted", append.file_count(), request.files);
         return Err(ErrorKind::InvalidArgument.with(message).into());
     }
-    Ok(Json(json!({"rows": append.commit().await?})))
+    let transaction = database.transaction(&user);
+    let mut entry = database.audit().begin("load", &user).watching(&transaction);
+    Ok(Json(json!({"rows": entry.note(append.commit_in(transaction).await)?})))
 }
 
 impl Load {
@@ -239,8 +243,11 @@ fn not_under_way(number: u32) -> Error {
 
 impl Loads {
     fn find(&self, id: Uuid, user: &User) -> Result<Arc<Load>> {
-        user.require(Role::Write)?;
-        self.open.lock().get(&id).filter(|load| load.user.name == user.name).cloned().ok_or_else(load_is_over)
+        let own = self.open.lock().get(&id).filter(|load| load.user.id == user.id).cloned();
+        own.ok_or_else(|| match user.role < Role::Write {
+            true => ErrorKind::Forbidden.with("permission denied: no load of yours has this id"),
+            false => load_is_over(),
+        })
     }
 }
 

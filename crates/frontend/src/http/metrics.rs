@@ -17,6 +17,8 @@ pub(super) async fn render(State(database): State<Database>, _: LoggedIn) -> imp
     page.queries(&coordinator.queries(), &coordinator.totals());
     page.work(&coordinator.totals());
     page.workers(&coordinator.workers());
+    page.family("departed_workers_total", "counter", "Workers that have left or been lost.");
+    page.sample("", coordinator.load().departed_workers);
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], page.text)
 }
 
@@ -45,6 +47,17 @@ impl Page {
         for state in [QueryState::Planning, QueryState::Queued, QueryState::Running] {
             self.by_state(state.name(), queries.iter().filter(|query| query.state == state).count());
         }
+        self.family(
+            "unfinished_tasks",
+            "gauge",
+            "Tasks that are running or wait for a worker. Scale workers on this.",
+        );
+        let in_flight =
+            queries.iter().filter(|query| matches!(query.state, QueryState::Queued | QueryState::Running));
+        self.sample(
+            "",
+            in_flight.map(|query| query.tasks.saturating_sub(query.committed_tasks)).sum::<u32>(),
+        );
         self.family("queries_ended_total", "counter", "Queries that have ended.");
         self.by_state(QueryState::Finished.name(), totals.finished);
         self.by_state(QueryState::Failed.name(), totals.failed);
@@ -89,12 +102,14 @@ impl Page {
         for state in [WorkerState::Active, WorkerState::Silent, WorkerState::CutOff, WorkerState::Draining] {
             self.by_state(state.name(), workers.iter().filter(|worker| worker.state == state).count());
         }
+        self.family("worker_cpu_seconds_total", "counter", "A worker's CPU time, running attempts included.");
+        for worker in workers {
+            self.sample(labels_of(worker), worker.cpu.as_secs_f64());
+        }
         let mut gauge = |name, help, value: fn(&WorkerStatus) -> u64| {
             self.family(name, "gauge", help);
             for worker in workers {
-                let labels =
-                    format!("{{worker=\"{}\",host=\"{}\"}}", worker.id, worker.host.escape_default());
-                self.sample(labels, value(worker));
+                self.sample(labels_of(worker), value(worker));
             }
         };
         gauge("worker_cores", "Cores that a worker keeps busy.", |worker| worker.cores.into());
@@ -108,5 +123,12 @@ impl Page {
             worker.granted_bytes
         });
         gauge("worker_resident_bytes", "A worker's resident memory.", |worker| worker.resident_bytes);
+        gauge("worker_scratch_bytes", "A worker's spill files and copies of exchange data.", |worker| {
+            worker.scratch_bytes
+        });
     }
+}
+
+fn labels_of(worker: &WorkerStatus) -> String {
+    format!("{{worker=\"{}\",host=\"{}\"}}", worker.id, worker.host.escape_default())
 }

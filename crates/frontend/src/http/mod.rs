@@ -56,6 +56,7 @@ fn router(database: Database, has_tls: bool) -> Router {
         .route("/api/queries/{id}/cancel", post(status::cancel))
         .route("/api/sql", post(sql::run))
         .route("/api/tables", get(status::tables))
+        .route("/api/load", get(status::load))
         .route("/api/workers", get(status::workers))
         .layer(from_fn(login::charge_for_answer))
         .layer(map_response(harden))

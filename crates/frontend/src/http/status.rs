@@ -51,6 +51,10 @@ pub(super) async fn cancel(
     Ok(Json(json!({"cancelled": database.cancel(&user, id.parse()?)?})))
 }
 
+pub(super) async fn load(State(database): State<Database>, _: LoggedIn) -> Json<crossdock_coordinator::Load> {
+    Json(database.coordinator().load())
+}
+
 pub(super) async fn workers(State(database): State<Database>, _: LoggedIn) -> Answer {
     let workers = database.coordinator().workers().into_iter().map(|worker| {
         json!({

@@ -10,6 +10,8 @@ use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 
 use tokio_util::sync::CancellationToken;
 
+const LINGER: std::time::Duration = std::time::Duration::from_millis(250);
+
 use super::cancel::Cancels;
 use super::copy_in::CopyIn;
 use super::extended::Extended;
@@ -48,7 +50,7 @@ impl Connection {
         loop {
             let request = tokio::select! {
                 biased;
-                () = closing.cancelled(), if is_idle => Err(handed_over()),
+                () = closing.cancelled(), if is_idle => break,
                 request = cancels.ignored_during(input.next()) => request,
             };
             let request = match request {
@@ -93,6 +95,11 @@ impl Connection {
                 cancels.ignored_during(this.output.flush()).await?;
             }
         }
+        // If the socket closed with a request unread, the client would get a reset in place of the reason.
+        this.output.warn_of_end(&handed_over()).await?;
+        let discard = async { while input.next().await.is_ok() {} };
+        tokio::time::timeout(LINGER, discard).await.ok();
+        this.output.close().await
     }
 
     /// Commits the statements that the client sent together, and tells it that we are ready for more.

@@ -148,6 +148,11 @@ impl Output {
         Err(error)
     }
 
+    pub async fn warn_of_end(&mut self, reason: &Error) -> Result<()> {
+        self.send(ErrorResponse::new(error_fields("FATAL", reason)))?;
+        self.flush().await
+    }
+
     /// Over TLS, a client takes any less formal end for a failure.
     pub async fn close(&mut self) -> Result<()> {
         self.flush().await?;

@@ -321,3 +321,14 @@ fn a_heavy_scan_finds_its_files_where_the_last_one_left_them_and_a_cold_one_fill
     cluster.tick_for(5000);
     assert!(cluster.scheduler.is_idle() && cluster.cached.len() < 440, "{}", cluster.cached.len());
 }
+
+#[test]
+fn a_floor_holds_against_many_users_and_leaves_them_the_rest() {
+    let mut cluster = Cluster::new(16, 4, 1600);
+    let others: Vec<_> = (10..30).map(|user| cluster.submit(user, 100_000, 500, Vec::new())).collect();
+    cluster.handle(Event::FloorSet { user: UserId(1), percent: 40 });
+    let nightly = cluster.submit(1, 100_000, 500, Vec::new());
+    cluster.tick_for(60_000);
+    let share = cluster.share(nightly, &others);
+    assert!((0.38..0.45).contains(&share), "{share}");
+}

@@ -10,7 +10,7 @@ use crossdock_sql::identifier;
 
 pub use read::BadRow;
 
-use crate::{Column, Outcome, Role, Session, Statement};
+use crate::{Column, Outcome, Session, Statement};
 
 pub enum CopyFormat {
     Lines(LineFormat),
@@ -51,7 +51,7 @@ impl Session {
                 ErrorKind::Unsupported.with("COPY FROM STDIN must be the last statement of its request")
             );
         }
-        self.permit_change(Role::Write)?;
+        self.permit_change()?;
         self.database.coordinator().confirm_epoch().await?;
         self.begin_implicit_block();
         let columns: Vec<_> = columns.iter().map(identifier).collect();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crossdock_catalog::{ColumnChange, Table, TableChange, View};
+use crossdock_catalog::{ColumnChange, Object, Privilege, Table, TableChange, View};
 use crossdock_plan::{TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{ast, data_type, identifier};
@@ -180,7 +180,7 @@ impl Session {
         text: Option<String>,
     ) -> Result<()> {
         if let Some(column) = &column {
-            let columns = self.view_columns(view.query.clone()).await.unwrap_or_default();
+            let columns = self.view_columns(name).await.unwrap_or_default();
             columns.iter().find(|found| found.name == *column).ok_or_else(|| no_column(column))?;
         }
         let mut view = view.clone();
@@ -198,6 +198,7 @@ impl Session {
         if !self.catalog.has_schema(schema) {
             return Err(ErrorKind::UndefinedObject.with(format!("schema \"{schema}\" does not exist")));
         }
+        self.catalog.require(Privilege::Alter, &Object::schema(schema))?;
         if text.len() > LONGEST_BYTES {
             return Err(ErrorKind::TooComplex
                 .with(format!("a schema's comment may have at most {LONGEST_BYTES} bytes")));
@@ -212,7 +213,7 @@ impl Session {
     /// The table as this transaction sees it. Anything else under that name is an error.
     pub(crate) async fn table(&self, name: &TableRef) -> Result<Arc<Table>> {
         match self.catalog.source(&name.origin, self.is_administrator())?.pin(name).await? {
-            Some(table) => Ok(table),
+            Some(table) => self.catalog.require_sight(name).map(|()| table),
             None if self.catalog.contains(name) => Err(ErrorKind::WrongObjectType
                 .with(format!("\"{}.{}\" is a view, not a table", name.schema, name.name))),
             None => Err(missing(name)),

@@ -56,7 +56,7 @@ enum Action {
 }
 
 /// The table in `UPDATE`, `DELETE` or `MERGE`.
-pub(super) fn target_of(syntax: &ast::Statement) -> Option<(&ast::ObjectName, Option<&ast::TableAlias>)> {
+pub(crate) fn target_of(syntax: &ast::Statement) -> Option<(&ast::ObjectName, Option<&ast::TableAlias>)> {
     let factor = match syntax {
         ast::Statement::Update(update) => &update.table.relation,
         ast::Statement::Delete(ast::Delete { from: ast::FromTable::WithFromKeyword(from), .. }) => {

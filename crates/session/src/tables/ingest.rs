@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Schema};
-use crossdock_catalog::{Append, Kind, NewColumn, Table, TableDefinition};
+use crossdock_catalog::{Append, Kind, NewColumn, Object, Privilege, Table, TableDefinition};
 use crossdock_coordinator::{Charge, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_expression::{Evaluator, canonical_type, cast};
@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 use super::missing;
 use super::write::{positions_of, written_files};
 use crate::query::Deadline;
-use crate::{Column, Role, Session, blocking, in_zone};
+use crate::{Column, Entry, Session, blocking, in_zone};
 
 /// How much is gathered for one file, if the user's allowance has room.
 const FILE_ROWS_BYTES: usize = 96 << 20;
@@ -59,6 +59,8 @@ pub struct Load {
     handle: QueryHandle,
     rows: u64,
     _deadline: Deadline,
+    /// Last, so that it records how the query ended.
+    pub(crate) entry: Option<Entry>,
 }
 
 /// What to do about a table that is already there.
@@ -110,6 +112,7 @@ impl Session {
         let (handle, deadline) = self.begin_query_of(sql)?;
         let prepare = handle.attend(async {
             let table = self.writable_table(name).await?;
+            self.catalog.require(Privilege::Insert, &Object::relation(name))?;
             let given = positions_of(columns, table.columns())?;
             let sent = given.iter().map(|&position| &table.columns()[position]);
             let sent: Vec<_> = sent
@@ -125,7 +128,7 @@ impl Session {
         let local =
             |column: Column| Column { data_type: in_zone(&column.data_type, zone.as_deref()), ..column };
         let columns = columns.into_iter().map(local).collect();
-        Ok(Load { columns, evaluators, ingestion, handle, rows: 0, _deadline: deadline })
+        Ok(Load { columns, evaluators, ingestion, handle, rows: 0, _deadline: deadline, entry: None })
     }
 
     /// Begins a load of Arrow batches, whose columns are matched by name. It is a part of the implicit
@@ -137,7 +140,19 @@ impl Session {
         may_create: bool,
         if_exists: IfExists,
     ) -> Result<Load> {
-        self.permit_change(Role::Write)?;
+        let mut entry = self.begin_entry("load");
+        let load = entry.note(self.prepare_arrow_load(name, schema, may_create, if_exists).await)?;
+        Ok(Load { entry: Some(entry), ..load })
+    }
+
+    async fn prepare_arrow_load(
+        &mut self,
+        name: &TableRef,
+        schema: &Schema,
+        may_create: bool,
+        if_exists: IfExists,
+    ) -> Result<Load> {
+        self.permit_change()?;
         self.database.coordinator().confirm_epoch().await?;
         self.begin_implicit_block();
         self.take_snapshot();

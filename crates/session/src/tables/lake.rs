@@ -4,7 +4,9 @@
 //! Only an external table is part of the session's transaction. The others commit by themselves.
 
 use arrow::datatypes::DataType;
-use crossdock_catalog::{AttachedAppend, AttachedCatalog, Connection, ConnectionKind, NewColumn, View};
+use crossdock_catalog::{
+    AttachedAppend, AttachedCatalog, Connection, ConnectionKind, NewColumn, Object, Privilege, View,
+};
 use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_plan::{Expression, ExpressionKind, Extension, Origin, Query, Relation, TableColumn, TableRef};
@@ -45,7 +47,8 @@ impl Session {
 
     /// These never enter the query history, since their text may hold secrets.
     pub(crate) async fn change_connection(&mut self, statement: &ConnectionStatement) -> Result<Outcome> {
-        self.permit_change(Role::Administer)?;
+        self.user.require(Role::Administer)?;
+        self.permit_change()?;
         let catalog = self.database.coordinator().catalog();
         let name = &statement.name;
         let kind = match statement.kind {
@@ -99,7 +102,8 @@ impl Session {
     }
 
     pub(crate) async fn export(&mut self, statement: &Statement, export: &Export) -> Result<Outcome> {
-        self.permit_change(Role::Write)?;
+        self.permit_change()?;
+        self.catalog.require(Privilege::Create, &Object::own_catalog())?;
         let mut source = export.source.clone();
         copy::select_from_table(&mut source)?;
         let ast::CopySource::Query(query) = source else { return Err(unsupported("this form of COPY")) };
@@ -130,7 +134,14 @@ impl Session {
         name: &TableRef,
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
-        self.permit_change(Role::Write)?;
+        self.permit_change()?;
+        let table = Object::relation(name);
+        match statement.syntax() {
+            Some(ast::Statement::Insert(_)) => self.catalog.require(Privilege::Insert, &table),
+            Some(ast::Statement::CreateTable(_)) => self.catalog.require_creation(&table),
+            Some(ast::Statement::CreateSchema { .. }) => self.catalog.require_creation(&table.parent()),
+            _ => self.catalog.require(Privilege::Alter, &table),
+        }?;
         self.database.coordinator().confirm_epoch().await?;
         let catalog = self.database.coordinator().catalog().attached(catalog)?;
         let tag = match statement.syntax() {
@@ -241,6 +252,7 @@ impl Session {
     pub(super) async fn register_table(&mut self, name: &TableRef, url: &ast::Expr) -> Result<Outcome> {
         let url =
             text_of(url).ok_or_else(|| ErrorKind::InvalidArgument.with("the URL goes in single quotes"))?;
+        self.catalog.require_trust_with_files()?;
         self.database.coordinator().catalog().register_foreign(name, &url).await?;
         self.changed("CALL")
     }

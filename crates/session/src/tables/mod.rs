@@ -13,7 +13,8 @@ mod show_create;
 mod write;
 
 pub(crate) use alter::schema_comment_key;
-use crossdock_catalog::{Kind, TEMPORARY_SCHEMA, TableLock, View};
+pub(crate) use changes::target_of;
+use crossdock_catalog::{Kind, Object, Privilege, TEMPORARY_SCHEMA, TableLock, View};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast, identifier, table_name};
@@ -26,7 +27,7 @@ pub(crate) use write::Insertion;
 
 use crate::computing::planning;
 use crate::pg_catalog::Facts;
-use crate::{Outcome, Role, Session, Statement};
+use crate::{Outcome, Session, Statement};
 
 pub(crate) fn handles(syntax: &ast::Statement) -> bool {
     use ast::Statement::*;
@@ -53,9 +54,11 @@ impl Session {
         statement: &Statement,
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
-        self.permit_change(Role::Write)?;
+        self.permit_change()?;
         self.database.coordinator().confirm_epoch().await?;
+        self.require_on_target(statement)?;
         let tag = match (&statement.parsed.kind, statement.syntax()) {
+            (StatementKind::Rights(change), _) => self.change_rights(change)?.into(),
             (StatementKind::Optimize(optimize), _) => {
                 let count = self.optimize(statement, optimize).await?;
                 if optimize.command == "VACUUM" {
@@ -64,10 +67,11 @@ impl Session {
                     format!("OPTIMIZE {count}")
                 }
             }
-            (StatementKind::Refresh(name), _) => self
-                .refresh(statement, &self.resolve(name)?)
-                .await
-                .map(|_| "REFRESH MATERIALIZED VIEW".into())?,
+            (StatementKind::Refresh(name), _) => {
+                let name = self.resolve(name)?;
+                self.refreshing = Some(name.clone());
+                self.refresh(statement, &name).await.map(|_| "REFRESH MATERIALIZED VIEW".into())?
+            }
             (_, Some(syntax)) => self.change_by_syntax(statement, syntax, parameters).await?,
             (_, None) => return Err(unsupported("this statement")),
         };
@@ -155,7 +159,8 @@ impl Session {
             (_, syntax) => syntax.and_then(changes::target_of).map(|(name, _)| name),
         };
         let Some(name) = name else { return Ok(None) };
-        self.permit_change(Role::Write)?;
+        self.permit_change()?;
+        self.require_on_target(statement)?;
         let name = self.resolve(name)?;
         // The statement itself will say what is wrong with the name.
         let mut turn = std::pin::pin!(async { Ok(self.catalog.wait_for_table(&name).await.ok()) });
@@ -256,7 +261,7 @@ impl Session {
 
     /// `CALL expire_versions(table, versions_to_keep)` and `CALL register_table(table, url)` are the procedures.
     pub(crate) async fn call(&mut self, call: &ast::Function) -> Result<Outcome> {
-        self.permit_change(Role::Write)?;
+        self.permit_change()?;
         let usage = || {
             let error = ErrorKind::UndefinedFunction.with(format!("procedure {call} does not exist"));
             error.with_hint("To keep a table's newest 3 versions: CALL expire_versions(orders, 3)")
@@ -276,12 +281,9 @@ impl Session {
             return self.register_table(&table_name(&table.into())?, second).await;
         }
         let keep = definition::positive_number(second).ok_or_else(usage)?;
-        let expired = self
-            .database
-            .coordinator()
-            .catalog()
-            .expire_versions(&self.resolve(&table.into())?, keep as usize)
-            .await?;
+        let table = self.resolve(&table.into())?;
+        self.catalog.require(Privilege::Alter, &Object::relation(&table))?;
+        let expired = self.database.coordinator().catalog().expire_versions(&table, keep as usize).await?;
         if expired == 0 {
             self.warnings.push("there was no version to expire".into());
         }

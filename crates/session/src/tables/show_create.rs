@@ -16,7 +16,7 @@ impl Session {
         self.database.coordinator().confirm_epoch().await?;
         let name = self.resolve(name)?;
         let statements = match self.catalog.view(&name) {
-            Some(view) => view_statements(&name, &view),
+            Some(view) => self.catalog.require_sight(&name).map(|()| view_statements(&name, &view))?,
             None => table_statements(&name, &*self.table(&name).await?),
         };
         TableBuilder::new(&[statements.join(";\n") + ";"]).text("create_statement", String::clone).finish()

@@ -124,6 +124,11 @@ impl Binder<'_> {
             ErrorKind::UndefinedTable
                 .with(format!("relation \"{}\" does not exist", name_parts(name).join(".")))
         };
+        if let Some(rights) = &self.context.rights
+            && !rights.may_read.get(&(self.view.clone(), reference.clone())).copied().ok_or_else(missing)?
+        {
+            return Err(self.forbidden(&name_parts(name).join(".")));
+        }
         let result = match self.context.tables.get(&reference).ok_or_else(missing)? {
             Table::Stored { columns, statistics, files } => {
                 let table = StoredTable {
@@ -150,7 +155,7 @@ impl Binder<'_> {
                 let names = rows.schema_ref().fields().iter().map(|field| field.name().clone()).collect();
                 Named { output: self.tree.columns.read(Source::Rows(rows.clone()), types), names }
             }
-            Table::View(text) => self.view(text)?,
+            Table::View(text) => self.view(&reference, text)?,
         };
         let mut item = self.as_from_item(result, label);
         item.fields.iter_mut().for_each(|field| field.schema = schema.clone());
@@ -185,7 +190,7 @@ impl Binder<'_> {
     }
 
     /// A view sees nothing of the query that reads it.
-    fn view(&mut self, text: &str) -> Result<Named> {
+    fn view(&mut self, name: &TableRef, text: &str) -> Result<Named> {
         let statements = parse(text)?;
         let query = statements
             .first()
@@ -194,14 +199,26 @@ impl Binder<'_> {
         self.note_row_names(query);
         use std::mem::take;
         let outer = (
-            std::mem::replace(&mut self.is_in_view, true),
+            self.view.replace(name.clone()),
             take(&mut self.levels),
             take(&mut self.common_tables),
             take(&mut self.parameters),
         );
         let result = self.query(query);
-        (self.is_in_view, self.levels, self.common_tables, self.parameters) = outer;
-        result
+        (self.view, self.levels, self.common_tables, self.parameters) = outer;
+        let mut result = result?;
+        if self.context.rights.as_ref().is_some_and(|rights| rights.guarded_views.contains(name)) {
+            result.output.node = result.output.node.behind_barrier();
+        }
+        Ok(result)
+    }
+
+    fn forbidden(&self, table: &str) -> crossdock_protocol::Error {
+        let hint = match &self.view {
+            Some(view) => format!("The view {view} reads it, with its owner's rights."),
+            None => "It needs SELECT.".to_owned(),
+        };
+        ErrorKind::Forbidden.with(format!("permission denied for table {table}")).with_hint(hint)
     }
 }
 

@@ -28,7 +28,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{Expression, ExpressionKind};
+use crossdock_plan::{Expression, ExpressionKind, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use sqlparser::ast::Spanned;
@@ -76,8 +76,8 @@ pub fn describe(statement: &Statement, context: &Context) -> Result<Description>
 
 struct Binder<'a> {
     context: &'a Context,
-    /// A view's text is not the client's, so an error in it has no position, and it has no parameters.
-    is_in_view: bool,
+    /// The one being bound. Its text is not the client's, so an error in it has no position, and it has no parameters.
+    view: Option<TableRef>,
     tree: Tree,
     levels: Vec<Level>,
     /// The common table expressions in scope, innermost last.
@@ -123,7 +123,7 @@ impl<'a> Binder<'a> {
         };
         Self {
             context,
-            is_in_view: false,
+            view: None,
             tree: Tree::new(),
             levels: Vec::new(),
             common_tables: Vec::new(),
@@ -174,7 +174,7 @@ impl<'a> Binder<'a> {
         let index = number.filter(|number| (1..=MAX_PARAMETERS).contains(number)).ok_or_else(missing)? - 1;
         match (self.parameters.get(index), &mut self.untyped) {
             (value, Some(untyped))
-                if !self.is_in_view && value.is_none_or(|value| value.data_type == DataType::Null) =>
+                if self.view.is_none() && value.is_none_or(|value| value.data_type == DataType::Null) =>
             {
                 let column = *untyped.entry(index).or_insert_with(|| self.tree.columns.add(DataType::Null));
                 Ok(self.tree.columns.value(column))
@@ -231,7 +231,7 @@ impl<'a> Binder<'a> {
     }
 
     fn locate(&self, error: Error, span: Span) -> Error {
-        let position = syntax::position(span.start).filter(|_| !self.is_in_view);
+        let position = syntax::position(span.start).filter(|_| self.view.is_none());
         Error { position: error.position.or(position), ..error }
     }
 

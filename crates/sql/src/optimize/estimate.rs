@@ -87,7 +87,7 @@ impl Estimator {
             Operator::Limit { fetch: Some(fetch), .. } => input.min(*fetch as f64),
             Operator::Union(columns) => self.union(columns, inputs.iter().sum()),
             Operator::Recursion { .. } | Operator::Unnest(_) => inputs.iter().sum::<f64>() * UNKNOWN_COUNT,
-            Operator::Window { .. } | Operator::Sort(_) | Operator::Limit { .. } => input,
+            Operator::Window { .. } | Operator::Sort(_) | Operator::Barrier | Operator::Limit { .. } => input,
         };
         rows.max(1.0)
     }

@@ -116,6 +116,7 @@ fn push(mut node: Node, mut conditions: Vec<Expression>, columns: &Columns) -> N
             passing
         }
         Operator::Sort(_) => std::mem::take(&mut conditions),
+        Operator::Barrier => conditions.extract_if(.., |condition| cannot_fail(condition)).collect(),
         Operator::Expand(_) | Operator::Unnest(_) => {
             let added = node.operator.defines().into_iter().collect();
             conditions.extract_if(.., |condition| !condition.reads_some_of(&added)).collect()

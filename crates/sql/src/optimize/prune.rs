@@ -53,7 +53,7 @@ impl Pruning {
         self.needed.extend(node.operator.reads());
         let ordered = match node.operator {
             Operator::Limit { .. } => true,
-            Operator::Filter(_) | Operator::Map(_) | Operator::Unnest(_) => ordered,
+            Operator::Filter(_) | Operator::Map(_) | Operator::Unnest(_) | Operator::Barrier => ordered,
             Operator::Window { ref partition, ref order, .. } => partition.is_empty() && order.is_empty(),
             _ => false,
         };

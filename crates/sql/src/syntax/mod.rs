@@ -13,6 +13,7 @@ mod modifiers;
 mod operators;
 mod primaries;
 mod queries;
+mod rights;
 mod statements;
 mod tables;
 mod users;
@@ -30,6 +31,7 @@ use crate::limits::too_deep;
 use grammar::{Grammar, MAX_NESTING, is};
 pub use lake::{ConnectionChange, ConnectionStatement, Export};
 pub(crate) use modifiers::Modifier;
+pub use rights::{ObjectKind, RightsChange};
 pub use users::UserChange;
 
 const MAX_TEXT_BYTES: usize = 4 << 20;
@@ -59,6 +61,13 @@ pub enum StatementKind {
     CancelQuery(String),
     Connection(Arc<ConnectionStatement>),
     Export(Arc<Export>),
+    Rights(RightsChange),
+    /// `GRANT roles TO members`, or the `REVOKE` that undoes it.
+    Membership {
+        is_grant: bool,
+        roles: Vec<String>,
+        members: Vec<String>,
+    },
     User {
         name: String,
         change: UserChange,

@@ -25,6 +25,8 @@ impl Grammar {
             StatementKind::Refresh(self.qualified_name()?)
         } else if let Some(kind) = self.lake_statement()? {
             kind
+        } else if let Some(kind) = self.rights_statement()? {
+            kind
         } else if let Some(kind) = self.borrow(parse_user_statement)? {
             kind
         } else {

@@ -1,4 +1,4 @@
-//! `CREATE USER`, `ALTER USER` and `DROP USER`, which the library knows only in other dialects' forms.
+//! `CREATE USER`, `ALTER USER` and `DROP USER`, and the same of a `ROLE`, which the library knows only in other dialects' forms.
 
 use crossdock_protocol::Secret;
 use sqlparser::keywords::Keyword;
@@ -9,21 +9,42 @@ use crate::{StatementKind, identifier};
 
 #[derive(Clone, Debug)]
 pub enum UserChange {
-    Create { password: Option<Secret>, role: Option<String> },
-    Alter { password: Option<Secret>, role: Option<String> },
-    Drop { if_exists: bool },
+    /// A group is what `CREATE ROLE` makes. It differs only in starting with no rights.
+    Create {
+        password: Option<Secret>,
+        role: Option<String>,
+        is_group: bool,
+    },
+    Alter {
+        password: Option<Secret>,
+        role: Option<String>,
+    },
+    /// `SET name = value`, or with no value, `RESET name`.
+    Limit {
+        name: String,
+        value: Option<u64>,
+    },
+    Drop {
+        if_exists: bool,
+    },
 }
 
 /// `None`, with nothing consumed, if the next statement is of another kind.
 pub(crate) fn parse_user_statement(parser: &mut Parser) -> Result<Option<StatementKind>, ParserError> {
     let verbs = [Keyword::CREATE, Keyword::ALTER, Keyword::DROP];
-    let Some(verb) = verbs.into_iter().find(|&verb| parser.parse_keywords(&[verb, Keyword::USER])) else {
+    let mut openings = verbs.into_iter().flat_map(|verb| [[verb, Keyword::USER], [verb, Keyword::ROLE]]);
+    let Some([verb, noun]) = openings.find(|opening| parser.parse_keywords(opening)) else {
         return Ok(None);
     };
     let if_exists = verb == Keyword::DROP && parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
     let name = identifier(&parser.parse_identifier()?);
     if verb == Keyword::DROP {
         return Ok(Some(StatementKind::User { name, change: UserChange::Drop { if_exists } }));
+    }
+    if verb == Keyword::ALTER
+        && let Some(change) = parse_limit(parser)?
+    {
+        return Ok(Some(StatementKind::User { name, change }));
     }
     let _ = parser.parse_keyword(Keyword::WITH);
     let (mut password, mut role) = (None, None);
@@ -37,8 +58,20 @@ pub(crate) fn parse_user_statement(parser: &mut Parser) -> Result<Option<Stateme
         }
     }
     let change = match verb {
-        Keyword::CREATE => UserChange::Create { password, role },
+        Keyword::CREATE => UserChange::Create { password, role, is_group: noun == Keyword::ROLE },
         _ => UserChange::Alter { password, role },
     };
     Ok(Some(StatementKind::User { name, change }))
+}
+
+fn parse_limit(parser: &mut Parser) -> Result<Option<UserChange>, ParserError> {
+    let Some(verb) = parser.parse_one_of_keywords(&[Keyword::SET, Keyword::RESET]) else { return Ok(None) };
+    let name = identifier(&parser.parse_identifier()?);
+    if verb == Keyword::RESET {
+        return Ok(Some(UserChange::Limit { name, value: None }));
+    }
+    if !parser.parse_keyword(Keyword::TO) {
+        parser.expect_token(&Token::Eq)?;
+    }
+    Ok(Some(UserChange::Limit { name, value: Some(parser.parse_literal_uint()?) }))
 }

@@ -42,6 +42,10 @@ impl Node {
         if columns.is_empty() { self } else { self.under(Operator::Map(columns)) }
     }
 
+    pub fn behind_barrier(self) -> Self {
+        self.under(Operator::Barrier)
+    }
+
     pub fn sort(self, keys: Vec<SortKey>) -> Self {
         let keys: Vec<_> = keys.into_iter().unique_by(|key| key.column).collect();
         if keys.is_empty() { self } else { self.under(Operator::Sort(keys)) }

@@ -96,6 +96,8 @@ pub enum Operator {
         calls: Vec<(Column, WindowCall)>,
     },
     Sort(Vec<SortKey>),
+    /// Passes every row on. No expression that can fail is moved below it, since its error could show a row.
+    Barrier,
     Limit {
         skip: u64,
         fetch: Option<u64>,
@@ -139,7 +141,7 @@ impl Operator {
             Self::Aggregate { calls, .. } => firsts(calls),
             Self::Window { calls, .. } => firsts(calls),
             Self::Union(columns) | Self::Recursion { columns, .. } => firsts(columns),
-            Self::Filter(_) | Self::Sort(_) | Self::Limit { .. } => Vec::new(),
+            Self::Filter(_) | Self::Sort(_) | Self::Barrier | Self::Limit { .. } => Vec::new(),
         }
     }
 
@@ -201,7 +203,7 @@ impl Operator {
                     .flat_map(|(column, sources)| sources.iter_mut().chain([column]))
                     .for_each(rename);
             }
-            Self::Filter(_) | Self::Limit { .. } => {}
+            Self::Filter(_) | Self::Barrier | Self::Limit { .. } => {}
         }
     }
 }
@@ -224,7 +226,7 @@ macro_rules! expressions {
                     WindowFunction::Positional { arguments, .. } => arguments.$iterate().chain(None),
                 })
                 .collect(),
-            Self::Read { .. } | Self::Sort(_) | Self::Limit { .. } | Self::Union(_) | Self::Recursion { .. } => vec![],
+            Self::Read { .. } | Self::Barrier | Self::Sort(_) | Self::Limit { .. } | Self::Union(_) | Self::Recursion { .. } => vec![],
         }
     };
 }
@@ -288,7 +290,9 @@ impl Node {
     pub fn order(&self) -> &[SortKey] {
         match &self.operator {
             Operator::Sort(keys) => keys,
-            Operator::Map(_) | Operator::Filter(_) | Operator::Limit { .. } => self.inputs[0].order(),
+            Operator::Map(_) | Operator::Filter(_) | Operator::Barrier | Operator::Limit { .. } => {
+                self.inputs[0].order()
+            }
             _ => &[],
         }
     }

@@ -18,8 +18,8 @@ use crossdock_datafile::prune::Bounds;
 use crossdock_datafile::text::infer;
 use crossdock_expression::cast;
 use crossdock_plan::{FileFormat, FileSet, TableColumn, TableRef};
-use crossdock_protocol::{Access, ErrorKind, FileVersion, Result};
-use crossdock_storage::ListedFile;
+use crossdock_protocol::{Access, ErrorKind, FileId, FileVersion, Result};
+use crossdock_storage::{ListedFile, Object};
 use futures::future::BoxFuture;
 pub(crate) use listing::{absolute_url, is_hidden};
 use options::{Given, format_of_name};
@@ -79,6 +79,26 @@ impl TableSource for Folder {
                 Version::of_files(columns, manifest, statistics, shape.format, shape.has_one_line_records);
             Ok(Some(Arc::new(Table::new(Arc::new(version), files, Arc::new(())))))
         })
+    }
+}
+
+impl Catalog {
+    /// Parquet files under `history/` as one table. There is at least one.
+    pub async fn history_table(&self, objects: &[Object]) -> Result<Arc<Table>> {
+        let files = self.shared.files.with_access(&Access::to_history(), FileVersion::Unique);
+        let listed = |object: &Object| ListedFile {
+            id: FileId::unique(files.storage.url_of(&object.path), object.bytes),
+            modified: 0,
+        };
+        let listed: Vec<_> = objects.iter().map(listed).collect();
+        let shape = Shape::of_parquet(&files, &[&listed[listed.len() - 1]]).await?;
+        let columns = shape.columns.iter().enumerate();
+        let columns: Vec<_> =
+            columns.map(|(place, (name, data_type))| TableColumn::by_name(place, name, data_type)).collect();
+        let manifest = manifest_of(listed, &shape, &columns, &[])?;
+        let statistics = statistics_of(&manifest, &shape, &columns);
+        let version = Version::of_files(columns, manifest, statistics, FileFormat::Parquet, false);
+        Ok(Arc::new(Table::new(Arc::new(version), files, Arc::new(()))))
     }
 }
 

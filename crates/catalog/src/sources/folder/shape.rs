@@ -43,7 +43,7 @@ impl Shape {
         }
     }
 
-    async fn of_parquet(files: &Files, sampled: &[&ListedFile]) -> Result<Self> {
+    pub async fn of_parquet(files: &Files, sampled: &[&ListedFile]) -> Result<Self> {
         let reads = sampled
             .iter()
             .map(|&file| async move { files.reader.footer(&file.id).await.map_err(in_file(file)) });

@@ -10,10 +10,12 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Form, Json, Router};
-use crossdock_catalog::{Catalog, ForeignCommit, ForeignCreation, ForeignTable, Kind};
+use crossdock_catalog::{
+    Catalog, ForeignCommit, ForeignCreation, ForeignTable, Kind, Object, Privilege, Transaction,
+};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Secret};
-use crossdock_session::{Database, Role, User};
+use crossdock_session::{Database, User};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -135,8 +137,8 @@ async fn create_namespace(
     LoggedIn(user): LoggedIn,
     Json(request): Json<Namespace>,
 ) -> Answer {
-    user.require(Role::Write)?;
-    catalog(&database).create_schema(&request.namespace[0]).await?;
+    change(&database, &user, "create schema", |transaction| transaction.create_schema(&request.namespace[0]))
+        .await?;
     Ok(Json(json!({"namespace": request.namespace, "properties": {}})))
 }
 
@@ -150,15 +152,18 @@ async fn drop_namespace(
     LoggedIn(user): LoggedIn,
     Path(schema): Path<String>,
 ) -> Answer<StatusCode> {
-    user.require(Role::Write)?;
-    catalog(&database).drop_schema(&schema, false).await?;
+    change(&database, &user, "drop schema", |transaction| transaction.drop_schema(&schema, false)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
-async fn list_tables(State(database): State<Database>, _: LoggedIn, Path(schema): Path<String>) -> Answer {
+async fn list_tables(
+    State(database): State<Database>,
+    LoggedIn(user): LoggedIn,
+    Path(schema): Path<String>,
+) -> Answer {
     database.coordinator().confirm_epoch().await?;
     require_schema(&database, &schema)?;
-    let tables = catalog(&database).tables().into_iter().filter(|table| table.schema == schema);
+    let tables = database.transaction(&user).tables().into_iter().filter(|table| table.schema == schema);
     let identifiers: Vec<_> =
         tables.map(|table| json!({"namespace": [table.schema], "name": table.name})).collect();
     Ok(Json(json!({ "identifiers": identifiers })))
@@ -172,8 +177,10 @@ async fn create_table(
     headers: HeaderMap,
     Json(creation): Json<ForeignCreation>,
 ) -> Answer {
-    user.require(Role::Write)?;
-    let table = catalog(&database).create_foreign(&schema, creation).await?;
+    let name = TableRef::current(&schema, &creation.name);
+    let table =
+        write(&database, &user, "create table", &name, catalog(&database).create_foreign(&schema, creation))
+            .await?;
     Ok(with_credentials(table, &database, &user, scheme, &headers))
 }
 
@@ -185,7 +192,10 @@ async fn load_table(
     headers: HeaderMap,
 ) -> Answer {
     database.coordinator().confirm_epoch().await?;
-    let table = catalog(&database).load_foreign(&TableRef::current(schema, name)).await?;
+    let (name, rights) = (TableRef::current(schema, name), database.transaction(&user));
+    let table = catalog(&database).load_foreign(&name).await?;
+    let permission = rights.require(Privilege::Select, &Object::relation(&name));
+    database.audit().begin("open table", &user).watching(&rights).note(permission)?;
     Ok(with_credentials(table, &database, &user, scheme, &headers))
 }
 
@@ -195,8 +205,10 @@ async fn commit_table(
     Path((schema, name)): Path<(String, String)>,
     Json(commit): Json<ForeignCommit>,
 ) -> Answer<Json<ForeignTable>> {
-    user.require(Role::Write)?;
-    Ok(Json(catalog(&database).commit_foreign(&TableRef::current(schema, name), commit).await?))
+    let name = TableRef::current(schema, name);
+    Ok(Json(
+        write(&database, &user, "commit", &name, catalog(&database).commit_foreign(&name, commit)).await?,
+    ))
 }
 
 /// Several tables cannot be changed together, but some clients send every commit this way.
@@ -205,12 +217,12 @@ async fn commit_transaction(
     LoggedIn(user): LoggedIn,
     Json(request): Json<TransactionRequest>,
 ) -> Answer<StatusCode> {
-    user.require(Role::Write)?;
     let Ok([TableChange { identifier, commit }]) = <[_; 1]>::try_from(request.table_changes) else {
         return Err(ErrorKind::Unsupported.with("a transaction must change exactly one table").into());
     };
     let Identifier { namespace: [schema], name } = identifier;
-    catalog(&database).commit_foreign(&TableRef::current(schema, name), commit).await?;
+    let name = TableRef::current(schema, name);
+    write(&database, &user, "commit", &name, catalog(&database).commit_foreign(&name, commit)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -220,12 +232,9 @@ async fn register_table(
     Path(schema): Path<String>,
     Json(request): Json<Registration>,
 ) -> Answer<Json<ForeignTable>> {
-    user.require(Role::Write)?;
-    Ok(Json(
-        catalog(&database)
-            .register_foreign(&TableRef::current(schema, request.name), &request.metadata_location)
-            .await?,
-    ))
+    let name = TableRef::current(schema, request.name);
+    let register = catalog(&database).register_foreign(&name, &request.metadata_location);
+    Ok(Json(write(&database, &user, "register table", &name, register).await?))
 }
 
 async fn drop_table(
@@ -233,8 +242,10 @@ async fn drop_table(
     LoggedIn(user): LoggedIn,
     Path((schema, name)): Path<(String, String)>,
 ) -> Answer<StatusCode> {
-    user.require(Role::Write)?;
-    catalog(&database).drop(Kind::Table, &[TableRef::current(schema, name)], false).await?;
+    change(&database, &user, "drop table", |transaction| {
+        transaction.drop(Kind::Table, &[TableRef::current(schema, name)], false)
+    })
+    .await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -243,11 +254,39 @@ async fn rename_table(
     LoggedIn(user): LoggedIn,
     Json(rename): Json<Rename>,
 ) -> Answer<StatusCode> {
-    user.require(Role::Write)?;
     let [from, to] = [rename.source, rename.destination]
         .map(|Identifier { namespace: [schema], name }| TableRef::current(schema, name));
-    catalog(&database).rename(&from, &to).await?;
+    change(&database, &user, "rename table", |transaction| transaction.rename(&from, &to)).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// A change that the catalog itself checks the user's rights for.
+async fn change(
+    database: &Database,
+    user: &User,
+    action: &'static str,
+    edit: impl FnOnce(&mut Transaction) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let mut transaction = database.transaction(user);
+    let mut entry = database.audit().begin(action, user).watching(&transaction);
+    entry.note(match edit(&mut transaction) {
+        Ok(()) => transaction.commit().await,
+        // "It does not exist" is an answer too, and a successor may know better.
+        Err(refusal) => database.coordinator().confirm_epoch().await.and(Err(refusal)),
+    })
+}
+
+/// A change whose metadata the client wrote.
+async fn write<T>(
+    database: &Database,
+    user: &User,
+    action: &'static str,
+    table: &TableRef,
+    work: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    let mut entry = database.audit().begin(action, user).of_object(Object::relation(table));
+    entry.note(database.transaction(user).require_trust_with_files())?;
+    entry.note(work.await)
 }
 
 fn catalog(database: &Database) -> &Catalog {

@@ -1,8 +1,8 @@
 //! The tables' files as an S3 bucket, for clients of the Iceberg catalog.
 //!
 //! Clients cannot go to our stores themselves: the files are spread over several, and a store's key
-//! opens the spool and the users' records too. Here each user has a key of their own. Readers
-//! read any table's files. Writers may also add files where Iceberg clients keep theirs, and delete
+//! opens the spool and the users' records too. Here each user has a key of their own. It reads
+//! the files of the tables that its user may select from. Those who may change every table may also add files where Iceberg clients keep theirs, and delete
 //! those that no version needs. No file is ever replaced, since every cache relies on that.
 
 use std::hash::{BuildHasher, RandomState};
@@ -11,12 +11,12 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use axum::Router;
 use axum::extract::Request;
-use axum::http::StatusCode;
+use axum::http::{Method, StatusCode};
 use axum::response::IntoResponse;
 use axum::routing::any;
-use crossdock_catalog::TABLES_FOLDER;
+use crossdock_catalog::{Object as CatalogObject, Privilege, TABLES_FOLDER};
 use crossdock_protocol::{Error, ErrorKind};
-use crossdock_session::{Database, Role};
+use crossdock_session::{Database, Entry, User};
 use crossdock_storage::wire::{BUCKET, may_be_parsed};
 use crossdock_storage::{Object as Stored, Storage, Upload};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -28,6 +28,7 @@ use tokio::sync::{Mutex, Semaphore};
 use uuid::Uuid;
 
 use crate::http::load::SILENCE_LIMIT;
+use crate::http::login::Peer;
 
 const READ_BYTES: u64 = 1 << 20;
 const MAX_KEYS: usize = 1000;
@@ -86,6 +87,7 @@ struct Bucket {
 #[async_trait]
 impl S3 for Bucket {
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
+        self.require_select(&self.user_of(&request)?, &request.input.key).map_err(failure)?;
         let found = self.find(&request.input.key).await?;
         let (content_length, last_modified) = (Some(found.bytes as i64), Some(found.modified.into()));
         Ok(S3Response::new(HeadObjectOutput {
@@ -97,6 +99,9 @@ impl S3 for Bucket {
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
+        let user = self.user_of(&request)?;
+        let mut entry = self.entry("download", &user, &request.input.key);
+        entry.note(self.require_select(&user, &request.input.key)).map_err(failure)?;
         let found = self.find(&request.input.key).await?;
         let asked = request.input.range.map(|range| range.check(found.bytes)).transpose()?;
         let content_range =
@@ -117,8 +122,10 @@ impl S3 for Bucket {
 
     /// Clients list a path only to learn whether it is a folder, so the listing is flat.
     async fn list_objects_v2(&self, request: S3Request<ListObjectsV2Input>) -> Answer<ListObjectsV2Output> {
+        let user = self.user_of(&request)?;
         let input = request.input;
         let prefix = input.prefix.unwrap_or_default();
+        self.require_select(&user, &prefix).map_err(failure)?;
         let listing =
             self.storage.list(check_readable(prefix.trim_end_matches('/'))?).await.map_err(failure)?;
         let after = input.continuation_token.or(input.start_after).unwrap_or_default();
@@ -217,9 +224,33 @@ impl Bucket {
         self.storage.find(check_readable(key)?).await.map_err(failure)?.ok_or_else(|| s3_error!(NoSuchKey))
     }
 
-    fn check_writable<T>(&self, request: &S3Request<T>, key: &str) -> S3Result<()> {
+    fn user_of<T>(&self, request: &S3Request<T>) -> S3Result<User> {
         let id = request.credentials.as_ref().map_or("", |credentials| &credentials.access_key);
-        self.database.users().s3_key(id).and_then(|key| key.user.require(Role::Write)).map_err(failure)?;
+        let user = self.database.users().s3_key(id).map_err(failure)?.user;
+        Ok(user.at(request.extensions.get::<Peer>().map(|peer| peer.0)))
+    }
+
+    /// A folder that is no table's, or not yet, is for those who may read every table.
+    fn require_select(&self, user: &User, key: &str) -> Result<(), Error> {
+        let rights = self.database.transaction(user);
+        let object = rights
+            .table_in(&table_folder(key))
+            .map_or_else(CatalogObject::own_catalog, |table| CatalogObject::relation(&table));
+        rights.require(Privilege::Select, &object)
+    }
+
+    fn entry(&self, action: &'static str, user: &User, key: &str) -> Entry {
+        let table = self.database.transaction(user).table_in(&table_folder(key));
+        let table = table.map(|table| CatalogObject::relation(&table));
+        table.into_iter().fold(self.database.audit().begin(action, user), Entry::of_object).of_object(key)
+    }
+
+    fn check_writable<T>(&self, request: &S3Request<T>, key: &str) -> S3Result<()> {
+        let user = self.user_of(request)?;
+        let action = if request.method == Method::DELETE { "delete file" } else { "upload" };
+        self.entry(action, &user, key)
+            .note(self.database.transaction(&user).require_trust_with_files())
+            .map_err(failure)?;
         match check_readable(key)?.split('/').collect::<Vec<_>>()[..] {
             [_tables, _table, "data" | "metadata", _, ..] => Ok(()),
             _ => {

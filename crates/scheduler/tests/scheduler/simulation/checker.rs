@@ -229,7 +229,11 @@ impl Checker {
             {
                 self.unstored.remove(&attempt.task);
             }
-            Event::Tick | Event::Uploaded { .. } | Event::Finished { .. } | Event::HorizonMoved { .. } => {}
+            Event::Tick
+            | Event::FloorSet { .. }
+            | Event::Uploaded { .. }
+            | Event::Finished { .. }
+            | Event::HorizonMoved { .. } => {}
         }
     }
 

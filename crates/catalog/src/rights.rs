@@ -1,0 +1,387 @@
+//! Who owns each catalog, schema, table and view, and who has been granted what on it.
+//!
+//! Rights are kept in the root and change within transactions, like the objects themselves. A [`Transaction`]
+//! that has an [`Actor`] checks each change that is made through it, so no statement or protocol can forget to.
+//! A right on a catalog or a schema holds for all that is in it, now or later.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use crossdock_plan::{Origin, TableRef};
+use crossdock_protocol::{ErrorKind, Result, UserId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::root::Root;
+use crate::transaction::Change;
+use crate::{TEMPORARY_SCHEMA, Transaction};
+
+/// The roles that every cluster has. Users' own ids are far larger.
+pub const PUBLIC: UserId = UserId(0);
+pub const READERS: UserId = UserId(1);
+pub const WRITERS: UserId = UserId(2);
+
+/// The name of the cluster's own catalog.
+const OWN_CATALOG: &str = "crossdock";
+
+const RELATION_PRIVILEGES: [Privilege; 5] =
+    [Privilege::Select, Privilege::Insert, Privilege::Update, Privilege::Delete, Privilege::Alter];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Privilege {
+    Select,
+    Insert,
+    Update,
+    Delete,
+    /// To make schemas in a catalog, or tables and views in a schema.
+    Create,
+    /// To change, rename, compact or drop: all that an owner may, but to grant.
+    Alter,
+    Temporary,
+}
+
+impl Privilege {
+    pub const ALL: [Self; 7] =
+        [Self::Select, Self::Insert, Self::Update, Self::Delete, Self::Create, Self::Alter, Self::Temporary];
+}
+
+impl fmt::Display for Privilege {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&format!("{self:?}").to_ascii_uppercase())
+    }
+}
+
+/// A catalog, a schema or a relation, as its path of one, two or three names.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Object(Vec<String>);
+
+impl Object {
+    pub fn own_catalog() -> Self {
+        Self::catalog(OWN_CATALOG)
+    }
+
+    pub fn catalog(name: &str) -> Self {
+        Self(vec![name.to_owned()])
+    }
+
+    pub fn schema(name: &str) -> Self {
+        Self::own_catalog().child(name)
+    }
+
+    pub fn relation(name: &TableRef) -> Self {
+        match &name.origin {
+            Origin::Catalog(catalog) => Self::catalog(catalog).child(&name.schema).child(&name.name),
+            _ => Self::schema(&name.schema).child(&name.name),
+        }
+    }
+
+    pub fn child(&self, name: &str) -> Self {
+        Self([&self.0[..], &[name.to_owned()]].concat())
+    }
+
+    /// A catalog is its own parent.
+    pub fn parent(&self) -> Self {
+        Self(self.0[..self.0.len().max(2) - 1].to_vec())
+    }
+
+    pub fn kind(&self) -> &'static str {
+        ["catalog", "schema", "table"][self.0.len() - 1]
+    }
+
+    /// Itself, and then what it is in.
+    fn lineage(&self) -> impl Iterator<Item = Self> {
+        (1..=self.0.len()).rev().map(|length| Self(self.0[..length].to_vec()))
+    }
+
+    fn is_temporary(&self) -> bool {
+        matches!(&self.0[..], [catalog, schema, ..] if catalog == OWN_CATALOG && schema == TEMPORARY_SCHEMA)
+    }
+}
+
+/// The cluster's own catalog is left out of longer names.
+impl fmt::Display for Object {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let skipped = usize::from(self.0.len() > 1 && self.0[0] == OWN_CATALOG);
+        formatter.write_str(&self.0[skipped..].join("."))
+    }
+}
+
+/// An object's access control list.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acl {
+    pub owner: Option<UserId>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub grants: BTreeSet<(UserId, Privilege)>,
+}
+
+impl Acl {
+    /// What an object has until someone changes it.
+    fn initial(object: &Object) -> Self {
+        let mut acl = Self::default();
+        if object.0.len() == 1 {
+            acl.grants.insert((READERS, Privilege::Select));
+            acl.grants.extend(Privilege::ALL.map(|privilege| (WRITERS, privilege)));
+        }
+        acl
+    }
+}
+
+/// Every list that is not [`Acl::initial`]. JSON has no keys but strings, so it is stored as pairs.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<(Object, Acl)>", into = "Vec<(Object, Acl)>")]
+pub(crate) struct Acls(Arc<BTreeMap<Object, Acl>>);
+
+impl From<Vec<(Object, Acl)>> for Acls {
+    fn from(pairs: Vec<(Object, Acl)>) -> Self {
+        Self(Arc::new(pairs.into_iter().collect()))
+    }
+}
+
+impl From<Acls> for Vec<(Object, Acl)> {
+    fn from(acls: Acls) -> Self {
+        Arc::unwrap_or_clone(acls.0).into_iter().collect()
+    }
+}
+
+impl Acls {
+    pub fn get(&self, object: &Object) -> Acl {
+        self.0.get(object).cloned().unwrap_or_else(|| Acl::initial(object))
+    }
+
+    pub fn set(&mut self, object: &Object, acl: Acl) {
+        let acls = Arc::make_mut(&mut self.0);
+        if acl == Acl::initial(object) {
+            acls.remove(object);
+        } else {
+            acls.insert(object.clone(), acl);
+        }
+    }
+}
+
+impl Root {
+    /// Fails with `Conflict` if another transaction has changed the same list otherwise.
+    pub(crate) fn apply_acls(&mut self, changes: &BTreeMap<Object, Change<Acl>>) -> Result<()> {
+        for (object, Change { before, after }) in changes {
+            let current = self.acls.get(object);
+            if current != *before && current != *after {
+                return Err(
+                    ErrorKind::Conflict.with(format!("the rights on {object} were changed meanwhile"))
+                );
+            }
+            // A grant that raced with a drop must not wait for the next object of that name.
+            let is_gone = match &object.0[..] {
+                [catalog, schema] if catalog == OWN_CATALOG => !self.schemas.contains_key(schema),
+                [catalog, schema, name] if catalog == OWN_CATALOG => {
+                    self.entry(&TableRef::current(schema, name)).is_none()
+                }
+                _ => false,
+            };
+            self.acls.set(object, if is_gone { Acl::default() } else { after.clone() });
+        }
+        Ok(())
+    }
+}
+
+/// Someone whose rights can be asked about.
+#[derive(Clone, Debug)]
+pub struct Principal {
+    pub id: UserId,
+    pub name: Arc<str>,
+    /// Every role that they are in, however indirectly, and their own id.
+    pub roles: Arc<BTreeSet<UserId>>,
+    pub is_administrator: bool,
+}
+
+/// The principal on whose behalf a transaction works. Clones share `touched`.
+#[derive(Clone)]
+pub struct Actor {
+    pub principal: Principal,
+    /// Every object on which a right has been required, for the audit trail.
+    pub touched: Arc<Mutex<BTreeSet<Object>>>,
+}
+
+impl Transaction {
+    /// Until this is called, everything is allowed and nothing gets an owner.
+    pub fn act_as(&mut self, principal: Principal) {
+        self.actor = Some(Actor { principal, touched: Arc::default() });
+    }
+
+    pub fn actor(&self) -> Option<&Actor> {
+        self.actor.as_ref()
+    }
+
+    /// With this transaction's changes.
+    pub fn acl(&self, object: &Object) -> Acl {
+        self.acl_in(&self.root(), object)
+    }
+
+    /// Every object that has an owner or a grant.
+    pub fn acls(&self) -> BTreeMap<Object, Acl> {
+        let root = self.root();
+        let own_catalog = Object::own_catalog();
+        let objects = root.acls.0.keys().chain(self.changes.acls.keys()).chain([&own_catalog]);
+        objects.map(|object| (object.clone(), self.acl_in(&root, object))).collect()
+    }
+
+    /// A snapshot may be old, so the right must hold both there and in the latest root.
+    pub fn allows(&self, principal: &Principal, privilege: Privilege, object: &Object) -> bool {
+        if principal.is_administrator || object.is_temporary() {
+            return true;
+        }
+        let holds_in = |root: &Root| {
+            object.lineage().map(|object| self.acl_in(root, &object)).any(|acl| {
+                acl.owner.is_some_and(|owner| principal.roles.contains(&owner))
+                    || principal.roles.iter().any(|&role| acl.grants.contains(&(role, privilege)))
+            })
+        };
+        let snapshot = self.root();
+        let latest = self.catalog.shared.ledger.root();
+        holds_in(&snapshot) && (snapshot.revision == latest.revision || holds_in(&latest))
+    }
+
+    /// Whether the actor may.
+    pub fn may(&self, privilege: Privilege, object: &Object) -> bool {
+        self.actor.as_ref().is_none_or(|actor| self.allows(&actor.principal, privilege, object))
+    }
+
+    /// Whether the actor may do anything at all with a relation, and so may know of it.
+    pub fn may_see(&self, name: &TableRef) -> bool {
+        let object = Object::relation(name);
+        RELATION_PRIVILEGES.into_iter().any(|privilege| self.may(privilege, &object))
+    }
+
+    pub fn require_sight(&self, name: &TableRef) -> Result<()> {
+        self.require_one_of(&RELATION_PRIVILEGES, &Object::relation(name))
+    }
+
+    pub fn require(&self, privilege: Privilege, object: &Object) -> Result<()> {
+        self.require_one_of(&[privilege], object)
+    }
+
+    pub fn require_one_of(&self, privileges: &[Privilege], object: &Object) -> Result<()> {
+        let Some(Actor { principal, touched }) = &self.actor else { return Ok(()) };
+        touched.lock().insert(object.clone());
+        if privileges.iter().any(|&privilege| self.allows(principal, privilege, object)) {
+            return Ok(());
+        }
+        let message = format!("permission denied for {} {object}", object.kind());
+        Err(ErrorKind::Forbidden
+            .with(message)
+            .with_hint(format!("{} needs {} on it.", principal.name, privileges[0])))
+    }
+
+    /// Those who write a table's manifests themselves can make them name any file, and so read it or have it deleted.
+    pub fn require_trust_with_files(&self) -> Result<()> {
+        use Privilege::*;
+        [Select, Create, Alter]
+            .into_iter()
+            .try_for_each(|privilege| self.require(privilege, &Object::own_catalog()))
+    }
+
+    /// For a load, which makes its table if there is none.
+    pub fn require_loading(&self, name: &TableRef) -> Result<()> {
+        match self.contains(name) {
+            true => self.require(Privilege::Insert, &Object::relation(name)),
+            false => self.require_creation(&Object::relation(name)),
+        }
+    }
+
+    /// Gives `privileges` on `object` to `grantee`, or takes them away.
+    pub fn set_grants(
+        &mut self,
+        object: &Object,
+        grantee: UserId,
+        privileges: &[Privilege],
+        are_granted: bool,
+    ) -> Result<()> {
+        self.require_ownership(object)?;
+        let mut acl = self.acl(object);
+        acl.grants.retain(|(holder, privilege)| *holder != grantee || !privileges.contains(privilege));
+        acl.grants.extend(privileges.iter().filter(|_| are_granted).map(|&privilege| (grantee, privilege)));
+        self.set_acl(object, acl)
+    }
+
+    /// A view lends its owner's rights, so nobody may give an object to a role that they are not in.
+    pub fn set_owner(&mut self, object: &Object, owner: UserId) -> Result<()> {
+        self.require_ownership(object)?;
+        if !self.acts_for(owner) {
+            return Err(
+                ErrorKind::Forbidden.with("permission denied: you must be a member of the new owner's role")
+            );
+        }
+        self.set_acl(object, Acl { owner: Some(owner), ..self.acl(object) })
+    }
+
+    /// Checks that the actor may make `object`, and makes them its owner.
+    pub(crate) fn own_new(&mut self, object: &Object) -> Result<()> {
+        self.require_creation(object)?;
+        self.set_acl(object, Acl { owner: self.actor_id(), ..Acl::default() })
+    }
+
+    pub fn require_creation(&self, object: &Object) -> Result<()> {
+        self.actor.as_ref().inspect(|actor| _ = actor.touched.lock().insert(object.clone()));
+        match object.is_temporary() {
+            true => self.require(Privilege::Temporary, &Object::own_catalog()),
+            false => self.require(Privilege::Create, &object.parent()),
+        }
+    }
+
+    /// For a view whose query is being replaced. It must not go on lending another's rights.
+    pub(crate) fn take_ownership(&mut self, object: &Object) -> Result<()> {
+        let acl = self.acl(object);
+        match acl.owner.is_some_and(|owner| self.acts_for(owner)) {
+            true => Ok(()),
+            false => self.set_acl(object, Acl { owner: self.actor_id(), ..acl }),
+        }
+    }
+
+    /// For a rename. A move gives the new schema's owner and grantees their rights, so only an owner may make one.
+    pub(crate) fn move_acl(&mut self, from: &Object, to: &Object) -> Result<()> {
+        self.require(Privilege::Alter, from)?;
+        if from.parent() != to.parent() && !self.may(Privilege::Alter, &Object::own_catalog()) {
+            self.require_ownership(from)?;
+        }
+        // Views name what they read, so taking a name is as good as making a table there.
+        self.require_creation(to)?;
+        self.set_acl(to, self.acl(from))?;
+        self.set_acl(from, Acl::default())
+    }
+
+    fn actor_id(&self) -> Option<UserId> {
+        self.actor.as_ref().map(|actor| actor.principal.id)
+    }
+
+    pub(crate) fn set_acl(&mut self, object: &Object, after: Acl) -> Result<()> {
+        if object.is_temporary() {
+            return Ok(());
+        }
+        let before = self.acl(object);
+        let acls = &mut self.changes_mut()?.acls;
+        let before = acls.remove(object).map_or(before, |earlier| earlier.before);
+        acls.insert(object.clone(), Change { before, after });
+        Ok(())
+    }
+
+    fn acts_for(&self, role: UserId) -> bool {
+        self.actor
+            .as_ref()
+            .is_none_or(|actor| actor.principal.is_administrator || actor.principal.roles.contains(&role))
+    }
+
+    fn require_ownership(&self, object: &Object) -> Result<()> {
+        let Some(Actor { principal, touched }) = &self.actor else { return Ok(()) };
+        touched.lock().insert(object.clone());
+        if principal.is_administrator
+            || object.lineage().filter_map(|object| self.acl(&object).owner).any(|owner| self.acts_for(owner))
+        {
+            return Ok(());
+        }
+        Err(ErrorKind::Forbidden.with(format!("must be owner of {} {object}", object.kind())))
+    }
+
+    fn acl_in(&self, root: &Root, object: &Object) -> Acl {
+        self.changes.acls.get(object).map_or_else(|| root.acls.get(object), |change| change.after.clone())
+    }
+}

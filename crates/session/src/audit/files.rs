@@ -1,0 +1,239 @@
+//! The audit trail's Parquet files, under `history/` in the store.
+//!
+//! A file is named `EPOCH-FIRST-LAST-RANDOM.parquet`, after the coordinator and the numbers of the batches that it holds.
+//! Batches are written often, so that a crash loses little, and from time to time those since the last merge are
+//! written again as one file. A reader skips any file whose batches another one has too, so merging needs no commit.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use arrow::array::RecordBatch;
+use crossdock_catalog::{Catalog, Table};
+use crossdock_coordinator::Coordinator;
+use crossdock_protocol::{Epoch, Result};
+use crossdock_storage::{HISTORY_FOLDER, Object, Storage};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use super::Event;
+use crate::blocking;
+use crate::table_builder::TableBuilder;
+
+/// A crash loses the events of about this long.
+const BATCH_INTERVAL: Duration = Duration::from_secs(5);
+const MERGE_INTERVAL: Duration = Duration::from_secs(15 * 60);
+const MERGE_BYTES: usize = 16 << 20;
+/// A file that was merged is kept for this long, for queries that had listed it.
+const MERGED_FILES_KEPT_FOR: Duration = Duration::from_secs(10 * 60);
+/// While the store is away, events wait up to this size. Further ones are counted and dropped.
+const MAX_WAITING_BYTES: usize = 64 << 20;
+
+pub(super) struct Files {
+    catalog: Catalog,
+    storage: Storage,
+    epoch: Epoch,
+    /// Caches rely on no path ever having two contents, even in a cluster that was made anew.
+    random: u64,
+    retention: Duration,
+    waiting: Mutex<Waiting>,
+    has_waiting: Notify,
+    written: tokio::sync::Mutex<Written>,
+}
+
+#[derive(Default)]
+struct Waiting {
+    events: Vec<Event>,
+    bytes: usize,
+    dropped: u64,
+}
+
+struct Written {
+    /// The next batch. It stays here until it is known to be stored, so that a retry writes the same file.
+    unsent: Vec<Event>,
+    next_batch: u64,
+    /// The batches from this one on have not been merged.
+    first_unmerged: u64,
+    unmerged: Vec<Event>,
+    /// `None` before the first merge, which is due at once so that expired files go soon after a start.
+    merged_at: Option<Instant>,
+}
+
+/// A file in the store, and what its name says.
+struct Listed {
+    epoch: u64,
+    first: u64,
+    last: u64,
+    object: Object,
+}
+
+impl Files {
+    pub fn new(coordinator: &Coordinator, retention: Duration) -> Self {
+        let written = Written {
+            unsent: Vec::new(),
+            next_batch: 0,
+            first_unmerged: 0,
+            unmerged: Vec::new(),
+            merged_at: None,
+        };
+        Self {
+            catalog: coordinator.catalog().clone(),
+            storage: coordinator.storage().clone(),
+            epoch: coordinator.epoch(),
+            random: rand::random(),
+            retention,
+            waiting: Mutex::default(),
+            has_waiting: Notify::new(),
+            written: written.into(),
+        }
+    }
+
+    pub fn push(&self, event: Event) {
+        let mut waiting = self.waiting.lock();
+        if waiting.bytes > MAX_WAITING_BYTES {
+            waiting.dropped += 1;
+            return;
+        }
+        waiting.bytes += event.bytes();
+        waiting.events.push(event);
+        self.has_waiting.notify_one();
+    }
+
+    /// It makes no request while nothing happens.
+    pub async fn keep_writing(self: Arc<Self>) {
+        loop {
+            self.has_waiting.notified().await;
+            sleep(BATCH_INTERVAL).await;
+            let write = async {
+                self.flush().await?;
+                self.merge_if_due().await
+            };
+            if let Err(error) = write.await {
+                tracing::warn!(%error, "cannot write the audit trail");
+                self.has_waiting.notify_one();
+            }
+        }
+    }
+
+    pub async fn flush(&self) -> Result<()> {
+        let mut written = self.written.lock().await;
+        self.send_batch(&mut written).await?;
+        let Waiting { events, dropped, .. } = std::mem::take(&mut *self.waiting.lock());
+        if dropped > 0 {
+            tracing::error!(
+                dropped,
+                "events were left out of the audit trail, because it could not be written"
+            );
+        }
+        written.unsent = events;
+        self.send_batch(&mut written).await
+    }
+
+    /// `None` if there are no files.
+    pub async fn table(&self) -> Result<Option<Arc<Table>>> {
+        let (live, _) = self.list().await?;
+        let files: Vec<_> = live.into_iter().map(|file| file.object).collect();
+        if files.is_empty() {
+            return Ok(None);
+        }
+        self.catalog.history_table(&files).await.map(Some)
+    }
+
+    async fn send_batch(&self, written: &mut Written) -> Result<()> {
+        if !written.unsent.is_empty() {
+            self.put(written.next_batch, written.next_batch, &written.unsent).await?;
+            written.next_batch += 1;
+            written.unmerged.append(&mut written.unsent);
+        }
+        Ok(())
+    }
+
+    async fn merge_if_due(&self) -> Result<()> {
+        let mut written = self.written.lock().await;
+        let is_recent = written.merged_at.is_some_and(|moment| moment.elapsed() < MERGE_INTERVAL);
+        if is_recent && written.unmerged.iter().map(Event::bytes).sum::<usize>() < MERGE_BYTES {
+            return Ok(());
+        }
+        // Whatever becomes of this write, no later merge overlaps it.
+        let events = std::mem::take(&mut written.unmerged);
+        let batches = written.first_unmerged..written.next_batch;
+        written.first_unmerged = batches.end;
+        written.merged_at = Some(Instant::now());
+        drop(written);
+        if batches.end - batches.start > 1 {
+            self.put(batches.start, batches.end - 1, &events).await?;
+        }
+        self.delete_waste().await
+    }
+
+    async fn delete_waste(&self) -> Result<()> {
+        let (live, merged) = self.list().await?;
+        // Ages are by the store's clock, so that a wrong one here deletes nothing early.
+        let Some(now) = live.iter().map(|file| file.object.modified).max() else { return Ok(()) };
+        let is_older =
+            |moment: SystemTime, age: Duration| now.duration_since(moment).is_ok_and(|found| found > age);
+        let waste = merged
+            .iter()
+            .filter(|(_, merged_at)| is_older(*merged_at, MERGED_FILES_KEPT_FOR.min(self.retention)))
+            .map(|(file, _)| file);
+        for file in waste.chain(live.iter().filter(|file| is_older(file.object.modified, self.retention))) {
+            self.storage.delete(&file.object.path).await?;
+        }
+        Ok(())
+    }
+
+    /// The files to read, and those that were merged into one of them, with the time of that merge.
+    async fn list(&self) -> Result<(Vec<Listed>, Vec<(Listed, SystemTime)>)> {
+        let mut files: Vec<_> =
+            self.storage.list(HISTORY_FOLDER).await?.into_iter().filter_map(Listed::of).collect();
+        files.sort_by_key(|file| (file.epoch, file.first, std::cmp::Reverse(file.last)));
+        let mut live: Vec<Listed> = Vec::new();
+        let mut merged = Vec::new();
+        for file in files {
+            match live.last().filter(|wider| wider.epoch == file.epoch && wider.last >= file.last) {
+                Some(wider) => merged.push((file, wider.object.modified)),
+                None => live.push(file),
+            }
+        }
+        Ok((live, merged))
+    }
+
+    async fn put(&self, first: u64, last: u64, events: &[Event]) -> Result<()> {
+        let events = events.to_vec();
+        let encode = move || {
+            let batch = batch_of(&events)?;
+            let mut writer = crossdock_datafile::parquet_writer(Vec::new(), batch.schema())?;
+            writer.write(&batch)?;
+            writer.finish()?;
+            Ok(std::mem::take(writer.output()))
+        };
+        let path = format!("{HISTORY_FOLDER}/{}-{first}-{last}-{:x}.parquet", self.epoch, self.random);
+        self.storage.put(&path, blocking(encode).await?.into()).await
+    }
+}
+
+impl Listed {
+    fn of(object: Object) -> Option<Self> {
+        let name = object.path.rsplit('/').next()?.strip_suffix(".parquet")?;
+        let mut numbers = name.split('-').map(|number| number.parse().ok());
+        Some(Self { epoch: numbers.next()??, first: numbers.next()??, last: numbers.next()??, object })
+    }
+}
+
+pub(super) fn batch_of(events: &[Event]) -> Result<RecordBatch> {
+    TableBuilder::new(events)
+        .time("started_at", |event| event.started)
+        .text("action", |event| event.action)
+        .text("user_name", |event| &event.user)
+        .optional_text("address", |event| event.address)
+        .text("objects", |event| event.objects.join(", "))
+        .optional_text("sql", |event| event.sql.as_ref())
+        .optional_text("sqlstate", |event| Some(event.error.as_ref()?.kind.sqlstate()))
+        .optional_text("error", |event| event.error.as_ref())
+        .optional_text("query_id", |event| event.query)
+        .seconds("elapsed_seconds", |event| event.elapsed)
+        .seconds("cpu_seconds", |event| event.cpu)
+        .integer("input_bytes", |event| event.input_bytes)
+        .integer("result_rows", |event| event.result_rows)
+        .finish()
+}

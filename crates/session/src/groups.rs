@@ -1,0 +1,201 @@
+//! Roles as groups: who is in which, and the limits that a group sets for its members.
+//!
+//! As in PostgreSQL, a role and a user are one kind of thing. A role is usually an account with no password.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use crossdock_catalog::{PUBLIC, Principal, READERS, WRITERS};
+use crossdock_coordinator::{Floor, Limits, Seat};
+use crossdock_protocol::{ErrorKind, Result, UserId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use crate::table_builder::TableBuilder;
+use crate::users::{Account, no_user};
+use crate::{Role, User, Users};
+
+const BUILT_IN: [(&str, UserId); 3] = [("public", PUBLIC), ("read", READERS), ("write", WRITERS)];
+/// The scheduler never forgets a floor, so it must not know a group by an id that is also a user's.
+const AS_A_GROUP: u32 = 1 << 31;
+/// The rest is for those who have no floor.
+const MAX_PERCENT_IN_FLOORS: u32 = 90;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Limit {
+    /// Of all members together. The next two are for each query.
+    MaxQueries,
+    MaxSeconds,
+    MaxScannedMib,
+    FloorPercent,
+}
+
+/// What an account has by itself and through all its roles.
+pub(crate) struct Standing {
+    principal: Principal,
+    /// With the role that sets each, in the order of those.
+    limits: Vec<(UserId, Limit, u32)>,
+}
+
+/// By the role, with the number of queries that it was made for.
+pub(crate) type Gates = Mutex<HashMap<UserId, (u32, Arc<Semaphore>)>>;
+
+pub(crate) struct RoleRow {
+    name: String,
+    member_of: Vec<String>,
+    limits: BTreeMap<Limit, u32>,
+}
+
+pub(crate) fn standings_of(accounts: &BTreeMap<String, Account>) -> HashMap<UserId, Standing> {
+    let by_id: HashMap<_, _> = accounts.values().map(|account| (account.id, account)).collect();
+    let standing = |(name, account): (&String, &Account)| {
+        let mut roles = BTreeSet::from([PUBLIC]);
+        let mut pending = vec![account.id];
+        while let Some(id) = pending.pop() {
+            let is_new = roles.insert(id);
+            if let Some(role) = by_id.get(&id).filter(|_| is_new) {
+                pending.extend(&role.member_of);
+                pending.extend((role.role >= Role::Read).then_some(READERS));
+                pending.extend((role.role >= Role::Write).then_some(WRITERS));
+            }
+        }
+        let setters = roles.iter().filter_map(|id| by_id.get(id));
+        let limits = setters
+            .flat_map(|role| role.limits.iter().map(|(&limit, &value)| (role.id, limit, value)))
+            .collect();
+        let is_administrator = account.role == Role::Administer;
+        let principal = Principal {
+            id: account.id,
+            name: name.as_str().into(),
+            roles: Arc::new(roles),
+            is_administrator,
+        };
+        (account.id, Standing { principal, limits })
+    };
+    accounts.iter().map(standing).collect()
+}
+
+impl Users {
+    /// `None` if they have been dropped.
+    pub(crate) fn principal(&self, id: UserId) -> Option<Principal> {
+        self.directory.read().standings.get(&id).map(|standing| standing.principal.clone())
+    }
+
+    pub(crate) fn role_id(&self, name: &str) -> Result<UserId> {
+        let built_in = BUILT_IN.iter().find(|(known, _)| *known == name).map(|(_, id)| *id);
+        let found = built_in.or_else(|| self.directory.read().accounts.get(name).map(|account| account.id));
+        found.ok_or_else(|| ErrorKind::UndefinedObject.with(format!("role \"{name}\" does not exist")))
+    }
+
+    pub(crate) fn role_name(&self, id: UserId) -> Option<String> {
+        let built_in = BUILT_IN.iter().find(|(_, known)| *known == id).map(|(name, _)| name.to_string());
+        built_in.or_else(|| self.principal(id).map(|principal| principal.name.to_string()))
+    }
+
+    pub(crate) async fn set_membership(
+        &self,
+        roles: &[String],
+        members: &[String],
+        are_members: bool,
+    ) -> Result<()> {
+        let roles = roles.iter().map(|name| self.role_id(name)).collect::<Result<BTreeSet<_>>>()?;
+        if BUILT_IN.iter().any(|(_, id)| roles.contains(id)) {
+            let error = ErrorKind::InvalidArgument.with("a built-in role is not granted or revoked");
+            return Err(error.with_hint("Use ALTER USER name ROLE none, read, write or administer."));
+        }
+        self.change(|accounts| {
+            for name in members {
+                let member_of = &mut accounts.get_mut(name).ok_or_else(|| no_user(name))?.member_of;
+                *member_of = if are_members { &*member_of | &roles } else { &*member_of - &roles };
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    pub(crate) async fn set_limit(&self, role: &str, name: &str, value: Option<u64>) -> Result<()> {
+        let limit: Limit = serde_json::from_value(name.into()).map_err(|_| {
+            let error = ErrorKind::UndefinedObject.with(format!("there is no limit \"{name}\""));
+            error.with_hint("The limits are max_queries, max_seconds, max_scanned_mib and floor_percent.")
+        })?;
+        if value.is_some_and(|value| !(1..1 << 28).contains(&value)) {
+            return Err(ErrorKind::InvalidArgument
+                .with(format!("{name} must be at least 1, and less than {}", 1 << 28)));
+        }
+        self.change(|accounts| {
+            let limits = &mut accounts.get_mut(role).ok_or_else(|| no_user(role))?.limits;
+            limits.remove(&limit);
+            limits.extend(value.map(|value| (limit, value as u32)));
+            let floors = accounts.values().filter_map(|account| account.limits.get(&Limit::FloorPercent));
+            if floors.sum::<u32>() > MAX_PERCENT_IN_FLOORS {
+                return Err(ErrorKind::InvalidArgument
+                    .with(format!("all floors together may be at most {MAX_PERCENT_IN_FLOORS} percent")));
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// The strictest limits of all the user's roles, with the highest floor, and how long a statement may take.
+    pub(crate) fn limits_of(&self, user: &User, seat: &Seat) -> (Limits, Option<Duration>) {
+        let directory = self.directory.read();
+        let all = directory.standings.get(&user.id).map_or(&[][..], |standing| &standing.limits);
+        let of_kind = |kind| {
+            all.iter().filter(move |(_, limit, _)| *limit == kind).map(|&(role, _, value)| (value, role))
+        };
+        let least = |kind| of_kind(kind).min().map(|(value, _)| u64::from(value));
+        let limits = Limits {
+            max_scanned_bytes: least(Limit::MaxScannedMib).map(|mib| mib << 20),
+            floor: of_kind(Limit::FloorPercent)
+                .max()
+                .map(|(percent, role)| Floor { group: UserId(role.0 | AS_A_GROUP), percent }),
+            gates: of_kind(Limit::MaxQueries).map(|(count, role)| self.gate_of(role, count)).collect(),
+            seat: seat.clone(),
+        };
+        (limits, least(Limit::MaxSeconds).map(Duration::from_secs))
+    }
+
+    /// When the limit changes, queries that are in flight go on under the old one.
+    fn gate_of(&self, role: UserId, count: u32) -> Arc<Semaphore> {
+        let mut gates = self.gates.lock();
+        if gates.get(&role).is_none_or(|(known, _)| *known != count) {
+            gates.insert(role, (count, Arc::new(Semaphore::new(count as usize))));
+        }
+        gates[&role].1.clone()
+    }
+
+    /// Administrators see all. Others see themselves and the roles that they are in.
+    pub(crate) fn roles_visible_to(&self, user: &User) -> Vec<RoleRow> {
+        let directory = self.directory.read();
+        let Some(Standing { principal, .. }) = directory.standings.get(&user.id) else { return Vec::new() };
+        let name_of = |id: &UserId| directory.standings.get(id).map(|role| role.principal.name.to_string());
+        let visible = directory
+            .accounts
+            .iter()
+            .filter(|(_, account)| principal.is_administrator || principal.roles.contains(&account.id));
+        let row = |(name, account): (&String, &Account)| RoleRow {
+            name: name.clone(),
+            member_of: account.member_of.iter().filter_map(name_of).collect(),
+            limits: account.limits.clone(),
+        };
+        visible.map(row).collect()
+    }
+}
+
+pub(crate) fn roles_table(rows: &[RoleRow]) -> Result<RecordBatch> {
+    // What does not fit a bigint shows as null.
+    let limit =
+        |limit| move |row: &RoleRow| row.limits.get(&limit).map_or(u64::MAX, |&value| u64::from(value));
+    TableBuilder::new(rows)
+        .text("role_name", |row| &row.name)
+        .text("member_of", |row| row.member_of.join(", "))
+        .integer("max_queries", limit(Limit::MaxQueries))
+        .integer("max_seconds", limit(Limit::MaxSeconds))
+        .integer("max_scanned_mib", limit(Limit::MaxScannedMib))
+        .integer("floor_percent", limit(Limit::FloorPercent))
+        .finish()
+}

@@ -1,0 +1,273 @@
+//! Rights as SQL sees them: `GRANT`, `REVOKE`, changes of owner, and what a statement needs before it may run.
+//!
+//! The catalog keeps the rights, and checks every change to itself. This adds what only a statement can
+//! tell, such as an `UPDATE` from a `DELETE`, and decides with whose rights a view reads.
+
+use arrow::array::RecordBatch;
+use crossdock_catalog::{Object, PUBLIC, Principal, Privilege, READERS, TEMPORARY_SCHEMA, WRITERS};
+use crossdock_plan::{Origin, TableRef};
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_sql::{
+    Context, DATABASE_NAME, ObjectKind, ReadRights, RightsChange, StatementKind, any_table_name, ast,
+    identifier,
+};
+
+use crate::table_builder::TableBuilder;
+use crate::{Session, Statement, audit, pg_catalog, system};
+
+impl Session {
+    /// Returns the command tag.
+    pub(crate) fn change_rights(&mut self, change: &RightsChange) -> Result<&'static str> {
+        match change {
+            RightsChange::Privileges { is_grant, privileges, kind, objects, roles } => {
+                let privileges = self.privileges_named(privileges, *kind, *is_grant)?;
+                let users = self.database.users();
+                let grantees = roles.iter().map(|name| users.role_id(name)).collect::<Result<Vec<_>>>()?;
+                for name in objects {
+                    for object in self.objects_named(*kind, name)? {
+                        for &grantee in &grantees {
+                            self.catalog.set_grants(&object, grantee, &privileges, *is_grant)?;
+                        }
+                    }
+                }
+                Ok(if *is_grant { "GRANT" } else { "REVOKE" })
+            }
+            RightsChange::Owner { kind, object, if_exists, owner } => {
+                let owner = match owner.as_str() {
+                    "current_user" | "session_user" | "current_role" => self.user.id,
+                    name => self.database.users().role_id(name)?,
+                };
+                if [PUBLIC, READERS, WRITERS].contains(&owner) {
+                    return Err(ErrorKind::InvalidArgument.with("a built-in role cannot own anything"));
+                }
+                let objects = match self.objects_named(*kind, object) {
+                    Err(error) if *if_exists && error.kind == ErrorKind::UndefinedTable => Vec::new(),
+                    objects => objects?,
+                };
+                objects.iter().try_for_each(|object| self.catalog.set_owner(object, owner))?;
+                Ok(if *kind == ObjectKind::Schema { "ALTER SCHEMA" } else { "ALTER TABLE" })
+            }
+        }
+    }
+
+    fn privileges_named(
+        &mut self,
+        words: &[String],
+        kind: ObjectKind,
+        is_grant: bool,
+    ) -> Result<Vec<Privilege>> {
+        use Privilege::*;
+        let applicable: &[Privilege] = match kind {
+            ObjectKind::Catalog => &Privilege::ALL,
+            ObjectKind::Schema => &[Select, Insert, Update, Delete, Create, Alter],
+            ObjectKind::Relation | ObjectKind::AllRelationsInSchema => {
+                &[Select, Insert, Update, Delete, Alter]
+            }
+        };
+        let mut privileges = Vec::new();
+        for word in words {
+            let word = if word == "temp" { "temporary" } else { word };
+            match applicable.iter().find(|privilege| privilege.to_string().eq_ignore_ascii_case(word)) {
+                Some(&privilege) => privileges.push(privilege),
+                None if word == "all" => privileges.extend(applicable),
+                // Scripts that were written for PostgreSQL begin with these. To revoke one would promise too much.
+                None if is_grant && matches!(word, "usage" | "connect") => {
+                    self.warnings.push(format!(
+                        "{} is not needed here, and gives no right",
+                        word.to_ascii_uppercase()
+                    ));
+                }
+                None => {
+                    let names: Vec<_> = applicable.iter().map(Privilege::to_string).collect();
+                    let error = ErrorKind::InvalidArgument
+                        .with(format!("there is no privilege {word} on such an object"));
+                    return Err(error.with_hint(format!("The privileges are {} and ALL.", names.join(", "))));
+                }
+            }
+        }
+        Ok(privileges)
+    }
+
+    fn objects_named(&self, kind: ObjectKind, name: &ast::ObjectName) -> Result<Vec<Object>> {
+        let parts: Vec<_> = name.0.iter().filter_map(ast::ObjectNamePart::as_ident).map(identifier).collect();
+        let missing = |what: &str| {
+            ErrorKind::UndefinedObject.with(format!("{what} \"{}\" does not exist", parts.join(".")))
+        };
+        let is_attached = |catalog: &str| self.database.coordinator().catalog().attached(catalog).is_ok();
+        let own_parts =
+            parts.strip_prefix(&[DATABASE_NAME.to_owned()]).filter(|rest| !rest.is_empty()).unwrap_or(&parts);
+        Ok(match (kind, own_parts) {
+            (ObjectKind::Catalog, [catalog]) if catalog == DATABASE_NAME || is_attached(catalog) => {
+                vec![Object::catalog(catalog)]
+            }
+            (ObjectKind::Catalog, _) => return Err(missing("catalog")),
+            (ObjectKind::Schema, [catalog, schema]) if is_attached(catalog) => {
+                vec![Object::catalog(catalog).child(schema)]
+            }
+            (ObjectKind::Schema, [schema]) if self.has_lasting_schema(schema) => vec![Object::schema(schema)],
+            (ObjectKind::AllRelationsInSchema, [schema]) if self.has_lasting_schema(schema) => {
+                let relations = self.catalog.tables().into_iter().chain(self.catalog.views());
+                relations.filter(|name| name.schema == *schema).map(|name| Object::relation(&name)).collect()
+            }
+            (ObjectKind::Schema | ObjectKind::AllRelationsInSchema, _) => return Err(missing("schema")),
+            (ObjectKind::Relation, [catalog, _, _]) if is_attached(catalog) => {
+                vec![Object::relation(&any_table_name(name))]
+            }
+            (ObjectKind::Relation, _) => match self.resolve(name)? {
+                name if self.has_lasting_schema(&name.schema) && self.catalog.contains(&name) => {
+                    vec![Object::relation(&name)]
+                }
+                _ => return Err(ErrorKind::UndefinedTable.with(missing("relation").message)),
+            },
+        })
+    }
+
+    fn has_lasting_schema(&self, schema: &str) -> bool {
+        schema != TEMPORARY_SCHEMA && self.catalog.has_schema(schema)
+    }
+
+    /// Checks the table that a statement changes, before any work is done.
+    pub(crate) fn require_on_target(&self, statement: &Statement) -> Result<()> {
+        use Privilege::*;
+        let require = |name: &ast::ObjectName, privileges: &[Privilege]| {
+            let name = self.resolve(name)?;
+            let object = Object::relation(&name);
+            // To those who could make it, the statement itself will say that a table does not exist.
+            if !self.catalog.contains(&name) && self.catalog.may(Create, &object.parent()) {
+                return Ok(());
+            }
+            privileges.iter().try_for_each(|&privilege| self.catalog.require(privilege, &object))
+        };
+        let syntax = match (&statement.parsed.kind, statement.syntax()) {
+            (StatementKind::Optimize(optimize), _) => return require(&optimize.table, &[Alter, Select]),
+            (StatementKind::Refresh(name), _) => return require(name, &[Alter]),
+            (_, None) => return Ok(()),
+            (_, Some(syntax)) => syntax,
+        };
+        let target = crate::tables::target_of(syntax).map(|(name, _)| name);
+        match (syntax, target) {
+            (
+                ast::Statement::Insert(ast::Insert {
+                    table: ast::TableObject::TableName(name),
+                    overwrite,
+                    ..
+                }),
+                _,
+            ) => require(name, if *overwrite { &[Insert, Delete] } else { &[Insert] }),
+            (ast::Statement::AlterTable(alter), _) => require(&alter.name, &[Alter]),
+            (
+                ast::Statement::Drop { object_type: ast::ObjectType::Table, if_exists: false, names, .. },
+                _,
+            ) => names.iter().try_for_each(|name| require(name, &[Alter])),
+            (ast::Statement::CreateIndex(create), _) => require(&create.table_name, &[Alter]),
+            (ast::Statement::Truncate(truncate), _) => {
+                truncate.table_names.iter().try_for_each(|table| require(&table.name, &[Delete]))
+            }
+            // Conditions and counts of rows tell what a table holds, so these need SELECT too.
+            (ast::Statement::Update(_), Some(name)) => require(name, &[Update, Select]),
+            (ast::Statement::Delete(_), Some(name)) => require(name, &[Delete, Select]),
+            (ast::Statement::Merge(merge), Some(name)) => {
+                let privileges = merge.clauses.iter().map(|clause| match clause.action {
+                    ast::MergeAction::Insert(_) => Insert,
+                    ast::MergeAction::Update(_) => Update,
+                    ast::MergeAction::Delete { .. } => Delete,
+                    ast::MergeAction::DoNothing { .. } => Select,
+                });
+                require(name, &privileges.chain([Select]).collect::<Vec<_>>())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Notes whether `view`, or the statement itself, may read `name`. Returns whether the table is to be looked up for it.
+    pub(crate) fn judge_read(
+        &self,
+        rights: &mut ReadRights,
+        view: Option<TableRef>,
+        name: &TableRef,
+    ) -> bool {
+        let pair = (view.clone(), name.clone());
+        if rights.may_read.contains_key(&pair) {
+            return false;
+        }
+        let allowed_through = |view: Option<&TableRef>| {
+            self.reader_for(view).is_some_and(|reader| self.may_read(&reader, name))
+        };
+        let is_allowed = match &view {
+            Some(view) => allowed_through(Some(view)),
+            None => {
+                allowed_through(None)
+                    && (self.refreshing.is_none() || allowed_through(self.refreshing.as_ref()))
+            }
+        };
+        rights.guarded_views.extend(view.filter(|_| !allowed_through(None)));
+        let is_missing =
+            name.origin == Origin::Cluster && name.schema != system::SCHEMA && !self.catalog.contains(name);
+        if is_allowed || !is_missing {
+            rights.may_read.insert(pair, is_allowed);
+        }
+        is_allowed
+    }
+
+    /// Tells the audit trail what a query reads or tries to read, through views too.
+    pub(crate) fn note_reads(&self, context: &Context) {
+        let (Some(actor), Some(rights)) = (self.catalog.actor(), &context.rights) else { return };
+        let read = rights
+            .may_read
+            .iter()
+            .filter(|((_, name), is_allowed)| !**is_allowed || context.tables.contains_key(name));
+        let names = read.map(|((_, name), _)| name).filter(|name| !name.schema.starts_with("pg_"));
+        actor.touched.lock().extend(names.map(Object::relation));
+    }
+
+    /// `system.grants`: what was granted to the user's roles, and all that was granted on what they own.
+    pub(crate) fn grants(&self) -> Result<RecordBatch> {
+        let (users, viewer) = (self.database.users(), self.database.principal(&self.user));
+        let mut rows = Vec::new();
+        for (object, acl) in self.catalog.acls() {
+            let sees_all =
+                viewer.is_administrator || acl.owner.is_some_and(|owner| viewer.roles.contains(&owner));
+            let rights = acl.grants.iter().map(|(role, privilege)| (*role, privilege.to_string()));
+            let rights = acl.owner.map(|owner| (owner, "OWNER".to_owned())).into_iter().chain(rights);
+            for (role, right) in rights.filter(|(role, _)| sees_all || viewer.roles.contains(role)) {
+                rows.extend(
+                    users
+                        .role_name(role)
+                        .map(|role| [object.kind().to_owned(), object.to_string(), role, right]),
+                );
+            }
+        }
+        grants_table(&rows)
+    }
+
+    /// With whose rights the query of `view` reads, or the statement itself if there is no view.
+    /// `None` if the view's owner has been dropped.
+    fn reader_for(&self, view: Option<&TableRef>) -> Option<Principal> {
+        match view.and_then(|view| self.catalog.acl(&Object::relation(view)).owner) {
+            Some(owner) => self.database.users().principal(owner),
+            None => Some(self.database.principal(&self.user)),
+        }
+    }
+
+    /// Most system tables are open to all, since each shows a user only their own part.
+    fn may_read(&self, reader: &Principal, name: &TableRef) -> bool {
+        match &name.origin {
+            Origin::Cluster if name.schema == system::SCHEMA => {
+                reader.is_administrator || !audit::TABLES.contains(&name.name.as_str())
+            }
+            Origin::Cluster if pg_catalog::SCHEMAS.contains(&name.schema.as_str()) => true,
+            // Files in a location belong to no schema, so they are for those who may read everything.
+            Origin::Files(_) => self.catalog.allows(reader, Privilege::Select, &Object::own_catalog()),
+            _ => self.catalog.allows(reader, Privilege::Select, &Object::relation(name)),
+        }
+    }
+}
+
+pub(crate) fn grants_table(rows: &[[String; 4]]) -> Result<RecordBatch> {
+    TableBuilder::new(rows)
+        .text("object_kind", |[kind, ..]| kind)
+        .text("object_name", |[_, name, ..]| name)
+        .text("role_name", |[.., role, _]| role)
+        .text("privilege", |[.., privilege]| privilege)
+        .finish()
+}

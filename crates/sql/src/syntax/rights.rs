@@ -1,0 +1,124 @@
+//! `GRANT`, `REVOKE` and `ALTER ... OWNER TO`.
+
+use crossdock_protocol::Result;
+use sqlparser::ast::ObjectName;
+
+use super::StatementKind;
+use super::grammar::Grammar;
+use crate::identifier;
+
+#[derive(Clone, Debug)]
+pub enum RightsChange {
+    /// The privileges are lower-case words, with `all` among them.
+    Privileges {
+        is_grant: bool,
+        privileges: Vec<String>,
+        kind: ObjectKind,
+        objects: Vec<ObjectName>,
+        roles: Vec<String>,
+    },
+    Owner {
+        kind: ObjectKind,
+        object: ObjectName,
+        if_exists: bool,
+        owner: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ObjectKind {
+    Catalog,
+    Schema,
+    /// A table or a view.
+    Relation,
+    /// Those that are in a schema now.
+    AllRelationsInSchema,
+}
+
+impl Grammar {
+    /// `None`, with nothing consumed, if the next statement is of another kind.
+    pub(super) fn rights_statement(&mut self) -> Result<Option<StatementKind>> {
+        match self.choose([("grant", true), ("revoke", false)]) {
+            Some(is_grant) => self.grant(is_grant).map(Some),
+            None if self.at_change_of_owner() => self.change_of_owner().map(Some),
+            None => Ok(None),
+        }
+    }
+
+    fn grant(&mut self, is_grant: bool) -> Result<StatementKind> {
+        let preposition = if is_grant { "to" } else { "from" };
+        let granted = self.list(|grammar| {
+            let word = identifier(&grammar.label()?);
+            grammar.eat("privileges");
+            Ok(word)
+        })?;
+        if self.at("(") {
+            return Err(self
+                .unsupported("a right on single columns")
+                .with_hint("Grant it on a view of those columns."));
+        }
+        if self.eat(preposition) {
+            return Ok(StatementKind::Membership { is_grant, roles: granted, members: self.grantees()? });
+        }
+        self.expect("on")?;
+        let kind = self.object_kind();
+        let objects = self.list(Self::qualified_name)?;
+        self.expect(preposition)?;
+        let roles = self.grantees()?;
+        Ok(StatementKind::Rights(RightsChange::Privileges {
+            is_grant,
+            privileges: granted,
+            kind,
+            objects,
+            roles,
+        }))
+    }
+
+    fn grantees(&mut self) -> Result<Vec<String>> {
+        let roles = self.list(|grammar| {
+            grammar.eat("group");
+            Ok(identifier(&grammar.label()?))
+        })?;
+        self.refuse("with", "passing on the right to grant")?;
+        // Nobody can have passed a right on, so these two mean the same.
+        self.choose([("cascade", ()), ("restrict", ())]);
+        Ok(roles)
+    }
+
+    fn object_kind(&mut self) -> ObjectKind {
+        use ObjectKind::*;
+        // A table may itself be called `catalog` or `schema`.
+        if self.at_one_of(1, "to from , .") {
+            return Relation;
+        }
+        let kinds = [
+            ("all tables in schema", AllRelationsInSchema),
+            ("catalog", Catalog),
+            ("database", Catalog),
+            ("schema", Schema),
+            ("table", Relation),
+            ("view", Relation),
+            ("materialized view", Relation),
+        ];
+        self.choose(kinds).unwrap_or(Relation)
+    }
+
+    /// The words `OWNER TO` come after a kind and a name, which are at most ten tokens.
+    fn at_change_of_owner(&self) -> bool {
+        let mut offsets = (3..12).take_while(|&ahead| !self.at_end(ahead));
+        self.at("alter")
+            && self.at_one_of(1, "table view materialized schema catalog database")
+            && offsets
+                .any(|ahead| self.at_offset(ahead, "owner to") && !self.at_one_of(ahead - 1, "rename column"))
+    }
+
+    fn change_of_owner(&mut self) -> Result<StatementKind> {
+        self.expect("alter")?;
+        let kind = self.object_kind();
+        let if_exists = self.eat("if exists");
+        let object = self.qualified_name()?;
+        self.expect("owner to")?;
+        let owner = identifier(&self.label()?);
+        Ok(StatementKind::Rights(RightsChange::Owner { kind, object, if_exists, owner }))
+    }
+}

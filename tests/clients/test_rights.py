@@ -1,0 +1,226 @@
+"""Every path against every right, and ways to get round them."""
+import json
+import secrets
+
+import adbc_driver_manager as adbc
+import botocore.exceptions
+import pyarrow
+import pyarrow.parquet
+import pytest
+from harness import crossdock
+from harness.clients import flight, http, new_user, open_http
+from psycopg import errors
+from test_intruders import s3
+
+SECRET = "for employees only"
+RIGHTS = ["SELECT", "INSERT", "UPDATE", "DELETE", "ALTER", "CREATE"]
+
+
+class Denied(Exception):
+    pass
+
+
+class Scene:
+    """A schema of its own with the table `t`, and a user who has nothing but what their group is granted."""
+
+    def __init__(self, cluster, folder):
+        self.cluster, self.folder, self.schema = cluster, folder, f"s{secrets.token_hex(4)}"
+        self.table, self.group, self.login = f"{self.schema}.t", f"{self.schema}_group", new_user(cluster, "none")
+        self.rest = f"{cluster.http_url}/iceberg/v1/namespaces/{self.schema}/tables"
+        self.admin("CREATE SCHEMA {s}", "CREATE ROLE {group}", "GRANT {group} TO {user}")
+        self.reset()
+
+    def reset(self):
+        self.admin("DROP SCHEMA {s} CASCADE", "CREATE SCHEMA {s}",
+                   f"CREATE TABLE {{t}} AS SELECT * FROM (VALUES (1, '1'), (2, '{SECRET}')) AS v(n, note)")
+
+    def fill(self, sql):
+        return sql.format(s=self.schema, t=self.table, group=self.group, user=self.login[0])
+
+    def admin(self, *statements):
+        return [self.cluster.query(self.fill(sql)) for sql in statements][-1]
+
+    def sql(self, sql):
+        with self.cluster.connect(*self.login) as connection:
+            cursor = connection.execute(self.fill(sql))
+            return cursor.fetchall() if cursor.description else None
+
+    def copy(self, sql):
+        with self.cluster.connect(*self.login) as connection, connection.cursor().copy(self.fill(sql)) as copy:
+            copy.write("3\tx\n") if "STDIN" in sql else list(copy)
+
+    def flight(self, use):
+        try:
+            with flight(self.cluster, *self.login) as connection, connection.cursor() as cursor:
+                use(cursor)
+        except adbc.Error as error:
+            raise Denied if "permission denied" in str(error) else error
+
+    def ingest(self, name, mode):
+        self.flight(lambda cursor: cursor.adbc_ingest(name, pyarrow.table({"n": [3]}), mode=mode, db_schema_name=self.schema))
+
+    def http(self, url, body=None, method=None):
+        with open_http(url, self.login, body and body.encode(), {"Content-Type": "application/json"}, method=method) as response:
+            text = response.read().decode()
+        if "permission denied" in text:
+            raise Denied
+        assert response.status < 300, text
+        return text
+
+    def load(self, name):
+        pyarrow.parquet.write_table(pyarrow.table({"n": pyarrow.array([3], "int32"), "note": ["x"]}), self.folder / "rows.parquet")
+        environment = self.cluster.environment | {"CROSSDOCK_PASSWORD": self.login[1]}
+        done = crossdock("load", "--server", self.cluster.http_url, "--user", self.login[0], f"{self.schema}.{name}",
+                         self.folder / "rows.parquet", environment=environment)
+        if "permission denied" in done.stderr:
+            raise Denied
+        assert done.returncode == 0, done.stderr
+
+    def files(self, use):
+        """With a key that was handed out for another table, and a path that has leaked."""
+        own = f"own_{self.schema}"
+        self.admin(f"CREATE TABLE IF NOT EXISTS {own} (n int)", f"GRANT SELECT ON {own} TO {{user}}")
+        config = json.loads(self.http(self.rest.replace(self.schema, "public") + f"/{own}"))["config"]
+        key = http(f"{self.rest}/t", ("admin", self.cluster.password))[1]["metadata-location"].removeprefix("s3://crossdock/")
+        try:
+            use(s3(self.cluster.http_url, config["s3.access-key-id"], config["s3.secret-access-key"]), key)
+        except botocore.exceptions.ClientError as error:
+            raise Denied if error.response["ResponseMetadata"]["HTTPStatusCode"] == 403 else error
+
+    def lists(self, text):
+        if self.schema not in str(text):
+            raise Denied
+
+
+def sql(text):
+    return lambda scene: scene.sql(text)
+
+
+def listing(text):
+    return lambda scene: scene.lists(scene.sql(text))
+
+
+ANY = [{right} for right in RIGHTS if right != "CREATE"]
+# Each path, and the sets of rights on the schema that open it. Nothing that can be granted there opens one with no sets.
+PATHS = {
+    "SELECT": (sql("SELECT * FROM {t}"), [{"SELECT"}]),
+    "a subquery": (sql("WITH c AS (SELECT (SELECT count(*) FROM {t})) SELECT * FROM c"), [{"SELECT"}]),
+    "an old version": (sql("SELECT * FROM {t} FOR VERSION AS OF 1"), [{"SELECT"}]),
+    "EXPLAIN": (sql("EXPLAIN SELECT * FROM {t}"), [{"SELECT"}]),
+    "COPY TO": (lambda scene: scene.copy("COPY {t} TO STDOUT"), [{"SELECT"}]),
+    "COPY FROM": (lambda scene: scene.copy("COPY {t} FROM STDIN"), [{"INSERT"}]),
+    "INSERT VALUES": (sql("INSERT INTO {t} VALUES (3, 'x')"), [{"INSERT"}]),
+    "INSERT SELECT": (sql("INSERT INTO {t} SELECT * FROM {t}"), [{"INSERT", "SELECT"}]),
+    "INSERT OVERWRITE": (sql("INSERT OVERWRITE {t} SELECT 3, 'x'"), [{"INSERT", "DELETE"}]),
+    "UPDATE": (sql("UPDATE {t} SET n = 5 WHERE n = 1"), [{"UPDATE", "SELECT"}]),
+    "DELETE": (sql("DELETE FROM {t} WHERE n = 1"), [{"DELETE", "SELECT"}]),
+    "MERGE": (sql("MERGE INTO {t} USING (SELECT 1 AS m) AS o ON n = m WHEN MATCHED THEN DELETE"), [{"DELETE", "SELECT"}]),
+    "TRUNCATE": (sql("TRUNCATE {t}"), [{"DELETE"}]),
+    "OPTIMIZE": (sql("OPTIMIZE {t}"), [{"ALTER", "SELECT"}]),
+    "expiry": (sql("CALL expire_versions({t}, 1)"), [{"ALTER"}]),
+    "ALTER TABLE": (sql("ALTER TABLE {t} ADD COLUMN extra int"), [{"ALTER"}]),
+    "RENAME": (sql("ALTER TABLE {t} RENAME TO u"), [{"ALTER", "CREATE"}]),
+    "COMMENT": (sql("COMMENT ON TABLE {t} IS 'x'"), [{"ALTER"}]),
+    "COMMENT ON SCHEMA": (sql("COMMENT ON SCHEMA {s} IS 'x'"), [{"ALTER"}]),
+    "DROP TABLE": (sql("DROP TABLE {t}"), [{"ALTER"}]),
+    "CREATE TABLE": (sql("CREATE TABLE {s}.u (n int)"), [{"CREATE"}]),
+    "CREATE TABLE AS": (sql("CREATE TABLE {s}.u AS SELECT * FROM {t}"), [{"CREATE", "SELECT"}]),
+    "CREATE OR REPLACE": (sql("CREATE OR REPLACE TABLE {t} AS SELECT 1 AS n"), [{"ALTER", "CREATE"}]),
+    "CREATE VIEW": (sql("CREATE VIEW {s}.v AS SELECT * FROM {t}"), [{"CREATE", "SELECT"}]),
+    "CREATE SCHEMA": (sql("CREATE SCHEMA {s}_2"), []),
+    "a temporary table": (sql("CREATE TEMPORARY TABLE u (n int)"), []),
+    "GRANT": (sql("GRANT SELECT ON {t} TO public"), []),
+    "OWNER TO": (sql("ALTER TABLE {t} OWNER TO {user}"), []),
+    "a role": (sql("GRANT admin TO {user}"), []),
+    "the audit trail": (sql("SELECT * FROM system.history"), []),
+    "SHOW CREATE": (sql("SHOW CREATE TABLE {t}"), ANY),
+    "information_schema": (listing("SELECT table_schema FROM information_schema.columns"), ANY),
+    "table_versions": (listing("SELECT table_schema FROM system.table_versions"), ANY),
+    "Flight query": (lambda scene: scene.flight(lambda cursor: cursor.execute(f"SELECT * FROM {scene.table}").fetchall()), [{"SELECT"}]),
+    "Flight append": (lambda scene: scene.ingest("t", "append"), [{"INSERT"}]),
+    "Flight create": (lambda scene: scene.ingest("u", "create"), [{"CREATE"}]),
+    "a load": (lambda scene: scene.load("t"), [{"INSERT"}]),
+    "a load of a new table": (lambda scene: scene.load("u"), [{"CREATE"}]),
+    "console query": (lambda scene: scene.http(f"{scene.cluster.http_url}/api/sql", f"SELECT * FROM {scene.table}"), [{"SELECT"}]),
+    "console tables": (lambda scene: scene.lists(scene.http(f"{scene.cluster.http_url}/api/tables").replace(f"own_{scene.schema}", "")), ANY),
+    "Iceberg list": (lambda scene: scene.lists(scene.http(scene.rest)), ANY),
+    "Iceberg load": (lambda scene: scene.http(f"{scene.rest}/t"), [{"SELECT"}]),
+    "Iceberg drop": (lambda scene: scene.http(f"{scene.rest}/t", method="DELETE"), [{"ALTER"}]),
+    "Iceberg commit": (lambda scene: scene.http(f"{scene.rest}/t", '{"requirements": [], "updates": []}'), []),
+    "S3 get": (lambda scene: scene.files(lambda client, key: client.get_object(Bucket="crossdock", Key=key)), [{"SELECT"}]),
+    "S3 list": (lambda scene: scene.files(lambda client, key: client.list_objects_v2(Bucket="crossdock", Prefix=key[:39])), [{"SELECT"}]),
+    "S3 put": (lambda scene: scene.files(lambda client, key: client.put_object(Bucket="crossdock", Key=f"{key[:39]}/data/x")), []),
+}
+
+
+@pytest.fixture
+def scene(cluster, tmp_path):
+    scene = Scene(cluster, tmp_path)
+    yield scene
+    scene.admin("DROP SCHEMA {s} CASCADE", "DROP TABLE IF EXISTS own_{s}", "DROP USER IF EXISTS {user}", "DROP ROLE {group}")
+
+
+@pytest.mark.parametrize("path", PATHS)
+def test_a_path_is_opened_by_its_rights_and_by_no_others(scene, path):
+    use, keys = PATHS[path]
+    needed = set().union(*keys)
+    for rights in [set(), set(RIGHTS) - needed, *(set(RIGHTS) - {right} for right in needed if len(keys) == 1), *keys]:
+        scene.admin("REVOKE ALL ON SCHEMA {s} FROM {group}", *(f"GRANT {right} ON SCHEMA {{s}} TO {{group}}" for right in rights))
+        if any(key <= rights for key in keys):
+            use(scene)
+        else:
+            with pytest.raises((Denied, errors.InsufficientPrivilege)):
+                use(scene)
+            assert scene.admin("SELECT * FROM {t} ORDER BY n") == [(1, "1"), (2, SECRET)]
+
+
+def test_a_view_lends_its_owners_rights_and_leaks_no_hidden_row(scene):
+    scene.admin("CREATE TABLE {s}.allowed AS SELECT 1 AS n", "CREATE VIEW {s}.filtered AS SELECT * FROM {t} WHERE md5(n::text) LIKE 'c4%'",
+                "CREATE VIEW {s}.joined AS SELECT * FROM {t} WHERE n IN (SELECT n FROM {s}.allowed)",
+                "GRANT SELECT ON {s}.filtered, {s}.joined TO {user}")
+    for view in "{s}.filtered", "{s}.joined":
+        for attack in ("SELECT n FROM @ WHERE note::int = 1", "SELECT n FROM @ WHERE CASE WHEN n = 2 THEN 1 / (n - 2) ELSE 0 END = 0",
+                       "SELECT n FROM @ JOIN generate_series(1, 5) AS g(m) ON note::int = m", "SELECT sum(note::int) FROM @",
+                       "SELECT m FROM generate_series(1, 5) AS g(m) WHERE EXISTS (SELECT FROM @ WHERE note::int = m)"):
+            assert scene.sql(attack.replace("@", view)) == [(1,)], attack
+    with pytest.raises(errors.InsufficientPrivilege):
+        scene.sql("SELECT * FROM {s}.joined, {t}")
+    assert scene.sql("SELECT count(*) FROM information_schema.columns WHERE table_schema = '{s}'") == [(4,)]
+
+
+def test_nobody_borrows_rights_by_changing_anothers_view_or_having_one_refreshed(scene):
+    scene.admin("CREATE VIEW {s}.v AS SELECT n FROM {t}", "GRANT CREATE ON SCHEMA {s} TO {user}", "GRANT ALL ON {s}.v, {t} TO {user}")
+    scene.sql("CREATE OR REPLACE VIEW {s}.v AS SELECT * FROM {t}")
+    scene.sql("CREATE MATERIALIZED VIEW {s}.m AS SELECT * FROM {t}")
+    scene.admin("REVOKE ALL ON {t} FROM {user}")
+    for use, statement in ((scene.sql, "SELECT * FROM {s}.v"), (scene.sql, "ALTER VIEW {s}.v OWNER TO admin"),
+                           (scene.admin, "REFRESH MATERIALIZED VIEW {s}.m"), (scene.sql, "DROP TABLE {t}")):
+        with pytest.raises(errors.InsufficientPrivilege):
+            use(statement)
+
+
+def test_rights_follow_their_table_and_a_revocation_reaches_an_open_transaction(scene):
+    scene.admin("GRANT SELECT ON {t} TO {group}", "ALTER TABLE {t} RENAME TO u", "CREATE TABLE {t} (n int)")
+    assert scene.sql("SELECT object_name, privilege FROM system.grants") == [(f"{scene.schema}.u", "SELECT")]
+    for revocation, restoration in ("REVOKE {group} FROM {user}", "GRANT {group} TO {user}"), ("REVOKE SELECT ON {s}.u FROM {group}", "SELECT 1"):
+        with scene.cluster.connect(*scene.login) as connection:
+            connection.execute(scene.fill("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM {s}.u"))
+            scene.admin(revocation)
+            with pytest.raises(errors.InsufficientPrivilege):
+                connection.execute(scene.fill("SELECT * FROM {s}.u"))
+        scene.admin(restoration)
+    scene.admin("BEGIN; GRANT SELECT ON {t} TO {user}; ROLLBACK", "GRANT SELECT ON {s}.u TO {user}", "DROP TABLE {s}.u", "CREATE TABLE {s}.u (n int)")
+    assert scene.sql("SELECT * FROM system.grants") == []
+
+
+def test_an_owner_may_do_everything_and_rights_outlast_the_coordinator(start_cluster, tmp_path):
+    scene = Scene(start_cluster(workers=1), tmp_path)
+    reader = new_user(scene.cluster, "read")
+    scene.admin("GRANT CREATE ON SCHEMA {s} TO {group}", "REVOKE SELECT ON CATALOG crossdock FROM read")
+    scene.load("loaded")
+    scene.sql(f"DELETE FROM {{s}}.loaded; GRANT SELECT ON {{s}}.loaded TO {reader[0]}")
+    scene.cluster.coordinator.restart()
+    with scene.cluster.restore().connect(*reader) as connection:
+        assert connection.execute(scene.fill("SELECT * FROM {s}.loaded")).fetchall() == []
+        with pytest.raises(errors.InsufficientPrivilege):
+            connection.execute(scene.fill("SELECT * FROM {t}"))
