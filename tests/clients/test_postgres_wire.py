@@ -186,7 +186,7 @@ def test_a_named_cursor(cluster, reference):
             connection.execute("FETCH NEXT FROM orders")
 
 
-def test_copy_to_the_client_but_never_to_a_file(connection, tmp_path):
+def test_copy_to_the_client_but_to_no_file_outside_the_locations(connection, tmp_path):
     def copied(sql):
         with connection.cursor().copy(sql) as copy:
             return b"".join(copy).decode()
