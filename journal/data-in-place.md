@@ -67,7 +67,7 @@ Medians of three. All 30 answers were Spark's. The aims were 1.1 times the loade
 
 These times do not show that the aims are met.
 
-Two of Spark's random histories differed from us at first. Each had widened the key of an earlier equality delete. A table of ten rows
+All of 200 random histories by Spark are read as Spark reads them, at every snapshot. Two differed at first. Each had widened the key of an earlier equality delete. A table of ten rows
 showed that Spark then returns the deleted rows, if it has read the older snapshot before. The tests now turn its cache of deletes off.
 
 A sum over a folder of 4,000 small files took 3.4 s (3.3 to 3.8) and 4,312 requests. The same number of files once took 115 s.
