@@ -31,7 +31,16 @@ writes of a table conflict. Plain appends never do.
 
 ## The numbers
 
-See `benchmarks/writes.py`.
+One day's 36,530 events, merged into 13 million by [`benchmarks/writes.py`](../benchmarks/writes.py). It was a development build
+with four workers of two cores, on a machine whose other work kept its load near 100.
+
+| The day's events | Seconds |
+|---|---|
+| are all there already, and are updated | 2.04, 1.60, 1.14 |
+| are all new | 1.00, 0.99, 1.70 |
+
+The cost follows the bytes of the touched files, not the number of changed rows. Corrections that are scattered over a large
+table copy all of it, and that is where delete files would win.
 
 ## How it is checked
 

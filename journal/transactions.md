@@ -41,5 +41,15 @@ and those that replace files take turns on each table so that they do not starve
 
 ## The numbers
 
-From [`benchmarks/writes.py`](../benchmarks/writes.py), with a development build, on a machine whose other work kept its load near 50.
+From [`benchmarks/writes.py`](../benchmarks/writes.py), with a development build, on a machine whose other work kept its load near 100.
+The figures from before are from other runs, on a quieter machine.
 
+| | Before | Now |
+|---|---|---|
+| `executemany` of 1,000 rows | 423 MB left | 0.31, 0.25, 0.19 s, and one file |
+| `COPY FROM`, 3 million rows of 5 columns | refused | 0.98 to 1.12 million rows a second, in each of the three formats. One earlier run made 0.57 |
+| 2,500 inserts of one row: bytes in the store | 2,532 MiB | 9.8 MiB |
+| The same: time for each, first and last | 48 and 102 ms | 60 and 137 ms |
+| 16 writers to 16 tables on S3, median | 5.2 s | 0.92 s, and 1.49 s at worst. One writer alone takes 0.77 s |
+
+So the bytes no longer grow, but an insert has not become faster: each still writes metadata that lists over 100 versions.

@@ -5,18 +5,16 @@
 //! begins outside quotes. The guesses are then checked in order, and a piece that began inside quotes
 //! is scanned again to find where its first record starts.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader, Read, Seek, SeekFrom};
+use std::io::{BufRead, BufReader, Read};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 
 use super::in_parallel;
+use super::text_file::TextFile;
 use crate::process;
 
-const DELIMITERS: [u8; 4] = [b'|', b'\t', b';', b','];
-const LONGEST_HEADER_BYTES: u64 = 1 << 20;
 const BUFFER_BYTES: usize = 1 << 18;
 
 /// Each part becomes a file of the table, so parts should be neither tiny nor huge.
@@ -26,76 +24,55 @@ const MOST_PART_BYTES: u64 = 512 << 20;
 /// Whole records of one file. The first part of a file includes its header.
 #[derive(Clone, Debug)]
 pub struct Part {
-    pub path: PathBuf,
-    pub delimiter: u8,
+    pub file: Arc<TextFile>,
     pub bytes: Range<u64>,
     /// The line on which it begins, from 1.
     pub first_line: u64,
 }
 
-impl Part {
-    pub fn read(&self, bytes: Range<u64>) -> Result<impl Read + use<>> {
-        let mut file = File::open(&self.path)?;
-        file.seek(SeekFrom::Start(bytes.start))?;
-        Ok(file.take(bytes.end - bytes.start))
-    }
-}
-
 /// The parts of all the files, in order. Fails if a file ends inside quotes: the `csv` crate would take
 /// all the lines after a stray quote for one field, and so lose their rows without a word.
-pub fn cut(files: &[(PathBuf, u64)]) -> Result<Vec<Part>> {
-    let all_bytes: u64 = files.iter().map(|(_, bytes)| bytes).sum();
+pub fn cut(files: &[Arc<TextFile>]) -> Result<Vec<Part>> {
+    let all_bytes: u64 = files.iter().map(|file| file.bytes.end).sum();
     let part_bytes = all_bytes / (2 * u64::from(process::cores()));
     cut_every(files, part_bytes.clamp(LEAST_PART_BYTES, MOST_PART_BYTES))
 }
 
-fn cut_every(files: &[(PathBuf, u64)], part_bytes: u64) -> Result<Vec<Part>> {
-    let blame = |path: &Path| format!("cannot load {}", path.display());
-    let pieces =
-        in_parallel(files, |(path, bytes)| pieces_of(path, *bytes, part_bytes).with_context(|| blame(path)))?;
+fn cut_every(files: &[Arc<TextFile>], part_bytes: u64) -> Result<Vec<Part>> {
+    let blame = |file: &TextFile| format!("cannot load {}", file.path.display());
+    let pieces = in_parallel(files, |file| pieces_of(file, part_bytes).with_context(|| blame(file)))?;
     let all_pieces: Vec<_> = pieces.iter().flatten().collect();
-    let scans = in_parallel(&all_pieces, |piece| Scan::of(piece, false).with_context(|| blame(&piece.path)))?;
+    let scans = in_parallel(&all_pieces, |piece| Scan::of(piece, false).with_context(|| blame(&piece.file)))?;
     let mut scans = scans.into_iter();
     let mut parts = Vec::new();
-    for ((path, _), pieces) in files.iter().zip(pieces) {
-        parts.extend(at_records(pieces, &mut scans).with_context(|| blame(path))?);
+    for (file, pieces) in files.iter().zip(pieces) {
+        parts.extend(at_records(pieces, &mut scans).with_context(|| blame(file))?);
     }
     Ok(parts)
 }
 
 /// Cuts a file after newlines, whether or not they are quoted.
-fn pieces_of(path: &Path, file_bytes: u64, part_bytes: u64) -> Result<Vec<Part>> {
-    let mut file = BufReader::new(File::open(path)?);
-    let delimiter = find_delimiter(&mut file)?;
+fn pieces_of(file: &Arc<TextFile>, part_bytes: u64) -> Result<Vec<Part>> {
     let mut pieces = Vec::new();
-    let mut start = 0;
+    let mut start = file.bytes.start;
     loop {
-        let mut end = file_bytes;
-        if file_bytes - start > part_bytes + part_bytes / 2 {
-            let position = file.seek(SeekFrom::Start(start + part_bytes))?;
-            end = end.min(position + file.skip_until(b'\n')? as u64);
+        let mut end = file.bytes.end;
+        if end - start > part_bytes + part_bytes / 2 {
+            let position = start + part_bytes;
+            end = position + BufReader::new(file.read(position..end)?).skip_until(b'\n')? as u64;
         }
-        pieces.push(Part { path: path.to_owned(), delimiter, bytes: start..end, first_line: 1 });
-        if end == file_bytes {
+        pieces.push(Part { file: file.clone(), bytes: start..end, first_line: file.first_line });
+        if end == file.bytes.end {
             return Ok(pieces);
         }
         start = end;
     }
 }
 
-/// The one that the first line has most of, outside quotes.
-fn find_delimiter(file: &mut impl BufRead) -> Result<u8> {
-    let mut line = Vec::new();
-    file.take(LONGEST_HEADER_BYTES).read_until(b'\n', &mut line)?;
-    let unquoted = || line.split(|&byte| byte == b'"').step_by(2).flatten();
-    let count = |delimiter: &u8| unquoted().filter(|&byte| byte == delimiter).count();
-    Ok(DELIMITERS.into_iter().max_by_key(count).unwrap_or(b','))
-}
-
 /// Moves each cut that fell inside quotes to the end of its record. `guesses` has a scan for each piece.
 fn at_records(pieces: Vec<Part>, guesses: impl Iterator<Item = Scan>) -> Result<Vec<Part>> {
     let mut parts: Vec<Part> = Vec::new();
-    let mut line = 1;
+    let mut line = pieces[0].first_line;
     let mut open_quote_line = None;
     for (piece, guess) in pieces.into_iter().zip(guesses) {
         let (scan, start) = match open_quote_line {
@@ -143,10 +120,10 @@ struct Scan {
 impl Scan {
     fn of(piece: &Part, is_quoted: bool) -> Result<Self> {
         let mut scan = Self { is_quoted, may_open: true, ..Self::default() };
-        let mut input = piece.read(piece.bytes.clone())?;
+        let mut input = piece.file.read(piece.bytes.clone())?;
         let mut buffer = vec![0; BUFFER_BYTES];
         while let length @ 1.. = input.read(&mut buffer)? {
-            scan.advance(&buffer[..length], piece.delimiter);
+            scan.advance(&buffer[..length], piece.file.delimiter);
         }
         Ok(scan)
     }
@@ -207,7 +184,8 @@ mod tests {
                 text += [",", "\n", "\r\n"][random.random_range(0..3)];
             }
             std::fs::write(&file, &text).unwrap();
-            let parts = cut_every(&[(file.path().to_owned(), text.len() as u64)], part_bytes).unwrap();
+            let opened = TextFile::open(file.path(), &Default::default(), &[]).unwrap();
+            let parts = cut_every(&[opened.into()], part_bytes).unwrap();
             let mut found = Vec::new();
             for part in &parts {
                 let before = &text[..part.bytes.start as usize];

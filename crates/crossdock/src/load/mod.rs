@@ -3,12 +3,16 @@
 mod client;
 mod csv;
 mod csv_parts;
+mod encoding;
 mod hive;
+mod json;
 mod send;
 mod store;
+mod text_file;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail};
@@ -21,6 +25,8 @@ use tokio::task::spawn_blocking;
 
 use self::client::Load;
 use self::send::{Sender, Upload};
+pub use self::text_file::Reading;
+use self::text_file::{STANDARD_INPUT, TextFile};
 use crate::{local::Home, process, progress, settings};
 
 const MAX_FILES_AT_ONCE: usize = 32;
@@ -37,12 +43,14 @@ pub struct Options {
     user: String,
     /// TABLE or SCHEMA.TABLE, which is created if it does not exist
     table: String,
-    /// Parquet or CSV files, or folders of them. A CSV file ends in .csv or .tsv, and its first line names its columns
+    /// Parquet, CSV or JSON files, folders of them, or - for standard input. Text may be compressed with gzip or zstd
     #[arg(required = true, value_name = "FILE_OR_FOLDER")]
     paths: Vec<PathBuf>,
     /// Send the files through the coordinator. That also happens by itself if the store cannot be reached from here
     #[arg(long)]
     through_coordinator: bool,
+    #[command(flatten)]
+    reading: Reading,
     #[command(flatten)]
     home: Home,
 }
@@ -73,15 +81,17 @@ pub fn run(options: Options) -> Result<()> {
         None => options.home.running_cluster("--server")?.login(options.user),
     };
     let login = Login { through_coordinator: options.through_coordinator, ..login };
+    // Each compressed file is unpacked into a temporary one, which stays open.
+    process::raise_open_file_limit()?;
     let runtime = tokio::runtime::Runtime::new()?;
-    let outcome = runtime.block_on(load(&login, &options.table, &options.paths));
+    let outcome = runtime.block_on(load(&login, &options.table, &options.paths, &options.reading));
     runtime.shutdown_background();
     println!("{}", outcome?);
     Ok(())
 }
 
 /// Returns a line that says what was loaded, once that is durable.
-pub async fn load(login: &Login, table: &str, paths: &[PathBuf]) -> Result<String> {
+pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Reading) -> Result<String> {
     let mut files = Vec::new();
     for path in paths {
         let before = files.len();
@@ -90,13 +100,26 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf]) -> Result<Strin
             bail!("{} holds no files to load", path.display());
         }
     }
-    let bytes = files.iter().map(|(_, bytes)| bytes).sum();
-    let bar = progress::bar("Loading", bytes);
     let load = Load::begin(login, table).await?;
-    let (csv_files, parquet_files): (Vec<_>, Vec<_>) =
-        files.iter().cloned().partition(|(path, _)| csv::is_csv(path));
+    let (text_files, parquet_files): (Vec<_>, Vec<_>) =
+        files.iter().cloned().partition(|(path, _)| reading.is_text(path));
+    let names: Vec<_> = load.columns.iter().flatten().map(|column| column.name.clone()).collect();
+    let text_reading = reading.clone();
+    let open = move |(path, _): &(PathBuf, u64)| {
+        let file = TextFile::open(path, &text_reading, &names).map(Arc::new);
+        file.with_context(|| format!("cannot load {}", path.display()))
+    };
+    let text_files = spawn_blocking(move || in_parallel(&text_files, open)).await??;
+    if load.columns.is_none()
+        && let Some(name) = text_files.first().and_then(|file| csv::name_like_a_value(file))
+    {
+        eprintln!("warning: a column will be called \"{name}\". If the first line is a row, use --no-header");
+    }
+    let text_bytes = text_files.iter().map(|file| file.bytes.end - file.bytes.start);
+    let bytes = parquet_files.iter().map(|(_, bytes)| *bytes).chain(text_bytes).sum();
+    let bar = progress::bar("Loading", bytes);
     let parquet_paths: Vec<_> = parquet_files.into_iter().map(|(path, _)| path).collect();
-    let csv_parts = spawn_blocking(move || csv_parts::cut(&csv_files)).await??;
+    let csv_parts = spawn_blocking(move || csv_parts::cut(&text_files)).await??;
     let columns = match &load.columns {
         Some(columns) => columns.clone(),
         None if csv_parts.is_empty() => hive::infer_columns(&parquet_paths),
@@ -108,7 +131,7 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf]) -> Result<Strin
     // The first file defines a new table, so it must not race others that may have different columns.
     let first_goes_alone = load.columns.is_none() && !parquet_paths.is_empty();
     let mut uploads: Vec<_> = parquet_paths.into_iter().map(Upload::Parquet).collect();
-    let csv_position = if csv::is_csv(&files[0].0) { 0 } else { uploads.len() };
+    let csv_position = if reading.is_text(&files[0].0) { 0 } else { uploads.len() };
     uploads.splice(csv_position..csv_position, csv_parts.into_iter().map(Upload::Csv));
 
     let sender = Sender { load: &load, columns: &columns, bar: &bar };
@@ -155,6 +178,10 @@ fn in_parallel<Item: Sync, T: Send>(
 
 /// Takes a folder's files in order of name, except hidden ones and markers such as `_SUCCESS`.
 fn collect(path: &Path, depth: usize, files: &mut Vec<(PathBuf, u64)>) -> Result<()> {
+    if path == Path::new(STANDARD_INPUT) {
+        files.push((path.to_owned(), 0));
+        return Ok(());
+    }
     let metadata = std::fs::metadata(path)?;
     if !metadata.is_dir() {
         files.push((path.to_owned(), metadata.len()));

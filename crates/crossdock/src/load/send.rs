@@ -23,7 +23,7 @@ use tokio::task::spawn_blocking;
 
 use super::client::Load;
 use super::csv_parts::Part;
-use super::{csv, hive};
+use super::{csv, hive, text_file};
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// Encoders pass errors on as text, so this one is known by its words.
@@ -45,7 +45,7 @@ pub enum Upload {
 impl Sender<'_> {
     pub async fn send(&self, number: usize, upload: &Upload) -> Result<()> {
         let (path, sent) = match upload {
-            Upload::Csv(part) => (&part.path, self.send_csv(number, part.clone()).await),
+            Upload::Csv(part) => (&part.file.path, self.send_csv(number, part.clone()).await),
             Upload::Parquet(path) => (path, self.send_parquet(number, path).await),
         };
         sent.with_context(|| format!("cannot load {}", path.display()))
@@ -109,8 +109,15 @@ impl Write for Pipe {
 }
 
 fn check_parquet(path: &Path) -> Result<Arc<ParquetMetaData>> {
-    const NOT_PARQUET: &str = "it is not a Parquet file, or its footer is damaged";
+    const NOT_PARQUET: &str =
+        "it is not a Parquet file, or its footer is damaged; --format says what else it is";
     let file = File::open(path)?;
+    let mut start = [0; 4];
+    if file.read_exact_at(&mut start, 0).is_ok()
+        && let Some(kind) = text_file::unreadable_kind(&start)
+    {
+        bail!("it is {kind}");
+    }
     check_footer_limits(&encoded_footer(&file).context(NOT_PARQUET)?)?;
     let builder = ParquetRecordBatchReaderBuilder::try_new(file).context(NOT_PARQUET)?;
     let footer = builder.metadata().clone();

@@ -90,7 +90,9 @@ impl LocalCluster {
     }
 
     pub async fn load(&self, table: &str, path: PathBuf) -> Result<()> {
-        crate::load::load(&self.access.login("admin".into()), table, &[path]).await.map(drop)
+        crate::load::load(&self.access.login("admin".into()), table, &[path], &Default::default())
+            .await
+            .map(drop)
     }
 
     /// Kills worker `number`, counted from 1, and wipes its disk.
