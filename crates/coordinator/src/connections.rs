@@ -1,6 +1,7 @@
 //! Talks to workers, on threads that do nothing else, so that a heartbeat never waits behind
 //! planning or a client's rows.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -15,6 +16,8 @@ use crossdock_protocol::messages::{
 use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result, Secret, WorkerId};
 use crossdock_resources::essential;
 use crossdock_scheduler::TICK;
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -253,6 +256,8 @@ impl Host {
         }
     }
 
+    /// Spelling out a wide stage's tasks can take seconds. Other messages pass them meanwhile, since a
+    /// worker whose lease waited that long would give up all of its work.
     async fn speak(
         &self,
         worker: WorkerId,
@@ -260,16 +265,41 @@ impl Host {
         mut outgoing: mpsc::Receiver<Outgoing>,
     ) -> Error {
         let mut waiting = Vec::new();
-        while outgoing.recv_many(&mut waiting, MESSAGES_AT_ONCE).await > 0 {
+        let mut preparing = FuturesOrdered::new();
+        // The attempt of each message in `preparing`, in the same order.
+        let mut attempts = VecDeque::new();
+        loop {
             let mut messages = Vec::new();
+            let mut prepared = tokio::select! {
+                count = outgoing.recv_many(&mut waiting, MESSAGES_AT_ONCE) => match count {
+                    0 => return expulsion(),
+                    _ => None,
+                },
+                Some(message) = preparing.next() => Some(message),
+            };
             for next in waiting.drain(..) {
-                messages.extend(self.prepare(worker, next).await);
+                let attempt = match next {
+                    Outgoing::Start(ref assignment, ..) => assignment.attempt,
+                    // A stop must not pass its own start.
+                    Outgoing::Message(ToWorker::Stop { attempt }) if attempts.contains(&attempt) => attempt,
+                    Outgoing::Message(message) => {
+                        messages.push(message);
+                        continue;
+                    }
+                };
+                attempts.push_back(attempt);
+                preparing.push_back(self.prepare(worker, next));
             }
-            if let Err(error) = sender.send_all(&messages).await {
+            while let Some(message) = prepared.take().or_else(|| preparing.next().now_or_never()?) {
+                attempts.pop_front();
+                messages.extend(message);
+            }
+            if !messages.is_empty()
+                && let Err(error) = sender.send_all(&messages).await
+            {
                 return error;
             }
         }
-        expulsion()
     }
 
     /// A task that cannot be sent fails as if it had run.

@@ -143,12 +143,51 @@ impl Segment {
         if extents.is_empty() || self.replicas.is_empty() {
             return &[];
         }
-        let first = self.replicas.partition_point(|replica| replica.end as usize <= extents.start);
-        let last = self.replicas.partition_point(|replica| (replica.end as usize) < extents.end);
-        &self.replicas[first..=last]
+        &self.replicas[self.replica_of(extents.start)..=self.replica_of(extents.end - 1)]
+    }
+
+    /// Runs are about equally long, so the search begins where that would put the extent. A wide stage
+    /// asks this millions of times, and a binary search would miss the processor's cache at every step.
+    fn replica_of(&self, extent: usize) -> usize {
+        let ends_before = |index: usize| self.replicas[index].end as usize <= extent;
+        let mut index = extent * self.replicas.len() / self.ends.len();
+        while ends_before(index) {
+            index += 1;
+        }
+        while index > 0 && !ends_before(index - 1) {
+            index -= 1;
+        }
+        index
     }
 
     pub fn start_of(&self, extent: usize) -> Extent {
         extent.checked_sub(1).map_or_else(Extent::default, |previous| self.ends[previous])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Epoch, QueryId};
+
+    #[test]
+    fn replicas_are_found_however_uneven_their_runs() {
+        let attempt = QueryId { epoch: Epoch(1), number: 1 }.stage(1).task(0).attempt(0);
+        for run_ends in [&[9][..], &[1, 2, 3, 9], &[6, 7, 8, 9], &[3, 6, 9]] {
+            let segment = Segment {
+                id: attempt.segment(0),
+                ends: vec![Extent::default(); 9],
+                fences: Vec::new(),
+                inline: None,
+                is_stored: false,
+                producer: None,
+                replicas: run_ends.iter().map(|&end| Replica { end, worker: WorkerId(end.into()) }).collect(),
+            };
+            for extent in 0..9 {
+                let holder = segment.replicas.iter().find(|replica| replica.end as usize > extent);
+                assert_eq!(segment.replicas_of(extent..extent + 1), [*holder.unwrap()]);
+            }
+            assert_eq!(segment.replicas_of(0..9), segment.replicas);
+        }
     }
 }
