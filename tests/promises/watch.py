@@ -52,7 +52,9 @@ def at_worker(process, folder):
 
 def at_store(folder):
     spool, tables = folder / "objects/spool", folder / "objects/tables"
-    return {"queries": sorted({query for _, folders, _ in os.walk(spool) for query in filter(QUERY_ID.fullmatch, folders)}),
+    queries = {query for _, folders, _ in os.walk(spool) for query in filter(QUERY_ID.fullmatch, folders)}
+    strays = {name for parent, _, names in os.walk(spool) for name in names if not QUERY_ID.search(os.path.relpath(parent, spool))}
+    return {"queries": sorted(queries | strays),
             "tables": sorted(name[:8] for name in os.listdir(tables)) if tables.exists() else [],
             "data_files": sum(name.endswith(".parquet") for name in files_under(tables)),
             "drafts": len(files_under(folder / "incoming") + files_under(folder / "uploads"))}

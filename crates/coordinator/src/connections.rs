@@ -245,8 +245,8 @@ impl Host {
                 Ok(ToCoordinator::Finished { attempt, outcome, usage, profile, unreadable_input }) => {
                     self.control.finish(worker, attempt, outcome, usage, profile, unreadable_input);
                 }
-                Ok(ToCoordinator::Uploaded { attempt, outcome }) => {
-                    self.control.finish_upload(worker, attempt, outcome);
+                Ok(ToCoordinator::Uploaded { attempt, scope, outcome }) => {
+                    self.control.finish_upload(worker, attempt, scope, outcome);
                 }
                 Ok(ToCoordinator::Register(_) | ToCoordinator::Inquire) => {
                     return ErrorKind::Protocol.with("it registered twice");
@@ -270,13 +270,15 @@ impl Host {
         let mut attempts = VecDeque::new();
         loop {
             let mut messages = Vec::new();
-            let mut prepared = tokio::select! {
-                count = outgoing.recv_many(&mut waiting, MESSAGES_AT_ONCE) => match count {
-                    0 => return expulsion(),
-                    _ => None,
+            tokio::select! {
+                count = outgoing.recv_many(&mut waiting, MESSAGES_AT_ONCE) => if count == 0 {
+                    return expulsion();
                 },
-                Some(message) = preparing.next() => Some(message),
-            };
+                Some(prepared) = preparing.next() => {
+                    attempts.pop_front();
+                    messages.extend(prepared);
+                }
+            }
             for next in waiting.drain(..) {
                 let attempt = match next {
                     Outgoing::Start(ref assignment, ..) => assignment.attempt,
@@ -289,10 +291,11 @@ impl Host {
                 };
                 attempts.push_back(attempt);
                 preparing.push_back(self.prepare(worker, next));
-            }
-            while let Some(message) = prepared.take().or_else(|| preparing.next().now_or_never()?) {
-                attempts.pop_front();
-                messages.extend(message);
+                // What is ready at once keeps its place among the other messages.
+                while let Some(prepared) = preparing.next().now_or_never().flatten() {
+                    attempts.pop_front();
+                    messages.extend(prepared);
+                }
             }
             if !messages.is_empty()
                 && let Err(error) = sender.send_all(&messages).await

@@ -12,7 +12,7 @@ use crossdock_exchange::Peers;
 use crossdock_plan::Partitioning;
 use crossdock_planner::Stage;
 use crossdock_protocol::messages::{
-    Assignment, Heartbeat, Placement, Priority, Registration, ToWorker, Usage, Vitals, Welcome,
+    Assignment, Heartbeat, Placement, Priority, Registration, ToWorker, UploadScope, Usage, Vitals, Welcome,
 };
 use crossdock_protocol::{
     AttemptId, Epoch, Error, ErrorKind, Manifest, Profile, QueryId, Result, StageId, WorkerId,
@@ -187,8 +187,14 @@ impl Control {
         self.enforce_limits(state, attempt.query());
     }
 
-    pub(crate) fn finish_upload(&self, worker: WorkerId, attempt: AttemptId, outcome: Result<()>) {
-        self.apply(&mut self.state.lock(), Event::Uploaded { worker, attempt, outcome }, None);
+    pub(crate) fn finish_upload(
+        &self,
+        worker: WorkerId,
+        attempt: AttemptId,
+        scope: UploadScope,
+        outcome: Result<()>,
+    ) {
+        self.apply(&mut self.state.lock(), Event::Uploaded { worker, attempt, scope, outcome }, None);
     }
 
     pub(crate) fn workers(&self) -> Vec<WorkerStatus> {

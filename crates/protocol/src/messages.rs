@@ -38,6 +38,8 @@ pub enum ToCoordinator {
     /// Sent once for every `Upload`.
     Uploaded {
         attempt: AttemptId,
+        /// That of the order which this answers.
+        scope: UploadScope,
         outcome: Result<(), Error>,
     },
 }

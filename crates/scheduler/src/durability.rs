@@ -228,7 +228,7 @@ impl Scheduler {
                 output.upload = Upload::NotDue;
                 continue;
             }
-            // A worker's answers name only the output, so it must not have two orders for one.
+            // Two orders to one worker for the same output would get in each other's way.
             let attempt = winner.expect("an output has a winner").attempt;
             if orders.contains(&attempt) {
                 output.upload = Upload::NotDue;
@@ -241,12 +241,23 @@ impl Scheduler {
         }
     }
 
-    pub(crate) fn finish_upload(&mut self, worker: WorkerId, attempt: AttemptId, outcome: Result<(), Error>) {
+    pub(crate) fn finish_upload(
+        &mut self,
+        worker: WorkerId,
+        attempt: AttemptId,
+        scope: UploadScope,
+        outcome: Result<(), Error>,
+    ) {
         let was_running = self.pool.change(worker, |worker| {
-            let index = worker.uploads.iter().position(|(upload, _)| *upload == attempt)?;
+            let index = worker
+                .uploads
+                .iter()
+                .position(|(upload, ordered)| *upload == attempt && *ordered == scope)?;
             Some(worker.uploads.swap_remove(index))
         });
-        let Some((_, scope)) = was_running.flatten() else { return };
+        if was_running.flatten().is_none() {
+            return;
+        }
         let task = attempt.task;
         let winner = self.stage(task.stage).and_then(|stage| stage.winner(task.number));
         if winner.is_some_and(|winner| winner.attempt == attempt && winner.stored_at.is_none()) {

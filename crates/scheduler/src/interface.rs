@@ -28,6 +28,8 @@ pub enum Event {
     Uploaded {
         worker: WorkerId,
         attempt: AttemptId,
+        /// That of the order which this answers.
+        scope: UploadScope,
         outcome: Result<(), Error>,
     },
     /// From now on, whenever the user has tasks to start, this many in a hundred running attempts are owed to them.

@@ -101,7 +101,9 @@ impl Scheduler {
                     return Vec::new();
                 }
             }
-            Event::Uploaded { worker, attempt, outcome } => self.finish_upload(worker, attempt, outcome),
+            Event::Uploaded { worker, attempt, scope, outcome } => {
+                self.finish_upload(worker, attempt, scope, outcome)
+            }
             Event::Finished { worker, attempt, outcome, cpu } => self.finish(worker, attempt, outcome, cpu),
             Event::FloorSet { user, percent } => {
                 self.turns.iter_mut().for_each(|turns| turns.set_floor(user, percent));

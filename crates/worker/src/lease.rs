@@ -8,7 +8,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crossdock_link::{Receiver, Sender};
-use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, Heartbeat, LEASE, ToCoordinator, ToWorker, Vitals};
+use crossdock_protocol::messages::{
+    HEARTBEAT_INTERVAL, Heartbeat, LEASE, ToCoordinator, ToWorker, UploadScope, Vitals,
+};
 use crossdock_protocol::{AttemptId, Error, ErrorKind, Result};
 use crossdock_storage::Priority;
 use tokio::sync::mpsc;
@@ -68,7 +70,7 @@ struct Lease<'a> {
     unanswered: VecDeque<SentHeartbeat>,
     draining_since: Option<Instant>,
     /// The coordinator orders only a few at a time.
-    uploads: JoinSet<(AttemptId, Result<()>)>,
+    uploads: JoinSet<(AttemptId, UploadScope, Result<()>)>,
 }
 
 struct SentHeartbeat {
@@ -90,8 +92,8 @@ impl Lease<'_> {
                 _ = ticks.tick() => None,
                 () = self.worker.drain.cancelled(), if self.draining_since.is_none() => None,
                 Some(upload) = self.uploads.join_next() => {
-                    let (attempt, outcome) = upload.map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
-                    self.send(ToCoordinator::Uploaded { attempt, outcome })?;
+                    let (attempt, scope, outcome) = upload.map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
+                    self.send(ToCoordinator::Uploaded { attempt, scope, outcome })?;
                     continue;
                 }
                 message = receiver.receive() => Some(message?),
@@ -154,7 +156,10 @@ impl Lease<'_> {
             ToWorker::Upload { attempt, segments, scope } => {
                 self.unanswered.iter_mut().for_each(|sent| sent.is_farewell = false);
                 let exchange = self.stores.membership.exchange.with_priority(Priority::Background);
-                let upload = async move { (attempt, exchange.upload_scope(&segments, &scope).await) };
+                let upload = async move {
+                    let outcome = exchange.upload_scope(&segments, &scope).await;
+                    (attempt, scope, outcome)
+                };
                 self.uploads.spawn_on(upload, &self.worker.io);
             }
             ToWorker::Remember(checkpoint) => _ = self.worker.checkpoint.send_replace(Some(checkpoint)),

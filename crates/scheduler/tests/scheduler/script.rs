@@ -82,6 +82,9 @@ fn run(path: &str) {
                 if let Command::Start { worker, attempt, .. } = command {
                     player.hosts.insert(attempt, worker);
                 }
+                if let Command::Upload { worker, attempt, scope } = &command {
+                    player.upload_orders.insert((*worker, *attempt), scope.clone());
+                }
                 transcript += &format!("> {}\n", show(&command).replace("q1_", ""));
             }
         }
@@ -119,13 +122,20 @@ struct Player {
     scheduler: Scheduler,
     now: Instant,
     workers: BTreeMap<WorkerId, Health>,
+    upload_orders: BTreeMap<(WorkerId, AttemptId), UploadScope>,
     hosts: BTreeMap<AttemptId, WorkerId>,
 }
 
 impl Player {
     fn new() -> Self {
         let now = Instant::now();
-        Self { scheduler: Scheduler::new(now), now, workers: BTreeMap::new(), hosts: BTreeMap::new() }
+        Self {
+            scheduler: Scheduler::new(now),
+            now,
+            workers: BTreeMap::new(),
+            upload_orders: BTreeMap::new(),
+            hosts: BTreeMap::new(),
+        }
     }
 
     fn play(&mut self, words: &[&str]) -> Vec<Command> {
@@ -184,7 +194,13 @@ impl Player {
                 Event::Finished { worker: self.hosts[&attempt], attempt, outcome, cpu }
             }
             ["uploaded", name, "by", uploader] => {
-                Event::Uploaded { worker: worker(uploader), attempt: attempt(name), outcome: Ok(()) }
+                let (worker, attempt) = (worker(uploader), attempt(name));
+                Event::Uploaded {
+                    worker,
+                    attempt,
+                    scope: self.upload_orders[&(worker, attempt)].clone(),
+                    outcome: Ok(()),
+                }
             }
             _ => panic!("cannot play {words:?}"),
         };

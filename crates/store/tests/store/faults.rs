@@ -187,6 +187,7 @@ async fn one_lost_store_among_many_is_noticed_and_the_spool_does_without_it() {
     let urls: Vec<_> = stores.iter().map(TestStore::url).collect();
     let storage = crossdock_storage::Storage::connect(&urls, &TestStore::secret()).unwrap();
     let trial = async {
+        assert!(storage.unreachable_stores().is_empty());
         stores[9].stop().await;
         // Only a request that goes unanswered is a reason to probe.
         tokio::select! {

@@ -58,8 +58,6 @@ pub struct Checker {
     unstored: BTreeMap<TaskId, (WorkerId, Duration)>,
     /// The stage of which a task has got a second winner in this step.
     recomputed: Option<StageId>,
-    /// The orders to upload that were only for parts.
-    uploading_parts: BTreeSet<(WorkerId, AttemptId)>,
     last_tick: Duration,
     delivering: BTreeSet<QueryId>,
     /// `true` once ended. Removed once drained.
@@ -223,9 +221,8 @@ impl Checker {
                 _ = self.stages.entry(*stage).and_modify(|stage| stage.released = true)
             }
             Event::QueryEnded(query) => _ = self.queries.entry(*query).and_modify(|ended| *ended = true),
-            Event::Uploaded { worker, attempt, outcome: Ok(()) }
-                if !self.uploading_parts.contains(&(*worker, *attempt))
-                    && self.winner(attempt.task) == Some(*attempt) =>
+            Event::Uploaded { attempt, scope: UploadScope::Whole { .. }, outcome: Ok(()), .. }
+                if self.winner(attempt.task) == Some(*attempt) =>
             {
                 self.unstored.remove(&attempt.task);
             }
@@ -271,9 +268,6 @@ impl Checker {
             Command::Upload { worker, attempt, ref scope } => {
                 if matches!(scope, UploadScope::PartsOn(_)) {
                     self.count("upload of parts");
-                    self.uploading_parts.insert((worker, attempt));
-                } else {
-                    self.uploading_parts.remove(&(worker, attempt));
                 }
                 assert_eq!(self.winner(attempt.task), Some(attempt), "only a winner is uploaded");
                 let is_own =

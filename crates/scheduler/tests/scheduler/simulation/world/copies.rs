@@ -124,7 +124,7 @@ impl World {
             _ if self.can_gather(index, attempt, &scope) => Ok(()),
             _ => Err(ErrorKind::Corrupt),
         };
-        match scope {
+        match scope.clone() {
             _ if outcome.is_err() => {}
             UploadScope::PartsOn(replicas) => {
                 self.holders.get_mut(&attempt).unwrap().stored_parts.extend(replicas)
@@ -132,7 +132,7 @@ impl World {
             UploadScope::Whole { .. } => _ = self.store.insert(attempt),
         }
         let outcome = outcome.map_err(|kind| kind.with("simulated"));
-        self.send_up(index, Event::Uploaded { worker, attempt, outcome });
+        self.send_up(index, Event::Uploaded { worker, attempt, scope, outcome });
     }
 
     /// Now and then takes every copy of one of these outputs, if it is in the store.

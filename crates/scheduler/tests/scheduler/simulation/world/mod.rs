@@ -404,15 +404,14 @@ impl World {
     }
 
     fn send_up(&mut self, machine: usize, event: Event) {
-        // A repeated answer to an order to upload could be taken for that to a later one. TCP never repeats.
-        for delay in self.transit(machine, UP, !matches!(event, Event::Uploaded { .. })) {
+        for delay in self.transit(machine, UP, true) {
             self.after(delay, Happening::Up(event.clone(), self.now));
         }
     }
 
     fn send_down(&mut self, worker: WorkerId, order: Order) {
         let Some(machine) = self.machine_of(worker) else { return };
-        for delay in self.transit(machine, DOWN, !matches!(order, Order::Start(..) | Order::Upload(..))) {
+        for delay in self.transit(machine, DOWN, !matches!(order, Order::Start(..))) {
             self.after(delay, Happening::Down(worker, order.clone()));
         }
     }
