@@ -53,3 +53,23 @@ which would swamp its home's link. A segment with under 12 kB for each home goes
 A home is only a preference: a task that would wait over 0.3 s for it runs elsewhere and fetches.
 
 Copies live in files without names, so a restarted worker has no stale ones, and the page cache keeps them in spare memory.
+
+## At full size
+
+On 152 workers on real machines the job went from 16 s to 10, and its stages take 6.5 s. On 600 the first runs took **57 s**, against 37 before.
+They were exact, but nearly every scan task had run twice, with no fault.
+
+Each of the join's tasks names 3,600 pieces, and finding each piece's replica was a binary search through memory that no cache held. The
+coordinator needed 14 CPU s to spell out the first wave. A worker's lease stood in the same queue as its tasks, so all 600 leases lapsed together, and
+every copy went with them. We first suspected the coordinator's link, and then the scheduler. Sampling the coordinator's threads showed four busy cores and nothing being sent.
+
+Leases now pass tasks that are being spelled out, and the search starts where even runs would put the replica. The job then took 18.5 s, and
+nothing ran twice. The lesson is that a lapsed lease used to cost a few attempts and now costs a worker's copies, so whatever can delay leases matters more.
+A coordinator that stalls for over 3 s still makes every query in flight redo its last 10 s.
+
+What is left, in the order in which we would try it:
+
+- **The final aggregate takes 4 s for 34 CPU s.** Its input is too small to push, so each of 1,200 tasks fetches a few kilobytes from each of 600 workers.
+  Fewer tasks would mean fewer requests.
+- **The scan takes 7.2 s**, at about 260 MB/s from each store.
+- **The client needs 3 s** after the last stage.
