@@ -182,7 +182,9 @@ impl Files {
         let url = snapshot.manifest_list();
         let bytes = self.read(url).await?;
         check_lengths(&bytes).map_err(|error| error.context(url))?;
-        let list = ManifestList::parse_with_version(&bytes, format);
+        // The Avro library panics at some damaged schemas.
+        let list = std::panic::catch_unwind(|| ManifestList::parse_with_version(&bytes, format));
+        let list = list.map_err(|_| damaged(url, "its Avro schema is not valid"))?;
         Ok(list.map_err(|error| damaged(url, error))?.consume_entries().into_iter().collect())
     }
 
