@@ -21,8 +21,8 @@ IMPOSSIBLE = [
     "SELECT length(greatest({})) FROM (SELECT repeat(name, 900000) AS text FROM depots WHERE depot_id = 1) t".format(
         ", ".join(f"reverse(substr(text, {start}))" for start in range(1, 60))),
 ]
-# A call copies each constant, and nothing is reserved or checked meanwhile.
-UNSTOPPABLE = "SELECT num_nonnulls(name{}) FROM depots WHERE depot_id = 1".format(", repeat('x', 9000000)" * 28)
+# The cast reads every element into a string of its own, and nothing is reserved or checked meanwhile.
+UNSTOPPABLE = "SELECT cardinality(('{' || repeat('1,', 4000000) || depot_id || '}')::text[]) FROM depots WHERE depot_id = 1"
 # Stands for a library's call that never returns.
 ENDLESS_COMPARISON = """
 #include <stddef.h>
