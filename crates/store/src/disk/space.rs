@@ -29,6 +29,8 @@ pub struct Space {
     limit_bytes: u64,
     /// Bytes in the spool, published or on their way, by owner. No entry is zero.
     held: Mutex<HashMap<String, u64>>,
+    /// Bytes of large table files that are on their way, which the disk's free space does not show yet.
+    arriving: Mutex<u64>,
 }
 
 /// Room for an object, given back when dropped unless the object was kept.
@@ -36,6 +38,8 @@ pub struct Claim {
     space: Arc<Space>,
     key: Key,
     bytes: u64,
+    /// Its part of [`Space::arriving`].
+    arriving: u64,
 }
 
 /// In bytes.
@@ -47,11 +51,14 @@ struct Room {
 
 impl Space {
     pub fn new(folder: PathBuf, limit_bytes: u64) -> Arc<Self> {
-        Arc::new(Self { folder, limit_bytes, held: Mutex::default() })
+        Arc::new(Self { folder, limit_bytes, held: Mutex::default(), arriving: Mutex::default() })
     }
 
     pub fn claim(self: &Arc<Self>, key: &Key, bytes: u64) -> Outcome<Claim> {
+        // Locked first, so that no file goes from arriving to written unseen.
+        let mut all_arriving = self.arriving.lock();
         let Room { free, reserved } = self.room()?;
+        let mut arriving = 0;
         if let Some(owner) = key.spool_owner() {
             let free = free.saturating_sub(reserved);
             let mut held = self.held.lock();
@@ -69,14 +76,17 @@ impl Space {
                 ignore_missing(fs::remove_file(self.ballast()))?;
             }
         } else {
-            let left_free = if bytes > SMALL_OBJECT_BYTES { reserved + reserved / 2 } else { reserved / 2 };
+            let is_large = bytes > SMALL_OBJECT_BYTES;
+            let left_free = reserved / 2 + if is_large { reserved + *all_arriving } else { 0 };
             if free < bytes.saturating_add(left_free) {
                 let message =
                     format!("its disk is too full for more table files: {} MiB are free", free >> 20);
                 return Err(Failure::Full(message));
             }
+            arriving = if is_large { bytes } else { 0 };
         }
-        Ok(Claim { space: self.clone(), key: key.clone(), bytes })
+        *all_arriving += arriving;
+        Ok(Claim { space: self.clone(), key: key.clone(), bytes, arriving })
     }
 
     /// Holds room back for the catalog, unless that is done already or the disk is nearly full.
@@ -136,5 +146,6 @@ impl Claim {
 impl Drop for Claim {
     fn drop(&mut self) {
         self.space.release(&self.key, self.bytes);
+        *self.space.arriving.lock() -= self.arriving;
     }
 }
