@@ -73,12 +73,11 @@ impl Session {
             };
             return self.insert_rows(&name, table, &given, &rows, id).await;
         }
-        let append = self.write(handle, &name, &table, &given, query, pinned).await?;
-        if insert.overwrite {
-            self.overwrite(statement, &name, &table, append).await
-        } else {
-            self.catalog.add(append)
+        if !insert.overwrite {
+            return self.append(handle, &name, &table, &given, query, pinned).await;
         }
+        let append = self.write(handle, &name, &table, &given, query, pinned).await?;
+        self.overwrite(statement, &name, &table, append).await
     }
 
     /// Rows that the statement itself holds are gathered with those of the statements around it.
@@ -115,15 +114,39 @@ impl Session {
         query: Query,
         pinned: Pinned,
     ) -> Result<Append> {
-        let prepare = handle.attend(async {
-            let mut defaults = vec![None; table.columns().len()];
-            let columns = self.whole_row(table, given, &query.root.types(), &mut defaults).await?;
-            let append = self.catalog.begin_append(name).await?;
-            let rows = Relation::Project { columns, input: Box::new(query.root) };
-            Ok((Query { root: writing(rows, append.target()?, Vec::new()), ..query }, append))
-        });
-        let (query, append) = prepare.await?;
+        let (query, append) = handle.attend(self.plan_write(name, table, given, query)).await?;
         run_write(handle, query, pinned, append).await
+    }
+
+    /// As [`Self::write`], and adds the files to the table. Returns the number of their rows.
+    async fn append(
+        &mut self,
+        handle: QueryHandle,
+        name: &TableRef,
+        table: &Table,
+        given: &[usize],
+        query: Query,
+        pinned: Pinned,
+    ) -> Result<u64> {
+        let (query, append) = handle.attend(self.plan_write(name, table, given, query)).await?;
+        // What the query reads is pinned. The snapshot would keep every other table's expired files too.
+        self.release_snapshot();
+        let append = run_write(handle, query, pinned, append).await?;
+        self.catalog.add(append)
+    }
+
+    async fn plan_write(
+        &self,
+        name: &TableRef,
+        table: &Table,
+        given: &[usize],
+        query: Query,
+    ) -> Result<(Query, Append)> {
+        let mut defaults = vec![None; table.columns().len()];
+        let columns = self.whole_row(table, given, &query.root.types(), &mut defaults).await?;
+        let append = self.catalog.begin_append(name).await?;
+        let rows = Relation::Project { columns, input: Box::new(query.root) };
+        Ok((Query { root: writing(rows, append.target()?, Vec::new()), ..query }, append))
     }
 
     /// Returns the number of rows written.
@@ -161,8 +184,7 @@ impl Session {
         });
         let (table, query, pinned) = plan.await?;
         let given: Vec<_> = (0..table.columns().len()).collect();
-        let append = self.write(handle, &name, &table, &given, query, pinned).await?;
-        self.catalog.add(append)
+        self.append(handle, &name, &table, &given, query, pinned).await
     }
 
     async fn define_table(
