@@ -44,7 +44,8 @@ could not. These runs shared the machine with compilers, so trust their order mo
 - **Only what was lost.** With 96 homes, one death leaves every output one part short. The first version then uploaded the whole
   exchange, which is write-through at the worst moment. Now each producer uploads only the dead replica's part.
 - **One request for a segment, however many read it.** When both copies are gone and the store has one, a single worker downloads it and
-  serves the others. Otherwise a mass failure would bring back the million requests.
+  serves the others. Otherwise a mass failure would bring back the million requests. They do come back if workers cannot reach each other at all,
+  or have no room for copies, since each reader then asks S3 for its own pieces.
 
 ## Where a part goes
 

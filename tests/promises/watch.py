@@ -53,7 +53,8 @@ def at_worker(process, folder):
 def at_store(folder):
     spool, tables = folder / "objects/spool", folder / "objects/tables"
     queries = {query for _, folders, _ in os.walk(spool) for query in filter(QUERY_ID.fullmatch, folders)}
-    strays = {name for parent, _, names in os.walk(spool) for name in names if not QUERY_ID.search(os.path.relpath(parent, spool))}
+    strays = {name for parent, _, names in os.walk(spool) for name in names
+              if not any(map(QUERY_ID.fullmatch, Path(parent).relative_to(spool).parts))}
     return {"queries": sorted(queries | strays),
             "tables": sorted(name[:8] for name in os.listdir(tables)) if tables.exists() else [],
             "data_files": sum(name.endswith(".parquet") for name in files_under(tables)),
