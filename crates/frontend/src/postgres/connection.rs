@@ -1,22 +1,23 @@
 //! A logged-in connection: one request at a time, each under watch for a cancel or a hang-up.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_session::{Outcome, Session, TransactionState};
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
-
 use tokio_util::sync::CancellationToken;
-
-const LINGER: std::time::Duration = std::time::Duration::from_millis(250);
 
 use super::cancel::Cancels;
 use super::copy_in::CopyIn;
 use super::extended::Extended;
 use super::results::{OpenResult, copy_out, describe_rows, wire_columns};
 use super::wire::{Input, Output, Wire};
+
+/// How long a connection that is being closed waits for its client's next request.
+const LINGER: Duration = Duration::from_millis(250);
 
 pub struct Connection {
     pub session: Session,
@@ -95,6 +96,8 @@ impl Connection {
                 cancels.ignored_during(this.output.flush()).await?;
             }
         }
+        // A reason that comes with the last answer is taken for a notice, so a busy client gets it as its next answer.
+        tokio::time::timeout(LINGER, input.next()).await.ok();
         // If the socket closed with a request unread, the client would get a reset in place of the reason.
         this.output.warn_of_end(&handed_over()).await?;
         let discard = async { while input.next().await.is_ok() {} };
