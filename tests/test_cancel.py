@@ -77,7 +77,7 @@ LONG_CALLS = [
     "repeat('a', 3000000 + {n}) ~ '(a{{1,100}}){{1,100}}\\yb' OR repeat('é', 3000000 + {n}) ~ '(é{{1,100}}){{1,100}}\\yb'",
     "regexp_match(repeat('a', 3000000 + {n}), '^(?:(a{{1,100}}){{1,100}})*$')",
     "regexp_count(repeat('a', 1000000 + {n}), 'a.*b|a')",
-    "repeat('ab', 1500000 + {n}) LIKE '%a' || repeat('_', 9000) || 'c'",
+    "repeat(repeat('ab', 5000) || repeat('aab', 3000), 150 + {n}) LIKE '%a' || repeat('_', 9000) || 'c'",
     "array_fill(1, ARRAY[300000 + {n}]) || 2 @> array_fill(2, ARRAY[300000])",
 ]
 
