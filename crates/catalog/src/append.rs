@@ -193,11 +193,14 @@ impl Append {
     pub async fn add_loaded_file(&mut self, path: &str, bytes: u64) -> Result<()> {
         let files = &self.catalog.shared.files;
         let file = FileId::unique(files.storage.url_of(path), bytes);
-        // Whatever is wrong with the footer, the file came that way.
-        let footer = files.reader.footer(&file).await.map_err(|error| match error.kind {
-            ErrorKind::Corrupt => ErrorKind::BadFile.with(error.message),
-            _ => error,
-        })?;
+        let footer = match files.reader.footer(&file).await {
+            // Unless a successor has swept the file away, it came that way.
+            Err(error) if error.kind == ErrorKind::Corrupt => {
+                self.catalog.confirm_epoch().await?;
+                return Err(ErrorKind::BadFile.with(error.message));
+            }
+            footer => footer?,
+        };
         if self.layout.is_none() {
             let columns = footer.fields().iter().map(|field| NewColumn {
                 name: field.name().clone(),

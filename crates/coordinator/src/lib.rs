@@ -60,6 +60,7 @@ use crossdock_resources::{AbortOnDropHandle, Scratch, essential};
 pub use crossdock_scheduler::{AttemptCause, AttemptState, WorkerState};
 use crossdock_storage::Storage;
 pub use explain::ExplainFormat;
+use futures::future::BoxFuture;
 pub use handle::{QueryControl, QueryHandle, Results};
 use janitor::Janitor;
 pub use limits::{Floor, Limits, Seat};
@@ -202,11 +203,13 @@ impl Coordinator {
     }
 
     /// What to tell a client. Nothing is damaged if the files that are missing were swept by a successor.
-    pub async fn diagnose(&self, error: Error) -> Error {
-        match error.kind {
-            ErrorKind::Corrupt => self.0.tenure.confirm_with_every_store().await.err().unwrap_or(error),
-            _ => error,
-        }
+    pub fn diagnose(&self, error: Error) -> BoxFuture<'_, Error> {
+        Box::pin(async move {
+            match error.kind {
+                ErrorKind::Corrupt => self.0.tenure.confirm_with_every_store().await.err().unwrap_or(error),
+                _ => error,
+            }
+        })
     }
 
     pub fn allowance(&self, user: UserId) -> Allowance {
@@ -243,6 +246,13 @@ impl Coordinator {
     pub fn cancel(&self, query: QueryId, reason: Error) -> bool {
         let control = &self.0.control;
         control.registry.find(query).is_some_and(|record| control.end(&record, Err(reason)))
+    }
+
+    /// Records that a statement has failed after one of its queries had succeeded.
+    pub fn fail_late(&self, query: QueryId, error: &Error) {
+        if let Some(record) = self.0.control.registry.find(query) {
+            record.fail_late(error);
+        }
     }
 
     pub fn workers(&self) -> Vec<WorkerStatus> {

@@ -1,4 +1,4 @@
-//! What has happened to one statement, and how it ended. The outcome is set once and never changes.
+//! What has happened to one statement, and how it ended. The outcome of its query is set once and never changes.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, OnceLock};
@@ -43,6 +43,8 @@ pub(crate) struct Record {
     sql: Arc<str>,
     submitted: (SystemTime, Instant),
     ending: OnceLock<(Result<()>, Duration)>,
+    /// The statement's error, if it failed after this query had succeeded, as when its commit is refused.
+    late_failure: OnceLock<Error>,
     failed: CancellationToken,
     progress: Mutex<Progress>,
 }
@@ -75,6 +77,7 @@ impl Record {
             sql: shortened(sql, MAX_TEXT_BYTES).into(),
             submitted: (SystemTime::now(), Instant::now()),
             ending: OnceLock::new(),
+            late_failure: OnceLock::new(),
             failed: CancellationToken::new(),
             progress: Mutex::default(),
         }
@@ -95,6 +98,13 @@ impl Record {
             self.log();
         }
         first
+    }
+
+    /// Shows a query that has succeeded as failed, because the statement that ran it has.
+    pub(crate) fn fail_late(&self, error: &Error) {
+        if matches!(self.ending.get(), Some((Ok(()), _))) && self.late_failure.set(error.clone()).is_ok() {
+            self.log();
+        }
     }
 
     /// The history ends with this process, and this line does not.
@@ -235,6 +245,7 @@ impl Record {
         let ending = self.ending.get();
         let elapsed = ending.map_or_else(|| self.age(), |(_, elapsed)| *elapsed);
         let error = ending.and_then(|(outcome, _)| outcome.clone().err());
+        let error = error.or_else(|| self.late_failure.get().cloned());
         let state = match &error {
             Some(error) if error.kind == ErrorKind::Cancelled => QueryState::Cancelled,
             Some(_) => QueryState::Failed,

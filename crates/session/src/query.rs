@@ -10,6 +10,7 @@ use crossdock_resources::{AbortOnDropHandle, spawn};
 use crossdock_sql::{Bound, ColumnStatistics, Context, ReadRights, Table, TableStatistics, ast, identifier};
 use datafusion_common::ScalarValue;
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
 
 use crate::computing::planning;
@@ -38,7 +39,20 @@ pub(crate) type Deadline = Option<AbortOnDropHandle<()>>;
 
 impl Session {
     /// `declared` has the type of each parameter that the client has chosen one for.
-    pub async fn describe(
+    pub fn describe<'a>(
+        &'a self,
+        statement: &'a Statement,
+        declared: Vec<Option<DataType>>,
+    ) -> BoxFuture<'a, Result<Description>> {
+        Box::pin(async move {
+            match self.describe_statement(statement, declared).await {
+                Ok(description) => Ok(description),
+                Err(error) => Err(self.database.coordinator().diagnose(error).await),
+            }
+        })
+    }
+
+    async fn describe_statement(
         &self,
         statement: &Statement,
         declared: Vec<Option<DataType>>,

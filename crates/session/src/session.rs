@@ -123,8 +123,24 @@ impl Session {
         Box::pin(async move {
             let mut entry = self.begin_entry("statement").of_sql(&statement.text_without_secrets());
             let outcome = self.execute_unrecorded(statement, parameters).await;
+            let outcome = self.conclude(outcome).await;
             entry.note(outcome).map(|outcome| entry.until_end_of(outcome))
         })
+    }
+
+    /// The outcome of every statement, load and commit leaves the session through here. An error becomes
+    /// the one that the client should hear, and the statement's queries show it too.
+    pub(crate) async fn conclude<T>(&self, outcome: Result<T>) -> Result<T> {
+        let error = match outcome {
+            Ok(value) => return Ok(value),
+            Err(error) => error,
+        };
+        let coordinator = self.database.coordinator();
+        let error = coordinator.diagnose(error).await;
+        for &query in self.details.queries.lock().iter() {
+            coordinator.fail_late(query, &error);
+        }
+        Err(error)
     }
 
     /// Takes up the user's present rights, and begins to note what they are used for.

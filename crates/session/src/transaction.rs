@@ -89,7 +89,8 @@ impl Session {
     /// Like a statement, it must be awaited even after a [`crate::Canceller`] has interrupted it.
     pub async fn end_implicit_block(&mut self) -> Result<()> {
         let _executing = self.canceller.executing();
-        self.commit_implicit_block().await
+        let outcome = self.commit_implicit_block().await;
+        self.conclude(outcome).await
     }
 
     async fn commit_implicit_block(&mut self) -> Result<()> {

@@ -187,7 +187,9 @@ async fn join_parts(
     let upload = upload.lock().await.take().ok_or_else(|| not_under_way(number))?;
     upload.finish_presigned(parts.e_tags, parts.bytes).await?;
     let path = load.path_of(number);
-    if database.coordinator().storage().find(&path).await?.map(|found| found.bytes) != Some(parts.bytes) {
+    let found = database.coordinator().storage().find(&path).await?;
+    let missing = || ErrorKind::Corrupt.with(format!("file {number} is missing from the store"));
+    if found.ok_or_else(missing)?.bytes != parts.bytes {
         return Err(ErrorKind::BadFile
             .with(format!("the store does not hold {} bytes of file {number}", parts.bytes))
             .into());

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{HeaderValue, Request, StatusCode, header};
-use axum::middleware::{from_fn, map_response};
+use axum::middleware::{from_fn, map_response, map_response_with_state};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Router};
@@ -58,6 +58,7 @@ fn router(database: Database, has_tls: bool) -> Router {
         .route("/api/tables", get(status::tables))
         .route("/api/load", get(status::load))
         .route("/api/workers", get(status::workers))
+        .layer(map_response_with_state(database.clone(), error::diagnose))
         .layer(from_fn(login::charge_for_answer))
         .layer(map_response(harden))
         .with_state(database)

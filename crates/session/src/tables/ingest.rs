@@ -141,7 +141,8 @@ impl Session {
         if_exists: IfExists,
     ) -> Result<Load> {
         let mut entry = self.begin_entry("load");
-        let load = entry.note(self.prepare_arrow_load(name, schema, may_create, if_exists).await)?;
+        let load = self.prepare_arrow_load(name, schema, may_create, if_exists).await;
+        let load = entry.note(self.conclude(load).await)?;
         Ok(Load { entry: Some(entry), ..load })
     }
 
@@ -190,7 +191,8 @@ impl Session {
     pub async fn finish_load(&mut self, load: Load) -> Result<u64> {
         let append = load.handle.attend(load.ingestion.finish()).await?;
         load.handle.succeed()?;
-        self.catalog.add(append).map(|_| load.rows)
+        let added = self.catalog.add(append);
+        self.conclude(added).await.map(|_| load.rows)
     }
 }
 

@@ -334,14 +334,11 @@ pub(super) async fn run_write(
     pinned: Pinned,
     mut append: Append,
 ) -> Result<Append> {
-    let (control, coordinator) = (handle.control(), handle.coordinator().clone());
+    let control = handle.control();
     let mut results = handle.run(query, pinned);
     while let Some(batch) = results.try_next().await? {
         let accept = async { append.add_written_files(written_files(&batch)?).await };
-        if let Err(error) = accept.await {
-            control.cancel(error.clone());
-            return Err(coordinator.diagnose(error).await);
-        }
+        accept.await.inspect_err(|error| control.cancel(error.clone()))?;
     }
     Ok(append)
 }
