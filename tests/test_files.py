@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from harness import harrowgate_query, wait_until
+from harness.clients import new_user
 from lake.catalogs import KEYS
 from psycopg.errors import BadCopyFileFormat, InsufficientPrivilege
 
@@ -162,6 +163,28 @@ def test_nothing_outside_the_locations_can_be_read_or_written(cluster, folder, t
     with pytest.raises(psycopg.errors.SyntaxError) as refusal:
         cluster.query("CREATE CREDENTIAL typo WITH (token = 'a' 'very-secret' x)")
     assert "very-secret" not in refusal.value.diag.message_primary
+
+
+def test_the_most_specific_location_decides(cluster, folder, tmp_path):
+    for name in "hr", "hr/public", "archive", "mixed/closed":
+        write(folder / name / "pay.csv", f"a\n{name}\n")
+    (folder / "to_hr").symlink_to(folder / "hr")
+    (tmp_path / "alias").symlink_to(folder)
+    inner = {"hr": f"'{folder}/hr' WITH (administrators_only)", "public": f"'{folder}/hr/public'", "archive": f"'{folder}/archive'",
+             "mixed": f"'{folder}/mixed' WITH (except = '{folder}/mixed/closed')", "alias": f"'{tmp_path}/alias'"}
+    cluster.query("; ".join(f"CREATE LOCATION inner_{name} {definition}" for name, definition in inner.items()))
+    assert cluster.value(f"SELECT a FROM '{folder}/hr/pay.csv'") == "hr"
+    with cluster.connect(*new_user(cluster, "write")) as writer:
+        for name in "hr/public", "archive":
+            assert writer.execute(f"SELECT a FROM '{folder}/{name}/*.csv'").fetchall() == [(name,)]
+        for url in "hr/pay.csv", "to_hr/pay.csv", "../alias/hr/pay.csv", "h*/*.csv", "**/p*.csv", "**/x*.csv", "m*/closed/*.csv":
+            with pytest.raises(InsufficientPrivilege) as refusal:
+                writer.execute(f"SELECT * FROM '{folder}/{url}'")
+            assert "pay.csv" in url or "pay.csv" not in str(refusal.value)
+        for name in "hr", "hr/public", "archive":
+            with pytest.raises(InsufficientPrivilege):
+                writer.execute(f"COPY (SELECT 'forged' AS a) TO '{folder}/{name}/pay.csv'")
+    cluster.query("; ".join(f"DROP LOCATION inner_{name}" for name in inner))
 
 
 def test_a_location_over_the_clusters_own_bucket_does_not_open_its_files(start_cluster, bucket):

@@ -1,8 +1,10 @@
 """Users, roles, TLS, and what the HTTP port gives to whom."""
+import json
 import shutil
 import socket
 import ssl
 import subprocess
+import threading
 import time
 from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
@@ -95,10 +97,64 @@ def test_a_new_password_ends_the_sessions_and_queries_of_the_old_one(cluster):
             assert isinstance(running.exception(timeout=30), errors.QueryCanceled)
         finally:
             busy.cancel()
-        for attempt in "SELECT 1", f"ALTER USER {name} PASSWORD '{password}'":
-            with pytest.raises(errors.InvalidPassword, match="has been changed"):
-                thief.execute(attempt)
-        assert owner.execute("SELECT 1").fetchone() == (1,)
+        with pytest.raises(errors.InvalidPassword, match="has been changed"):
+            thief.execute(f"ALTER USER {name} PASSWORD '{password}'")
+        assert thief.closed
+        wait_until(lambda: owner.execute("SELECT count(*) FROM pg_stat_activity").fetchone() == (1,), "the other sessions to end")
+
+
+def test_an_open_portal_gives_no_row_to_a_user_who_was_dropped(cluster):
+    login = new_user(cluster, "read")
+    one_row = message(b"E", "p", (1).to_bytes(4)) + message(b"S")
+    with Wire(cluster, *login) as wire:
+        wire.send(message(b"Q", "BEGIN"), message(b"P", "", "VALUES (1), (2)", bytes(2)), message(b"B", "p", "", bytes(6)), one_row)
+        assert (wire.tags(), wire.tags()) == ("C", "12Ds")
+        cluster.query(f"DROP USER {login[0]}")
+        wait_until(lambda: not cluster.query(f"SELECT 1 FROM pg_stat_activity WHERE usename = '{login[0]}'"), "the session to end")
+        assert wire.tags() == "[28P01]"
+
+
+@pytest.mark.parametrize("role, repeated, revocation", [("none", "PASSWORD 'of the thief'", "PASSWORD 'reset'"),
+                                                        ("administer", "ROLE administer", "ROLE none")])
+def test_a_revocation_holds_against_a_user_who_keeps_changing_their_account(cluster, role, repeated, revocation):
+    for _ in range(5):
+        name, password = new_user(cluster, role)
+        is_revoked = threading.Event()
+
+        def repeat():
+            while not is_revoked.is_set():
+                session.execute(f"ALTER USER {name} {repeated}")
+            session.execute(f"ALTER USER {name} {repeated}")
+
+        with cluster.connect(name, password) as session, ThreadPoolExecutor(1) as thread:
+            session.execute(f"ALTER USER {name} {repeated}")
+            repeating = thread.submit(repeat)
+            try:
+                cluster.query(f"ALTER USER {name} {revocation}")
+            finally:
+                is_revoked.set()
+            assert isinstance(repeating.exception(), psycopg.Error)
+
+
+def test_a_request_that_was_held_open_changes_nothing_after_a_new_password(cluster):
+    name, password = new_user(cluster, "write")
+    body = json.dumps({"namespace": [name]}).encode()
+    with socket.create_connection((cluster.host, cluster.http_port), 60) as thief, thief.makefile("rb") as answers:
+        thief.sendall(b"POST /iceberg/v1/namespaces HTTP/1.1\r\nHost: h\r\nContent-Type: application/json\r\nExpect: 100-continue\r\n"
+                      b"Authorization: Basic %s\r\nContent-Length: %d\r\n\r\n" % (b64encode(f"{name}:{password}".encode()), len(body)))
+        assert b" 100 " in answers.readline() + answers.readline()
+        cluster.query(f"ALTER USER {name} PASSWORD 'another'")
+        thief.sendall(body)
+        assert b" 401 " in answers.readline()
+    assert cluster.query(f"SELECT 1 FROM pg_namespace WHERE nspname = '{name}'") == []
+
+
+def test_nobody_makes_the_check_of_their_password_costly(cluster):
+    name, _ = new_user(cluster, "none")
+    verifier = lambda iterations: "SCRAM-SHA-256${0}:c2FsdA==${1}:{1}".format(iterations, b64encode(bytes(32)).decode())
+    cluster.query(f"ALTER USER {name} PASSWORD '{verifier(4096)}'")
+    with pytest.raises(psycopg.Error, match="4096 iterations"):
+        cluster.query(f"ALTER USER {name} PASSWORD '{verifier(1_000_000)}'")
 
 
 def test_a_change_reaches_sessions_that_are_open(cluster):
@@ -231,9 +287,11 @@ def test_a_token_ends_after_a_day_or_with_its_coordinator(start_cluster, tmp_pat
     new_token = lambda: http(f"{cluster.http_url}/api/login", ("admin", cluster.password), "")[1]["token"]
     status_with = lambda token: http(f"{cluster.http_url}/api/workers", headers={"Authorization": f"Bearer {token}"})[0]
     token = new_token()
-    for passed, status in (23, 200), (24, 401):
-        clock.move_to(minutes=60 * passed)
-        assert status_with(token) == status
+    clock.move_to(minutes=60 * 23)
+    bought = http(f"{cluster.http_url}/api/login", body="", headers={"Authorization": f"Bearer {token}"})[1]["token"]
+    assert (status_with(token), status_with(bought)) == (200, 200)
+    clock.move_to(minutes=60 * 24)
+    assert (status_with(token), status_with(bought)) == (401, 401)
     assert status_with(token := new_token()) == 200
     cluster.coordinator.restart()
     cluster.restore()

@@ -129,6 +129,8 @@ SHAPES = [
     lambda depth: "SELECT version()" + " UNION ALL SELECT 'a'" * depth,
     lambda depth: "SELECT 1 FROM pg_index" + " JOIN pg_am ON true" * depth,
     lambda depth: "SELECT version() FROM a" + " JOIN a" * depth,
+    lambda depth: "OPTIMIZE nothing WHERE 1" + "+1" * 4 * depth,
+    lambda depth: "SELECT (ARRAY[n])" + "[1:2]" * (depth // 3) + " FROM generate_series(1, 9) AS s(n)",
     lambda depth: "EXPLAIN " * depth + "SELECT 1",
     lambda depth: "SET application_name = 1" + " + 1" * depth,
     lambda depth: "SELECT 1" + ", 1" * depth,

@@ -1,4 +1,5 @@
 """Strangers try every port, and users try what their role does not allow. Nothing is learnt, and nothing changes."""
+import base64
 import http.client
 import socket
 import ssl
@@ -205,3 +206,13 @@ def test_a_new_user_inherits_nothing_from_an_earlier_one_of_the_same_name(target
     with target.connect(name, password) as connection:
         assert SECRET_ROW not in str(connection.execute("SELECT * FROM system.queries").fetchall())
     assert ask(target.host, target.http_port, "GET", "/api/queries", Authorization=f"Bearer {token}")[0] == 401
+
+
+def test_the_tables_bucket_does_not_tell_which_users_exist(cluster):
+    def answer(name):
+        key = base64.urlsafe_b64encode(f"{1 << 40}:{name}".encode()).decode().rstrip("=")
+        with pytest.raises(botocore.exceptions.ClientError) as refusal:
+            s3(cluster.http_url, key, "a guess").get_object(Bucket="crossdock", Key="tables/a/b")
+        return refusal.value.response["Error"]["Code"]
+
+    assert answer("admin") == answer("nobody")

@@ -85,6 +85,7 @@ impl Catalog {
         // From here on only the root can say whether the files are wanted.
         tables.iter().flat_map(|table| &table.writers).for_each(|writer| writer.leave_to_root());
         let commit = turn.commit(|root| {
+            self.check_requester(root)?;
             tables.iter().try_for_each(|table| table.settle_folders(root))?;
             changes.apply_to(root, &tables)?;
             root.apply_acls(&changes.acls)

@@ -13,13 +13,13 @@ use iceberg::spec::{
 use iceberg::{TableRequirement, TableUpdate};
 use serde::{Deserialize, Serialize};
 
-use crate::Catalog;
 use crate::append::new_table_folder;
 use crate::files::parse_metadata;
 use crate::layout::{built, changing};
 use crate::names::check_name;
 use crate::root::Root;
 use crate::version::Version;
+use crate::{Acl, Catalog, Object};
 
 /// Spark reads the versions that it has expired after its commit, to find their files. So we leave them for a while.
 const EXPIRY_GRACE: Duration = Duration::from_secs(60 * 60);
@@ -129,7 +129,13 @@ impl Catalog {
         // A dry run, so that the usual refusals leave no file behind.
         claim(&mut Root::clone(&self.shared.ledger.root()), name, folder, "")?;
         let path = self.shared.files.write_loose_metadata(folder, &metadata).await?;
-        self.shared.ledger.commit(|root| claim(root, name, folder, &path)).await?;
+        let owner = self.requester.as_ref().map(|requester| requester.principal.id);
+        let commit = self.shared.ledger.commit(|root| {
+            self.check_requester(root)?;
+            root.acls.set(&Object::relation(name), Acl { owner, ..Acl::default() });
+            claim(root, name, folder, &path)
+        });
+        commit.await?;
         Ok(self.foreign_table(&path, metadata))
     }
 

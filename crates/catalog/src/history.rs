@@ -136,6 +136,7 @@ impl Catalog {
         let has_expired =
             before.snapshots().any(|snapshot| after.snapshot_by_id(snapshot.snapshot_id()).is_none());
         let commit = turn.commit(|root| {
+            self.check_requester(root)?;
             root.swap_table(name, Some(&pointer), &pointer.folder, &path)?;
             if has_expired {
                 root.note_expiry(&pointer, &path, expiry_grace);

@@ -32,6 +32,7 @@ mod manifest;
 mod names;
 mod outline;
 mod partitions;
+mod requester;
 mod rights;
 mod rollback;
 mod root;
@@ -65,6 +66,7 @@ use futures::future::{BoxFuture, join};
 pub use history::{KEEP_SECONDS, KEEP_VERSIONS, PastVersion};
 pub use layout::{NewColumn, TableDefinition};
 pub use locks::TableLock;
+pub use requester::Requester;
 pub use rights::{Acl, Actor, Object, PUBLIC, Principal, Privilege, READERS, WRITERS};
 pub use root::{EPOCH_TRUSTED_FOR, View};
 use root::{Ledger, Pointer};
@@ -90,6 +92,7 @@ const READER_CACHE_BYTES: usize = 512 << 20;
 #[derive(Clone)]
 pub struct Catalog {
     shared: Arc<Shared>,
+    requester: Option<Requester>,
     _background: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -120,7 +123,7 @@ impl Catalog {
         sweep::abort_uploads_in(&shared, &[TABLES_FOLDER]).await;
         let background = join(sweep::run(shared.clone()), rollback::keep_marks_current(shared.clone()));
         let background = crossdock_resources::spawn(essential(background.map(drop)));
-        let catalog = Self { shared, _background: Arc::new(background) };
+        let catalog = Self { shared, requester: None, _background: Arc::new(background) };
         catalog.connections();
         Ok(catalog)
     }
@@ -162,6 +165,11 @@ impl Catalog {
         self.shared.ledger.root().values.get(key).cloned()
     }
 
+    /// The same without a copy.
+    pub fn with_value<T>(&self, key: &str, read: impl FnOnce(Option<&str>) -> T) -> T {
+        read(self.shared.ledger.root().values.get(key).map(String::as_str))
+    }
+
     /// Durably replaces a value by what `change` makes of it. `change` may run more than once.
     pub async fn update_value(
         &self,
@@ -169,6 +177,7 @@ impl Catalog {
         change: impl Fn(Option<&str>) -> Result<String> + Send + Sync,
     ) -> Result<()> {
         let commit = self.shared.ledger.commit(|root| {
+            self.check_requester(root)?;
             let value = change(root.values.get(key).map(String::as_str))?;
             root.values.insert(key.to_owned(), value);
             Ok(())

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::root::Root;
 use crate::transaction::Change;
-use crate::{TEMPORARY_SCHEMA, Transaction};
+use crate::{Requester, TEMPORARY_SCHEMA, Transaction};
 
 /// The roles that every cluster has. Users' own ids are far larger.
 pub const PUBLIC: UserId = UserId(0);
@@ -110,6 +110,7 @@ impl fmt::Display for Object {
 
 /// An object's access control list.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Acl {
     pub owner: Option<UserId>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -204,8 +205,9 @@ pub struct Actor {
 
 impl Transaction {
     /// Until this is called, everything is allowed and nothing gets an owner.
-    pub fn act_as(&mut self, principal: Principal) {
-        self.actor = Some(Actor { principal, touched: Arc::default() });
+    pub fn act_as(&mut self, requester: Requester) {
+        self.actor = Some(Actor { principal: requester.principal.clone(), touched: Arc::default() });
+        self.catalog = self.catalog.on_behalf_of(requester);
     }
 
     pub fn actor(&self) -> Option<&Actor> {

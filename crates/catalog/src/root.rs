@@ -18,6 +18,7 @@ use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result};
 use crossdock_storage::{Storage, Version};
 use parking_lot::Mutex;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use uuid::Uuid;
@@ -31,7 +32,9 @@ use crate::{DEFAULT_SCHEMA, checksum, stores};
 
 /// On the first store, whichever way other objects are spread.
 const PATH: &str = "catalog/root.json";
-const FORMAT: u32 = 1;
+/// Members that this version does not know are refused, since writing the root again would erase them. The versions
+/// that wrote format 1 passed over them instead, and the number keeps those out.
+const FORMAT: u32 = 2;
 /// A swap loses only to a rival that is starting too, or to a late write of our own.
 const TRIES: usize = 8;
 
@@ -41,7 +44,11 @@ pub const EPOCH_TRUSTED_FOR: Duration = Duration::from_millis(1500);
 const CLOCK_ALLOWANCE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Root {
+    /// `checksum` writes and verifies it.
+    #[serde(rename = "crossdock-crc32", default, skip_serializing)]
+    _checksum: IgnoredAny,
     format: u32,
     pub cluster: ClusterId,
     /// Zero until every store has been marked as this cluster's.
@@ -83,7 +90,7 @@ pub struct View {
 
 /// Older roots hold only a view's query.
 #[derive(Deserialize)]
-#[serde(untagged)]
+#[serde(untagged, deny_unknown_fields)]
 enum StoredView {
     Query(String),
     Whole {
@@ -114,6 +121,7 @@ impl View {
 
 /// Whoever holds one keeps the files of that version from being swept.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Pointer {
     /// No other table ever has the same one.
     pub folder: String,
@@ -132,6 +140,7 @@ impl Pointer {
 impl Root {
     fn first() -> Self {
         Self {
+            _checksum: IgnoredAny,
             format: FORMAT,
             cluster: ClusterId(Uuid::new_v4()),
             epoch: Epoch(0),
@@ -346,6 +355,7 @@ impl Ledger {
         if let Some(latest) = latest.filter(|&latest| latest > root.revision) {
             return Err(rollback::refusal(0, root.revision, latest, root.revision));
         }
+        root.format = FORMAT;
         root.epoch.0 += 1;
         root.revision += 1;
         root.coordinator = Uuid::new_v4();
@@ -520,11 +530,13 @@ async fn read(store: &Storage) -> Result<Option<(Root, Version)>> {
         return Ok(None);
     };
     let bytes = checksum::verify(PATH, bytes)?;
-    let damaged = |error| ErrorKind::Corrupt.with(format!("{PATH} is damaged: {error}"));
+    let damaged = |error| {
+        ErrorKind::Corrupt.with(format!("{PATH} is damaged, or was written by a later version: {error}"))
+    };
     let Header { format } = serde_json::from_slice(&bytes).map_err(damaged)?;
-    if format != FORMAT {
+    if !(1..=FORMAT).contains(&format) {
         let message =
-            format!("the catalog has format {format}, and this version of Crossdock reads {FORMAT}");
+            format!("the catalog has format {format}, and this version of Crossdock reads up to {FORMAT}");
         return Err(ErrorKind::Configuration.with(message));
     }
     Ok(Some((serde_json::from_slice(&bytes).map_err(damaged)?, version)))

@@ -33,7 +33,7 @@ const MAX_WATCHED: usize = 256;
 const MAX_UNLISTED: usize = 10_000;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub(crate) enum Chore {
     /// The folder of an append that may yet commit. `table` is set if it is a load that may create one.
     Open { table: Option<TableRef>, table_folder: String, writer: Uuid },

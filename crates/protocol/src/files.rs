@@ -45,6 +45,8 @@ impl fmt::Display for FileId {
 pub struct Grant {
     /// It ends with a slash.
     pub prefix: String,
+    /// Folders that stay closed, spelt like `prefix`. Only those that lie at or under it count.
+    pub exceptions: Vec<String>,
     /// The endpoint, the keys and so on, under the names that the `object_store` crate gives them.
     pub settings: BTreeMap<String, String>,
     /// Whether the keys came from a catalog, and will be renewed. If they are refused, another attempt may succeed.

@@ -22,3 +22,6 @@ pub use manifest::{Extent, Fingerprint, Manifest, Piece, Replica, Segment};
 pub use profile::{OperatorUsage, Profile};
 pub use secret::Secret;
 pub use size::describe_bytes;
+
+/// An empty file of this name marks a folder as a node's or a local cluster's. No query may reach below it.
+pub const FOLDER_MARK: &str = ".crossdock";

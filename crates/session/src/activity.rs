@@ -3,17 +3,19 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use crossdock_coordinator::QueryControl;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 
 use crate::{Canceller, Role, TransactionState, User};
 
 /// As in PostgreSQL, no more of a statement is shown.
 const SHOWN_SQL_BYTES: usize = 1024;
+/// How long a session whose login is void has to tell its client how its last statement ended.
+const REVOCATION_GRACE: Duration = Duration::from_secs(5);
 
 /// All the sessions of a coordinator.
 #[derive(Default)]
@@ -27,6 +29,8 @@ pub struct Backend {
     pub(crate) status: Mutex<Status>,
     canceller: Canceller,
     termination: Notify,
+    /// Why its login is void.
+    revocation: SetOnce<Error>,
     backends: Arc<Backends>,
 }
 
@@ -63,6 +67,7 @@ impl Backends {
             status: Mutex::default(),
             canceller,
             termination: Notify::new(),
+            revocation: SetOnce::new(),
             backends: self.clone(),
         });
         register.insert(backend.pid, Arc::downgrade(&backend));
@@ -107,7 +112,25 @@ impl Backend {
 
     /// Resolves when the session's connection is to be closed.
     pub async fn terminated(&self) {
-        self.termination.notified().await;
+        let overdue = async {
+            self.revoked().await;
+            tokio::time::sleep(REVOCATION_GRACE).await;
+        };
+        tokio::select! {
+            () = self.termination.notified() => {}
+            () = overdue => {}
+        }
+    }
+
+    /// Resolves when the session is to take no more requests.
+    pub async fn revoked(&self) -> Error {
+        self.revocation.wait().await.clone()
+    }
+
+    pub(crate) fn revoke(&self, reason: Error, cancellation: Error) {
+        self.canceller.interrupt(cancellation);
+        // The first reason stands.
+        self.revocation.set(reason).ok();
     }
 
     pub(crate) fn begin_statement(&self, sql: &str) {

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use crossdock_catalog::{Principal, Transaction};
+use crossdock_catalog::Transaction;
 use crossdock_coordinator::{Allowance, Coordinator, QueryDetail, QueryStatus};
-use crossdock_protocol::{ErrorKind, QueryId, Result, Secret};
+use crossdock_protocol::{Error, ErrorKind, QueryId, Result, Secret};
 
 use crate::activity::Backends;
-use crate::{Audit, Role, Session, User, Users};
+use crate::{Audit, Backend, Role, Session, User, Users};
 
 /// A cheap handle; clones share everything.
 #[derive(Clone)]
@@ -50,19 +50,8 @@ impl Database {
     /// The catalog, as `user` may see and change it.
     pub fn transaction(&self, user: &User) -> Transaction {
         let mut transaction = self.coordinator.catalog().transaction();
-        transaction.act_as(self.principal(user));
+        transaction.act_as(self.users.requester(user));
         transaction
-    }
-
-    /// With the rights that they have now, which are none if they have been dropped.
-    pub(crate) fn principal(&self, user: &User) -> Principal {
-        let nobody = || Principal {
-            id: user.id,
-            name: user.name.clone(),
-            roles: Arc::default(),
-            is_administrator: false,
-        };
-        self.users.principal(user.id).unwrap_or_else(nobody)
     }
 
     pub(crate) fn backends(&self) -> &Arc<Backends> {
@@ -104,11 +93,17 @@ impl Database {
         Ok(self.coordinator.cancel(id, ErrorKind::Cancelled.with(reason)))
     }
 
-    /// For a user whose logins have just become void.
-    pub(crate) fn cancel_all_of(&self, user: &User) {
-        let reason = format!("canceling statement because the login of {} has been revoked", user.name);
+    /// Cancels the queries and ends the sessions of a user whose logins have just become void.
+    pub(crate) fn revoke_logins_of(&self, user: &User, reason: &Error, spared: Option<&Backend>) {
+        let message = format!("canceling statement because the login of {} has been revoked", user.name);
+        let cancellation = ErrorKind::Cancelled.with(message);
         for query in self.coordinator.queries().iter().filter(|query| query.user_id == user.id) {
-            self.coordinator.cancel(query.id, ErrorKind::Cancelled.with(reason.as_str()));
+            self.coordinator.cancel(query.id, cancellation.clone());
+        }
+        for backend in self.backends.visible_to(user) {
+            if backend.user.id == user.id && spared.is_none_or(|spared| spared.pid != backend.pid) {
+                backend.revoke(reason.clone(), cancellation.clone());
+            }
         }
     }
 }

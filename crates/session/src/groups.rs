@@ -36,7 +36,7 @@ pub(crate) enum Limit {
 
 /// What an account has by itself and through all its roles.
 pub(crate) struct Standing {
-    principal: Principal,
+    pub principal: Principal,
     /// With the role that sets each, in the order of those.
     limits: Vec<(UserId, Limit, u32)>,
 }
@@ -82,12 +82,12 @@ pub(crate) fn standings_of(accounts: &BTreeMap<String, Account>) -> HashMap<User
 impl Users {
     /// `None` if they have been dropped.
     pub(crate) fn principal(&self, id: UserId) -> Option<Principal> {
-        self.directory.read().standings.get(&id).map(|standing| standing.principal.clone())
+        self.directory().standings.get(&id).map(|standing| standing.principal.clone())
     }
 
     pub(crate) fn role_id(&self, name: &str) -> Result<UserId> {
         let built_in = BUILT_IN.iter().find(|(known, _)| *known == name).map(|(_, id)| *id);
-        let found = built_in.or_else(|| self.directory.read().accounts.get(name).map(|account| account.id));
+        let found = built_in.or_else(|| self.directory().accounts.get(name).map(|account| account.id));
         found.ok_or_else(|| ErrorKind::UndefinedObject.with(format!("role \"{name}\" does not exist")))
     }
 
@@ -142,7 +142,7 @@ impl Users {
 
     /// The strictest limits of all the user's roles, with the highest floor, and how long a statement may take.
     pub(crate) fn limits_of(&self, user: &User, seat: &Seat) -> (Limits, Option<Duration>) {
-        let directory = self.directory.read();
+        let directory = self.directory();
         let all = directory.standings.get(&user.id).map_or(&[][..], |standing| &standing.limits);
         let of_kind = |kind| {
             all.iter().filter(move |(_, limit, _)| *limit == kind).map(|&(role, _, value)| (value, role))
@@ -170,7 +170,7 @@ impl Users {
 
     /// Administrators see all. Others see themselves and the roles that they are in.
     pub(crate) fn roles_visible_to(&self, user: &User) -> Vec<RoleRow> {
-        let directory = self.directory.read();
+        let directory = self.directory();
         let Some(Standing { principal, .. }) = directory.standings.get(&user.id) else { return Vec::new() };
         let name_of = |id: &UserId| directory.standings.get(id).map(|role| role.principal.name.to_string());
         let visible = directory

@@ -222,7 +222,8 @@ impl Session {
 
     /// `system.grants`: what was granted to the user's roles, and all that was granted on what they own.
     pub(crate) fn grants(&self) -> Result<RecordBatch> {
-        let (users, viewer) = (self.database.users(), self.database.principal(&self.user));
+        let users = self.database.users();
+        let viewer = users.requester(&self.user).principal;
         let mut rows = Vec::new();
         for (object, acl) in self.catalog.acls() {
             let sees_all =
@@ -245,7 +246,7 @@ impl Session {
     fn reader_for(&self, view: Option<&TableRef>) -> Option<Principal> {
         match view.and_then(|view| self.catalog.acl(&Object::relation(view)).owner) {
             Some(owner) => self.database.users().principal(owner),
-            None => Some(self.database.principal(&self.user)),
+            None => self.database.users().principal(self.user.id),
         }
     }
 

@@ -147,7 +147,7 @@ impl Session {
     pub(crate) fn begin_entry(&mut self, action: &'static str) -> Entry {
         let entry = self.database.audit().begin(action, &self.user);
         self.details = entry.details.clone();
-        self.catalog.act_as(self.database.principal(&self.user));
+        self.catalog.act_as(self.database.users().requester(&self.user));
         self.refreshing = None;
         entry.watching(&self.catalog)
     }
@@ -198,9 +198,9 @@ impl Session {
             StatementKind::Connection(connection) => self.change_connection(connection).await,
             StatementKind::Export(export) => self.export(statement, export).await,
             StatementKind::Membership { is_grant, roles, members } => {
-                self.user.require(Role::Administer)?;
+                let users = self.database.users().on_behalf_of(&self.user, Role::Administer)?;
                 self.permit_change()?;
-                self.database.users().set_membership(roles, members, *is_grant).await?;
+                users.set_membership(roles, members, *is_grant).await?;
                 self.changed(if *is_grant { "GRANT ROLE" } else { "REVOKE ROLE" })
             }
             StatementKind::User { name, change } => self.change_user(name, change).await,
@@ -302,9 +302,9 @@ impl Session {
     /// These never enter the query history, since their text may hold a password.
     async fn change_user(&mut self, name: &str, change: &UserChange) -> Result<Outcome> {
         let own_password = name == &*self.user.name && matches!(change, UserChange::Alter { role: None, .. });
-        self.user.require(if own_password { Role::None } else { Role::Administer })?;
+        let needed = if own_password { Role::None } else { Role::Administer };
+        let users = self.database.users().on_behalf_of(&self.user, needed)?;
         self.permit_change()?;
-        let users = self.database.users();
         let before = users.find(name);
         let tag = match change {
             UserChange::Create { password, role, is_group } => {
@@ -315,20 +315,25 @@ impl Session {
             }
             UserChange::Alter { password, role } => {
                 let role = role.as_deref().map(str::parse).transpose()?;
-                users.alter(name, password.as_ref(), role).await.map(|()| "ALTER ROLE")
+                let verifier = users.alter(name, password.as_ref(), role).await?;
+                // The session that sets its own password is the only one to outlast the change.
+                if name == &*self.user.name && verifier.is_some() {
+                    self.user.verifier = verifier;
+                }
+                Ok("ALTER ROLE")
             }
             UserChange::Limit { name: limit, value } => {
                 users.set_limit(name, limit, *value).await.map(|()| "ALTER ROLE")
             }
             UserChange::Drop { if_exists } => users.remove(name, *if_exists).await.map(|()| "DROP ROLE"),
         }?;
-        if let Some(before) = before.filter(|before| users.refresh(before).is_err()) {
-            self.database.cancel_all_of(&before);
+        if let Some(before) = before
+            && let Err(reason) = users.refresh(&before)
+        {
+            let spared = users.refresh(&self.user).is_ok().then_some(&*self.backend);
+            self.database.revoke_logins_of(&before, &reason, spared);
         }
-        // The session that changed its own password is the only one to outlast the change.
-        if let Some(current) = users.find(name).filter(|current| current.id == self.user.id) {
-            self.user = User { address: self.user.address, ..current };
-        }
+        self.catalog.act_as(users.requester(&self.user));
         tracing::info!(by = %self.user.name, user = name, change = tag, "changed a user");
         self.changed(tag)
     }

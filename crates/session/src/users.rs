@@ -10,9 +10,9 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::hmac;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use chrono::Utc;
-use crossdock_catalog::Catalog;
+use crossdock_catalog::{Catalog, Principal, Requester};
 use crossdock_protocol::{Error, ErrorKind, Result, Secret, UserId};
-use parking_lot::RwLock;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::Audit;
@@ -75,11 +75,22 @@ pub struct User {
     pub address: Option<IpAddr>,
     /// That of the password which they logged in with.
     pub(crate) verifier: Option<Secret>,
+    /// In seconds after 1970, if they logged in with a token or a key. What that buys ends no later.
+    expiry: Option<i64>,
 }
 
 impl User {
     pub fn at(self, address: Option<IpAddr>) -> Self {
         Self { address, ..self }
+    }
+
+    /// How long a token or a key that is issued for them now lasts.
+    pub fn token_seconds(&self) -> i64 {
+        self.token_expiry() - Utc::now().timestamp()
+    }
+
+    fn token_expiry(&self) -> i64 {
+        self.expiry.unwrap_or_else(|| Utc::now().timestamp() + TOKEN_SECONDS)
     }
 
     pub fn require(&self, role: Role) -> Result<()> {
@@ -95,7 +106,6 @@ impl User {
 pub struct S3Key {
     pub id: String,
     pub secret: Secret,
-    pub user: User,
 }
 
 /// What a signature is good for.
@@ -106,11 +116,26 @@ enum Purpose {
 }
 
 fn new_claim(user: &User) -> String {
-    BASE64_URL_SAFE_NO_PAD.encode(format!("{}:{}", Utc::now().timestamp() + TOKEN_SECONDS, user.name))
+    BASE64_URL_SAFE_NO_PAD.encode(format!("{}:{}", user.token_expiry(), user.name))
+}
+
+/// The expiry and the name, unless that has passed.
+fn read_claim(claim: &str) -> Option<(i64, String)> {
+    let claim = String::from_utf8(BASE64_URL_SAFE_NO_PAD.decode(claim).ok()?).ok()?;
+    let (expiry, name) = claim.split_once(':')?;
+    Some((expiry.parse().ok().filter(|&expiry| Utc::now().timestamp() < expiry)?, name.to_owned()))
 }
 
 fn expired() -> Error {
     ErrorKind::Authentication.with("this login has expired")
+}
+
+/// A stranger chooses the name, and it goes into the log and the audit trail.
+fn shortened(name: &str) -> String {
+    match name.len() > MAX_NAME_BYTES {
+        true => format!("{}...", &name[..name.floor_char_boundary(MAX_NAME_BYTES)]),
+        false => name.to_owned(),
+    }
 }
 
 /// Says the same whether or not the user exists.
@@ -119,6 +144,7 @@ fn wrong_password(name: &str) -> Error {
 }
 
 #[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Directory {
     /// Random, so that a stranger cannot tell a decoy's salt from a real one.
     decoy_seed: String,
@@ -126,9 +152,13 @@ pub(crate) struct Directory {
     /// Worked out from the accounts.
     #[serde(skip)]
     pub standings: HashMap<UserId, Standing>,
+    /// The catalog's value that it was parsed from.
+    #[serde(skip)]
+    source: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Account {
     pub id: UserId,
     pub role: Role,
@@ -144,8 +174,8 @@ pub(crate) struct Account {
 #[derive(Clone)]
 pub struct Users {
     catalog: Catalog,
-    /// The catalog's value, already parsed.
-    pub(crate) directory: Arc<RwLock<Directory>>,
+    /// The catalog's value when it was last looked at.
+    parsed: Arc<Mutex<Arc<Directory>>>,
     pub(crate) gates: Arc<Gates>,
     audit: Audit,
     token_key: Arc<hmac::Key>,
@@ -167,7 +197,7 @@ impl Users {
             Arc::new(hmac::Key::new(hmac::HMAC_SHA256, format!("crossdock tokens:{seed}").as_bytes()));
         let users = Self {
             catalog,
-            directory: Arc::new(RwLock::new(directory)),
+            parsed: Arc::new(Mutex::new(Arc::new(directory))),
             gates: Arc::default(),
             audit,
             token_key,
@@ -184,9 +214,47 @@ impl Users {
         Ok(users)
     }
 
+    /// As the catalog has it now. A change may land after its statement has failed or been abandoned.
+    pub(crate) fn directory(&self) -> Arc<Directory> {
+        let mut parsed = self.parsed.lock();
+        let latest = self.catalog.with_value(CATALOG_KEY, |text| Directory::unless_parsed(text, &parsed));
+        // The text was parsed when the catalog was opened, or written here since.
+        *parsed = latest.expect("the list of users parses");
+        parsed.clone()
+    }
+
+    /// Who `user` is now, and how a commit finds out again. Someone who has been dropped has no roles.
+    pub(crate) fn requester(&self, user: &User) -> Requester {
+        let principal = self.principal(user.id).unwrap_or_else(|| Principal {
+            id: user.id,
+            name: user.name.clone(),
+            roles: Arc::default(),
+            is_administrator: false,
+        });
+        let (user, parsed) = (user.clone(), self.parsed.clone());
+        let identify = move |values: &BTreeMap<String, String>| {
+            let known = parsed.lock().clone();
+            let directory = Directory::unless_parsed(values.get(CATALOG_KEY).map(String::as_str), &known)?;
+            directory.refresh(&user).map(|user| directory.standings[&user.id].principal.clone())
+        };
+        Requester { principal, identify: Arc::new(identify) }
+    }
+
+    /// A handle whose changes land only while `user` has the same password, and at least `role`.
+    pub(crate) fn on_behalf_of(&self, user: &User, role: Role) -> Result<Self> {
+        Ok(Self { catalog: self.catalog_for(user, role)?, ..self.clone() })
+    }
+
+    /// The same for the catalog's other changes that are no part of a transaction.
+    pub(crate) fn catalog_for(&self, user: &User, role: Role) -> Result<Catalog> {
+        // The roles are noted first. If the check came first, one that was lost in between would not be missed.
+        let catalog = self.catalog.on_behalf_of(self.requester(user));
+        self.refresh(user)?.require(role).map(|()| catalog)
+    }
+
     /// What a login as `name` must prove, and who it then is. An unknown name gets a decoy.
     pub fn challenge(&self, name: &str) -> (Option<User>, Verifier) {
-        let directory = self.directory.read();
+        let directory = self.directory();
         let account = directory.accounts.get(name);
         match account.and_then(|account| Some((account, account.verifier.as_ref()?.parse().ok()?))) {
             Some((account, verifier)) => (Some(account.user(name)), verifier),
@@ -203,6 +271,9 @@ impl Users {
 
     /// Every check of a password ends here. `proved` is the user of [`Self::challenge`] if the password was right.
     pub async fn conclude_login(&self, name: &str, proved: Option<User>, address: IpAddr) -> Result<User> {
+        let name = &shortened(name);
+        // The password may have been changed since the challenge.
+        let proved = proved.filter(|user| self.refresh(user).is_ok());
         // A guesser who hangs up is recorded too.
         let outcome = proved.clone().ok_or_else(|| wrong_password(name));
         let user = self.audit.begin_as("login", name, Some(address)).note(outcome);
@@ -226,17 +297,20 @@ impl Users {
 
     /// Lasts as long as a token. Its id appears in URLs and logs, so it proves nothing without the secret.
     pub fn issue_s3_key(&self, user: &User) -> S3Key {
-        self.s3_key_of(new_claim(user), user.clone())
+        let id = new_claim(user);
+        S3Key { secret: Secret::new(&self.sign(Purpose::S3, &id, user)), id }
     }
 
-    /// The key that a request must be signed with if it gives this id.
-    pub fn s3_key(&self, id: &str) -> Result<S3Key> {
-        // An id that nobody was given has a secret that nobody knows.
-        Ok(self.s3_key_of(id.to_owned(), self.claimant(id).ok_or_else(expired)?))
+    /// What a request must be signed with if it gives this id. An unknown name gets a decoy.
+    pub fn s3_secret(&self, id: &str) -> Result<Secret> {
+        read_claim(id).ok_or_else(expired)?;
+        let secret = self.claimant(id).map(|user| self.sign(Purpose::S3, id, &user));
+        Ok(Secret::new(&secret.unwrap_or_else(|| rand::random::<u128>().to_string())))
     }
 
-    fn s3_key_of(&self, id: String, user: User) -> S3Key {
-        S3Key { secret: Secret::new(&self.sign(Purpose::S3, &id, &user)), id, user }
+    /// Who made a request that was signed with `secret`, which [`Self::s3_secret`] gave for `id`.
+    pub fn s3_user(&self, id: &str, secret: &str) -> Result<User> {
+        self.claimant(id).filter(|user| self.sign(Purpose::S3, id, user) == secret).ok_or_else(expired)
     }
 
     fn sign(&self, purpose: Purpose, claim: &str, user: &User) -> String {
@@ -247,28 +321,17 @@ impl Users {
 
     /// Whom an unexpired claim names. Nothing is proved yet.
     fn claimant(&self, claim: &str) -> Option<User> {
-        let claim = String::from_utf8(BASE64_URL_SAFE_NO_PAD.decode(claim).ok()?).ok()?;
-        let (expiry, name) = claim.split_once(':')?;
-        self.challenge(name)
-            .0
-            .filter(|_| expiry.parse().is_ok_and(|expiry: i64| Utc::now().timestamp() < expiry))
+        let (expiry, name) = read_claim(claim)?;
+        Some(User { expiry: Some(expiry), ..self.challenge(&name).0? })
     }
 
     /// The same user with the role that they have now. Fails if they have been dropped, or have another password.
     pub fn refresh(&self, user: &User) -> Result<User> {
-        let Some(current) = self.find(&user.name).filter(|current| current.id == user.id) else {
-            return Err(ErrorKind::Authentication.with(format!("user \"{}\" has been dropped", user.name)));
-        };
-        if current.verifier.as_ref().map(Secret::reveal) != user.verifier.as_ref().map(Secret::reveal) {
-            let error =
-                ErrorKind::Authentication.with(format!("the password of \"{}\" has been changed", user.name));
-            return Err(error.with_hint("Connect again with the new one."));
-        }
-        Ok(User { address: user.address, ..current })
+        self.directory().refresh(user)
     }
 
     pub(crate) fn find(&self, name: &str) -> Option<User> {
-        self.directory.read().accounts.get(name).map(|account| account.user(name))
+        self.directory().find(name)
     }
 
     /// Everyone, for those who administer. Others see only themselves.
@@ -276,7 +339,7 @@ impl Users {
         if user.role < Role::Administer {
             return vec![user.clone()];
         }
-        self.directory.read().accounts.iter().map(|(name, account)| account.user(name)).collect()
+        self.directory().accounts.iter().map(|(name, account)| account.user(name)).collect()
     }
 
     pub(crate) async fn create(&self, name: &str, password: Option<&Secret>, role: Role) -> Result<()> {
@@ -310,12 +373,13 @@ impl Users {
         .await
     }
 
+    /// Returns the new password's verifier.
     pub(crate) async fn alter(
         &self,
         name: &str,
         password: Option<&Secret>,
         role: Option<Role>,
-    ) -> Result<()> {
+    ) -> Result<Option<Secret>> {
         let verifier = verifier_of(password).await?;
         self.change(|accounts| {
             let account = accounts.get_mut(name).ok_or_else(|| no_user(name))?;
@@ -323,7 +387,8 @@ impl Users {
             account.verifier = verifier.clone().or(account.verifier.take());
             Ok(())
         })
-        .await
+        .await?;
+        Ok(verifier.as_deref().map(Secret::new))
     }
 
     pub(crate) async fn remove(&self, name: &str, if_exists: bool) -> Result<()> {
@@ -338,7 +403,7 @@ impl Users {
         &self,
         edit: impl Fn(&mut BTreeMap<String, Account>) -> Result<()> + Send + Sync,
     ) -> Result<()> {
-        let outcome = self.catalog.update_value(CATALOG_KEY, |text| {
+        let update = self.catalog.update_value(CATALOG_KEY, |text| {
             let mut directory = Directory::parse(text)?;
             edit(&mut directory.accounts)?;
             let administers =
@@ -348,11 +413,7 @@ impl Users {
             }
             serde_json::to_string(&directory).map_err(|error| ErrorKind::Internal.with(error.to_string()))
         });
-        let outcome = outcome.await;
-        // Read under the lock, so that of two changes at once the later one stands.
-        let mut directory = self.directory.write();
-        *directory = Directory::parse(self.catalog.value(CATALOG_KEY).as_deref())?;
-        outcome
+        update.await
     }
 }
 
@@ -361,9 +422,30 @@ impl Directory {
         let Some(text) = text else {
             return Ok(Self { decoy_seed: format!("{:x}", rand::random::<u128>()), ..Self::default() });
         };
-        let stored: Self = serde_json::from_str(text)
-            .map_err(|_| ErrorKind::Corrupt.with("the list of users is damaged"))?;
-        Ok(Self { standings: standings_of(&stored.accounts), ..stored })
+        let stored: Self = serde_json::from_str(text).map_err(|_| {
+            ErrorKind::Corrupt.with("the list of users is damaged, or was written by a later version")
+        })?;
+        Ok(Self { standings: standings_of(&stored.accounts), source: Some(text.to_owned()), ..stored })
+    }
+
+    fn unless_parsed(text: Option<&str>, known: &Arc<Self>) -> Result<Arc<Self>> {
+        if known.source.as_deref() == text { Ok(known.clone()) } else { Self::parse(text).map(Arc::new) }
+    }
+
+    fn find(&self, name: &str) -> Option<User> {
+        self.accounts.get(name).map(|account| account.user(name))
+    }
+
+    fn refresh(&self, user: &User) -> Result<User> {
+        let Some(current) = self.find(&user.name).filter(|current| current.id == user.id) else {
+            return Err(ErrorKind::Authentication.with(format!("user \"{}\" has been dropped", user.name)));
+        };
+        if current.verifier.as_ref().map(Secret::reveal) != user.verifier.as_ref().map(Secret::reveal) {
+            let error =
+                ErrorKind::Authentication.with(format!("the password of \"{}\" has been changed", user.name));
+            return Err(error.with_hint("Connect again with the new one."));
+        }
+        Ok(User { role: current.role, ..user.clone() })
     }
 }
 
@@ -374,6 +456,7 @@ impl Account {
             role: self.role,
             id: self.id,
             address: None,
+            expiry: None,
             verifier: self.verifier.as_deref().map(Secret::new),
         }
     }

@@ -27,7 +27,14 @@ impl Verifier {
     pub(crate) fn new(password: &str) -> Result<Self, Error> {
         match password {
             "" => Err(ErrorKind::InvalidArgument.with("a password may not be empty")),
-            _ if password.starts_with(PREFIX) => password.parse(),
+            _ if password.starts_with(PREFIX) => {
+                match password.parse::<Self>()? {
+                    verifier if verifier.iterations == ITERATIONS => Ok(verifier),
+                    // More would let any stranger spend that much of our time on each wrong password.
+                    _ => Err(ErrorKind::InvalidArgument
+                        .with(format!("a verifier must have {ITERATIONS} iterations"))),
+                }
+            }
             _ => Ok(Self::derive(password, rand::random::<[u8; SALT_BYTES]>().into(), ITERATIONS)),
         }
     }

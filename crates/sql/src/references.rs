@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use crossdock_plan::{AsOf, Origin, Relation, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
+use itertools::Itertools;
 use sqlparser::ast::{self, Visit, Visitor};
 
 use crate::{Context, Statement, StatementKind, files, typing};
@@ -105,7 +106,7 @@ pub fn table_references(statement: &Statement, context: &Context) -> Vec<TableRe
     if let Some(query) = statement.query() {
         let ControlFlow::Continue(()) = query.visit(&mut references);
     }
-    references.found
+    references.found.into_iter().unique().collect()
 }
 
 struct References<'a> {
@@ -127,8 +128,7 @@ impl Visitor for References<'_> {
                 .map(|version| TableRef { version, ..any_table_name(name) }),
             _ => None,
         };
-        let new = table.filter(|table| !self.found.contains(table));
-        self.found.extend(new);
+        self.found.extend(table);
         ControlFlow::Continue(())
     }
 }
@@ -143,7 +143,7 @@ pub(crate) fn names_read(query: &ast::Query) -> HashSet<String> {
 #[derive(Default)]
 struct NamesRead {
     /// Those that each enclosing query defines.
-    defined: Vec<Vec<String>>,
+    defined: Vec<HashSet<String>>,
     read: HashSet<String>,
 }
 
@@ -164,7 +164,7 @@ impl Visitor for NamesRead {
     fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<Self::Break> {
         if let ast::TableFactor::Table { name, args: None, .. } = factor
             && let [name] = name_parts(name).as_slice()
-            && !self.defined.iter().flatten().any(|defined| defined == name)
+            && !self.defined.iter().any(|defined| defined.contains(name))
         {
             self.read.insert(name.clone());
         }

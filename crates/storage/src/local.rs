@@ -3,7 +3,7 @@
 use std::path::{Path as FilePath, PathBuf};
 
 use async_trait::async_trait;
-use crossdock_protocol::Grant;
+use crossdock_protocol::{FOLDER_MARK, Grant};
 use futures::stream::BoxStream;
 use object_store::local::LocalFileSystem;
 use object_store::multipart::{MultipartStore, PartId};
@@ -18,13 +18,21 @@ pub(crate) const BUCKET: &str = "file://";
 /// The name that `object_store` gives to the errors of local files.
 pub(crate) const STORE_NAME: &str = "LocalFileSystem";
 
-/// Whether `path` is still covered once its symbolic links are followed. The setting `except` lists folders
-/// that are not covered, separated by colons.
+/// It shows the environment and the open files of every node on the machine.
+const PROCESSES_FOLDER: &str = "/proc";
+
+/// Whether `grant` still covers `path` once symbolic links are followed. None covers a node's own files.
 pub(crate) fn is_within(path: &str, grant: &Grant) -> bool {
+    let folder_of =
+        |url: &String| url.strip_prefix(BUCKET).map(|folder| without_links(FilePath::new(folder)));
     let real = without_links(&FilePath::new("/").join(path));
-    let is_under = |folder: &str| real.starts_with(without_links(FilePath::new(folder)));
-    let mut exceptions = grant.settings.get("except").into_iter().flat_map(|folders| folders.split(':'));
-    grant.prefix.strip_prefix(BUCKET).is_some_and(is_under) && !exceptions.any(is_under)
+    let Some(granted) = folder_of(&grant.prefix).filter(|granted| real.starts_with(granted)) else {
+        return false;
+    };
+    let mut exceptions = grant.exceptions.iter().filter_map(folder_of);
+    !exceptions.any(|closed| closed.starts_with(&granted) && real.starts_with(closed))
+        && !real.starts_with(PROCESSES_FOLDER)
+        && !real.ancestors().any(|folder| folder.join(FOLDER_MARK).is_file())
 }
 
 /// The last parts of `path` need not exist yet.

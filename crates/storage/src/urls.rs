@@ -105,7 +105,11 @@ impl Storage {
         if path.starts_with('/') || path.split('/').any(|part| part == "..") {
             return Err(outside(url));
         }
-        if bucket == local::BUCKET && !local::is_within(path, &grant) {
+        let is_covered = match bucket {
+            local::BUCKET => local::is_within(path, &grant),
+            _ => !grant.exceptions.iter().any(|closed| as_folder.starts_with(closed)),
+        };
+        if !is_covered {
             return Err(outside(url));
         }
         Ok((Some(grant), &url[url.len() - path.len()..]))

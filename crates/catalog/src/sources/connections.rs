@@ -11,6 +11,7 @@ use crossdock_protocol::{ErrorKind, Grant, Result};
 use crossdock_storage::{Storage, canonical_url, split_url};
 use serde::{Deserialize, Serialize};
 
+use super::folder::absolute_url;
 use super::rest::{AttachedCatalog, Client};
 use crate::Catalog;
 use crate::names::check_name;
@@ -183,24 +184,34 @@ impl Connections {
         Self { stored: value, clients, ..connections }
     }
 
-    /// The grant of the most specific location that holds `url` and that this user may use.
+    /// The grant of the most specific location that holds `url` and that this user may use. The locations inside it
+    /// decide for themselves, so those that the user may not use are its exceptions, even if `url` lies in one.
     pub fn grant_for(&self, url: &str, is_administrator: bool, is_for_writing: bool) -> Option<Grant> {
         let as_folder = format!("{}/", canonical_url(url));
-        let usable = self.all.iter().filter(|location| {
-            location.kind == ConnectionKind::Location
-                && as_folder.starts_with(&location.url)
-                && (is_administrator || !location.has_flag("administrators_only"))
-                && (!is_for_writing || location.has_flag("writable"))
-        });
-        let location = usable.max_by_key(|location| location.url.len())?;
-        let mut settings = storage_settings(&self.options_of(location).ok()?);
-        settings.extend(
-            location.options.get_key_value("except").map(|(name, folders)| (name.clone(), folders.clone())),
-        );
-        if location.has_flag("anonymous") {
+        let locations = || self.all.iter().filter(|connection| connection.kind == ConnectionKind::Location);
+        let is_closed = |location: &Connection| !is_administrator && location.has_flag("administrators_only");
+        let is_read_only = |location: &Connection| is_for_writing && !location.has_flag("writable");
+        let usable = locations().filter(|location| !is_closed(location) && !is_read_only(location));
+        let holders = usable.filter(|location| as_folder.starts_with(&location.url));
+        let chosen = holders.max_by_key(|location| location.url.len())?;
+
+        let mut exceptions = Vec::new();
+        for other in locations() {
+            let is_inside = other.url.starts_with(&chosen.url);
+            // A local folder may turn out to be inside once symbolic links are followed.
+            let may_be_inside =
+                is_inside || other.url.starts_with("file:") && chosen.url.starts_with("file:");
+            if may_be_inside && (is_closed(other) || is_read_only(other) && other.url != chosen.url) {
+                exceptions.push(other.url.clone());
+            } else if is_inside {
+                exceptions.extend(other.excepted_folders());
+            }
+        }
+        let mut settings = storage_settings(&self.options_of(chosen).ok()?);
+        if chosen.has_flag("anonymous") {
             settings.insert("skip_signature".into(), "true".into());
         }
-        Some(Grant { prefix: location.url.clone(), settings, is_vended: false })
+        Some(Grant { prefix: chosen.url.clone(), exceptions, settings, is_vended: false })
     }
 
     /// Its own options, and those of the credential that it names.
@@ -224,6 +235,11 @@ impl Connection {
         self.options.get(name).is_some_and(|value| value == "true")
     }
 
+    fn excepted_folders(&self) -> impl Iterator<Item = String> {
+        let folders = self.options.get("except").into_iter().flat_map(|folders| folders.split(':'));
+        folders.filter_map(|folder| absolute_url(folder).ok()).map(|url| url + "/")
+    }
+
     /// Also brings the URL into its usual form.
     fn check(&mut self) -> Result<()> {
         check_name(&self.name)?;
@@ -234,6 +250,7 @@ impl Connection {
             ConnectionKind::Catalog => OF_A_CATALOG,
         };
         let known = [own, SECRETS].concat();
+        let is_local = canonical_url(&self.url).starts_with("file:");
         for (name, value) in &self.options {
             if !known.contains(&name.as_str()) {
                 return invalid(format!(
@@ -245,6 +262,10 @@ impl Connection {
                 return invalid(format!("{name} must be true or false"));
             } else if name == "endpoint" && !is_http(value) {
                 return invalid("an endpoint begins with http:// or https://".into());
+            } else if name == "except" && !(is_local && value.split(':').all(|path| path.starts_with('/'))) {
+                return invalid(
+                    "except is for a local folder, and lists absolute paths, separated by colons".into(),
+                );
             }
         }
         if self.options.contains_key("access_key_id") != self.options.contains_key("secret_access_key") {

@@ -171,3 +171,24 @@ async fn a_dropped_commit_that_lands_unseen_does_not_fail_the_next() {
     catalog.expire_versions(&name("t"), 1).await.unwrap();
     assert_eq!(rows(&open(&storage).await, "t").await, Some(11));
 }
+
+#[tokio::test]
+async fn no_version_rewrites_a_root_that_it_does_not_wholly_understand() {
+    const PATH: &str = "catalog/root.json";
+    let storage = Storage::in_memory();
+    open(&storage).await.create_schema("s").await.unwrap();
+    let stored =
+        async || serde_json::from_slice::<serde_json::Value>(&storage.get(PATH).await.unwrap()).unwrap();
+    let mut root = stored().await;
+    root.as_object_mut().unwrap().remove("crossdock-crc32");
+
+    root["format"] = 1.into();
+    storage.put(PATH, root.to_string().into()).await.unwrap();
+    assert_eq!(open(&storage).await.schemas(), ["public", "s"]);
+    assert_eq!(stored().await["format"], 2);
+
+    root["policies"] = "of a later version".into();
+    storage.put(PATH, root.to_string().into()).await.unwrap();
+    assert!(Catalog::open(storage.clone(), None).await.is_err());
+    assert_eq!(stored().await, root);
+}

@@ -48,9 +48,11 @@ impl Connection {
         // After an error, the extended protocol ignores every request until the next `Sync`.
         let mut skipping_to_sync = false;
         let mut is_idle = true;
+        let backend = this.session.backend().clone();
         loop {
             let request = tokio::select! {
                 biased;
+                reason = backend.revoked() => return this.output.refuse(reason).await,
                 () = closing.cancelled(), if is_idle => break,
                 request = cancels.ignored_during(input.next()) => request,
             };

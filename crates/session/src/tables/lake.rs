@@ -47,9 +47,8 @@ impl Session {
 
     /// These never enter the query history, since their text may hold secrets.
     pub(crate) async fn change_connection(&mut self, statement: &ConnectionStatement) -> Result<Outcome> {
-        self.user.require(Role::Administer)?;
+        let catalog = self.database.users().catalog_for(&self.user, Role::Administer)?;
         self.permit_change()?;
-        let catalog = self.database.coordinator().catalog();
         let name = &statement.name;
         let kind = match statement.kind {
             "CREDENTIAL" => ConnectionKind::Credential,
@@ -253,7 +252,7 @@ impl Session {
         let url =
             text_of(url).ok_or_else(|| ErrorKind::InvalidArgument.with("the URL goes in single quotes"))?;
         self.catalog.require_trust_with_files()?;
-        self.database.coordinator().catalog().register_foreign(name, &url).await?;
+        self.catalog.outside().register_foreign(name, &url).await?;
         self.changed("CALL")
     }
 }

@@ -283,7 +283,7 @@ impl Session {
         let keep = definition::positive_number(second).ok_or_else(usage)?;
         let table = self.resolve(&table.into())?;
         self.catalog.require(Privilege::Alter, &Object::relation(&table))?;
-        let expired = self.database.coordinator().catalog().expire_versions(&table, keep as usize).await?;
+        let expired = self.catalog.outside().expire_versions(&table, keep as usize).await?;
         if expired == 0 {
             self.warnings.push("there was no version to expire".into());
         }

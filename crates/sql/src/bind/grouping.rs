@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use std::ops::ControlFlow;
 
-use crossdock_expression::fold;
+use crossdock_expression::{check_for_stop, fold};
 use crossdock_plan::Expression;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use itertools::Itertools;
@@ -305,7 +305,8 @@ fn has_subquery(key: &ast::Expr) -> bool {
 }
 
 fn bounded(sets: impl Iterator<Item = Set>) -> Result<Vec<Set>> {
-    let sets: Vec<_> = sets.take(MAX_GROUPING_SETS + 1).collect();
+    let sets: Vec<_> =
+        sets.take(MAX_GROUPING_SETS + 1).map(|set| check_for_stop().map(|()| set)).try_collect()?;
     if sets.len() > MAX_GROUPING_SETS {
         return Err(ErrorKind::TooComplex
             .with(format!("too many grouping sets present (maximum {MAX_GROUPING_SETS})")));

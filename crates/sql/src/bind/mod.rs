@@ -221,6 +221,7 @@ impl<'a> Binder<'a> {
 
     /// Runs `bind` one level deeper. An error that has no position yet gets that of `syntax`.
     fn within<T>(&mut self, syntax: &impl Spanned, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        crossdock_expression::check_for_stop()?;
         self.nesting += 1;
         let result = if self.nesting > limits::MAX_NESTING { Err(limits::too_deep()) } else { bind(self) };
         self.nesting -= 1;

@@ -12,7 +12,7 @@ use super::predicates::comparison;
 use super::{Binder, unsupported};
 use crate::references::name_parts;
 use crate::sugar::{pending::Pending, subqueries};
-use crate::tree::{Output, Scalar, Tree, scalar};
+use crate::tree::{Output, Tree, scalar};
 use crate::typing::{self, calls::scalar_call, literals, names, operators};
 use crate::{identifier, limits};
 
@@ -30,8 +30,7 @@ impl Binder<'_> {
             return Ok(value.clone());
         }
         let value = self.within(syntax, |binder| binder.any_value(syntax))?;
-        crossdock_expression::check_for_stop()?;
-        if value.size() > limits::MAX_EXPRESSION_SIZE { Err(limits::too_large()) } else { Ok(value) }
+        limits::check_expression(&value).map(|()| value)
     }
 
     fn any_value(&mut self, syntax: &Expr) -> Result<Expression> {
@@ -136,6 +135,7 @@ impl Binder<'_> {
                 }
                 _ => return Err(unsupported(access)),
             };
+            limits::check_expression(&value)?;
         }
         Ok(value)
     }

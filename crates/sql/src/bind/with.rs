@@ -1,8 +1,9 @@
 //! Common table expressions, plain and recursive.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashMap};
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use crossdock_expression::check_for_stop;
 use crossdock_plan::{SharedId, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
@@ -200,21 +201,34 @@ impl Binder<'_> {
 }
 
 /// With `RECURSIVE`, a query may read those that are written after it.
-fn in_order_of_use<'a>(with: &'a ast::With) -> Result<Vec<&'a ast::Cte>> {
+fn in_order_of_use(with: &ast::With) -> Result<Vec<&ast::Cte>> {
+    let tables = &with.cte_tables;
     if !with.recursive {
-        return Ok(with.cte_tables.iter().collect());
+        return Ok(tables.iter().collect());
     }
-    let with_names = |table: &'a ast::Cte| (table, identifier(&table.alias.name), names_read(&table.query));
-    let mut waiting: Vec<(&ast::Cte, _, _)> = with.cte_tables.iter().map(with_names).collect();
+    let places: HashMap<_, _> = tables.iter().map(|table| identifier(&table.alias.name)).zip(0..).collect();
+    let mut readers = vec![Vec::new(); tables.len()];
+    let mut awaited = vec![0; tables.len()];
+    for (reader, table) in tables.iter().enumerate() {
+        check_for_stop()?;
+        let read = names_read(&table.query).into_iter().filter_map(|name| places.get(&name).copied());
+        for place in read.filter(|&place: &usize| place != reader) {
+            readers[place].push(reader);
+            awaited[reader] += 1;
+        }
+    }
+    let mut ready: BTreeSet<_> = awaited.iter().positions(|&count| count == 0).collect();
     let mut ordered = Vec::new();
-    while !waiting.is_empty() {
-        let is_ready = |(_, own, read): &(_, String, HashSet<String>)| {
-            waiting.iter().all(|(_, other, _)| other == own || !read.contains(other))
-        };
-        let next = waiting.iter().position(is_ready).ok_or_else(|| unsupported("mutual recursion"))?;
-        ordered.push(waiting.remove(next).0);
+    while let Some(place) = ready.pop_first() {
+        ordered.push(&tables[place]);
+        for &reader in &readers[place] {
+            awaited[reader] -= 1;
+            if awaited[reader] == 0 {
+                ready.insert(reader);
+            }
+        }
     }
-    Ok(ordered)
+    if ordered.len() < tables.len() { Err(unsupported("mutual recursion")) } else { Ok(ordered) }
 }
 
 /// The type of a recursive column. A decimal that grows in one round would grow in every round.

@@ -9,6 +9,7 @@ use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
 use super::simplify::conditions_of;
+use crate::limits::MAX_EXPRESSION_HEIGHT;
 use crate::sugar::as_of;
 use crate::tree::scalar::cannot_fail;
 use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, Source, Tree, scalar};
@@ -103,7 +104,9 @@ fn push(mut node: Node, mut conditions: Vec<Expression>, columns: &Columns) -> N
             let mut passing = Vec::new();
             conditions.retain(|condition| {
                 let inlined = condition.substituted(&value_of);
-                let stays = inlined.is_volatile() || inlined.size() > condition.size() + MAX_GROWTH;
+                let stays = inlined.is_volatile()
+                    || inlined.size() > condition.size() + MAX_GROWTH
+                    || inlined.height() > MAX_EXPRESSION_HEIGHT;
                 if !stays {
                     passing.extend(if inlined == *condition {
                         vec![inlined]

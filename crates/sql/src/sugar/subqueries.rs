@@ -7,6 +7,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
 use super::pending::Pending;
+use crate::limits::MAX_SELECTED_COLUMNS;
 use crate::tree::{Node, Operator, Output, Tree, scalar};
 use crate::typing::{self, calls, operators};
 
@@ -186,6 +187,10 @@ pub fn compare_rows(
     if left.len() != right.len() {
         return Err(ErrorKind::Syntax.with("unequal number of entries in row expressions"));
     }
+    if left.len() > MAX_SELECTED_COLUMNS {
+        let message = format!("ROW expressions can have at most {MAX_SELECTED_COLUMNS} entries");
+        return Err(ErrorKind::TooComplex.with(message));
+    }
     let each = |operator| -> Result<Vec<_>> {
         left.iter()
             .zip(&right)
@@ -198,9 +203,21 @@ pub fn compare_rows(
         Less | LessOrEqual => Less,
         _ => Greater,
     };
-    let last = each(operator)?.pop().unwrap_or_else(|| scalar::boolean(false));
-    let earlier = each(strict)?.into_iter().zip(each(Equal)?).rev().skip(1);
-    Ok(earlier.fold(last, |rest, (decides, ties)| scalar::any([decides, scalar::all([ties, rest])])))
+    let mut decides = each(strict)?;
+    decides.pop();
+    decides.extend(each(operator)?.pop());
+    Ok(first_difference(&decides, &each(Equal)?))
+}
+
+/// Whether some field `decides`, and all before it `tie`. Halving the fields keeps the expression shallow.
+fn first_difference(decides: &[Expression], tie: &[Expression]) -> Expression {
+    let half = decides.len() / 2;
+    if half == 0 {
+        return scalar::any(decides.to_vec());
+    }
+    let later =
+        scalar::all([scalar::all(tie[..half].to_vec()), first_difference(&decides[half..], &tie[half..])]);
+    scalar::any([first_difference(&decides[..half], &tie[..half]), later])
 }
 
 /// `value operator ANY (ARRAY(subquery))`. Every row would need a copy of the array, so none is made if

@@ -196,9 +196,7 @@ fn parse_tokens(source: Arc<str>, tokens: Vec<TokenWithSpan>) -> Result<Vec<Stat
         }
         let start = offsets.advance_to(grammar.span().start);
         let kind = grammar.statement()?;
-        if let StatementKind::Sql(statement) = &kind
-            && statement.visit(&mut Height(0)).is_break()
-        {
+        if Height(0).measure(&kind).is_break() {
             return Err(too_deep());
         }
         let end = offsets.advance_to(grammar.span().start);
@@ -240,6 +238,21 @@ impl<'a> ByteOffsets<'a> {
 struct Height(usize);
 
 impl Height {
+    fn measure(&mut self, statement: &StatementKind) -> ControlFlow<()> {
+        use StatementKind::*;
+        match statement {
+            Sql(statement) => statement.visit(self),
+            Export(export) => export.source.visit(self),
+            Optimize(optimize) => {
+                optimize.condition.visit(self)?;
+                optimize.order.visit(self)
+            }
+            CancelQuery(_) | Connection(_) | Rights(_) | Membership { .. } | User { .. } | Refresh(_) => {
+                ControlFlow::Continue(())
+            }
+        }
+    }
+
     fn climb(&mut self, levels: usize) -> ControlFlow<()> {
         self.0 += levels;
         if self.0 > MAX_HEIGHT { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
@@ -251,14 +264,19 @@ impl Height {
     }
 }
 
+/// The height of the query's tree of `UNION`, `INTERSECT` and `EXCEPT`.
 fn set_operations(query: &ast::Query) -> usize {
-    let chain = std::iter::successors(Some(&*query.body), |body| match body {
-        ast::SetExpr::SetOperation { left, right, .. } => {
-            Some(if matches!(**left, ast::SetExpr::SetOperation { .. }) { left } else { right })
-        }
-        _ => None,
-    });
-    chain.count()
+    let mut level = vec![&*query.body];
+    let mut height = 0;
+    while !level.is_empty() {
+        let operands = level.into_iter().filter_map(|body| match body {
+            ast::SetExpr::SetOperation { left, right, .. } => Some([&**left, &**right]),
+            _ => None,
+        });
+        level = operands.flatten().collect();
+        height += 1;
+    }
+    height
 }
 
 impl Visitor for Height {

@@ -16,10 +16,12 @@ pub type ColumnSet = BTreeSet<Column>;
 #[derive(Default)]
 pub struct Columns {
     types: Vec<DataType>,
+    size_of_types: usize,
 }
 
 impl Columns {
     pub fn add(&mut self, data_type: DataType) -> Column {
+        self.size_of_types += crate::limits::size_of_type(&data_type);
         self.types.push(data_type);
         Column(self.types.len() - 1)
     }
@@ -34,6 +36,11 @@ impl Columns {
 
     pub fn count(&self) -> usize {
         self.types.len()
+    }
+
+    /// The members of all their types, at every level.
+    pub fn size_of_types(&self) -> usize {
+        self.size_of_types
     }
 
     pub fn type_of(&self, column: Column) -> &DataType {

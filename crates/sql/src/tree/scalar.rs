@@ -22,6 +22,7 @@ pub trait Scalar: Sized {
     fn rename(&mut self, renamed: &HashMap<Column, Column>);
     fn substituted(&self, value_of: &impl Fn(Column) -> Option<Self>) -> Self;
     fn size(&self) -> usize;
+    fn height(&self) -> usize;
     fn is_null_literal(&self) -> bool;
     fn as_boolean(&self) -> Option<bool>;
     /// The operands of a chain of `AND` or of `OR`.
@@ -81,6 +82,10 @@ impl Scalar for Expression {
 
     fn size(&self) -> usize {
         1 + self.operands.iter().map(Self::size).sum::<usize>()
+    }
+
+    fn height(&self) -> usize {
+        1 + self.operands.iter().map(Self::height).max().unwrap_or(0)
     }
 
     fn is_null_literal(&self) -> bool {

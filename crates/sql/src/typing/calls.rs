@@ -19,6 +19,9 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
     if let Some(call) = extensions::call(name, &arguments)? {
         return Ok(call);
     }
+    if name == "struct" {
+        crate::limits::check_types(arguments.iter().map(|argument| &argument.data_type))?;
+    }
     let (name, arguments) = arrays::resolve(name, arguments)?;
     let arguments = match (name, arguments.as_slice()) {
         ("coalesce", [_, ..]) | ("nvl" | "ifnull", [_, _]) => {

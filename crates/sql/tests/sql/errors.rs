@@ -1,5 +1,9 @@
 //! Bad statements get PostgreSQL's SQLSTATE and a position, and no statement can exhaust a stack.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use crossdock_expression::{StopCheck, stoppable};
 use crossdock_protocol::ErrorKind;
 use crossdock_sql::{Table, bind, parse};
 use itertools::Itertools;
@@ -66,7 +70,22 @@ fn statements_that_are_too_deep_or_would_explode_are_refused() {
     };
     let doubling =
         (1..40).map(|level| format!("w{level} AS (SELECT 1 FROM w{0} a, w{0} b)", level - 1)).join(", ");
+    let row = |field, count| vec![field; count].join(", ");
+    let wrapping = |value: &str, count| {
+        let steps = (0..count).map(|level| format!("w{} AS (SELECT {value} AS x FROM w{level})", level + 1));
+        format!("WITH w0 AS (SELECT id AS x FROM sales), {} TABLE w{count}", steps.format(", "))
+    };
+    let aliases = (0..20).map(|level| format!("a{level}{} AS a{}", " + 1".repeat(100), level + 1)).join(", ");
     for sql in [
+        format!("OPTIMIZE sales WHERE 0 = id{}", " + 1".repeat(100_000)),
+        format!("OPTIMIZE sales ORDER BY id{}", " + 1".repeat(100_000)),
+        format!("COPY (SELECT 1{}) TO '/a.csv'", " + 1".repeat(100_000)),
+        format!("SELECT 1 UNION SELECT 1 UNION SELECT 1{}", " INTERSECT SELECT 1".repeat(100_000)),
+        format!("SELECT ({}) < ({}) FROM sales", row("id", 25_000), row("1", 25_000)),
+        format!("SELECT (ARRAY[id]){} FROM sales", "[1:2]".repeat(100_000)),
+        format!("SELECT id AS a0, {aliases} FROM sales"),
+        wrapping("{'l': x, 'r': x}", 32),
+        wrapping("{'l': x}", 63),
         format!("SELECT * FROM sales \"{}\"", "x".repeat(1 << 20)),
         nested("(", ")", 100_000),
         nested("(SELECT ", ")", 10_000),
@@ -82,6 +101,27 @@ fn statements_that_are_too_deep_or_would_explode_are_refused() {
         let kind = try_plan(&sql).err().map(|error| error.kind);
         assert_eq!(kind, Some(ErrorKind::TooComplex), "{sql:.80}");
     }
+}
+
+#[test]
+fn the_longest_rows_can_be_compared() {
+    try_plan(&format!("SELECT ({}) <= ({}) FROM sales", ["id"; 1664].join(", "), ["1"; 1664].join(", ")))
+        .unwrap();
+}
+
+#[test]
+fn recursive_queries_are_put_in_order_between_checks_for_a_stop() {
+    let tables = (0..5000).map(|level| format!("w{level} AS (TABLE w{})", level + 1)).join(", ");
+    let statement =
+        parse(&format!("WITH RECURSIVE {tables}, w5000 AS (TABLE w0) TABLE w0")).unwrap().remove(0);
+    // The cycle is found only when the ordering ends, so a stop must be noticed before that.
+    let checks = AtomicUsize::new(0);
+    let check: StopCheck = Arc::new(move || match checks.fetch_add(1, Relaxed) {
+        ..100 => Ok(()),
+        _ => Err(ErrorKind::Cancelled.with("stopped")),
+    });
+    assert_eq!(stoppable(&check, || bind(&statement, &context())).unwrap_err().kind, ErrorKind::Cancelled);
+    assert_eq!(bind(&statement, &context()).unwrap_err().kind, ErrorKind::Unsupported);
 }
 
 #[test]

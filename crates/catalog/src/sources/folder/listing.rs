@@ -62,12 +62,22 @@ pub(super) async fn files_matching(storage: &Storage, pattern: &str) -> Result<V
     }
     let matcher = matcher_of(wanted)?;
     let shows_hidden = wanted.split('/').any(is_hidden);
-    files.retain(|file| {
-        let path = file.id.url.get(base.len() + 1..).unwrap_or_default();
-        file.id.bytes > 0 && matcher.is_match(path) && (shows_hidden || !path.split('/').any(is_hidden))
-    });
+    files.retain(|file| shows_hidden || !path_below(base, file).split('/').any(is_hidden));
     files.sort_unstable_by(|left, right| left.id.url.cmp(&right.id.url));
+    // A closed folder is refused whether or not its files match, or the answer would tell their names.
+    let mut folders: Vec<_> = files.iter().filter_map(|file| Some(file.id.url.rsplit_once('/')?.0)).collect();
+    folders.dedup();
+    if folders.iter().any(|folder| storage.check_access(folder).is_err()) {
+        let error =
+            ErrorKind::Forbidden.with(format!("{pattern} reaches into a folder that may not be read"));
+        return Err(error.with_hint("Name the other folders, as an array of URLs."));
+    }
+    files.retain(|file| file.id.bytes > 0 && matcher.is_match(path_below(base, file)));
     Ok(files)
+}
+
+fn path_below<'a>(base: &str, file: &'a ListedFile) -> &'a str {
+    file.id.url.get(base.len() + 1..).unwrap_or_default()
 }
 
 /// Goes down one level at a time, into only the folders that match, until `**` calls for all that is below.

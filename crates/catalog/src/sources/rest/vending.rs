@@ -105,7 +105,7 @@ impl Vendor {
             let chosen =
                 own.iter().filter(|(name, _)| !is_vended || matches!(name.as_str(), "endpoint" | "region"));
             settings.extend(chosen.map(|(name, value)| (name.clone(), value.clone())));
-            Grant { prefix, settings, is_vended }
+            Grant { prefix, exceptions: Vec::new(), settings, is_vended }
         };
 
         let mut of_bucket = grant(format!("{bucket}/"), shared.clone());

@@ -23,7 +23,7 @@ use super::login::{Peer, authenticate};
 use super::{HttpError, LoggedIn};
 
 /// A token lasts longer, but not beyond a restart, so clients are told to come back sooner.
-const TOKEN_SECONDS: u32 = 3600;
+const TOKEN_SECONDS: i64 = 3600;
 
 type Answer<T = Json<Value>> = Result<T, Refusal>;
 
@@ -109,8 +109,9 @@ async fn issue_token(
     match user {
         Ok(user) => {
             let token = database.users().issue_token(&user);
+            let seconds = user.token_seconds().min(TOKEN_SECONDS);
             let kind = "urn:ietf:params:oauth:token-type:access_token";
-            Json(json!({"access_token": token, "token_type": "bearer", "issued_token_type": kind, "expires_in": TOKEN_SECONDS})).into_response()
+            Json(json!({"access_token": token, "token_type": "bearer", "issued_token_type": kind, "expires_in": seconds})).into_response()
         }
         Err(error) => {
             tracing::warn!(%peer, error = ?error.message, "refused a login");
@@ -178,9 +179,8 @@ async fn create_table(
     Json(creation): Json<ForeignCreation>,
 ) -> Answer {
     let name = TableRef::current(&schema, &creation.name);
-    let table =
-        write(&database, &user, "create table", &name, catalog(&database).create_foreign(&schema, creation))
-            .await?;
+    let create = async |catalog: &Catalog| catalog.create_foreign(&schema, creation).await;
+    let table = write(&database, &user, "create table", &name, create).await?;
     Ok(with_credentials(table, &database, &user, scheme, &headers))
 }
 
@@ -206,9 +206,8 @@ async fn commit_table(
     Json(commit): Json<ForeignCommit>,
 ) -> Answer<Json<ForeignTable>> {
     let name = TableRef::current(schema, name);
-    Ok(Json(
-        write(&database, &user, "commit", &name, catalog(&database).commit_foreign(&name, commit)).await?,
-    ))
+    let commit = async |catalog: &Catalog| catalog.commit_foreign(&name, commit).await;
+    Ok(Json(write(&database, &user, "commit", &name, commit).await?))
 }
 
 /// Several tables cannot be changed together, but some clients send every commit this way.
@@ -222,7 +221,8 @@ async fn commit_transaction(
     };
     let Identifier { namespace: [schema], name } = identifier;
     let name = TableRef::current(schema, name);
-    write(&database, &user, "commit", &name, catalog(&database).commit_foreign(&name, commit)).await?;
+    let commit = async |catalog: &Catalog| catalog.commit_foreign(&name, commit).await;
+    write(&database, &user, "commit", &name, commit).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -233,7 +233,8 @@ async fn register_table(
     Json(request): Json<Registration>,
 ) -> Answer<Json<ForeignTable>> {
     let name = TableRef::current(schema, request.name);
-    let register = catalog(&database).register_foreign(&name, &request.metadata_location);
+    let register =
+        async |catalog: &Catalog| catalog.register_foreign(&name, &request.metadata_location).await;
     Ok(Json(write(&database, &user, "register table", &name, register).await?))
 }
 
@@ -282,11 +283,12 @@ async fn write<T>(
     user: &User,
     action: &'static str,
     table: &TableRef,
-    work: impl Future<Output = Result<T, Error>>,
+    work: impl AsyncFnOnce(&Catalog) -> Result<T, Error>,
 ) -> Result<T, Error> {
     let mut entry = database.audit().begin(action, user).of_object(Object::relation(table));
-    entry.note(database.transaction(user).require_trust_with_files())?;
-    entry.note(work.await)
+    let rights = database.transaction(user);
+    entry.note(rights.require_trust_with_files())?;
+    entry.note(work(rights.outside()).await)
 }
 
 fn catalog(database: &Database) -> &Catalog {

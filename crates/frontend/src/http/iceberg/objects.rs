@@ -71,7 +71,7 @@ struct Keys(Database);
 #[async_trait]
 impl S3Auth for Keys {
     async fn get_secret_key(&self, id: &str) -> S3Result<SecretKey> {
-        self.0.users().s3_key(id).map(|key| key.secret.reveal().into()).map_err(failure)
+        self.0.users().s3_secret(id).map(|secret| secret.reveal().into()).map_err(failure)
     }
 }
 
@@ -225,8 +225,9 @@ impl Bucket {
     }
 
     fn user_of<T>(&self, request: &S3Request<T>) -> S3Result<User> {
-        let id = request.credentials.as_ref().map_or("", |credentials| &credentials.access_key);
-        let user = self.database.users().s3_key(id).map_err(failure)?.user;
+        let key = request.credentials.as_ref().ok_or_else(|| s3_error!(AccessDenied))?;
+        let user =
+            self.database.users().s3_user(&key.access_key, key.secret_key.expose()).map_err(failure)?;
         Ok(user.at(request.extensions.get::<Peer>().map(|peer| peer.0)))
     }
 
