@@ -192,3 +192,19 @@ def test_json_and_uuid_columns_keep_their_types_through_every_change(cluster):
     cluster.query("OPTIMIZE documents ORDER BY id")
     assert cluster.query("SELECT key, body FROM documents ORDER BY id") == [
         *[(key, {"a": number}) for number, (key,) in enumerate(keys, 1)], (None, None)]
+
+
+@pytest.mark.parametrize("change, expected", [
+    ("UPDATE {t} SET n = 1 WHERE id = 1", [(1, 1), (2, 0), (3, 0)]),
+    ("DELETE FROM {t} WHERE id = 1", [(2, 0), (3, 0)]),
+    ("MERGE INTO {t} USING (SELECT 1 AS id) s ON s.id = {t}.id WHEN MATCHED THEN UPDATE SET n = 1", [(1, 1), (2, 0), (3, 0)]),
+    ("OPTIMIZE {t}", [(1, 0), (2, 0), (3, 0)]),
+])
+def test_rows_that_have_a_timestamptz_can_be_changed_in_any_time_zone(cluster, change, expected):
+    t, moment = f"t{secrets.token_hex(4)}", "timestamptz '2024-07-01 00:00Z'"
+    with cluster.connect() as connection:
+        connection.execute(f"CREATE TABLE {t} AS SELECT id, 0 AS n, {moment} AS seen, ARRAY[{moment}] AS visits FROM (VALUES (1), (2)) v(id)")
+        connection.execute(f"SET timezone = 'Europe/Berlin'; INSERT INTO {t} VALUES (3, 0, {moment}, ARRAY[{moment}])")
+        connection.execute(change.format(t=t))
+        assert connection.execute(f"SELECT id, n FROM {t} WHERE seen = {moment} AND visits[1] = seen ORDER BY id").fetchall() == expected
+        connection.execute(f"DROP TABLE {t}")

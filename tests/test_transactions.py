@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from harness import wait_until
+from harness.clients import http
 
 
 @pytest.fixture
@@ -189,3 +190,14 @@ def test_keys_defaults_comments_and_widening_are_kept_and_shown(cluster, s):
         assert all(part in shown for part in ["id bigint NOT NULL", "PRIMARY KEY (id)", "month(day)", "t_day_idx", "'a''s'", "'b'"])
         connection.execute(f"DROP TABLE {s}.t; {shown}")
         assert rows(connection, f"SHOW CREATE TABLE {s}.t") == [(shown,)]
+
+
+def test_the_console_refuses_what_it_would_forget_before_the_next_run(cluster, s):
+    run = lambda sql: http(f"{cluster.http_url}/api/sql", ("admin", cluster.password), sql)[0] == 200
+    cluster.query(f"CREATE TABLE {s}.t (n int)")
+    insert = f"INSERT INTO {s}.t VALUES (1)"
+    for script in "BEGIN", f"BEGIN; {insert}", f"{insert}; COMMIT; BEGIN; SELECT 1", f"SET search_path = {s}":
+        assert not run(script), script
+    assert cluster.query(f"SELECT * FROM {s}.t") == []
+    assert run(f"BEGIN; {insert}; ROLLBACK") and run(f"SET search_path = {s}; BEGIN; INSERT INTO t VALUES (2); COMMIT")
+    assert cluster.query(f"SELECT * FROM {s}.t") == [(2,)]

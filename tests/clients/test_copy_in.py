@@ -5,7 +5,7 @@ from decimal import Decimal
 
 import psycopg
 import pytest
-from harness.clients import wait_for_state
+from harness.clients import Wire, message, wait_for_state
 
 COLUMNS = "n bigint, t text, d numeric(9, 2), f float8, b boolean, ts timestamp, raw bytea, list int[]"
 TYPES = ["int8", "text", "numeric", "float8", "bool", "timestamp", "bytea", "int4[]"]
@@ -83,3 +83,21 @@ def test_a_copy_that_its_client_gives_up_or_that_is_cancelled_keeps_nothing(clus
         copy.write(b"1\n")
         cluster.query(f"CANCEL QUERY '{wait_for_state(cluster, sql, 'planning')}'")
     assert connection.execute("SELECT count(*) FROM t").fetchone() == (0,)
+
+
+def test_the_statements_after_a_copy_in_one_string_wait_for_its_rows(cluster):
+    t = f"t{secrets.token_hex(4)}"
+    cluster.query(f"CREATE TABLE {t} AS SELECT 7 AS n")
+
+    def run(script, *inputs):
+        with Wire(cluster) as wire:
+            wire.send(message(b"Q", script), *(message(b"d", rows) + message(b"c") for rows in inputs))
+            return wire.tags(), cluster.query(f"SELECT n FROM {t} ORDER BY n")
+
+    assert run(f"BEGIN; TRUNCATE {t}; COPY {t} FROM STDIN; COMMIT", b"1\nbad\n") == ("CCG[22P02]", [(7,)])
+    assert run(f"TRUNCATE {t}; COPY {t} FROM STDIN; ANALYZE {t}", b"bad\n") == ("CG[22P02]", [(7,)])
+    assert run(f"BEGIN; COPY {t} FROM STDIN; ROLLBACK", b"1\n") == ("CGCC", [(7,)])
+    assert run(f"COPY {t} FROM STDIN; SELECT 1 / 0", b"1\n") == ("GCT[22012]", [(7,)])
+    script = f"CREATE TEMP TABLE new (n int); COPY new FROM STDIN; COPY {t} FROM STDIN; INSERT INTO {t} SELECT -n FROM new"
+    assert run(script, b"1\n", b"2\n") == ("CGCGCC", [(-1,), (2,), (7,)])
+    cluster.query(f"DROP TABLE {t}")

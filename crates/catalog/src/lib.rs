@@ -93,7 +93,7 @@ const READER_CACHE_BYTES: usize = 512 << 20;
 pub struct Catalog {
     shared: Arc<Shared>,
     requester: Option<Requester>,
-    _background: Arc<AbortOnDropHandle<()>>,
+    _background: Arc<[AbortOnDropHandle<()>; 2]>,
 }
 
 struct Shared {
@@ -123,7 +123,10 @@ impl Catalog {
         sweep::abort_uploads_in(&shared, &[TABLES_FOLDER]).await;
         let background = join(sweep::run(shared.clone()), rollback::keep_marks_current(shared.clone()));
         let background = crossdock_resources::spawn(essential(background.map(drop)));
-        let catalog = Self { shared, requester: None, _background: Arc::new(background) };
+        let writer = shared.clone();
+        let commits =
+            crossdock_resources::spawn(essential(async move { writer.ledger.write_groups().await }));
+        let catalog = Self { shared, requester: None, _background: Arc::new([background, commits]) };
         catalog.connections();
         Ok(catalog)
     }
@@ -153,6 +156,16 @@ impl Catalog {
     /// The part of [`Self::confirm_current`] that asks only the store which holds the root.
     pub async fn confirm_epoch(&self) -> Result<()> {
         self.shared.ledger.confirm_current().await
+    }
+
+    /// Waits until each commit that was abandoned, or that ended in doubt, has landed or never can.
+    pub async fn settle(&self) -> Result<()> {
+        self.shared.ledger.settle().await
+    }
+
+    /// Whether [`Self::settle`] has nothing to wait for.
+    pub fn is_settled(&self) -> bool {
+        self.shared.ledger.is_settled()
     }
 
     /// Looks now at every place where there may be waste, as happens by itself at intervals.

@@ -130,7 +130,7 @@ impl Acl {
 }
 
 /// Every list that is not [`Acl::initial`]. JSON has no keys but strings, so it is stored as pairs.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<(Object, Acl)>", into = "Vec<(Object, Acl)>")]
 pub(crate) struct Acls(Arc<BTreeMap<Object, Acl>>);
 

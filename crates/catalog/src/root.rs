@@ -5,13 +5,16 @@
 //! it, however long that one was paused or its request was delayed.
 //!
 //! Commits are grouped. While one write is on its way, the changes that arrive queue up, and the next
-//! write carries them all.
+//! write carries them all. A task of its own does the writing, so a commit's fate does not depend on its
+//! caller staying alive. If the caller has gone, or was told that the outcome is unknown, the commit is
+//! settled before the next read: a client that looks before it repeats a write must see the final answer.
 //!
 //! Reads come from memory, so the older one may go on answering them for [`EPOCH_TRUSTED_FOR`]. The
 //! successor commits nothing until that has passed, and so none of those answers is out of date.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use crossdock_plan::{Origin, TableRef};
@@ -20,6 +23,7 @@ use crossdock_storage::{Storage, Version};
 use parking_lot::Mutex;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 use uuid::Uuid;
 
@@ -37,6 +41,7 @@ const PATH: &str = "catalog/root.json";
 const FORMAT: u32 = 2;
 /// A swap loses only to a rival that is starting too, or to a late write of our own.
 const TRIES: usize = 8;
+const IN_DOUBT: &str = "The change may have been saved. Look before you repeat it.";
 
 /// How long a coordinator may answer from memory after it asked whether its epoch is current.
 pub const EPOCH_TRUSTED_FOR: Duration = Duration::from_millis(1500);
@@ -208,6 +213,11 @@ impl Root {
         })
     }
 
+    /// Whether no client could tell the two apart.
+    fn looks_like(&self, other: &Self) -> bool {
+        self.schemas == other.schemas && self.values == other.values && self.acls == other.acls
+    }
+
     fn pointers(&self) -> impl Iterator<Item = &Arc<Pointer>> {
         self.schemas.values().flat_map(BTreeMap::values).filter_map(Entry::pointer)
     }
@@ -249,8 +259,12 @@ pub(crate) struct Ledger {
     /// When any predecessor has stopped answering. `None` in a cluster's first epoch.
     alone_from: Option<Instant>,
     turns: TableLocks,
-    /// The folders of tables whose last commit may land without our having heard.
-    in_doubt: Mutex<HashSet<String>>,
+    /// Wakes [`Self::write_groups`].
+    has_group: Notify,
+    /// The outcome of the latest group with a visible change whose author has stopped waiting.
+    abandoned: Mutex<Option<Outcome>>,
+    /// Whether a visible change whose write failed may have landed, or may yet.
+    is_in_doubt: AtomicBool,
 }
 
 struct Queue {
@@ -262,9 +276,25 @@ struct Queue {
 /// Changes that go to the store in one write.
 struct Group {
     root: Root,
-    /// Once the write has begun it may land, so nothing more can be added.
-    is_sent: bool,
-    outcome: Arc<OnceLock<Result<Landing>>>,
+    outcome: Outcome,
+}
+
+/// Set once a group's write has ended.
+type Outcome = Arc<SetOnce<Result<Landing>>>;
+
+/// Held by the author of a visible change while they wait for its group.
+struct Waiter<'a> {
+    ledger: &'a Ledger,
+    outcome: Outcome,
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        let mut abandoned = self.ledger.abandoned.lock();
+        if !self.outcome.initialized() {
+            *abandoned = Some(self.outcome.clone());
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -277,18 +307,12 @@ enum Landing {
 /// Held from reading some tables' metadata to replacing it, so that their commits queue rather than race.
 pub(crate) struct TableTurn<'a> {
     ledger: &'a Ledger,
-    folders: BTreeSet<String>,
     _locks: Vec<TableLock>,
 }
 
 impl TableTurn<'_> {
     pub async fn commit<T>(self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
-        self.ledger.in_doubt.lock().extend(self.folders.iter().cloned());
-        let outcome = self.ledger.commit(change).await;
-        if outcome.as_ref().err().is_none_or(|error| error.kind == ErrorKind::Conflict) {
-            self.ledger.in_doubt.lock().retain(|folder| !self.folders.contains(folder));
-        }
-        outcome
+        self.ledger.commit(change).await
     }
 }
 
@@ -315,7 +339,9 @@ impl Ledger {
                         queue: Queue { version, group: None }.into(),
                         alone_from,
                         turns: TableLocks::default(),
-                        in_doubt: Mutex::default(),
+                        has_group: Notify::new(),
+                        abandoned: Mutex::default(),
+                        is_in_doubt: false.into(),
                     });
                 }
                 Err(error) if error.kind == ErrorKind::Conflict => {}
@@ -383,63 +409,87 @@ impl Ledger {
     }
 
     /// Applies `change` durably and at most once. If the store fails or this future is dropped, the
-    /// change may still land, up to the next commit that succeeds.
+    /// change may still land, until [`Self::settle`] returns.
     pub async fn commit<T>(&self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
         if let Some(moment) = self.alone_from.filter(|&moment| moment > Instant::now()) {
             tokio::time::sleep_until(moment).await;
         }
         for _ in 0..TRIES {
             let mut queue = self.queue.lock().await;
-            let (result, outcome) = match self.join_group(&mut queue, &change).await {
-                Ok(joined) => joined,
-                // "It does not exist" is an answer too, and a successor may know better.
-                Err(refusal) => return self.confirm_current().await.and(Err(refusal)),
+            let mut root = queue.group.as_ref().map_or_else(|| self.next_root(), |group| group.root.clone());
+            let result = match (change(&mut root), &queue.group) {
+                (Ok(result), _) => result,
+                (Err(refusal), group) => {
+                    let outcome = group.as_ref().map(|group| group.outcome.clone());
+                    drop(queue);
+                    // A refusal must rest on a root that is stored. It is an answer too, and a successor may know better.
+                    match outcome {
+                        Some(outcome) if !matches!(outcome.wait().await, Ok(Landing::Landed)) => continue,
+                        _ => return self.confirm_current().await.and(Err(refusal)),
+                    }
+                }
             };
-            // Going to the back of the queue lets everyone who is waiting join the group first.
+            let is_visible = !root.looks_like(&self.root());
+            let outcome = queue.group.take().map_or_else(Outcome::default, |group| group.outcome);
+            queue.group = Some(Group { root, outcome: outcome.clone() });
+            let _waiter = is_visible.then(|| Waiter { ledger: self, outcome: outcome.clone() });
+            self.has_group.notify_one();
             drop(queue);
-            let mut queue = self.queue.lock().await;
-            if outcome.get().is_none() {
-                self.write_group(&mut queue).await;
-            }
-            if outcome.get().cloned().transpose()? == Some(Landing::Landed) {
+            if outcome.wait().await.clone()? == Landing::Landed {
                 return Ok(result);
             }
         }
         Err(ErrorKind::Conflict.with("the catalog keeps changing"))
     }
 
-    /// Returns what `change` returned, and where the outcome of its group's write will be.
-    async fn join_group<T>(
-        &self,
-        queue: &mut Queue,
-        change: impl Fn(&mut Root) -> Result<T>,
-    ) -> Result<(T, Arc<OnceLock<Result<Landing>>>)> {
-        if let Some(group) = queue.group.as_mut().filter(|group| !group.is_sent) {
-            let mut root = group.root.clone();
-            if let Ok(result) = change(&mut root) {
-                group.root = root;
-                return Ok((result, group.outcome.clone()));
-            }
-        }
-        // A group that is still here was dropped in the middle of its write, or made `change` fail.
-        // A refusal must rest on a root that is stored, so the group goes first.
-        self.write_group(queue).await;
+    /// What a new group starts from.
+    fn next_root(&self) -> Root {
         let mut root = Root::clone(&self.root());
         root.revision += 1;
         root.marked_revision = self.progress.marked_revision();
         root.commit = Uuid::new_v4();
-        let result = change(&mut root)?;
-        let group = queue.group.insert(Group { root, is_sent: false, outcome: Arc::default() });
-        Ok((result, group.outcome.clone()))
+        root
     }
 
-    /// If this future is dropped, the group stays, and the next holder of the queue sends it again.
-    async fn write_group(&self, queue: &mut Queue) {
-        let Some(group) = &mut queue.group else { return };
-        group.is_sent = true;
-        let outcome = self.swap(&group.root, &mut queue.version).await;
-        group.outcome.get_or_init(|| outcome);
-        queue.group = None;
+    /// Runs for as long as the catalog is open.
+    pub async fn write_groups(&self) {
+        loop {
+            self.has_group.notified().await;
+            // Everyone who is waiting for the queue joins the group first.
+            let mut queue = self.queue.lock().await;
+            let Some(group) = queue.group.take() else { continue };
+            let version = queue.version.clone();
+            let outcome = self.swap(&group.root, &mut queue.version).await;
+            if queue.version != version {
+                // No write that expected the earlier version can land any more.
+                self.is_in_doubt.store(false, Ordering::SeqCst);
+            } else if outcome.as_ref().is_err_and(may_have_landed) && !group.root.looks_like(&self.root()) {
+                self.is_in_doubt.store(true, Ordering::SeqCst);
+            }
+            group.outcome.set(outcome).ok();
+        }
+    }
+
+    /// Once this returns, every commit whose author had left, or had been told that it may have been saved,
+    /// is either in [`Self::root`] or will never land. Usually there is none, and it does not wait.
+    pub async fn settle(&self) -> Result<()> {
+        let abandoned = self.abandoned.lock().clone();
+        if let Some(outcome) = abandoned {
+            outcome.wait().await;
+        }
+        if !self.is_in_doubt.load(Ordering::SeqCst) {
+            return Ok(());
+        }
+        // An empty commit either finds that the doubtful one has landed, or shuts it out.
+        self.commit(|_| Ok(())).await.map_err(|error| {
+            let hint = error.hint.clone().filter(|_| !may_have_landed(&error));
+            Error { hint, ..error }.context("cannot find out whether an earlier write was saved")
+        })
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.abandoned.lock().as_ref().is_none_or(|outcome| outcome.initialized())
+            && !self.is_in_doubt.load(Ordering::SeqCst)
     }
 
     async fn swap(&self, next: &Root, version: &mut Version) -> Result<Landing> {
@@ -479,12 +529,8 @@ impl Ledger {
         for folder in &folders {
             locks.push(self.turns.lock(folder).await);
         }
-        if self.in_doubt.lock().iter().any(|folder| folders.contains(folder)) {
-            // An empty commit either finds that the doubtful one has landed, or shuts it out.
-            self.commit(|_| Ok(())).await?;
-            self.in_doubt.lock().retain(|folder| !folders.contains(folder));
-        }
-        Ok(TableTurn { ledger: self, folders, _locks: locks })
+        self.settle().await?;
+        Ok(TableTurn { ledger: self, _locks: locks })
     }
 
     pub async fn confirm_current(&self) -> Result<()> {
@@ -561,9 +607,11 @@ fn still_ours(known: &Root, found: Option<(Root, Version)>) -> Result<(Root, Ver
 /// Only a lost race is sure to have written nothing.
 fn in_doubt(failure: &Error, error: Error) -> Error {
     match failure.kind {
-        ErrorKind::StoreUnavailable => {
-            error.with_hint("The change may have been saved. Look before you repeat it.")
-        }
+        ErrorKind::StoreUnavailable => error.with_hint(IN_DOUBT),
         _ => error,
     }
+}
+
+fn may_have_landed(error: &Error) -> bool {
+    error.hint.as_deref() == Some(IN_DOUBT)
 }

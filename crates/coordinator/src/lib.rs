@@ -197,9 +197,11 @@ impl Coordinator {
     }
 
     /// Call it before answering from the catalog. Once it returns, the catalog holds every write that
-    /// any coordinator had acknowledged before the call. It waits only if the first store is away.
+    /// any coordinator had acknowledged before the call, and no write is left in doubt. It waits only if
+    /// the first store is away or slow.
     pub async fn confirm_epoch(&self) -> Result<()> {
-        self.0.tenure.confirm_unless_recent().await
+        self.0.tenure.confirm_unless_recent().await?;
+        self.0.catalog.settle().await
     }
 
     /// What to tell a client. Nothing is damaged if the files that are missing were swept by a successor.

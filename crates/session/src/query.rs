@@ -9,8 +9,8 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
 use crossdock_sql::{Bound, ColumnStatistics, Context, ReadRights, Table, TableStatistics, ast, identifier};
 use datafusion_common::ScalarValue;
-use futures::StreamExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::Semaphore;
 
 use crate::computing::planning;
@@ -155,6 +155,21 @@ impl Session {
     /// From here on the statement shows in `system.queries`, and every kind of cancel reaches it.
     pub(crate) fn begin_query(&self, statement: &Statement) -> Result<(QueryHandle, Deadline)> {
         self.begin_query_of(statement.parsed.text())
+    }
+
+    /// If `work` has to wait, the statement can be seen and cancelled meanwhile.
+    pub(crate) async fn wait_cancellably<T>(
+        &self,
+        statement: &Statement,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let mut work = std::pin::pin!(work);
+        if let Some(outcome) = work.as_mut().now_or_never() {
+            return outcome;
+        }
+        let (handle, _deadline) = self.begin_query_of(&statement.text_without_secrets())?;
+        let outcome = handle.attend(work).await?;
+        handle.succeed().map(|()| outcome)
     }
 
     pub(crate) fn begin_query_of(&self, sql: &str) -> Result<(QueryHandle, Deadline)> {

@@ -171,6 +171,7 @@ impl Session {
             self.finish_ingestions().await?;
         }
         if statement.takes_a_snapshot() {
+            self.settle_earlier_commits(statement).await?;
             self.take_snapshot();
         }
         let outcome = self.dispatch(&self.qualify(statement), parameters).await;

@@ -4,7 +4,7 @@
 use crossdock_protocol::Result;
 use crossdock_sql::{Statement, StatementKind, ast, identifier, table_name};
 
-use crate::tables::declarations::literal;
+use crate::tables::declarations::{literal, quoted_name};
 
 /// Leaves any other statement, or one of these with clauses that we would have to ignore, as it is.
 pub(crate) fn expand(statement: &mut Statement) -> Result<()> {
@@ -48,7 +48,8 @@ fn columns_of(name: &ast::ObjectName) -> Result<String> {
     Ok(format!(
         "SELECT c._name AS column_name, format_type(c._type, c._modifier) AS data_type, c._not_null AS not_null
          FROM pg_catalog._columns c JOIN pg_catalog._relations r ON r._oid = c._relation
-         WHERE {is_named} AND NOT EXISTS (SELECT 1 FROM {name} WHERE false)
-         ORDER BY c._number"
+         WHERE {is_named} AND NOT EXISTS (SELECT 1 FROM {} WHERE false)
+         ORDER BY c._number",
+ quoted_name(name)
     ))
 }

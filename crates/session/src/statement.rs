@@ -10,7 +10,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{ConnectionChange, StatementKind, UserChange, ast};
 
 use crate::pg_catalog::{self, CatalogQuery};
-use crate::{Column, PostgresType, copy, set_config, shorthand};
+use crate::{Column, PostgresType, copy, set_config, shorthand, system};
 
 /// The wire protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -190,6 +190,17 @@ impl Statement {
         }
     }
 
+    /// Whether a session that runs all of `statements` is then inside a transaction block.
+    pub fn leave_a_block_open(statements: &[Self]) -> bool {
+        use ast::Statement::{Commit, Rollback, StartTransaction};
+        let last_boundary = statements.iter().rev().find_map(|statement| match statement.syntax()? {
+            StartTransaction { .. } => Some(true),
+            Commit { .. } | Rollback { savepoint: None, .. } => Some(false),
+            _ => None,
+        });
+        last_boundary.unwrap_or(false)
+    }
+
     /// The first that does fixes the snapshot of a `REPEATABLE READ` transaction.
     pub(crate) fn takes_a_snapshot(&self) -> bool {
         use ast::Statement::{
@@ -208,6 +219,14 @@ impl Statement {
                     | ShowVariable { .. }
             )
         )
+    }
+
+    /// Whether it neither reads nor changes anything that is kept in the catalog.
+    pub(crate) fn needs_only_cluster_state(&self) -> bool {
+        let tables = crossdock_sql::table_references(&self.parsed, &Default::default());
+        matches!(self.parsed.kind, StatementKind::CancelQuery(_))
+            || matches!(self.syntax(), Some(ast::Statement::Query(_)))
+                && tables.iter().all(system::shows_cluster_state)
     }
 
     pub(crate) fn inserts_only_values(&self) -> bool {

@@ -34,6 +34,10 @@ pub(crate) fn table(name: &str, database: &Database, user: &User) -> Result<Opti
     table.map(Some)
 }
 
+pub(crate) fn shows_cluster_state(table: &TableRef) -> bool {
+    table.schema == SCHEMA && ["operators", "queries", "stages", "tasks", "workers"].contains(&&*table.name)
+}
+
 /// The tables that are read from the catalog, and so may wait for the store.
 pub(crate) async fn catalog_table(
     name: &str,

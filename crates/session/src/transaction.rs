@@ -112,6 +112,16 @@ impl Session {
         Ok(())
     }
 
+    /// Whoever looks for a write that ended in doubt must see its final outcome. The cluster's state
+    /// is exempt, so that it can be looked at while a store is away.
+    pub(crate) async fn settle_earlier_commits(&self, statement: &Statement) -> Result<()> {
+        let catalog = self.database.coordinator().catalog();
+        if catalog.is_settled() || statement.needs_only_cluster_state() && !self.is_in_repeatable_block() {
+            return Ok(());
+        }
+        self.wait_cancellably(statement, catalog.settle()).await
+    }
+
     /// A statement reads all its tables in one snapshot, so it never sees half of a transaction.
     pub(crate) fn take_snapshot(&mut self) {
         if !(self.is_in_repeatable_block() && self.catalog.has_snapshot()) {

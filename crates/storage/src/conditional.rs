@@ -3,8 +3,11 @@
 //! A write whose answer is lost may have landed, and its retry would then fail the condition
 //! against itself. So after a retry the object is read back. If it holds our bytes, we won. If it
 //! holds others, ours may have landed and been replaced since, and the outcome is reported as
-//! unknown (`StoreUnavailable`). `Conflict` therefore always means that nothing was written.
+//! unknown (`StoreUnavailable`). So is any other failure after a try that got no answer, since that try
+//! may still be on its way. Every other kind of error therefore means that nothing was written.
 //! **Rival writers must never write identical bytes**; a random token in the object ensures that.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result};
@@ -41,23 +44,29 @@ impl Storage {
 
     async fn put_if(&self, path: &str, bytes: Bytes, mode: PutMode) -> Result<Version> {
         let (shard, location) = self.locate(path)?;
-        let mut tries = 0;
-        let write = || {
-            tries += 1;
-            shard.objects.put_opts(&location, bytes.clone().into(), mode.clone().into())
+        let was_unanswered = AtomicBool::new(false);
+        let write = || async {
+            let written = shard.objects.put_opts(&location, bytes.clone().into(), mode.clone().into()).await;
+            written.map_err(|error| shard.explain(path, &error)).inspect_err(|error| {
+                was_unanswered.fetch_or(error.kind == ErrorKind::StoreUnavailable, Relaxed);
+            })
         };
-        match shard.retry(self.write(0), path, write).await {
-            Ok(written) => Ok(Version(UpdateVersion { e_tag: written.e_tag, version: None })),
-            Err(error) if error.kind == ErrorKind::Conflict && tries > 1 => {
-                match self.get_versioned(path).await? {
-                    Some((found, version)) if found == bytes => Ok(version),
-                    _ => Err(ErrorKind::StoreUnavailable.with(format!(
-                        "store {} failed while {path} was written, and it is not known whether the write landed",
-                        shard.url
-                    ))),
-                }
-            }
-            Err(error) => Err(error),
+        let error = match shard.persist(self.write(0), write).await {
+            Ok(written) => return Ok(Version(UpdateVersion { e_tag: written.e_tag, version: None })),
+            Err(error) => error,
+        };
+        if !was_unanswered.load(Relaxed) || error.kind == ErrorKind::StoreUnavailable {
+            return Err(error);
         }
+        if error.kind == ErrorKind::Conflict
+            && let Ok(Some((found, version))) = self.get_versioned(path).await
+            && found == bytes
+        {
+            return Ok(version);
+        }
+        Err(ErrorKind::StoreUnavailable.with(format!(
+            "store {} failed while {path} was written, and it is not known whether the write landed: {}",
+            shard.url, error.message
+        )))
     }
 }

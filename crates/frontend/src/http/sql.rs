@@ -9,7 +9,7 @@ use crossdock_coordinator::Charge;
 use crossdock_expression::cast;
 use crossdock_plan::type_name;
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_session::{Database, Outcome, Rows, blocking};
+use crossdock_session::{Database, Outcome, Rows, Statement, blocking};
 use futures::StreamExt;
 use serde_json::{Value, json};
 
@@ -19,7 +19,8 @@ use crate::bodies;
 const SHOWN_ROWS: usize = 1000;
 const SHOWN_BYTES: usize = 8 << 20;
 
-/// The statements share one session, and the last one's outcome is the answer.
+/// The statements share one session, and the last one's outcome is the answer. The session ends with the
+/// request, so nothing may be left for the next one to rely on.
 pub(super) async fn run(
     State(database): State<Database>,
     LoggedIn(user): LoggedIn,
@@ -31,24 +32,49 @@ pub(super) async fn run(
         Ok(text) => text,
         Err(rejection) => return Ok(rejection.into_response()),
     };
-    let mut kept = session.allowance().nothing();
-    let mut answer = json!({"tag": ""});
     let statements = session.parse(text).await?;
-    for statement in &statements {
-        if statements.len() > 1 {
-            session.begin_implicit_block();
-        }
-        answer = match session.execute(statement, Vec::new()).await? {
-            Outcome::Rows(rows) | Outcome::Copy(rows, _) => first_rows(&database, rows, &mut kept).await?,
-            Outcome::Done(tag) => json!({"tag": tag, "warnings": session.take_warnings()}),
-            Outcome::Deallocate { tag, .. } => json!({ "tag": tag }),
-            Outcome::CopyIn(..) => {
-                return Err(ErrorKind::Unsupported.with("COPY FROM needs a PostgreSQL client").into());
-            }
-        };
+    if statements.last().is_some_and(Statement::lasts_for_the_session)
+        || Statement::leave_a_block_open(&statements)
+    {
+        let message = "the console keeps no transaction, setting or temporary table from one run to the next";
+        let hint =
+            "Nothing was run. Send them with the statements that need them, and end a transaction there too.";
+        return Err(ErrorKind::Unsupported.with(message).with_hint(hint).into());
     }
-    session.end_implicit_block().await?;
-    Ok(Json(answer).into_response())
+    let (mut kept, mut warnings) = (session.allowance().nothing(), Vec::new());
+    let answer = async {
+        let mut answer = json!({"tag": ""});
+        for statement in &statements {
+            if statements.len() > 1 {
+                session.begin_implicit_block();
+            }
+            let outcome = session.execute(statement, Vec::new()).await?;
+            warnings.extend(session.take_warnings());
+            answer = match outcome {
+                Outcome::Rows(rows) | Outcome::Copy(rows, _) => {
+                    first_rows(&database, rows, &mut kept).await?
+                }
+                Outcome::Done(tag) => json!({ "tag": tag }),
+                Outcome::Deallocate { tag, .. } => json!({ "tag": tag }),
+                Outcome::CopyIn(..) => {
+                    return Err(ErrorKind::Unsupported.with("COPY FROM needs a PostgreSQL client"));
+                }
+            };
+        }
+        session.end_implicit_block().await.map(|()| answer)
+    };
+    match answer.await {
+        Ok(mut answer) => {
+            answer["warnings"] = warnings.into();
+            Ok(Json(answer).into_response())
+        }
+        Err(error) if warnings.is_empty() => Err(error.into()),
+        // A warning may say that an earlier statement has committed by itself.
+        Err(mut error) => {
+            error.message += &format!(" (an earlier statement warned: {})", warnings.join("; "));
+            Err(error.into())
+        }
+    }
 }
 
 /// `kept` grows by the rows that are shown.

@@ -1,10 +1,10 @@
 //! A logged-in connection: one request at a time, each under watch for a cancel or a hang-up.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_session::{Outcome, Session, TransactionState};
+use crossdock_session::{Canceller, Outcome, Session, Statement, TransactionState};
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
@@ -25,6 +25,8 @@ pub struct Connection {
     pub extended: Extended,
     /// Set by a statement that asks for rows, which the client's next messages then bring.
     copy_in: Option<CopyIn>,
+    /// The statements of a simple query that are still to run. They wait while a `COPY` receives its rows.
+    script: VecDeque<Statement>,
     /// What the client was last told of each setting that it follows.
     reported: HashMap<&'static str, String>,
 }
@@ -39,8 +41,14 @@ impl Connection {
     ) -> Result<()> {
         let Wire { mut input, output } = wire;
         input.charge = Some(session.allowance().nothing());
-        let mut this =
-            Self { session, output, extended: Extended::default(), copy_in: None, reported: HashMap::new() };
+        let mut this = Self {
+            session,
+            output,
+            extended: Extended::default(),
+            copy_in: None,
+            script: VecDeque::new(),
+            reported: HashMap::new(),
+        };
         this.output.send(BackendKeyData::new(cancels.key.process, SecretKey::I32(cancels.key.secret)))?;
         this.ready()?;
         this.output.flush().await?;
@@ -66,7 +74,7 @@ impl Connection {
                 Request::Flush(_) => true,
                 Request::Sync(_) => {
                     skipping_to_sync = false;
-                    this.end_requests(&mut cancels).await?;
+                    this.end_requests(&mut input, &mut cancels).await?;
                     true
                 }
                 _ if skipping_to_sync => false,
@@ -74,21 +82,18 @@ impl Connection {
                 Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_) => false,
                 request => {
                     let simple = !request.is_extended_query();
-                    if this.executes_a_change(&request)
+                    if matches!(request, Request::Execute(_))
                         && !cancels.ignored_during(input.next_is_sync()).await?
                     {
                         this.session.begin_implicit_block();
                     }
-                    let mut outcome = this.answer_under_watch(request, &mut input, &mut cancels).await?;
-                    if let Some(copy) = this.copy_in.take() {
-                        outcome = this.receive_rows(copy, &mut input, &mut cancels).await?;
-                    }
+                    let outcome = this.answer_with_rows_received(request, &mut input, &mut cancels).await?;
                     if let Err(error) = &outcome {
                         this.fail(error)?;
                         skipping_to_sync = !simple;
                     }
                     if simple {
-                        this.end_requests(&mut cancels).await?;
+                        this.end_requests(&mut input, &mut cancels).await?;
                     }
                     simple || outcome.is_err()
                 }
@@ -108,36 +113,38 @@ impl Connection {
     }
 
     /// Commits the statements that the client sent together, and tells it that we are ready for more.
-    async fn end_requests(&mut self, cancels: &mut Cancels<'_>) -> Result<()> {
-        if let Err(error) = cancels.ignored_during(self.session.end_implicit_block()).await {
+    async fn end_requests(&mut self, input: &mut Input, cancels: &mut Cancels<'_>) -> Result<()> {
+        let canceller = self.session.canceller();
+        if let Err(error) = under_watch(self.session.end_implicit_block(), canceller, input, cancels).await? {
             self.fail(&error)?;
         }
         self.ready()
     }
 
-    /// The outer error ends the connection; the inner one only the request. Abandoning an answer
-    /// drops its query, which cancels it.
-    async fn answer_under_watch(
+    /// The outer error ends the connection; the inner one only the request.
+    async fn answer_with_rows_received(
         &mut self,
         request: Request,
         input: &mut Input,
         cancels: &mut Cancels<'_>,
     ) -> Result<Result<()>> {
+        let is_simple = !request.is_extended_query();
         let canceller = self.session.canceller();
-        let mut answer = std::pin::pin!(self.answer(request));
-        loop {
-            tokio::select! {
-                biased;
-                outcome = &mut answer => return Ok(outcome),
-                error = input.hung_up() => return Err(error),
-                () = cancels.next() => {
-                    let reason = ErrorKind::Cancelled.with("canceling statement due to user request");
-                    if !canceller.interrupt(reason.clone()) {
-                        return Ok(Err(reason));
-                    }
+        let mut outcome = under_watch(self.answer(request), canceller.clone(), input, cancels).await?;
+        while let Some(copy) = self.copy_in.take() {
+            let received = self.receive_rows(copy, input, cancels).await?;
+            let go_on = async {
+                let rows = self.session.finish_load(received?).await?;
+                let copied = Outcome::Done(format!("COPY {rows}"));
+                if !is_simple {
+                    return self.complete(copied).await;
                 }
-            }
+                self.complete_in_script(copied).await?;
+                self.run_script().await
+            };
+            outcome = under_watch(go_on, canceller.clone(), input, cancels).await?;
         }
+        Ok(outcome)
     }
 
     async fn answer(&mut self, request: Request) -> Result<()> {
@@ -157,25 +164,37 @@ impl Connection {
         if statements.is_empty() {
             self.output.send(EmptyQueryResponse::new())?;
         }
-        for (index, statement) in statements.iter().enumerate() {
-            if statements.len() > 1 {
+        self.script = statements.into();
+        self.run_script().await
+    }
+
+    /// Runs statements until none is left, or one asks the client for rows.
+    async fn run_script(&mut self) -> Result<()> {
+        let is_one_of_several = self.script.len() > 1;
+        while self.copy_in.is_none()
+            && let Some(statement) = self.script.pop_front()
+        {
+            if is_one_of_several {
                 self.session.begin_implicit_block();
             }
-            let outcome = self.session.execute(statement, Vec::new()).await?;
-            // Some clients take the last command tag for proof that all has been committed.
-            if index + 1 == statements.len() && matches!(outcome, Outcome::Done(_)) {
-                self.session.end_implicit_block().await?;
-            }
-            match outcome {
+            match self.session.execute(&statement, Vec::new()).await? {
                 Outcome::Rows(rows) => {
-                    let columns = wire_columns(rows.columns(), &[], Some(statement))?;
+                    let columns = wire_columns(rows.columns(), &[], Some(&statement))?;
                     self.output.send(describe_rows(&columns))?;
                     OpenResult::new(rows, columns)?.send(&mut self.output, None).await?;
                 }
-                outcome => self.complete(outcome).await?,
+                outcome => self.complete_in_script(outcome).await?,
             }
         }
         Ok(())
+    }
+
+    /// Some clients take the last command tag for proof that all has been committed.
+    async fn complete_in_script(&mut self, outcome: Outcome) -> Result<()> {
+        if self.script.is_empty() && matches!(outcome, Outcome::Done(_)) {
+            self.session.end_implicit_block().await?;
+        }
+        self.complete(outcome).await
     }
 
     /// Ends a statement that has no `DataRow`s.
@@ -199,6 +218,7 @@ impl Connection {
     }
 
     fn fail(&mut self, error: &Error) -> Result<()> {
+        self.script.clear();
         self.session.fail_transaction();
         self.extended.close_portals();
         self.output.send_error(error)
@@ -221,6 +241,30 @@ impl Connection {
             self.extended.close_portals();
         }
         self.output.send(ReadyForQuery::new(status))
+    }
+}
+
+/// The outer error ends the connection; the inner one only the request. Abandoning an answer
+/// drops its query, which cancels it.
+async fn under_watch(
+    answer: impl Future<Output = Result<()>>,
+    canceller: Canceller,
+    input: &mut Input,
+    cancels: &mut Cancels<'_>,
+) -> Result<Result<()>> {
+    let mut answer = std::pin::pin!(answer);
+    loop {
+        tokio::select! {
+            biased;
+            outcome = &mut answer => return Ok(outcome),
+            error = input.hung_up() => return Err(error),
+            () = cancels.next() => {
+                let reason = ErrorKind::Cancelled.with("canceling statement due to user request");
+                if !canceller.interrupt(reason.clone()) {
+                    return Ok(Err(reason));
+                }
+            }
+        }
     }
 }
 

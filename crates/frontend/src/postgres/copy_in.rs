@@ -18,7 +18,6 @@ use crossdock_session::{BadRow, Column, CopyFormat, LineFormat, Load, PostgresTy
 use datafusion_common::ScalarValue;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::copy::CopyInResponse;
-use pgwire::messages::response::CommandComplete;
 
 use super::cancel::Cancels;
 use super::connection::Connection;
@@ -59,20 +58,16 @@ impl Connection {
         mut copy: CopyIn,
         input: &mut Input,
         cancels: &mut Cancels<'_>,
-    ) -> Result<Result<()>> {
+    ) -> Result<Result<Load>> {
         cancels.ignored_during(self.output.flush()).await?;
         let received = tokio::select! {
             received = copy.receive(input) => received?,
             () = cancels.next() => Err(ErrorKind::Cancelled.with("canceling statement due to user request")),
         };
-        if let Err(error) = received {
-            return Ok(Err(copy.load.fail(error).await));
-        }
-        let finish = async {
-            let rows = self.session.finish_load(copy.load).await?;
-            self.output.send(CommandComplete::new(format!("COPY {rows}")))
-        };
-        Ok(cancels.ignored_during(finish).await)
+        Ok(match received {
+            Ok(()) => Ok(copy.load),
+            Err(error) => Err(copy.load.fail(error).await),
+        })
     }
 }
 

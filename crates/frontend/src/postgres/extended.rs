@@ -6,7 +6,6 @@ use crossdock_coordinator::Charge;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_session::{Column, Outcome, PostgresType, Statement};
 use datafusion_common::ScalarValue;
-use pgwire::messages::PgWireFrontendMessage;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
@@ -204,13 +203,6 @@ impl Connection {
         }
     }
 
-    /// Such a request joins an implicit block if more come before the next `Sync`.
-    pub fn executes_a_change(&self, request: &PgWireFrontendMessage) -> bool {
-        let PgWireFrontendMessage::Execute(execute) = request else { return false };
-        let portal = self.extended.portals.get(execute.name.as_deref().unwrap_or_default());
-        matches!(portal, Some((Portal::Bound { statement, .. }, _)) if statement.changes_tables())
-    }
-
     pub fn close(&mut self, close: Close) -> Result<()> {
         let name = close.name.unwrap_or_default();
         match close.target_type {
@@ -224,6 +216,8 @@ impl Connection {
     async fn open(&mut self, portal: Portal) -> Result<Portal> {
         match portal {
             Portal::Bound { statement, values, described, formats } if statement.returns_rows() => {
+                // Changes may follow before the next `Sync`, and what this reads may bear on their commit.
+                self.session.begin_implicit_block();
                 let Outcome::Rows(rows) = self.session.execute(&statement, values).await? else {
                     return Err(ErrorKind::Internal.with("a query returned no result"));
                 };

@@ -10,6 +10,8 @@ use crossdock_sql::identifier;
 
 pub use read::BadRow;
 
+use crate::statement::parse_query;
+use crate::tables::declarations::{quoted_list, quoted_name};
 use crate::{Column, Outcome, Session, Statement};
 
 pub enum CopyFormat {
@@ -40,17 +42,10 @@ impl Session {
         syntax: &ast::Statement,
     ) -> Result<Outcome> {
         let format = CopyFormat::of(syntax)?;
-        let ast::Statement::Copy { source: ast::CopySource::Table { table_name, columns }, values, .. } =
-            syntax
+        let ast::Statement::Copy { source: ast::CopySource::Table { table_name, columns }, .. } = syntax
         else {
             return Err(ErrorKind::Syntax.with("COPY FROM needs the name of a table"));
         };
-        // The parser takes whatever follows for rows.
-        if values.iter().flatten().any(|value| !value.trim().is_empty()) {
-            return Err(
-                ErrorKind::Unsupported.with("COPY FROM STDIN must be the last statement of its request")
-            );
-        }
         self.permit_change()?;
         self.database.coordinator().confirm_epoch().await?;
         self.begin_implicit_block();
@@ -215,12 +210,9 @@ fn escape(letter: char, delimiter: char, line: &mut String) {
 /// Turns `COPY t (a, b) TO` into `COPY (SELECT a, b FROM t) TO`.
 pub(crate) fn select_from_table(source: &mut ast::CopySource) -> Result<()> {
     let ast::CopySource::Table { table_name, columns } = source else { return Ok(()) };
-    let names = columns.iter().map(ast::Ident::to_string).reduce(|names, name| format!("{names}, {name}"));
-    let statements =
-        crossdock_sql::parse(&format!("SELECT {} FROM {table_name}", names.as_deref().unwrap_or("*")))?;
-    if let Some(query) = statements.first().and_then(crossdock_sql::Statement::query) {
-        *source = ast::CopySource::Query(Box::new(query.clone()));
-    }
+    let names = if columns.is_empty() { "*".into() } else { quoted_list(columns.iter().map(identifier)) };
+    let query = parse_query(&format!("SELECT {names} FROM {}", quoted_name(table_name)))?;
+    *source = ast::CopySource::Query(Box::new(query));
     Ok(())
 }
 

@@ -157,6 +157,12 @@ pub(crate) fn quoted(name: &str) -> String {
     if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }
 
+/// The library's own `Display` does not always double a quote, so what it prints must never be parsed.
+pub(crate) fn quoted_name(name: &ast::ObjectName) -> String {
+    let parts = name.0.iter().filter_map(ast::ObjectNamePart::as_ident);
+    parts.map(|part| quoted(&identifier(part))).collect::<Vec<_>>().join(".")
+}
+
 pub(crate) fn quoted_list(names: impl IntoIterator<Item = impl AsRef<str>>) -> String {
     names.into_iter().map(|name| quoted(name.as_ref())).collect::<Vec<_>>().join(", ")
 }

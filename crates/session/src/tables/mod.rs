@@ -19,7 +19,6 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast, identifier, table_name};
 use datafusion_common::ScalarValue;
-use futures::FutureExt;
 pub(crate) use ingest::Ingestion;
 pub use ingest::{IfExists, Load};
 use std::collections::HashSet;
@@ -163,14 +162,7 @@ impl Session {
         self.require_on_target(statement)?;
         let name = self.resolve(name)?;
         // The statement itself will say what is wrong with the name.
-        let mut turn = std::pin::pin!(async { Ok(self.catalog.wait_for_table(&name).await.ok()) });
-        if let Some(turn) = turn.as_mut().now_or_never() {
-            return turn;
-        }
-        // While it waits, it can be seen and cancelled.
-        let (handle, _deadline) = self.begin_query(statement)?;
-        let turn = handle.attend(turn).await?;
-        handle.succeed().map(|()| turn)
+        self.wait_cancellably(statement, async { Ok(self.catalog.wait_for_table(&name).await.ok()) }).await
     }
 
     fn unless_it_exists<T>(&mut self, if_not_exists: bool, outcome: Result<T>) -> Result<Option<T>> {

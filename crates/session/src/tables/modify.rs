@@ -141,13 +141,11 @@ impl Session {
         let tuning = self.settings.tuning();
         handle.tune(Tuning { task_bytes: tuning.task_bytes.or(task_bytes), ..tuning });
         let plan = handle.attend(async {
-            let (bound, pinned) = self.bind(&handle, statement, Vec::new(), None).await?;
             let append = self.catalog.begin_append(name).await?;
-            Ok((
-                Query { root: writing(bound.query.root, append.target()?, order), ..bound.query },
-                pinned,
-                append,
-            ))
+            let target = append.target()?;
+            let types = target.columns.iter().map(TableColumn::sql_type).collect();
+            let (bound, pinned) = self.bind(&handle, statement, Vec::new(), Some(types)).await?;
+            Ok((Query { root: writing(bound.query.root, target, order), ..bound.query }, pinned, append))
         });
         let (query, pinned, append) = plan.await?;
         run_write(handle, query, pinned, append).await

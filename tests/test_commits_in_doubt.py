@@ -1,0 +1,66 @@
+"""A client that does not learn how its write ended looks before it repeats it, and what it sees is final."""
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from harness import wait_until
+from harness.clients import Wire, message
+from harness.tap import Tap, cluster_behind_a_tap
+
+SCHEMA_EXISTS = "SELECT count(*) = 1 FROM information_schema.schemata WHERE schema_name = 'reports'"
+SCRIPT = message(b"Q", "CREATE SCHEMA reports")
+PIPELINE = (message(b"P", "", "CREATE SCHEMA reports", bytes(2)) + message(b"B", "", "", bytes(6))
+            + message(b"E", "", bytes(4)) + message(b"H") + message(b"S"))
+
+
+def is_the_commit(request):
+    return request.is_root("PUT") and b'"reports"' in request.body
+
+
+@pytest.mark.parametrize("request_, lands_first", [(SCRIPT, True), (SCRIPT, False), (PIPELINE, False)],
+                         ids=["answer_is_late", "write_is_late", "commit_at_sync"])
+def test_a_look_after_a_hang_up_waits_for_the_commit(start_cluster, seaweedfs, request_, lands_first):
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs, workers=0)
+    is_held, may_go_on = threading.Event(), threading.Event()
+
+    def hold(request):
+        if is_the_commit(request):
+            reply = lands_first and request.forward()
+            is_held.set()
+            may_go_on.wait(60)
+            return reply
+
+    tap.rule = hold
+    with Wire(cluster) as wire, ThreadPoolExecutor(1) as pool:
+        wire.send(request_)
+        assert is_held.wait(60)
+        wire.socket.shutdown(socket.SHUT_WR)
+        wire.tags()  # It ends when the coordinator has closed the connection too.
+        look = pool.submit(cluster.value, SCHEMA_EXISTS)
+        is_waiting = lambda: cluster.query("SELECT 1 FROM system.queries WHERE sql = %s", [SCHEMA_EXISTS])
+        wait_until(lambda: look.done() or is_waiting(), "the look to begin")
+        may_go_on.set()
+        assert look.result()
+
+
+@pytest.mark.parametrize("status, code", [(507, "InsufficientStorage"), (403, "AccessDenied")])
+@pytest.mark.parametrize("lands_before_the_look", [True, False])
+def test_a_write_whose_first_try_may_still_land_says_so(start_cluster, seaweedfs, status, code, lands_before_the_look):
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs, workers=0)
+    tries = []
+
+    def cut_and_then_refuse(request):
+        if is_the_commit(request) and len(tries) < 2:
+            tries.append(request)
+            return Tap.CUT if len(tries) == 1 else Tap.refusal(status, code)
+
+    tap.rule = cut_and_then_refuse
+    with pytest.raises(psycopg.Error, match="may have been saved"):
+        cluster.query("CREATE SCHEMA reports")
+    has_landed = lands_before_the_look and tries[0].forward()[0] == 200
+    assert cluster.value(SCHEMA_EXISTS) == has_landed
+    tries[0].forward()
+    cluster.query("CREATE SCHEMA unrelated")
+    assert cluster.value(SCHEMA_EXISTS) == has_landed
