@@ -167,3 +167,23 @@ def test_overflow_in_one_row_of_many_is_an_error(connection):
 def test_what_is_not_supported_is_refused_by_name(cluster, sql, name):
     with pytest.raises(psycopg.errors.FeatureNotSupported, match=name):
         cluster.query(sql)
+
+
+def test_readers_of_a_sorted_with_agree_on_the_order_of_its_ties(connection):
+    tied = f"WITH w AS (SELECT n, md5(n::text) AS pad FROM {NUMBERS} ORDER BY n * n % 7) "
+    parts = "SELECT count(pad), count(DISTINCT n) FROM ((TABLE w LIMIT 7001) UNION ALL (TABLE w OFFSET 7001)) parts"
+    numbered = ("SELECT count(pad), count(*) FILTER (WHERE a.n = b.n) FROM (SELECT n, row_number() OVER () AS place FROM w) a"
+                " JOIN (SELECT *, row_number() OVER () AS place FROM w) b USING (place)")
+    for readers in parts, numbered:
+        assert connection.execute(tied + readers).fetchall() == [(ROWS, ROWS)], readers
+
+
+def test_elements_keep_their_order_through_subqueries_and_windows(connection):
+    lists = f"(SELECT n, ARRAY[-n, 7, n, 3, n % 5, 1, 9] AS list FROM {NUMBERS}) lists"
+    same = f"(SELECT m FROM generate_series(-{ROWS}, {ROWS}) AS others(m) WHERE m = e)"
+    for sql in [
+        f"SELECT bool_and(e = list[place]) FROM {lists}, LATERAL (SELECT e, (row_number() OVER ())::int AS place FROM unnest(list) e) s",
+        f"SELECT bool_and(ARRAY(SELECT {same} FROM unnest(list) e) = list) FROM {lists}",
+        f"SELECT (array_agg({same}))[1:9] = '{{-1,7,1,3,1,1,9,-2,7}}' FROM (SELECT unnest(list) AS e FROM {lists} ORDER BY n) s",
+    ]:
+        assert connection.execute(sql).fetchall() == [(True,)], sql

@@ -227,9 +227,23 @@ impl StageGraph {
         output: Partitioning,
         enough_rows: Option<u64>,
     ) {
+        self.cut_as(relation, flow, output, |stage| Stage { enough_rows, ..stage });
+    }
+
+    pub(crate) fn cut_shared(&mut self, relation: &mut Relation, flow: Flow) {
+        self.cut_as(relation, flow, Partitioning::Whole, |stage| Stage { is_shared: true, ..stage });
+    }
+
+    fn cut_as(
+        &mut self,
+        relation: &mut Relation,
+        flow: Flow,
+        output: Partitioning,
+        adjust: impl FnOnce(Stage) -> Stage,
+    ) {
         let (source, types) = (self.new_source(), relation.types());
         let fragment = std::mem::replace(relation, Relation::Exchange { source, types });
-        let stage = Stage { enough_rows, ..self.stage(fragment, flow, output) };
+        let stage = adjust(self.stage(fragment, flow, output));
         self.producers.insert(source, stage.id);
         self.start(stage);
     }
@@ -292,6 +306,7 @@ impl StageGraph {
             inputs: inputs.into_iter().collect(),
             is_last: false,
             is_result: false,
+            is_shared: false,
             enough_rows: None,
             ordered: flow.ordered && output == Partitioning::Whole,
             size: self.estimate(&fragment),

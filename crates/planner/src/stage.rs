@@ -38,6 +38,8 @@ pub struct Stage {
     /// For each node of the fragment, parents first.
     pub(crate) estimated_rows: Vec<u64>,
     pub(crate) ordered: bool,
+    /// Whether it computes a shared relation, whose readers must all see one order.
+    pub(crate) is_shared: bool,
 }
 
 impl Stage {
@@ -52,8 +54,9 @@ impl Stage {
     }
 
     /// Whether a task that runs again puts the same rows in each partition, though perhaps in another order.
+    /// That is not enough for a shared relation: one reader may take its first rows, and another the rest.
     pub fn is_reproducible(&self) -> bool {
-        is_reproducible(&self.fragment, &self.output)
+        !self.is_shared && is_reproducible(&self.fragment, &self.output)
     }
 
     /// Whether some of its tasks share out one input task's output by its segments.

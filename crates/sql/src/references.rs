@@ -171,3 +171,64 @@ impl Visitor for NamesRead {
         ControlFlow::Continue(())
     }
 }
+
+/// Whether `query` may read the table `name` more than once: in two places, or in one that runs for each row or round.
+pub(crate) fn may_be_read_again(name: &str, query: &ast::Query) -> bool {
+    query.visit(&mut Readings { name, is_read: false, loops: 0 }).is_break()
+}
+
+struct Readings<'a> {
+    name: &'a str,
+    is_read: bool,
+    /// The expressions, lateral subqueries and recursions around the current place.
+    loops: usize,
+}
+
+fn is_lateral(factor: &ast::TableFactor) -> bool {
+    matches!(factor, ast::TableFactor::Derived { lateral: true, .. })
+}
+
+fn is_recursive(query: &ast::Query) -> bool {
+    query.with.as_ref().is_some_and(|with| with.recursive)
+}
+
+impl Visitor for Readings<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        self.loops += usize::from(is_recursive(query));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        self.loops -= usize::from(is_recursive(query));
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, _: &ast::Expr) -> ControlFlow<()> {
+        self.loops += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, _: &ast::Expr) -> ControlFlow<()> {
+        self.loops -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<()> {
+        self.loops += usize::from(is_lateral(factor));
+        if matches!(factor, ast::TableFactor::Table { name, args: None, .. } if name_parts(name) == [self.name])
+        {
+            if self.is_read || self.loops > 0 {
+                return ControlFlow::Break(());
+            }
+            self.is_read = true;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<()> {
+        self.loops -= usize::from(is_lateral(factor));
+        ControlFlow::Continue(())
+    }
+}

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::str::Chars;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
+use itertools::Itertools;
 use regex_automata::util::{captures::Captures, primitives::NonMaxUsize, syntax};
 use regex_automata::{Anchored, Input, MatchKind, PatternID};
 use regex_syntax::ast::parse::ParserBuilder;
@@ -32,24 +33,77 @@ enum Ending {
     Unknown,
 }
 
+/// What a pattern's flags come to. Of two that disagree, the later one counts.
+#[derive(Default)]
+struct Options {
+    ignore_case: bool,
+    ignore_whitespace: bool,
+    is_literal: bool,
+    /// Whether `^` and `$` match at every line.
+    anchors_lines: bool,
+    /// Whether `.` and negated classes leave out the newline.
+    stops_at_newline: bool,
+}
+
+impl Options {
+    fn set(&mut self, flags: &str) -> Result<()> {
+        for flag in flags.chars() {
+            match flag {
+                'g' => {}
+                'c' | 'i' => self.ignore_case = flag == 'i',
+                't' | 'x' => self.ignore_whitespace = flag == 'x',
+                'q' => self.is_literal = true,
+                'm' | 'n' | 'p' | 's' | 'w' => {
+                    self.anchors_lines = matches!(flag, 'm' | 'n' | 'w');
+                    self.stops_at_newline = matches!(flag, 'm' | 'n' | 'p');
+                }
+                _ => {
+                    let message = format!("invalid regular expression option: \"{flag}\"");
+                    return Err(ErrorKind::InvalidArgument.with(message));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Obeys the options at the start of a pattern, such as `(?i)`, and returns what follows them.
+    fn read_from<'a>(&mut self, source: &'a str) -> Result<&'a str> {
+        if self.is_literal {
+            return Ok(source);
+        }
+        if let Some(rest) = source.strip_prefix("***=") {
+            self.is_literal = true;
+            return Ok(rest);
+        }
+        let source = source.strip_prefix("***:").unwrap_or(source);
+        match source.strip_prefix("(?").and_then(|rest| rest.split_once(')')) {
+            Some((flags, rest)) if flags.chars().all(|flag| flag.is_ascii_alphabetic()) => {
+                self.set(flags).map(|()| rest)
+            }
+            _ => Ok(source),
+        }
+    }
+}
+
 impl Pattern {
     pub fn new((source, flags): (&str, &str)) -> Result<Self> {
-        if let Some(flag) = flags.chars().find(|flag| !"cgimnpqstwx".contains(*flag)) {
-            return Err(
-                ErrorKind::InvalidArgument.with(format!("invalid regular expression option: \"{flag}\""))
-            );
-        }
-        let text =
-            if flags.contains('q') { source.chars().map(literal).collect() } else { translate(source)? };
+        let mut options = Options::default();
+        options.set(flags)?;
+        let source = options.read_from(source)?;
+        let text = if options.is_literal {
+            source.chars().map(literal).collect()
+        } else {
+            translate(source, options.stops_at_newline)?
+        };
         let syntax = syntax::Config::new()
-            .case_insensitive(flags.rfind('i') > flags.rfind('c'))
-            .ignore_whitespace(flags.contains('x'))
-            .multi_line(flags.contains(['m', 'n', 'w']))
-            .dot_matches_new_line(!flags.contains(['m', 'n', 'p']));
+            .case_insensitive(options.ignore_case)
+            .ignore_whitespace(options.ignore_whitespace)
+            .multi_line(options.anchors_lines)
+            .dot_matches_new_line(!options.stops_at_newline);
         let build = |kind| Automaton::new(&text, syntax, kind);
         let first = build(MatchKind::LeftmostFirst)?;
         let longest = || build(MatchKind::All).map(Box::new).map(Ending::Longest);
-        let mut parser = ParserBuilder::new().ignore_whitespace(flags.contains('x')).build();
+        let mut parser = ParserBuilder::new().ignore_whitespace(options.ignore_whitespace).build();
         let groups = first.create_captures();
         let has_groups = groups.group_info().group_len(PatternID::ZERO) > 1;
         let has_choices = ["|", "?", ")*", ")+", "){"].iter().any(|choice| text.contains(choice));
@@ -189,14 +243,14 @@ fn eat(letters: &mut Peekable<Chars>, wanted: &str) -> bool {
 }
 
 /// From PostgreSQL's syntax to the library's.
-fn translate(source: &str) -> Result<String> {
+fn translate(source: &str, stops_at_newline: bool) -> Result<String> {
     let (mut text, mut letters) = (String::new(), source.chars().peekable());
     while let Some(letter) = letters.next() {
         match letter {
             '\\' => text += &escape(&mut letters)?,
             '[' if eat(&mut letters, "[:<:]]") => text += "\\b{start}",
             '[' if eat(&mut letters, "[:>:]]") => text += "\\b{end}",
-            '[' => text += &class(&mut letters)?,
+            '[' => text += &class(&mut letters, stops_at_newline)?,
             '{' if !letters.peek().is_some_and(char::is_ascii_digit) => text += "\\{",
             '(' if ["?=", "?!", "?<=", "?<!"].iter().any(|kind| eat(&mut letters, kind)) => {
                 return Err(unsupported("lookahead or lookbehind"));
@@ -216,6 +270,16 @@ fn escape(letters: &mut Peekable<Chars>) -> Result<String> {
         'Z' => "\\z",
         'd' => "[0-9]",
         'D' => "[^0-9]",
+        's' => SPACE,
+        'w' => WORD,
+        'S' => return Ok(format!("[^{SPACE}]")),
+        'W' => return Ok(format!("[^{WORD}]")),
+        'x' => return code_point(letters, 16, usize::MAX),
+        '0' if letters.peek().is_some_and(|digit| digit.is_digit(8)) => return code_point(letters, 8, 2),
+        '0' => "\\x00",
+        'c' if let Some(letter) = letters.next() => {
+            return Ok(format!("\\x{:02x}", u32::from(letter) & 0x1f));
+        }
         'b' => "\\x08",
         'B' => "\\\\",
         'e' => "\\x1b",
@@ -226,23 +290,44 @@ fn escape(letters: &mut Peekable<Chars>) -> Result<String> {
     Ok(spelling.to_owned())
 }
 
+/// The character whose number comes next, in up to `most` digits.
+fn code_point(letters: &mut Peekable<Chars>, radix: u32, most: usize) -> Result<String> {
+    let digits: String = letters.peeking_take_while(|digit| digit.is_digit(radix)).take(most).collect();
+    let letter = u32::from_str_radix(&digits, radix).ok().and_then(char::from_u32);
+    letter.map(literal).ok_or_else(|| invalid("invalid escape \\ sequence"))
+}
+
+/// Spaces that do not break a line are not among these.
+const SPACE: &str = r"[\s--[\x85\xa0\x{2007}\x{202f}]]";
+const WORD: &str = r"[\p{Alphabetic}\d_]";
+
+/// The named classes that reach beyond ASCII, as PostgreSQL has them in a UTF-8 locale.
+const CLASSES: [(&str, &str); 10] = [
+    (":alpha:]", r"[\p{Alphabetic}\d--0-9]"),
+    (":alnum:]", r"[\p{Alphabetic}\d]"),
+    (":upper:]", r"\p{Uppercase}\p{Lt}"),
+    (":lower:]", r"\p{Lowercase}"),
+    (":word:]", WORD),
+    (":space:]", SPACE),
+    (":cntrl:]", r"\p{Cc}"),
+    (":print:]", r"[^\p{Cc}\p{Cn}\x{2028}\x{2029}]"),
+    (":graph:]", r"[[^\p{Cc}\p{Cn}\s]\xa0\x{2007}\x{202f}]"),
+    (":punct:]", r"[[^\p{Cc}\p{Cn}\s\p{Alphabetic}\d]\xa0\x{2007}\x{202f}]"),
+];
+
 /// What follows an opening square bracket.
-fn class(letters: &mut Peekable<Chars>) -> Result<String> {
-    const BEYOND_ASCII: [(&str, &str); 4] = [
-        (":alpha:]", "\\p{Alphabetic}"),
-        (":alnum:]", "\\p{Alphabetic}0-9"),
-        (":upper:]", "\\p{Uppercase}"),
-        (":lower:]", "\\p{Lowercase}"),
-    ];
-    let mut text = String::from(if eat(letters, "^") { "[^" } else { "[" });
+fn class(letters: &mut Peekable<Chars>, stops_at_newline: bool) -> Result<String> {
+    let mut text = String::from(match eat(letters, "^") {
+        true if stops_at_newline => r"[^[\n]",
+        true => "[^",
+        false => "[",
+    });
     let empty = text.len();
     loop {
         match letters.next().ok_or_else(|| invalid("brackets [] not balanced"))? {
             ']' if text.len() > empty => return Ok(text + "]"),
             '\\' => text += &escape(letters)?,
-            '[' if let Some((_, set)) = BEYOND_ASCII.iter().find(|(name, _)| eat(letters, name)) => {
-                text += set
-            }
+            '[' if let Some((_, set)) = CLASSES.iter().find(|(name, _)| eat(letters, name)) => text += set,
             '[' if letters.peek() == Some(&':') => {
                 text.extend(['['].into_iter().chain(letters.take_while(|letter| *letter != ']')).chain([']']))
             }

@@ -68,7 +68,7 @@ impl StageGraph {
         let mut shared = take(&mut self.shared[id]);
         let reader = self.reopen(&shared).or_else(|| {
             let flow = self.place(&mut shared)?;
-            self.cut(&mut shared, flow, Partitioning::Whole);
+            self.cut_shared(&mut shared, flow);
             self.reopen(&shared)
         });
         self.shared[id] = shared;

@@ -168,3 +168,16 @@ fn groups_that_were_underestimated_still_spread_over_the_cores() {
     let run = run(&tables, aggregate(all, vec![0], vec![call("count", vec![])]), tiny_shape(8, 0));
     assert!(run.stages[1].task_count() >= 8);
 }
+
+/// One reader may take its first rows and another the rest, so the same rows in another order will not do.
+#[test]
+fn the_readers_of_a_shared_relation_start_over_if_its_order_changes() {
+    let mut tables = Tables::default();
+    let rows = unique(&mut tables, 2000);
+    let reader = Relation::Shared { id: SharedId(0), types: rows.types() };
+    let part = |skip, fetch| Relation::Limit { input: Box::new(reader.clone()), skip, fetch };
+    let root = Relation::Union(vec![part(0, Some(10)), part(10, None)]);
+    let run = tables.distributed(&Query { shared: vec![rows], ..Query::of(root) }, tiny_shape(8, 2000));
+    assert_eq!(run.rows.len(), 2000);
+    assert!(!run.stages[0].is_reproducible());
+}

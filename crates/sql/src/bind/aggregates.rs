@@ -7,7 +7,7 @@ use sqlparser::ast::{self, Expr};
 
 use super::calls::{Call, not_allowed};
 use super::scope::Clause;
-use super::select::Direction;
+use super::select::{Direction, sortable};
 use super::{Binder, refuse};
 use crate::tree::{Column, ColumnSet, Scalar, scalar};
 use crate::typing::calls::{self, scalar_call};
@@ -136,15 +136,8 @@ impl Binder<'_> {
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list",
                 ));
             }
-            let keys = if is_ordered_set {
-                vec![(value, Direction::of(key))]
-            } else {
-                Direction::of(key).keys(value)
-            };
-            for (value, direction) in keys {
-                let column = self.sort_column(value, &call);
-                call.order.push(direction.key(column));
-            }
+            let column = self.sort_column(if is_ordered_set { value } else { sortable(value) }, &call);
+            call.order.push(Direction::of(key).key(column));
         }
         Ok(call)
     }

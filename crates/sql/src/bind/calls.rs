@@ -137,6 +137,7 @@ impl Binder<'_> {
         if calls::is_aggregate(&call.name) && call.name != "grouping" {
             return finish_aggregate(&call.name, self.aggregate(|binder| binder.aggregate_call(&call))?);
         }
+        refuse([(call.ignore_nulls, &format!("IGNORE NULLS in {} without OVER", call.name))])?;
         if hypothetical::FUNCTIONS.contains(&call.name.as_str()) && !call.within_group.is_empty() {
             return self.hypothetical_rank(&call);
         }

@@ -191,11 +191,15 @@ impl Binder<'_> {
         items: impl Iterator<Item = &'a mut Item<'b>>,
     ) -> Result<Node> {
         let mut calls = std::mem::take(&mut level.aggregates);
-        inherit_order(&mut calls, &input);
         let mut needed: ColumnSet = group_by.keys.iter().flat_map(Scalar::reads).collect();
         needed.extend(Operator::Aggregate { keys: Vec::new(), calls: calls.clone() }.reads());
-        let lists = level.lists.extract_if(.., |(element, _)| needed.contains(element)).collect();
-        let input = level.pending.unnest(input, lists);
+        let lists = level.lists.extract_if(.., |(element, _)| needed.contains(element)).collect_vec();
+        inherit_order(&mut calls, &input);
+        let input = if lists.is_empty() {
+            input
+        } else {
+            level.pending.unnest(&mut self.tree.columns, input, lists)?.0
+        };
         let mut input = level.pending.apply_for(input, needed);
         let columns = &mut self.tree.columns;
         let sources = columns.compute(&mut input, group_by.keys.clone());

@@ -10,7 +10,7 @@ use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 use super::scope::{Clause, Level};
 use super::{Binder, Named, unsupported};
 use crate::sugar::sets;
-use crate::tree::{Node, Output, Source};
+use crate::tree::{Node, Output, Source, ascending, scalar};
 use crate::typing;
 
 /// Whether a query is only its body.
@@ -27,7 +27,7 @@ impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<Named> {
         self.within(query, |binder| {
             let outer_tables = binder.common_tables.len();
-            query.with.iter().try_for_each(|with| binder.with(with))?;
+            query.with.iter().try_for_each(|with| binder.with(with, query))?;
             let mut result = binder.ordered(&query.body, order_of(query))?;
             result.output.node = binder.limited(result.output.node.take(), query)?;
             binder.common_tables.truncate(outer_tables);
@@ -102,7 +102,7 @@ impl Binder<'_> {
         if width == 0 || rows.rows.iter().any(|row| row.len() != width) {
             return Err(ErrorKind::Syntax.with("VALUES lists must all be the same length"));
         }
-        let (columns, mut level) =
+        let (mut columns, mut level) =
             self.in_level(Level::new(Vec::new(), Clause::Plain("VALUES")), |binder| {
                 let column = |position: usize| {
                     let values = binder.values(rows.rows.iter().map(|row| &row[position]))?;
@@ -115,7 +115,8 @@ impl Binder<'_> {
                 };
                 (0..width).map(column).collect::<Result<Vec<Vec<Expression>>>>()
             })?;
-        let output = if columns.iter().flatten().all(typing::is_constant) {
+        columns.push((0..rows.rows.len() as i64).map(scalar::bigint).collect());
+        let mut output = if columns.iter().flatten().all(typing::is_constant) {
             self.constant_rows(&columns)?
         } else {
             let rows = (0..rows.rows.len()).map(|row| {
@@ -128,6 +129,7 @@ impl Binder<'_> {
             let rows = rows.collect();
             self.tree.columns.union(rows)
         };
+        output.node = output.node.sort(output.columns.drain(width..).map(ascending).collect());
         Ok(Named { output, names: (1..=width).map(|number| format!("column{number}")).collect() })
     }
 

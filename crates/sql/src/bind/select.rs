@@ -14,7 +14,7 @@ use super::{Binder, Named, refuse, unsupported};
 use crate::references::name_parts;
 use crate::sugar::sets;
 use crate::syntax::unbracketed;
-use crate::tree::{Column, Node, Output, Scalar, scalar};
+use crate::tree::{Column, Node, Output, Scalar};
 use crate::{identifier, limits, typing};
 
 /// An expression of the select list, or of a clause that is evaluated with it.
@@ -38,20 +38,14 @@ impl Direction {
         Self { descending, nulls_first: key.options.nulls_first.unwrap_or(descending) }
     }
 
-    /// The keys that sort `value` in this direction. A null inside an array is the greatest element wherever a
-    /// null array goes, so an array whose nulls are moved is sorted first by whether it is null.
-    pub fn keys(self, value: Expression) -> Vec<(Expression, Self)> {
-        let value = typing::extensions::comparable(value.clone()).unwrap_or(value);
-        if !value.data_type.is_nested() || self.nulls_first == self.descending {
-            return vec![(value, self)];
-        }
-        let usual = |descending| Self { descending, nulls_first: descending };
-        vec![(scalar::is_null(value.clone()), usual(self.nulls_first)), (value, usual(self.descending))]
-    }
-
     pub fn key(self, column: Column) -> SortKey {
         SortKey { column: column.0, descending: self.descending, nulls_first: self.nulls_first }
     }
+}
+
+/// What stands for `value` as a sort key.
+pub fn sortable(value: Expression) -> Expression {
+    typing::extensions::comparable(value.clone()).unwrap_or(value)
 }
 
 /// The clauses after `WHERE`. `order` and `distinct` point into `items`.
@@ -267,9 +261,9 @@ impl Binder<'_> {
             || !level.groupings.is_empty()
         {
             let items = clauses.items.iter_mut().chain(&mut clauses.having).chain(&mut clauses.qualify);
-            node = self.group(node, clauses.group_by.unwrap_or_default(), &mut level, items)?;
+            node = self.group(node, clauses.group_by.take().unwrap_or_default(), &mut level, items)?;
         }
-        if let Some(having) = clauses.having {
+        if let Some(having) = clauses.having.take() {
             node = level.pending.filter(node, having.value);
         }
         if let Distinct::On(keys) = &clauses.distinct {
@@ -280,24 +274,20 @@ impl Binder<'_> {
             refuse([(level.lists.iter().any(is_late), "a set-returning function beside DISTINCT ON")])?;
         }
         node = self.stack_windows(node, &mut level);
-        if let Some(qualify) = clauses.qualify {
+        if let Some(qualify) = clauses.qualify.take() {
             node = level.pending.filter(node, qualify.value);
         }
-        node = level.pending.unnest(node, level.lists);
+        if !level.lists.is_empty() {
+            node = self.sort_before_unnesting(node, &mut clauses, &mut level);
+            node = level.pending.unnest(&mut self.tree.columns, node, level.lists)?.0;
+        }
         node = level.pending.apply_all(node);
 
         let (mut names, values): (Vec<_>, Vec<_>) =
             clauses.items.into_iter().map(|item| (item.name, item.value)).unzip();
         let mut columns = self.tree.columns.compute(&mut node, values);
-        let keys = clauses
-            .order
-            .iter()
-            .flat_map(|&(index, direction)| direction.keys(self.tree.columns.value(columns[index])));
-        let (keys, directions): (Vec<_>, Vec<_>) = keys.unzip();
-        let keys = self.tree.columns.compute(&mut node, keys);
-        let order =
-            directions.into_iter().zip(&keys).map(|(direction, &key)| direction.key(key)).collect_vec();
-        columns.extend(keys);
+        let order = self.sort_keys(&mut node, &clauses.order, &columns);
+        columns.extend(order.iter().map(|key| Column(key.column)));
         node = match clauses.distinct {
             Distinct::No => node,
             Distinct::Rows => node.distinct(&columns),
@@ -315,6 +305,36 @@ impl Binder<'_> {
         names.truncate(clauses.selected);
         columns.truncate(clauses.selected);
         Ok(Named { output: Output { node: node.sort(order), columns }, names })
+    }
+
+    /// `order` points into `items`.
+    fn sort_keys(&mut self, node: &mut Node, order: &[(usize, Direction)], items: &[Column]) -> Vec<SortKey> {
+        let values = order.iter().map(|&(index, _)| sortable(self.tree.columns.value(items[index])));
+        let keys = self.tree.columns.compute(node, values.collect_vec());
+        order.iter().zip(keys).map(|((_, direction), key)| direction.key(key)).collect()
+    }
+
+    /// As in PostgreSQL, rows are sorted before set-returning functions multiply them, if the order allows.
+    /// The elements that come from one row then stay together and in their order.
+    fn sort_before_unnesting(&mut self, node: Node, clauses: &mut Clauses, level: &mut Level) -> Node {
+        let elements =
+            level.pending.with_dependents(level.lists.iter().map(|(element, _)| *element).collect());
+        let sorted = clauses.order.iter().map(|&(index, _)| index).unique().collect_vec();
+        let values = sorted.iter().map(|&index| clauses.items[index].value.clone()).collect_vec();
+        if !matches!(clauses.distinct, Distinct::No)
+            || values.iter().any(|value| value.reads_some_of(&elements))
+        {
+            return node;
+        }
+        let mut node = level.pending.apply_for(node, values.iter().flat_map(Scalar::reads).collect());
+        let columns = self.tree.columns.compute(&mut node, values);
+        for (&index, &column) in sorted.iter().zip(&columns) {
+            clauses.items[index].value = self.tree.columns.value(column);
+        }
+        let order = clauses.order.drain(..).unique_by(|&(index, _)| index);
+        let order = order.map(|(_, direction)| direction).enumerate().collect_vec();
+        let keys = self.sort_keys(&mut node, &order, &columns);
+        node.sort(keys)
     }
 
     pub(super) fn condition(&mut self, syntax: &ast::Expr, construct: &str) -> Result<Expression> {

@@ -1,7 +1,7 @@
 //! Functions in `FROM` that compute their rows. Those that read files are bound as tables.
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, Expression};
+use crossdock_plan::{BinaryOperator, Expression, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -12,8 +12,8 @@ use super::scope::{FromItem, Level};
 use super::{Binder, Named, refuse};
 use crate::identifier;
 use crate::references::name_parts;
-use crate::tree::{Node, Operator, Output, Source, scalar};
-use crate::typing::arrays::{self, element_type};
+use crate::tree::{Node, Output, Source, ascending, scalar};
+use crate::typing::arrays::{self, count_to, element_type};
 use crate::typing::{self, calls, operators};
 
 /// The lists whose elements a set-returning function gives, or `None` if `name` is not one.
@@ -55,11 +55,6 @@ fn series_list(arguments: &[Expression]) -> Result<Expression> {
     let is_narrow = matches!(arguments[0].data_type, DataType::Int16 | DataType::Int32);
     let list = calls::scalar_call("generate_series", arguments)?;
     Ok(if is_narrow { scalar::cast(list, &typing::list_of(DataType::Int32)) } else { list })
-}
-
-fn count_to(last: Expression, element: DataType) -> Result<Expression> {
-    let list = calls::scalar_call("generate_series", vec![scalar::bigint(1), last, scalar::bigint(1)])?;
-    Ok(scalar::cast(list, &typing::list_of(element)))
 }
 
 impl Binder<'_> {
@@ -113,6 +108,7 @@ impl Binder<'_> {
         let Output { node, columns } =
             self.tree.columns.read(Source::Series { start, step, count }, [DataType::Int64]);
         let value = self.tree.columns.value(columns[0]);
+        let node = node.sort(vec![SortKey { descending: step < 0, ..ascending(columns[0]) }]);
         let mut steps =
             [(BinaryOperator::Subtract, start), (BinaryOperator::Divide, step), (BinaryOperator::Add, 1)]
                 .into_iter();
@@ -162,18 +158,11 @@ impl Binder<'_> {
                 .project(level.pending.apply_all(Node::default()), [value, scalar::bigint(1)]));
         };
         refuse([(lists.iter().any(|list| typing::is_row(&element_type(list))), "unnest of rows in FROM")])?;
-        let mut lists =
-            lists.into_iter().map(|list| level.pending.once(&mut self.tree.columns, list)).collect_vec();
-        let lengths = lists
-            .iter()
-            .map(|list| calls::scalar_call("array_length", vec![list.clone(), scalar::bigint(1)]))
-            .try_collect()?;
-        lists.push(count_to(calls::scalar_call("greatest", lengths)?, DataType::Int64)?);
-        let columns = lists.iter().map(|list| self.tree.columns.add(element_type(list))).collect_vec();
-        let node = level
-            .pending
-            .apply_all(Node::default())
-            .under(Operator::Unnest(columns.iter().copied().zip(lists).collect()));
+        let mut columns = lists.iter().map(|list| self.tree.columns.add(element_type(list))).collect_vec();
+        let lists = columns.iter().copied().zip(lists).collect();
+        let input = level.pending.apply_all(Node::default());
+        let (node, ordinal) = level.pending.unnest(&mut self.tree.columns, input, lists)?;
+        columns.push(ordinal);
         Ok(Output { node, columns })
     }
 }

@@ -1,8 +1,10 @@
 //! Window functions. Calls over the same window share an operator.
 
+use std::collections::HashMap;
+
 use arrow::datatypes::DataType;
 use crossdock_plan::{
-    Exclusion, Expression, Frame, FrameBound, FrameUnits, Literal, WindowCall, WindowFunction,
+    Exclusion, Expression, Frame, FrameBound, FrameUnits, Literal, SortKey, WindowCall, WindowFunction,
 };
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
@@ -12,11 +14,13 @@ use sqlparser::ast::{self, WindowFrameBound};
 use super::aggregates::if_passed;
 use super::calls::{Call, not_allowed};
 use super::scope::{Clause, Level};
-use super::select::Direction;
+use super::select::{Direction, sortable};
 use super::{Binder, refuse};
 use crate::identifier;
 use crate::syntax::Modifier;
-use crate::tree::{Column, Node, Operator, Scalar, scalar};
+use crate::tree::{
+    Column, Columns, Node, Operator, Scalar, ascending, counts_rows, follows_arrival, numbering, scalar,
+};
 use crate::typing::{self, calls};
 
 const DEFAULT_FRAME: Frame = Frame {
@@ -95,6 +99,8 @@ impl Binder<'_> {
             WindowFunction::Aggregate(aggregate)
         } else {
             call.check_is_plain()?;
+            let reads_values = ["lag", "lead"].contains(&call.name.as_str()) || call.name.ends_with("_value");
+            refuse([(call.ignore_nulls && !reads_values, &format!("IGNORE NULLS in {}", call.name))])?;
             let arguments = self.values(call.arguments.iter().copied())?;
             calls::positional_call(&call.name, &arguments, call.ignore_nulls)?
         };
@@ -102,12 +108,21 @@ impl Binder<'_> {
         let exclusion = exclusion_of(specification);
         let mut order = Vec::new();
         for key in &specification.order_by {
-            order.extend(Direction::of(key).keys(self.value(&key.expr)?));
+            order.push((sortable(self.value(&key.expr)?), Direction::of(key)));
         }
-        let frame = match &specification.window_frame {
+        let mut frame = match &specification.window_frame {
             None => DEFAULT_FRAME,
             Some(frame) => Frame { exclusion, ..self.frame(frame, &mut order)? },
         };
+        // Without an order all rows are peers, so a frame that holds the current row's holds them all.
+        if order.is_empty() && frame.units != FrameUnits::Rows {
+            for bound in [&mut frame.start, &mut frame.end]
+                .into_iter()
+                .filter(|bound| **bound == FrameBound::CurrentRow)
+            {
+                *bound = FrameBound::Unbounded;
+            }
+        }
         let call = WindowCall { function, frame };
         Ok(PendingWindow { result: self.tree.columns.add(call.data_type().clone()), partition, order, call })
     }
@@ -201,43 +216,95 @@ impl Binder<'_> {
             .collect();
         let mut node = level.pending.apply_for(input, needed);
 
+        // Equal keys are one column, even if they draw random numbers.
         let keys = windows
             .iter()
             .flat_map(|window| window.partition.iter().chain(window.order.iter().map(|(key, _)| key)));
-        let mut keys = self.tree.columns.compute(&mut node, keys.cloned()).into_iter();
-        let with_keys = |window: PendingWindow| {
-            let partition = keys.by_ref().take(window.partition.len()).sorted().dedup().collect_vec();
-            let order = window
-                .order
-                .iter()
-                .zip(keys.by_ref())
-                .map(|((_, direction), key)| direction.key(key))
-                .collect_vec();
-            (partition, order, window.result, window.call)
+        let keys = keys.unique().cloned().collect_vec();
+        let columns = self.tree.columns.compute(&mut node, keys.clone());
+        let columns: HashMap<_, _> = keys.into_iter().zip(columns).collect();
+        let with_keys = |window: PendingWindow| KeyedCall {
+            partition: window.partition.iter().map(|key| columns[key]).sorted().dedup().collect(),
+            order: window.order.iter().map(|(key, direction)| direction.key(columns[key])).collect(),
+            result: window.result,
+            call: window.call,
         };
-        let mut operators: Vec<(Vec<Column>, Vec<_>, Vec<_>)> = Vec::new();
-        for (partition, order, result, mut call) in
-            windows.into_iter().map(with_keys).sorted_by_key(|(_, order, ..)| order.is_empty())
-        {
-            // An aggregate of the whole partition can use any order that another call needs.
-            let takes_any_order = order.is_empty()
-                && call.frame == DEFAULT_FRAME
-                && matches!(call.function, WindowFunction::Aggregate(_));
-            if takes_any_order {
-                call.frame.end = FrameBound::Unbounded;
-            }
-            match operators
-                .iter_mut()
-                .find(|(keys, sorted_by, _)| *keys == partition && (takes_any_order || *sorted_by == order))
-            {
-                Some((.., calls)) => calls.push((result, call)),
-                None => operators.push((partition, order, vec![(result, call)])),
-            }
-        }
-        operators.into_iter().fold(node, |node, (partition, order, calls)| {
-            node.under(Operator::Window { partition, order, calls })
+        let mut calls = windows.into_iter().map(with_keys).collect_vec();
+        let order = inherit_order(&mut self.tree.columns, &mut node, &mut calls);
+        stack_calls(node, calls).sort(order)
+    }
+}
+
+/// A call whose window's keys have been computed.
+struct KeyedCall {
+    partition: Vec<Column>,
+    order: Vec<SortKey>,
+    result: Column,
+    call: WindowCall,
+}
+
+impl KeyedCall {
+    /// Whether rows that are in `order` need no sort for this window.
+    fn is_sorted_by(&self, order: &[SortKey]) -> bool {
+        order.split_at_checked(self.partition.len()).is_some_and(|(leading, rest)| {
+            leading.iter().all(|key| self.partition.contains(&Column(key.column)))
+                && rest.starts_with(&self.order)
         })
     }
+}
+
+/// Makes the calls that go by position follow the order of a sorted `input`, unless one of the windows asks for
+/// another. Those that have no keys are put on `input` at once. Returns the order that outlasts all the windows.
+fn inherit_order(columns: &mut Columns, input: &mut Node, calls: &mut Vec<KeyedCall>) -> Vec<SortKey> {
+    let mut order = input.order().to_vec();
+    if order.is_empty()
+        || calls.is_empty()
+        || !calls.iter().all(|call| call.order.is_empty() || call.is_sorted_by(&order))
+    {
+        return Vec::new();
+    }
+    let lasts = calls.iter().all(|call| call.is_sorted_by(&order));
+    let has_no_keys = |call: &KeyedCall| call.partition.is_empty() && call.order.is_empty();
+    let arriving = calls
+        .extract_if(.., |call| has_no_keys(call) && counts_rows(&call.call) && follows_arrival(&call.call));
+    let mut arriving = arriving.map(|call| (call.result, call.call)).collect_vec();
+    if !arriving.is_empty() {
+        // These calls have settled the ties, and all that follows must agree with them.
+        let number = columns.add(DataType::Int64);
+        arriving.push((number, numbering("row_number")));
+        *input = input.take().under(Operator::Window {
+            partition: Vec::new(),
+            order: Vec::new(),
+            calls: arriving,
+        });
+        order = vec![ascending(number)];
+    }
+    for call in calls.iter_mut().filter(|call| counts_rows(&call.call)) {
+        call.order = call.order.iter().chain(&order).copied().unique_by(|key| key.column).collect();
+    }
+    if lasts { order } else { Vec::new() }
+}
+
+fn stack_calls(input: Node, calls: Vec<KeyedCall>) -> Node {
+    let mut operators: Vec<(Vec<Column>, Vec<_>, Vec<_>)> = Vec::new();
+    for KeyedCall { partition, order, result, call } in
+        calls.into_iter().sorted_by_key(|call| call.order.is_empty())
+    {
+        // An aggregate of the whole partition can use any order that another call needs.
+        let takes_any_order = order.is_empty()
+            && call.frame == Frame { end: FrameBound::Unbounded, ..DEFAULT_FRAME }
+            && matches!(call.function, WindowFunction::Aggregate(_));
+        match operators
+            .iter_mut()
+            .find(|(keys, sorted_by, _)| *keys == partition && (takes_any_order || *sorted_by == order))
+        {
+            Some((.., calls)) => calls.push((result, call)),
+            None => operators.push((partition, order, vec![(result, call)])),
+        }
+    }
+    operators.into_iter().fold(input, |node, (partition, order, calls)| {
+        node.under(Operator::Window { partition, order, calls })
+    })
 }
 
 fn exclusion_of(window: &ast::WindowSpec) -> Option<Exclusion> {

@@ -13,8 +13,8 @@ use super::query::is_unordered;
 use super::scope::rename_columns;
 use super::{Binder, Named, unsupported};
 use crate::identifier;
-use crate::references::names_read;
-use crate::tree::{Column, ColumnSet, Node, Operator, Output, Source};
+use crate::references::{may_be_read_again, names_read};
+use crate::tree::{Column, ColumnSet, Node, Operator, Output, Source, ascending};
 use crate::typing::{self, names::NUMERIC};
 
 pub struct CommonTable {
@@ -38,7 +38,7 @@ enum Rows {
 }
 
 impl Binder<'_> {
-    pub(super) fn with(&mut self, with: &ast::With) -> Result<()> {
+    pub(super) fn with(&mut self, with: &ast::With, scope: &ast::Query) -> Result<()> {
         if let Some(name) =
             with.cte_tables.iter().map(|table| identifier(&table.alias.name)).duplicates().next()
         {
@@ -53,7 +53,7 @@ impl Binder<'_> {
                     if with.recursive && is_unordered(query) =>
                 {
                     let outer_tables = self.common_tables.len();
-                    query.with.iter().try_for_each(|inner| self.with(inner))?;
+                    query.with.iter().try_for_each(|inner| self.with(inner, query))?;
                     let result = self.recursion(
                         &table.alias,
                         left,
@@ -73,7 +73,12 @@ impl Binder<'_> {
             rename_columns(names.iter_mut(), &table.alias)?;
             // With a single reader, materialising changes nothing that can be seen.
             let rows = if output.node.can_be_shared() {
-                let order = output.node.order().to_vec();
+                let mut order = output.node.order().to_vec();
+                if !order.is_empty() && may_be_read_again(&identifier(&table.alias.name), scope) {
+                    // Each reader would settle ties in its own way. Those that ignore the order prune this.
+                    order =
+                        vec![ascending(self.tree.columns.number_rows(&mut output.node, Vec::new(), order))];
+                }
                 output.columns.extend(order.iter().map(|key| Column(key.column)));
                 let materialized = table.materialized == Some(ast::CteAsMaterialized::Materialized);
                 Rows::Shared { id: self.tree.share(output, materialized), order }

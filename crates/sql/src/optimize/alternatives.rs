@@ -16,15 +16,10 @@ const MAX_ALTERNATIVES: usize = 8;
 /// Trying every pair is cheaper if one side has fewer rows.
 const MIN_ROWS: u64 = 10;
 
-/// Returns whether any join was split. If so, there are columns to prune.
-pub fn split_joins(tree: &mut Tree) -> bool {
-    let mut has_split = false;
-    let mut split_all = |node: Node, tree: &mut Tree| {
+pub fn split_joins(tree: &mut Tree) {
+    let split_all = |node: Node, tree: &mut Tree| {
         node.rewrite(&mut |node| match alternatives_of(&node) {
-            Some(alternatives) => {
-                has_split = true;
-                Splitter { tree, alternatives }.split(node)
-            }
+            Some(alternatives) => Splitter { tree, alternatives }.split(node),
             None => node,
         })
     };
@@ -32,7 +27,6 @@ pub fn split_joins(tree: &mut Tree) -> bool {
         tree.shared[index].output.node = split_all(tree.shared[index].output.node.take(), tree);
     }
     tree.root.node = split_all(tree.root.node.take(), tree);
-    has_split
 }
 
 /// The conditions of one of the joins that stand for the whole.

@@ -37,6 +37,11 @@ fn limit_below(node: &mut Node, keys: &[SortKey], rows: u64) {
         {
             first(&mut inputs[0], keys.to_vec())
         }
+        Operator::Join { kind: JoinKind::Inner, conditions, .. }
+            if conditions.is_empty() && inputs[1].has_exactly_one_row() && has_keys(inputs[0].visible()) =>
+        {
+            first(&mut inputs[0], keys.to_vec())
+        }
         Operator::Union(columns) if has_keys(columns.iter().map(|(column, _)| *column).collect()) => {
             for (index, input) in inputs.iter_mut().enumerate() {
                 let source = |key: &SortKey| columns.iter().find(|(column, _)| column.0 == key.column);

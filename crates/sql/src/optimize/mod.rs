@@ -16,6 +16,7 @@ mod outer_rows;
 mod prune;
 mod sharing;
 mod simplify;
+mod sorts;
 mod struct_members;
 mod two_passes;
 
@@ -23,15 +24,18 @@ use crossdock_protocol::Result;
 
 use crate::limits;
 use crate::tree::{Columns, Node, Tree};
-use prune::Definitions;
 
 pub fn optimize(tree: &mut Tree) -> Result<()> {
     limits::check_height(tree)?;
     // Simplifying first shows which subqueries are never looked at.
     each_output(tree, |node, _| simplify::simplify(node));
-    prune::prune(tree, Definitions::MayBeInlined);
+    prune::prune(tree);
     decorrelate::decorrelate(tree)?;
     sharing::inline(tree)?;
+    // What a needless sort reads would keep filters from moving down.
+    prune::prune(tree);
+    each_output(tree, sorts::drop_needless_sorts);
+    prune::prune(tree);
     limits::check_height(tree)?;
     filters::push_down(tree);
     crossdock_expression::check_for_stop()?;
@@ -42,13 +46,14 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     each_output(tree, distinct::count_first_appearances);
     each_output(tree, distinct::split_distinct_calls);
     large_partitions::cut_into_ranges(tree);
-    prune::prune(tree, Definitions::Final);
+    prune::prune(tree);
     each_output(tree, |node, _| first_rows::limit_inputs(node));
     duplicates::make_semi_joins(tree);
     join_order::order_joins(tree);
-    if alternatives::split_joins(tree) {
-        prune::prune(tree, Definitions::Final);
-    }
+    alternatives::split_joins(tree);
+    each_output(tree, sorts::drop_needless_sorts);
+    each_output(tree, sorts::collect_in_arrival_order);
+    prune::prune(tree);
     sharing::compact(tree);
     struct_members::narrow_scans(tree);
     // A pass that met a stop has left the plan incomplete.

@@ -4,41 +4,36 @@ use std::collections::BTreeSet;
 
 use crossdock_plan::JoinKind;
 
-use crate::tree::{Column, ColumnSet, Node, Operator, Output, Source, Tree};
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Source, Tree, picks_among_ties};
 
-/// A shared definition has no order, but one that is copied into its reader keeps it.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Definitions {
-    MayBeInlined,
-    Final,
-}
-
-pub fn prune(tree: &mut Tree, definitions: Definitions) {
-    let mut pruning = Pruning { needed: ColumnSet::new(), shared: vec![BTreeSet::new(); tree.shared.len()] };
+pub fn prune(tree: &mut Tree) {
+    let shared = vec![BTreeSet::new(); tree.shared.len()];
+    let mut pruning = Pruning { columns: &tree.columns, needed: ColumnSet::new(), shared };
     pruning.output(&mut tree.root, true);
     for index in super::sharing::readers_first(tree) {
         let output = &mut tree.shared[index.0].output;
         let kept = pruning.shared[index.0].clone();
         output.columns = kept.iter().map(|&position| output.columns[position]).collect();
-        pruning.output(output, definitions == Definitions::MayBeInlined);
+        // Shared rows have no order. Each reader that needs one sorts them.
+        pruning.output(output, false);
     }
+    let kept = pruning.shared;
     tree.for_each_operator(&mut |operator| {
         if let Operator::Read { source: Source::Shared(id), columns } = operator {
-            columns
-                .iter_mut()
-                .for_each(|(_, position)| *position = pruning.shared[id.0].range(..*position).count());
+            columns.iter_mut().for_each(|(_, position)| *position = kept[id.0].range(..*position).count());
         }
     });
 }
 
-struct Pruning {
+struct Pruning<'a> {
+    columns: &'a Columns,
     /// One set serves the whole walk, since every reader of a column is met before its definition.
     needed: ColumnSet,
     /// The positions that are read of each shared definition.
     shared: Vec<BTreeSet<usize>>,
 }
 
-impl Pruning {
+impl Pruning<'_> {
     fn output(&mut self, output: &mut Output, ordered: bool) {
         self.needed.extend(&output.columns);
         output.node = self.node(output.node.take(), ordered);
@@ -54,7 +49,11 @@ impl Pruning {
         let ordered = match node.operator {
             Operator::Limit { .. } => true,
             Operator::Filter(_) | Operator::Map(_) | Operator::Unnest(_) | Operator::Barrier => ordered,
-            Operator::Window { ref partition, ref order, .. } => partition.is_empty() && order.is_empty(),
+            Operator::Window { ref partition, ref order, ref calls }
+                if partition.is_empty() && order.is_empty() =>
+            {
+                ordered || calls.iter().any(|(_, call)| picks_among_ties(call))
+            }
             _ => false,
         };
         // Right to left, since a correlated input reads the one before it.
@@ -75,6 +74,9 @@ impl Pruning {
                 }
             }
             Operator::Map(columns) => columns.retain(|(column, _)| needed(column)),
+            Operator::Unnest(lists) => {
+                lists.retain(|(column, _)| needed(column) || !self.columns.is_ordinal(*column))
+            }
             Operator::Aggregate { calls, .. } => calls.retain(|(column, _)| needed(column)),
             Operator::Window { calls, .. } => calls.retain(|(column, _)| needed(column)),
             Operator::Union(columns) => columns.retain(|(column, _)| needed(column)),

@@ -5,9 +5,11 @@
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind, Side};
+use crossdock_protocol::Result;
+use itertools::Itertools;
 
-use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, scalar};
-use crate::typing::{TEXT, literals};
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, ascending, scalar};
+use crate::typing::{TEXT, arrays, calls::scalar_call, literals};
 
 #[derive(Default)]
 pub struct Pending {
@@ -161,12 +163,29 @@ impl Pending {
         self.steps.drain(..).fold(input, stack)
     }
 
-    pub fn unnest(&mut self, input: Node, lists: Vec<(Column, Expression)>) -> Node {
-        if lists.is_empty() {
-            return input;
-        }
-        self.apply_for(input, lists.iter().flat_map(|(_, list)| list.reads()).collect())
-            .under(Operator::Unnest(lists))
+    /// Gives the elements of `lists` side by side, in their order within that of `input`. Returns their ordinals too.
+    pub fn unnest(
+        &mut self,
+        columns: &mut Columns,
+        input: Node,
+        lists: Vec<(Column, Expression)>,
+    ) -> Result<(Node, Column)> {
+        let mut lists =
+            lists.into_iter().map(|(element, list)| (element, self.once(columns, list))).collect_vec();
+        let mut input = self.apply_for(input, lists.iter().flat_map(|(_, list)| list.reads()).collect());
+        let length = |(_, list): &(Column, Expression)| {
+            scalar_call("array_length", vec![list.clone(), scalar::bigint(1)])
+        };
+        let longest = scalar_call("greatest", lists.iter().map(length).try_collect()?)?;
+        let ordinal = columns.add_ordinal();
+        lists.push((ordinal, arrays::count_to(longest, DataType::Int64)?));
+        let order = match input.order() {
+            _ if input.has_exactly_one_row() => vec![ordinal],
+            [] => Vec::new(),
+            // Rows may tie, and their elements must not mix.
+            _ => vec![columns.number_rows(&mut input, Vec::new(), Vec::new()), ordinal],
+        };
+        Ok((input.under(Operator::Unnest(lists)).sort(order.into_iter().map(ascending).collect()), ordinal))
     }
 
     /// Each subquery sees only the rows that have passed the conditions before it.

@@ -44,7 +44,10 @@ impl Grammar {
             call.filter = Some(Box::new(self.expression()?));
             self.expect(")")?;
         }
-        call.null_treatment = self.null_treatment();
+        // Without `OVER`, the words belong to an enclosing call whose last argument ends here.
+        if self.at_one_of(2, "over") {
+            call.null_treatment = self.null_treatment();
+        }
         call.over = self.after("over", |grammar| match grammar.at("(") {
             true => grammar.window().map(ast::WindowType::WindowSpec),
             false => grammar.name().map(ast::WindowType::NamedWindow),

@@ -74,6 +74,21 @@ impl Node {
     }
 }
 
+pub fn ascending(column: Column) -> SortKey {
+    SortKey { column: column.0, descending: false, nulls_first: false }
+}
+
+/// `row_number()`, `rank()` or their like, as a window's call.
+pub fn numbering(function: &str) -> WindowCall {
+    let frame = Frame {
+        units: FrameUnits::Rows,
+        start: FrameBound::Unbounded,
+        end: FrameBound::CurrentRow,
+        exclusion: None,
+    };
+    WindowCall { function: ranking(function), frame }
+}
+
 /// A window function that numbers rows, such as `rank`.
 pub fn ranking(function: &str) -> WindowFunction {
     WindowFunction::Positional {
@@ -165,19 +180,12 @@ impl Columns {
         partition: Vec<Column>,
         order: Vec<SortKey>,
     ) -> Column {
-        let function = ranking(function);
-        let frame = Frame {
-            units: FrameUnits::Rows,
-            start: FrameBound::Unbounded,
-            end: FrameBound::CurrentRow,
-            exclusion: None,
-        };
         let number = self.add(DataType::Int64);
         let partition = partition.into_iter().unique().collect();
         *node = node.take().under(Operator::Window {
             partition,
             order,
-            calls: vec![(number, WindowCall { function, frame })],
+            calls: vec![(number, numbering(function))],
         });
         number
     }

@@ -17,6 +17,7 @@ pub type ColumnSet = BTreeSet<Column>;
 pub struct Columns {
     types: Vec<DataType>,
     size_of_types: usize,
+    ordinals: ColumnSet,
 }
 
 impl Columns {
@@ -27,7 +28,21 @@ impl Columns {
     }
 
     pub fn add_like(&mut self, column: Column) -> Column {
-        self.add(self.type_of(column).clone())
+        let like = self.add(self.type_of(column).clone());
+        self.ordinals.extend(self.is_ordinal(column).then_some(like));
+        like
+    }
+
+    /// For an `Unnest` to count its elements in, from 1. That list is as long as the longest of the others.
+    pub fn add_ordinal(&mut self) -> Column {
+        let column = self.add(DataType::Int64);
+        self.ordinals.insert(column);
+        column
+    }
+
+    /// Whether a column of an `Unnest` came from [`Self::add_ordinal`].
+    pub fn is_ordinal(&self, column: Column) -> bool {
+        self.ordinals.contains(&column)
     }
 
     pub fn set_type(&mut self, column: Column, data_type: DataType) {

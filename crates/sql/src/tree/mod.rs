@@ -22,10 +22,10 @@ use crossdock_plan::{
 };
 
 use crate::TableStatistics;
-pub use build::ranking;
+pub use build::{ascending, numbering, ranking};
 pub use columns::{Column, ColumnSet, Columns};
 pub use scalar::Scalar;
-pub use ties::counts_rows;
+pub use ties::{counts_rows, follows_arrival, picks_among_ties};
 
 /// A whole statement.
 pub struct Tree {
@@ -286,7 +286,8 @@ impl Node {
         visible
     }
 
-    /// The order that the rows are known to be in.
+    /// The order that the query may observe. Whatever makes or keeps one puts a `Sort` on top to say so, and
+    /// `optimize::sorts` removes that if the rows arrive in order anyway.
     pub fn order(&self) -> &[SortKey] {
         match &self.operator {
             Operator::Sort(keys) => keys,

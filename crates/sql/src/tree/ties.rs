@@ -4,10 +4,12 @@
 //! query or on a recursion's round, so each reader gets a copy. Wherever an order picks rows, it is
 //! then extended by every column that matters, and only rows that no reader can tell apart still tie.
 
-use crossdock_plan::{Expression, FrameBound, FrameUnits, SortKey, WindowCall, WindowFunction};
+use crossdock_plan::{
+    Exclusion, Expression, Frame, FrameBound, FrameUnits, SortKey, WindowCall, WindowFunction,
+};
 use itertools::Itertools;
 
-use super::{Column, ColumnSet, Node, Operator, depends_on_order};
+use super::{Column, ColumnSet, Node, Operator, ascending, depends_on_order};
 
 impl Node {
     /// Returns whether every copy will now give the same values in `results`. If not, nothing is changed.
@@ -28,19 +30,29 @@ pub fn counts_rows(call: &WindowCall) -> bool {
     picks_among_ties(call) && !needs_peers(call)
 }
 
+/// Whether a call goes by the order in which rows reach its window, and is never rewritten to sort them first.
+pub fn follows_arrival(call: &WindowCall) -> bool {
+    picks_among_ties(call) && !matches!(&call.function, WindowFunction::Aggregate(call) if call.distinct)
+}
+
 fn is_left_to_chance(operator: &Operator) -> bool {
     let is_beyond_help = |(_, call): &(Column, WindowCall)| picks_among_ties(call) && needs_peers(call);
     matches!(operator, Operator::Window { calls, .. } if calls.iter().any(is_beyond_help))
         || operator.expressions().into_iter().any(Expression::is_volatile)
 }
 
-fn picks_among_ties(call: &WindowCall) -> bool {
+fn is_whole(frame: &Frame) -> bool {
+    frame.start == FrameBound::Unbounded && frame.end == FrameBound::Unbounded
+}
+
+/// Whether a call's results depend on the order of rows that tie.
+pub fn picks_among_ties(call: &WindowCall) -> bool {
     match &call.function {
         WindowFunction::Positional { function, .. } => {
             !["rank", "dense_rank", "percent_rank", "cume_dist"].contains(&function.as_str())
         }
         WindowFunction::Aggregate(aggregate) => {
-            depends_on_order(aggregate) || call.frame.units == FrameUnits::Rows
+            depends_on_order(aggregate) || (call.frame.units == FrameUnits::Rows && !is_whole(&call.frame))
         }
     }
 }
@@ -57,8 +69,8 @@ fn needs_peers(call: &WindowCall) -> bool {
             false
         }
         _ => {
-            let is_whole = is_from_start && frame.end == FrameBound::Unbounded;
-            frame.exclusion.is_some() || !(is_whole || frame.units == FrameUnits::Rows)
+            matches!(frame.exclusion, Some(Exclusion::Group | Exclusion::Ties))
+                || !(is_whole(frame) || frame.units == FrameUnits::Rows)
         }
     }
 }
@@ -67,8 +79,7 @@ fn settled(mut node: Node, read: &ColumnSet) -> Node {
     let [input] = node.inputs.as_mut_slice() else { return node };
     let total = |order: &[SortKey], input: &Node| -> Vec<SortKey> {
         let rest = input.visible().into_iter().filter(|column| read.contains(column));
-        let rest = rest.map(|column| SortKey { column: column.0, descending: false, nulls_first: false });
-        order.iter().copied().chain(rest).unique_by(|key| key.column).collect()
+        order.iter().copied().chain(rest.map(ascending)).unique_by(|key| key.column).collect()
     };
     match &mut node.operator {
         Operator::Limit { .. } => {

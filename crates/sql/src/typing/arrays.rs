@@ -129,3 +129,9 @@ fn with_elements(mut arguments: Vec<Expression>) -> Result<Vec<Expression>> {
     arguments[0] = convert(list, &list_of(arguments[0].data_type.clone()))?;
     Ok(arguments)
 }
+
+/// The array of the numbers from 1 to `last`.
+pub fn count_to(last: Expression, element: DataType) -> Result<Expression> {
+    let list = scalar_call("generate_series", vec![scalar::bigint(1), last, scalar::bigint(1)])?;
+    Ok(scalar::cast(list, &list_of(element)))
+}

@@ -1,0 +1,112 @@
+//! Removes the sorts of rows that arrive in order already.
+//!
+//! Every order that a query can observe is stated by a `Sort`: that of an array's elements, of a series, of
+//! `VALUES`, and of a sorted subquery after a window. So rewrites need to respect nothing else. Most of those
+//! sorts turn out to have nothing to do, because the operators below them keep their rows in order.
+
+use arrow::array::AsArray;
+use arrow::datatypes::Int64Type;
+use crossdock_plan::{SortKey, WindowFunction};
+
+use crate::tree::{Column, Columns, Node, Operator, Scalar, Source, ascending, follows_arrival};
+
+pub fn drop_needless_sorts(node: Node, columns: &mut Columns) -> Node {
+    node.rewrite(&mut |mut node| match &node.operator {
+        Operator::Sort(keys) if arrives_sorted(&node.inputs[0], keys, columns) => node.inputs.remove(0),
+        _ => node,
+    })
+}
+
+/// An aggregation without keys collects its rows as they arrive, so it need not keep their places to sort by.
+/// No rewrite may follow this, since nothing then says that the order matters.
+pub fn collect_in_arrival_order(node: Node, columns: &mut Columns) -> Node {
+    node.rewrite(&mut |mut node| {
+        if let Node { operator: Operator::Aggregate { keys, calls }, inputs } = &mut node
+            && keys.is_empty()
+            && !inputs[0].nodes().any(|node| matches!(node.operator, Operator::Sort(_)))
+        {
+            for (_, call) in calls.iter_mut().filter(|(_, call)| !call.distinct) {
+                let collects = ["array_agg", "string_agg"].contains(&call.function.as_str());
+                if collects && arrives_sorted(&inputs[0], &call.order, columns) {
+                    call.order.clear();
+                }
+            }
+        }
+        node
+    })
+}
+
+/// Whether the operators give the rows of `node` in the order of `keys`, whatever rewrites are still to come.
+fn arrives_sorted(node: &Node, keys: &[SortKey], columns: &Columns) -> bool {
+    if keys.is_empty() || node.has_exactly_one_row() {
+        return true;
+    }
+    let input_is_sorted = |keys: &[SortKey]| arrives_sorted(&node.inputs[0], keys, columns);
+    match &node.operator {
+        Operator::Read { source, columns } => match keys {
+            [key] => columns.iter().any(|&(column, position)| {
+                column.0 == key.column && is_descending(source, position) == Some(key.descending)
+            }),
+            _ => false,
+        },
+        Operator::Sort(own) => own.starts_with(keys),
+        Operator::Filter(_) | Operator::Barrier | Operator::Limit { .. } => input_is_sorted(keys),
+        Operator::Map(added) => {
+            let original = |key: &SortKey| {
+                let copied = added.iter().find(|(column, _)| column.0 == key.column);
+                let column =
+                    copied.and_then(|(_, value)| value.identity()).map_or(key.column, |column| column.0);
+                SortKey { column, ..*key }
+            };
+            input_is_sorted(&keys.iter().map(original).collect::<Vec<_>>())
+        }
+        Operator::Unnest(lists) => match keys.split_last() {
+            Some((last, earlier))
+                if lists.iter().any(|&(list, _)| columns.is_ordinal(list) && *last == ascending(list)) =>
+            {
+                let input = &node.inputs[0];
+                input.has_exactly_one_row()
+                    || matches!(earlier, [number] if is_numbered_by(input, *number))
+                        && input_is_sorted(earlier)
+            }
+            _ => input_is_sorted(keys),
+        },
+        // Any other window may yet be rewritten with a join or a sort.
+        Operator::Window { partition, order, calls }
+            if partition.is_empty()
+                && order.is_empty()
+                && calls.iter().all(|(_, call)| follows_arrival(call)) =>
+        {
+            matches!(keys, [number] if is_numbered_by(node, *number)) || input_is_sorted(keys)
+        }
+        _ => false,
+    }
+}
+
+/// The direction in which a column of `source` is sorted, if it is.
+fn is_descending(source: &Source, position: usize) -> Option<bool> {
+    match source {
+        Source::Series { step, .. } => Some(*step < 0),
+        Source::Rows(rows) => {
+            let values = rows.column(position);
+            let is_ascending =
+                values.null_count() == 0 && values.as_primitive_opt::<Int64Type>()?.values().is_sorted();
+            is_ascending.then_some(false)
+        }
+        _ => None,
+    }
+}
+
+/// Whether `key` ascends by the result of `row_number() OVER ()` in `node`.
+fn is_numbered_by(node: &Node, key: SortKey) -> bool {
+    match &node.operator {
+        Operator::Window { partition, calls, .. } => {
+            let call = calls.iter().find(|(column, _)| *column == Column(key.column));
+            let function =
+                call.filter(|_| partition.is_empty() && !key.descending).map(|(_, call)| &call.function);
+            matches!(function, Some(WindowFunction::Positional { function, .. }) if function == "row_number")
+        }
+        Operator::Map(_) | Operator::Filter(_) => is_numbered_by(&node.inputs[0], key),
+        _ => false,
+    }
+}
