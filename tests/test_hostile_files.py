@@ -101,14 +101,17 @@ def test_sparks_legacy_calendar_is_read_as_spark_reads_it(start_cluster, tmp_pat
     cluster.load("plain", legacy_file(tmp_path / "plain.parquet", legacy))
     cluster.load("int96", legacy_file(tmp_path / "int96.parquet", legacy | {"legacyINT96": ""}, int96=True))
     cluster.load("hive", legacy_file(tmp_path / "region=north" / "0.parquet", legacy).parent)
-    for table in "plain", "int96", "hive":
+    cluster.query(f"CREATE LOCATION here '{tmp_path}'")
+    for table in "plain", "int96", "hive", f"'{tmp_path}/plain.parquet'", f"'{tmp_path}/int96.parquet'":
         rows = cluster.query(f"SELECT name, day::text, left(noon::text, 19), days[1]::text FROM {table} ORDER BY 1")
         assert rows == [(name, name, f"{name} 12:00:00", name) for name in JULIAN_DAYS]
         for name in JULIAN_DAYS:
             assert cluster.query(f"SELECT name FROM {table} WHERE day = '{name}' AND noon = '{name} 12:00'") == [(name,)]
 
     # Spark 2 does not say which time zone it used.
-    cluster.load("old", legacy_file(tmp_path / "old.parquet", {"version": "2.4.8"}))
+    old = legacy_file(tmp_path / "old.parquet", {"version": "2.4.8"})
+    assert "legacy calendar" in cluster.command("load", "--server", cluster.http_url, "old", old).stderr
+    cluster.query(f"CREATE EXTERNAL TABLE old LOCATION '{old}'")
     assert cluster.value("SELECT min(day) FROM old") == datetime.date(1, 1, 1)
     assert cluster.value("SELECT noon::date FROM old WHERE day > '2000-01-01'") == datetime.date(2020, 2, 29)
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="legacy calendar"):

@@ -1,7 +1,10 @@
 """Crossdock reads what Spark writes. `HISTORIES=0:200 scripts/test tests/test_spark.py -k histories` tries many more."""
+import datetime
 import os
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from harness.clients import flight
 from lake.catalogs import Warehouse
@@ -69,3 +72,13 @@ def test_spark_reads_what_we_append_in_other_format_versions(spark, start_cluste
         java_table(spark, table).updateSchema().addColumn("note", iceberg.types.Types.StringType.get(), iceberg.expressions.Expressions.lit("it's")).commit()
         cluster.query("INSERT INTO t (id) VALUES (3)")
         assert cluster.query("SELECT note, count(*) FROM t GROUP BY 1") == [("it's", 4)]
+
+
+def test_spark_reads_a_loaded_file_as_we_do_whatever_its_types(spark, cluster, tmp_path):
+    moments = {unit: pa.array([datetime.datetime(2024, 5, 6, 7, 8, 9)], pa.timestamp(unit)) for unit in ["ms", "us", "ns"]}
+    pq.write_table(pa.table(moments | {"unsigned": pa.array([2**32 - 1], pa.uint32())}), tmp_path / "a.parquet")
+    cluster.load("loaded_for_spark", tmp_path / "a.parquet")
+    query = "SELECT cast(ms AS string), cast(us AS string), cast(ns AS string) FROM {}public.loaded_for_spark WHERE unsigned > 100"
+    theirs = spark.sql(query.format(attach_crossdock(spark, cluster) + ".")).collect()
+    assert list(map(tuple, theirs)) == cluster.query(query.format("")) == [("2024-05-06 07:08:09",) * 3]
+    cluster.query("DROP TABLE loaded_for_spark")

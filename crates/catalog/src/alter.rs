@@ -4,12 +4,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::type_name;
+use crossdock_plan::{Extension, type_name};
 use crossdock_protocol::{ErrorKind, Result};
 use iceberg::spec::{NestedField, NestedFieldRef, TableMetadata, UnboundPartitionSpec};
 
 use crate::fit::widens;
-use crate::layout::{NewColumn, built, changing, name_mapping, schema_of, with_name_mapping};
+use crate::layout::{
+    NewColumn, built, changing, extension_of, name_mapping, schema_of, type_property_names, with_name_mapping,
+};
 use crate::types::{from_iceberg, to_iceberg};
 
 /// Properties are in the metadata, which is rewritten by each of the table's commits.
@@ -37,7 +39,8 @@ pub enum TableChange {
 pub enum ColumnChange {
     Rename(String),
     Drop,
-    /// Only to a type that every reader can give the existing files.
+    /// Only to a type that every reader can give the existing files. The column no longer rounds times, and no
+    /// longer holds JSON unless the type is that.
     Widen(DataType),
     AllowNulls,
     Comment(Option<String>),
@@ -47,6 +50,7 @@ impl TableChange {
     pub(crate) fn apply(&self, metadata: TableMetadata) -> Result<TableMetadata> {
         let mut fields = metadata.current_schema().as_struct().fields().to_vec();
         let mut properties = HashMap::new();
+        let mut removed = Vec::new();
         match self {
             Self::AddColumn(column) if column.not_null => {
                 let message = "an added column is null in older rows, so it cannot be NOT NULL";
@@ -57,7 +61,15 @@ impl TableChange {
                 properties.extend(column.type_property(last_id));
                 fields.push(column.to_field(last_id, &mut last_id)?);
             }
-            Self::Column { name, change } => change.apply(name, &mut fields, &metadata)?,
+            Self::Column { name, change } => {
+                change.apply(name, &mut fields, &metadata)?;
+                if let ColumnChange::Widen(wider) = change
+                    && Extension::of(wider).is_none()
+                {
+                    let ids = fields.iter().filter(|field| field.name == *name).map(|field| field.id);
+                    removed.extend(ids.flat_map(type_property_names));
+                }
+            }
             Self::Property { key, value: Some(value) } => {
                 check_length(value)?;
                 let property = HashMap::from([(key.clone(), value.clone())]);
@@ -77,7 +89,9 @@ impl TableChange {
         }
         let known = name_mapping(&metadata)?;
         let builder = changing(metadata, None)?.add_current_schema(schema_of(fields)?);
-        let changed = built(builder.and_then(|builder| builder.set_properties(properties)))?;
+        let changed = built(
+            builder.and_then(|builder| builder.remove_properties(&removed)?.set_properties(properties)),
+        )?;
         if known.is_some() { with_name_mapping(changed, known) } else { Ok(changed) }
     }
 }
@@ -108,8 +122,12 @@ impl ColumnChange {
 
 fn widen(field: &mut NestedField, wider: &DataType, metadata: &TableMetadata) -> Result<()> {
     let stored = to_iceberg(wider, &mut 0)?;
-    let old_type = from_iceberg(&field.field_type)?;
     let new_type = from_iceberg(&stored)?;
+    let old_type = match extension_of(field, metadata) {
+        Some(Extension::Json | Extension::Jsonb) if new_type == DataType::Utf8View => DataType::Utf8View,
+        Some(extension) => extension.data_type(),
+        None => from_iceberg(&field.field_type)?,
+    };
     if old_type == new_type {
         return Ok(());
     }

@@ -202,12 +202,8 @@ impl Append {
             footer => footer?,
         };
         if self.layout.is_none() {
-            let columns = footer.fields().iter().map(|field| NewColumn {
-                name: field.name().clone(),
-                data_type: field.data_type().clone(),
-                second_digits: None,
-                not_null: false,
-            });
+            let columns =
+                footer.fields().iter().map(|field| NewColumn::new(field.name(), field.data_type().clone()));
             let definition = TableDefinition { columns: columns.collect(), ..TableDefinition::default() };
             let folder = self.writer.table_folder().to_owned();
             let metadata = definition.to_metadata(files.storage.url_of(&folder))?;
@@ -217,7 +213,12 @@ impl Append {
         self.has_files_without_ids |=
             (0..footer.fields().len()).any(|field| footer.field_id(field).is_none());
         let Layout { metadata, columns, .. } = self.layout.as_ref().ok_or_else(undefined)?;
-        self.files.push(fit::describe(&footer, metadata.current_schema(), columns, Struct::empty())?);
+        let description = fit::describe(&footer, metadata.current_schema(), columns, Struct::empty())?;
+        if !footer.is_data_file_of(columns) {
+            let error = ErrorKind::BadFile.with("other engines would not read the file as it is encoded");
+            return Err(error.with_hint("`crossdock load` of this version encodes such a file again."));
+        }
+        self.files.push(description);
         Ok(())
     }
 

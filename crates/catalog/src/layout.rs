@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{Extension, Literal, PartitionKey, TableColumn, Transform};
+use crossdock_plan::{Assignment, Extension, Literal, PartitionKey, TableColumn, Transform};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use iceberg::spec::{
     FormatVersion, MappedField, NameMapping, NestedField, NestedFieldRef, Operation, PartitionSpec,
@@ -36,9 +36,19 @@ pub struct NewColumn {
     pub not_null: bool,
     /// See [`TableColumn::second_digits`].
     pub second_digits: Option<u8>,
+    /// See [`TableColumn::has_derived_scale`].
+    pub has_derived_scale: bool,
 }
 
 impl NewColumn {
+    pub fn new(name: impl Into<String>, data_type: DataType) -> Self {
+        Self { name: name.into(), data_type, not_null: false, second_digits: None, has_derived_scale: false }
+    }
+
+    pub fn assignment(&self) -> Assignment {
+        Assignment::new(self.data_type.clone(), self.has_derived_scale)
+    }
+
     /// Fields inside it get ids after `last_id`.
     pub(crate) fn to_field(&self, id: i32, last_id: &mut i32) -> Result<NestedFieldRef> {
         let stored = match Extension::of(&self.data_type) {
@@ -50,8 +60,12 @@ impl NewColumn {
         Ok(Arc::new(NestedField::new(id, &self.name, stored, self.not_null)))
     }
 
-    /// Iceberg has no type for JSON or for a rounded time, so a property says what such a column is to us.
+    /// Iceberg has no type for JSON, for a rounded time or for a number without a declared scale. So a property
+    /// says what such a column is to us.
     pub(crate) fn type_property(&self, id: i32) -> Option<(String, String)> {
+        if self.has_derived_scale {
+            return Some((scale_property_name(id), true.to_string()));
+        }
         if let Some(digits) = self.second_digits {
             return Some((digits_property_name(id), digits.to_string()));
         }
@@ -68,13 +82,22 @@ fn digits_property_name(field_id: i32) -> String {
     format!("crossdock.second-digits.{field_id}")
 }
 
+fn scale_property_name(field_id: i32) -> String {
+    format!("crossdock.derived-scale.{field_id}")
+}
+
+/// All that [`NewColumn::type_property`] may have set.
+pub(crate) fn type_property_names(field_id: i32) -> [String; 3] {
+    [type_property_name, digits_property_name, scale_property_name].map(|name_of| name_of(field_id))
+}
+
 fn second_digits_of(field: &NestedField, metadata: &TableMetadata) -> Option<u8> {
     use PrimitiveType::{Time, Timestamp, Timestamptz};
     let digits = metadata.properties().get(&digits_property_name(field.id))?.parse().ok()?;
     matches!(field.field_type.as_primitive_type()?, Time | Timestamp | Timestamptz).then_some(digits)
 }
 
-fn extension_of(field: &NestedField, metadata: &TableMetadata) -> Option<Extension> {
+pub(crate) fn extension_of(field: &NestedField, metadata: &TableMetadata) -> Option<Extension> {
     match field.field_type.as_primitive_type()? {
         PrimitiveType::Uuid => Some(Extension::Uuid),
         PrimitiveType::String => Extension::named(metadata.properties().get(&type_property_name(field.id))?)
@@ -151,6 +174,7 @@ pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Ve
             .map(|column| TableColumn {
                 extension: extension_of(field, metadata),
                 second_digits: second_digits_of(field, metadata),
+                has_derived_scale: metadata.properties().contains_key(&scale_property_name(field.id)),
                 ..column
             })
             .map_err(|error| error.context(format_args!("column \"{}\"", field.name)))
@@ -185,6 +209,12 @@ pub(crate) fn key_columns(metadata: &TableMetadata) -> Result<HashMap<i32, Table
 /// `siblings` is the part of the table's name mapping, if it has one, in which to look for `field`.
 fn column_of(field: &NestedField, siblings: Option<&[&MappedField]>) -> Result<TableColumn> {
     let mut column = TableColumn::new(field.id, &field.name, from_iceberg(&field.field_type)?);
+    column.is_required = field.required;
+    column.fixed_bytes = match field.field_type.as_primitive_type() {
+        Some(PrimitiveType::Uuid) => Some(16),
+        Some(&PrimitiveType::Fixed(length)) => length.try_into().ok(),
+        _ => None,
+    };
     let mut members = None;
     if let Some(siblings) = siblings {
         let own = || siblings.iter().filter(|mapped| mapped.field_id() == Some(field.id));

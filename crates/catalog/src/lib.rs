@@ -73,12 +73,13 @@ use root::{Ledger, Pointer};
 pub use sources::TableSource;
 pub use sources::connections::{Connection, ConnectionKind};
 pub use sources::export::Export;
-pub use sources::folder::hive;
+pub use sources::folder::{hive, is_hidden};
 pub use sources::rest::{AttachedAppend, AttachedCatalog};
 pub use subset::{DataFile, RowsToSkip};
 pub use table::{ColumnStatistics, Table, TableStatistics};
 pub use top::Top;
 pub use transaction::{TEMPORARY_SCHEMA, Transaction, ValueChange};
+pub use types::table_type;
 use version::Version;
 
 pub const DEFAULT_SCHEMA: &str = "public";

@@ -63,6 +63,11 @@ pub(crate) fn to_iceberg(data_type: &DataType, last_id: &mut i32) -> Result<Type
     }))
 }
 
+/// The type that a table would give to values that a file stores so.
+pub fn table_type(stored: &DataType) -> Result<DataType> {
+    from_iceberg(&to_iceberg(stored, &mut 0)?)
+}
+
 pub(crate) fn from_iceberg(iceberg: &Type) -> Result<DataType> {
     let field = |name: &str, nested: &NestedField| {
         from_iceberg(&nested.field_type).map(|found| Field::new(name, found, true))

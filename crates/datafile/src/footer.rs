@@ -1,5 +1,6 @@
 //! A file's footer: where its columns are, and what it says about their values.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -92,7 +93,7 @@ impl Footer {
         self.checksums.is_some()
     }
 
-    fn decode(file: FileId, checksums: Option<BlockChecksums>, bytes: &[u8]) -> Result<Self> {
+    pub(crate) fn decode(file: FileId, checksums: Option<BlockChecksums>, bytes: &[u8]) -> Result<Self> {
         let damaged = |error| ErrorKind::Corrupt.with(format!("its footer is damaged: {error}"));
         check_footer_limits(bytes)?;
         let metadata = ParquetMetaDataReader::decode_metadata(bytes).map(with_row_count).map_err(damaged)?;
@@ -113,6 +114,7 @@ impl Footer {
         if leaves.len() != arrow.schema().fields().len() || leaves.iter().any(Range::is_empty) {
             return Err(bad_file("one of its columns is a group with nothing in it"));
         }
+        check_names(arrow.schema().fields())?;
         let bounds = leaves.iter().map(|_| OnceLock::new()).collect();
         Ok(Self { file, checksums, arrow, leaves, bounds })
     }
@@ -137,8 +139,8 @@ impl Footer {
 
     /// `None` if the file is older than the column.
     pub fn locate(&self, column: &TableColumn) -> Option<usize> {
-        (0..self.fields().len())
-            .find(|&field| column.is_stored_as(self.field_id(field), self.fields()[field].name()))
+        let fields = self.fields().iter().enumerate();
+        column.place_among(fields.map(|(place, field)| (self.field_id(place), field.name().as_str())))
     }
 
     pub fn group_rows(&self) -> Vec<u64> {
@@ -188,13 +190,13 @@ impl Footer {
         else {
             return all.collect();
         };
-        let is_wanted = |member: &parquet::schema::types::TypePtr| {
-            let id = member.get_basic_info().has_id().then(|| member.get_basic_info().id());
-            column.children.iter().any(|child| child.is_stored_as(id, member.name()))
-        };
         let members = schema.get_column_root(all.start).get_fields();
-        let mut names: Vec<_> =
-            members.iter().filter(|member| is_wanted(member)).map(|member| member.name()).collect();
+        let described = members.iter().map(|member| {
+            let info = member.get_basic_info();
+            (info.has_id().then(|| info.id()), member.name())
+        });
+        let places = column.children.iter().filter_map(|child| child.place_among(described.clone()));
+        let mut names: Vec<_> = places.map(|place| members[place].name()).collect();
         if names.is_empty() {
             names.extend(members.first().map(|member| member.name()));
         }
@@ -281,7 +283,7 @@ impl Footer {
 }
 
 /// From the footer's first byte to the end of the file.
-fn footer_length(tail: &[u8], file_bytes: u64) -> Result<u64> {
+pub(crate) fn footer_length(tail: &[u8], file_bytes: u64) -> Result<u64> {
     let ending = tail.last_chunk().and_then(|end| FooterTail::try_new(end).ok());
     let ending = ending.ok_or_else(|| bad_file("it is not a Parquet file, or it is cut short"))?;
     if ending.is_encrypted_footer() {
@@ -320,6 +322,19 @@ fn in_microseconds(field: &Field, leaves: &mut impl Iterator<Item = PhysicalType
         other => other.clone(),
     };
     Arc::new(field.clone().with_data_type(data_type))
+}
+
+/// Of two columns or members of one name, only the first would ever be read.
+fn check_names(fields: &[FieldRef]) -> Result<()> {
+    let mut names = HashSet::new();
+    fields.iter().try_for_each(|field| match field.data_type() {
+        _ if !names.insert(field.name()) => {
+            Err(bad_file(format!("it has two columns called \"{}\"", field.name())))
+        }
+        DataType::Struct(members) => check_names(members),
+        DataType::List(inner) | DataType::Map(inner, _) => check_names(std::slice::from_ref(inner)),
+        _ => Ok(()),
+    })
 }
 
 fn null_count(chunk: &ColumnChunkMetaData) -> Option<u64> {

@@ -13,6 +13,7 @@ mod decode;
 mod deletes;
 mod fetch;
 mod footer;
+mod import;
 mod limits;
 mod memory;
 pub mod prune;
@@ -31,9 +32,12 @@ use crossdock_resources::Resources;
 use crossdock_storage::{Priority, Storage};
 pub use decode::{PageCache, PageFiller, widens};
 pub use footer::Footer;
+pub use import::LocalFile;
 pub use limits::check_footer_limits;
 pub use scan::RARE_VALUE_BYTES;
-pub use write::{ParquetWriter, WrittenFile, parquet_writer, transform, write};
+pub use write::{
+    ParquetWriter, WrittenFile, as_stored, file_batch, file_schema, parquet_writer, transform, write,
+};
 
 /// A cheap handle; clones share their caches.
 #[derive(Clone)]

@@ -13,7 +13,7 @@ mod cast;
 mod evaluation;
 mod evaluator;
 mod functions;
-mod json;
+pub mod json;
 mod kernels;
 pub mod keywords;
 mod program;
@@ -21,7 +21,10 @@ mod repeats;
 mod stop;
 mod value;
 
-pub use cast::{canonical_type, cast, shown, write_date, write_timestamp, zone_label};
+pub use cast::{
+    canonical_type, cast, cast_exactly, has_digits, has_nanoseconds, shown, write_date, write_timestamp,
+    zone_label,
+};
 pub use evaluator::{Evaluator, Projection, fold};
 pub use functions::{
     BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, Function, Functions, ORDER_BUCKET, Resolved, functions,

@@ -15,6 +15,8 @@ pub struct TextFormat {
     pub csv: Option<CsvDialect>,
     /// `None` if each file's name tells.
     pub codec: Option<Codec>,
+    /// Whether the columns' types are a guess from a sample, which a later value may prove wrong.
+    pub has_inferred_types: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +29,8 @@ pub struct CsvDialect {
     pub has_header: bool,
     /// If set, fields are known by their places and not by the header. The first has the field id -1, the next -2.
     pub field_count: Option<usize>,
+    /// The names in the sampled headers. Every file's header must have one of them.
+    pub names: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +59,7 @@ impl TextFormat {
 impl FileFormat {
     /// How the name of a new file ends.
     pub fn extension(&self) -> String {
-        let Self::Text(TextFormat { csv, codec }) = self else { return ".parquet".to_owned() };
+        let Self::Text(TextFormat { csv, codec, .. }) = self else { return ".parquet".to_owned() };
         let compression = match codec {
             Some(Codec::Gzip) => ".gz",
             Some(Codec::Zstd) => ".zst",

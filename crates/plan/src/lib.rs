@@ -37,5 +37,7 @@ pub use table::{
     TableRef, Transform, WriteTarget,
 };
 pub use task::{KeyRange, Partitioning, Source, Task};
-pub use types::{Extension, is_row, map_of, map_parts, member_names};
+pub use types::{
+    Assignment, Extension, NUMERIC, has_part, is_row, map_of, map_parts, matching_members, member_names,
+};
 pub use values::{Literal, Rows};

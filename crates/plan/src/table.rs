@@ -8,7 +8,7 @@ use crossdock_protocol::{Access, FileId, Result};
 use datafusion_common::ScalarValue;
 use serde::{Deserialize, Serialize};
 
-use crate::{Expression, Extension, FileFormat, Literal, SourceId};
+use crate::{Assignment, Expression, Extension, FileFormat, Literal, SourceId};
 
 /// A table, by the name under which the query pinned it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -85,6 +85,18 @@ pub struct TableColumn {
     /// For `timestamp(0)` and its like, the digits after the point to which new values are rounded.
     #[serde(default)]
     pub second_digits: Option<u8>,
+    /// Whether the scale of its numbers came from a query, and was not declared. See [`Assignment`].
+    #[serde(default)]
+    pub has_derived_scale: bool,
+    /// The length of every value, for Iceberg's `fixed` and `uuid`.
+    #[serde(default)]
+    pub fixed_bytes: Option<i32>,
+    /// Whether it may not be null, unless what it is a part of is.
+    #[serde(default)]
+    pub is_required: bool,
+    /// Whether a file that lacks its name may have it in another case.
+    #[serde(default)]
+    pub ignores_case: bool,
     /// The names to look for in a file that carries no ids. A rename adds one.
     pub stored_names: Vec<String>,
     /// The members of a struct, the element of a list, or the key and the value of a map.
@@ -97,6 +109,10 @@ impl TableColumn {
     /// The type that queries see, and that new values must have.
     pub fn sql_type(&self) -> DataType {
         self.extension.map_or_else(|| self.data_type.clone(), Extension::data_type)
+    }
+
+    pub fn assignment(&self) -> Assignment {
+        Assignment::new(self.sql_type(), self.has_derived_scale)
     }
 
     /// The ids that Iceberg reserves for two columns that no file stores, and every scan can give.
@@ -128,6 +144,10 @@ impl TableColumn {
             data_type,
             extension: None,
             second_digits: None,
+            has_derived_scale: false,
+            fixed_bytes: None,
+            is_required: false,
+            ignores_case: false,
             stored_names,
             children: Vec::new(),
             initial_default: None,
@@ -146,12 +166,33 @@ impl TableColumn {
         Self { children, ..Self::new(-1 - place as i32, name, data_type.clone()) }
     }
 
-    /// Whether a file's field, which may have no id, is this column.
-    pub fn is_stored_as(&self, field_id: Option<i32>, name: &str) -> bool {
-        match field_id {
-            Some(id) if self.field_id >= 0 => id == self.field_id,
-            _ => self.stored_names.iter().any(|stored| stored == name),
+    /// Lets each of `columns` and of their members ignore case, unless a sibling differs from it in nothing else.
+    pub fn ignore_case(columns: &mut [Self]) {
+        let mut counts = BTreeMap::new();
+        columns.iter().for_each(|column| *counts.entry(column.name.to_ascii_lowercase()).or_insert(0) += 1);
+        for column in columns {
+            column.ignores_case = counts[&column.name.to_ascii_lowercase()] == 1;
+            Self::ignore_case(&mut column.children);
         }
+    }
+
+    /// Which of a file's fields is this column. Each has a name, and perhaps an id.
+    pub fn place_among<'a>(&self, fields: impl Iterator<Item = (Option<i32>, &'a str)>) -> Option<usize> {
+        let mut in_another_case = None;
+        for (place, (field_id, name)) in fields.enumerate() {
+            match field_id {
+                Some(id) if self.field_id >= 0 && id == self.field_id => return Some(place),
+                Some(_) if self.field_id >= 0 => {}
+                _ if self.stored_names.iter().any(|stored| stored == name) => return Some(place),
+                _ if self.ignores_case
+                    && self.stored_names.iter().any(|it| it.eq_ignore_ascii_case(name)) =>
+                {
+                    in_another_case = in_another_case.or(Some(place));
+                }
+                _ => {}
+            }
+        }
+        in_another_case
     }
 }
 

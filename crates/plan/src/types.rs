@@ -3,9 +3,10 @@
 //! A value of an [`Extension`] type is a struct of one member, whose name says which type it is. So the type is
 //! never lost: not in an array, a union, an exchange or a spill, and no operator has to know of it.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +68,54 @@ pub fn member_names(data_type: &DataType) -> Vec<String> {
         None => format!("f{number}"),
     };
     members.iter().zip(1..).map(name).collect()
+}
+
+/// For each member of the struct `to`, the place of the member of `from` that a cast takes for it. Members go by
+/// their names, and by their places only if one side is a row value. `None` unless they pair off.
+pub fn matching_members(from: &DataType, to: &DataType) -> Option<Vec<usize>> {
+    let (DataType::Struct(given), DataType::Struct(wanted)) = (from, to) else { return None };
+    if given.len() != wanted.len() {
+        return None;
+    }
+    if is_row(from) || is_row(to) {
+        return Some((0..given.len()).collect());
+    }
+    let place_of = |member: &Arc<Field>| {
+        let loosely = || given.iter().position(|other| other.name().eq_ignore_ascii_case(member.name()));
+        given.find(member.name()).map(|(place, _)| place).or_else(loosely)
+    };
+    let places: Vec<_> = wanted.iter().map(place_of).collect::<Option<_>>()?;
+    (places.iter().collect::<HashSet<_>>().len() == places.len()).then_some(places)
+}
+
+/// Stands in for PostgreSQL's `numeric` without a precision, whose scale varies from value to value.
+pub const NUMERIC: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, 16);
+
+/// What a value is converted to when it is written to a column.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Assignment {
+    pub data_type: DataType,
+    /// Whether a number is rounded to the column's scale. If not, one with more digits is an error.
+    pub may_round: bool,
+}
+
+impl Assignment {
+    /// Only a scale that the user chose may round. A plain `numeric` has ours, and so has a column that took its
+    /// scale from a query.
+    pub fn new(data_type: DataType, has_derived_scale: bool) -> Self {
+        let may_round = !has_derived_scale && !has_part(&data_type, &|part| *part == NUMERIC);
+        Self { data_type, may_round }
+    }
+}
+
+/// Whether a type, or any type inside it, passes `test`.
+pub fn has_part(data_type: &DataType, test: &dyn Fn(&DataType) -> bool) -> bool {
+    test(data_type)
+        || match data_type {
+            DataType::Struct(members) => members.iter().any(|member| has_part(member.data_type(), test)),
+            DataType::List(inner) | DataType::Map(inner, _) => has_part(inner.data_type(), test),
+            _ => false,
+        }
 }
 
 pub fn map_of(key: DataType, value: DataType) -> DataType {

@@ -45,7 +45,7 @@ pub use relations::{Relation, RelationKind};
 pub use rows::{Column, Rows};
 pub use session::{Outcome, Session};
 pub use statement::Statement;
-pub use tables::{IfExists, Load};
+pub use tables::{IfExists, Load, LoadColumn};
 pub use transaction::TransactionState;
 pub use types::{PostgresType, ScalarType};
 pub use users::{Role, S3Key, User, Users};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle};
-use crossdock_plan::{Origin, TableColumn, TableRef};
+use crossdock_plan::{Assignment, Origin, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
 use crossdock_sql::{Bound, ColumnStatistics, Context, ReadRights, Table, TableStatistics, ast, identifier};
@@ -105,7 +105,7 @@ impl Session {
         &self,
         statement: &Statement,
         declared: Vec<Option<DataType>>,
-        result_types: Option<Vec<DataType>>,
+        result_types: Option<Vec<Assignment>>,
     ) -> Result<crossdock_sql::Description> {
         let nulls = declared
             .iter()
@@ -198,7 +198,7 @@ impl Session {
         handle: &QueryHandle,
         statement: &Statement,
         parameters: Vec<ScalarValue>,
-        result_types: Option<Vec<DataType>>,
+        result_types: Option<Vec<Assignment>>,
     ) -> Result<(Bound, Pinned)> {
         let (mut context, pinned, rows_charge) =
             self.pin_tables(statement, parameters, Facts::default()).await?;

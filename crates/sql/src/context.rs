@@ -4,9 +4,8 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::DataType;
 use chrono::{DateTime, Utc};
-use crossdock_plan::{TableColumn, TableFiles, TableRef};
+use crossdock_plan::{Assignment, TableColumn, TableFiles, TableRef};
 use datafusion_common::ScalarValue;
 
 #[derive(Clone, Debug, Default)]
@@ -23,8 +22,8 @@ pub struct Context {
     pub search_path: Vec<String>,
     /// As `crossdock_expression::zone_label` spells it. `None` stands for UTC.
     pub time_zone: Option<String>,
-    /// For `INSERT`: the types that the result's columns are converted to.
-    pub result_types: Option<Vec<DataType>>,
+    /// For `INSERT`: what the result's columns are converted to.
+    pub result_types: Option<Vec<Assignment>>,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -37,6 +37,8 @@ pub struct Bound {
     pub query: Query,
     /// Names may repeat.
     pub column_names: Vec<String>,
+    /// For each column, whether it has decimals whose scale was not declared.
+    pub derived_scales: Vec<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -49,10 +51,10 @@ pub struct Description {
 /// Plans [`Statement::query`].
 pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
     limits::with_deep_stack(|| {
-        let (mut tree, column_names) =
+        let (mut tree, column_names, derived_scales) =
             typing::zone::within(context.time_zone.as_deref(), || bind::bind(statement, context))?;
         optimize::optimize(&mut tree)?;
-        Ok(Bound { query: lower::lower(tree)?, column_names })
+        Ok(Bound { query: lower::lower(tree)?, column_names, derived_scales })
     })
 }
 

@@ -58,12 +58,11 @@ impl Catalog {
         }
         if !is_one_file && !given.flag("append", false)? {
             let listing = storage.list_folder(&destination).await?;
-            let mut urls = listing
-                .files
-                .iter()
-                .map(|file| &*file.id.url)
-                .chain(listing.folders.iter().map(String::as_str));
-            if urls.any(|url| url.rsplit('/').next().is_some_and(|name| !is_hidden(name))) {
+            let files = listing.files.iter().map(|file| (&*file.id.url, false));
+            let mut urls = files.chain(listing.folders.iter().map(|folder| (folder.as_str(), true)));
+            if urls.any(|(url, is_folder)| {
+                url.rsplit('/').next().is_some_and(|name| !is_hidden(name, is_folder))
+            }) {
                 let error = ErrorKind::AlreadyExists.with(format!("the folder {destination} is not empty"));
                 return Err(error.with_hint("To add to its files, give the option APPEND."));
             }

@@ -1,25 +1,27 @@
 //! Text files, turned into Parquet on their way to the store.
 //!
-//! An empty field of CSV is null. Any other is read as `CAST` reads text.
+//! An empty field of CSV is null. Any other must arrive whole, but for rounding to a scale that its column declares.
 
-use std::io::{Read, Write};
-use std::sync::Arc;
+use std::io::{BufReader, Read, Write};
 
 use anyhow::{Context, Result, bail};
-use arrow::array::{Array, ArrayRef, RecordBatch, StringViewBuilder};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::array::{ArrayRef, StringViewArray, StringViewBuilder};
+use arrow::datatypes::DataType;
+use crossdock_datafile::text::Conversion;
 use crossdock_datafile::text::infer::{Inference, type_of_all};
-use crossdock_expression::cast;
+use crossdock_datafile::text::records::{Fault, Record, RecordReader};
+use crossdock_datafile::{as_stored, file_batch, file_schema};
+use crossdock_expression::json;
 use crossdock_plan::{BATCH_ROWS, TableColumn};
-use csv::StringRecord;
 use indicatif::ProgressBar;
 
 use super::csv_parts::Part;
+use super::hive::Folders;
 use super::text_file::{Layout, TextFile, not_utf8};
-use super::{hive, in_parallel, json};
+use super::{in_parallel, parquet};
 
 /// Gives each column the first type that holds all its values in all the parts, so it reads them all.
-pub fn infer_columns(parts: &[Part]) -> Result<Vec<TableColumn>> {
+pub fn infer_columns(parts: &[Part], folders: &Folders) -> Result<Vec<TableColumn>> {
     let first = &parts[0].file;
     let mut names = first.names.clone();
     let mut names_with_strings = Vec::new();
@@ -30,14 +32,14 @@ pub fn infer_columns(parts: &[Part]) -> Result<Vec<TableColumn>> {
             names.extend(new);
         }
     }
-    let keys = folder_keys(first, |name| !names.iter().any(|known| known.eq_ignore_ascii_case(name)));
-    names.extend(keys.into_iter().map(|key| key.name));
-    if names.is_empty() {
+    let mut columns: Vec<_> = names.iter().map(|name| TableColumn::new(0, name, DataType::Null)).collect();
+    folders.add_columns_to(&mut columns);
+    if columns.is_empty() {
         bail!("{} shows no columns", first.path.display());
     }
-    let mut columns: Vec<_> = names.iter().map(|name| TableColumn::new(0, name, DataType::Null)).collect();
     let blame = |part: &Part| format!("cannot load {}", part.file.path.display());
-    let by_part = in_parallel(parts, |part| infer_types(part, &columns).with_context(|| blame(part)))?;
+    let by_part =
+        in_parallel(parts, |part| infer_types(part, &columns, folders).with_context(|| blame(part)))?;
     for (position, column) in columns.iter_mut().enumerate() {
         let mut inference = Inference::default();
         by_part.iter().for_each(|inferences| inference.merge(&inferences[position]));
@@ -55,12 +57,15 @@ pub fn name_like_a_value(file: &TextFile) -> Option<&String> {
     file.names.iter().find(is_value).filter(|_| file.layout == Layout::WithHeader)
 }
 
-fn infer_types(part: &Part, columns: &[TableColumn]) -> Result<Vec<Inference>> {
-    let mut reader = Reader::open(part, columns, &ProgressBar::hidden())?;
+fn infer_types(part: &Part, columns: &[TableColumn], folders: &Folders) -> Result<Vec<Inference>> {
+    let mut reader = Reader::open(part, columns, folders, &ProgressBar::hidden())?;
     let mut inferences = vec![Inference::default(); columns.len()];
     while reader.advance()?.is_some() {
         for (inference, value) in inferences.iter_mut().zip(reader.values()) {
-            inference.see(value.unwrap_or_default());
+            match value {
+                Some(value) if reader.is_json => inference.see_json(value),
+                value => inference.see(value.unwrap_or_default()),
+            }
         }
     }
     Ok(inferences)
@@ -69,16 +74,16 @@ fn infer_types(part: &Part, columns: &[TableColumn]) -> Result<Vec<Inference>> {
 pub fn convert(
     part: &Part,
     columns: &[TableColumn],
+    folders: &Folders,
     output: impl Write + Send,
     bar: &ProgressBar,
 ) -> Result<()> {
-    let mut reader = Reader::open(part, columns, bar)?;
-    let fields = columns.iter().map(|column| Field::new(&column.name, column.data_type.clone(), true));
-    let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+    let columns: Vec<_> = columns.iter().map(parquet::without_ids).collect();
+    let mut reader = Reader::open(part, &columns, folders, bar)?;
+    let schema = file_schema(&columns);
     let mut writer = crossdock_datafile::parquet_writer(output, schema.clone())?;
     let mut texts: Vec<_> = columns.iter().map(|_| StringViewBuilder::new()).collect();
     let mut numbers = Vec::new();
-    let unit = if reader.is_json { "object" } else { "line" };
     loop {
         while numbers.len() < BATCH_ROWS
             && let Some(number) = reader.advance()?
@@ -89,121 +94,154 @@ pub fn convert(
         if numbers.is_empty() {
             return Ok(writer.finish()?);
         }
-        writer.write(&parse(&mut texts, &schema, unit, &numbers)?)?;
+        let values = parse(&mut texts, &columns, reader.is_json, &numbers)?;
+        writer.write(&file_batch(&schema, &values, numbers.len())?)?;
         numbers.clear();
     }
 }
 
-/// On an error, looks for the first row that causes one, and names it by its `unit` and number.
+/// On an error, looks for the first row that causes one, and names it by its number among `numbers`.
 fn parse(
     texts: &mut [StringViewBuilder],
-    schema: &SchemaRef,
-    unit: &str,
+    columns: &[TableColumn],
+    is_json: bool,
     numbers: &[u64],
-) -> Result<RecordBatch> {
-    let texts: Vec<ArrayRef> = texts.iter_mut().map(|text| Arc::new(text.finish()) as ArrayRef).collect();
-    let columns = || texts.iter().zip(schema.fields());
-    let values = columns().map(|(text, field)| cast(text, field.data_type())).collect::<Result<Vec<_>, _>>();
+) -> Result<Vec<ArrayRef>> {
+    let stored = |texts: &StringViewArray, column: &TableColumn| {
+        let conversion = Conversion::into_column(column);
+        let values = if is_json {
+            conversion.of_json(texts, column)
+        } else {
+            conversion.of_text(texts, &column.sql_type())
+        };
+        as_stored(&values?, column)
+    };
+    let texts: Vec<_> = texts.iter_mut().map(StringViewBuilder::finish).collect();
+    let values: Result<_, _> =
+        texts.iter().zip(columns).map(|(texts, column)| stored(texts, column)).collect();
     if values.is_err() {
+        let unit = if is_json { "object" } else { "line" };
         for (row, number) in numbers.iter().enumerate() {
-            for (text, field) in columns() {
-                cast(&text.slice(row, 1), field.data_type())
-                    .with_context(|| format!("{unit} {number}, column \"{}\"", field.name()))?;
+            for (texts, column) in texts.iter().zip(columns) {
+                stored(&texts.slice(row, 1), column)
+                    .with_context(|| format!("{unit} {number}, column \"{}\"", column.name))?;
             }
         }
     }
-    Ok(RecordBatch::try_new(schema.clone(), values?)?)
+    Ok(values?)
 }
 
 struct Reader<'a> {
     part: &'a Part,
     is_json: bool,
-    records: csv::Reader<Box<dyn Read>>,
-    record: StringRecord,
+    records: RecordReader<BufReader<Box<dyn Read>>>,
+    record: Record,
     /// One for each of the table's columns.
     sources: Vec<Source>,
 }
 
 enum Source {
-    Field(usize),
-    /// From the name of a folder, or empty for a key that no object has.
-    Constant(String),
+    /// A place in the record, and whether quotes there make text of the word for null.
+    Field(usize, bool),
+    /// From the name of a folder, or null for a key that no object has.
+    Constant(Option<String>),
 }
 
 impl<'a> Reader<'a> {
-    fn open(part: &'a Part, columns: &[TableColumn], bar: &ProgressBar) -> Result<Self> {
+    fn open(part: &'a Part, columns: &[TableColumn], folders: &Folders, bar: &ProgressBar) -> Result<Self> {
         let file = &part.file;
-        let has_header = file.layout == Layout::WithHeader && part.bytes.start == file.bytes.start;
-        let mut builder = csv::ReaderBuilder::new();
-        builder.delimiter(file.delimiter).has_headers(has_header).flexible(true).buffer_capacity(1 << 18);
         let input: Box<dyn Read> = Box::new(bar.wrap_read(file.read(part.bytes.clone())?));
-        Ok(Self {
+        let mut reader = Self {
             part,
             is_json: matches!(file.layout, Layout::FromJson { .. }),
-            records: builder.from_reader(input),
-            record: StringRecord::new(),
-            sources: sources_of(file, columns)?,
-        })
+            records: RecordReader::new(
+                BufReader::with_capacity(1 << 18, input),
+                file.delimiter,
+                Some(b'"'),
+                None,
+            ),
+            record: Record::default(),
+            sources: sources_of(file, columns, folders)?,
+        };
+        if part.bytes.start == file.bytes.start {
+            reader.records.skip_byte_order_mark().map_err(|fault| reader.explain(fault))?;
+            if file.layout == Layout::WithHeader {
+                reader.records.read_filled(&mut reader.record).map_err(|fault| reader.explain(fault))?;
+            }
+        }
+        Ok(reader)
     }
 
     /// Goes to the next record, and returns the number of its line, or of its object.
     fn advance(&mut self) -> Result<Option<u64>> {
-        let line = |position: Option<&csv::Position>| {
-            self.part.first_line + position.map_or(1, csv::Position::line) - 1
-        };
-        match self.records.read_record(&mut self.record) {
-            Ok(true) => {}
-            Ok(false) => return Ok(None),
-            Err(error) if error.is_io_error() => return Err(error.into()),
-            Err(error) => bail!(not_utf8(line(error.position()))),
+        let expected = self.part.file.names.len();
+        if !self.records.read_row(&mut self.record, expected).map_err(|fault| self.explain(fault))? {
+            return Ok(None);
         }
         if self.is_json {
-            return Ok(Some(self.record[0].parse()?));
+            return Ok(Some(self.record.field(0).parse()?));
         }
-        let (line, found, expected) =
-            (line(self.record.position()), self.record.len(), self.part.file.names.len());
-        if found != expected {
-            bail!("line {line} has {found} fields, not {expected}");
+        if self.record.field_count() != expected {
+            bail!("line {} has {} fields, not {expected}", self.line(), self.record.field_count());
         }
-        Ok(Some(line))
+        Ok(Some(self.line()))
+    }
+
+    fn line(&self) -> u64 {
+        self.part.first_line + self.record.lines_before
+    }
+
+    fn explain(&self, fault: Fault) -> anyhow::Error {
+        match fault {
+            Fault::Io(error) => error.into(),
+            Fault::NotUtf8 => anyhow::Error::msg(not_utf8(self.line())),
+            Fault::OpenQuote => anyhow::anyhow!("line {} opens a quote that is never closed", self.line()),
+        }
     }
 
     fn values(&self) -> impl Iterator<Item = Option<&str>> {
-        let null = self.part.file.null.as_deref();
-        self.sources.iter().map(move |source| match source {
-            Source::Field(place) if self.is_json => {
-                self.record.get(place + 1)?.strip_prefix(json::VALUE_MARK)
-            }
-            Source::Field(place) => {
-                Some(&self.record[*place]).filter(|&text| !text.is_empty() && Some(text) != null)
-            }
-            Source::Constant(text) => Some(text.as_str()).filter(|text| !text.is_empty()),
+        let (record, null) = (&self.record, self.part.file.null.as_deref());
+        self.sources.iter().map(move |source| match *source {
+            Source::Field(place, _) if self.is_json => (place + 1 < record.field_count())
+                .then(|| record.field(place + 1))
+                .filter(|text| !text.is_empty()),
+            Source::Field(place, is_text) => Some(record.field(place)).filter(|&text| {
+                !text.is_empty() && (Some(text) != null || is_text && record.is_quoted(place))
+            }),
+            Source::Constant(ref text) => text.as_deref(),
         })
     }
 }
 
-fn folder_keys(file: &TextFile, is_wanted: impl Fn(&str) -> bool) -> Vec<hive::Key> {
-    hive::keys_of(&file.path).into_iter().filter(|key| is_wanted(&key.name)).collect()
-}
-
-fn sources_of(file: &TextFile, columns: &[TableColumn]) -> Result<Vec<Source>> {
+fn sources_of(file: &TextFile, columns: &[TableColumn], folders: &Folders) -> Result<Vec<Source>> {
     let TextFile { names, layout, first_line, .. } = file;
     let source = |column: &TableColumn| {
-        let is_alike = |name: &str| name.eq_ignore_ascii_case(&column.name);
-        let loosely = || names.iter().position(|name| is_alike(name));
+        let is_alike = |name: &String| {
+            name.eq_ignore_ascii_case(&column.name) && !columns.iter().any(|other| other.name == *name)
+        };
+        let loosely = || names.iter().position(is_alike);
         if let Some(place) = names.iter().position(|name| *name == column.name).or_else(loosely) {
-            return Ok(Source::Field(place));
+            return Ok(Source::Field(
+                place,
+                matches!(column.sql_type(), DataType::Utf8View | DataType::Null),
+            ));
         }
-        match (folder_keys(file, is_alike).pop(), layout) {
-            (Some(key), _) => Ok(Source::Constant(key.value)),
-            (None, Layout::FromJson { .. }) => Ok(Source::Constant(String::new())),
+        let key = folders.key_for(&file.path, column);
+        let text = key.as_ref().and_then(|key| key.text_for(&column.data_type));
+        match (&key, layout) {
+            (_, Layout::FromJson { .. }) => Ok(Source::Constant(text.map(|text| {
+                let mut string = String::new();
+                json::write_string(text, &mut string);
+                string
+            }))),
+            (Some(_), _) => Ok(Source::Constant(text.map(str::to_owned))),
             (None, Layout::WithHeader) => bail!("line {first_line} names no column \"{}\"", column.name),
             (None, Layout::WithoutHeader) => bail!("line {first_line} has no field for \"{}\"", column.name),
         }
     };
     let sources = columns.iter().map(source).collect::<Result<Vec<_>>>()?;
     let is_read =
-        |place| sources.iter().any(|source| matches!(source, Source::Field(read) if *read == place));
+        |place| sources.iter().any(|source| matches!(source, Source::Field(read, _) if *read == place));
     match (0..names.len()).find(|&place| !is_read(place)) {
         Some(place) => bail!("it has a column \"{}\" that the table does not have", names[place]),
         None => Ok(sources),

@@ -1,7 +1,7 @@
 //! Columns that are kept in folders' names, as in `trips/year=2024/part-0.parquet`.
 //!
 //! Hive, Spark and pyarrow leave them out of the files. Iceberg wants them in, so they are added to
-//! each file on its way. The file's own pages are copied as they are, and never encoded again.
+//! each file on its way. If nothing else is wrong with the file, its own pages are copied as they are.
 
 use std::fs::File;
 use std::io::Write;
@@ -9,13 +9,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use arrow::array::{ArrayRef, RecordBatch, StringViewArray, UInt32Array};
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use bytes::Bytes;
-use crossdock_catalog::hive;
-pub use crossdock_catalog::hive::Key;
-use crossdock_datafile::ChecksumWriter;
-use crossdock_expression::cast;
+use crossdock_catalog::hive::{self, Key};
+use crossdock_datafile::text::{Conversion, infer};
+use crossdock_datafile::{ChecksumWriter, as_stored};
 use crossdock_plan::{BATCH_ROWS, TableColumn};
 use parquet::arrow::ArrowWriter;
 use parquet::column::writer::ColumnCloseResult;
@@ -25,45 +24,53 @@ use parquet::file::reader::ChunkReader;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::types::Type;
 
-use crossdock_datafile::text::infer;
+/// The columns that a new table gets from folders. A file that lies in no folder for one of them has a null there.
+#[derive(Clone, Default)]
+pub struct Folders(Vec<TableColumn>);
 
-pub fn keys_of(path: &Path) -> Vec<Key> {
+impl Folders {
+    /// The keys of all the files, each of the first type that holds all its values.
+    pub fn of<'a>(paths: impl Iterator<Item = &'a Path>) -> Self {
+        let mut found: Vec<(String, infer::Inference)> = Vec::new();
+        for Key { name, value } in paths.flat_map(keys_of) {
+            let known = found.iter().position(|(known, _)| known.eq_ignore_ascii_case(&name));
+            let place = known.unwrap_or(found.len());
+            found.extend(known.is_none().then(|| (name, Default::default())));
+            found[place].1.see(&value.unwrap_or_default());
+        }
+        Self(found.into_iter().map(|(name, values)| TableColumn::new(0, name, values.data_type())).collect())
+    }
+
+    /// Adds those that the files do not hold themselves.
+    pub fn add_columns_to(&self, columns: &mut Vec<TableColumn>) {
+        for column in &self.0 {
+            if !columns.iter().any(|known| known.name.eq_ignore_ascii_case(&column.name)) {
+                columns.push(column.clone());
+            }
+        }
+    }
+
+    /// What the folders of `path` give for a column that the file lacks. `None` if the column is not theirs to give.
+    pub fn key_for(&self, path: &Path, column: &TableColumn) -> Option<Key> {
+        let is_its_name = |name: &str| name.eq_ignore_ascii_case(&column.name);
+        let null = || Key { name: column.name.clone(), value: None };
+        let found = keys_of(path).into_iter().rfind(|key| is_its_name(&key.name));
+        found.or_else(|| self.0.iter().any(|own| is_its_name(&own.name)).then(null))
+    }
+}
+
+fn keys_of(path: &Path) -> Vec<Key> {
     hive::keys_of(&path.to_string_lossy())
 }
 
-/// For a new table: the first file's keys, each of the first type that holds its values in all the files.
-pub fn infer_columns(paths: &[impl AsRef<Path>]) -> Vec<TableColumn> {
-    let keys: Vec<_> = paths.iter().map(|path| keys_of(path.as_ref())).collect();
-    let column = |first: &Key| {
-        let values = keys.iter().flatten().filter(|key| key.name == first.name).map(|key| key.value.as_str());
-        TableColumn::new(0, &first.name, infer::type_of_all(values))
-    };
-    keys.first().into_iter().flatten().map(column).collect()
+/// The one value that `key` gives to `column`, as it is stored.
+pub fn value_of(key: &Key, column: &TableColumn) -> Result<ArrayRef> {
+    let value = hive::values_of([Some(key)].into_iter(), &column.sql_type(), Conversion::into_column(column));
+    let folder = || format!("the folder {}={}", key.name, key.value.as_deref().unwrap_or_default());
+    value.and_then(|value| as_stored(&value, column)).with_context(folder)
 }
 
-/// One row, of the keys that are among `columns` and that the file lacks. `None` if there are none.
-pub fn missing_values(
-    path: &Path,
-    footer: &ParquetMetaData,
-    columns: &[TableColumn],
-) -> Result<Option<RecordBatch>> {
-    let stored = footer.file_metadata().schema().get_fields();
-    let mut values = Vec::new();
-    for Key { name, value } in keys_of(path) {
-        if let Some(column) = columns.iter().find(|column| column.name.eq_ignore_ascii_case(&name))
-            && !stored.iter().any(|field| field.name().eq_ignore_ascii_case(&name))
-        {
-            let text: ArrayRef =
-                Arc::new(StringViewArray::from(vec![Some(&*value).filter(|text| !text.is_empty())]));
-            let typed =
-                cast(&text, &column.data_type).with_context(|| format!("the folder {name}={value}"))?;
-            values.push((&column.name, typed, true));
-        }
-    }
-    Ok((!values.is_empty()).then(|| RecordBatch::try_from_iter_with_nullable(values)).transpose()?)
-}
-
-/// Writes `file` with `values` beside each of its rows.
+/// Writes `file` with `values` beside each of its rows, and without its writer's notes on its schema.
 pub fn widen(
     file: &File,
     footer: &ParquetMetaData,
@@ -75,12 +82,8 @@ pub fn widen(
     let added_footer = ParquetMetaDataReader::new().parse_and_finish(&added)?;
     let fields = [footer, &added_footer].map(|footer| footer.file_metadata().schema().get_fields()).concat();
     let schema = Type::group_type_builder("schema").with_fields(fields).build()?;
-    // Spark's notes say which calendar its dates are in. Any note of a schema would now be wrong.
-    let mut notes = footer.file_metadata().key_value_metadata().cloned().unwrap_or_default();
-    notes.retain(|note| note.key.starts_with("org.apache.spark.") && !note.key.ends_with("row.metadata"));
-    let properties = WriterProperties::builder().set_key_value_metadata(Some(notes)).build();
     let mut writer =
-        SerializedFileWriter::new(ChecksumWriter::new(output), Arc::new(schema), Arc::new(properties))?;
+        SerializedFileWriter::new(ChecksumWriter::new(output), Arc::new(schema), Default::default())?;
     for (group, added_group) in groups.zip(added_footer.row_groups()) {
         let mut wide = writer.next_row_group()?;
         copy_columns(file, group, &mut wide)?;

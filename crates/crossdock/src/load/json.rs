@@ -7,8 +7,6 @@ use anyhow::{Result, bail};
 use serde::de::{Deserialize, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
-/// Begins every field that has a value, which tells an empty string from a null.
-pub const VALUE_MARK: char = '=';
 /// Objects that use their keys as data would otherwise make every record longer than the last.
 const MOST_KEYS: usize = 1600;
 
@@ -21,7 +19,7 @@ pub struct Keys {
 }
 
 /// Writes a record for each object: its number, and a field for each key that has been seen so far.
-/// A number keeps its digits, and a nested value its JSON text.
+/// A field holds the JSON text of its value, or nothing.
 pub fn to_csv(mut input: impl BufRead, output: impl Write) -> Result<Keys> {
     let output = csv::WriterBuilder::new().flexible(true).from_writer(output);
     let mut rows = Rows { output, keys: Keys::default(), count: 0 };
@@ -57,16 +55,10 @@ impl<W: Write> Rows<W> {
                 fields.push(String::new());
                 names.len() - 1
             });
-            fields[place] = match value.get() {
-                "null" => String::new(),
-                quoted if quoted.starts_with('"') => {
-                    if !with_strings.contains(&names[place]) {
-                        with_strings.insert(names[place].clone());
-                    }
-                    format!("{VALUE_MARK}{}", serde_json::from_str::<String>(quoted)?)
-                }
-                other => format!("{VALUE_MARK}{other}"),
-            };
+            if value.get().starts_with('"') && !with_strings.contains(&names[place]) {
+                with_strings.insert(names[place].clone());
+            }
+            fields[place] = value.get().to_owned();
         }
         if names.len() > MOST_KEYS {
             bail!("its objects have more than {MOST_KEYS} different keys");

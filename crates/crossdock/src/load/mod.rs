@@ -6,6 +6,7 @@ mod csv_parts;
 mod encoding;
 mod hive;
 mod json;
+mod parquet;
 mod send;
 mod store;
 mod text_file;
@@ -17,6 +18,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
+use crossdock_catalog::is_hidden;
+use crossdock_plan::TableColumn;
 use crossdock_protocol::Secret;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{HumanBytes, HumanCount};
@@ -24,6 +27,8 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
 use self::client::Load;
+use self::csv_parts::Part;
+use self::hive::Folders;
 use self::send::{Sender, Upload};
 pub use self::text_file::Reading;
 use self::text_file::{STANDARD_INPUT, TextFile};
@@ -120,12 +125,11 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Readi
     let bar = progress::bar("Loading", bytes);
     let parquet_paths: Vec<_> = parquet_files.into_iter().map(|(path, _)| path).collect();
     let csv_parts = spawn_blocking(move || csv_parts::cut(&text_files)).await??;
-    let columns = match &load.columns {
-        Some(columns) => columns.clone(),
-        None if csv_parts.is_empty() => hive::infer_columns(&parquet_paths),
+    let (columns, folders) = match &load.columns {
+        Some(columns) => (columns.clone(), Folders::default()),
         None => {
-            let parts = csv_parts.clone();
-            spawn_blocking(move || csv::infer_columns(&parts)).await??
+            let (paths, parts) = (parquet_paths.clone(), csv_parts.clone());
+            spawn_blocking(move || infer_columns(&paths, &parts)).await??
         }
     };
     // The first file defines a new table, so it must not race others that may have different columns.
@@ -134,7 +138,7 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Readi
     let csv_position = if reading.is_text(&files[0].0) { 0 } else { uploads.len() };
     uploads.splice(csv_position..csv_position, csv_parts.into_iter().map(Upload::Csv));
 
-    let sender = Sender { load: &load, columns: &columns, bar: &bar };
+    let sender = Sender { load: &load, columns: &columns, folders: &folders, bar: &bar };
     let mut sends = uploads.iter().enumerate().map(|(number, upload)| sender.send(number, upload));
     if first_goes_alone && let Some(first) = sends.next() {
         first.await?;
@@ -149,6 +153,18 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Readi
         files.len(),
         HumanBytes(bytes)
     ))
+}
+
+/// The columns of a new table, and those of them that folders give.
+fn infer_columns(parquet_paths: &[PathBuf], csv_parts: &[Part]) -> Result<(Vec<TableColumn>, Folders)> {
+    let paths = parquet_paths.iter().chain(csv_parts.iter().map(|part| &part.file.path));
+    let folders = Folders::of(paths.map(PathBuf::as_path));
+    let columns = match (parquet_paths, csv_parts) {
+        ([first, ..], []) => parquet::infer_columns(first, &folders)
+            .with_context(|| format!("cannot load {}", first.display()))?,
+        _ => csv::infer_columns(csv_parts, &folders)?,
+    };
+    Ok((columns, folders))
 }
 
 /// Applies `work` to each item, on all cores. The results, or the first error, come in the items' order.
@@ -192,7 +208,7 @@ fn collect(path: &Path, depth: usize, files: &mut Vec<(PathBuf, u64)>) -> Result
     }
     let mut names =
         std::fs::read_dir(path)?.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>>>()?;
-    names.retain(|name| !name.to_string_lossy().starts_with(['.', '_']));
+    names.retain(|name| !is_hidden(&name.to_string_lossy(), path.join(name).is_dir()));
     names.sort();
     names.iter().try_for_each(|name| collect(&path.join(name), depth + 1, files))
 }

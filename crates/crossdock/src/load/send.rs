@@ -1,29 +1,20 @@
-//! Sends one file of a load, as Parquet.
-//!
-//! Every Parquet file is read to its end here before it is sent. The coordinator looks only at footers,
-//! and a damaged page that got into a table would fail its queries from then on. The file is then
-//! sent with checksums added, which guard it from there on.
+//! Sends one file of a load, as Parquet with checksums that guard it from there on.
 
-use std::fs::File;
-use std::io::{BufReader, BufWriter, Write};
-use std::os::unix::fs::FileExt;
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
-use crossdock_datafile::{ChecksumWriter, check_footer_limits};
+use anyhow::{Context, Result};
 use crossdock_plan::TableColumn;
 use futures::stream;
 use indicatif::ProgressBar;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use parquet::file::FOOTER_SIZE;
-use parquet::file::metadata::{FooterTail, ParquetMetaData};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use super::client::Load;
+use super::csv;
 use super::csv_parts::Part;
-use super::{csv, hive, text_file};
+use super::hive::Folders;
+use super::parquet::ParquetFile;
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// Encoders pass errors on as text, so this one is known by its words.
@@ -33,6 +24,7 @@ pub struct Sender<'a> {
     pub load: &'a Load<'a>,
     /// Those of the table, as far as they are known before the first file has been sent.
     pub columns: &'a [TableColumn],
+    pub folders: &'a Folders,
     pub bar: &'a ProgressBar,
 }
 
@@ -52,26 +44,16 @@ impl Sender<'_> {
     }
 
     async fn send_csv(&self, number: usize, part: Part) -> Result<()> {
-        let columns = self.columns.to_vec();
-        let bar = self.bar.clone();
-        self.send_converted(number, move |output| csv::convert(&part, &columns, output, &bar)).await
+        let (columns, folders, bar) = (self.columns.to_vec(), self.folders.clone(), self.bar.clone());
+        self.send_converted(number, move |output| csv::convert(&part, &columns, &folders, output, &bar)).await
     }
 
     async fn send_parquet(&self, number: usize, path: &Path) -> Result<()> {
-        let (checked, bar) = (path.to_owned(), self.bar.clone());
-        let footer = spawn_blocking(move || check_parquet(&checked)).await.context("it is damaged")??;
-        if let Some(values) = hive::missing_values(path, &footer, self.columns)? {
-            let file = File::open(path)?;
-            let widen = move |output| hive::widen(&file, &footer, &values, bar.wrap_write(output));
-            return self.send_converted(number, widen).await;
-        }
-        let file = File::open(path)?;
-        let copy = move |output| {
-            let mut output = ChecksumWriter::new(output);
-            std::io::copy(&mut BufReader::with_capacity(CHUNK_BYTES, bar.wrap_read(file)), &mut output)?;
-            Ok(output.finish()?)
-        };
-        self.send_converted(number, copy).await
+        let (path, columns, folders) = (path.to_owned(), self.columns.to_vec(), self.folders.clone());
+        let file = spawn_blocking(move || ParquetFile::open(&path, &columns, &folders));
+        let file = file.await.context("it is damaged")??;
+        let bar = self.bar.clone();
+        self.send_converted(number, move |output| file.write(output, &bar)).await
     }
 
     /// Uploads what `convert` writes, while it writes.
@@ -85,7 +67,7 @@ impl Sender<'_> {
         let chunks = stream::poll_fn(move |context| input.poll_recv(context));
         let sent = self.load.upload(number, chunks).await;
         // Each side's failure breaks the other, so report the cause and not its echo.
-        match conversion.await? {
+        match conversion.await.context("it is damaged")? {
             Err(error) if !format!("{error:#}").contains(UPLOAD_ENDED) => Err(error),
             converted => sent.and(converted),
         }
@@ -106,38 +88,4 @@ impl Write for Pipe {
     fn flush(&mut self) -> std::io::Result<()> {
         Ok(())
     }
-}
-
-fn check_parquet(path: &Path) -> Result<Arc<ParquetMetaData>> {
-    const NOT_PARQUET: &str =
-        "it is not a Parquet file, or its footer is damaged; --format says what else it is";
-    let file = File::open(path)?;
-    let mut start = [0; 4];
-    if file.read_exact_at(&mut start, 0).is_ok()
-        && let Some(kind) = text_file::unreadable_kind(&start)
-    {
-        bail!("it is {kind}");
-    }
-    check_footer_limits(&encoded_footer(&file).context(NOT_PARQUET)?)?;
-    let builder = ParquetRecordBatchReaderBuilder::try_new(file).context(NOT_PARQUET)?;
-    let footer = builder.metadata().clone();
-    let promised = footer.file_metadata().num_rows();
-    let batches = builder.with_batch_size(4096).build().context("it is damaged")?;
-    let rows: usize =
-        batches.map(|batch| Ok(batch?.num_rows())).sum::<Result<_>>().context("it is damaged")?;
-    if rows as i64 != promised {
-        bail!("it is damaged: its footer promises {promised} rows, and it holds {rows}");
-    }
-    Ok(footer)
-}
-
-fn encoded_footer(file: &File) -> Result<Vec<u8>> {
-    let end = file.metadata()?.len().checked_sub(FOOTER_SIZE as u64).context("it is too short")?;
-    let mut ending = [0; FOOTER_SIZE];
-    file.read_exact_at(&mut ending, end)?;
-    let length = FooterTail::try_new(&ending)?.metadata_length();
-    let start = end.checked_sub(length as u64).context("it is shorter than its footer")?;
-    let mut footer = vec![0; length];
-    file.read_exact_at(&mut footer, start)?;
-    Ok(footer)
 }

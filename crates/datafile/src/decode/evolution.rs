@@ -15,7 +15,7 @@ use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use super::converted;
 use crate::calendar::LegacyCalendar;
 
-pub(super) fn evolved(
+pub(crate) fn evolved(
     stored: ArrayRef,
     column: &TableColumn,
     calendar: Option<LegacyCalendar>,
@@ -61,24 +61,24 @@ fn evolved_struct(
     members: &[TableColumn],
     calendar: Option<LegacyCalendar>,
 ) -> Result<StructArray> {
-    let columns = members.iter().map(|member| {
-        let found =
-            stored.fields().iter().position(|field| member.is_stored_as(field_id(field), field.name()));
-        match found {
-            Some(index) => evolved(stored.column(index).clone(), member, calendar),
-            None => defaults(member, stored.len()),
-        }
+    let columns = members.iter().map(|member| match place_of(member, stored.fields()) {
+        Some(index) => evolved(stored.column(index).clone(), member, calendar),
+        None => defaults(member, stored.len()),
     });
     Ok(StructArray::try_new(fields.clone(), columns.collect::<Result<_>>()?, stored.nulls().cloned())?)
+}
+
+fn place_of(member: &TableColumn, stored: &Fields) -> Option<usize> {
+    member.place_among(stored.iter().map(|field| (field_id(field), field.name().as_str())))
 }
 
 /// Whether a stored column can be read as `column` exactly. Iceberg sees to that itself, but a folder may hold anything.
 pub(crate) fn fits(stored: &DataType, column: &TableColumn) -> bool {
     match (stored, column.children.as_slice()) {
         _ if column.field_id >= 0 => true,
-        (DataType::Struct(fields), members @ [_, ..]) => members
-            .iter()
-            .all(|member| fields.find(&member.name).is_none_or(|(_, field)| fits(field.data_type(), member))),
+        (DataType::Struct(fields), members @ [_, ..]) => members.iter().all(|member| {
+            place_of(member, fields).is_none_or(|place| fits(fields[place].data_type(), member))
+        }),
         (DataType::List(field), [element]) => fits(field.data_type(), element),
         (DataType::Map(entries, _), [key, value]) if let DataType::Struct(pair) = entries.data_type() => {
             pair.iter().zip([key, value]).all(|(field, child)| fits(field.data_type(), child))
@@ -115,6 +115,6 @@ pub(crate) fn defaults(column: &TableColumn, rows: usize) -> Result<ArrayRef> {
     }
 }
 
-fn field_id(field: &Field) -> Option<i32> {
+pub(crate) fn field_id(field: &Field) -> Option<i32> {
     field.metadata().get(PARQUET_FIELD_ID_META_KEY)?.parse().ok()
 }

@@ -26,7 +26,7 @@ use crossdock_plan::TableColumn;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 pub use self::evolution::widens;
-pub(crate) use self::evolution::{defaults, fits};
+pub(crate) use self::evolution::{defaults, evolved, field_id, fits};
 pub use self::page_cache::{PageCache, PageFiller};
 use crate::calendar::LegacyCalendar;
 use crate::fetch::Fetcher;

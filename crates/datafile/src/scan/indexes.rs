@@ -24,6 +24,7 @@ use super::group::Selected;
 use super::summary::Summary;
 use super::{Job, TestKind};
 use crate::cache::ScanKind;
+use crate::decode::fits;
 use crate::fetch::{Block, Origin, ReadAhead};
 use crate::memory::Held;
 use crate::prune::{Bounds, Outcomes};
@@ -274,6 +275,9 @@ impl<'a> Probe<'a> {
 
     fn page_bounds(&self, index: &PageIndex) -> Option<Bounds> {
         let footer = &self.selected.footer;
+        if !fits(footer.fields()[self.field].data_type(), &self.job.columns[self.column]) {
+            return None;
+        }
         let converter = StatisticsConverter::from_column_index(
             self.leaf,
             &footer.fields()[self.field],

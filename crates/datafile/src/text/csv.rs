@@ -1,42 +1,40 @@
-//! Splits CSV into records and fields.
+//! Reads the rows of one split of a CSV file.
 //!
-//! A split is cut at a line break, which could be one inside a quoted field. So a marker line is put after
-//! its text. If that does not come out as a record of its own, the cut was wrong and the query fails.
+//! A split is cut at a line break, which could be one inside a quoted field. Its text then ends inside quotes, and
+//! the query fails.
 
-use std::io::{Chain, Read};
-use std::sync::Arc;
+use std::collections::HashSet;
+use std::io::{BufRead, BufReader};
 
-use arrow::array::{ArrayRef, StringViewBuilder};
+use arrow::array::StringViewBuilder;
+use arrow::datatypes::DataType;
 use crossdock_plan::{BATCH_ROWS, CsvDialect, FileSplit, TableColumn};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use csv::{ReaderBuilder, StringRecord};
 
 use super::input::{Input, explain};
+use super::records::{Fault, Record, RecordReader};
 use super::{BATCH_BYTES, Parsed, Parser};
 
-const END_MARKER: &str = "\n\0\0\0";
 const BUFFER_BYTES: usize = 64 << 10;
+/// As many as a query may give.
+const MAX_COLUMNS: usize = 1664;
 
-pub(super) struct Records {
-    reader: csv::Reader<Chain<Input, &'static [u8]>>,
-    record: StringRecord,
+pub(super) struct Rows {
+    reader: RecordReader<BufReader<Input>>,
+    record: Record,
     null: String,
     field_count: usize,
-    /// For each of the scan's columns, its place in a record.
-    fields: Vec<Option<usize>>,
+    /// For each of the scan's columns, its place in a record and whether it is of text.
+    fields: Vec<Option<(usize, bool)>>,
     /// Where the split begins in its file.
     start: u64,
-    is_finished: bool,
 }
 
-pub(super) fn reader_of<R: Read>(text: R, dialect: &CsvDialect) -> csv::Reader<R> {
-    let mut builder = ReaderBuilder::new();
-    builder.has_headers(false).flexible(true).buffer_capacity(BUFFER_BYTES).delimiter(dialect.delimiter);
-    builder.quoting(dialect.quote.is_some()).quote(dialect.quote.unwrap_or_default());
-    builder.escape(dialect.escape.filter(|_| dialect.escape != dialect.quote)).from_reader(text)
+pub(super) fn reader_of<R: BufRead>(text: R, dialect: &CsvDialect) -> RecordReader<R> {
+    RecordReader::new(text, dialect.delimiter, dialect.quote, dialect.escape)
 }
 
-impl Records {
+impl Rows {
     /// `first_line` is given if the split does not hold the header that names its fields.
     pub fn open(
         input: Input,
@@ -45,89 +43,124 @@ impl Records {
         dialect: &CsvDialect,
         columns: &[TableColumn],
     ) -> Result<Self> {
-        let mut records = Self {
-            reader: reader_of(input.chain(END_MARKER.as_bytes()), dialect),
-            record: StringRecord::new(),
-            null: dialect.null.clone(),
-            field_count: 0,
-            fields: Vec::new(),
-            start: split.range.start,
-            is_finished: false,
+        let mut reader = reader_of(BufReader::with_capacity(BUFFER_BYTES, input), dialect);
+        let mut header = Record::default();
+        let read = match first_line {
+            Some(line) => read_start(&mut reader_of(BufReader::new(line), dialect), dialect, &mut header),
+            None if split.range.start == 0 => read_start(&mut reader, dialect, &mut header),
+            None => Ok(()),
         };
-        if let Some(line) = first_line {
-            reader_of(line, dialect).read_record(&mut records.record).map_err(unreadable)?;
-        } else if dialect.has_header && split.range.start == 0 {
-            records.advance()?;
+        read.map_err(|fault| unreadable(fault, &header, 0))?;
+        let names = column_names(header.fields())?;
+        if dialect.field_count.is_none() {
+            check_header(&names, &dialect.names)?;
         }
-        let names = super::sample::column_names(&records.record);
-        records.field_count = dialect.field_count.unwrap_or(names.len());
         let place = |column: &TableColumn| match dialect.field_count {
             Some(_) => (!column.stored_names.is_empty()).then(|| (-1 - column.field_id) as usize),
-            None => names.iter().position(|name| column.is_stored_as(None, name)),
+            None => column.place_among(names.iter().map(|name| (None, name.as_str()))),
         };
-        records.fields = columns.iter().map(place).collect();
-        Ok(records)
+        let field = |column| Some((place(column)?, column.data_type == DataType::Utf8View));
+        Ok(Self {
+            reader,
+            record: header,
+            null: dialect.null.clone(),
+            field_count: dialect.field_count.unwrap_or(names.len()),
+            fields: columns.iter().map(field).collect(),
+            start: split.range.start,
+        })
     }
 
-    /// Reads the next record, or finishes.
-    fn advance(&mut self) -> Result<()> {
-        let has_record = self.reader.read_record(&mut self.record).map_err(unreadable)?;
-        self.is_finished = !has_record || self.record.len() == 1 && self.record[0] == END_MARKER[1..];
-        if self.record.as_slice().ends_with(END_MARKER) {
-            return Err(self.bad_record("has a quoted field that does not end"));
+    fn advance(&mut self) -> Result<bool> {
+        let read = self.reader.read_row(&mut self.record, self.field_count);
+        let has_record = read.map_err(|fault| unreadable(fault, &self.record, self.start))?;
+        if has_record && self.record.field_count() != self.field_count {
+            let fault =
+                format!("has {} fields, and {} are expected", self.record.field_count(), self.field_count);
+            return Err(bad_record(&fault, &self.record, self.start));
         }
-        Ok(())
-    }
-
-    fn bad_record(&self, fault: &str) -> Error {
-        let position = self.record.position().cloned().unwrap_or_else(csv::Position::new);
-        let place = match self.start {
-            0 => format!("line {}", position.line()),
-            start => format!("the line near byte {}", start + position.byte()),
-        };
-        let hint =
-            "If quoted fields hold line breaks, give multiline => true, so that one task reads each file.";
-        ErrorKind::BadFile.with(format!("{place} {fault}")).with_hint(hint)
+        Ok(has_record)
     }
 }
 
-impl Parser for Records {
+impl Parser for Rows {
     fn next_rows(&mut self) -> Result<Option<Parsed>> {
         let mut builders: Vec<_> =
             self.fields.iter().map(|field| field.map(|field| (field, StringViewBuilder::new()))).collect();
         let mut rows = 0;
-        self.reader.get_mut().get_mut().0.pending_bytes = 0;
-        while !self.is_finished
-            && rows < BATCH_ROWS
-            && self.reader.get_ref().get_ref().0.pending_bytes < BATCH_BYTES
+        self.reader.input().get_mut().pending_bytes = 0;
+        while rows < BATCH_ROWS
+            && (rows == 0 || self.reader.input().get_ref().pending_bytes < BATCH_BYTES)
+            && self.advance()?
         {
-            self.advance()?;
-            if self.is_finished {
-                break;
-            }
-            if self.record.len() != self.field_count {
-                return Err(self.bad_record(&format!(
-                    "has {} fields, and {} are expected",
-                    self.record.len(),
-                    self.field_count
-                )));
-            }
-            for (field, builder) in builders.iter_mut().flatten() {
-                builder.append_option(Some(&self.record[*field]).filter(|text| **text != self.null));
+            for &mut ((place, is_text), ref mut builder) in builders.iter_mut().flatten() {
+                // Quotes set text apart from null. Some programs put them around every field, null or not.
+                let text = self.record.field(place);
+                let is_null = text == self.null && !(is_text && self.record.is_quoted(place));
+                builder.append_option((!is_null).then_some(text));
             }
             rows += 1;
         }
-        let columns = builders
-            .into_iter()
-            .map(|builder| builder.map(|(_, mut builder)| Arc::new(builder.finish()) as ArrayRef));
+        let columns = builders.into_iter().map(|builder| builder.map(|(_, mut builder)| builder.finish()));
         Ok((rows > 0).then(|| Parsed { rows, columns: columns.collect() }))
     }
 }
 
-pub(super) fn unreadable(error: csv::Error) -> Error {
-    let message = error.to_string();
-    match error.into_kind() {
-        csv::ErrorKind::Io(error) => explain(error),
-        _ => ErrorKind::BadFile.with(message),
+/// Reads what comes before a file's first row.
+pub(super) fn read_start(
+    reader: &mut RecordReader<impl BufRead>,
+    dialect: &CsvDialect,
+    header: &mut Record,
+) -> Result<(), Fault> {
+    reader.skip_byte_order_mark()?;
+    if dialect.has_header { reader.read_filled(header).map(drop) } else { Ok(()) }
+}
+
+/// A field with no name is called after its place, and so is one whose name has been used already.
+pub(super) fn column_names<'a>(header: impl Iterator<Item = &'a str>) -> Result<Vec<String>> {
+    let given: Vec<_> = header.map(str::trim).collect();
+    if given.len() > MAX_COLUMNS {
+        return Err(ErrorKind::TooComplex.with(format!("it has more than {MAX_COLUMNS} columns")));
     }
+    let all: HashSet<_> = given.iter().copied().collect();
+    let mut seen = HashSet::new();
+    let name = |(name, number): (&str, usize)| {
+        if !name.is_empty() && seen.insert(name.to_owned()) {
+            return name.to_owned();
+        }
+        let mut name = format!("column{number}");
+        while all.contains(name.as_str()) {
+            name = format!("{name}_{number}");
+        }
+        name
+    };
+    Ok(given.into_iter().zip(1..).map(name).collect())
+}
+
+/// A file with another delimiter, in another format or without a header would otherwise give rows of nulls.
+pub(super) fn check_header(names: &[String], known: &[String]) -> Result<()> {
+    let is_known = |name: &String| known.iter().any(|known| known.eq_ignore_ascii_case(name));
+    if names.is_empty() || known.is_empty() || names.iter().any(is_known) {
+        return Ok(());
+    }
+    let message =
+        format!("its first line names none of the columns of the other files, but \"{:.100}\"", names[0]);
+    Err(ErrorKind::BadFile.with(message).with_hint("The files must all have one format and one delimiter."))
+}
+
+/// `start` is where the text that `record` was read from begins in its file.
+pub(super) fn unreadable(fault: Fault, record: &Record, start: u64) -> Error {
+    match fault {
+        Fault::Io(error) => explain(error),
+        Fault::OpenQuote => bad_record("has a quoted field that does not end", record, start),
+        Fault::NotUtf8 => Error { hint: None, ..bad_record("is not UTF-8", record, start) },
+    }
+}
+
+fn bad_record(fault: &str, record: &Record, start: u64) -> Error {
+    let place = match start {
+        0 => format!("line {}", record.lines_before + 1),
+        start => format!("the line near byte {}", start + record.bytes_before),
+    };
+    let hint = "If quoted fields hold line breaks, give multiline => true, so that one task reads each file.";
+    ErrorKind::BadFile.with(format!("{place} {fault}")).with_hint(hint)
 }

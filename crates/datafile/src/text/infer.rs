@@ -1,18 +1,27 @@
 //! The type of a column of which only text is known.
 
-use arrow::datatypes::{DataType, TimeUnit};
+use std::collections::HashMap;
+
+use arrow::datatypes::{DataType, Field, TimeUnit};
+use crossdock_expression::json::{self, Kind};
+use crossdock_expression::{has_digits, has_nanoseconds};
 
 const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
 /// A double holds every integer up to this one.
 const LARGEST_EXACT_INTEGER: u64 = 1 << f64::MANTISSA_DIGITS;
+/// No double needs more digits than this to be told from its neighbours.
+const MAX_DOUBLE_DIGITS: usize = 17;
+/// JSON that is nested more deeply is text, and so are objects with more keys, which must be data.
+const MAX_JSON_DEPTH: usize = 32;
+const MAX_JSON_KEYS: usize = 1664;
 
 /// What the values of a column have shown so far.
 #[derive(Clone, Default)]
 pub struct Inference {
     /// `None` while all have been empty.
     common: Option<DataType>,
-    /// Some number has more digits before its point than a double would keep.
+    /// Some number has more digits than a double would keep.
     has_long_number: bool,
 }
 
@@ -24,6 +33,14 @@ impl Inference {
         let found = type_of(text);
         self.has_long_number |= found.is_numeric() && is_long_number(text);
         self.widen(found);
+    }
+
+    /// A string counts as what it holds, and an empty one is text: JSON has another way to write null.
+    pub fn see_json(&mut self, value: &str) {
+        match json::as_text(value).as_deref() {
+            Some("") => self.widen(DataType::Utf8View),
+            text => self.see(text.unwrap_or_default()),
+        }
     }
 
     /// Takes in what other values of the column have shown.
@@ -55,13 +72,84 @@ pub fn type_of_all<'a>(texts: impl Iterator<Item = &'a str>) -> DataType {
     inference.data_type()
 }
 
-/// A number with an exponent was a float to whoever wrote it, so it does not count.
+/// Whether a column that was inferred to be of `data_type` would have stayed so, had `text` been seen too.
+pub(super) fn would_keep(data_type: &DataType, text: &str) -> bool {
+    let mut inference = Inference { common: Some(data_type.clone()), has_long_number: false };
+    inference.see(text);
+    inference.data_type() == *data_type
+        || *data_type == DataType::Float64 && text.parse().is_ok_and(|value: f64| !value.is_finite())
+}
+
+/// What the JSON values of a column have shown so far.
+#[derive(Default)]
+pub struct JsonInference {
+    /// `None` while all have been null. Values of different kinds count as strings.
+    kind: Option<Kind>,
+    scalars: Inference,
+    /// An object's members, in the order in which they first appear, or an array's one element.
+    parts: Vec<(String, JsonInference)>,
+    places: HashMap<String, usize>,
+}
+
+impl JsonInference {
+    pub fn see(&mut self, value: &str, depth: usize) {
+        let kind = Kind::of(value);
+        if kind == Kind::Null {
+            return;
+        }
+        let is_text = self.kind.is_some_and(|known| known != kind)
+            || depth > MAX_JSON_DEPTH
+            || depth > 0 && self.parts.len() > MAX_JSON_KEYS;
+        match self.kind.insert(if is_text { Kind::String } else { kind }) {
+            Kind::Object => {
+                json::members(value).for_each(|(key, value)| self.part(&key).see(value, depth + 1))
+            }
+            Kind::Array => json::elements(value).for_each(|value| self.part("").see(value, depth + 1)),
+            Kind::Number | Kind::Boolean => self.scalars.see(value),
+            Kind::String | Kind::Null => {}
+        }
+    }
+
+    fn part(&mut self, name: &str) -> &mut Self {
+        if !self.places.contains_key(name) {
+            self.places.insert(name.to_owned(), self.parts.len());
+            self.parts.push((name.to_owned(), Self::default()));
+        }
+        &mut self.parts[self.places[name]].1
+    }
+
+    /// The names and types of the objects' members.
+    pub fn members(self) -> Vec<(String, DataType)> {
+        self.parts.into_iter().map(|(name, part)| (name, part.data_type())).collect()
+    }
+
+    fn data_type(self) -> DataType {
+        match self.kind {
+            Some(Kind::Object) if !self.parts.is_empty() => {
+                let members = self.members().into_iter();
+                DataType::Struct(members.map(|(name, data_type)| Field::new(name, data_type, true)).collect())
+            }
+            Some(Kind::Array) => DataType::new_list(
+                self.members().pop().map_or(DataType::Utf8View, |(_, element)| element),
+                true,
+            ),
+            Some(Kind::Number | Kind::Boolean) => self.scalars.data_type(),
+            _ => DataType::Utf8View,
+        }
+    }
+}
+
+/// Whether a double would not give the number back. A double that was printed with digits to spare does come back.
 fn is_long_number(text: &str) -> bool {
-    if text.len() <= f64::DIGITS as usize || text.contains(['e', 'E']) {
+    let has_exponent = text.contains(['e', 'E']);
+    if text.len() <= f64::DIGITS as usize && !has_exponent {
         return false;
     }
     let whole = text.trim_start_matches('-').split('.').next().unwrap_or_default();
-    !whole.is_empty() && !whole.parse().is_ok_and(|whole: u64| whole <= LARGEST_EXACT_INTEGER)
+    let is_plausible = has_exponent
+        || text.replace(['-', '.'], "").trim_matches('0').len() <= MAX_DOUBLE_DIGITS
+            && (whole.is_empty() || whole.parse().is_ok_and(|whole: u64| whole <= LARGEST_EXACT_INTEGER));
+    !(is_plausible && text.parse().is_ok_and(|value| has_digits(value, text)))
 }
 
 /// By its shape alone. A number with leading zeros, or too long to hold exactly, is a code.
@@ -79,6 +167,7 @@ fn type_of(text: &str) -> DataType {
         _ if fits("9999-99-99") && text.len() == 10 => DataType::Date32,
         _ if fits("9999-99-99 99:99") || fits("9999-99-99T99:99") => {
             match text[16..].trim_start_matches(|c: char| c.is_ascii_digit() || c == ':' || c == '.') {
+                _ if has_nanoseconds(text) => DataType::Utf8View,
                 "" => TIMESTAMP,
                 zone if zone == "Z" || zone.starts_with(['+', '-']) => {
                     DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))

@@ -1,11 +1,10 @@
 //! Reads JSON lines: one object for each row, with a key for each column.
 
+use std::collections::HashMap;
 use std::io::{BufRead, BufReader};
-use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema};
-use arrow::error::ArrowError;
-use arrow::json::reader::{Decoder, ReaderBuilder};
+use arrow::array::StringViewBuilder;
+use crossdock_expression::json::{self, Kind};
 use crossdock_plan::{BATCH_ROWS, TableColumn};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
@@ -14,70 +13,82 @@ use super::{BATCH_BYTES, Parsed, Parser};
 
 pub(super) struct Objects {
     text: BufReader<Input>,
-    decoder: Decoder,
-    /// For each of the scan's columns, its place among those that are decoded.
-    places: Vec<Option<usize>>,
+    keys: Keys,
 }
 
 impl Objects {
-    pub fn open(input: Input, columns: &[TableColumn]) -> Result<Self> {
-        let mut fields = Vec::new();
-        let mut places = Vec::new();
-        for column in columns {
-            places.push(column.stored_names.first().map(|_| fields.len()));
-            fields.extend(
-                column.stored_names.first().map(|name| Field::new(name, as_text(&column.data_type), true)),
-            );
-        }
-        if fields.is_empty() {
-            // The decoder counts rows by its columns.
-            fields.push(Field::new("\0", DataType::Null, true));
-        }
-        let builder = ReaderBuilder::new(Arc::new(Schema::new(fields))).with_coerce_primitive(true);
-        let decoder = builder.with_batch_size(BATCH_ROWS).build_decoder().map_err(not_json)?;
-        Ok(Self { text: BufReader::with_capacity(64 << 10, input), decoder, places })
+    pub fn open(input: Input, columns: &[TableColumn]) -> Self {
+        Self { text: BufReader::with_capacity(64 << 10, input), keys: Keys::of(columns) }
     }
 }
 
 impl Parser for Objects {
     fn next_rows(&mut self) -> Result<Option<Parsed>> {
+        let mut builders: Vec<_> = (0..self.keys.count).map(|_| StringViewBuilder::new()).collect();
+        let mut line = Vec::new();
+        let mut rows = 0;
         self.text.get_mut().pending_bytes = 0;
-        loop {
-            let is_full = self.text.get_ref().pending_bytes >= BATCH_BYTES;
-            if is_full && !self.decoder.is_empty() && !self.decoder.has_partial_record() {
+        while rows < BATCH_ROWS && (rows == 0 || self.text.get_ref().pending_bytes < BATCH_BYTES) {
+            line.clear();
+            if self.text.read_until(b'\n', &mut line).map_err(explain)? == 0 {
                 break;
             }
-            let buffer = self.text.fill_buf().map_err(explain)?;
-            let end_of_line = is_full.then(|| buffer.iter().position(|&byte| byte == b'\n')).flatten();
-            let offered = end_of_line.map_or(buffer.len(), |end| end + 1);
-            let taken = self.decoder.decode(&buffer[..offered]).map_err(not_json)?;
-            self.text.consume(taken);
-            if offered == 0 || taken < offered {
-                break;
+            let Some(object) = object_on(&line)? else { continue };
+            let values = self.keys.values_in(object);
+            builders.iter_mut().zip(values).for_each(|(builder, value)| builder.append_option(value));
+            rows += 1;
+        }
+        let columns = builders.iter_mut().zip(&self.keys.is_stored);
+        let columns = columns.map(|(builder, is_stored)| is_stored.then(|| builder.finish()));
+        Ok((rows > 0).then(|| Parsed { rows, columns: columns.collect() }))
+    }
+}
+
+/// `None` for an empty line.
+pub(super) fn object_on(line: &[u8]) -> Result<Option<&str>> {
+    let line = str::from_utf8(line).map_err(|_| not_json("a line is not UTF-8"))?;
+    match line.trim_start_matches('\u{feff}').trim_ascii() {
+        "" => Ok(None),
+        object if Kind::of(object) == Kind::Object && json::is_valid(object) => Ok(Some(object)),
+        other => Err(not_json(&format!("a line is not one object: {other:.100}"))),
+    }
+}
+
+pub(super) fn not_json(reason: &str) -> Error {
+    ErrorKind::BadFile.with(format!("it is not JSON lines of the expected shape: {reason}"))
+}
+
+/// Finds the members of objects that belong to some columns.
+pub(super) struct Keys {
+    count: usize,
+    is_stored: Vec<bool>,
+    places: HashMap<String, usize>,
+    /// By their names in lower case, for the columns that ignore case.
+    loose_places: HashMap<String, usize>,
+}
+
+impl Keys {
+    pub fn of(columns: &[TableColumn]) -> Self {
+        let stored = columns.iter().enumerate().filter(|(_, column)| !column.stored_names.is_empty());
+        let loose = stored.clone().filter(|(_, column)| column.ignores_case);
+        Self {
+            count: columns.len(),
+            is_stored: columns.iter().map(|column| !column.stored_names.is_empty()).collect(),
+            places: stored.map(|(place, column)| (column.name.clone(), place)).collect(),
+            loose_places: loose.map(|(place, column)| (column.name.to_ascii_lowercase(), place)).collect(),
+        }
+    }
+
+    /// For each column, the JSON text of its value, if the object has one.
+    pub fn values_in<'a>(&self, object: &'a str) -> Vec<Option<&'a str>> {
+        let mut values = vec![None; self.count];
+        for (key, value) in json::members(object) {
+            if let Some(&place) = self.places.get(&*key) {
+                values[place] = Some(value);
+            } else if let Some(&place) = self.loose_places.get(&key.to_ascii_lowercase()) {
+                values[place].get_or_insert(value);
             }
         }
-        Ok(self.decoder.flush().map_err(not_json)?.map(|batch| Parsed {
-            rows: batch.num_rows(),
-            columns: self.places.iter().map(|place| place.map(|place| batch.column(place).clone())).collect(),
-        }))
+        values
     }
-}
-
-/// The same shape with text at every leaf. Asked for an integer, the decoder would cut 1.5 down to 1.
-fn as_text(data_type: &DataType) -> DataType {
-    let retyped = |field: &Arc<Field>| Field::new(field.name(), as_text(field.data_type()), true);
-    match data_type {
-        DataType::Struct(members) => DataType::Struct(members.iter().map(retyped).collect()),
-        DataType::List(element) => DataType::List(retyped(element).into()),
-        _ => DataType::Utf8View,
-    }
-}
-
-pub(super) fn not_json(error: ArrowError) -> Error {
-    let message = match error {
-        ArrowError::JsonError(message) => message,
-        other => other.to_string(),
-    };
-    let start: String = message.chars().take(200).collect();
-    ErrorKind::BadFile.with(format!("it is not JSON lines of the expected shape: {start}"))
 }

@@ -1,18 +1,21 @@
 //! Reads and writes CSV and JSON lines, plain or compressed.
 //!
-//! Every value is read as text and then cast by SQL's own rules, so one that does not fit its column is an error
+//! Every value is read as text and then converted exactly, so one that does not fit its column is an error
 //! and is never rounded or dropped. These files have no statistics and are not cached: a scan streams all of its split.
 
+mod convert;
 mod csv;
 pub mod infer;
 mod input;
 mod json;
+pub mod records;
 mod sample;
 mod write;
 
-use arrow::array::{ArrayRef, RecordBatch};
-use arrow::compute::filter_record_batch;
-use crossdock_expression::{Evaluator, cast};
+use arrow::array::{Array, RecordBatch, StringViewArray};
+use arrow::compute::{filter_record_batch, is_null, kernels::zip::zip};
+pub use convert::Conversion;
+use crossdock_expression::Evaluator;
 use crossdock_plan::{Batches, FileSplit, Scan, TableColumn, TextFormat, batch_of, schema_of};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
@@ -31,7 +34,7 @@ const FILES_AHEAD: usize = 16;
 /// Some rows of a file, with no array for a column that the file lacks.
 struct Parsed {
     rows: usize,
-    columns: Vec<Option<ArrayRef>>,
+    columns: Vec<Option<StringViewArray>>,
 }
 
 trait Parser: Send {
@@ -113,24 +116,33 @@ impl Scanner {
                 let needs_header = split.range.start > 0 && dialect.field_count.is_none();
                 let header =
                     needs_header.then(|| Input::open(&self.storage, &start, &self.format, &self.resources));
-                let parser =
-                    csv::Records::open(input, header.transpose()?, &split, dialect, &self.scan.columns);
+                let parser = csv::Rows::open(input, header.transpose()?, &split, dialect, &self.scan.columns);
                 Box::new(parser.map_err(|error| error.context(format_args!("cannot read {}", split.file)))?)
             }
-            None => Box::new(json::Objects::open(input, &self.scan.columns)?),
+            None => Box::new(json::Objects::open(input, &self.scan.columns)),
         };
         Ok(Some((split, parser)))
     }
 
     fn typed(&self, parsed: Parsed, split: &FileSplit) -> Result<RecordBatch> {
-        let typed = |(column, text): (&TableColumn, Option<ArrayRef>)| {
-            match text {
-            Some(text) => cast(&text, &column.data_type).map_err(|error| {
+        let conversion =
+            if self.format.has_inferred_types { Conversion::Inferred } else { Conversion::Declared };
+        let typed = |(column, texts): (&TableColumn, Option<StringViewArray>)| {
+            let column = split.in_file(column);
+            let Some(texts) = texts else { return defaults(&column, parsed.rows) };
+            let values = match self.format.csv {
+                Some(_) => conversion.of_text(&texts, &column.data_type),
+                None => conversion.of_json(&texts, &column),
+            };
+            let values = values.map_err(|error| {
                 let hint = "Types are inferred from the first rows. To choose them, give columns => 'name type, ...'.";
                 error.context(format_args!("column \"{}\"", column.name)).with_hint(hint)
-            }),
-            None => defaults(&split.in_file(column), parsed.rows),
-        }
+            })?;
+            // An object that lacks the key takes the value of its folder.
+            if self.format.csv.is_none() && column.initial_default.is_some() && texts.null_count() > 0 {
+                return Ok(zip(&is_null(&texts)?, &defaults(&column, parsed.rows)?, &values)?);
+            }
+            Ok(values)
         };
         let arrays = self.scan.columns.iter().zip(parsed.columns).map(typed).collect::<Result<_>>()?;
         batch_of(

@@ -2,17 +2,15 @@
 
 use std::io::Read;
 
-use arrow::datatypes::{DataType, Fields};
-use arrow::json::reader::infer_json_schema;
 use crossdock_plan::{Codec, CsvDialect};
 use crossdock_protocol::{FileId, Result};
 use crossdock_storage::Storage;
-use csv::StringRecord;
 
-use super::csv::{reader_of, unreadable};
-use super::infer::Inference;
+use super::csv::{check_header, column_names, read_start, reader_of, unreadable};
+use super::infer::{Inference, JsonInference};
 use super::input::{decompressed, explain};
-use super::json::not_json;
+use super::json::object_on;
+use super::records::{Fault, Record};
 
 const FETCHED_BYTES: u64 = 512 << 10;
 const TEXT_BYTES: u64 = 2 << 20;
@@ -57,42 +55,53 @@ impl Sample {
 
     /// Adds what this file shows to `columns`. Returns whether any field holds a line break.
     pub fn infer_csv(&self, dialect: &CsvDialect, columns: &mut Vec<(String, Inference)>) -> Result<bool> {
-        let records = reader_of(&self.text[..], dialect).into_records();
-        let mut records: Vec<_> = records.collect::<Result<_, _>>().map_err(unreadable)?;
-        let is_multiline = records.iter().any(|record| record.as_slice().contains('\n'));
-        if !self.is_whole_file && records.len() > 1 {
-            // It may have been cut within its quotes.
-            records.pop();
-        }
-        let Some(first) = records.first() else { return Ok(false) };
-        let names =
-            column_names(&if dialect.has_header { first.clone() } else { vec![""; first.len()].into() });
-        for (field, name) in names.into_iter().enumerate() {
-            let place = columns.iter().position(|(known, _)| *known == name).unwrap_or(columns.len());
-            if place == columns.len() {
-                columns.push((name, Inference::default()));
+        let mut reader = reader_of(&self.text[..], dialect);
+        let mut record = Record::default();
+        read_start(&mut reader, dialect, &mut record).map_err(|fault| unreadable(fault, &record, 0))?;
+        let mut places = Self::places_of(record.fields(), columns)?;
+        let mut is_multiline = record.fields().any(|name| name.contains('\n'));
+        loop {
+            match reader.read_filled(&mut record) {
+                Ok(true) => {}
+                Ok(false) => return Ok(is_multiline),
+                // The sample ends within the quotes.
+                Err(Fault::OpenQuote) if !self.is_whole_file => return Ok(true),
+                Err(fault) => return Err(unreadable(fault, &record, 0)),
             }
-            let values =
-                records.iter().skip(dialect.has_header.into()).filter_map(|record| record.get(field));
-            values.filter(|text| **text != dialect.null).for_each(|text| columns[place].1.see(text));
+            if places.is_empty() {
+                places = Self::places_of(record.fields().map(|_| ""), columns)?;
+            }
+            for (field, (text, &place)) in record.fields().zip(&places).enumerate() {
+                is_multiline |= text.contains('\n');
+                if text != dialect.null || record.is_quoted(field) {
+                    columns[place].1.see(text);
+                }
+            }
         }
-        Ok(is_multiline)
     }
 
-    pub fn json_fields(&self) -> Result<Fields> {
-        let (schema, _) = infer_json_schema(&self.text[..], None).map_err(not_json)?;
-        let is_empty_object =
-            |data_type: &DataType| matches!(data_type, DataType::Struct(members) if members.is_empty());
-        Ok(schema.fields().iter().filter(|field| !is_empty_object(field.data_type())).cloned().collect())
+    /// Where each field of a header is among `columns`, to which the new ones are added.
+    fn places_of<'a>(
+        header: impl Iterator<Item = &'a str>,
+        columns: &mut Vec<(String, Inference)>,
+    ) -> Result<Vec<usize>> {
+        let names = column_names(header)?;
+        let known: Vec<_> = columns.iter().map(|(name, _)| name.clone()).collect();
+        check_header(&names, &known)?;
+        let place = |name: String| {
+            known.iter().position(|known| *known == name).unwrap_or_else(|| {
+                columns.push((name, Inference::default()));
+                columns.len() - 1
+            })
+        };
+        Ok(names.into_iter().map(place).collect())
     }
-}
 
-/// A field with no name is called after its place, and so is one whose name has been used already.
-pub(super) fn column_names(header: &StringRecord) -> Vec<String> {
-    let mut names = Vec::new();
-    for (place, name) in header.iter().map(str::trim).enumerate() {
-        let is_usable = !name.is_empty() && !names.iter().any(|known| known == name);
-        names.push(if is_usable { name.to_owned() } else { format!("column{}", place + 1) });
+    /// Adds what this file shows to `rows`.
+    pub fn infer_json(&self, rows: &mut JsonInference) -> Result<()> {
+        for line in self.text.split(|&byte| byte == b'\n') {
+            object_on(line)?.into_iter().for_each(|object| rows.see(object, 0));
+        }
+        Ok(())
     }
-    names
 }

@@ -1,13 +1,11 @@
 //! Writes an attempt's rows as one text file.
 
 use std::io::Write;
-use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::{Field, Schema};
-use arrow::json::writer::{LineDelimited, WriterBuilder};
+use arrow::array::{Array, RecordBatch};
+use crossdock_expression::json::{to_json, write_string};
 use crossdock_expression::shown;
-use crossdock_plan::{Batches, Codec, CsvDialect, TextFormat, WriteTarget, batch_of};
+use crossdock_plan::{Batches, Codec, CsvDialect, TextFormat, WriteTarget};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
@@ -66,25 +64,23 @@ fn write_csv(batch: &RecordBatch, dialect: &CsvDialect, text: &mut Vec<u8>) -> R
     Ok(())
 }
 
-fn write_record<'a>(
-    values: impl ExactSizeIterator<Item = Option<&'a str>>,
-    dialect: &CsvDialect,
-    text: &mut Vec<u8>,
-) {
+fn write_record<'a>(values: impl Iterator<Item = Option<&'a str>>, dialect: &CsvDialect, text: &mut Vec<u8>) {
     let quote = dialect.quote.unwrap_or(b'"');
     let escape = dialect.escape.unwrap_or(quote);
     let is_special =
         |byte: u8| matches!(byte, b'\n' | b'\r') || [quote, escape, dialect.delimiter].contains(&byte);
-    let is_alone = values.len() == 1;
     for (place, value) in values.enumerate() {
         if place > 0 {
             text.push(dialect.delimiter);
         }
         match value {
-            // Most readers pass over an empty line.
-            None if is_alone && dialect.null.is_empty() => text.extend([quote, quote]),
             None => text.extend(dialect.null.bytes()),
-            Some(value) if value == dialect.null || value.bytes().any(is_special) => {
+            Some(value)
+                if value == dialect.null
+                    || value.is_empty()
+                    || value == "\\."
+                    || value.bytes().any(is_special) =>
+            {
                 text.push(quote);
                 for byte in value.bytes() {
                     text.extend((byte == quote || byte == escape).then_some(escape));
@@ -99,15 +95,25 @@ fn write_record<'a>(
 }
 
 fn write_json(batch: &RecordBatch, target: &WriteTarget, text: &mut Vec<u8>) -> Result<()> {
-    let fields = target.columns.iter().map(|column| Field::new(&column.name, column.data_type.clone(), true));
-    let named = batch_of(
-        &Arc::new(Schema::new(fields.collect::<Vec<_>>())),
-        batch.columns().to_vec(),
-        batch.num_rows(),
-    )?;
-    let mut writer = WriterBuilder::new().with_explicit_nulls(true).build::<_, LineDelimited>(text);
-    writer.write(&named)?;
-    Ok(writer.finish()?)
+    let columns = batch.columns().iter().map(to_json).collect::<Result<Vec<_>>>()?;
+    let keys = target.columns.iter().enumerate().map(|(place, column)| {
+        let mut key = String::from(if place > 0 { "," } else { "" });
+        write_string(&column.name, &mut key);
+        key + ":"
+    });
+    let keys: Vec<_> = keys.collect();
+    for row in 0..batch.num_rows() {
+        text.push(b'{');
+        for (key, values) in keys.iter().zip(&columns) {
+            let value = if values.is_valid(row) { values.value(row) } else { "null" };
+            // A value of type `json` may have line breaks between its parts.
+            let on_one_line =
+                value.bytes().map(|byte| if matches!(byte, b'\n' | b'\r') { b' ' } else { byte });
+            text.extend(key.bytes().chain(on_one_line));
+        }
+        text.extend(b"}\n");
+    }
+    Ok(())
 }
 
 fn compressed(text: Vec<u8>, codec: Codec) -> std::io::Result<Vec<u8>> {

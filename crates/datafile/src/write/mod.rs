@@ -6,26 +6,24 @@
 mod bloom;
 mod encoder;
 mod partition;
+mod stored;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BinaryViewArray, FixedSizeBinaryArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, BinaryViewArray, RecordBatch};
 use arrow::compute::take_record_batch;
-use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
-use crossdock_expression::{cast, with_second_digits};
-use crossdock_plan::{
-    Batches, Extension, FileFormat, Literal, TableColumn, WriteTarget, batch_of, schema_of,
-};
+use arrow::datatypes::{DataType, SchemaRef};
+use crossdock_plan::{Batches, FileFormat, Literal, WriteTarget, batch_of, schema_of};
 use crossdock_protocol::{AttemptId, ErrorKind, Result};
 use crossdock_resources::{Reservation, Resources};
 use crossdock_storage::{Storage, Upload};
 pub use encoder::ParquetWriter;
-use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
 pub use partition::transform;
 use serde::{Deserialize, Serialize};
+pub use stored::{as_stored, file_batch, file_schema};
 
 const FILE_BYTES: usize = 256 << 20;
 /// What an [`Upload`] may hold.
@@ -68,7 +66,7 @@ pub fn write(
         })));
     }
     let mut writer = Writer {
-        schema: file_schema(target),
+        schema: file_schema(&target.columns),
         memory: resources.reservation("writing files"),
         target: target.clone(),
         attempt,
@@ -150,14 +148,8 @@ impl Writer {
         Ok(())
     }
 
-    /// Takes the text or the bytes out of the values of extension types, and rounds times as their columns ask.
     fn as_stored(&self, batch: &RecordBatch) -> Result<RecordBatch> {
-        let stored =
-            |(values, column): (&ArrayRef, &TableColumn)| match (column.extension, column.second_digits) {
-                (Some(_), _) => cast(values, &column.data_type),
-                (_, Some(digits)) => with_second_digits(values, digits),
-                _ => Ok(values.clone()),
-            };
+        let stored = |(values, column)| as_stored(values, column);
         let columns =
             batch.columns().iter().zip(&self.target.columns).map(stored).collect::<Result<Vec<_>>>()?;
         batch_of(
@@ -203,19 +195,8 @@ impl Writer {
         };
         partition.waiting_bytes = 0;
         for rows in partition.waiting.drain(..) {
-            let columns = rows.columns().iter().zip(self.schema.fields()).map(|(values, field)| match field
-                .data_type()
-            {
-                &DataType::FixedSizeBinary(size) => {
-                    Ok(Arc::new(FixedSizeBinaryArray::try_from_sparse_iter_with_size(
-                        values.as_binary_view().iter(),
-                        size,
-                    )?) as ArrayRef)
-                }
-                _ => Ok(values.clone()),
-            });
             file.rows += rows.num_rows() as u64;
-            file.encoder.write(&batch_of(&self.schema, columns.collect::<Result<_>>()?, rows.num_rows())?)?;
+            file.encoder.write(&file_batch(&self.schema, rows.columns(), rows.num_rows())?)?;
         }
         file.send(&self.resources)?;
         let is_full = file.encoder.bytes_written() >= FILE_BYTES && !self.target.is_one_file;
@@ -284,31 +265,4 @@ fn compacted(rows: &RecordBatch) -> Result<RecordBatch> {
         _ => column.clone(),
     });
     batch_of(&rows.schema(), columns.collect(), rows.num_rows())
-}
-
-fn file_schema(target: &WriteTarget) -> SchemaRef {
-    let fields =
-        target.columns.iter().map(|column| with_ids(&Field::new(&column.name, DataType::Null, true), column));
-    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
-}
-
-/// `field` with the column's type, and with Iceberg's field ids at every depth.
-fn with_ids(field: &Field, column: &TableColumn) -> Field {
-    let members = |fields: &Fields| -> Fields {
-        fields.iter().zip(&column.children).map(|(field, child)| with_ids(field, child)).collect()
-    };
-    let data_type = match (&column.data_type, column.children.first()) {
-        (DataType::Struct(fields), Some(_)) => DataType::Struct(members(fields)),
-        (DataType::List(element), Some(child)) => {
-            DataType::List(with_ids(element, child).with_name("element").into())
-        }
-        (DataType::Map(entries, sorted), Some(_)) if let DataType::Struct(pair) = entries.data_type() => {
-            DataType::Map(Field::new_struct("key_value", members(pair), false).into(), *sorted)
-        }
-        _ if column.extension == Some(Extension::Uuid) => DataType::FixedSizeBinary(16),
-        (other, _) => other.clone(),
-    };
-    let id =
-        (column.field_id >= 0).then(|| (PARQUET_FIELD_ID_META_KEY.to_owned(), column.field_id.to_string()));
-    field.clone().with_data_type(data_type).with_metadata(id.into_iter().collect::<HashMap<_, _>>())
 }

@@ -1,5 +1,6 @@
 //! Conversions between types. Arrow does those in which it agrees with PostgreSQL.
 
+mod exact;
 mod extension;
 mod moment;
 mod moment_text;
@@ -16,8 +17,9 @@ use arrow::datatypes::{
     DataType, Date32Type, DurationMicrosecondType, Field, Float64Type, IntervalMonthDayNano,
     IntervalMonthDayNanoType, IntervalUnit, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
-use crossdock_plan::{Extension, type_name};
+use crossdock_plan::{Extension, map_parts, matching_members, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
+pub use exact::{cast_exactly, has_digits, has_nanoseconds};
 pub(crate) use extension::{unwrapped, wrapped};
 pub use moment_text::{write_date, write_timestamp};
 pub(crate) use parse::{parse_escaped_bytes, parse_hex};
@@ -36,7 +38,8 @@ pub fn canonical_type(data_type: &DataType) -> DataType {
         Binary | LargeBinary | FixedSizeBinary(_) => BinaryView,
         Float16 => Float32,
         Decimal32(precision, scale) | Decimal64(precision, scale) => Decimal128(*precision, *scale),
-        Decimal256(precision, scale) => Decimal128(*precision.min(&38), *scale.min(&38)),
+        // A value with too many digits before the point fails to convert. One with too many after it would be rounded.
+        Decimal256(precision, scale @ ..=38) => Decimal128(*precision.min(&38), *scale),
         Date64 => Date32,
         Timestamp(_, zone) => Timestamp(TimeUnit::Microsecond, zone.clone()),
         Time32(_) | Time64(_) => Time64(TimeUnit::Microsecond),
@@ -96,11 +99,12 @@ fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result
         _ if let Some(source) = Extension::of(source) => {
             extension::from_extension(array, source, target, on_failure)?
         }
-        _ if let Some(target) = Extension::of(target)
-            && *source == canonical_type(source) =>
-        {
-            extension::to_extension(array, target, on_failure)?
-        }
+        _ if let Some(target) = Extension::of(target) => extension::to_extension(
+            &convert(array, &canonical_type(source), on_failure)?,
+            target,
+            on_failure,
+        )?,
+        (Decimal256(_, 39..), _) => return Err(cannot_cast(source, target)),
         (Duration(MICROSECOND), Interval(IntervalUnit::MonthDayNano)) => {
             let durations = array.as_primitive::<DurationMicrosecondType>();
             Arc::new(durations.unary::<_, IntervalMonthDayNanoType>(interval_of_microseconds))
@@ -111,13 +115,13 @@ fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result
             let values = convert(&values, element.data_type(), on_failure)?;
             Arc::new(ListArray::try_new(element.clone(), offsets, values, nulls)?)
         }
-        (Struct(from), Struct(to)) if from.len() == to.len() => {
+        (Struct(_), Struct(to)) => {
             let structs = array.as_struct();
-            let members = structs
-                .columns()
-                .iter()
+            let places = matching_members(source, target).ok_or_else(|| cannot_cast(source, target))?;
+            let members = places
+                .into_iter()
                 .zip(to)
-                .map(|(member, field)| convert(member, field.data_type(), on_failure));
+                .map(|(place, field)| convert(structs.column(place), field.data_type(), on_failure));
             Arc::new(StructArray::try_new_with_length(
                 to.clone(),
                 members.collect::<Result<_>>()?,
@@ -125,17 +129,15 @@ fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result
                 structs.len(),
             )?)
         }
-        (Map(..), Map(field, sorted)) => {
+        (Map(..), Map(field, sorted))
+            if let (Struct(pair), Some([key, value])) = (field.data_type(), map_parts(target)) =>
+        {
             let maps = array.as_map();
-            let entries =
-                convert(&(Arc::new(maps.entries().clone()) as ArrayRef), field.data_type(), on_failure)?;
-            Arc::new(MapArray::try_new(
-                field.clone(),
-                maps.offsets().clone(),
-                entries.as_struct().clone(),
-                maps.nulls().cloned(),
-                *sorted,
-            )?)
+            let parts =
+                vec![convert(maps.keys(), key, on_failure)?, convert(maps.values(), value, on_failure)?];
+            let entries = StructArray::try_new(pair.clone(), parts, None)?;
+            let (offsets, nulls) = (maps.offsets().clone(), maps.nulls().cloned());
+            Arc::new(MapArray::try_new(field.clone(), offsets, entries, nulls, *sorted)?)
         }
         _ if *source != canonical_type(source) => via(&canonical_type(source))?,
         _ if *target != canonical_type(target) => {
@@ -197,9 +199,12 @@ fn unfit(number: &ArrayRef, target: &DataType) -> Error {
 
 fn by_arrow(array: &dyn Array, target: &DataType, on_failure: OnFailure) -> Result<ArrayRef> {
     if !arrow::compute::can_cast_types(array.data_type(), target) {
-        let (source, target) = (type_name(array.data_type()), type_name(target));
-        return Err(ErrorKind::Unsupported.with(format!("cannot cast type {source} to {target}")));
+        return Err(cannot_cast(array.data_type(), target));
     }
     let options = CastOptions { safe: on_failure == OnFailure::Null, ..Default::default() };
     Ok(cast_with_options(array, target, &options)?)
+}
+
+fn cannot_cast(source: &DataType, target: &DataType) -> Error {
+    ErrorKind::Unsupported.with(format!("cannot cast type {} to {}", type_name(source), type_name(target)))
 }

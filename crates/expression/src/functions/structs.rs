@@ -17,7 +17,7 @@ use itertools::Itertools;
 use super::arguments::Arguments;
 use super::signature::Parameter::{Any, List, Map, Rest, Text};
 use super::signature::{Function, Returns, builtin, overload};
-use crate::cast::wrapped;
+use crate::cast::{cast_exactly, wrapped};
 
 pub(super) fn all() -> Vec<Function> {
     vec![
@@ -25,6 +25,8 @@ pub(super) fn all() -> Vec<Function> {
         builtin("get_field", [overload(&[Any, Text], Returns::Computed(field_type), field)]),
         // The binder gives this call its type. It takes stored text or bytes for a value of that type, unchecked.
         builtin("extension", [overload(&[Any], Returns::SameAs(0), extension)]),
+        // The binder gives this call its type too. It is a cast that fails where another would round.
+        builtin("exact.cast", [overload(&[Any], Returns::SameAs(0), exact_cast)]),
         builtin(
             "gen_random_uuid uuid uuidv4",
             [overload(&[], Returns::Always(Extension::Uuid.data_type()), random_uuids)],
@@ -75,6 +77,10 @@ fn field(arguments: &Arguments) -> Result<ArrayRef> {
         }
         _ => Ok(member.clone()),
     }
+}
+
+fn exact_cast(arguments: &Arguments) -> Result<ArrayRef> {
+    cast_exactly(&arguments.values[0].clone().into_array(arguments.rows)?, &arguments.result, false)
 }
 
 fn extension(arguments: &Arguments) -> Result<ArrayRef> {

@@ -9,7 +9,7 @@ use super::{write_all, write_string};
 use crate::cast::{cast, unwrapped};
 
 /// A null stays a null, except inside an array or a struct.
-pub(crate) fn to_json(array: &ArrayRef) -> Result<StringViewArray> {
+pub fn to_json(array: &ArrayRef) -> Result<StringViewArray> {
     let span = |offsets: &[i32], row: usize| offsets[row] as usize..offsets[row + 1] as usize;
     match array.data_type() {
         json if matches!(Extension::of(json), Some(Extension::Json | Extension::Jsonb)) => {

@@ -7,7 +7,7 @@ mod conversion;
 
 use std::borrow::Cow;
 
-pub(crate) use conversion::to_json;
+pub use conversion::to_json;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use crate::stop;
@@ -19,7 +19,7 @@ const MAX_EXPONENT: u32 = 400;
 
 /// In the order in which `jsonb` sorts them.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
-pub(crate) enum Kind {
+pub enum Kind {
     Null,
     String,
     Number,
@@ -45,7 +45,7 @@ impl Kind {
     }
 }
 
-pub(crate) fn is_valid(text: &str) -> bool {
+pub fn is_valid(text: &str) -> bool {
     serde_json::from_str::<serde::de::IgnoredAny>(text).is_ok()
 }
 
@@ -88,11 +88,11 @@ fn parts(value: &str, kind: Kind) -> impl Iterator<Item = &str> {
     })
 }
 
-pub(crate) fn elements(array: &str) -> impl Iterator<Item = &str> {
+pub fn elements(array: &str) -> impl Iterator<Item = &str> {
     parts(array, Kind::Array)
 }
 
-pub(crate) fn members(object: &str) -> impl Iterator<Item = (Cow<'_, str>, &str)> {
+pub fn members(object: &str) -> impl Iterator<Item = (Cow<'_, str>, &str)> {
     let mut parts = parts(object, Kind::Object);
     std::iter::from_fn(move || Some((as_text(parts.next()?)?, parts.next()?)))
 }
@@ -114,7 +114,7 @@ pub(crate) fn step<'a>(value: &'a str, step: &str) -> Option<&'a str> {
 }
 
 /// What `->>` gives: a string without its quotes, nothing for a null, and any other value as it is.
-pub(crate) fn as_text(value: &str) -> Option<Cow<'_, str>> {
+pub fn as_text(value: &str) -> Option<Cow<'_, str>> {
     let value = value.trim_ascii();
     match Kind::of(value) {
         Kind::Null => None,
@@ -124,7 +124,7 @@ pub(crate) fn as_text(value: &str) -> Option<Cow<'_, str>> {
     }
 }
 
-pub(crate) fn write_string(text: &str, out: &mut String) {
+pub fn write_string(text: &str, out: &mut String) {
     out.push_str(&serde_json::Value::from(text).to_string());
 }
 

@@ -10,11 +10,10 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use bytes::{Buf, Bytes, BytesMut};
 use crossdock_coordinator::{Allowance, Charge};
-use crossdock_expression::cast;
 use crossdock_plan::{batch_of, schema_of};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::AbortOnDropHandle;
-use crossdock_session::{BadRow, Column, CopyFormat, LineFormat, Load, PostgresType};
+use crossdock_session::{BadRow, CopyFormat, LineFormat, Load, LoadColumn, PostgresType};
 use datafusion_common::ScalarValue;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::copy::CopyInResponse;
@@ -36,7 +35,7 @@ type Parsing = AbortOnDropHandle<Result<RecordBatch, BadRow>>;
 pub struct CopyIn {
     load: Load,
     format: Arc<CopyFormat>,
-    columns: Arc<[Column]>,
+    columns: Arc<[LoadColumn]>,
     allowance: Allowance,
     /// Bytes that are not yet part of a run.
     received: BytesMut,
@@ -247,7 +246,7 @@ fn binary_value<'a>(bytes: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
     }
 }
 
-fn read_binary_rows(mut bytes: &[u8], columns: &[Column]) -> Result<RecordBatch, BadRow> {
+fn read_binary_rows(mut bytes: &[u8], columns: &[LoadColumn]) -> Result<RecordBatch, BadRow> {
     let mut values = vec![Vec::new(); columns.len()];
     let mut row = 0;
     while !bytes.is_empty() {
@@ -257,13 +256,13 @@ fn read_binary_rows(mut bytes: &[u8], columns: &[Column]) -> Result<RecordBatch,
     let arrays = values
         .into_iter()
         .zip(columns)
-        .map(|(values, column)| cast(&ScalarValue::iter_to_array(values)?, &column.data_type));
+        .map(|(values, column)| column.assign(&ScalarValue::iter_to_array(values)?));
     let schema = schema_of(columns.iter().map(|column| column.data_type.clone()));
     let batch = arrays.collect::<Result<_>>().and_then(|arrays| batch_of(&schema, arrays, row));
     batch.map_err(|error| BadRow { row: 0, error })
 }
 
-fn read_binary_row(bytes: &mut &[u8], columns: &[Column], values: &mut [Vec<ScalarValue>]) -> Result<()> {
+fn read_binary_row(bytes: &mut &[u8], columns: &[LoadColumn], values: &mut [Vec<ScalarValue>]) -> Result<()> {
     let cut_short = || ErrorKind::BadFile.with("unexpected EOF in COPY data");
     let count = bytes.try_get_i16().map_err(|_| cut_short())?;
     if usize::try_from(count) != Ok(columns.len()) {
@@ -281,7 +280,7 @@ fn read_binary_row(bytes: &mut &[u8], columns: &[Column], values: &mut [Vec<Scal
 }
 
 /// All the values of a column come out with one type, which can be cast to the column's.
-fn decode(bytes: Option<&[u8]>, column: &Column) -> Result<ScalarValue> {
+fn decode(bytes: Option<&[u8]>, column: &LoadColumn) -> Result<ScalarValue> {
     use arrow::datatypes::DataType::{Decimal128, Int32, List, Struct};
     let oid = match (&column.data_type, bytes) {
         // A `smallint` column is stored as `integer`, which a client that created it may not know.
@@ -298,7 +297,7 @@ fn decode(bytes: Option<&[u8]>, column: &Column) -> Result<ScalarValue> {
         value @ (ScalarValue::Decimal128(..) | ScalarValue::List(_) | ScalarValue::Utf8View(_))
             if value.data_type() != column.data_type =>
         {
-            Ok(ScalarValue::try_from_array(&cast(&value.to_array()?, &column.data_type)?, 0)?)
+            Ok(ScalarValue::try_from_array(&column.assign(&value.to_array()?)?, 0)?)
         }
         value => Ok(value),
     }

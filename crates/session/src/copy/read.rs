@@ -7,12 +7,11 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringViewBuilder};
-use crossdock_expression::cast;
 use crossdock_plan::{batch_of, schema_of};
 use crossdock_protocol::{Error, ErrorKind};
 
 use super::LineFormat;
-use crate::Column;
+use crate::LoadColumn;
 
 /// A line that ends the data, from before the protocol could say so.
 const END_MARKER: &[u8] = b"\\.";
@@ -54,7 +53,7 @@ impl LineFormat {
     }
 
     /// `bytes` are whole lines, of which the last may lack its line break.
-    pub fn read_rows(&self, mut bytes: &[u8], columns: &[Column]) -> Result<RecordBatch, BadRow> {
+    pub fn read_rows(&self, mut bytes: &[u8], columns: &[LoadColumn]) -> Result<RecordBatch, BadRow> {
         let mut builders: Vec<_> = columns.iter().map(|_| StringViewBuilder::new()).collect();
         let mut unescaped = Vec::new();
         let mut row = 0;
@@ -74,7 +73,7 @@ impl LineFormat {
     fn read_line(
         &self,
         line: &[u8],
-        columns: &[Column],
+        columns: &[LoadColumn],
         builders: &mut [StringViewBuilder],
         unescaped: &mut Vec<u8>,
     ) -> Result<(), Error> {
@@ -185,9 +184,9 @@ fn unescape(bytes: &[u8]) -> (u8, usize) {
     }
 }
 
-fn parse_column(texts: &ArrayRef, column: &Column) -> Result<ArrayRef, BadRow> {
-    cast(texts, &column.data_type).map_err(|error| {
-        let row = (0..texts.len()).position(|row| cast(&texts.slice(row, 1), &column.data_type).is_err());
+fn parse_column(texts: &ArrayRef, column: &LoadColumn) -> Result<ArrayRef, BadRow> {
+    column.assign(texts).map_err(|error| {
+        let row = (0..texts.len()).position(|row| column.assign(&texts.slice(row, 1)).is_err());
         BadRow { row: row.unwrap_or(0), error: error.context(format_args!("column \"{}\"", column.name)) }
     })
 }

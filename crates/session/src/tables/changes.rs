@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::Table;
-use crossdock_plan::{TableColumn, TableRef};
+use crossdock_plan::{Assignment, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, Expr, MergeClauseKind, TableFactor, TableWithJoins, VisitMut, VisitorMut};
 use crossdock_sql::{DATABASE_NAME, identifier};
@@ -29,7 +29,7 @@ pub(crate) struct ChangeQuery {
     pub table: Arc<Table>,
     pub statement: Statement,
     /// Those that the query's columns are converted to.
-    pub types: Vec<DataType>,
+    pub types: Vec<Assignment>,
     /// The numbers of the clauses that make a new row, in the order of those rows.
     pub writing_clauses: Vec<i32>,
 }
@@ -87,12 +87,13 @@ impl Session {
             _ => return Ok(None),
         };
 
-        let mut types = vec![DataType::Utf8View, DataType::Int64, DataType::Int32];
+        let leading = [DataType::Utf8View, DataType::Int64, DataType::Int32];
+        let mut types = Vec::from(leading.map(|data_type| Assignment::new(data_type, false)));
         let mut writing_clauses = Vec::new();
         for (number, action) in (0..).zip(clauses) {
             let Action::Write(values) = action else { continue };
             select_of(&mut query)?.projection.extend(values.into_iter().map(ast::SelectItem::UnnamedExpr));
-            types.extend(table.columns().iter().map(TableColumn::sql_type));
+            types.extend(table.columns().iter().map(TableColumn::assignment));
             writing_clauses.push(number);
         }
         if select_of(&mut query)?.distinct.is_some() {

@@ -6,7 +6,7 @@ use crossdock_catalog::{NewColumn, TableDefinition};
 use crossdock_plan::{PartitionKey, TableColumn, Transform};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::helpers::stmt_create_table::CreateTableBuilder;
-use crossdock_sql::{ast, data_type, identifier, second_digits};
+use crossdock_sql::{Bound, ast, data_type, identifier, second_digits};
 
 use super::declarations::{Key, KeyKind, default_property, properties_of};
 use super::unsupported;
@@ -35,6 +35,17 @@ pub(super) fn declared_columns(create: &ast::CreateTable) -> Result<Vec<NewColum
     create.columns.iter().map(column).collect()
 }
 
+/// The columns of a table that is made from a query.
+pub(super) fn derived_columns(bound: &Bound) -> Vec<NewColumn> {
+    let columns = bound.column_names.iter().zip(bound.query.root.types()).zip(&bound.derived_scales);
+    columns
+        .map(|((name, data_type), &has_derived_scale)| NewColumn {
+            has_derived_scale,
+            ..NewColumn::new(name, data_type)
+        })
+        .collect()
+}
+
 /// Its default and its keys are left to the caller.
 pub(super) fn column(column: &ast::ColumnDef) -> Result<NewColumn> {
     use ast::ColumnOption::{Default, ForeignKey, NotNull, Null, PrimaryKey, Unique};
@@ -47,10 +58,9 @@ pub(super) fn column(column: &ast::ColumnDef) -> Result<NewColumn> {
         }
     }
     Ok(NewColumn {
-        name: identifier(&column.name),
-        data_type: data_type(&column.data_type)?,
         not_null,
         second_digits: second_digits(&column.data_type),
+        ..NewColumn::new(identifier(&column.name), data_type(&column.data_type)?)
     })
 }
 

@@ -11,8 +11,11 @@ use arrow::datatypes::{DataType, Schema};
 use crossdock_catalog::{Append, Kind, NewColumn, Object, Privilege, Table, TableDefinition};
 use crossdock_coordinator::{Charge, QueryHandle};
 use crossdock_datafile::WrittenFile;
-use crossdock_expression::{Evaluator, canonical_type, cast};
-use crossdock_plan::{Expression, TableRef, WriteTarget, batch_of, schema_of, type_name};
+use crossdock_expression::{Evaluator, canonical_type, cast, cast_exactly};
+use crossdock_plan::{
+    Assignment, Expression, Extension, TableColumn, TableRef, WriteTarget, batch_of, map_parts,
+    matching_members, schema_of, type_name,
+};
 use crossdock_protocol::{AttemptId, Error, ErrorKind, QueryId, Result, StageId, TaskId};
 use crossdock_resources::{AbortOnDropHandle, Resources, Scratch, spawn};
 use crossdock_storage::Storage;
@@ -21,7 +24,7 @@ use tokio::sync::Semaphore;
 use super::missing;
 use super::write::{positions_of, written_files};
 use crate::query::Deadline;
-use crate::{Column, Entry, Session, blocking, in_zone};
+use crate::{Entry, Session, blocking, in_zone};
 
 /// How much is gathered for one file, if the user's allowance has room.
 const FILE_ROWS_BYTES: usize = 96 << 20;
@@ -52,7 +55,7 @@ pub(crate) struct Ingestion {
 
 /// A stream of rows into a table. [`Session::finish_load`] keeps them, and dropping it does not.
 pub struct Load {
-    columns: Vec<Column>,
+    columns: Vec<LoadColumn>,
     /// Makes each of the table's columns from those that are sent.
     evaluators: Vec<Evaluator>,
     ingestion: Ingestion,
@@ -61,6 +64,26 @@ pub struct Load {
     _deadline: Deadline,
     /// Last, so that it records how the query ended.
     pub(crate) entry: Option<Entry>,
+}
+
+/// A column that a client sends.
+#[derive(Clone)]
+pub struct LoadColumn {
+    pub name: String,
+    /// In the session's time zone.
+    pub data_type: DataType,
+    may_round: bool,
+}
+
+impl LoadColumn {
+    /// Converts values as PostgreSQL's `COPY` does.
+    pub fn assign(&self, values: &ArrayRef) -> Result<ArrayRef> {
+        if self.may_round {
+            cast(values, &self.data_type)
+        } else {
+            cast_exactly(values, &self.data_type, false)
+        }
+    }
 }
 
 /// What to do about a table that is already there.
@@ -114,19 +137,18 @@ impl Session {
             let table = self.writable_table(name).await?;
             self.catalog.require(Privilege::Insert, &Object::relation(name))?;
             let given = positions_of(columns, table.columns())?;
-            let sent = given.iter().map(|&position| &table.columns()[position]);
-            let sent: Vec<_> = sent
-                .map(|column| Column { name: column.name.clone(), data_type: column.sql_type() })
-                .collect();
+            let sent: Vec<_> = given.iter().map(|&position| table.columns()[position].clone()).collect();
             let mut ingestion = self.begin_ingestion(name, table.clone(), handle.id()).await?;
-            let types: Vec<_> = sent.iter().map(|column| column.data_type.clone()).collect();
+            let types: Vec<_> = sent.iter().map(TableColumn::sql_type).collect();
             let values = self.whole_row(&table, &given, &types, &mut ingestion.defaults).await?;
             Ok((sent, values.iter().map(Evaluator::new).collect::<Result<_>>()?, ingestion))
         });
         let (columns, evaluators, ingestion) = prepare.await?;
         let zone = self.time_zone();
-        let local =
-            |column: Column| Column { data_type: in_zone(&column.data_type, zone.as_deref()), ..column };
+        let local = |column: TableColumn| {
+            let Assignment { data_type, may_round } = column.assignment();
+            LoadColumn { name: column.name, data_type: in_zone(&data_type, zone.as_deref()), may_round }
+        };
         let columns = columns.into_iter().map(local).collect();
         Ok(Load { columns, evaluators, ingestion, handle, rows: 0, _deadline: deadline, entry: None })
     }
@@ -165,12 +187,8 @@ impl Session {
             if if_exists == IfExists::Replace {
                 self.catalog.drop(Kind::Table, std::slice::from_ref(name), true)?;
             }
-            let columns = schema.fields().iter().map(|field| NewColumn {
-                name: field.name().clone(),
-                data_type: field.data_type().clone(),
-                second_digits: None,
-                not_null: false,
-            });
+            let columns =
+                schema.fields().iter().map(|field| NewColumn::new(field.name(), field.data_type().clone()));
             self.catalog.create_table(
                 name,
                 &TableDefinition { columns: columns.collect(), ..TableDefinition::default() },
@@ -198,11 +216,11 @@ impl Session {
 
 impl Load {
     /// The columns that each batch must have.
-    pub fn columns(&self) -> &[Column] {
+    pub fn columns(&self) -> &[LoadColumn] {
         &self.columns
     }
 
-    /// Columns of other types than [`Self::columns`] are converted.
+    /// Columns of other types than [`Self::columns`] are converted, and a value that would not be whole is an error.
     pub async fn push(&mut self, batch: &RecordBatch) -> Result<()> {
         let Self { columns, evaluators, ingestion, handle, rows, .. } = self;
         let push = handle.attend(async {
@@ -210,7 +228,7 @@ impl Load {
                 return Err(ErrorKind::Protocol.with("a batch has the wrong number of columns"));
             }
             let arrays = batch.columns().iter().zip(&*columns).map(|(array, column)| {
-                cast(array, &column.data_type)
+                cast_exactly(array, &column.data_type, column.may_round)
                     .and_then(|local| cast(&local, &in_zone(&column.data_type, None)))
                     .map_err(|error| error.context(format_args!("column \"{}\"", column.name)))
             });
@@ -310,18 +328,31 @@ impl Ingestion {
     }
 }
 
-/// As in an `INSERT`, numbers may become other numbers, and moments other moments.
-fn check_assignable(sent: &DataType, column: &Column) -> Result<()> {
+/// As in an `INSERT`, numbers may become other numbers, and dates timestamps, at any depth.
+fn is_assignable(sent: &DataType, wanted: &DataType) -> bool {
+    use DataType::{BinaryView, Date32, List, Null, Struct, Timestamp, Utf8View};
+    match (&canonical_type(sent), wanted) {
+        (sent, _) if sent == wanted => true,
+        (Null, _) | (Date32 | Timestamp(..), Date32 | Timestamp(..)) => true,
+        (sent, _) if let Some(extension) = Extension::of(wanted) => match extension {
+            Extension::Uuid => matches!(sent, Utf8View | BinaryView),
+            Extension::Json | Extension::Jsonb => *sent == Utf8View || sent.is_nested(),
+        },
+        (List(sent), List(wanted)) => is_assignable(sent.data_type(), wanted.data_type()),
+        (Struct(given), Struct(members)) => matching_members(sent, wanted).is_some_and(|places| {
+            let mut pairs = places.into_iter().zip(members);
+            pairs.all(|(place, member)| is_assignable(given[place].data_type(), member.data_type()))
+        }),
+        _ if let (Some(sent), Some(wanted)) = (map_parts(sent), map_parts(wanted)) => {
+            sent.into_iter().zip(wanted).all(|(sent, wanted)| is_assignable(sent, wanted))
+        }
+        (sent, _) => sent.is_numeric() && wanted.is_numeric(),
+    }
+}
+
+fn check_assignable(sent: &DataType, column: &LoadColumn) -> Result<()> {
     let wanted = &column.data_type;
-    let is_alike = |test: fn(&DataType) -> bool| test(sent) && test(wanted);
-    if sent == wanted
-        || sent.is_null()
-        || crossdock_plan::Extension::of(wanted).is_some()
-            && (sent.is_string() || *sent == DataType::BinaryView)
-        || is_alike(DataType::is_numeric)
-        || is_alike(DataType::is_temporal)
-        || is_alike(DataType::is_nested)
-    {
+    if is_assignable(sent, wanted) {
         return Ok(());
     }
     let message = format!(

@@ -9,7 +9,7 @@ use crossdock_catalog::{
 };
 use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_datafile::WrittenFile;
-use crossdock_plan::{Expression, ExpressionKind, Extension, Origin, Query, Relation, TableColumn, TableRef};
+use crossdock_plan::{Extension, Origin, Query, Relation, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{
     Bound, ConnectionChange, ConnectionStatement, Export, READ_FILES, any_table_name, ast, identifier,
@@ -112,12 +112,11 @@ impl Session {
         let plan = handle.attend(async {
             let (Bound { query, column_names, .. }, pinned) =
                 self.bind(&handle, &statement, Vec::new(), None).await?;
-            let rows = with_plain_types(query.root);
-            let columns = columns_to_export(&column_names, &rows)?;
+            let columns = columns_to_export(&column_names, &query.root)?;
             let catalog = self.database.coordinator().catalog();
             let files =
                 catalog.begin_export(&export.url, &export.options, columns, self.is_administrator()).await?;
-            Ok((Query { root: writing(rows, files.target(), Vec::new()), ..query }, pinned, files))
+            Ok((Query { root: writing(query.root, files.target(), Vec::new()), ..query }, pinned, files))
         });
         let (query, pinned, files) = plan.await?;
         let written = run_for_files(handle, query, pinned).await?;
@@ -202,24 +201,14 @@ impl Session {
         }
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
-            let declared = (!columns.is_empty())
-                .then(|| columns.iter().map(|column| column.data_type.clone()).collect());
-            let (Bound { query, column_names, .. }, pinned) =
-                self.bind(&handle, statement, parameters, declared).await?;
+            let declared = (!columns.is_empty()).then(|| columns.iter().map(NewColumn::assignment).collect());
+            let (bound, pinned) = self.bind(&handle, statement, parameters, declared).await?;
             if columns.is_empty() {
-                let found = column_names.into_iter().zip(query.root.types());
-                columns = found
-                    .map(|(name, data_type)| NewColumn {
-                        name,
-                        data_type,
-                        second_digits: None,
-                        not_null: false,
-                    })
-                    .collect();
+                columns = definition::derived_columns(&bound);
             }
             let given: Vec<_> = (0..columns.len()).collect();
             let definition = self.table_definition(create, &name.name, columns).await?;
-            Ok((catalog.begin_creation(name, &definition).await?, given, query, pinned))
+            Ok((catalog.begin_creation(name, &definition).await?, given, bound.query, pinned))
         });
         let (append, given, query, pinned) = plan.await?;
         self.fill(handle, append, &given, query, pinned).await
@@ -265,28 +254,15 @@ fn text_of(value: &ast::Expr) -> Option<String> {
     }
 }
 
-/// Exports `json` and `uuid` as text, which every format has.
-fn with_plain_types(rows: Relation) -> Relation {
-    let plain = |(index, data_type)| match Expression::column(index, data_type) {
-        value if Extension::of(&value.data_type).is_some() => Expression {
-            kind: ExpressionKind::Cast { null_on_failure: false },
-            operands: vec![value],
-            data_type: DataType::Utf8View,
-        },
-        value => value,
-    };
-    Relation::Project {
-        columns: rows.types().into_iter().enumerate().map(plain).collect(),
-        input: Box::new(rows),
-    }
-}
-
+/// Parquet gets `json` and `uuid` as text, which every reader has.
 fn columns_to_export(names: &[String], rows: &Relation) -> Result<Vec<TableColumn>> {
     let columns = names.iter().zip(rows.types()).enumerate().map(|(place, (name, data_type))| {
         if names[..place].contains(name) {
             return Err(ErrorKind::DuplicateColumn.with(format!("column \"{name}\" is named twice")));
         }
-        Ok(TableColumn::by_name(place, name, &data_type))
+        let extension = Extension::of(&data_type);
+        let stored = if extension.is_some() { DataType::Utf8View } else { data_type };
+        Ok(TableColumn { extension, ..TableColumn::by_name(place, name, &stored) })
     });
     columns.collect()
 }

@@ -20,7 +20,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast, identifier, table_name};
 use datafusion_common::ScalarValue;
 pub(crate) use ingest::Ingestion;
-pub use ingest::{IfExists, Load};
+pub use ingest::{IfExists, Load, LoadColumn};
 use std::collections::HashSet;
 pub(crate) use write::Insertion;
 

@@ -143,7 +143,7 @@ impl Session {
         let plan = handle.attend(async {
             let append = self.catalog.begin_append(name).await?;
             let target = append.target()?;
-            let types = target.columns.iter().map(TableColumn::sql_type).collect();
+            let types = target.columns.iter().map(TableColumn::assignment).collect();
             let (bound, pinned) = self.bind(&handle, statement, Vec::new(), Some(types)).await?;
             Ok((Query { root: writing(bound.query.root, target, order), ..bound.query }, pinned, append))
         });
@@ -244,7 +244,7 @@ fn scratch_columns(change: &ChangeQuery) -> Vec<TableColumn> {
 
 /// Picks, from the change query's columns, the new row of the clause that applies.
 fn scratch_values(change: &ChangeQuery) -> Vec<Expression> {
-    let column = |index: usize| Expression::column(index, change.types[index].clone());
+    let column = |index: usize| Expression::column(index, change.types[index].data_type.clone());
     let is_clause = |&number: &i32| {
         Expression::predicate(column(2), BinaryOperator::Equal, Expression::literal(number.into()))
     };

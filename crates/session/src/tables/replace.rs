@@ -5,8 +5,9 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use crossdock_catalog::{Append, DataFile, NewColumn, Rewrite, Table, TableDefinition};
-use crossdock_plan::{SortKey, TableRef};
+use crossdock_plan::{SortKey, TableRef, has_part};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{Optimize, ast, identifier};
 
@@ -148,10 +149,8 @@ impl Session {
         let source = statement.with_query(parse_query(&query)?)?;
         let columns = self.describe(&source, Vec::new()).await?.columns.unwrap_or_default().into_iter();
         let columns = columns.map(|column| NewColumn {
-            name: column.name,
-            data_type: column.data_type,
-            second_digits: None,
-            not_null: false,
+            has_derived_scale: has_part(&column.data_type, &DataType::is_decimal),
+            ..NewColumn::new(column.name, column.data_type)
         });
         let properties = HashMap::from([(QUERY.to_owned(), query)]);
         self.catalog.create_table(
@@ -166,7 +165,7 @@ impl Session {
         let query = table.properties().get(QUERY).ok_or_else(|| not_materialized(name))?;
         let source = statement.with_query(parse_query(query)?)?;
         let (handle, _deadline) = self.begin_query(statement)?;
-        let types = table.columns().iter().map(|column| column.sql_type()).collect();
+        let types = table.columns().iter().map(|column| column.assignment()).collect();
         let bound = handle.attend(self.bind(&handle, &source, Vec::new(), Some(types))).await;
         // A position would count from the start of the view's query, not of this statement.
         let (bound, pinned) = bound.map_err(|error| crossdock_protocol::Error { position: None, ..error })?;

@@ -13,10 +13,11 @@ use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_expression::Evaluator;
 use crossdock_plan::{
-    Expression, ExpressionKind, Query, Relation, SortKey, TableColumn, TableRef, Transform, WriteTarget,
+    Assignment, Expression, ExpressionKind, Query, Relation, SortKey, TableColumn, TableRef, Transform,
+    WriteTarget,
 };
 use crossdock_protocol::{Error, ErrorKind, QueryId, Result};
-use crossdock_sql::{Bound, any_table_name, ast, identifier};
+use crossdock_sql::{any_table_name, ast, identifier};
 use datafusion_common::ScalarValue;
 use futures::TryStreamExt;
 
@@ -36,7 +37,7 @@ pub(crate) struct Insertion<'a> {
     pub statement: Cow<'a, Statement>,
     /// The position in the table of each of the query's columns.
     pub given: Vec<usize>,
-    pub types: Vec<DataType>,
+    pub types: Vec<Assignment>,
 }
 
 impl Session {
@@ -163,24 +164,14 @@ impl Session {
         }
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
-            let declared = (!columns.is_empty())
-                .then(|| columns.iter().map(|column| column.data_type.clone()).collect());
+            let declared = (!columns.is_empty()).then(|| columns.iter().map(NewColumn::assignment).collect());
             // The query is bound first, since it may read the table that is being replaced.
-            let (Bound { query, column_names, .. }, pinned) =
-                self.bind(&handle, statement, parameters, declared).await?;
+            let (bound, pinned) = self.bind(&handle, statement, parameters, declared).await?;
             if columns.is_empty() {
-                let found = column_names.into_iter().zip(query.root.types());
-                columns = found
-                    .map(|(name, data_type)| NewColumn {
-                        name,
-                        data_type,
-                        second_digits: None,
-                        not_null: false,
-                    })
-                    .collect();
+                columns = definition::derived_columns(&bound);
             }
             self.define_table(&name, create, columns).await?;
-            Ok((self.table(&name).await?, query, pinned))
+            Ok((self.table(&name).await?, bound.query, pinned))
         });
         let (table, query, pinned) = plan.await?;
         let given: Vec<_> = (0..table.columns().len()).collect();
@@ -253,7 +244,7 @@ impl Session {
         let refusal = || unsupported("a default that has a subquery or a parameter");
         let statement = self.parse(format!("SELECT {text}")).await?.pop().ok_or_else(refusal)?;
         let (mut context, ..) = self.pin_tables(&statement, Vec::new(), Facts::without_relations()).await?;
-        context.result_types = Some(vec![column.sql_type()]);
+        context.result_types = Some(vec![column.assignment()]);
         let bound =
             planning(&self.allowance(), move || crossdock_sql::bind(&statement.parsed, &context)).await;
         let (bound, _) = bound.map_err(|error| {
@@ -310,7 +301,7 @@ impl<'a> Insertion<'a> {
                 statement = Cow::Owned(statement.with_query(ast::Query { body, ..*source.clone() })?);
             }
         }
-        let types = given.iter().map(|&position| table.columns()[position].sql_type()).collect();
+        let types = given.iter().map(|&position| table.columns()[position].assignment()).collect();
         Ok(Self { statement, given, types })
     }
 }

@@ -10,6 +10,7 @@ use datafusion_common::ScalarValue;
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
 use super::column_names::column_name;
+use super::scales::Scale;
 use super::scope::{Clause, Field, FromItem, Level, rename_columns};
 use super::{Binder, Named, unsupported};
 use crate::references::{name_parts, requested_version};
@@ -148,6 +149,9 @@ impl Binder<'_> {
                 let values: Vec<_> =
                     self.tree.columns.values(&output.columns).into_iter().zip(columns).map(typed).collect();
                 let output = self.tree.columns.project(output.node, values);
+                let declared =
+                    output.columns.iter().zip(columns).filter(|(_, stored)| !stored.has_derived_scale);
+                self.scales.extend(declared.map(|(&column, _)| (column, Scale::Declared)));
                 Named { output, names: columns.iter().map(|column| column.name.clone()).collect() }
             }
             Table::Rows(rows) => {

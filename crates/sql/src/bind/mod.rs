@@ -16,6 +16,7 @@ mod patterns;
 mod pivot;
 mod predicates;
 mod query;
+mod scales;
 mod scope;
 mod select;
 mod table_functions;
@@ -43,11 +44,11 @@ use scope::Level;
 /// As in PostgreSQL's protocol.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
 
-/// The tree, and the names of its result's columns.
-pub fn bind(statement: &Statement, context: &Context) -> Result<(Tree, Vec<String>)> {
+/// The tree, the names of its result's columns, and whether each has a scale that nobody declared.
+pub fn bind(statement: &Statement, context: &Context) -> Result<(Tree, Vec<String>, Vec<bool>)> {
     let mut binder = Binder::new(context, &context.parameters);
-    let names = binder.statement(statement)?;
-    Ok((binder.tree, names))
+    let (names, derived_scales) = binder.statement(statement)?;
+    Ok((binder.tree, names, derived_scales))
 }
 
 /// Binds twice: to see what each untyped parameter is converted to, and then with those types.
@@ -65,7 +66,7 @@ pub fn describe(statement: &Statement, context: &Context) -> Result<Description>
         .filter(|value| **value == ScalarValue::Null)
         .for_each(|value| *value = ScalarValue::Utf8View(None));
     let mut binder = Binder::new(context, &parameters);
-    let column_names = binder.statement(statement)?;
+    let (column_names, _) = binder.statement(statement)?;
     let column_types = binder.tree.columns.types_of(&binder.tree.root.columns);
     Ok(Description {
         parameter_types: parameters.iter().map(ScalarValue::data_type).collect(),
@@ -87,6 +88,8 @@ struct Binder<'a> {
     starred_names: BTreeSet<String>,
     /// The columns that names have stood for, since the innermost aggregate's arguments began.
     named_columns: ColumnSet,
+    /// For the columns of tables and of select lists.
+    scales: BTreeMap<Column, scales::Scale>,
     parameters: Vec<Expression>,
     /// While describing: a made-up column for each parameter whose type is to be found.
     untyped: Option<BTreeMap<usize, Column>>,
@@ -130,6 +133,7 @@ impl<'a> Binder<'a> {
             bare_names: BTreeSet::new(),
             starred_names: BTreeSet::new(),
             named_columns: ColumnSet::new(),
+            scales: BTreeMap::new(),
             parameters: parameters.iter().map(canonical).collect(),
             untyped: None,
             consumed: Vec::new(),
@@ -138,34 +142,33 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn statement(&mut self, statement: &Statement) -> Result<Vec<String>> {
+    fn statement(&mut self, statement: &Statement) -> Result<(Vec<String>, Vec<bool>)> {
         let query = statement.query().ok_or_else(|| unsupported("planning a statement that has no query"))?;
         self.note_row_names(query);
         let wanted = self.context.result_types.as_deref();
-        let Named { output, names } = match (&*query.body, wanted) {
-            (sqlparser::ast::SetExpr::Values(rows), Some(_)) if query::is_bare(query) => {
-                self.rows(rows, wanted)?
-            }
-            _ => self.query(query)?,
+        let Named { output, names } = match wanted {
+            Some(wanted) => self.inserted(query, wanted)?,
+            None => self.query(query)?,
         };
         let is_shown = !matches!(&statement.kind, StatementKind::Sql(syntax) if matches!(**syntax, sqlparser::ast::Statement::CreateTable(_)));
         let values = (0..names.len()).map(|position| {
             let value = self.tree.columns.value(output.columns[position]);
             match wanted.and_then(|types| types.get(position)) {
-                Some(data_type) => {
-                    typing::assign(literal_behind(&output, position).unwrap_or(value), data_type)
+                Some(column) => {
+                    typing::assign_to_column(literal_behind(&output, position).unwrap_or(value), column)
                 }
                 None if value.data_type == DataType::Null => typing::convert(value, &TEXT),
                 None if is_shown => Ok(typing::zone::local(value)),
-                None => Ok(scalar::cast(value.clone(), &typing::zone::in_zone(&value.data_type, None))),
+                None => Ok(self.as_stored(output.columns[position])),
             }
         });
         let values = values.collect::<Result<Vec<_>>>()?;
         if wanted.is_some_and(|types| types.len() != values.len()) {
             return Err(ErrorKind::Syntax.with("INSERT must have as many expressions as target columns"));
         }
+        let derived_scales = output.columns.iter().map(|&column| self.has_derived_scale(column)).collect();
         self.tree.root = self.tree.columns.project(output.node, values);
-        Ok(names)
+        Ok((names, derived_scales))
     }
 
     fn parameter(&mut self, name: &str) -> Result<Expression> {

@@ -1,7 +1,6 @@
 //! Whole queries: set operations, `VALUES`, and the `ORDER BY` around them.
 
-use arrow::datatypes::DataType;
-use crossdock_plan::{Expression, JoinKind, batch_of, schema_of};
+use crossdock_plan::{Assignment, Expression, JoinKind, batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -12,11 +11,6 @@ use super::{Binder, Named, unsupported};
 use crate::sugar::sets;
 use crate::tree::{Node, Output, Source, ascending, scalar};
 use crate::typing;
-
-/// Whether a query is only its body.
-pub fn is_bare(query: &ast::Query) -> bool {
-    query.with.is_none() && is_unordered(query)
-}
 
 /// Whether a query gives all the rows of its body, as they come.
 pub fn is_unordered(query: &ast::Query) -> bool {
@@ -33,6 +27,24 @@ impl Binder<'_> {
             binder.common_tables.truncate(outer_tables);
             Ok(result)
         })
+    }
+
+    /// The query of an `INSERT`. If it is only `VALUES`, each value is converted to its column by itself.
+    pub(super) fn inserted(&mut self, query: &ast::Query, wanted: &[Assignment]) -> Result<Named> {
+        if !is_unordered(query) {
+            return self.query(query);
+        }
+        match &*query.body {
+            SetExpr::Values(rows) => {
+                query.with.iter().try_for_each(|with| self.with(with, query))?;
+                self.rows(rows, Some(wanted))
+            }
+            SetExpr::Query(inner) => {
+                query.with.iter().try_for_each(|with| self.with(with, query))?;
+                self.within(&**inner, |binder| binder.inserted(inner, wanted))
+            }
+            _ => self.query(query),
+        }
     }
 
     fn ordered(&mut self, body: &SetExpr, order: &[ast::OrderByExpr]) -> Result<Named> {
@@ -97,7 +109,7 @@ impl Binder<'_> {
     }
 
     /// `VALUES`. Each column has the type that is `wanted`, or else the one that fits all its values.
-    pub(super) fn rows(&mut self, rows: &ast::Values, wanted: Option<&[DataType]>) -> Result<Named> {
+    pub(super) fn rows(&mut self, rows: &ast::Values, wanted: Option<&[Assignment]>) -> Result<Named> {
         let width = rows.rows.first().map_or(0, |row| row.len());
         if width == 0 || rows.rows.iter().any(|row| row.len() != width) {
             return Err(ErrorKind::Syntax.with("VALUES lists must all be the same length"));
@@ -107,8 +119,8 @@ impl Binder<'_> {
                 let column = |position: usize| {
                     let values = binder.values(rows.rows.iter().map(|row| &row[position]))?;
                     match wanted.and_then(|types| types.get(position)) {
-                        Some(data_type) => {
-                            values.into_iter().map(|value| typing::assign(value, data_type)).collect()
+                        Some(column) => {
+                            values.into_iter().map(|value| typing::assign_to_column(value, column)).collect()
                         }
                         None => typing::unify(values, "VALUES"),
                     }

@@ -84,7 +84,10 @@ impl Binder<'_> {
             }
             binder.clauses(select, order)
         })?;
-        self.stack(node, clauses, level)
+        let scales = clauses.items.iter().map(|item| self.scale_of(item)).collect_vec();
+        let result = self.stack(node, clauses, level)?;
+        self.scales.extend(result.output.columns.iter().copied().zip(scales));
+        Ok(result)
     }
 
     /// Sorts the result of a set operation.

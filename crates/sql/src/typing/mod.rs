@@ -14,7 +14,8 @@ pub mod zone;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, IntervalUnit, TimeUnit};
 use crossdock_expression::{Evaluator, canonical_type};
 use crossdock_plan::{
-    Expression, ExpressionKind, Extension, batch_of, map_of, map_parts, member_names, schema_of, type_name,
+    Assignment, Expression, ExpressionKind, Extension, batch_of, map_of, map_parts, matching_members,
+    member_names, schema_of, type_name,
 };
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
@@ -239,11 +240,15 @@ pub fn can_cast(from: &DataType, to: &DataType) -> bool {
         (Date32 | Timestamp(..), Date32 | Timestamp(..)) | (Timestamp(..), &TIME) => true,
         (Boolean, number) | (number, Boolean) if number.is_integer() => true,
         (List(from), List(to)) => can_cast(from.data_type(), to.data_type()),
-        (Map(from, _), Map(to, _)) => can_cast(from.data_type(), to.data_type()),
-        (Struct(from), Struct(to)) => {
-            from.len() == to.len()
-                && from.iter().zip(to).all(|(from, to)| can_cast(from.data_type(), to.data_type()))
+        _ if let (Some(from), Some(to)) = (map_parts(from), map_parts(to)) => {
+            from.into_iter().zip(to).all(|(from, to)| can_cast(from, to))
         }
+        (Struct(given), Struct(wanted)) => matching_members(from, to).is_some_and(|places| {
+            places
+                .into_iter()
+                .zip(wanted)
+                .all(|(place, to)| can_cast(given[place].data_type(), to.data_type()))
+        }),
         _ => from == to || from.is_numeric() && to.is_numeric(),
     }
 }
@@ -268,6 +273,16 @@ pub fn evaluate(constant: &Expression) -> Result<ScalarValue> {
 
 pub fn is_constant(value: &Expression) -> bool {
     value.reads_nothing() && !value.is_volatile()
+}
+
+/// As [`assign`], but rounds only if the column allows it.
+pub fn assign_to_column(value: Expression, column: &Assignment) -> Result<Expression> {
+    let assigned = assign(value.clone(), &column.data_type)?;
+    if column.may_round || value.data_type.is_null() || value.data_type == column.data_type {
+        return Ok(assigned);
+    }
+    let exact = scalar::call("exact.cast", vec![zone::local(value)], zone::local_type(&column.data_type));
+    Ok(scalar::cast(exact, &column.data_type))
 }
 
 /// Converts a value for storing in a column. Text is read as another type only if it is a literal.

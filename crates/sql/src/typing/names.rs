@@ -1,15 +1,13 @@
 //! The SQL names of types.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+pub use crossdock_plan::NUMERIC;
 use crossdock_plan::{Extension, map_of, type_name};
 use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::ast::{self, ArrayElemTypeDef, ExactNumberInfo, TimezoneInfo};
 
 use super::{INTERVAL, TEXT, TIME, TIMESTAMP, list_of, struct_of, timestamp_with_zone};
 use crate::references::{identifier, name_parts};
-
-/// Stands in for PostgreSQL's `numeric` without a precision, whose scale varies from value to value.
-pub const NUMERIC: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, 16);
 
 /// The digits after the point that a time or a timestamp keeps, if they are fewer than six.
 pub fn second_digits(name: &ast::DataType) -> Option<u8> {

@@ -7,7 +7,7 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use crossdock_plan::Expression;
 
 use super::list_of;
@@ -37,6 +37,11 @@ pub fn local_type(data_type: &DataType) -> DataType {
     match data_type {
         DataType::Timestamp(_, Some(_)) => timestamp_with_zone(),
         DataType::List(element) => list_of(local_type(element.data_type())),
+        DataType::Map(entries, sorted) if let DataType::Struct(pair) = entries.data_type() => {
+            let local = |part: &FieldRef| Field::clone(part).with_data_type(local_type(part.data_type()));
+            let pair = DataType::Struct(pair.iter().map(local).collect());
+            DataType::Map(Field::clone(entries).with_data_type(pair).into(), *sorted)
+        }
         DataType::Struct(members) => DataType::Struct(
             members
                 .iter()

@@ -7,7 +7,7 @@ use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Field, Schema};
 use crossdock_expression::{shown, zone_label};
 use crossdock_operators::{KeyFilters, Leaves};
-use crossdock_plan::{Batches, Query, Relation, Rows, Scan, SourceId, WriteTarget};
+use crossdock_plan::{Assignment, Batches, Query, Relation, Rows, Scan, SourceId, WriteTarget};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use crossdock_sql::{
@@ -68,8 +68,9 @@ impl Engine {
         let Table::Rows(old) = self.context.tables[&table_name(name)?].clone() else {
             panic!("{name} is a view")
         };
-        self.context.result_types =
-            Some(old.columns().iter().map(|column| column.data_type().clone()).collect());
+        self.context.result_types = Some(
+            old.columns().iter().map(|column| Assignment::new(column.data_type().clone(), false)).collect(),
+        );
         let new = self.query(statement);
         self.context.result_types = None;
         Ok(concat_batches(old.schema_ref(), [&old, &new?])?)

@@ -1,7 +1,8 @@
 //! Columns that are kept in folders' names, as in `trips/year=2024/part-0.parquet`.
 
-use arrow::array::AsArray;
+use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::DataType;
+use crossdock_datafile::text::Conversion;
 use crossdock_expression::cast;
 use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
@@ -10,10 +11,27 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_perc
 const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
 
-/// What one folder's name says of every row below it. An empty value is null.
+/// What one folder's name says of every row below it.
+#[derive(Clone)]
 pub struct Key {
     pub name: String,
-    pub value: String,
+    pub value: Option<String>,
+}
+
+impl Key {
+    /// Nothing after the sign is an empty string, and null in a column of any other type.
+    pub fn text_for(&self, data_type: &DataType) -> Option<&str> {
+        self.value.as_deref().filter(|text| !text.is_empty() || *data_type == DataType::Utf8View)
+    }
+}
+
+/// One value for each of `keys`, which is null for a missing one.
+pub fn values_of<'a>(
+    keys: impl Iterator<Item = Option<&'a Key>>,
+    data_type: &DataType,
+    conversion: Conversion,
+) -> Result<ArrayRef> {
+    conversion.of_text(&keys.map(|key| key?.text_for(data_type)).collect(), data_type)
 }
 
 /// From the unbroken run of `name=value` folders that ends at the file's own, outermost first.
@@ -21,7 +39,7 @@ pub fn keys_of(path: &str) -> Vec<Key> {
     let decoded = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
     let key = |folder: &str| {
         let (name, value) = folder.split_once('=').filter(|(name, _)| !name.is_empty())?;
-        Some(Key { name: decoded(name), value: if value == NULL { String::new() } else { decoded(value) } })
+        Some(Key { name: decoded(name), value: (value != NULL).then(|| decoded(value)) })
     };
     let mut keys: Vec<_> = path.rsplit('/').skip(1).map_while(key).collect();
     keys.reverse();
@@ -30,6 +48,10 @@ pub fn keys_of(path: &str) -> Vec<Key> {
 
 pub(crate) fn folder_name(column: &str, value: &ScalarValue) -> Result<String> {
     let text = cast(&value.to_array()?, &DataType::Utf8View)?;
-    let text = text.as_string_view().iter().flatten().find(|text| !text.is_empty()).unwrap_or(NULL);
-    Ok(format!("{}={}", utf8_percent_encode(column, ESCAPED), utf8_percent_encode(text, ESCAPED)))
+    let value = match text.as_string_view().iter().flatten().next() {
+        None => NULL.to_owned(),
+        Some(NULL) => NULL.replacen('_', "%5F", 1),
+        Some(text) => utf8_percent_encode(text, ESCAPED).to_string(),
+    };
+    Ok(format!("{}={value}", utf8_percent_encode(column, ESCAPED)))
 }

@@ -37,8 +37,8 @@ pub(crate) fn absolute_url(given: &str) -> Result<String> {
 }
 
 /// Such as `_SUCCESS`, `_temporary` and `.part-0.crc`, but not the folder of a column called `_day`.
-pub(crate) fn is_hidden(name: &str) -> bool {
-    name.starts_with(['.', '_']) && !name.contains('=')
+pub fn is_hidden(name: &str, is_folder: bool) -> bool {
+    name.starts_with('.') || name.starts_with('_') && !(is_folder && name.contains('='))
 }
 
 /// The part of `pattern` before the first name that has a wildcard.
@@ -61,8 +61,13 @@ pub(super) async fn files_matching(storage: &Storage, pattern: &str) -> Result<V
         return Err(too_many(pattern));
     }
     let matcher = matcher_of(wanted)?;
-    let shows_hidden = wanted.split('/').any(is_hidden);
-    files.retain(|file| shows_hidden || !path_below(base, file).split('/').any(is_hidden));
+    // A hidden name is taken only by a part of the pattern that begins as it does.
+    let hidden_parts = wanted.split('/').filter(|part| part.starts_with(['.', '_']));
+    let hidden_parts = hidden_parts.map(matcher_of).collect::<Result<Vec<_>>>()?;
+    let is_shown = |(place, name): (usize, &str)| {
+        !is_hidden(name, place > 0) || hidden_parts.iter().any(|part| part.is_match(name))
+    };
+    files.retain(|file| path_below(base, file).rsplit('/').enumerate().all(is_shown));
     files.sort_unstable_by(|left, right| left.id.url.cmp(&right.id.url));
     // A closed folder is refused whether or not its files match, or the answer would tell their names.
     let mut folders: Vec<_> = files.iter().filter_map(|file| Some(file.id.url.rsplit_once('/')?.0)).collect();

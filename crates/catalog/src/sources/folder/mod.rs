@@ -11,17 +11,18 @@ mod shape;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, StringViewArray};
+use arrow::array::{Array, ArrayRef};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
+use crossdock_datafile::Footer;
 use crossdock_datafile::prune::Bounds;
-use crossdock_datafile::text::infer;
-use crossdock_expression::cast;
-use crossdock_plan::{FileFormat, FileSet, TableColumn, TableRef};
+use crossdock_datafile::text::{Conversion, infer};
+use crossdock_plan::{FileFormat, FileSet, TableColumn, TableRef, TextFormat};
 use crossdock_protocol::{Access, ErrorKind, FileId, FileVersion, Result};
 use crossdock_storage::{ListedFile, Object};
 use futures::future::BoxFuture;
-pub(crate) use listing::{absolute_url, is_hidden};
+pub(crate) use listing::absolute_url;
+pub use listing::is_hidden;
 use options::{Given, format_of_name};
 use shape::Shape;
 
@@ -54,13 +55,11 @@ pub(crate) struct Folder {
     is_administrator: bool,
 }
 
-/// A column whose values come from the files' paths.
+/// A column whose values come from the files' paths, unless a file holds the column itself.
 struct PathColumn {
     name: String,
     /// For each file.
-    texts: Vec<Option<String>>,
-    /// If not, the other files may hold the column themselves.
-    is_in_every_path: bool,
+    keys: Vec<Option<hive::Key>>,
 }
 
 impl TableSource for Folder {
@@ -70,9 +69,16 @@ impl TableSource for Folder {
             let (files, listed) = self.list().await?;
             let first = &listed[0].id.url;
             let format = given.format(format_of_name(first).unwrap_or("parquet"), first)?;
+            if given.text("format").is_none() {
+                check_one_format(&listed)?;
+            }
             let mut shape = Shape::of(&files, &listed, format, &given).await?;
-            let from_paths = path_columns(&listed, &given)?;
-            let columns = self.columns(&mut shape, &from_paths)?;
+            let mut from_paths = path_columns(&listed, &given)?;
+            let columns = self.columns(&mut shape, &mut from_paths)?;
+            if given.flag(FILENAME, false)? && shape.has(FILENAME) {
+                return Err(ErrorKind::DuplicateColumn
+                    .with(format!("the files have a column \"{FILENAME}\" already")));
+            }
             let manifest = manifest_of(listed, &shape, &columns, &from_paths)?;
             let statistics = statistics_of(&manifest, &shape, &columns);
             let version =
@@ -132,52 +138,62 @@ impl Folder {
         Ok((files, listed))
     }
 
-    /// The declared columns or else the files' own, and then those that only the paths give.
-    fn columns(&self, shape: &mut Shape, from_paths: &[PathColumn]) -> Result<Vec<TableColumn>> {
+    /// The declared columns or else the files' own, and then those that only the paths give. Each of `from_paths`
+    /// takes the spelling of its column's name.
+    fn columns(&self, shape: &mut Shape, from_paths: &mut [PathColumn]) -> Result<Vec<TableColumn>> {
         let is_declared = !self.set.columns.is_empty();
         let mut named = if is_declared { self.set.columns.clone() } else { shape.columns.clone() };
-        for column in from_paths {
-            if !named.iter().any(|(name, _)| *name == column.name) {
-                named.push((
-                    column.name.clone(),
-                    infer::type_of_all(column.texts.iter().flatten().map(String::as_str)),
-                ));
+        for column in from_paths.iter_mut() {
+            let names = named.iter().map(|(name, _)| name);
+            let loosely = names.clone().find(|name| name.eq_ignore_ascii_case(&column.name));
+            match names.clone().find(|name| **name == column.name).or(loosely) {
+                Some(name) => column.name = name.clone(),
+                None => {
+                    let texts = column.keys.iter().flatten().filter_map(|key| key.value.as_deref());
+                    named.push((column.name.clone(), infer::type_of_all(texts)));
+                }
             }
         }
         if named.is_empty() {
             return Err(ErrorKind::BadFile.with(format!("{} has no columns", self.set.patterns[0])));
         }
-        let is_stored = |name: &str| {
-            !from_paths.iter().any(|column| column.name == name)
-                || shape.columns.iter().any(|(stored, _)| stored == name)
-        };
         // A CSV field's id says where it is in a line. The columns that are in no line count on from the last field.
-        let field_count = named.iter().filter(|(name, _)| is_stored(name)).count();
+        let is_field = |name: &str| !from_paths.iter().any(|column| column.name == name) || shape.has(name);
+        let field_count = named.iter().filter(|(name, _)| is_field(name)).count();
+        let is_by_place = matches!(&shape.format,
+            FileFormat::Text(TextFormat { csv: Some(dialect), .. }) if is_declared || !dialect.has_header);
         let mut field_places = 0..field_count;
         let mut other_places = field_count..;
         let mut columns = Vec::new();
         for (name, data_type) in &named {
-            let place = if is_stored(name) { field_places.next() } else { other_places.next() };
+            let place = if is_field(name) { field_places.next() } else { other_places.next() };
             let mut column = TableColumn::by_name(place.unwrap_or_default(), name, data_type);
-            if from_paths.iter().any(|given| given.name == *name && given.is_in_every_path)
-                || !is_stored(name)
-            {
+            if is_by_place && !is_field(name) {
                 column.stored_names.clear();
-            } else if let Some((stored, _)) =
-                shape.columns.iter().find(|(stored, _)| stored.eq_ignore_ascii_case(name))
-                && !shape.columns.iter().any(|(stored, _)| stored == name)
-            {
-                // SQL folds a declared name to lower case.
-                column.stored_names = vec![stored.clone()];
             }
             columns.push(column);
         }
-        if let FileFormat::Text(format) = &mut shape.format
-            && let Some(dialect) = format.csv.as_mut().filter(|dialect| is_declared || !dialect.has_header)
-        {
-            dialect.field_count = Some(field_count);
+        TableColumn::ignore_case(&mut columns);
+        if let FileFormat::Text(format) = &mut shape.format {
+            format.has_inferred_types = !is_declared;
+            format
+                .csv
+                .iter_mut()
+                .for_each(|dialect| dialect.field_count = is_by_place.then_some(field_count));
         }
         Ok(columns)
+    }
+}
+
+/// All the files are read as the first one's name suggests.
+fn check_one_format(listed: &[ListedFile]) -> Result<()> {
+    let mut named = listed.iter().filter_map(|file| Some((&file.id, format_of_name(&file.id.url)?)));
+    let Some((first, format)) = named.next() else { return Ok(()) };
+    match named.find(|(_, other)| *other != format) {
+        Some((other, _)) => {
+            Err(ErrorKind::BadFile.with(format!("{first} and {other} are in different formats")))
+        }
+        None => Ok(()),
     }
 }
 
@@ -185,28 +201,53 @@ fn path_columns(listed: &[ListedFile], given: &Given) -> Result<Vec<PathColumn>>
     let mut columns: Vec<PathColumn> = Vec::new();
     if given.flag("hive_partitioning", true)? {
         for (index, file) in listed.iter().enumerate() {
-            for hive::Key { name, value } in hive::keys_of(&file.id.url) {
-                let place = columns.iter().position(|column| column.name == name).unwrap_or(columns.len());
-                if place == columns.len() {
-                    columns.push(PathColumn {
-                        name,
-                        texts: vec![None; listed.len()],
-                        is_in_every_path: true,
-                    });
+            for key in hive::keys_of(&file.id.url) {
+                let known = columns.iter().position(|column| column.name.eq_ignore_ascii_case(&key.name));
+                let place = known.unwrap_or(columns.len());
+                if known.is_none() {
+                    columns.push(PathColumn { name: key.name.clone(), keys: vec![None; listed.len()] });
                 }
-                columns[place].texts[index] = Some(value);
+                columns[place].keys[index] = Some(key);
             }
         }
     }
-    for column in &mut columns {
-        column.is_in_every_path = column.texts.iter().all(Option::is_some);
-    }
     if given.flag(FILENAME, false)? {
-        let texts =
-            listed.iter().map(|file| Some(file.id.url.trim_start_matches("file://").to_owned())).collect();
-        columns.push(PathColumn { name: FILENAME.to_owned(), texts, is_in_every_path: true });
+        let key = |file: &ListedFile| {
+            let path = file.id.url.trim_start_matches("file://");
+            Some(hive::Key { name: String::new(), value: Some(path.to_owned()) })
+        };
+        columns.push(PathColumn { name: FILENAME.to_owned(), keys: listed.iter().map(key).collect() });
     }
     Ok(columns)
+}
+
+/// What the folders' `values` say of a column in each file, so that a filter can rule files out unopened.
+///
+/// A file that holds the column itself is read for it. Its folder is then believed only if the sampled footers all
+/// bear theirs out, as those of our own exports do, and never when it says null, which some writers say for `''`.
+fn bounds_of(
+    values: &ArrayRef,
+    given: &PathColumn,
+    column: &TableColumn,
+    listed: &[ListedFile],
+    shape: &Shape,
+) -> Option<Bounds> {
+    let exact = Bounds::exactly(values.clone());
+    if !shape.has(&column.name) {
+        let has_no_folder = BooleanBuffer::collect_bool(listed.len(), |file| given.keys[file].is_none());
+        return Some(Bounds { may_have_values: &exact.may_have_values | &has_no_folder, ..exact });
+    }
+    let places: HashMap<_, _> =
+        listed.iter().enumerate().map(|(place, file)| (&file.id.url, place)).collect();
+    let agrees = |footer: &Arc<Footer>| {
+        let place = places[&footer.file.url];
+        let (stored, value) = (footer.bounds(column).merged(), exact.of_one(place).least());
+        values.is_null(place)
+            || footer.locate(column).is_none()
+            || stored.least() == value && stored.greatest() == value && !stored.may_have_nulls.value(0)
+    };
+    let is_believed = !shape.footers.is_empty() && shape.footers.iter().all(agrees);
+    is_believed.then(|| Bounds { may_have_values: BooleanBuffer::new_set(listed.len()), ..exact })
 }
 
 fn manifest_of(
@@ -219,16 +260,12 @@ fn manifest_of(
     let mut constants = Vec::new();
     for column in columns {
         let Some(given) = from_paths.iter().find(|given| given.name == column.name) else { continue };
-        let texts: StringViewArray =
-            given.texts.iter().map(|text| text.as_deref().filter(|text| !text.is_empty())).collect();
-        let values = cast(&(Arc::new(texts) as ArrayRef), &column.data_type);
+        let values =
+            hive::values_of(given.keys.iter().map(Option::as_ref), &column.data_type, Conversion::Declared);
         let values = values
             .map_err(|error| error.context(format_args!("the folders of column \"{}\"", column.name)))?;
-        if column.stored_names.is_empty() {
-            bounded.insert(
-                column.field_id,
-                ManifestColumn { bounds: Bounds::exactly(values.clone()), nulls: None, bytes: 0 },
-            );
+        if let Some(bounds) = bounds_of(&values, given, column, &listed, shape) {
+            bounded.insert(column.field_id, ManifestColumn { bounds, nulls: None, bytes: 0 });
         }
         constants.push(Constants {
             field_id: column.field_id,

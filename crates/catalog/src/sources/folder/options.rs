@@ -54,11 +54,11 @@ impl Given {
             Some("zstd") => Some(Codec::Zstd),
             Some(_) => return Err(invalid("compression", "none, gzip or zstd")),
         };
-        Ok(FileFormat::Text(TextFormat { csv, codec }))
+        Ok(FileFormat::Text(TextFormat { csv, codec, has_inferred_types: false }))
     }
 
     fn dialect(&self, url: &str) -> Result<CsvDialect> {
-        let usual_delimiter = if extension(url) == "tsv" { b'\t' } else { b',' };
+        let usual_delimiter = if is_tsv(url) { b'\t' } else { b',' };
         Ok(CsvDialect {
             delimiter: self
                 .character("delimiter", Some(usual_delimiter))?
@@ -68,6 +68,7 @@ impl Given {
             null: self.text("null").unwrap_or_default().to_owned(),
             has_header: self.flag("header", true)?,
             field_count: None,
+            names: Vec::new(),
         })
     }
 
@@ -90,6 +91,10 @@ pub(crate) fn format_of_name(url: &str) -> Option<&'static str> {
         "json" | "jsonl" | "ndjson" => Some("json"),
         _ => None,
     }
+}
+
+pub(super) fn is_tsv(url: &str) -> bool {
+    extension(url).eq_ignore_ascii_case("tsv")
 }
 
 /// The one before that of any compression.

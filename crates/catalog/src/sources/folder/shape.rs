@@ -7,15 +7,16 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef};
 use crossdock_datafile::text::Sample;
+use crossdock_datafile::text::infer::JsonInference;
 use crossdock_datafile::{Footer, widens};
 use crossdock_plan::{FileFormat, TextFormat, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::ListedFile;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::options::Given;
+use super::options::{Given, is_tsv};
 use crate::files::Files;
-use crate::types::{from_iceberg, to_iceberg};
+use crate::types::table_type;
 
 const FOOTERS_SAMPLED: usize = 128;
 /// A sample of text is far larger than a footer.
@@ -41,6 +42,11 @@ impl Shape {
             FileFormat::Parquet => Self::of_parquet(files, &sampled).await,
             FileFormat::Text(format) => Self::of_text(files, &sampled, format, given).await,
         }
+    }
+
+    /// Whether a sampled file has a column of this name, in any case.
+    pub fn has(&self, name: &str) -> bool {
+        self.columns.iter().any(|(stored, _)| stored.eq_ignore_ascii_case(name))
     }
 
     pub async fn of_parquet(files: &Files, sampled: &[&ListedFile]) -> Result<Self> {
@@ -86,25 +92,28 @@ impl Shape {
         let mut reads = stream::iter(reads.collect::<Vec<_>>()).buffered(TEXTS_SAMPLED);
         let mut is_multiline = given.flag("multiline", false)?;
         let mut inferences = Vec::new();
-        let mut fields = Vec::new();
+        let mut objects = JsonInference::default();
         let mut lines = 0;
         let mut bytes = 0;
         while let Some((file, sample)) = reads.try_next().await? {
             match &mut format.csv {
                 Some(dialect) => {
-                    if bytes == 0 && given.text("delimiter").is_none() {
+                    if bytes == 0 && given.text("delimiter").is_none() && !is_tsv(&file.id.url) {
                         dialect.delimiter = sample.likely_delimiter();
                     }
                     is_multiline |= dialect.escape.is_some()
                         | sample.infer_csv(dialect, &mut inferences).map_err(in_file(file))?;
                 }
-                None => merge_json(&mut fields, &sample.json_fields().map_err(in_file(file))?),
+                None => sample.infer_json(&mut objects).map_err(in_file(file))?,
             }
             lines += sample.lines();
             bytes += sample.stored_bytes;
             tokio::task::yield_now().await;
         }
-        let mut columns = columns_of(&fields)?;
+        if let Some(dialect) = &mut format.csv {
+            dialect.names = inferences.iter().map(|(name, _)| name.clone()).collect();
+        }
+        let mut columns = objects.members();
         columns.extend(inferences.into_iter().map(|(name, inference)| (name, inference.data_type())));
         if given.flag("all_varchar", false)? {
             columns
@@ -151,43 +160,12 @@ fn columns_of(fields: &[FieldRef]) -> Result<Vec<(String, DataType)>> {
     fields.iter().map(column).collect()
 }
 
-/// The type that a table would give to such values.
-fn table_type(stored: &DataType) -> Result<DataType> {
-    from_iceberg(&to_iceberg(stored, &mut 0)?)
-}
-
-fn merge_fields(known: &mut Vec<FieldRef>, found: &[FieldRef]) -> Result<()> {
-    merge_with(known, found, &|left, right| {
-        let [left, right] = [table_type(left)?, table_type(right)?];
-        let holds_both = |wider: &&DataType| widens(&left, wider) && widens(&right, wider);
-        let common = [&left, &right, &DataType::Float64].into_iter().find(holds_both).cloned();
-        common.ok_or_else(|| {
-            ErrorKind::TypeMismatch.with(format!(
-                "it is {} here, and {} in another file",
-                type_name(&right),
-                type_name(&left)
-            ))
-        })
-    })
-}
-
-/// Any two JSON values can be read as text. If their shapes differ, reading them says so.
-fn merge_json(known: &mut Vec<FieldRef>, found: &[FieldRef]) {
-    let common = |left: &DataType, right: &DataType| {
-        Ok(if left.is_numeric() && right.is_numeric() { DataType::Float64 } else { DataType::Utf8View })
-    };
-    merge_with(known, found, &common).expect("any two types have a common one");
-}
-
-/// Gives a type for the values of two different plain ones.
-type CommonType<'a> = &'a dyn Fn(&DataType, &DataType) -> Result<DataType>;
-
 /// Matches fields by name. New ones come last.
-fn merge_with(known: &mut Vec<FieldRef>, found: &[FieldRef], common: CommonType) -> Result<()> {
+fn merge_fields(known: &mut Vec<FieldRef>, found: &[FieldRef]) -> Result<()> {
     for field in found {
         match known.iter_mut().find(|known| known.name() == field.name()) {
             Some(known) => {
-                let merged = merged(known, field, common);
+                let merged = merged(known, field);
                 *known =
                     merged.map_err(|error| error.context(format_args!("column \"{}\"", field.name())))?;
             }
@@ -197,20 +175,29 @@ fn merge_with(known: &mut Vec<FieldRef>, found: &[FieldRef], common: CommonType)
     Ok(())
 }
 
-fn merged(left: &FieldRef, right: &FieldRef, common: CommonType) -> Result<FieldRef> {
+/// A type for the values of two different plain ones.
+fn common_type(left: &DataType, right: &DataType) -> Result<DataType> {
+    let [left, right] = [table_type(left)?, table_type(right)?];
+    let holds_both = |wider: &&DataType| widens(&left, wider) && widens(&right, wider);
+    let common = [&left, &right, &DataType::Float64].into_iter().find(holds_both).cloned();
+    common.ok_or_else(|| {
+        let message = format!("it is {} here, and {} in another file", type_name(&right), type_name(&left));
+        ErrorKind::TypeMismatch.with(message)
+    })
+}
+
+fn merged(left: &FieldRef, right: &FieldRef) -> Result<FieldRef> {
     let data_type = match (left.data_type(), right.data_type()) {
         (one, other) if one == other => return Ok(left.clone()),
         (DataType::Null, only) | (only, DataType::Null) => only.clone(),
-        (DataType::List(one), DataType::List(other)) => DataType::List(merged(one, other, common)?),
-        (DataType::Map(one, sorted), DataType::Map(other, _)) => {
-            DataType::Map(merged(one, other, common)?, *sorted)
-        }
+        (DataType::List(one), DataType::List(other)) => DataType::List(merged(one, other)?),
+        (DataType::Map(one, sorted), DataType::Map(other, _)) => DataType::Map(merged(one, other)?, *sorted),
         (DataType::Struct(one), DataType::Struct(other)) => {
             let mut members = one.to_vec();
-            merge_with(&mut members, other, common)?;
+            merge_fields(&mut members, other)?;
             DataType::Struct(members.into())
         }
-        (one, other) => common(one, other)?,
+        (one, other) => common_type(one, other)?,
     };
     Ok(Arc::new(Field::new(left.name(), data_type, true)))
 }

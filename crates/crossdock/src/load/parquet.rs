@@ -1,0 +1,148 @@
+//! A Parquet file of a load: copied if it is fit to be a file of the table, and otherwise encoded again.
+//!
+//! Either way it is read to its end here, as a query would read it. The coordinator looks only at footers, and a
+//! damaged page or a value out of range that got into a table would fail its queries from then on.
+
+use std::fs::File;
+use std::io::{BufReader, Seek, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use arrow::array::{ArrayRef, UInt32Array};
+use arrow::compute::take;
+use arrow::datatypes::Field;
+use crossdock_catalog::table_type;
+use crossdock_datafile::{ChecksumWriter, LocalFile, as_stored, file_batch, file_schema, parquet_writer};
+use crossdock_expression::cast;
+use crossdock_plan::{Extension, TableColumn};
+use indicatif::ProgressBar;
+
+use super::hive::{self, Folders};
+use super::text_file;
+
+pub struct ParquetFile {
+    local: LocalFile,
+    /// What each of its own columns becomes.
+    own: Vec<TableColumn>,
+    /// The columns that its folders add, with their values.
+    added: Vec<(TableColumn, ArrayRef)>,
+    must_be_encoded: bool,
+}
+
+/// The columns of a new table that the file at `path` defines.
+pub fn infer_columns(path: &Path, folders: &Folders) -> Result<Vec<TableColumn>> {
+    let local = open(path)?;
+    let fields = (1..).zip(local.footer.fields());
+    let columns = fields.map(|(field_id, field)| Ok(TableColumn { field_id, ..own_column(field)? }));
+    let mut columns = columns.collect::<Result<_>>()?;
+    folders.add_columns_to(&mut columns);
+    Ok(columns)
+}
+
+impl ParquetFile {
+    /// A column that does not fit the table's `columns` keeps its own type, and the coordinator says what is wrong.
+    pub fn open(path: &Path, columns: &[TableColumn], folders: &Folders) -> Result<Self> {
+        let local = open(path)?;
+        let fields = local.footer.fields();
+        let target = |field: &Field| {
+            let own = own_column(field)?;
+            let column = columns
+                .iter()
+                .find(|column| column.name == own.name || column.stored_names.contains(&own.name));
+            let fitting =
+                column.filter(|column| column.data_type == own.data_type || field.data_type().is_null());
+            Ok(fitting.map_or(own, without_ids))
+        };
+        let own = fields.iter().map(|field| target(field)).collect::<Result<Vec<_>>>()?;
+        let mut added = Vec::new();
+        for column in columns {
+            if !own.iter().any(|own| own.name.eq_ignore_ascii_case(&column.name))
+                && let Some(key) = folders.key_for(path, column)
+            {
+                added.push((without_ids(column), hive::value_of(&key, column)?));
+            }
+        }
+        let changes_values = |column: &TableColumn| {
+            column.extension == Some(Extension::Jsonb) || column.second_digits.is_some()
+        };
+        let must_be_encoded = !local.footer.is_data_file_of(columns)
+            || own.iter().any(changes_values)
+            || !added.is_empty()
+                && (local.footer.has_field_ids() || added.iter().any(|(it, _)| !it.children.is_empty()));
+        let file = Self { local, own, added, must_be_encoded };
+        if !must_be_encoded {
+            file.read(|_, _| Ok(()))?;
+        }
+        Ok(file)
+    }
+
+    /// Writes the file as the table is to hold it, with checksums.
+    pub fn write(&self, output: impl Write + Send, bar: &ProgressBar) -> Result<()> {
+        if self.must_be_encoded {
+            return self.encode(output, bar);
+        }
+        if !self.added.is_empty() {
+            let (columns, values): (Vec<_>, Vec<_>) = self.added.iter().cloned().unzip();
+            let row = file_batch(&file_schema(&columns), &values, 1)?;
+            return hive::widen(&self.local.file, self.local.metadata(), &row, bar.wrap_write(output));
+        }
+        let mut file = &self.local.file;
+        file.rewind()?;
+        let mut output = ChecksumWriter::new(output);
+        std::io::copy(&mut BufReader::with_capacity(1 << 20, bar.wrap_read(file)), &mut output)?;
+        Ok(output.finish()?)
+    }
+
+    fn encode(&self, output: impl Write + Send, bar: &ProgressBar) -> Result<()> {
+        let added = self.added.iter().map(|(column, _)| column);
+        let schema = file_schema(&self.own.iter().chain(added).cloned().collect::<Vec<_>>());
+        let mut writer = parquet_writer(output, schema.clone())?;
+        let bytes_per_row = self.local.footer.file.bytes as f64 / self.local.footer.rows() as f64;
+        self.read(|mut values, rows| {
+            for (_, value) in &self.added {
+                values.push(take(value, &UInt32Array::from_value(0, rows), None)?);
+            }
+            bar.inc((rows as f64 * bytes_per_row) as u64);
+            Ok(writer.write(&file_batch(&schema, &values, rows)?)?)
+        })?;
+        Ok(writer.finish()?)
+    }
+
+    /// Gives each batch of the file's own columns as the table stores them, and its number of rows.
+    fn read(&self, mut visit: impl FnMut(Vec<ArrayRef>, usize) -> Result<()>) -> Result<()> {
+        self.local.read(&self.own, |values, rows| {
+            let stored = values.iter().zip(&self.own).map(|(values, column)| {
+                let typed = cast(values, &column.sql_type())
+                    .with_context(|| format!("column \"{}\"", column.name))?;
+                Ok(as_stored(&typed, column)?)
+            });
+            visit(stored.collect::<Result<_>>()?, rows)
+        })
+    }
+}
+
+fn open(path: &Path) -> Result<LocalFile> {
+    let file = File::open(path)?;
+    let mut start = [0; 4];
+    if file.read_exact_at(&mut start, 0).is_ok()
+        && let Some(kind) = text_file::unreadable_kind(&start)
+    {
+        bail!("it is {kind}");
+    }
+    if &start != b"PAR1" {
+        bail!("it is not a Parquet file; --format says what else it is");
+    }
+    Ok(LocalFile::open(file, &path.to_string_lossy())?)
+}
+
+fn own_column(field: &Field) -> Result<TableColumn> {
+    let data_type = table_type(field.data_type()).with_context(|| format!("column \"{}\"", field.name()))?;
+    Ok(TableColumn::by_name(0, field.name(), &data_type))
+}
+
+/// The files that a load encodes know their columns by name, since a new table has no ids yet.
+pub fn without_ids(column: &TableColumn) -> TableColumn {
+    let children = column.children.iter().map(without_ids).collect();
+    TableColumn { field_id: -1, stored_names: vec![column.name.clone()], children, ..column.clone() }
+}

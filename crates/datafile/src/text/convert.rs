@@ -1,0 +1,137 @@
+//! Makes a column's values from the text of CSV fields or of JSON values, for loads and for files in place.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, ListArray, MapArray, StringViewArray, StructArray};
+use arrow::buffer::{NullBuffer, OffsetBuffer};
+use arrow::datatypes::{DataType, Fields};
+use crossdock_expression::cast_exactly;
+use crossdock_expression::json::{self, Kind};
+use crossdock_plan::{Extension, TableColumn, type_name};
+use crossdock_protocol::{Error, ErrorKind, Result};
+
+use super::infer::would_keep;
+use super::json::Keys;
+
+/// What may happen to a value on its way to its column's type. Anything else is an error.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Conversion {
+    /// Into a table, where a fraction may be rounded to the scale that the column was declared with.
+    Stored { may_round: bool },
+    /// For a query that has declared the types. Nothing is rounded.
+    Declared,
+    /// The type is only a guess from a sample. So a value must be one that would have led to the same guess:
+    /// `00501` is not the number 501.
+    Inferred,
+}
+
+impl Conversion {
+    pub fn into_column(column: &TableColumn) -> Self {
+        Self::Stored { may_round: column.assignment().may_round }
+    }
+
+    pub fn of_text(self, texts: &StringViewArray, target: &DataType) -> Result<ArrayRef> {
+        let values = cast_exactly(
+            &(Arc::new(texts.clone()) as ArrayRef),
+            target,
+            self == Self::Stored { may_round: true },
+        )?;
+        if self == Self::Inferred
+            && *target != DataType::Utf8View
+            && let Some(text) = texts.iter().flatten().find(|text| !would_keep(target, text))
+        {
+            return Err(misfit(text, target));
+        }
+        Ok(values)
+    }
+
+    /// `texts` are valid JSON.
+    pub fn of_json(self, texts: &StringViewArray, column: &TableColumn) -> Result<ArrayRef> {
+        self.of_json_values(texts.iter().collect(), column)
+    }
+
+    fn of_json_values(self, mut values: Vec<Option<&str>>, column: &TableColumn) -> Result<ArrayRef> {
+        values.iter_mut().for_each(|value| *value = value.filter(|value| Kind::of(value) != Kind::Null));
+        let target = &column.sql_type();
+        let all_are = |kind| values.iter().flatten().all(|value| Kind::of(value) == kind);
+        let nulls = || Some(NullBuffer::from_iter(values.iter().map(Option::is_some)));
+        let present = || values.iter().map(|value| value.unwrap_or_default());
+        Ok(match (target, Extension::of(target), &column.children[..]) {
+            (_, Some(Extension::Json | Extension::Jsonb), _) => self.of_text(&values.into(), target)?,
+            (DataType::Struct(fields), None, members) if all_are(Kind::Object) => {
+                let members = self.of_members(present(), members)?;
+                Arc::new(StructArray::try_new_with_length(fields.clone(), members, nulls(), values.len())?)
+            }
+            (DataType::List(field), _, [element]) if all_are(Kind::Array) => {
+                let offsets = OffsetBuffer::from_lengths(present().map(|list| json::elements(list).count()));
+                let elements =
+                    self.of_json_values(present().flat_map(json::elements).map(Some).collect(), element)?;
+                Arc::new(ListArray::try_new(field.clone(), offsets, elements, nulls())?)
+            }
+            (DataType::Map(field, sorted), _, [key, value])
+                if all_are(Kind::Object)
+                    && let DataType::Struct(pair) = field.data_type() =>
+            {
+                let offsets = OffsetBuffer::from_lengths(present().map(|map| json::members(map).count()));
+                let entries = self.of_entries(present(), pair, key, value)?;
+                Arc::new(MapArray::try_new(field.clone(), offsets, entries, nulls(), *sorted)?)
+            }
+            _ => {
+                let texts =
+                    values.iter().map(|value| value.map(|value| self.text_of(value, target)).transpose());
+                self.of_text(&texts.collect::<Result<_>>()?, target)?
+            }
+        })
+    }
+
+    fn of_members<'a>(
+        self,
+        objects: impl Iterator<Item = &'a str>,
+        members: &[TableColumn],
+    ) -> Result<Vec<ArrayRef>> {
+        let keys = Keys::of(members);
+        let mut columns = vec![Vec::new(); members.len()];
+        for object in objects {
+            let values = keys.values_in(object);
+            // A query names the members that it wants, but a load must have a place for all.
+            if matches!(self, Self::Stored { .. })
+                && json::members(object).count() > values.iter().flatten().count()
+            {
+                return Err(
+                    ErrorKind::TypeMismatch.with(format!("{object:.200} has a key that the column has not"))
+                );
+            }
+            columns.iter_mut().zip(values).for_each(|(column, value)| column.push(value));
+        }
+        columns.into_iter().zip(members).map(|(values, member)| self.of_json_values(values, member)).collect()
+    }
+
+    fn of_entries<'a>(
+        self,
+        objects: impl Iterator<Item = &'a str>,
+        pair: &Fields,
+        key: &TableColumn,
+        value: &TableColumn,
+    ) -> Result<StructArray> {
+        let (keys, values): (Vec<_>, Vec<_>) =
+            objects.flat_map(json::members).map(|(key, value)| (key, Some(value))).unzip();
+        let keys = self.of_text(&StringViewArray::from_iter_values(keys), &key.data_type)?;
+        Ok(StructArray::try_new(pair.clone(), vec![keys, self.of_json_values(values, value)?], None)?)
+    }
+
+    /// A string without its quotes, and any other value as it is written.
+    fn text_of<'a>(self, value: &'a str, target: &DataType) -> Result<Cow<'a, str>> {
+        let fits = match Kind::of(value) {
+            _ if *target == DataType::Utf8View => true,
+            Kind::String => self != Self::Inferred,
+            Kind::Number | Kind::Boolean => target.is_numeric() || *target == DataType::Boolean,
+            _ => false,
+        };
+        json::as_text(value).filter(|_| fits).ok_or_else(|| misfit(value, target))
+    }
+}
+
+fn misfit(text: &str, target: &DataType) -> Error {
+    ErrorKind::InvalidText.with(format!("invalid input for type {}: {text:.200}", type_name(target)))
+}

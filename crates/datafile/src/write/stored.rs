@@ -1,0 +1,133 @@
+//! Brings values into the form in which a table's files hold them, wherever those files are made.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanBufferBuilder, FixedSizeBinaryArray, RecordBatch, make_array,
+};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
+use crossdock_expression::{cast, with_second_digits};
+use crossdock_plan::{TableColumn, batch_of, has_part};
+use crossdock_protocol::{ErrorKind, Result};
+use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+
+/// Takes the text or the bytes out of the values of extension types, and rounds times as their column asks.
+/// `values` have the column's SQL type.
+pub fn as_stored(values: &ArrayRef, column: &TableColumn) -> Result<ArrayRef> {
+    let stored = match (column.extension, column.second_digits) {
+        (Some(_), _) => cast(values, &column.data_type)?,
+        (_, Some(digits)) => with_second_digits(values, digits)?,
+        _ => values.clone(),
+    };
+    check_required_parts(&stored, column, &BooleanBuffer::new_set(stored.len()))
+        .map_err(|error| error.context(format_args!("column \"{}\"", column.name)))?;
+    Ok(stored)
+}
+
+/// Only the values that are `present` count: the others lie under a null, or in no list.
+fn check_required_parts(values: &ArrayRef, column: &TableColumn, present: &BooleanBuffer) -> Result<()> {
+    fn has_required_part(column: &TableColumn) -> bool {
+        column.children.iter().any(|child| child.is_required || has_required_part(child))
+    }
+    if !has_required_part(column) {
+        return Ok(());
+    }
+    let present = values.nulls().map_or_else(|| present.clone(), |nulls| present & nulls.inner());
+    let elements = |offsets: &[i32], count: usize| {
+        let mut elements = BooleanBufferBuilder::new(count);
+        for row in present.set_indices() {
+            elements.resize(offsets[row] as usize);
+            elements.append_n((offsets[row + 1] - offsets[row]) as usize, true);
+        }
+        elements.resize(count);
+        elements.finish()
+    };
+    let (parts, present) = match values.data_type() {
+        DataType::Struct(_) => (values.as_struct().columns(), present.clone()),
+        DataType::List(_) => {
+            let lists = values.as_list::<i32>();
+            (std::slice::from_ref(lists.values()), elements(lists.offsets(), lists.values().len()))
+        }
+        DataType::Map(..) => {
+            let maps = values.as_map();
+            (maps.entries().columns(), elements(maps.offsets(), maps.entries().len()))
+        }
+        _ => return Ok(()),
+    };
+    for (part, child) in parts.iter().zip(&column.children) {
+        let has_null = || part.nulls().is_some_and(|nulls| (&present & &!nulls.inner()).count_set_bits() > 0);
+        if child.is_required && has_null() {
+            let message = format!("null value in \"{}\" violates its NOT NULL constraint", child.name);
+            return Err(ErrorKind::NotNull.with(message));
+        }
+        check_required_parts(part, child, &present)?;
+    }
+    Ok(())
+}
+
+/// Columns whose field ids are negative get none in the file.
+pub fn file_schema(columns: &[TableColumn]) -> SchemaRef {
+    let fields =
+        columns.iter().map(|column| with_ids(&Field::new(&column.name, DataType::Null, true), column));
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+/// `field` with the column's type, and with Iceberg's field ids at every depth.
+fn with_ids(field: &Field, column: &TableColumn) -> Field {
+    let members = |fields: &Fields| -> Fields {
+        fields.iter().zip(&column.children).map(|(field, child)| with_ids(field, child)).collect()
+    };
+    let data_type = match (&column.data_type, column.children.first()) {
+        (DataType::Struct(fields), Some(_)) => DataType::Struct(members(fields)),
+        (DataType::List(element), Some(child)) => {
+            DataType::List(with_ids(element, child).with_name("element").into())
+        }
+        (DataType::Map(entries, sorted), Some(_)) if let DataType::Struct(pair) = entries.data_type() => {
+            DataType::Map(Field::new_struct("key_value", members(pair), false).into(), *sorted)
+        }
+        (other, _) => column.fixed_bytes.map_or_else(|| other.clone(), DataType::FixedSizeBinary),
+    };
+    let id =
+        (column.field_id >= 0).then(|| (PARQUET_FIELD_ID_META_KEY.to_owned(), column.field_id.to_string()));
+    field.clone().with_data_type(data_type).with_metadata(id.into_iter().collect::<HashMap<_, _>>())
+}
+
+/// Stored values as a batch of a [`file_schema`], which unlike the engine has a type for bytes of a fixed length.
+pub fn file_batch(schema: &SchemaRef, columns: &[ArrayRef], rows: usize) -> Result<RecordBatch> {
+    let columns = columns.iter().zip(schema.fields()).map(|(values, field)| {
+        with_fixed_bytes(values, field.data_type())
+            .map_err(|error| error.context(format_args!("column \"{}\"", field.name())))
+    });
+    batch_of(schema, columns.collect::<Result<_>>()?, rows)
+}
+
+fn with_fixed_bytes(values: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
+    let fields = match target {
+        &DataType::FixedSizeBinary(length) => {
+            let bytes = values.as_binary_view().iter();
+            let fixed = FixedSizeBinaryArray::try_from_sparse_iter_with_size(bytes, length);
+            let misfit = |_| ErrorKind::InvalidArgument.with(format!("each value must have {length} bytes"));
+            return Ok(Arc::new(fixed.map_err(misfit)?));
+        }
+        _ if !has_part(target, &|part| matches!(part, DataType::FixedSizeBinary(_))) => {
+            return Ok(values.clone());
+        }
+        DataType::Struct(members) => &members[..],
+        DataType::List(inner) | DataType::Map(inner, _) => std::slice::from_ref(inner),
+        _ => &[],
+    };
+    let data = values.to_data();
+    let children = data.child_data().iter().zip(fields).map(|(child, field)| {
+        let child = with_fixed_bytes(&make_array(child.clone()), field.data_type())?;
+        Ok((Field::clone(field).with_data_type(child.data_type().clone()), child.to_data()))
+    });
+    let (mut fields, children): (Vec<_>, Vec<_>) = children.collect::<Result<_>>()?;
+    let data_type = match target {
+        DataType::List(_) => DataType::List(fields.remove(0).into()),
+        DataType::Map(_, sorted) => DataType::Map(fields.remove(0).into(), *sorted),
+        _ => DataType::Struct(fields.into()),
+    };
+    Ok(make_array(data.into_builder().data_type(data_type).child_data(children).build()?))
+}

@@ -1,0 +1,153 @@
+//! Conversions that keep a value whole, for data that arrives in bulk.
+//!
+//! SQL's `CAST` rounds numbers, and drops a time of day or a zone that its target has no room for. Someone who
+//! loads a file has not asked for that. So values are cast, and then compared with what was given, at every depth.
+
+use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
+use arrow::compute::kernels::cmp::distinct;
+use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use crossdock_plan::{Extension, matching_members, type_name};
+use crossdock_protocol::{Error, ErrorKind, Result};
+
+use super::moment::{Reading, parse_timestamp};
+use super::{Zone, canonical_type, cast, shown, try_cast};
+use crate::kernels::temporal::DAY_MICROSECONDS;
+
+/// As [`cast`], but a value that would not arrive whole is an error. With `may_round`, a fraction may still be
+/// rounded to the digits that `target` has after its point.
+pub fn cast_exactly(array: &ArrayRef, target: &DataType, may_round: bool) -> Result<ArrayRef> {
+    let converted = cast(array, target)?;
+    check(array, &converted, may_round)?;
+    Ok(converted)
+}
+
+fn check(given: &ArrayRef, converted: &ArrayRef, may_round: bool) -> Result<()> {
+    use DataType::{List, Map, Null, Struct, Utf8View};
+    let (source, target) = (given.data_type(), converted.data_type());
+    let lost = match (source, target) {
+        _ if source == target || Extension::of(source).or(Extension::of(target)).is_some() => None,
+        (Null, _) | (_, Utf8View) => None,
+        _ if *source != canonical_type(source) => {
+            return check(&cast(given, &canonical_type(source))?, converted, may_round);
+        }
+        (Utf8View, List(_)) => {
+            return check(&cast(given, &DataType::new_list(Utf8View, true))?, converted, may_round);
+        }
+        (List(_), List(_)) => {
+            return check(given.as_list::<i32>().values(), converted.as_list::<i32>().values(), may_round);
+        }
+        (Map(..), Map(..)) => {
+            check(given.as_map().keys(), converted.as_map().keys(), may_round)?;
+            return check(given.as_map().values(), converted.as_map().values(), may_round);
+        }
+        (Struct(_), Struct(_)) => {
+            let places = matching_members(source, target).unwrap_or_default();
+            let mut members = places.into_iter().zip(converted.as_struct().columns());
+            return members
+                .try_for_each(|(place, member)| check(given.as_struct().column(place), member, may_round));
+        }
+        (Utf8View, _) => first_cut_text(given.as_string_view(), converted, may_round)?,
+        _ => first_changed_value(given, converted, may_round)?,
+    };
+    lost.map_or(Ok(()), |row| Err(not_whole(&given.slice(row, 1), target)))
+}
+
+fn first_cut_text(texts: &StringViewArray, converted: &ArrayRef, may_round: bool) -> Result<Option<usize>> {
+    let first = |is_whole: &dyn Fn(usize, &str) -> bool| {
+        (0..texts.len()).find(|&row| texts.is_valid(row) && !is_whole(row, texts.value(row).trim_ascii()))
+    };
+    let target = converted.data_type();
+    Ok(match *target {
+        DataType::Decimal128(_, scale) if !may_round => first(&|_, text| fits_scale(text, scale)),
+        // Nearly every fraction is rounded to become a float, but an integer may well be an id.
+        DataType::Float32 | DataType::Float64 => {
+            let doubles = cast(converted, &DataType::Float64)?;
+            let doubles = doubles.as_primitive::<Float64Type>();
+            let is_single = *target == DataType::Float32;
+            first(&|row, text| {
+                let is_integer =
+                    text.trim_start_matches(['+', '-']).bytes().all(|byte| byte.is_ascii_digit());
+                !is_integer
+                    || text.len() <= if is_single { 7 } else { 15 }
+                    || has_digits(doubles.value(row), text)
+            })
+        }
+        DataType::Date32 | DataType::Time64(_) | DataType::Timestamp(..) => {
+            let units = arrow::compute::cast(converted, &DataType::Int64)?;
+            let units = units.as_primitive::<Int64Type>();
+            first(&|row, text| {
+                (may_round || !has_nanoseconds(text)) && is_whole_moment(text, units.value(row), target)
+            })
+        }
+        _ => None,
+    })
+}
+
+/// Whether `text` means no more than the days or the microseconds that it was read as.
+fn is_whole_moment(text: &str, units: i64, target: &DataType) -> bool {
+    let instant = |text: &str| parse_timestamp(text, Reading::Instant(Zone::UTC));
+    match target {
+        DataType::Date32 => instant(text) == Ok(units * DAY_MICROSECONDS),
+        DataType::Time64(_) => instant(&format!("1970-01-01 {text}")) == Ok(units),
+        DataType::Timestamp(_, None) => instant(text) == Ok(units),
+        _ => true,
+    }
+}
+
+/// Whether the text of a time is finer than a microsecond.
+pub fn has_nanoseconds(text: &str) -> bool {
+    let fraction = text.rsplit_once('.').map_or("", |(_, fraction)| fraction);
+    fraction.bytes().take_while(u8::is_ascii_digit).skip(6).any(|digit| digit != b'0')
+}
+
+/// Whether a number's text has no digit but zero beyond `scale` places after the point.
+fn fits_scale(number: &str, scale: i8) -> bool {
+    let (mantissa, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
+    let unsigned = mantissa.trim_start_matches(['+', '-']);
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    let kept = whole.len() as i64 + exponent.parse::<i32>().map_or(0, i64::from) + i64::from(scale);
+    whole.bytes().chain(fraction.bytes()).skip(kept.max(0) as usize).all(|digit| digit == b'0')
+}
+
+/// Whether `number` is how `value` is printed, be it as briefly as possible or to some number of digits.
+pub fn has_digits(value: f64, number: &str) -> bool {
+    let significant = |number: &str| {
+        let mantissa = number.split(['e', 'E']).next().unwrap_or_default();
+        mantissa.replace(['+', '-', '.'], "").trim_matches('0').to_owned()
+    };
+    let digits = significant(number);
+    let places = digits.len().clamp(1, 800) - 1;
+    digits == significant(&format!("{value:e}")) || digits == significant(&format!("{value:.places$e}"))
+}
+
+fn first_changed_value(given: &ArrayRef, converted: &ArrayRef, may_round: bool) -> Result<Option<usize>> {
+    use DataType::{Date32, Decimal128, Float32, Float64, Timestamp};
+    let first_float = |is_whole: &dyn Fn(f64) -> bool| -> Result<_> {
+        let doubles = cast(given, &Float64)?;
+        Ok(doubles.as_primitive::<Float64Type>().iter().position(|value| !value.is_none_or(is_whole)))
+    };
+    match (given.data_type(), converted.data_type()) {
+        (_, Decimal128(..)) | (Float64, Float32) if may_round => Ok(None),
+        // As in PostgreSQL, a float stands for as many digits as it is sure of.
+        (Float32, &Decimal128(_, scale)) => first_float(&|value| fits_scale(&format!("{value:.5e}"), scale)),
+        (Float64, &Decimal128(_, scale)) => first_float(&|value| fits_scale(&format!("{value:.14e}"), scale)),
+        (Float32 | Float64, integer) if integer.is_integer() => first_float(&|value| value.fract() == 0.0),
+        (Float32 | Decimal128(..), Float32 | Float64) | (Date32 | Timestamp(..), Timestamp(..)) => Ok(None),
+        (source, _) => {
+            let changed = distinct(given, &try_cast(converted, source)?)?;
+            Ok(changed.values().set_indices().next())
+        }
+    }
+}
+
+fn not_whole(value: &ArrayRef, target: &DataType) -> Error {
+    let text = shown(value).map(|texts| texts.value(0).to_owned()).unwrap_or_default();
+    let kind = if target.is_temporal() { ErrorKind::DatetimeOverflow } else { ErrorKind::OutOfRange };
+    let error = kind.with(format!("type {} cannot hold all of the value \"{text:.200}\"", type_name(target)));
+    match target {
+        DataType::Decimal128(_, scale) => error.with_hint(format!(
+            "Round it first, with round(value, {scale}), or declare the column as numeric(precision, scale)."
+        )),
+        _ => error,
+    }
+}

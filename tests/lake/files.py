@@ -1,0 +1,56 @@
+"""Fixtures and tools for tests that write small files, and then load them or query them where they lie."""
+import secrets
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyiceberg.catalog.rest import RestCatalog
+
+UUID = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
+REFUSED = "refused"
+
+
+@pytest.fixture
+def lake(cluster, tmp_path, monkeypatch):
+    """The shared cluster, which may read and write the test's `tmp_path`."""
+    monkeypatch.setenv("no_proxy", "*")
+    name = f"files_{secrets.token_hex(4)}"
+    cluster.query(f"CREATE LOCATION {name} '{tmp_path}' WITH (writable)")
+    yield cluster
+    cluster.query(f"DROP LOCATION {name}")
+
+
+@pytest.fixture
+def table(cluster):
+    """A name for a table, which is dropped afterwards."""
+    name = f"t{secrets.token_hex(5)}"
+    yield name
+    cluster.query(f"DROP TABLE IF EXISTS {name}")
+
+
+def write(path, content, **options):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    if isinstance(content, (dict, pa.Table)):
+        pq.write_table(pa.table(content), path, **options)
+    else:
+        path.write_bytes(content.encode() if isinstance(content, str) else content)
+    return path
+
+
+def answer(cluster, sql):
+    """The rows, or REFUSED if the statement ends in an error that is not an internal one."""
+    try:
+        return cluster.query(sql)
+    except psycopg.Error as error:
+        assert error.sqlstate not in (None, "XX000", "42601"), error
+        return REFUSED
+
+
+def is_loaded(cluster, table, *paths):
+    return cluster.command("load", "--server", cluster.http_url, table, *paths).returncode == 0
+
+
+def catalog_of(cluster):
+    login = {"type": "basic", "basic": {"username": "admin", "password": cluster.password}}
+    return RestCatalog("crossdock", uri=f"{cluster.http_url}/iceberg", auth=login)

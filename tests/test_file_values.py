@@ -1,0 +1,176 @@
+"""Files that are queried where they lie, and exports, give each value whole and in its own column, or an error."""
+import json
+import os
+from decimal import Decimal
+
+import pyarrow as pa
+import pytest
+from lake.files import REFUSED, UUID, answer, lake, table, write  # noqa: F401
+
+
+@pytest.mark.parametrize("usual, late, right", [
+    ("2024-01-01", "2024-01-02 13:30:00", ["2024-01-02 13:30:00"]),
+    ("2024-01-01 10:00:00", "2024-01-01 10:00:00+05:00", ["2024-01-01 10:00:00+05:00", "2024-01-01 05:00:00+00"]),
+    ("1.5", "9007199254740993", ["9007199254740993", "9007199254740993.0"]),
+    ("12345", "00501", ["00501"]),
+], ids=["time of day", "zone", "long integer", "leading zeros"])
+def test_a_value_past_the_sample_is_read_whole_or_is_an_error(lake, tmp_path, usual, late, right):
+    small = write(tmp_path / "small.csv", f"id,v\n0,{usual}\n-1,{late}\n")
+    assert lake.value(f"SELECT v::text FROM '{small}' WHERE id = -1") in right
+    large = write(tmp_path / "large.csv", "id,v\n" + "".join(f"{n},{usual}\n" for n in range(150_000)) + f"-1,{late}\n")
+    assert answer(lake, f"SELECT v::text FROM '{large}' WHERE id = -1") in [REFUSED, *([(text,)] for text in right)]
+
+
+@pytest.mark.parametrize("declared, text", [("numeric(5, 2)", "1.239"), ("date", "2024-01-02 13:30:00")])
+def test_a_value_that_does_not_fit_its_declared_column_is_never_rounded(lake, tmp_path, declared, text):
+    file = write(tmp_path / "a.csv", f"v\n{text}\n")
+    assert answer(lake, f"SELECT v FROM read_csv('{file}', columns => 'v {declared}')") == REFUSED
+
+
+@pytest.mark.parametrize("numbers", [["18446744073709551615", "18446744073709551614"], ["9007199254740993", "0.5"]])
+def test_long_integers_in_json_lines_are_never_rounded(lake, tmp_path, numbers):
+    file = write(tmp_path / "a.json", "".join(f'{{"id": {n}, "v": {number}}}\n' for n, number in enumerate(numbers)))
+    rows = answer(lake, f"SELECT v::text FROM '{file}' ORDER BY id")
+    assert rows == REFUSED or [Decimal(text) for text, in rows] == list(map(Decimal, numbers))
+
+
+def test_a_partitioned_export_keeps_an_empty_string_apart_from_null(lake, tmp_path):
+    rows = "SELECT * FROM (VALUES (1, ''), (2, NULL), (3, 'a')) AS t (id, k)"
+    if answer(lake, f"COPY ({rows}) TO '{tmp_path}/out' (PARTITION_BY (k))") != REFUSED:
+        assert lake.query(f"SELECT id, k FROM '{tmp_path}/out' ORDER BY id") == [(1, ""), (2, None), (3, "a")]
+
+
+def test_a_folder_above_the_named_file_does_not_replace_its_column(lake, table, tmp_path):
+    file = write(tmp_path / "status=done/a.csv", "id,status\n1,paid\n2,void\n")
+    lake.load(table, file)
+    assert lake.query(f"SELECT * FROM {table} ORDER BY id") == [(1, "paid"), (2, "void")]
+    assert lake.query(f"SELECT id, status FROM '{file}' ORDER BY id") == [(1, "paid"), (2, "void")]
+
+
+def test_a_file_outside_the_sample_keeps_a_column_that_others_have_in_their_folders(lake, tmp_path):
+    files = [write(tmp_path / f"in/{'az'[number // 150]}/day={number}/a.parquet", {"v": [number]}) for number in range(300)]
+    for number, file in enumerate([write(tmp_path / "in/old.parquet", {"v": [-1], "day": [777]}), *files]):
+        os.utime(file, (1_700_000_000 + number,) * 2)
+    assert lake.query(f"SELECT day FROM read_parquet('{tmp_path}/in', union_by_name => true) WHERE v = -1") == [(777,)]
+    assert lake.query(f"SELECT day FROM '{tmp_path}/in' WHERE v = -1") == [(777,)]
+
+
+def test_a_declared_column_finds_its_folders_whatever_their_case(lake, table, tmp_path):
+    write(tmp_path / "in/Year=2024/a.parquet", {"Id": [1]})
+    lake.query(f"CREATE EXTERNAL TABLE {table} (Id bigint, Year int) LOCATION '{tmp_path}/in'")
+    assert lake.query(f"SELECT Id, Year FROM {table}") == [(1, 2024)]
+
+
+def test_a_declared_column_is_found_in_every_file_whatever_its_case(lake, tmp_path):
+    write(tmp_path / "in/a.parquet", {"ID": [1]})
+    write(tmp_path / "in/b.parquet", {"Id": [2]})
+    assert lake.query(f"SELECT id FROM read_parquet('{tmp_path}/in', columns => 'id bigint') ORDER BY 1") == [(1,), (2,)]
+
+
+def test_a_declared_member_of_a_struct_is_found_whatever_its_case(lake, tmp_path):
+    file = write(tmp_path / "a.parquet", {"Address": [{"City": "Kiel"}]})
+    assert lake.query(f"SELECT Address.City FROM read_parquet('{file}', columns => 'Address STRUCT(City text)')") == [("Kiel",)]
+
+
+@pytest.mark.parametrize("name, content", [("b.csv", "id;v\n2;b\n3;c\n"), ("b.tsv", "id\tv\n2\tb\n3\tc\n"),
+                                           ("b.json", '{"id":2,"v":"b"}\n{"id":3,"v":"c"}\n')], ids=["semicolons", "tabs", "json"])
+def test_a_file_that_is_not_laid_out_as_the_first_is_read_rightly_or_refused(lake, tmp_path, name, content):
+    write(tmp_path / "in/a.csv", "id,v\n1,a\n")
+    assert lake.query(f"SELECT id, v FROM '{write(tmp_path / 'in' / name, content)}' ORDER BY id") == [(2, "b"), (3, "c")]
+    assert answer(lake, f"SELECT id, v FROM '{tmp_path}/in' ORDER BY id") in (REFUSED, [(1, "a"), (2, "b"), (3, "c")])
+
+
+def test_a_tsv_file_is_cut_at_its_tabs(lake, tmp_path):
+    file = write(tmp_path / "a.tsv", "last, first\tage\nDoe, Jane\t40\n")
+    assert lake.query(f"SELECT * FROM '{file}'") == [("Doe, Jane", 40)]
+
+
+@pytest.mark.parametrize("value, declared", [("NaN", "float8"), ("-Infinity", "real"), ("24:00:00", "time"), (r"\x00ff", "bytea")])
+def test_a_json_export_holds_the_values_of_its_query(lake, tmp_path, value, declared):
+    file = tmp_path / "out.json"
+    if answer(lake, f"COPY (SELECT '{value}'::{declared} AS v) TO '{file}'") != REFUSED:
+        assert lake.value(f"SELECT v::text FROM read_json('{file}', columns => 'v {declared}')") == value, file.read_text()
+
+
+def test_a_json_export_holds_uuids_in_an_array_as_text(lake, tmp_path):
+    file = tmp_path / "out.json"
+    if answer(lake, f"COPY (SELECT ARRAY['{UUID}'::uuid] AS v) TO '{file}'") != REFUSED:
+        assert json.loads(file.read_text()) == {"v": [UUID]}
+
+
+def test_a_csv_export_of_one_column_keeps_null_apart_from_an_empty_string(lake, table, tmp_path):
+    lake.query(f"COPY (SELECT v FROM (VALUES (1, NULL), (2, ''), (3, 'a')) AS t (id, v) ORDER BY id) TO '{tmp_path}/out.csv'")
+    lake.query(f"CREATE TABLE {table} (v text)")
+    with lake.connect() as connection, connection.cursor().copy(f"COPY {table} FROM STDIN (FORMAT csv, HEADER)") as copy:
+        copy.write((tmp_path / "out.csv").read_bytes())
+    assert lake.query(f"SELECT v FROM {table} ORDER BY v") == [("",), ("a",), (None,)]
+
+
+def test_a_csv_export_is_read_back_with_the_same_word_for_null(lake, tmp_path):
+    """NA is Namibia. The export quotes it, so that it is not null."""
+    lake.query(f"COPY (SELECT * FROM (VALUES (1, NULL), (2, 'NA')) AS t (id, country)) TO '{tmp_path}/out.csv' (NULL 'NA')")
+    assert lake.query(f"SELECT * FROM read_csv('{tmp_path}/out.csv', null => 'NA') ORDER BY id") == [(1, None), (2, "NA")]
+
+
+@pytest.mark.parametrize("has_index", [False, True])
+def test_a_page_index_of_another_type_hides_no_row(lake, tmp_path, has_index):
+    """One file among many has its numbers as text, and is not in the sample. Without an index, that is an error."""
+    for number in range(300):
+        file = write(tmp_path / f"in/{number:03}.parquet", {"v": ["10", "5", "9"] if number == 1 else [0]}, write_page_index=has_index)
+        os.utime(file, (1_700_000_000 + number,) * 2)
+    assert answer(lake, f"SELECT count(*) FROM '{tmp_path}/in' WHERE v = 5") in (REFUSED, [(1,)])
+
+
+def test_a_line_of_three_zero_bytes_does_not_end_a_csv_file(lake, tmp_path):
+    file = write(tmp_path / "a.csv", "id,v\n1,a\n\0\0\0\n2,b\n3,c\n")
+    assert answer(lake, f"SELECT max(v) FROM '{file}'") in (REFUSED, [("c",)])
+
+
+def test_a_pattern_that_names_one_hidden_folder_does_not_open_all_others(lake, tmp_path):
+    write(tmp_path / "a/_raw/part.csv", "id\n1\n")
+    write(tmp_path / "a/_raw/_temporary/0/part.csv", "id\n1\n")
+    assert lake.query(f"SELECT id FROM '{tmp_path}/a/_raw/**'") == [(1,)]
+    assert lake.query(f"SELECT id FROM '{tmp_path}/*/_raw/**'") == [(1,)]
+
+
+def test_a_hidden_file_with_an_equals_sign_is_passed_over(lake, tmp_path):
+    """This is how rsync names a file until it is complete."""
+    write(tmp_path / "in/day=1.csv", "id\n1\n2\n")
+    write(tmp_path / "in/.day=1.csv.Xy12Ab", "id\n1\n")
+    assert lake.query(f"SELECT id FROM read_csv('{tmp_path}/in') ORDER BY id") == [(1,), (2,)]
+
+
+def test_an_escape_before_an_ordinary_letter_is_kept(lake, table, tmp_path):
+    """As in PostgreSQL, and in our own COPY."""
+    file = write(tmp_path / "a.csv", 'id,path\n1,"C:\\data\\new, old"\n')
+    lake.query(f"CREATE TABLE {table} (id int, path text)")
+    with lake.connect() as connection, connection.cursor().copy(f"COPY {table} FROM STDIN (FORMAT csv, HEADER, ESCAPE '\\')") as copy:
+        copy.write(file.read_bytes())
+    assert lake.value(f"SELECT path FROM {table}") == "C:\\data\\new, old"
+    assert lake.query(f"SELECT path FROM read_csv('{file}', escape => '\\')") == [("C:\\data\\new, old",)]
+
+
+@pytest.mark.parametrize("name", ["a.csv", "a.parquet"])
+def test_two_columns_of_one_name_do_not_become_one(lake, tmp_path, name):
+    """The CSV file's second column has no name, and is given that of the first."""
+    content = "column2,,c\n1,2,3\n" if name == "a.csv" else pa.table([[1], [2], [3]], names=["a", "a", "c"])
+    assert answer(lake, f"SELECT * FROM '{write(tmp_path / name, content)}'") in (REFUSED, [(1, 2, 3)])
+
+
+@pytest.mark.parametrize("late", ['"00501"', "1.5", "[1]", "true"])
+def test_a_json_value_past_the_sample_must_be_of_the_kind_that_was_inferred(lake, tmp_path, late):
+    file = write(tmp_path / "a.json", '{"v": {"n": 1}}\n' * 40_000 + '{"v": {"n": %s}}\n' % late)
+    assert answer(lake, f"SELECT sum(v.n) FROM '{file}'") == REFUSED
+
+
+def test_the_keys_of_json_objects_are_found_whatever_their_case(lake, tmp_path):
+    file = write(tmp_path / "a.json", '{"ID": 1, "At": {"City": "Kiel"}}\n{"Id": 2, "id": 3}\n')
+    query = f"SELECT id, at.city FROM read_json('{file}', columns => 'id int, at STRUCT(city text)') ORDER BY id"
+    assert lake.query(query) == [(1, "Kiel"), (3, None)]
+
+
+def test_the_folders_of_an_export_still_rule_out_its_files(lake, tmp_path):
+    lake.query(f"COPY (SELECT n, n AS k FROM generate_series(100, 399) AS s(n)) TO '{tmp_path}/out' (PARTITION_BY (k))")
+    [file] = (tmp_path / "out/k=101").iterdir()
+    os.utime(write(file, "not Parquet"), (0, 0))
+    assert lake.value(f"SELECT n FROM '{tmp_path}/out' WHERE k = 102") == 102

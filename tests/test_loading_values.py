@@ -1,0 +1,167 @@
+"""`crossdock load` stores each value whole or fails, and what it stores is right for other engines too."""
+import datetime
+import uuid
+from decimal import Decimal
+
+import duckdb
+import pyarrow as pa
+import pytest
+from lake.files import REFUSED, UUID, answer, catalog_of, is_loaded, lake, table, write  # noqa: F401
+from pyiceberg.schema import Schema
+from pyiceberg.types import FixedType, IntegerType, ListType, NestedField, StructType, UUIDType
+
+
+def with_id(name, data_type, field_id):
+    return pa.field(name, data_type, metadata={"PARQUET:field_id": str(field_id)})
+
+
+def test_uuids_that_are_loaded_from_csv_are_kept(lake, table, tmp_path):
+    lake.query(f"CREATE TABLE {table} (id int, key uuid)")
+    lake.load(table, write(tmp_path / "a.csv", f"id,key\n1,{UUID}\n"))
+    assert lake.query(f"SELECT id, key::text FROM {table}") == [(1, UUID)]
+    assert lake.value(f"SELECT count(*) FROM {table} WHERE key = '{UUID}'") == 1
+
+
+@pytest.mark.parametrize("declared, text", [("jsonb", '{"b":1,   "a":2}'), ("timestamp(0)", "2024-01-01 10:00:00.7")])
+def test_a_load_stores_what_an_insert_stores(lake, table, tmp_path, declared, text):
+    lake.query(f"CREATE TABLE {table} (v {declared})")
+    lake.query(f"INSERT INTO {table} VALUES ('{text}')")
+    lake.load(table, write(tmp_path / "a.csv", 'v\n"%s"\n' % text.replace('"', '""')))
+    assert len(lake.query(f"SELECT DISTINCT v::text FROM {table}")) == 1
+
+
+@pytest.mark.parametrize("declared", ["jsonb", "uuid"])
+def test_a_load_refuses_what_is_not_of_the_columns_type(lake, table, tmp_path, declared):
+    lake.query(f"CREATE TABLE {table} (id int, v {declared})")
+    assert not is_loaded(lake, table, write(tmp_path / "a.csv", "id,v\n1,neither of them\n"))
+
+
+@pytest.mark.parametrize("ids", [(3, 4), (3, 5), (4, 3)], ids=["control", "a later member", "members moved"])
+def test_a_loaded_struct_keeps_its_members_whatever_their_field_ids(lake, table, tmp_path, ids):
+    """Such files are those of any Iceberg table in whose struct a member was replaced or moved."""
+    members = pa.struct([with_id("a", pa.int64(), ids[0]), with_id("b", pa.int64(), ids[1])])
+    schema = pa.schema([with_id("id", pa.int64(), 1), with_id("s", members, 2)])
+    file = write(tmp_path / "a.parquet", pa.table({"id": [1], "s": [{"a": 10, "b": 20}]}, schema))
+    assert lake.query(f"SELECT s.a, s.b FROM '{file}'") == [(10, 20)]
+    lake.load(table, file)
+    assert lake.query(f"SELECT s.a, s.b FROM {table}") == [(10, 20)]
+
+
+@pytest.mark.parametrize("way", ["load", "in place"])
+def test_a_null_in_a_csv_file_of_one_column_is_a_row(lake, table, tmp_path, way):
+    file = tmp_path / "a.csv"
+    duckdb.sql(f"COPY (FROM (VALUES (1), (NULL), (2), (NULL), (3)) t(v)) TO '{file}'")
+    assert file.read_text() == "v\n1\n\n2\n\n3\n"  # PostgreSQL writes the same.
+    assert duckdb.sql(f"SELECT count(*), count(v) FROM '{file}'").fetchall() == [(5, 3)]
+    if way == "load":
+        lake.load(table, file)
+    assert lake.query(f"SELECT count(*), count(v) FROM {table if way == 'load' else repr(str(file))}") == [(5, 3)]
+
+
+@pytest.mark.parametrize("way", ["load", "in place"])
+def test_an_amount_that_is_too_long_for_a_double_keeps_its_cents(lake, table, tmp_path, way):
+    amounts = ["99999999999999.99", "1234567890123456.78"]
+    file = write(tmp_path / "a.csv", "id,v\n" + "".join(f"{n},{amount}\n" for n, amount in enumerate(amounts)))
+    if way == "load":
+        lake.load(table, file)
+    rows = lake.query(f"SELECT v::text FROM {table if way == 'load' else repr(str(file))} ORDER BY id")
+    assert [Decimal(text) for text, in rows] == list(map(Decimal, amounts))
+
+
+def test_a_load_takes_the_folder_columns_of_every_file(lake, table, tmp_path):
+    write(tmp_path / "in/year=2023/a.parquet", {"v": [1]})
+    write(tmp_path / "in/year=2024/month=5/a.parquet", {"v": [2]})
+    expected = [(1, 2023, None), (2, 2024, 5)]
+    assert lake.query(f"SELECT * FROM '{tmp_path}/in' ORDER BY v") == expected
+    lake.load(table, tmp_path / "in")
+    assert lake.query(f"SELECT * FROM {table} ORDER BY v") == expected
+
+
+def test_a_load_does_not_pass_over_the_folders_of_a_column_that_begins_with_an_underscore(lake, table, tmp_path):
+    write(tmp_path / "in/a.parquet", {"v": [1]})
+    write(tmp_path / "in/_day=2024-01-01/a.parquet", {"v": [2]})
+    assert lake.value(f"SELECT count(*) FROM '{tmp_path}/in'") == 2
+    lake.load(table, tmp_path / "in")
+    assert lake.value(f"SELECT count(*) FROM {table}") == 2
+
+
+def test_a_loaded_key_does_not_fill_the_column_of_another_that_differs_in_case(lake, table, tmp_path):
+    write(tmp_path / "in/a.json", '{"id": 1, "p": 10, "P": 11}\n')
+    write(tmp_path / "in/b.json", '{"id": 2, "P": 21}\n')
+    lake.load(table, tmp_path / "in")
+    assert lake.query(f'SELECT id, p, "P" FROM {table} ORDER BY id') == [(1, 10, 11), (2, None, 21)]
+
+
+@pytest.mark.parametrize("values", [pa.array([7], pa.uint64()), pa.array([datetime.time(1, 2, 3)], pa.time32("ms")),
+                                    pa.array([b"abc"], pa.binary(3)), pa.array([None], pa.null())], ids=lambda values: str(values.type))
+def test_pyiceberg_reads_what_was_loaded(lake, table, tmp_path, values):
+    lake.load(table, write(tmp_path / "a.parquet", {"v": values}))
+    assert catalog_of(lake).load_table(f"public.{table}").scan().to_arrow()["v"].to_pylist() == values.to_pylist()
+
+
+@pytest.mark.parametrize("values", [pa.array([Decimal("12.5")], pa.decimal256(76, 38)), pa.array([2**62], pa.timestamp("ms"))],
+                         ids=["a BIGNUMERIC", "far milliseconds"])
+def test_a_file_that_was_loaded_can_be_read(lake, table, tmp_path, values):
+    if is_loaded(lake, table, write(tmp_path / "a.parquet", {"v": values})):
+        assert len(lake.query(f"SELECT v::text FROM {table}")) == 1
+
+
+def test_a_timestamp_in_sparks_old_calendar_is_refused_by_the_load_and_not_by_every_query(lake, table, tmp_path):
+    rows = pa.table({"v": pa.array([datetime.datetime(1800, 1, 1)], pa.timestamp("us", "UTC"))})
+    lake.query(f"CREATE TABLE {table} AS SELECT now() AS v")
+    is_loaded(lake, table, write(tmp_path / "a.parquet", rows.replace_schema_metadata({"org.apache.spark.version": "2.4.8"})))
+    assert answer(lake, f"SELECT v::text FROM {table}") != REFUSED
+
+
+def test_a_decimal_of_more_than_38_places_is_never_rounded(lake, tmp_path):
+    file = write(tmp_path / "a.parquet", {"v": pa.array([Decimal("15e-40")], pa.decimal256(50, 40))})
+    assert answer(lake, f"SELECT v > 0 FROM '{file}'") in (REFUSED, [(True,)])
+
+
+def test_a_null_is_not_written_into_a_required_member(lake, table):
+    """Spark reads such a null as 0, or fails."""
+    members = StructType(NestedField(3, "a", IntegerType(), required=True), NestedField(4, "b", IntegerType()))
+    catalog_of(lake).create_table(f"public.{table}", Schema(NestedField(1, "id", IntegerType()), NestedField(2, "s", members)))
+    lake.query(f"INSERT INTO {table} VALUES (1, {{'a': 1, 'b': NULL::int}})")
+    assert answer(lake, f"INSERT INTO {table} VALUES (2, {{'a': NULL::int, 'b': 1}})") == REFUSED
+
+
+@pytest.mark.parametrize("declared, value", [
+    (FixedType(3), pa.array([b"abc"] * 2, pa.binary(3))),
+    (StructType(NestedField(3, "u", UUIDType())), pa.StructArray.from_arrays([pa.array([bytes(16)] * 2, pa.uuid())], ["u"])),
+], ids=["fixed", "nested uuid"])
+def test_a_table_that_we_changed_can_still_be_read_by_pyiceberg(lake, table, declared, value):
+    theirs = catalog_of(lake).create_table(f"public.{table}", Schema(NestedField(1, "id", IntegerType()), NestedField(2, "v", declared)))
+    theirs.append(pa.table({"id": pa.array([1, 2], pa.int32()), "v": value}))
+    before = theirs.scan().to_arrow().to_pylist()
+    lake.query(f"DELETE FROM {table} WHERE id = 2")
+    assert theirs.refresh().scan().to_arrow().to_pylist() == before[:1]
+
+
+def test_a_null_is_not_written_into_a_required_element(lake, table, tmp_path):
+    catalog_of(lake).create_table(f"public.{table}", Schema(NestedField(1, "v", ListType(2, IntegerType(), element_required=True))))
+    lake.query(f"INSERT INTO {table} VALUES (ARRAY[1]), (NULL), ('{{}}')")
+    assert answer(lake, f"INSERT INTO {table} VALUES (ARRAY[1, NULL])") == REFUSED
+    assert not is_loaded(lake, table, write(tmp_path / "a.parquet", {"v": pa.array([[None]], pa.list_(pa.int32()))}))
+
+
+def test_a_parquet_file_is_checked_against_the_full_type_of_its_column(lake, table, tmp_path):
+    lake.query(f"CREATE TABLE {table} (key uuid, body jsonb, at timestamp(0))")
+    good = {"key": [uuid.UUID(UUID).bytes], "body": ['{"b":1,  "a":2}'], "at": [datetime.datetime(2024, 1, 1, 10, 0, 0, 700_000)]}
+    for change in {"key": [b"short"]}, {"body": ["no JSON"]}:
+        assert not is_loaded(lake, table, write(tmp_path / "a.parquet", good | change))
+    lake.load(table, write(tmp_path / "a.parquet", good))
+    assert lake.query(f"SELECT key::text, body::text, at::text FROM {table}") == [(UUID, '{"a": 2, "b": 1}', "2024-01-01 10:00:01")]
+
+
+@pytest.mark.parametrize("declared, text", [("date", "2024-01-02 13:30"), ("timestamp", "2024-01-02 13:30+05"), ("time", "13:30+05"),
+                                            ("float8", "9007199254740993"), ("numeric", "1e-17"), ("date[]", "{2024-01-02 13:30}")])
+def test_a_load_refuses_text_that_its_column_would_cut(lake, table, tmp_path, declared, text):
+    lake.query(f"CREATE TABLE {table} (v {declared})")
+    assert not is_loaded(lake, table, write(tmp_path / "a.csv", f"v\n{text}\n"))
+
+
+def test_a_folders_column_reaches_other_engines_from_a_file_with_field_ids(lake, table, tmp_path):
+    write(tmp_path / "in/day=7/a.parquet", pa.table({"id": [1]}, pa.schema([with_id("id", pa.int64(), 1)])))
+    lake.load(table, tmp_path / "in")
+    assert catalog_of(lake).load_table(f"public.{table}").scan().to_arrow().to_pylist() == [{"id": 1, "day": 7}]
