@@ -4,13 +4,14 @@ import os
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pyarrow
 import pyarrow.parquet
 import pytest
 from harness import ROOT, Running, require, wait_until
-from harness.clients import http, new_user, silent_query
+from harness.clients import Wire, http, message, new_user, silent_query
 
 
 def history_files(cluster):
@@ -41,6 +42,41 @@ def test_the_trail_says_who_did_what_and_outlasts_the_coordinator(start_cluster,
     assert cluster.value("SELECT count(*) FROM system.audit WHERE address IS NULL") == 0
     everything = str(cluster.query("SELECT * FROM system.audit"))
     assert f"CREATE USER {name}" in everything and password not in everything
+
+
+def test_the_trail_has_what_is_refused_before_it_runs(cluster):
+    name, password = new_user(cluster, "none")
+    with cluster.connect(name, password) as connection:
+        for sql, parameters in ("SELECT * FROM orders WHERE 'a' = %s", ["a"]), ("SELECT FROM FROM", None):
+            with pytest.raises(psycopg.Error):
+                connection.execute(sql, parameters)
+    assert cluster.query(f"SELECT objects, sql, sqlstate FROM system.audit WHERE user_name = '{name}' AND sql IS NOT NULL ORDER BY started_at") == [
+        ("public.orders", "SELECT * FROM orders WHERE 'a' = $1", "42501"), ("", "SELECT FROM ...", "42601")]
+
+
+def test_a_statement_that_was_not_understood_leaves_no_secret_in_the_trail(cluster):
+    for sql in ("CREATE OR REPLACE USER ana PASSWORD = '@'", "CREATE SECRET keys (TYPE s3, SECRET '@')", "SET s3_secret_access_key = '@'",
+                "CREATE USER ana IDENTIFIED BY '@'", "CALL connect('postgres://ana:@/')"):
+        with pytest.raises(psycopg.Error):
+            cluster.query(sql.replace("@", "open sesame"))
+    assert cluster.query("SELECT sql FROM system.audit WHERE concat(sql, error) LIKE '%open' || ' sesame%'") == []
+
+
+def test_nobody_crowds_a_statement_or_a_table_out_of_the_trail(start_cluster):
+    cluster = start_cluster(workers=1)
+    name, password = new_user(cluster, "read")
+    cluster.query("CREATE TABLE wanted AS SELECT 1 AS n; " + "; ".join(f"CREATE VIEW v{number} AS SELECT 1 AS n" for number in range(100)))
+    # Each has 8 kB of text and as much of error, which is more in all than may wait for the store.
+    filler = message(b"Q", f"SET datestyle = '{'x' * 8200}'")
+    views = ", ".join(f"(SELECT n FROM v{number})" for number in range(100))
+    with Wire(cluster, name, password) as wire, ThreadPoolExecutor(1) as reader:
+        answers = reader.submit(lambda: [wire.tags() for _ in range(10_001)])
+        wire.send(filler * 10_000, message(b"Q", f"SELECT /*{' ' * 9000}*/ {views} FROM wanted"))
+        assert answers.result()[-1] == "TDC"
+    assert http(f"{cluster.http_url}/api/workers", ("n" * 8200, "wrong"))[0] == 401
+    assert cluster.query(f"SELECT count(*), count(*) FILTER (WHERE objects LIKE '%public.wanted%') FROM system.audit"
+                         f" WHERE user_name = '{name}' AND action = 'statement'") == [(10_001, 1)]
+    assert cluster.value("SELECT max(length(user_name)) FROM system.audit") < 100 and "n" * 100 not in cluster.coordinator.log()
 
 
 def test_a_crash_loses_only_the_last_seconds_and_old_files_expire(start_cluster):

@@ -158,6 +158,19 @@ def test_deep_sql(target):
             answer_or_refuse(connection, shape)
 
 
+def test_the_text_of_a_nested_row_is_bounded(target):
+    nested = lambda value, depth: "ROW(" * depth + value + ")" * depth
+    assert target.value(f"SELECT length({nested('1', 16)}::text)") == 65_567
+    for sql in [f"SELECT {nested('1', 34)}", f"SELECT {nested('1', 34)}::text", f"COPY (SELECT {nested('1', 34)}) TO STDOUT",
+                f"SELECT {', '.join([nested('1', 20)] * 100)}", f"SELECT length({nested('n', 34)}::text) FROM generate_series(1, 3) AS s(n)",
+                f"SELECT length({'ROW(' * 34}n{')::text' * 34}) FROM generate_series(1, 3) AS s(n)",
+                f"SELECT length({'ARRAY[' * 34}1{']::text' * 34})"]:
+        with Wire(target) as wire:
+            wire.send(message(b"Q", sql))
+            assert wire.tags().endswith(("[54001]", "[53200]")), sql
+    assert "restarting" not in target.workers[0].log()
+
+
 def test_any_phrase_repeated(target):
     generator = random.Random(5)
     with target.connect(options="-c statement_timeout=120s") as connection:

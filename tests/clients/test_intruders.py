@@ -216,3 +216,36 @@ def test_the_tables_bucket_does_not_tell_which_users_exist(cluster):
         return refusal.value.response["Error"]["Code"]
 
     assert answer("admin") == answer("nobody")
+
+
+def test_a_strangers_request_is_small_and_soon_ends(cluster):
+    def answer(port, request):
+        """Returns only once the node has closed the connection."""
+        with socket.create_connection((cluster.host if port == cluster.http_port else cluster.stores[0].host, port), 60) as link:
+            link.sendall(request)
+            received = b""
+            with suppress(ConnectionResetError):
+                while more := link.recv(1 << 16):
+                    received += more
+            return received
+
+    for port in cluster.http_port, cluster.store_port:
+        assert b" 431 " in answer(port, b"GET / HTTP/1.1\r\nPadding: " + b"a" * 17_000)
+    form = b"POST /iceberg/v1/oauth/tokens HTTP/1.1\r\nHost: h\r\nContent-Type: application/x-www-form-urlencoded\r\n"
+    assert b" 413 " in answer(cluster.http_port, form + b"Content-Length: 2000000\r\n\r\n" + b"a" * 9000)
+    assert b" 403 " in answer(cluster.http_port, form + b"Sec-Fetch-Site: cross-site\r\nContent-Length: 0\r\n\r\n")
+    assert b"did not log in" in answer(cluster.http_port, form + b"Content-Length: 10\r\n\r\n")
+    assert b"connection: close" in answer(cluster.http_port, b"GET /health HTTP/1.1\r\nHost: h\r\n\r\n")
+
+
+def test_flight_reads_little_of_a_connection_that_has_not_logged_in(cluster):
+    frame = lambda kind, body: len(body).to_bytes(3) + bytes([kind, 0, 0, 0, 0, 0]) + body
+    settings, ping, unknown = 4, 6, 99
+    with socket.create_connection((cluster.host, cluster.flight_port), 60) as link:
+        link.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(settings, b"") + frame(ping, b"too soon")
+                     + frame(unknown, bytes(16_000)) * 8 + frame(ping, b"too late"))
+        received = b""
+        with suppress(ConnectionResetError):
+            while more := link.recv(1 << 16):
+                received += more
+    assert b"too soon" in received and b"too late" not in received

@@ -1,5 +1,6 @@
 """Every path against every right, and ways to get round them."""
 import json
+import re
 import secrets
 
 import adbc_driver_manager as adbc
@@ -119,7 +120,10 @@ PATHS = {
     "OPTIMIZE": (sql("OPTIMIZE {t}"), [{"ALTER", "SELECT"}]),
     "expiry": (sql("CALL expire_versions({t}, 1)"), [{"ALTER"}]),
     "ALTER TABLE": (sql("ALTER TABLE {t} ADD COLUMN extra int"), [{"ALTER"}]),
-    "RENAME": (sql("ALTER TABLE {t} RENAME TO u"), [{"ALTER", "CREATE"}]),
+    "RENAME": (sql("ALTER TABLE {t} RENAME TO u"), [{"ALTER", "CREATE", "SELECT"}]),
+    "RENAME COLUMN": (sql("ALTER TABLE {t} RENAME note TO shown"), [{"ALTER", "SELECT"}]),
+    "DROP COLUMN": (sql("ALTER TABLE {t} DROP note"), [{"ALTER", "SELECT"}]),
+    "a comment on the temporary schema": (sql("COMMENT ON SCHEMA pg_temp IS 'x'"), []),
     "COMMENT": (sql("COMMENT ON TABLE {t} IS 'x'"), [{"ALTER"}]),
     "COMMENT ON SCHEMA": (sql("COMMENT ON SCHEMA {s} IS 'x'"), [{"ALTER"}]),
     "DROP TABLE": (sql("DROP TABLE {t}"), [{"ALTER"}]),
@@ -186,6 +190,77 @@ def test_a_view_lends_its_owners_rights_and_leaks_no_hidden_row(scene):
     with pytest.raises(errors.InsufficientPrivilege):
         scene.sql("SELECT * FROM {s}.joined, {t}")
     assert scene.sql("SELECT count(*) FROM information_schema.columns WHERE table_schema = '{s}'") == [(4,)]
+
+
+def test_files_that_are_looked_up_or_listed_enter_the_audit_trail(scene):
+    for use in (lambda client, key: client.head_object(Bucket="crossdock", Key=key),
+                lambda client, key: client.list_objects_v2(Bucket="crossdock", Prefix=key[:39])):
+        with pytest.raises(Denied):
+            scene.files(use)
+    refused = "SELECT action FROM system.audit WHERE user_name = '{user}' AND sqlstate = '42501' ORDER BY 1"
+    assert scene.admin(refused) == [("list files",), ("look up file",)]
+
+
+def test_a_views_own_expression_meets_no_hidden_row(scene):
+    amounts = "SELECT n, note::int AS amount FROM {t} WHERE n IN (SELECT n FROM {s}.allowed)"
+    scene.admin("CREATE TABLE {s}.allowed AS SELECT 1 AS n")
+    for query in (amounts, f"WITH a AS MATERIALIZED ({amounts}) TABLE a", f"WITH a AS ({amounts}) TABLE a UNION TABLE a",
+                  f"SELECT o.n, o.n AS amount FROM {{s}}.allowed AS o JOIN ({amounts}) AS a ON a.amount = o.n"):
+        scene.admin(f"CREATE OR REPLACE VIEW {{s}}.amounts AS {query}", "GRANT SELECT ON {s}.amounts TO {user}")
+        assert scene.sql("SELECT * FROM {s}.amounts WHERE amount = 1") == [(1, 1)], query
+
+
+def test_no_plan_and_no_count_tells_what_a_view_hides(start_cluster, tmp_path):
+    scene = Scene(start_cluster(workers=1), tmp_path)
+    scene.admin("CREATE VIEW {s}.v AS SELECT * FROM {t} WHERE n = 1", "GRANT SELECT ON {s}.v TO {user}")
+    assert scene.sql("SELECT * FROM {s}.v WHERE note >= 'f'") == []
+    for explain in "EXPLAIN", "EXPLAIN ANALYZE":
+        with pytest.raises(errors.InsufficientPrivilege):
+            scene.sql(explain + " SELECT * FROM {s}.v")
+    counts = "SELECT query_id, input_rows + input_bytes + tasks FROM system.queries WHERE sql LIKE 'SELECT * FROM {s}.v%'"
+    [(query, count)] = scene.sql(counts)
+    assert count == 0 < scene.admin(counts)[0][1]
+    for table in "stages", "operators", "tasks":
+        rows = f"SELECT 1 FROM system.{table} WHERE query_id = '{query}'"
+        assert scene.admin(rows) and not scene.sql(rows)
+    assert json.loads(scene.http(f"{scene.cluster.http_url}/api/queries/{query}"))["stages"] == []
+    read_bytes = lambda: re.search(r"^crossdock_input_bytes_total (.*)", scene.http(f"{scene.cluster.http_url}/metrics"), re.M)[1]
+    before = read_bytes()
+    scene.sql("SELECT * FROM {s}.v")
+    assert read_bytes() == before
+
+
+def test_a_refresh_sees_only_what_the_views_owner_would(scene):
+    (scene.folder / "pay.csv").write_text(f"note\n{SECRET}\n")
+    scene.admin("GRANT ALL ON SCHEMA {s} TO {user}", "ALTER USER {user} ROLE read", f"CREATE LOCATION {{s}} '{scene.folder}' WITH (administrators_only)",
+                f"CREATE EXTERNAL TABLE {{s}}.pay LOCATION '{scene.folder}/pay.csv'")
+    scene.sql("CREATE MATERIALIZED VIEW {s}.seen AS SELECT user_name FROM system.queries UNION SELECT usename::text FROM pg_stat_activity"
+              " UNION SELECT current_user")
+    scene.admin("REFRESH MATERIALIZED VIEW {s}.seen")
+    assert scene.sql("TABLE {s}.seen") == [(scene.login[0],)]
+    scene.sql("CREATE VIEW {s}.source AS SELECT 'nothing' AS note; CREATE MATERIALIZED VIEW {s}.report AS TABLE {s}.source;"
+              "DROP VIEW {s}.source; ALTER TABLE {s}.pay RENAME TO source")
+    with pytest.raises(errors.InsufficientPrivilege):
+        scene.admin("REFRESH MATERIALIZED VIEW {s}.report")
+    scene.admin("DROP LOCATION {s}")
+
+
+def test_only_its_owner_moves_a_table_to_another_schema(scene):
+    scene.admin("ALTER USER {user} ROLE write")
+    move = {"source": {"namespace": [scene.schema], "name": "t"}, "destination": {"namespace": ["public"], "name": scene.schema}}
+    status, _ = http(f"{scene.cluster.http_url}/iceberg/v1/tables/rename", scene.login, json.dumps(move), {"Content-Type": "application/json"})
+    assert status == 403
+
+
+def test_a_view_that_asks_for_its_readers_rights_is_refused(scene):
+    scene.admin("CREATE VIEW {s}.v WITH (security_barrier = true, security_invoker = false) AS TABLE {t}")
+    with pytest.raises(errors.FeatureNotSupported):
+        scene.admin("CREATE VIEW {s}.w WITH (security_invoker = true) AS TABLE {t}")
+
+
+def test_an_administrator_can_share_the_history_through_a_view(scene):
+    scene.admin("CREATE VIEW {s}.v AS SELECT user_name FROM system.history", "GRANT SELECT ON {s}.v TO {user}")
+    assert ("admin",) in scene.sql("SELECT DISTINCT * FROM {s}.v")
 
 
 def test_nobody_borrows_rights_by_changing_anothers_view_or_having_one_refreshed(scene):

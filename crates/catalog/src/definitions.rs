@@ -11,8 +11,8 @@ use crate::names::{already_exists, check_name, missing, missing_schema, not_a_ta
 use crate::root::{Entry, Pointer, View};
 use crate::transaction::Change;
 use crate::{
-    Acl, Catalog, DEFAULT_SCHEMA, Object, Privilege, TEMPORARY_SCHEMA, TableChange, TableDefinition,
-    Transaction,
+    Acl, Catalog, ColumnChange, DEFAULT_SCHEMA, Object, Privilege, TEMPORARY_SCHEMA, TableChange,
+    TableDefinition, Transaction,
 };
 
 /// Views are kept in the root, which is rewritten by every commit.
@@ -150,6 +150,13 @@ impl Transaction {
     pub async fn alter_table(&mut self, name: &TableRef, changes: Vec<TableChange>) -> Result<()> {
         let (mut draft, base) = self.draft_of(name).await?;
         self.require(Privilege::Alter, &Object::relation(name))?;
+        // Views find columns by name or by position, so either change can make one show a column that it hid.
+        let moves_columns = |change: &TableChange| {
+            matches!(change, TableChange::Column { change: ColumnChange::Rename(_) | ColumnChange::Drop, .. })
+        };
+        if changes.iter().any(moves_columns) {
+            self.require(Privilege::Select, &Object::relation(name))?;
+        }
         draft.changes.extend(changes);
         draft.layout_on(base)?;
         self.keep(draft)

@@ -210,6 +210,12 @@ impl Transaction {
         self.catalog = self.catalog.on_behalf_of(requester);
     }
 
+    /// Judges rights as `principal`, while the audit trail goes on noting them for the same request.
+    pub fn read_as(&mut self, principal: Principal) {
+        let touched = self.actor.take().map(|actor| actor.touched).unwrap_or_default();
+        self.actor = Some(Actor { principal, touched });
+    }
+
     pub fn actor(&self) -> Option<&Actor> {
         self.actor.as_ref()
     }
@@ -339,10 +345,12 @@ impl Transaction {
         }
     }
 
-    /// For a rename. A move gives the new schema's owner and grantees their rights, so only an owner may make one.
+    /// For a rename. Under its new name the relation may show through another's view, so that needs `SELECT`.
+    /// A move gives the new schema's owner and grantees their rights, so only an owner may make one.
     pub(crate) fn move_acl(&mut self, from: &Object, to: &Object) -> Result<()> {
         self.require(Privilege::Alter, from)?;
-        if from.parent() != to.parent() && !self.may(Privilege::Alter, &Object::own_catalog()) {
+        self.require(Privilege::Select, from)?;
+        if from.parent() != to.parent() {
             self.require_ownership(from)?;
         }
         // Views name what they read, so taking a name is as good as making a table there.

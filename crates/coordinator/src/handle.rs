@@ -1,6 +1,7 @@
 //! A statement as its owner sees it: something to run, to read rows from, and to cancel.
 
 use std::pin::Pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
@@ -53,6 +54,15 @@ impl QueryHandle {
     /// Only the first call counts.
     pub fn limit(&self, limits: Limits) {
         self.record.limits.get_or_init(|| limits);
+    }
+
+    /// See [`crate::QueryStatus::is_confidential`].
+    pub fn make_confidential(&self) {
+        self.record.is_confidential.store(true, Relaxed);
+    }
+
+    pub fn is_confidential(&self) -> bool {
+        self.record.is_confidential.load(Relaxed)
     }
 
     /// Keeps the charge for its plan until the statement ends.

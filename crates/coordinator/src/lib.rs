@@ -282,6 +282,11 @@ impl Coordinator {
         self.0.control.registry.totals()
     }
 
+    /// Of each query's [`QueryStatus::redacted`].
+    pub fn redacted_totals(&self) -> Totals {
+        self.0.control.registry.redacted_totals()
+    }
+
     /// Resolves if this coordinator must stop serving: it was replaced, or the stores lost their data.
     pub async fn deposed(&self) -> Error {
         self.0.control.registry.closed().await

@@ -1,6 +1,7 @@
 //! What has happened to one statement, and how it ended. The outcome of its query is set once and never changes.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -39,6 +40,7 @@ pub(crate) struct Record {
     pub(crate) id: QueryId,
     pub(crate) user_id: UserId,
     pub(crate) limits: OnceLock<Limits>,
+    pub(crate) is_confidential: AtomicBool,
     user: Arc<str>,
     sql: Arc<str>,
     submitted: (SystemTime, Instant),
@@ -74,6 +76,7 @@ impl Record {
             user: user.into(),
             user_id,
             limits: OnceLock::new(),
+            is_confidential: AtomicBool::new(false),
             sql: shortened(sql, MAX_TEXT_BYTES).into(),
             submitted: (SystemTime::now(), Instant::now()),
             ending: OnceLock::new(),
@@ -271,6 +274,7 @@ impl Record {
             usage: stages().map(|stage| stage.usage).fold(Usage::default(), combined),
             spooled_bytes: progress.spooled_bytes,
             result_rows: progress.result_rows,
+            is_confidential: self.is_confidential.load(Relaxed),
             error,
         }
     }

@@ -28,6 +28,7 @@ struct Entries {
     history: VecDeque<(QueryId, usize)>,
     history_bytes: usize,
     totals: Totals,
+    redacted_totals: Totals,
 }
 
 impl Registry {
@@ -60,6 +61,7 @@ impl Registry {
         let (bytes, status) = (record.bytes(), record.status());
         let mut entries = self.entries.lock();
         entries.totals.add(&status);
+        entries.redacted_totals.add(&status.redacted());
         entries.history.push_back((record.id, bytes));
         entries.history_bytes += bytes;
         while (entries.history.len() > HISTORY_QUERIES || entries.history_bytes > HISTORY_BYTES)
@@ -73,6 +75,10 @@ impl Registry {
 
     pub(crate) fn totals(&self) -> Totals {
         self.entries.lock().totals.clone()
+    }
+
+    pub(crate) fn redacted_totals(&self) -> Totals {
+        self.entries.lock().redacted_totals.clone()
     }
 
     pub(crate) fn find(&self, id: QueryId) -> Option<Arc<Record>> {

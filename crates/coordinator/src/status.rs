@@ -70,6 +70,20 @@ pub struct QueryStatus {
     pub spooled_bytes: u64,
     pub result_rows: u64,
     pub error: Option<Error>,
+    /// Whether it reads what its user may not, so that its plan and its counts would give that away.
+    pub is_confidential: bool,
+}
+
+impl QueryStatus {
+    /// As anyone but an administrator may see it.
+    pub fn redacted(self) -> Self {
+        if !self.is_confidential {
+            return self;
+        }
+        let progress = if self.state == QueryState::Finished { 1.0 } else { 0.0 };
+        let usage = Usage::default();
+        Self { tasks: 0, committed_tasks: 0, attempts: 0, progress, usage, spooled_bytes: 0, ..self }
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]

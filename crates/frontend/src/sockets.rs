@@ -1,13 +1,16 @@
 //! Accepting clients' connections, and encrypting them.
 
+use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -15,6 +18,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
+use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
 use crate::handover::Gate;
 use crate::presence::{keep_asking, while_present};
@@ -24,6 +28,7 @@ use crate::presence::{keep_asking, while_present};
 pub(crate) const UNSENT_BYTES: usize = 128 << 10;
 
 const LOGIN_SECONDS: u32 = 15;
+const BYTES_BEFORE_LOGIN: usize = 64 << 10;
 const MAX_CONNECTIONS: usize = 2048;
 
 pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
@@ -69,6 +74,67 @@ pub(crate) async fn too_late_to_log_in() -> Error {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     ErrorKind::Protocol.with("the client did not log in")
+}
+
+/// A connection of which only the start is read until it has logged in. HTTP/2 would buffer a megabyte of
+/// bodies for each, while their headers are being checked.
+pub(crate) struct Rationed {
+    socket: Socket,
+    bytes_left: usize,
+    login: Pin<Box<WaitForCancellationFutureOwned>>,
+}
+
+impl Rationed {
+    pub(crate) fn until(login: CancellationToken, socket: Socket) -> Self {
+        Self { socket, bytes_left: BYTES_BEFORE_LOGIN, login: Box::pin(login.cancelled_owned()) }
+    }
+}
+
+impl AsyncRead for Rationed {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.bytes_left == 0 {
+            ready!(self.login.as_mut().poll(context));
+            self.bytes_left = usize::MAX;
+        }
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+        self.bytes_left = self.bytes_left.saturating_sub(buffer.filled().len() - before);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Rationed {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
 }
 
 /// Outlasts errors such as running out of file descriptors.

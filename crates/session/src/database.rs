@@ -72,14 +72,18 @@ impl Database {
 
     /// Oldest first.
     pub fn queries(&self, user: &User) -> Vec<QueryStatus> {
-        let mut queries = self.coordinator.queries();
-        queries.retain(|query| sees(user, query));
-        queries
+        self.coordinator.queries().into_iter().filter_map(|query| as_seen_by(user, query)).collect()
     }
 
     /// Another user's query gets the same error as one that never was.
     pub fn query(&self, user: &User, id: QueryId) -> Result<QueryDetail> {
-        let query = self.coordinator.query(id).filter(|query| sees(user, &query.status));
+        let query = self.coordinator.query(id).and_then(|QueryDetail { status, stages }| {
+            let shows_stages = user.role == Role::Administer || !status.is_confidential;
+            Some(QueryDetail {
+                status: as_seen_by(user, status)?,
+                stages: if shows_stages { stages } else { Vec::new() },
+            })
+        });
         query.ok_or_else(|| {
             let error = ErrorKind::UndefinedObject.with(format!("query {id} does not exist"));
             error.with_hint("The history holds the latest queries since the coordinator started.")
@@ -108,6 +112,9 @@ impl Database {
     }
 }
 
-fn sees(user: &User, query: &QueryStatus) -> bool {
-    user.role == Role::Administer || query.user_id == user.id
+fn as_seen_by(user: &User, query: QueryStatus) -> Option<QueryStatus> {
+    match user.role {
+        Role::Administer => Some(query),
+        _ => (query.user_id == user.id).then(|| query.redacted()),
+    }
 }

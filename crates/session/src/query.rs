@@ -39,7 +39,7 @@ pub(crate) type Deadline = Option<AbortOnDropHandle<()>>;
 
 impl Session {
     /// `declared` has the type of each parameter that the client has chosen one for.
-    pub fn describe<'a>(
+    pub(crate) fn describe<'a>(
         &'a self,
         statement: &'a Statement,
         declared: Vec<Option<DataType>>,
@@ -144,7 +144,17 @@ impl Session {
         format: ExplainFormat,
     ) -> Result<Rows> {
         let (handle, _deadline) = self.begin_query(statement)?;
-        let (bound, pinned) = handle.attend(self.bind(&handle, statement, parameters, None)).await?;
+        let plan = handle.attend(async {
+            let plan = self.bind(&handle, statement, parameters, None).await?;
+            if handle.is_confidential() && !self.is_administrator() {
+                let message = "permission denied: the plan would show what a view hides";
+                return Err(ErrorKind::Forbidden
+                    .with(message)
+                    .with_hint("EXPLAIN needs SELECT on all that the views read."));
+            }
+            Ok(plan)
+        });
+        let (bound, pinned) = plan.await?;
         let lines = match analyze {
             true => handle.explain_analyze(bound.query, pinned, format).await?,
             false => handle.explain(bound.query, pinned, format).await?,
@@ -203,6 +213,9 @@ impl Session {
         let (mut context, pinned, rows_charge) =
             self.pin_tables(statement, parameters, Facts::default()).await?;
         self.note_reads(&context);
+        if context.rights.as_ref().is_some_and(|rights| !rights.guarded_views.is_empty()) {
+            handle.make_confidential();
+        }
         context.result_types = result_types;
         let statement = statement.clone();
         // The context comes back too, since freeing it there would hide as much of the plan from the count.

@@ -193,13 +193,9 @@ impl Session {
         let allowed_through = |view: Option<&TableRef>| {
             self.reader_for(view).is_some_and(|reader| self.may_read(&reader, name))
         };
-        let is_allowed = match &view {
-            Some(view) => allowed_through(Some(view)),
-            None => {
-                allowed_through(None)
-                    && (self.refreshing.is_none() || allowed_through(self.refreshing.as_ref()))
-            }
-        };
+        // The system's own views have no owner. Whoever may read one may read what is behind it.
+        let is_of_system = view.as_ref().is_some_and(|view| view.schema == system::SCHEMA);
+        let is_allowed = is_of_system || allowed_through(view.as_ref());
         rights.guarded_views.extend(view.filter(|_| !allowed_through(None)));
         let is_missing =
             name.origin == Origin::Cluster && name.schema != system::SCHEMA && !self.catalog.contains(name);
@@ -239,6 +235,23 @@ impl Session {
             }
         }
         grants_table(&rows)
+    }
+
+    /// A session of the owner of `relation`, for work that is done for them. It shares this one's snapshot,
+    /// changes and time zone, and nothing else. `None` if this session is that already.
+    pub(crate) fn session_of_owner(&self, relation: &TableRef) -> Result<Option<Self>> {
+        let owner = self.catalog.acl(&Object::relation(relation)).owner;
+        let Some(owner) = owner.filter(|&owner| owner != self.user.id) else { return Ok(None) };
+        let users = self.database.users();
+        let owner = users.principal(owner).and_then(|owner| users.find(&owner.name)).ok_or_else(|| {
+            ErrorKind::Forbidden.with(format!("permission denied: the owner of {relation} has been dropped"))
+        })?;
+        let mut session = self.database.session(owner);
+        session.settings.take_time_zone_of(&self.settings);
+        session.catalog = self.catalog.clone();
+        session.catalog.empty_schema(TEMPORARY_SCHEMA)?;
+        session.catalog.read_as(users.requester(&session.user).principal);
+        Ok(Some(session))
     }
 
     /// With whose rights the query of `view` reads, or the statement itself if there is no view.

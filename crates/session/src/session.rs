@@ -39,8 +39,6 @@ pub struct Session {
     pub(crate) seat: Seat,
     /// Of the latest statement, for its entry in the audit trail.
     pub(crate) details: Details,
-    /// The materialized view that the statement refreshes. What it reads, the view's owner must be allowed to read too.
-    pub(crate) refreshing: Option<TableRef>,
 }
 
 pub enum Outcome {
@@ -70,7 +68,6 @@ impl Session {
             catalog: database.transaction(&user),
             seat: Seat::default(),
             details: Details::default(),
-            refreshing: None,
             ingestions: HashMap::new(),
             backend: database.backends().register(user.clone(), canceller.clone()),
             database,
@@ -121,10 +118,16 @@ impl Session {
         parameters: Vec<ScalarValue>,
     ) -> BoxFuture<'a, Result<Outcome>> {
         Box::pin(async move {
+            self.database.audit().wait_for_room(&self.user).await;
             let mut entry = self.begin_entry("statement").of_sql(&statement.text_without_secrets());
             let outcome = self.execute_unrecorded(statement, parameters).await;
             let outcome = self.conclude(outcome).await;
-            entry.note(outcome).map(|outcome| entry.until_end_of(outcome))
+            if let Err(error) = &outcome
+                && entry.note_failure_of(statement, error)
+            {
+                self.backend.status.lock().sql.clear();
+            }
+            outcome.map(|outcome| entry.until_end_of(outcome))
         })
     }
 
@@ -148,7 +151,6 @@ impl Session {
         let entry = self.database.audit().begin(action, &self.user);
         self.details = entry.details.clone();
         self.catalog.act_as(self.database.users().requester(&self.user));
-        self.refreshing = None;
         entry.watching(&self.catalog)
     }
 

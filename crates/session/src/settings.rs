@@ -108,6 +108,10 @@ impl Settings {
         Self { at_login: [("session_authorization", user.name.to_string())].into(), ..Self::default() }
     }
 
+    pub fn take_time_zone_of(&mut self, other: &Self) {
+        self.at_login.insert("TimeZone", other.get("TimeZone").to_owned());
+    }
+
     pub fn statement_timeout(&self) -> Option<Duration> {
         self.amount("statement_timeout", MILLISECONDS).filter(|&amount| amount > 0).map(Duration::from_millis)
     }

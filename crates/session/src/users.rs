@@ -275,10 +275,12 @@ impl Users {
         // The password may have been changed since the challenge.
         let proved = proved.filter(|user| self.refresh(user).is_ok());
         // A guesser who hangs up is recorded too.
-        let outcome = proved.clone().ok_or_else(|| wrong_password(name));
-        let user = self.audit.begin_as("login", name, Some(address)).note(outcome);
-        self.throttle.wait_for_verdict(name, address, proved.is_some()).await;
-        Ok(User { address: Some(address), ..user? })
+        let user = match proved.map(|user| user.at(Some(address))) {
+            Some(user) => self.audit.begin("login", &user).note(Ok(user)),
+            None => self.audit.begin_as("login", name, Some(address)).note(Err(wrong_password(name))),
+        };
+        self.throttle.wait_for_verdict(name, address, user.is_ok()).await;
+        user
     }
 
     /// Stands in for a password for a day, or until the password changes.

@@ -38,6 +38,9 @@ pub const SPOOL: &str = "spool";
 /// another, so one that comes back empty is neither read nor written.
 pub const IDENTITY_HEADER: &str = "x-crossdock-store";
 
+/// The most that an HTTP port takes for a request's line and headers, which it holds before it knows who sent them.
+pub const MAX_HEADER_BYTES: usize = 16 << 10;
+
 /// Whether a request to one of our S3 endpoints may be shown to the S3 library at all. That library
 /// gathers a browser's form upload, of up to 5 GiB, before it looks at any signature. It reads no
 /// other body before access is checked, and nothing of ours takes forms.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crossdock_protocol::{Result, Secret};
 use crossdock_storage::wire::{
-    BUCKET, BULK_GREETING, BULK_PROTOCOL, IDENTITY_HEADER, may_be_parsed, secret_key,
+    BUCKET, BULK_GREETING, BULK_PROTOCOL, IDENTITY_HEADER, MAX_HEADER_BYTES, may_be_parsed, secret_key,
 };
 use http::{HeaderValue, Request, Response, StatusCode};
 use hyper::body::Incoming;
@@ -132,6 +132,7 @@ impl Server {
         let served = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(CLIENT_PATIENCE)
+            .max_header_size(MAX_HEADER_BYTES)
             .max_buf_size(CONNECTION_BUFFER_BYTES)
             .serve_connection(TokioIo::new(socket), service_fn(|request| self.answer(request, service)));
         served.await.map_err(std::io::Error::other)

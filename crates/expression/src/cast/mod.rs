@@ -1,5 +1,6 @@
 //! Conversions between types. Arrow does those in which it agrees with PostgreSQL.
 
+mod escapes;
 mod exact;
 mod extension;
 mod moment;
@@ -19,6 +20,7 @@ use arrow::datatypes::{
 };
 use crossdock_plan::{Extension, map_parts, matching_members, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
+pub use escapes::check_escapes;
 pub use exact::{cast_exactly, has_digits, has_nanoseconds};
 pub(crate) use extension::{unwrapped, wrapped};
 pub use moment_text::{write_date, write_timestamp};

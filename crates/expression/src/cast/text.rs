@@ -12,7 +12,8 @@ use arrow::temporal_conversions::timestamp_us_to_datetime;
 use crossdock_protocol::Result;
 use itertools::Itertools;
 
-use super::{OnFailure, by_arrow, cast, write_date, write_timestamp};
+use super::{OnFailure, by_arrow, cast, check_escapes, write_date, write_timestamp};
+use crate::stop;
 
 /// Values as a client is shown them, which for a boolean is shorter than its cast to text.
 pub fn shown(array: &ArrayRef) -> Result<StringViewArray> {
@@ -23,6 +24,8 @@ pub fn shown(array: &ArrayRef) -> Result<StringViewArray> {
 }
 
 pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
+    stop::check()?;
+    check_escapes(std::slice::from_ref(array))?;
     match array.data_type() {
         DataType::Float32 => {
             each(array, |row, text| write_float(array.as_primitive::<Float32Type>().value(row), 6, text))

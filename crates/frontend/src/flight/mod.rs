@@ -18,7 +18,6 @@ mod service;
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow_flight::flight_service_server::FlightServiceServer;
 use axum::Router;
@@ -39,7 +38,7 @@ use self::service::Service;
 use crate::bodies;
 use crate::handover::Gate;
 use crate::http::authenticate;
-use crate::sockets::{Socket, Tls, serve_each, too_late_to_log_in};
+use crate::sockets::{Rationed, Socket, Tls, serve_each, too_late_to_log_in};
 
 const MAX_REQUEST_BYTES: usize = 16 << 20;
 const MAX_CALLS_A_CONNECTION: u32 = 64;
@@ -48,7 +47,8 @@ const MAX_CALLS_A_CONNECTION: u32 = 64;
 struct Door {
     database: Database,
     peer: IpAddr,
-    has_logged_in: AtomicBool,
+    /// Cancelled by the first call that logs in.
+    login: CancellationToken,
 }
 
 /// Serves until dropped, which closes every connection.
@@ -70,7 +70,8 @@ async fn attend(
 ) -> Result<()> {
     let service = FlightServiceServer::new(Service::new(database.clone(), parted))
         .max_decoding_message_size(MAX_REQUEST_BYTES);
-    let door = Arc::new(Door { database, peer, has_logged_in: AtomicBool::new(false) });
+    let door = Arc::new(Door { database, peer, login: CancellationToken::new() });
+    let socket = Rationed::until(door.login.clone(), socket);
     let router = Router::new().fallback_service(service).layer(from_fn_with_state(door.clone(), admit));
     let connection = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
         .max_concurrent_streams(MAX_CALLS_A_CONNECTION)
@@ -93,7 +94,7 @@ impl Door {
     /// Resolves only if the time to log in passes and no call has done so.
     async fn stays_shut(&self) -> Error {
         let error = too_late_to_log_in().await;
-        if self.has_logged_in.load(Relaxed) {
+        if self.login.is_cancelled() {
             std::future::pending::<()>().await;
         }
         error
@@ -103,7 +104,7 @@ impl Door {
 async fn admit(State(door): State<Arc<Door>>, mut request: Request, next: Next) -> Response {
     match authenticate(request.headers(), door.peer, &door.database).await {
         Ok(user) => {
-            door.has_logged_in.store(true, Relaxed);
+            door.login.cancel();
             let allowance = door.database.allowance(&user);
             request.extensions_mut().insert(user);
             let options = Options::of(request.uri(), request.headers());

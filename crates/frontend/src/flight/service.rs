@@ -347,11 +347,10 @@ fn ticket_for(command: Any) -> FlightInfo {
 }
 
 async fn parse(session: &Session, handle: &Handle) -> Result<Statement> {
-    let statements = match session.parse(handle.sql.clone()).await {
-        // A question mark that makes sense as an operator is one.
-        Err(_) if handle.sql.contains('?') => session.parse(placeholders::numbered(&handle.sql)).await?,
-        parsed => parsed?,
-    };
+    // A question mark that makes sense as an operator is one.
+    let has_placeholders = handle.sql.contains('?') && session.parse(handle.sql.clone()).await.is_err();
+    let text = if has_placeholders { placeholders::numbered(&handle.sql) } else { handle.sql.clone() };
+    let statements = session.parse_request(text).await?;
     let [statement]: [Statement; 1] =
         statements.try_into().map_err(|_| ErrorKind::Syntax.with("expected exactly one statement"))?;
     if statement.lasts_for_the_session() {
@@ -419,8 +418,9 @@ async fn rows_changed(outcome: Outcome) -> Result<i64> {
     }
 }
 
-async fn prepare(session: Session, handle: Handle) -> Result<ActionCreatePreparedStatementResult> {
-    let description = session.describe(&parse(&session, &handle).await?, Vec::new()).await?;
+async fn prepare(mut session: Session, handle: Handle) -> Result<ActionCreatePreparedStatementResult> {
+    let statement = parse(&session, &handle).await?;
+    let description = session.describe_request(&statement, Vec::new()).await?;
     let parameters = description.parameters.into_iter().zip(1..);
     let parameters: Vec<_> = parameters
         .map(|(data_type, number)| Column { name: format!("${number}"), data_type: as_parameter(data_type) })

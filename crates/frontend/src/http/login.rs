@@ -7,9 +7,9 @@ use std::sync::{Arc, OnceLock};
 use axum::Json;
 use axum::body::HttpBody;
 use axum::extract::{FromRequestParts, Request, State};
-use axum::http::HeaderMap;
-use axum::http::header::AUTHORIZATION;
+use axum::http::header::{AUTHORIZATION, CONNECTION};
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue};
 use axum::middleware::Next;
 use axum::response::Response;
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
@@ -27,38 +27,48 @@ pub(crate) struct LoggedIn(pub User);
 #[derive(Clone, Copy)]
 pub(super) struct Peer(pub IpAddr);
 
-/// Who is charged for the answer to a request, once that is known.
+/// Who is charged for the answer to a request, once they have logged in.
 #[derive(Clone, Default)]
-struct Payer(Arc<OnceLock<Allowance>>);
+pub(super) struct Payer(pub Arc<OnceLock<Allowance>>);
 
 /// A smaller answer soon lies in the kernel's buffers.
 const FREE_ANSWER_BYTES: u64 = 64 << 10;
 
-pub(super) async fn charge_for_answer(mut request: Request, next: Next) -> Response {
+/// Charges a user for a large answer, and closes a stranger's connection after theirs.
+pub(super) async fn settle_answer(mut request: Request, next: Next) -> Response {
     let payer = Payer::default();
     request.extensions_mut().insert(payer.clone());
-    next.run(request).await.map(|body| match payer.0.get() {
-        Some(allowance) if body.size_hint().lower() > FREE_ANSWER_BYTES => {
-            bodies::outgoing(body, allowance.clone())
+    let mut response = next.run(request).await;
+    match payer.0.get() {
+        Some(allowance) if response.body().size_hint().lower() > FREE_ANSWER_BYTES => {
+            response = response.map(|body| bodies::outgoing(body, allowance.clone()));
         }
-        _ => body,
-    })
+        Some(_) => {}
+        None => _ = response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close")),
+    }
+    response
+}
+
+/// A second lock, for a browser that has been taught the password, as by a proxy's prompt.
+pub(super) fn refuse_other_sites(headers: &HeaderMap) -> Result<()> {
+    if headers.get("sec-fetch-site").is_some_and(|site| site != "same-origin" && site != "none") {
+        return Err(ErrorKind::Forbidden.with("requests from other sites are refused"));
+    }
+    Ok(())
 }
 
 impl FromRequestParts<Database> for LoggedIn {
     type Rejection = HttpError;
 
     async fn from_request_parts(request: &mut Parts, database: &Database) -> Result<Self, HttpError> {
-        // A second lock, for a browser that has been taught the password, as by a proxy's prompt.
-        if request.headers.get("sec-fetch-site").is_some_and(|site| site != "same-origin" && site != "none") {
-            return Err(ErrorKind::Forbidden.with("requests from other sites are refused").into());
-        }
+        refuse_other_sites(&request.headers)?;
         let Peer(peer) = *request.extensions.get().expect("every connection says where it is from");
         let user = authenticate(&request.headers, peer, database).await?;
         if let Some(Payer(payer)) = request.extensions.get() {
             // This fails for one who has left too many answers unread.
             payer.get_or_init(|| database.allowance(&user)).charge(1)?;
         }
+        database.audit().wait_for_room(&user).await;
         Ok(Self(user))
     }
 }

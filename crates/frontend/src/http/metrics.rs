@@ -6,16 +6,23 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use crossdock_coordinator::{QueryState, QueryStatus, Totals, WorkerState, WorkerStatus};
-use crossdock_session::Database;
+use crossdock_session::{Database, Role};
 
 use super::LoggedIn;
 
-pub(super) async fn render(State(database): State<Database>, _: LoggedIn) -> impl IntoResponse {
+pub(super) async fn render(State(database): State<Database>, LoggedIn(user): LoggedIn) -> impl IntoResponse {
     let (coordinator, mut page) = (database.coordinator(), Page::default());
     page.family("epoch", "gauge", "Rises each time that a coordinator starts.");
     page.sample("", coordinator.epoch());
-    page.queries(&coordinator.queries(), &coordinator.totals());
-    page.work(&coordinator.totals());
+    let (queries, totals) = match user.role {
+        Role::Administer => (coordinator.queries(), coordinator.totals()),
+        _ => (
+            coordinator.queries().into_iter().map(QueryStatus::redacted).collect(),
+            coordinator.redacted_totals(),
+        ),
+    };
+    page.queries(&queries, &totals);
+    page.work(&totals);
     page.workers(&coordinator.workers());
     page.family("departed_workers_total", "counter", "Workers that have left or been lost.");
     page.sample("", coordinator.load().departed_workers);

@@ -22,6 +22,7 @@ use axum::{Extension, Router};
 use crossdock_coordinator::WorkerState;
 use crossdock_protocol::Result;
 use crossdock_session::Database;
+use crossdock_storage::wire::MAX_HEADER_BYTES;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -59,7 +60,7 @@ fn router(database: Database, has_tls: bool) -> Router {
         .route("/api/load", get(status::load))
         .route("/api/workers", get(status::workers))
         .layer(map_response_with_state(database.clone(), error::diagnose))
-        .layer(from_fn(login::charge_for_answer))
+        .layer(from_fn(login::settle_answer))
         .layer(map_response(harden))
         .with_state(database)
 }
@@ -80,6 +81,7 @@ async fn attend(socket: Socket, peer: IpAddr, router: Router, closing: Cancellat
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
+        .max_header_size(MAX_HEADER_BYTES)
         .serve_connection(TokioIo::new(socket), service);
     let mut connection = std::pin::pin!(connection);
     let ended = match closing.run_until_cancelled(connection.as_mut()).await {

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{FromRequest, Request, State};
 use axum::response::{IntoResponse, Response};
 use crossdock_coordinator::Charge;
-use crossdock_expression::cast;
+use crossdock_expression::{cast, check_escapes};
 use crossdock_plan::type_name;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::{Database, Outcome, Rows, Statement, blocking};
@@ -32,7 +32,7 @@ pub(super) async fn run(
         Ok(text) => text,
         Err(rejection) => return Ok(rejection.into_response()),
     };
-    let statements = session.parse(text).await?;
+    let statements = session.parse_request(text).await?;
     if statements.last().is_some_and(Statement::lasts_for_the_session)
         || Statement::leave_a_block_open(&statements)
     {
@@ -102,6 +102,7 @@ async fn first_rows(database: &Database, mut result: Rows, kept: &mut Charge) ->
 }
 
 fn texts(batch: &RecordBatch) -> Result<Vec<Vec<Option<String>>>> {
+    check_escapes(batch.columns())?;
     let columns =
         batch.columns().iter().map(|column| Ok(cast(column, &DataType::Utf8View)?.as_string_view().clone()));
     let columns = columns.collect::<Result<Vec<_>>>()?;

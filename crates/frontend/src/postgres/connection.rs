@@ -160,7 +160,7 @@ impl Connection {
     }
 
     async fn simple_query(&mut self, text: String) -> Result<()> {
-        let statements = self.session.parse(text).await?;
+        let statements = self.session.parse_request(text).await?;
         if statements.is_empty() {
             self.output.send(EmptyQueryResponse::new())?;
         }

@@ -96,7 +96,7 @@ impl Connection {
             return Err(error.with_hint("Close some, or run DEALLOCATE ALL."));
         }
 
-        let mut parsed = self.session.parse(parse.query).await?;
+        let mut parsed = self.session.parse_request(parse.query).await?;
         if parsed.len() > 1 {
             return Err(ErrorKind::Syntax.with("cannot insert multiple commands into a prepared statement"));
         }
@@ -235,7 +235,7 @@ impl Connection {
         let Some(statement) = &prepared.statement else { return Ok(None) };
         let known = |&oid| (oid != UNSPECIFIED).then(|| PostgresType::from_oid(oid).data_type());
         let description =
-            self.session.describe(statement, prepared.parameter_types.iter().map(known).collect());
+            self.session.describe_request(statement, prepared.parameter_types.iter().map(known).collect());
         let description = description.await?;
         for (index, oid) in prepared.parameter_types.iter_mut().enumerate() {
             if *oid == UNSPECIFIED {

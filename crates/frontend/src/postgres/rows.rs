@@ -7,7 +7,7 @@ use arrow::datatypes::{
     Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType,
     TimestampMicrosecondType,
 };
-use crossdock_expression::{cast, write_date, write_timestamp};
+use crossdock_expression::{cast, check_escapes, write_date, write_timestamp};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::{LineFormat, PostgresType, ScalarType};
 
@@ -24,6 +24,7 @@ pub const DATA_ROW: u8 = b'D';
 pub const COPY_DATA: u8 = b'd';
 
 pub fn encode(tag: u8, batch: &RecordBatch, columns: &[WireColumn]) -> Result<Vec<u8>> {
+    check_escapes(batch.columns())?;
     let fields = batch.columns().iter().zip(columns);
     let fields = fields.map(|(array, column)| Field::new(array, column.postgres_type, column.format));
     let fields = fields.collect::<Result<Vec<_>>>()?;

@@ -4,17 +4,19 @@
 //! Batches are written often, so that a crash loses little, and from time to time those since the last merge are
 //! written again as one file. A reader skips any file whose batches another one has too, so merging needs no commit.
 
+use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
 use crossdock_catalog::{Catalog, Table};
 use crossdock_coordinator::Coordinator;
-use crossdock_protocol::{Epoch, Result};
+use crossdock_protocol::{Epoch, Result, UserId};
 use crossdock_storage::{HISTORY_FOLDER, Object, Storage};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 
 use super::Event;
 use crate::blocking;
@@ -26,8 +28,13 @@ const MERGE_INTERVAL: Duration = Duration::from_secs(15 * 60);
 const MERGE_BYTES: usize = 16 << 20;
 /// A file that was merged is kept for this long, for queries that had listed it.
 const MERGED_FILES_KEPT_FOR: Duration = Duration::from_secs(10 * 60);
-/// While the store is away, events wait up to this size. Further ones are counted and dropped.
+/// A batch of this size is written at once. A user who has added much to it waits for that.
+const FULL_BATCH_BYTES: usize = 16 << 20;
+const MUCH_BYTES: usize = 256 << 10;
+/// While the store is away, events wait up to this size. Further ones are counted and dropped, but for
+/// those of users who have not added much, which have some more room.
 const MAX_WAITING_BYTES: usize = 64 << 20;
+const SPARE_BYTES: usize = 16 << 20;
 
 pub(super) struct Files {
     catalog: Catalog,
@@ -38,6 +45,9 @@ pub(super) struct Files {
     retention: Duration,
     waiting: Mutex<Waiting>,
     has_waiting: Notify,
+    has_full_batch: Notify,
+    /// Whether the last write failed.
+    is_failing: AtomicBool,
     written: tokio::sync::Mutex<Written>,
 }
 
@@ -45,6 +55,8 @@ pub(super) struct Files {
 struct Waiting {
     events: Vec<Event>,
     bytes: usize,
+    /// Strangers count as one user.
+    bytes_by_user: HashMap<Option<UserId>, usize>,
     dropped: u64,
 }
 
@@ -84,26 +96,45 @@ impl Files {
             retention,
             waiting: Mutex::default(),
             has_waiting: Notify::new(),
+            has_full_batch: Notify::new(),
+            is_failing: AtomicBool::new(false),
             written: written.into(),
         }
     }
 
     pub fn push(&self, event: Event) {
         let mut waiting = self.waiting.lock();
-        if waiting.bytes > MAX_WAITING_BYTES {
+        let spare_bytes = if waiting.has_much_of(event.sender) { 0 } else { SPARE_BYTES };
+        if waiting.bytes > MAX_WAITING_BYTES + spare_bytes {
             waiting.dropped += 1;
             return;
         }
         waiting.bytes += event.bytes();
+        *waiting.bytes_by_user.entry(event.sender).or_default() += event.bytes();
         waiting.events.push(event);
         self.has_waiting.notify_one();
+        if waiting.bytes > FULL_BATCH_BYTES && !self.is_failing.load(Relaxed) {
+            self.has_full_batch.notify_one();
+        }
+    }
+
+    /// Slows a user whose events come faster than they are written, so that none is dropped while the store is well.
+    pub async fn wait_for_room(&self, user: UserId) {
+        let is_ahead = {
+            let waiting = self.waiting.lock();
+            waiting.bytes > FULL_BATCH_BYTES && waiting.has_much_of(Some(user))
+        };
+        if is_ahead && !self.is_failing.load(Relaxed) {
+            // The writer tries again, and reports it.
+            self.flush().await.ok();
+        }
     }
 
     /// It makes no request while nothing happens.
     pub async fn keep_writing(self: Arc<Self>) {
         loop {
             self.has_waiting.notified().await;
-            sleep(BATCH_INTERVAL).await;
+            timeout(BATCH_INTERVAL, self.has_full_batch.notified()).await.ok();
             let write = async {
                 self.flush().await?;
                 self.merge_if_due().await
@@ -141,7 +172,9 @@ impl Files {
 
     async fn send_batch(&self, written: &mut Written) -> Result<()> {
         if !written.unsent.is_empty() {
-            self.put(written.next_batch, written.next_batch, &written.unsent).await?;
+            let outcome = self.put(written.next_batch, written.next_batch, &written.unsent).await;
+            self.is_failing.store(outcome.is_err(), Relaxed);
+            outcome?;
             written.next_batch += 1;
             written.unmerged.append(&mut written.unsent);
         }
@@ -209,6 +242,12 @@ impl Files {
         };
         let path = format!("{HISTORY_FOLDER}/{}-{first}-{last}-{:x}.parquet", self.epoch, self.random);
         self.storage.put(&path, blocking(encode).await?.into()).await
+    }
+}
+
+impl Waiting {
+    fn has_much_of(&self, user: Option<UserId>) -> bool {
+        self.bytes_by_user.get(&user).is_some_and(|&bytes| bytes > MUCH_BYTES)
     }
 }
 

@@ -4,6 +4,7 @@
 //! and `system.audit` reads those files as any table is read, on the workers.
 
 mod files;
+mod requests;
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -13,7 +14,7 @@ use std::time::{Duration, SystemTime};
 
 use crossdock_catalog::{Object, Table, Transaction};
 use crossdock_coordinator::Coordinator;
-use crossdock_protocol::{Error, QueryId, Result};
+use crossdock_protocol::{Error, QueryId, Result, UserId};
 use crossdock_resources::{AbortOnDropHandle, essential, spawn};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -29,7 +30,6 @@ pub(crate) const HISTORY: &str = "SELECT query_id, started_at, user_name, addres
     elapsed_seconds, cpu_seconds, input_bytes, result_rows FROM system.audit WHERE query_id IS NOT NULL";
 
 const MAX_TEXT_BYTES: usize = 8 << 10;
-const MAX_OBJECTS: usize = 100;
 
 #[derive(Clone)]
 pub(crate) struct Event {
@@ -37,6 +37,8 @@ pub(crate) struct Event {
     elapsed: Duration,
     action: &'static str,
     user: String,
+    /// `None` unless they have proved who they are.
+    sender: Option<UserId>,
     address: Option<IpAddr>,
     objects: Vec<String>,
     sql: Option<String>,
@@ -77,13 +79,14 @@ impl Audit {
         Self { coordinator, files, _writer: Arc::new(writer) }
     }
 
-    /// For a login, whose name may be nobody's.
+    /// For a login that failed, whose name may be nobody's.
     pub(crate) fn begin_as(&self, action: &'static str, name: &str, address: Option<IpAddr>) -> Entry {
         let event = Event {
             started: SystemTime::now(),
             elapsed: Duration::ZERO,
             action,
-            user: shortened(name),
+            user: name.to_owned(),
+            sender: None,
             address,
             objects: Vec::new(),
             sql: None,
@@ -97,7 +100,14 @@ impl Audit {
     }
 
     pub fn begin(&self, action: &'static str, user: &User) -> Entry {
-        self.begin_as(action, &user.name, user.address)
+        let mut entry = self.begin_as(action, &user.name, user.address);
+        entry.event.sender = Some(user.id);
+        entry
+    }
+
+    /// Call this before each request of a user's. It returns at once unless they are flooding the trail.
+    pub async fn wait_for_room(&self, user: &User) {
+        self.files.wait_for_room(user.id).await;
     }
 
     /// Returns once all that has been recorded is in the store.
@@ -154,8 +164,11 @@ impl Entry {
 
     /// Notes the error, if there is one, and hands the outcome back.
     pub fn note<T>(&mut self, outcome: Result<T>) -> Result<T> {
-        self.event.error = outcome.as_ref().err().map(|error| error.kind.with(shortened(&error.message)));
-        outcome
+        outcome.inspect_err(|error| self.note_error(error))
+    }
+
+    fn note_error(&mut self, error: &Error) {
+        self.event.error = Some(error.kind.with(shortened(&error.message)));
     }
 }
 
@@ -163,7 +176,7 @@ impl Drop for Entry {
     fn drop(&mut self) {
         let mut event = self.event.clone();
         event.elapsed = event.started.elapsed().unwrap_or_default();
-        event.objects.extend(self.touched.lock().iter().take(MAX_OBJECTS).map(Object::to_string));
+        event.objects.extend(self.touched.lock().iter().map(|object| shortened(&object.to_string())));
         // A statement that changes a table may run several queries. The last one stands for it.
         for status in
             self.details.queries.lock().iter().filter_map(|&id| self.audit.coordinator.query_status(id))

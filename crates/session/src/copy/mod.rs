@@ -146,6 +146,7 @@ impl LineFormat {
 
     /// Each line comes with its newline.
     pub fn for_each_line(&self, batch: &RecordBatch, mut emit: impl FnMut(&str) -> Result<()>) -> Result<()> {
+        crossdock_expression::check_escapes(batch.columns())?;
         let texts = batch.columns().iter().map(shown).collect::<Result<Vec<_>>>()?;
         let mut line = String::new();
         for row in 0..batch.num_rows() {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crossdock_catalog::{ColumnChange, Object, Privilege, Table, TableChange, View};
+use crossdock_catalog::{ColumnChange, Object, Privilege, TEMPORARY_SCHEMA, Table, TableChange, View};
 use crossdock_plan::{TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{ast, data_type, identifier};
@@ -197,6 +197,9 @@ impl Session {
         let text = text.unwrap_or_default();
         if !self.catalog.has_schema(schema) {
             return Err(ErrorKind::UndefinedObject.with(format!("schema \"{schema}\" does not exist")));
+        }
+        if schema == TEMPORARY_SCHEMA {
+            return Err(ErrorKind::Forbidden.with(format!("permission denied for schema {schema}")));
         }
         self.catalog.require(Privilege::Alter, &Object::schema(schema))?;
         if text.len() > LONGEST_BYTES {

@@ -68,7 +68,6 @@ impl Session {
             }
             (StatementKind::Refresh(name), _) => {
                 let name = self.resolve(name)?;
-                self.refreshing = Some(name.clone());
                 self.refresh(statement, &name).await.map(|_| "REFRESH MATERIALIZED VIEW".into())?
             }
             (_, Some(syntax)) => self.change_by_syntax(statement, syntax, parameters).await?,
@@ -180,6 +179,7 @@ impl Session {
         if statement.parameter_count() > 0 {
             return Err(unsupported("a view that has parameters"));
         }
+        check_view_options(&create.options)?;
         // As in PostgreSQL, a view of a temporary table is temporary itself.
         let read = crossdock_sql::table_references(&statement.parsed, &Default::default());
         let reads_temporaries = read.iter().any(|name| name.schema == TEMPORARY_SCHEMA);
@@ -281,6 +281,18 @@ impl Session {
         }
         self.changed("CALL")
     }
+}
+
+/// Every view is a security barrier that reads with its owner's rights. An option that asks for more is refused.
+fn check_view_options(options: &ast::CreateTableOptions) -> Result<()> {
+    let ast::CreateTableOptions::With(options) = options else { return Ok(()) };
+    let is_obeyed = |option: &ast::SqlOption| {
+        let ast::SqlOption::KeyValue { key, value } = option else { return false };
+        let is_off = matches!(value.to_string().to_ascii_lowercase().trim_matches('\''), "false" | "off");
+        identifier(key) == "security_barrier" || identifier(key) == "security_invoker" && is_off
+    };
+    let refused = options.iter().find(|option| !is_obeyed(option));
+    refused.map_or(Ok(()), |option| Err(unsupported(format_args!("the option {option} of a view"))))
 }
 
 fn simple_name(name: &ast::ObjectName) -> Result<String> {

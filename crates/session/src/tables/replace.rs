@@ -166,7 +166,14 @@ impl Session {
         let source = statement.with_query(parse_query(query)?)?;
         let (handle, _deadline) = self.begin_query(statement)?;
         let types = table.columns().iter().map(|column| column.assignment()).collect();
-        let bound = handle.attend(self.bind(&handle, &source, Vec::new(), Some(types))).await;
+        let bound = handle.attend(async {
+            let owner = self.session_of_owner(name)?;
+            if owner.is_some() {
+                handle.make_confidential();
+            }
+            owner.as_ref().unwrap_or(self).bind(&handle, &source, Vec::new(), Some(types)).await
+        });
+        let bound = bound.await;
         // A position would count from the start of the view's query, not of this statement.
         let (bound, pinned) = bound.map_err(|error| crossdock_protocol::Error { position: None, ..error })?;
         let append = self

@@ -208,11 +208,13 @@ impl Binder<'_> {
             take(&mut self.common_tables),
             take(&mut self.parameters),
         );
+        let earlier_columns = self.tree.columns.count();
         let result = self.query(query);
         (self.view, self.levels, self.common_tables, self.parameters) = outer;
         let mut result = result?;
         if self.context.rights.as_ref().is_some_and(|rights| rights.guarded_views.contains(name)) {
             result.output.node = result.output.node.behind_barrier();
+            self.tree.columns.guard_since(earlier_columns);
         }
         Ok(result)
     }

@@ -104,7 +104,12 @@ fn push(mut node: Node, mut conditions: Vec<Expression>, columns: &Columns) -> N
             let mut passing = Vec::new();
             conditions.retain(|condition| {
                 let inlined = condition.substituted(&value_of);
-                let stays = inlined.is_volatile()
+                // It may have passed a barrier because it cannot fail, and must not fail on the rows hidden below.
+                let becomes_fallible = condition.reads_any(&|column| columns.is_guarded(column))
+                    && cannot_fail(condition)
+                    && !cannot_fail(&inlined);
+                let stays = becomes_fallible
+                    || inlined.is_volatile()
                     || inlined.size() > condition.size() + MAX_GROWTH
                     || inlined.height() > MAX_EXPRESSION_HEIGHT;
                 if !stays {

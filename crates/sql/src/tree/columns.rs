@@ -18,6 +18,8 @@ pub struct Columns {
     types: Vec<DataType>,
     size_of_types: usize,
     ordinals: ColumnSet,
+    /// Those that are defined behind a barrier.
+    guarded: ColumnSet,
 }
 
 impl Columns {
@@ -30,6 +32,7 @@ impl Columns {
     pub fn add_like(&mut self, column: Column) -> Column {
         let like = self.add(self.type_of(column).clone());
         self.ordinals.extend(self.is_ordinal(column).then_some(like));
+        self.guarded.extend(self.is_guarded(column).then_some(like));
         like
     }
 
@@ -43,6 +46,15 @@ impl Columns {
     /// Whether a column of an `Unnest` came from [`Self::add_ordinal`].
     pub fn is_ordinal(&self, column: Column) -> bool {
         self.ordinals.contains(&column)
+    }
+
+    /// Marks every column that was added since there were `count`.
+    pub fn guard_since(&mut self, count: usize) {
+        self.guarded.extend((count..self.count()).map(Column));
+    }
+
+    pub fn is_guarded(&self, column: Column) -> bool {
+        self.guarded.contains(&column)
     }
 
     pub fn set_type(&mut self, column: Column, data_type: DataType) {

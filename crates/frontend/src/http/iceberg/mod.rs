@@ -5,7 +5,7 @@
 
 mod objects;
 
-use axum::extract::{Path, Query, State};
+use axum::extract::{DefaultBodyLimit, FromRequest, Path, Query, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -19,11 +19,14 @@ use crossdock_session::{Database, User};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::login::{Peer, authenticate};
+use super::login::{Peer, authenticate, refuse_other_sites};
 use super::{HttpError, LoggedIn};
+use crate::sockets::too_late_to_log_in;
 
 /// A token lasts longer, but not beyond a restart, so clients are told to come back sooner.
 const TOKEN_SECONDS: i64 = 3600;
+/// This body holds the login, so it is the only one that a stranger can make us read.
+const TOKEN_REQUEST_BYTES: usize = 8 << 10;
 
 type Answer<T = Json<Value>> = Result<T, Refusal>;
 
@@ -34,7 +37,7 @@ struct Scheme(&'static str);
 pub(super) fn routes(database: &Database, has_tls: bool) -> Router<Database> {
     let catalog = Router::new()
         .route("/config", get(async |_: LoggedIn| Json(json!({"defaults": {}, "overrides": {}}))))
-        .route("/oauth/tokens", post(issue_token))
+        .route("/oauth/tokens", post(issue_token).layer(DefaultBodyLimit::max(TOKEN_REQUEST_BYTES)))
         .route("/namespaces", get(list_namespaces).post(create_namespace))
         .route("/namespaces/{schema}", get(load_namespace).delete(drop_namespace))
         .route("/namespaces/{schema}/tables", get(list_tables).post(create_table))
@@ -99,10 +102,21 @@ struct TokenRequest {
 async fn issue_token(
     State(database): State<Database>,
     Extension(Peer(peer)): Extension<Peer>,
-    headers: HeaderMap,
-    Form(request): Form<TokenRequest>,
+    request: Request,
 ) -> Response {
-    let user = match request.client_id.zip(request.client_secret) {
+    let headers = request.headers().clone();
+    if let Err(refusal) = refuse_other_sites(&headers) {
+        return HttpError(refusal).into_response();
+    }
+    let form = tokio::select! {
+        form = Form::<TokenRequest>::from_request(request, &()) => form,
+        error = too_late_to_log_in() => return HttpError(error).into_response(),
+    };
+    let form = match form {
+        Ok(Form(form)) => form,
+        Err(rejection) => return rejection.into_response(),
+    };
+    let user = match form.client_id.zip(form.client_secret) {
         Some((name, password)) => database.users().log_in(&name, Secret::new(&password), peer).await,
         None => authenticate(&headers, peer, &database).await,
     };

@@ -28,7 +28,7 @@ use tokio::sync::{Mutex, Semaphore};
 use uuid::Uuid;
 
 use crate::http::load::SILENCE_LIMIT;
-use crate::http::login::Peer;
+use crate::http::login::{Payer, Peer};
 
 const READ_BYTES: u64 = 1 << 20;
 const MAX_KEYS: usize = 1000;
@@ -87,7 +87,7 @@ struct Bucket {
 #[async_trait]
 impl S3 for Bucket {
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
-        self.require_select(&self.user_of(&request)?, &request.input.key).map_err(failure)?;
+        self.permit_reading(&request, "look up file", &request.input.key).await?;
         let found = self.find(&request.input.key).await?;
         let (content_length, last_modified) = (Some(found.bytes as i64), Some(found.modified.into()));
         Ok(S3Response::new(HeadObjectOutput {
@@ -99,9 +99,7 @@ impl S3 for Bucket {
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
-        let user = self.user_of(&request)?;
-        let mut entry = self.entry("download", &user, &request.input.key);
-        entry.note(self.require_select(&user, &request.input.key)).map_err(failure)?;
+        self.permit_reading(&request, "download", &request.input.key).await?;
         let found = self.find(&request.input.key).await?;
         let asked = request.input.range.map(|range| range.check(found.bytes)).transpose()?;
         let content_range =
@@ -122,10 +120,9 @@ impl S3 for Bucket {
 
     /// Clients list a path only to learn whether it is a folder, so the listing is flat.
     async fn list_objects_v2(&self, request: S3Request<ListObjectsV2Input>) -> Answer<ListObjectsV2Output> {
-        let user = self.user_of(&request)?;
+        let prefix = request.input.prefix.clone().unwrap_or_default();
+        self.permit_reading(&request, "list files", &prefix).await?;
         let input = request.input;
-        let prefix = input.prefix.unwrap_or_default();
-        self.require_select(&user, &prefix).map_err(failure)?;
         let listing =
             self.storage.list(check_readable(prefix.trim_end_matches('/'))?).await.map_err(failure)?;
         let after = input.continuation_token.or(input.start_after).unwrap_or_default();
@@ -148,7 +145,7 @@ impl S3 for Bucket {
     }
 
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
-        self.check_writable(&request, &request.input.key)?;
+        self.check_writable(&request, &request.input.key).await?;
         self.check_absent(&request.input.key).await?;
         let _turn = self.uploads.acquire().await;
         let upload = self.receive(&request.input.key, request.input.body).await?;
@@ -157,7 +154,7 @@ impl S3 for Bucket {
     }
 
     async fn delete_object(&self, request: S3Request<DeleteObjectInput>) -> Answer<DeleteObjectOutput> {
-        self.check_writable(&request, &request.input.key)?;
+        self.check_writable(&request, &request.input.key).await?;
         let key = &request.input.key;
         let catalog = self.database.coordinator().catalog();
         catalog.delete_foreign_file(&table_folder(key), key).await.map_err(failure)?;
@@ -168,14 +165,14 @@ impl S3 for Bucket {
         &self,
         request: S3Request<CreateMultipartUploadInput>,
     ) -> Answer<CreateMultipartUploadOutput> {
-        self.check_writable(&request, &request.input.key)?;
+        self.check_writable(&request, &request.input.key).await?;
         let (bucket, key, upload_id) =
             (Some(request.input.bucket), Some(request.input.key), Some(Uuid::new_v4().to_string()));
         Ok(S3Response::new(CreateMultipartUploadOutput { bucket, key, upload_id, ..Default::default() }))
     }
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Answer<UploadPartOutput> {
-        self.check_writable(&request, &request.input.key)?;
+        self.check_writable(&request, &request.input.key).await?;
         let input = request.input;
         let path = format!("{}/{}", parts_folder(&input.key, &input.upload_id)?, input.part_number);
         let _turn = self.uploads.acquire().await;
@@ -187,7 +184,7 @@ impl S3 for Bucket {
         &self,
         request: S3Request<CompleteMultipartUploadInput>,
     ) -> Answer<CompleteMultipartUploadOutput> {
-        self.check_writable(&request, &request.input.key)?;
+        self.check_writable(&request, &request.input.key).await?;
         let CompleteMultipartUploadInput { bucket, key, upload_id, multipart_upload, .. } = request.input;
         self.check_absent(&key).await?;
         let (folder, _turn) = (parts_folder(&key, &upload_id)?, self.uploads.acquire().await);
@@ -210,7 +207,7 @@ impl S3 for Bucket {
         &self,
         request: S3Request<AbortMultipartUploadInput>,
     ) -> Answer<AbortMultipartUploadOutput> {
-        self.check_writable(&request, &request.input.key)?;
+        self.check_writable(&request, &request.input.key).await?;
         self.storage
             .delete_prefix(&parts_folder(&request.input.key, &request.input.upload_id)?)
             .await
@@ -224,20 +221,30 @@ impl Bucket {
         self.storage.find(check_readable(key)?).await.map_err(failure)?.ok_or_else(|| s3_error!(NoSuchKey))
     }
 
-    fn user_of<T>(&self, request: &S3Request<T>) -> S3Result<User> {
+    async fn user_of<T>(&self, request: &S3Request<T>) -> S3Result<User> {
         let key = request.credentials.as_ref().ok_or_else(|| s3_error!(AccessDenied))?;
         let user =
             self.database.users().s3_user(&key.access_key, key.secret_key.expose()).map_err(failure)?;
+        if let Some(Payer(payer)) = request.extensions.get() {
+            payer.get_or_init(|| self.database.allowance(&user));
+        }
+        self.database.audit().wait_for_room(&user).await;
         Ok(user.at(request.extensions.get::<Peer>().map(|peer| peer.0)))
     }
 
     /// A folder that is no table's, or not yet, is for those who may read every table.
-    fn require_select(&self, user: &User, key: &str) -> Result<(), Error> {
-        let rights = self.database.transaction(user);
+    async fn permit_reading<T>(
+        &self,
+        request: &S3Request<T>,
+        action: &'static str,
+        key: &str,
+    ) -> S3Result<()> {
+        let user = self.user_of(request).await?;
+        let rights = self.database.transaction(&user);
         let object = rights
             .table_in(&table_folder(key))
             .map_or_else(CatalogObject::own_catalog, |table| CatalogObject::relation(&table));
-        rights.require(Privilege::Select, &object)
+        self.entry(action, &user, key).note(rights.require(Privilege::Select, &object)).map_err(failure)
     }
 
     fn entry(&self, action: &'static str, user: &User, key: &str) -> Entry {
@@ -246,8 +253,8 @@ impl Bucket {
         table.into_iter().fold(self.database.audit().begin(action, user), Entry::of_object).of_object(key)
     }
 
-    fn check_writable<T>(&self, request: &S3Request<T>, key: &str) -> S3Result<()> {
-        let user = self.user_of(request)?;
+    async fn check_writable<T>(&self, request: &S3Request<T>, key: &str) -> S3Result<()> {
+        let user = self.user_of(request).await?;
         let action = if request.method == Method::DELETE { "delete file" } else { "upload" };
         self.entry(action, &user, key)
             .note(self.database.transaction(&user).require_trust_with_files())

@@ -1,0 +1,85 @@
+//! Records the requests that are refused before they run, and keeps secrets out of what is recorded of any failure.
+//!
+//! The statements that take a password or a key are known, and are recorded without it. One that was not
+//! understood may be meant for another system, and have one anywhere.
+
+use arrow::datatypes::DataType;
+use crossdock_protocol::{Error, ErrorKind, Result};
+
+use super::Entry;
+use crate::pg_catalog::Facts;
+use crate::{Description, Session, Statement};
+
+/// Parts of the words that come before a secret, in our dialect and in others.
+const SIGNS_OF_A_SECRET: [&str; 6] =
+    ["password", "secret", "credential", "token", "access_key", "identified"];
+const LONGEST_KEYWORD_BYTES: usize = 12;
+
+impl Session {
+    /// For text that a client sent. A failure enters the audit trail.
+    pub async fn parse_request(&self, text: String) -> Result<Vec<Statement>> {
+        let opening = first_words(&text);
+        let parsed = self.parse(text).await;
+        if let Err(error) = &parsed {
+            self.database.audit().wait_for_room(&self.user).await;
+            self.database.audit().begin("statement", &self.user).withhold(&opening, error);
+        }
+        parsed
+    }
+
+    /// The same for a description, which is where a statement with parameters is first refused.
+    pub async fn describe_request(
+        &mut self,
+        statement: &Statement,
+        declared: Vec<Option<DataType>>,
+    ) -> Result<Description> {
+        self.user = self.database.users().refresh(&self.user)?;
+        self.catalog.act_as(self.database.users().requester(&self.user));
+        let description = self.describe(statement, declared).await;
+        let Err(error) = &description else { return description };
+        self.database.audit().wait_for_room(&self.user).await;
+        let mut entry = self.database.audit().begin("statement", &self.user).watching(&self.catalog);
+        if error.kind == ErrorKind::Forbidden
+            && let Ok((context, ..)) =
+                self.pin_tables(&self.qualify(statement), Vec::new(), Facts::without_relations()).await
+        {
+            self.note_reads(&context);
+        }
+        entry.note_failure_of(statement, error);
+        description
+    }
+}
+
+impl Entry {
+    /// Returns whether the statement's text was left out.
+    pub(crate) fn note_failure_of(&mut self, statement: &Statement, error: &Error) -> bool {
+        let text = statement.text_without_secrets();
+        // The text of a query is in the history of queries anyway.
+        let is_query = statement.parsed.query().is_some() || !self.details.queries.lock().is_empty();
+        let is_withheld = match error.kind {
+            _ if is_query || statement.syntax().is_none() => false,
+            ErrorKind::Forbidden => false,
+            ErrorKind::Unsupported | ErrorKind::UndefinedFunction => true,
+            _ => SIGNS_OF_A_SECRET.iter().any(|sign| text.to_ascii_lowercase().contains(sign)),
+        };
+        if is_withheld {
+            self.withhold(&first_words(&text), error);
+        } else {
+            self.event.sql = Some(super::shortened(&text));
+            self.note_error(error);
+        }
+        is_withheld
+    }
+
+    fn withhold(&mut self, opening: &str, error: &Error) {
+        self.event.sql = Some(format!("{opening} ..."));
+        self.note_error(&error.kind.with("the message is left out, since it may quote a secret"));
+    }
+}
+
+fn first_words(text: &str) -> String {
+    let may_be_keyword = |word: &&str| {
+        word.len() <= LONGEST_KEYWORD_BYTES && word.bytes().all(|byte| byte.is_ascii_alphabetic())
+    };
+    text.split_whitespace().take(2).take_while(may_be_keyword).collect::<Vec<_>>().join(" ")
+}
