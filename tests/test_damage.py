@@ -90,13 +90,14 @@ def workers_files(cluster):
     return [path for worker in cluster.workers for path in worker.nameless_files()]
 
 
-@pytest.mark.parametrize("sql, files_of, options, settings", [
-    (SHUFFLED, lambda cluster: cluster.spool_files(), {"worker_options": ["--spill-limit", "1MiB"]}, {"crossdock.task_bytes": 1 << 20}),
-    (SHUFFLED, workers_files, {}, {"crossdock.task_bytes": 1 << 20}),
-    (SPILLED, workers_files, {"memory_mib": 192}, {}),
+@pytest.mark.parametrize("sql, files_of, worker_options, settings", [
+    (SHUFFLED, lambda cluster: cluster.spool_files(), ["--spill-limit", "1MiB"], {"crossdock.task_bytes": 1 << 20}),
+    (SHUFFLED, workers_files, [], {"crossdock.task_bytes": 1 << 20}),
+    (SPILLED, workers_files, [], {}),
 ], ids=["the spool", "copies", "spill files"])
-def test_flipped_bits_in_a_running_querys_files_give_no_wrong_answer(start_cluster, sql, files_of, options, settings):
-    cluster, rng, outcomes = start_cluster(workers=2, cores=1, **options), random.Random(SEED), Counter()
+def test_flipped_bits_in_a_running_querys_files_give_no_wrong_answer(start_cluster, sql, files_of, worker_options, settings):
+    cluster = start_cluster(workers=2, cores=1, memory_mib=192, worker_options=worker_options)
+    rng, outcomes = random.Random(SEED), Counter()
     answer = Running(cluster, sql, settings).rows()
     while outcomes["flips"] < FLIPS:
         job, flips = Running(cluster, sql, settings), 0

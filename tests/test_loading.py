@@ -1,8 +1,10 @@
 """`crossdock load`: good files become one version, and bad or interrupted ones change nothing."""
 import datetime
 import json
+import os
 import socket
 import subprocess
+import threading
 import time
 import urllib.request
 import uuid
@@ -10,6 +12,8 @@ from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from decimal import Decimal
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import duckdb
 import psycopg
@@ -17,7 +21,8 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
-from harness import BINARY, wait_until
+from harness import BINARY, crossdock, wait_until
+from harness.clients import flight, new_user
 
 
 def parquet(path, query):
@@ -133,6 +138,75 @@ def test_an_interrupted_load_leaves_nothing(start_cluster, tmp_path, victim):
             load.kill()
     wait_until(lambda: not cluster.table_files(), "the file to go")
     assert versions(cluster, "t") == 0
+
+
+@pytest.mark.parametrize("change", ["replaced", "cut_short", "rewritten"])
+def test_a_file_that_changes_during_a_load_is_not_loaded(cluster, tmp_path, change):
+    file, pipe = tmp_path / "a.csv", tmp_path / "b.csv"
+    file.write_text("n\n100\n200\n300\n")
+    os.mkfifo(pipe)
+    cluster.query(f"CREATE TABLE file_{change} (n bigint)")
+    command = [BINARY, "load", "--server", cluster.http_url, f"file_{change}", file, pipe]
+    with subprocess.Popen(command, env=cluster.environment, stderr=subprocess.PIPE, text=True) as load:
+        # The pipe opens once the load has found its files, and holds it up.
+        with open(pipe, "w") as last:
+            if change == "replaced":
+                file.unlink()
+            file.write_text({"replaced": "n\n111111\n222222\n", "cut_short": "n\n100\n2", "rewritten": "n\n101\n202\n303\n"}[change])
+            last.write("n\n0\n")
+        assert load.wait(60) == 1 and "a.csv" in load.stderr.read()
+    assert cluster.query(f"TABLE file_{change}") == []
+
+
+def test_a_load_that_was_saved_succeeds_even_if_it_cannot_say_so(cluster, tmp_path):
+    command = [BINARY, "load", "--server", cluster.http_url, "unannounced", parquet(tmp_path / "a.parquet", "SELECT 1 AS n")]
+    with open("/dev/full", "w") as full:
+        subprocess.run(command, env=cluster.environment, stdout=full, check=True)
+    assert cluster.query("TABLE unannounced") == [(1,)]
+
+
+def test_a_load_says_that_it_may_have_been_saved_if_a_proxy_answers_its_commit(cluster, tmp_path):
+    class Proxy(BaseHTTPRequestHandler):
+        def do_POST(self):
+            upstream = HTTPConnection(cluster.host, cluster.http_port, timeout=60)
+            upstream.request("POST", self.path, self.rfile.read(int(self.headers.get("Content-Length", 0))), dict(self.headers))
+            answer = upstream.getresponse()
+            if "/commit" in self.path:
+                return self.send_error(504)
+            self.send_response(answer.status)
+            self.end_headers()
+            with suppress(OSError):
+                while chunk := answer.read1():
+                    self.wfile.write(chunk)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        file = parquet(tmp_path / "a.parquet", "SELECT 1 AS n")
+        done = cluster.command("load", "--server", f"http://127.0.0.1:{proxy.server_port}", "behind_a_proxy", file)
+        proxy.shutdown()
+    assert done.returncode == 1 and "may have been saved" in done.stderr
+    assert cluster.query("TABLE behind_a_proxy") == [(1,)]
+
+
+def test_a_name_means_the_same_table_to_a_load_and_an_ingestion_as_to_sql(cluster, tmp_path):
+    """The search path begins with the schema that has the user's name."""
+    user, password = new_user(cluster, "write")
+    cluster.query('CREATE TABLE namesake AS SELECT 0 AS n; CREATE TABLE "namesake""" (n integer)')
+    file = parquet(tmp_path / "a.parquet", "SELECT 2 AS n")
+    with cluster.connect(user, password) as own:
+        own.execute(f"CREATE SCHEMA {user}; CREATE TABLE namesake (n integer)")
+        with flight(cluster, user, password) as connection, connection.cursor() as cursor:
+            cursor.adbc_ingest("namesake", pa.table({"n": pa.array([1], pa.int32())}), mode="replace")
+        for name in ["NameSake", '"namesake"""', "made_by_a_load"]:
+            done = crossdock("load", "--server", cluster.http_url, "--user", user, name, file, environment={"CROSSDOCK_PASSWORD": password})
+            assert done.returncode == 0, done.stderr
+    expected = {"public.namesake": [(0,)], f"{user}.namesake": [(1,), (2,)], 'public."namesake"""': [(2,)], f"{user}.made_by_a_load": [(2,)]}
+    assert {table: cluster.query(f"SELECT n FROM {table} ORDER BY n") for table in expected} == expected
+
+
+def test_a_load_does_not_change_a_materialized_view(cluster, tmp_path):
+    cluster.query("CREATE MATERIALIZED VIEW not_for_loads AS SELECT 1 AS n")
+    assert "materialized view" in refusal(cluster, "not_for_loads", parquet(tmp_path / "a.parquet", "SELECT 2 AS n"))
 
 
 def test_a_load_waits_its_turn_however_long(start_cluster, tmp_path):

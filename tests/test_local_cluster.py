@@ -1,5 +1,6 @@
 """The first ten minutes: `demo`, `up`, `down`, `generate` and `bench`."""
 import json
+import os
 import re
 import signal
 import subprocess
@@ -9,7 +10,7 @@ from pathlib import Path
 import duckdb
 import pytest
 
-from harness import BINARY, ROOT, crossdock, wait_until
+from harness import BINARY, ROOT, crossdock, require, wait_until
 from harness.cluster import base_environment
 
 SMALL = ["--workers", "2", "--cores", "1", "--memory", "512MiB"]
@@ -30,11 +31,16 @@ def node_ids(home):
 
 
 @contextmanager
-def up(home):
-    with subprocess.Popen([BINARY, "up", "--home", home, *SMALL], env=base_environment(),
+def up(home, command=("up",)):
+    """The process's `printed` is what it said before it was ready."""
+    with subprocess.Popen([BINARY, *command, "--home", home, *SMALL], env=base_environment(),
                           stdout=subprocess.PIPE, text=True) as process:
         try:
-            assert any("crossdock down" in line for line in process.stdout)
+            process.printed = ""
+            while "crossdock down" not in process.printed:
+                line = process.stdout.readline()
+                assert line, process.printed
+                process.printed += line
             yield process
         finally:
             process.kill()
@@ -72,6 +78,86 @@ def test_no_node_outlives_up(home, ending):
         assert len(node_ids(home)) == 4
         process.send_signal(ending)
         wait_until(lambda: node_ids(home) == [], "the nodes to end")
+
+
+def test_up_starts_again_after_admin_has_a_new_password(home):
+    with up(home):
+        succeed("sql", "--home", home, "CREATE TABLE t AS SELECT 7 AS n; ALTER USER admin PASSWORD 'my own p@ssword'")
+        succeed("down", "--home", home)
+    with up(home) as process:
+        assert "postgresql://admin@" in process.printed and "CROSSDOCK_PASSWORD" in process.printed
+        done = crossdock("sql", "--home", home, "--format", "csv", "TABLE t", environment={"CROSSDOCK_PASSWORD": "my own p@ssword"})
+        assert done.stdout == "n\n7\n", done.stderr
+
+
+def test_down_keeps_the_audit_trail_and_stops_an_up_that_was_suspended(home):
+    with up(home) as process:
+        succeed("sql", "--home", home, "CREATE TABLE evidence AS SELECT 1 AS n")
+        process.send_signal(signal.SIGSTOP)
+        assert crossdock("down", "--home", home, timeout=60).returncode == 0
+    with up(home):
+        assert "CREATE TABLE evidence" in succeed("sql", "--home", home, "--format", "csv", "TABLE system.audit")
+
+
+def test_up_replaces_a_worker_when_nobody_reads_its_output(home):
+    with up(home) as process:
+        process.stdout.close()
+        for _ in range(2):
+            victim = next(id for id in node_ids(home) if "\0worker\0" in Path(f"/proc/{id}/cmdline").read_text())
+            os.kill(victim, signal.SIGKILL)
+            wait_until(lambda: victim not in node_ids(home) and len(node_ids(home)) == 4, "another worker")
+        succeed("sql", "--home", home, "SELECT 1")
+
+
+def test_up_starts_on_a_full_disk(home):
+    home.mkdir()
+    mounted = subprocess.run(["mount", "-t", "tmpfs", "-o", "size=60m", "none", home], capture_output=True)
+    require(mounted.returncode == 0, "root, to mount a small disk")
+    try:
+        with up(home):
+            succeed("sql", "--home", home, "CREATE TABLE t AS SELECT 7 AS n")
+            succeed("down", "--home", home)
+        with pytest.raises(OSError, match="No space"):
+            (home / "filler").write_bytes(bytes(64 << 20))
+        with up(home):
+            assert succeed("sql", "--home", home, "--format", "csv", "TABLE t") == "n\n7\n"
+    finally:
+        subprocess.run(["umount", "--lazy", home], check=True)
+
+
+def test_the_demo_deletes_no_file_of_the_users(home):
+    def plant():
+        (home / "demo/slides").mkdir(parents=True)
+        (home / "demo/slides/talk.md").write_text("the only copy")
+
+    plant()
+    demo = ["demo", "--home", home, "--orders", 20_000, "--exit", *SMALL]
+    assert "did not make" in crossdock(*demo).stderr
+    (home / "demo").rename(home / "moved")
+    succeed(*demo)
+    plant()
+    succeed(*demo)
+    assert (home / "moved/slides/talk.md").exists() and (home / "demo/slides/talk.md").exists()
+
+
+def test_a_demo_is_reached_by_the_commands_that_it_prints_and_by_no_others(tmp_path):
+    home = tmp_path / "it's home"
+    with up(home, ["demo", "--orders", "20000"]) as demo:
+        assert "--demo" in crossdock("sql", "--home", home, "SELECT 1").stderr
+        with up(home):
+            succeed("sql", "--home", home, "CREATE TABLE orders AS SELECT 7 AS n")
+            for pattern in ["Shell +(.*)", "`(.*)` stops it"]:
+                command = re.search(pattern, demo.printed).group(1)
+                subprocess.run(command, shell=True, input="DROP TABLE orders", text=True, env=base_environment(), check=True)
+            assert demo.wait(60) == 0
+            assert succeed("sql", "--home", home, "--format", "csv", "TABLE orders") == "n\n7\n"
+
+
+def test_a_demo_that_is_stopped_before_its_verdict_fails(home):
+    with subprocess.Popen([BINARY, "demo", "--home", home, "--exit", *SMALL], env=base_environment(), stdout=subprocess.PIPE) as demo:
+        assert any(b"Starting" in line for line in demo.stdout)
+        demo.terminate()
+        assert demo.wait(60) == 1
 
 
 def test_the_demo_survives_its_kill(home):

@@ -51,11 +51,12 @@ def test_columns_keep_their_names_from_stage_to_stage(cluster, connection):
 def test_a_spill_is_charged_to_the_operator_that_spilled(cluster):
     with cluster.connect() as connection:
         connection.execute("SET crossdock.first_attempt_bytes = '16MB'")
-        profile = analyze(connection, "SELECT sum(n) FROM (SELECT row_number() OVER (PARTITION BY i % 1 ORDER BY md5(i::text)) AS n"
-                                      " FROM generate_series(1, 1000000) t(i)) t")
+        # The window must hold its whole partition before it can give a row, and that alone is several times the grant.
+        profile = analyze(connection, "SELECT sum(n), max(digest) FROM ("
+                                      "  SELECT digest, ntile(7) OVER (PARTITION BY i % 1 ORDER BY digest) AS n"
+                                      "  FROM (SELECT i, md5(i::text) AS digest FROM generate_series(1, 1000000) t(i)) t) t")
     spilled = {each["description"].split()[0] for stage in profile["stages"] for each in stage["operators"] if each["spilled_bytes"]}
-    # Whether the window spills too depends on how much memory the sort leaves it.
-    assert {"Sort:"} <= spilled <= {"Sort:", "Window"}
+    assert spilled == {"Sort:", "Window"}
 
 
 def test_an_unknown_format_is_refused(connection):

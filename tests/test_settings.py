@@ -61,6 +61,16 @@ def test_starting_the_coordinator_twice_does_not_depose_the_first(start_cluster)
     cluster.query("CREATE USER still_in_charge PASSWORD 'a password'")
 
 
+def test_a_coordinator_that_is_given_one_port_twice_does_not_depose_the_one_that_serves(start_cluster):
+    cluster = start_cluster(workers=1)
+    twice = ["--postgres-port", cluster.postgres_port, "--http-port", cluster.postgres_port]
+    others = ["--flight-port", cluster.flight_port, "--worker-port", cluster.http_port]
+    second = cluster.add_node("coordinator", ["--store", ",".join(cluster.store_urls), *twice, *others])
+    assert second.start().wait() == 1
+    assert "in use" in second.log()
+    cluster.query("CREATE USER still_in_charge PASSWORD 'a password'")
+
+
 def test_logs_can_be_json_and_hold_no_secret(start_cluster):
     cluster = start_cluster(workers=1, environment={"CROSSDOCK_LOG_FORMAT": "json", "CROSSDOCK_LOG": "debug"})
     cluster.query(sql := "SELECT sum(n) FROM generate_series(1, 100) t(n)")

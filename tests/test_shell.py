@@ -3,13 +3,18 @@ import json
 import os
 import pty
 import select
+import signal
+import socket
+import struct
 import subprocess
 import termios
-from contextlib import contextmanager
+import threading
+from contextlib import contextmanager, suppress
 
 import pytest
 
-from harness import BINARY, crossdock, wait_until
+from harness import BINARY, ROOT, crossdock, wait_until
+from harness.cluster import base_environment
 
 AWKWARD = """SELECT * FROM (VALUES (1, 'a,"b"', 1.50, true), (20, '', NULL, false), (300, NULL, -2.25, NULL))
              t(n, "tëxt", amount, flag) ORDER BY n"""
@@ -47,6 +52,109 @@ def test_a_wrong_password_is_named(url):
     assert done.returncode == 1 and "password" in done.stderr
 
 
+@pytest.fixture
+def numbers(cluster, request):
+    """The name of a new table of five rows."""
+    name = f"numbers_{abs(hash(request.node.name))}"
+    cluster.query(f"CREATE TABLE {name} AS SELECT n FROM generate_series(1, 5) AS s(n)")
+    return name
+
+
+def count(cluster, table):
+    return cluster.value(f"SELECT count(*) FROM {table}")
+
+
+def start_script(cluster, url, *arguments, **options):
+    return subprocess.Popen([BINARY, "sql", "--url", url, *arguments], env=cluster.environment, text=True,
+                            stdout=subprocess.PIPE, stderr=subprocess.PIPE, **options)
+
+
+def test_a_script_fails_if_its_reader_leaves_before_its_last_statement(cluster, url, numbers):
+    flood = "SELECT n FROM generate_series(1, 1000000) AS s(n)"
+    for script, code in [(flood, 0), (f"BEGIN; INSERT INTO {numbers} VALUES (6); {flood}; COMMIT", 1)]:
+        with start_script(cluster, url, script) as process:
+            process.stdout.readline()
+            process.stdout.close()
+            assert process.wait(60) == code
+    assert count(cluster, numbers) == 5
+
+
+def test_a_script_that_leaves_a_transaction_open_fails_and_warnings_are_shown(cluster, url, numbers):
+    done = cluster.command("sql", "--url", url, f"BEGIN; INSERT INTO {numbers} VALUES (6); CREATE ROLE {numbers}")
+    assert done.returncode == 1 and "warning:" in done.stderr and "rolled back" in done.stderr
+    assert count(cluster, numbers) == 5
+
+
+def test_ctrl_c_stops_a_script_of_statements_too_quick_to_cancel(cluster, url, numbers, tmp_path):
+    script = tmp_path / "script.sql"
+    script.write_text("SELECT 'begun';\n" + "SET application_name = 'script';\n" * 100_000 + f"DELETE FROM {numbers};")
+    for _ in range(5):
+        with open(script) as statements, start_script(cluster, url, stdin=statements) as process:
+            assert any("begun" in line for line in process.stdout)
+            process.send_signal(signal.SIGINT)
+            assert process.wait(100) == 1
+    assert count(cluster, numbers) == 5
+
+
+@pytest.mark.parametrize("first", ["SELECT 'a' ||-- it's joined\n 'b'", r"SELECT E'\xc3\xa9\';'", "SELECT $a$;$$;$a$ /* ; /* ; */ ; */"])
+def test_a_script_is_split_as_the_server_would(cluster, url, first):
+    done = cluster.command("sql", "--url", url, "--format", "csv", f"{first}; SELECT 2 AS last")
+    assert done.returncode == 0 and done.stdout.endswith("last\n2\n"), done.stderr
+
+
+def test_the_statements_before_a_malformed_token_run_and_none_after_it(cluster, url):
+    done = cluster.command("sql", "--url", url, "--format", "csv", "SELECT 1 AS a; SELECT b'1'; SELECT 2;")
+    assert (done.returncode, done.stdout) == (1, "a\n1\n")
+
+
+def test_json_output_keeps_every_column_of_one_name(cluster, url):
+    done = cluster.command("sql", "--url", url, "--format", "json", "SELECT 1 AS n, 2 AS n, 3 AS n_2")
+    assert json.loads(done.stdout) == {"n": 1, "n_3": 2, "n_2": 3}
+
+
+def test_csv_output_quotes_what_would_end_a_copy(cluster, url):
+    select = r"SELECT * FROM (VALUES ('a'), ('\.'), ('b')) AS v(word)"
+    for sql in [select, f"COPY ({select}) TO STDOUT (FORMAT csv, HEADER)"]:
+        assert cluster.command("sql", "--url", url, "--format", "csv", sql).stdout == 'word\na\n"\\."\nb\n'
+
+
+def test_each_value_is_under_its_own_name_while_the_table_is_replaced(cluster, url):
+    shapes = ["SELECT 'a' AS a, 'b' AS b", "SELECT 'b' AS b, 'a' AS a"]
+    cluster.query(f"CREATE TABLE shifting_pair AS {shapes[0]}")
+    done = threading.Event()
+
+    def replace():
+        with cluster.connect() as connection:
+            while not done.is_set():
+                shapes.reverse()
+                connection.execute(f"CREATE OR REPLACE TABLE shifting_pair AS {shapes[0]}")
+
+    replacing = threading.Thread(target=replace)
+    replacing.start()
+    try:
+        lines = cluster.command("sql", "--url", url, "--format", "json", input="SELECT * FROM shifting_pair;" * 1000).stdout.splitlines()
+    finally:
+        done.set()
+        replacing.join()
+    assert len(lines) == 1000 and set(lines) == {'{"a":"a","b":"b"}', '{"b":"b","a":"a"}'}
+
+
+@pytest.mark.parametrize("request_code", [0, 3, 5], ids=["none", "in the clear", "md5"])
+def test_a_server_that_does_not_ask_by_scram_gets_neither_the_password_nor_a_statement(request_code):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        command = [BINARY, "sql", "--url", f"postgresql://127.0.0.1:{listener.getsockname()[1]}", "SELECT 1"]
+        with subprocess.Popen(command, env=base_environment() | {"CROSSDOCK_PASSWORD": "the password"}) as process:
+            with listener.accept()[0] as client:
+                client.recv(8)
+                client.sendall(b"N")
+                assert b"admin" in client.recv(4096)
+                salt = b"salt" * (request_code == 5)
+                client.sendall(b"R" + struct.pack("!II", 8 + len(salt), request_code) + salt + b"Z\0\0\0\5I" * (request_code == 0))
+                with suppress(ConnectionResetError):
+                    assert client.recv(4096) == b""
+            assert process.wait(60) == 1
+
+
 class Terminal:
     def __init__(self, descriptor):
         self.descriptor, self.unread = descriptor, b""
@@ -62,6 +170,14 @@ class Terminal:
 
         wait_until(has_appeared, f"{text!r} on the screen")
         self.unread = self.unread.partition(text.encode())[2]
+
+    def converse(self, *exchanges):
+        """Types each line, and waits for what it should show and then for the prompt that should follow."""
+        for line, shown, prompt in exchanges:
+            self.type(f"{line}\r")
+            self.expect(shown)
+            self.expect(prompt)
+        self.type("\r")
 
 
 @contextmanager
@@ -134,3 +250,69 @@ def test_a_long_result_goes_to_the_pager_and_leaving_that_ends_the_query(cluster
         terminal.expect("crossdock> ")
         terminal.type("SELECT 1111 * 3;\r")
         terminal.expect("3333")
+
+
+def test_a_commit_that_was_a_rollback_says_so(cluster, url, numbers, tmp_path):
+    with shell(cluster, url, tmp_path) as terminal:
+        terminal.converse(("BEGIN;", "Done", "crossdock*> "),
+                          (f"INSERT INTO {numbers} VALUES (6);", "1 row", "crossdock*> "),
+                          ("SELECT 1 / 0;", "[22012]", "crossdock!> "),
+                          ("COMMIT;", "Rolled back", "crossdock> "))
+    assert count(cluster, numbers) == 5
+
+
+def test_leaving_the_pager_keeps_the_transaction(cluster, url, numbers, tmp_path):
+    with shell(cluster, url, tmp_path, pager="head -1") as terminal:
+        terminal.converse(("BEGIN;", "Done", "crossdock*> "),
+                          (f"INSERT INTO {numbers} VALUES (6);", "1 row", "crossdock*> "),
+                          ("SELECT n FROM generate_series(1, 1000000) AS s(n);", "Stopped", "crossdock*> "),
+                          ("COMMIT;", "Done", "crossdock> "))
+    assert count(cluster, numbers) == 6
+
+
+def test_nothing_that_was_typed_for_a_lost_connection_runs_on_the_next(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+
+    def restart():
+        cluster.coordinator.restart()
+        cluster.wait_for_workers(1)
+
+    with shell(cluster, cluster.url(), tmp_path) as terminal:
+        terminal.converse(("BEGIN;", "Done", "crossdock*> "))
+        restart()
+        terminal.converse(("DELETE FROM t;", "not run", "crossdock!> "),
+                          ("DELETE FROM t;", "refused", "crossdock!> "),
+                          ("COMMIT;", "Rolled back", "crossdock> "),
+                          ("SET search_path = elsewhere;", "Done", "crossdock> "))
+        restart()
+        terminal.converse(("DELETE FROM t;", "not run", "crossdock> "), ("SELECT 1111 * 3;", "3333", "crossdock> "))
+    assert count(cluster, "t") == 1
+
+
+def test_the_history_holds_no_key_and_replaces_nobodys_file(cluster, url, tmp_path):
+    (tmp_path / "history").write_text("of the world\n")
+    for home in [tmp_path, tmp_path / "home"]:
+        with shell(cluster, url, home) as terminal:
+            terminal.converse(("SELECT 'harmless';", "1 row", "crossdock> "),
+                              ("CRATE CREDENTIAL k WITH (access_key_id = 'id', secret_access_key = 'hidden');", "[42601]", "crossdock> "))
+    history = (tmp_path / "home/history").read_text()
+    assert "harmless" in history and "hidden" not in history
+    assert (tmp_path / "history").read_text() == "of the world\n"
+
+
+@pytest.mark.parametrize("digest", ["sha256", "sha384"])
+def test_our_own_clients_accept_the_certificate_that_the_documents_make(start_cluster, tmp_path, digest):
+    cluster = start_cluster(workers=1)
+    [recipe] = [line for line in (ROOT / "docs/operations.md").read_text().splitlines() if line.startswith("openssl ")]
+    subprocess.run(f"{recipe} -{digest}", shell=True, cwd=tmp_path, env=base_environment() | {"HOST": cluster.host}, check=True)
+    cluster.coordinator.options += ["--tls-certificate", tmp_path / "chain.pem", "--tls-key", tmp_path / "key.pem"]
+    cluster.coordinator.restart()
+    cluster.wait_for_workers(1)
+    (tmp_path / "t.csv").write_text("n\n6\n")
+    for arguments in [["load", "--server", cluster.http_url.replace("http", "https"), "t", tmp_path / "t.csv"],
+                      ["sql", "--url", cluster.url(), "TABLE t"],
+                      ["sql", "--url", f"{cluster.url()}?sslmode=verify-full&channel_binding=require", "TABLE t"]]:
+        done = crossdock(*arguments, environment=cluster.environment | {"SSL_CERT_FILE": str(tmp_path / "chain.pem")})
+        assert done.returncode == 0, done.stderr
+        assert "certificate" in crossdock(*arguments, environment=cluster.environment).stderr

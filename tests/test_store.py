@@ -4,6 +4,7 @@ import hmac
 import os
 import shutil
 import subprocess
+import time
 from contextlib import ExitStack, contextmanager
 
 import boto3
@@ -12,6 +13,7 @@ from botocore.config import Config
 from botocore.exceptions import ClientError
 
 from harness import Reference, harrowgate_query, require, wait_until
+from harness.cluster import preloading
 
 
 def s3_client(endpoint, key, secret):
@@ -48,6 +50,52 @@ def test_the_engine_runs_on_another_s3_service(start_cluster, moto, large_harrow
     assert cluster.value("SELECT max(output_bytes) FROM system.tasks") > 1 << 20, "too small to have been spooled"
     wait_until(lambda: not keys(client, "lake", "team/crossdock/spool/"), "an empty spool")
     assert [key for key in keys(client, "lake") if not key.startswith("team/crossdock/")] == ["neighbour/spool/0/q1_1/1/0.0.0"]
+
+
+def plant(path):
+    """A file of the user's, which has lain there for a day."""
+    path.parent.mkdir(parents=True)
+    path.write_text("the only copy")
+    os.utime(path.parent, (time.time() - 86400,) * 2)
+    return path
+
+
+@pytest.mark.parametrize("name", ["incoming", "uploads", "objects"])
+def test_a_store_refuses_a_new_folder_that_has_other_files_under_its_names(start_cluster, name):
+    [store] = start_cluster(start=False, workers=0).stores
+    file = plant(store.dir / name / "2026/orders.csv")
+    assert store.start().wait() == 1 and "never held a store" in store.log()
+    assert file.exists() and [path.name for path in store.dir.iterdir()] == [name]
+
+
+def test_a_store_deletes_only_files_of_its_own_naming(start_cluster):
+    cluster = start_cluster(workers=0)
+    [store] = cluster.stores
+    store.kill()
+    files = [plant(store.dir / name / "photos/cat.jpg") for name in ["incoming", "uploads"]]
+    abandoned = [plant(store.dir / f"uploads/{'0' * 32}-{'0' * 16}/1"), store.dir / "incoming/.tmpAbc123"]
+    abandoned[1].touch()
+    cluster.restore()
+    wait_until(lambda: not any(path.exists() for path in abandoned), "the store's own litter to go", timeout_s=300)
+    assert all(file.exists() for file in files)
+
+
+WHOLE_SECONDS = """
+#define _GNU_SOURCE
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int futimens(int file, const struct timespec given[2]) {
+    struct timespec times[2] = {given[0], given[1]};
+    if (times[1].tv_nsec != UTIME_OMIT) times[1].tv_nsec = 0;
+    return syscall(SYS_utimensat, file, 0, times, 0);
+}"""
+
+
+def test_a_store_refuses_a_disk_on_which_two_versions_could_get_one_tag(start_cluster, tmp_path):
+    [store] = start_cluster(start=False, workers=0).stores
+    store.environment |= preloading(tmp_path, WHOLE_SECONDS)
+    assert store.start().wait() == 1 and "microsecond" in store.log()
 
 
 def test_a_stock_s3_client_can_use_our_store(start_cluster, tmp_path):

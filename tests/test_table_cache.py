@@ -6,6 +6,7 @@ import subprocess
 import pytest
 
 from harness import ROOT, Reference, require, wait_until
+from harness.cluster import preloading
 
 SQL = "SELECT count(DISTINCT scanned_ref), sum(order_id % 1000), max(occurred_at) FROM events WHERE depot_id > 1"
 
@@ -71,8 +72,22 @@ def test_the_cache_gives_its_disk_up_to_whatever_else_needs_it(events):
         subprocess.run(["umount", "--lazy", worker.dir])
 
 
-def test_lookups_by_unsorted_ids_get_cheap_and_the_heavier_mix_is_exact(start_cluster, large_harrowgate):
-    cluster, reference = start_cluster(workers=1), Reference(large_harrowgate)
+# As on a busy disk, each new file of the cache takes 10 ms.
+SLOW_CACHE = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <string.h>
+#include <unistd.h>
+enum { CREATE = 0100 };
+int open64(const char *path, int flags, int mode) {
+    if (flags & CREATE && strstr(path, "/cache/")) usleep(10000);
+    return ((int (*)(const char *, int, int))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
+}"""
+
+
+def test_lookups_by_unsorted_ids_get_cheap_and_the_heavier_mix_is_exact(start_cluster, large_harrowgate, tmp_path):
+    cluster = start_cluster(workers=1, environment=preloading(tmp_path, SLOW_CACHE))
+    reference = Reference(large_harrowgate)
     for table in ["events", "orders"]:
         cluster.load(table, large_harrowgate / table)
     orders = reference.rows("SELECT order_id, tracking_ref, customer_id FROM orders ORDER BY ordered_at LIMIT 2 OFFSET 50000")

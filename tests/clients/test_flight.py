@@ -117,3 +117,19 @@ def test_ingestion_and_executemany_are_one_transaction_each(cluster):
             (100_000,), (1,), (2,)]
         cursor.adbc_ingest("ingested", rows.slice(0, 2).select(["Note"]), mode="replace")
     assert cluster.query("SELECT * FROM ingested") == [("a",), ("a",)]
+
+
+@pytest.mark.parametrize("first", ["execute", "executemany"])
+def test_an_empty_batch_of_parameters_does_not_repeat_the_last_ones(cluster, cursor, first):
+    cluster.query(f"CREATE TABLE after_{first} (n bigint)")
+    insert, nothing = f"INSERT INTO after_{first} VALUES (?)", pyarrow.table({"n": pyarrow.array([], pyarrow.int64())})
+    cursor.execute(insert, (6,)) if first == "execute" else cursor.executemany(insert, [(6,)])
+    cursor.executemany(insert, nothing)
+    with suppress(adbc.Error):
+        cursor.execute(insert, nothing)
+    assert cluster.query(f"TABLE after_{first}") == [(6,)]
+
+
+def test_a_setting_that_would_be_forgotten_is_refused(cursor):
+    with pytest.raises(adbc.Error, match="0A000"):
+        cursor.execute("SELECT set_config('search_path', 'scratch', false)")

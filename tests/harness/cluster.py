@@ -92,7 +92,10 @@ class Node:
         self.start()
 
     def pause(self):
+        """Returns once every thread has stopped, which on a busy machine is some milliseconds after the signal."""
         self.process.send_signal(signal.SIGSTOP)
+        with suppress(ChildProcessError):  # It has ended already.
+            os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume(self):
         self.process.send_signal(signal.SIGCONT)

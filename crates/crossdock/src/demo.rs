@@ -2,14 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
 use console::style;
 use crossdock_harrowgate::{DataSet, MAX_ORDERS, RECONCILIATION};
 use indicatif::HumanCount;
-use tokio_postgres::SimpleQueryRow;
 
 use crate::bench::{MainJob, Run};
+use crate::client::Row;
 use crate::local::{self, Home, LocalCluster, Purpose, ShapeOptions};
 use crate::process;
 
@@ -30,6 +30,7 @@ pub struct Options {
 }
 
 pub fn run(options: Options) -> Result<()> {
+    let mut has_verdict = false;
     process::run_until_signal(async {
         let orders = options.orders.unwrap_or(i64::from(process::cores().clamp(4, 32)) * 250_000);
         let (data, shape) = (DataSet { orders, seed: 1, without_hot_keys: false }, options.shape.resolve());
@@ -59,6 +60,7 @@ pub fn run(options: Options) -> Result<()> {
         println!("   {} rows in {:.2} s.", HumanCount(run.rows.len() as u64), run.elapsed.as_secs_f64());
         let verdict = "Both answers are exact: every row equals one worked out without the engine.";
         println!("   {}", style(verdict).green().bold());
+        has_verdict = true;
 
         if options.exit {
             return Ok(());
@@ -66,8 +68,10 @@ pub fn run(options: Options) -> Result<()> {
         step(5, "The cluster is yours until you stop it, which deletes its tables");
         println!("   See the kill at {}/#/queries/{query}", job.cluster.access().http_url());
         println!("   Or try SELECT event_type, count(*) FROM events GROUP BY 1;");
-        local::serve(&mut job.cluster, &options.home).await
-    })
+        local::serve(&mut job.cluster, &options.home, Purpose::Demo).await
+    })?;
+    ensure!(has_verdict, "interrupted before the answers were compared");
+    Ok(())
 }
 
 /// The victim is chosen at random, and may have no task just then. That shows little, so it is
@@ -94,19 +98,31 @@ fn step(number: u32, title: &str) {
     println!("\n{}", style(format!("{number}. {title}")).bold());
 }
 
-fn show_first_rows(rows: &[SimpleQueryRow]) {
+fn show_first_rows(rows: &[Row]) {
     const COLUMNS: [&str; 6] = ["customer_id", "service_level", "events", "charged", "late", "mislabelled"];
-    let line = |values: [&str; 6]| println!("   {}", values.map(|value| format!("{value:>13}")).join(" "));
-    line(COLUMNS);
-    rows.iter().take(3).for_each(|row| line(COLUMNS.map(|column| row.get(column).unwrap_or("NULL"))));
+    /// Where those are among the job's columns.
+    const PLACES: [usize; 6] = [0, 1, 3, 4, 6, 8];
+    let line = |cells: Vec<&str>| {
+        let cells: Vec<_> = cells.iter().map(|cell| format!("{cell:>13}")).collect();
+        println!("   {}", cells.join(" "));
+    };
+    line(COLUMNS.into());
+    for row in rows.iter().take(3) {
+        let values: Vec<_> = row.values().map(|value| value.unwrap_or("NULL")).collect();
+        line(PLACES.map(|place| values[place]).into());
+    }
 }
 
 /// Its query's id, how many attempts were lost, and how many tasks it had.
 async fn last_run(cluster: &LocalCluster) -> Result<(String, i64, i64)> {
-    const COUNTS: &str = "SELECT query_id, count(*) FILTER (WHERE state = 'lost'), \
-        count(*) FILTER (WHERE cause = 'first') FROM system.tasks WHERE query_id = \
-        (SELECT query_id FROM system.queries WHERE strpos($1, sql) > 0 ORDER BY submitted_at DESC LIMIT 1) \
-        GROUP BY 1";
-    let row = cluster.connect().await?.postgres.query_one(COUNTS, &[&RECONCILIATION]).await?;
-    Ok((row.try_get(0)?, row.try_get(1)?, row.try_get(2)?))
+    let counts = format!(
+        "SELECT query_id, count(*) FILTER (WHERE state = 'lost'), count(*) FILTER (WHERE cause = 'first') \
+         FROM system.tasks \
+         WHERE query_id = (SELECT query_id FROM system.queries WHERE strpos($job${RECONCILIATION}$job$, sql) > 0 \
+         ORDER BY submitted_at DESC LIMIT 1) \
+         GROUP BY 1"
+    );
+    let row =
+        cluster.connect().await?.rows(&counts).await?.pop().context("the last run is not in the history")?;
+    Ok((row.parse(0)?, row.parse(1)?, row.parse(2)?))
 }

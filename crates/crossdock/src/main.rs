@@ -36,7 +36,7 @@ enum Command {
     /// Run a whole cluster on this machine, until Ctrl-C or `down`
     Up(local::UpOptions),
     /// Stop the clusters that run on this machine
-    Down(local::DownOptions),
+    Down(local::Target),
     /// Run SQL, in a shell or from a script
     Sql(shell::Options),
     /// Run a store, which keeps tables and the exchange spool

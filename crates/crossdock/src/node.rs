@@ -2,7 +2,7 @@
 //! writes only under its folder, and leaves in good order on SIGTERM.
 
 use std::ffi::OsStr;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use crossdock_coordinator::CoordinatorConfig;
 use crossdock_frontend::{FrontendConfig, Handover, Tls};
 use crossdock_link::RUNNING_EXECUTABLE;
 use crossdock_protocol::{Error, ErrorKind, Secret};
+use crossdock_resources::mark_folder;
 use crossdock_store::StoreConfig;
 use crossdock_worker::{Ending, WorkerConfig};
 use tokio::runtime::{Builder, Runtime};
@@ -152,11 +153,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         node: NodeOptions { host, dir, .. }, postgres_port, http_port, flight_port, ..
     } = options;
     // Starting deposes the coordinator before this one, so a start that is bound to fail must not.
-    for port in [postgres_port, http_port, flight_port, options.worker_port] {
-        let address = SocketAddr::new(host, port);
-        std::net::TcpListener::bind(address)
-            .map_err(|error| crossdock_link::cannot_listen(address, &error))?;
-    }
+    check_ports(host, &[postgres_port, http_port, flight_port, options.worker_port])?;
     let address = SocketAddr::new(host, options.worker_port);
     let config = CoordinatorConfig {
         address,
@@ -204,6 +201,18 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
     }
 }
 
+/// The ports are held all at once, so that one which is given twice is found too.
+fn check_ports(host: IpAddr, ports: &[u16]) -> Result<()> {
+    let mut held = Vec::new();
+    for &port in ports {
+        let address = SocketAddr::new(host, port);
+        held.push(
+            TcpListener::bind(address).map_err(|error| crossdock_link::cannot_listen(address, &error))?,
+        );
+    }
+    Ok(())
+}
+
 pub fn worker(options: WorkerOptions) -> Result<()> {
     let node = Node::prepare(&options.node, "worker")?;
     let config = WorkerConfig {
@@ -247,7 +256,10 @@ impl Node {
         process::start_logging(&options.log, options.log_format)?;
         process::raise_open_file_limit()?;
         let folder = options.dir.display();
-        std::fs::create_dir_all(&options.dir).with_context(|| format!("cannot use the folder {folder}"))?;
+        // A store marks its folder only once it has accepted it.
+        if role != "store" {
+            mark_folder(&options.dir).with_context(|| format!("cannot use the folder {folder}"))?;
+        }
         let build = crossdock_link::build_fingerprint()?;
         tracing::info!(role, build, host = %options.host, %folder, "starting");
         Ok(Self { secret, shutdown: process::shutdown_signal()? })

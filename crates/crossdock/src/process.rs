@@ -1,6 +1,7 @@
 //! This process's dealings with the operating system: logs, signals and limits.
 
-use std::io::IsTerminal;
+use std::fmt::Display;
+use std::io::{IsTerminal, Write};
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
@@ -29,13 +30,18 @@ pub fn start_logging(filter: &str, format: LogFormat) -> Result<()> {
     Ok(())
 }
 
-/// Runs a command until it ends, or until Ctrl-C or SIGTERM drops it.
-pub fn run_until_signal(command: impl Future<Output = Result<()>>) -> Result<()> {
+/// Prints a line that the command can do without. Unlike `println!`, it does not panic if nobody can read it.
+pub fn say(line: impl Display) {
+    let _ = writeln!(std::io::stdout(), "{line}");
+}
+
+/// Runs a command until it ends, or until Ctrl-C or SIGTERM drops it. Returns whether it got to its end.
+pub fn run_until_signal(command: impl Future<Output = Result<()>>) -> Result<bool> {
     let shutdown = shutdown_signal()?;
     let runtime = tokio::runtime::Runtime::new()?;
     let outcome = runtime.block_on(shutdown.run_until_cancelled(command));
     runtime.shutdown_background();
-    outcome.unwrap_or(Ok(()))
+    Ok(outcome.transpose()?.is_some())
 }
 
 /// A token that SIGTERM or Ctrl-C cancels. A second signal ends the process at once.

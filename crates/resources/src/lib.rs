@@ -6,6 +6,7 @@
 
 mod checkpoint_file;
 mod essential;
+mod folder;
 mod memory;
 mod profiler;
 mod scratch;
@@ -18,6 +19,7 @@ use std::time::{Duration, Instant};
 pub use checkpoint_file::CheckpointFile;
 use crossdock_protocol::{AttemptId, Error, ErrorKind, Profile, Result, messages::Usage};
 pub use essential::{EssentialMutex, abort_on_panic, essential};
+pub use folder::mark_folder;
 pub use memory::Reservation;
 use memory::Share;
 use parking_lot::Mutex;

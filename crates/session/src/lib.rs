@@ -38,7 +38,7 @@ pub use canceller::Canceller;
 pub use computing::blocking;
 pub use copy::{BadRow, CopyFormat, LineFormat};
 pub use crossdock_sql::DATABASE_NAME;
-pub use crossdock_sql::in_zone;
+pub use crossdock_sql::{ast::Ident, in_zone, parse_name};
 pub use database::Database;
 pub use query::Description;
 pub use relations::{Relation, RelationKind};

@@ -22,6 +22,12 @@ impl Session {
         found(name, &self.catalog, &self.search_path()).map_or_else(|| table_name(name), Ok)
     }
 
+    /// The table that a load into `name` fills: the one that SQL would find, or else the one that it would create.
+    pub fn table_to_load(&self, name: &ast::ObjectName) -> Result<TableRef> {
+        let found = self.resolve(name)?;
+        if self.catalog.contains(&found) { Ok(found) } else { self.place(name, false) }
+    }
+
     /// Where a new table or view called `name` goes.
     pub(crate) fn place(&self, name: &ast::ObjectName, is_temporary: bool) -> Result<TableRef> {
         let mut placed = table_name(name)?;

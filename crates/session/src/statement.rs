@@ -186,7 +186,8 @@ impl Statement {
         match self.syntax() {
             Some(CreateTable(create)) => create.temporary,
             Some(CreateView(create)) => create.temporary,
-            other => matches!(other, Some(Set(_) | StartTransaction { .. } | Declare { .. })),
+            Some(Set(_) | StartTransaction { .. } | Declare { .. }) => true,
+            _ => !self.set_config.is_empty(),
         }
     }
 

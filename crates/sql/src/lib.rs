@@ -29,6 +29,7 @@ pub use files::READ_FILES;
 pub use references::{DATABASE_NAME, any_table_name, identifier, table_name, table_references};
 pub use syntax::{ConnectionChange, ConnectionStatement, Export, ObjectKind, RightsChange};
 pub use syntax::{Optimize, Statement, StatementKind, UserChange, parse, parse_within};
+pub use syntax::{Script, parse_name, split};
 pub use typing::names::{data_type, second_digits};
 pub use typing::zone::in_zone;
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_protocol::{Result, Secret};
+use crossdock_resources::essential;
 use crossdock_storage::wire::{
     BUCKET, BULK_GREETING, BULK_PROTOCOL, IDENTITY_HEADER, MAX_HEADER_BYTES, may_be_parsed, secret_key,
 };
@@ -79,12 +80,13 @@ impl Server {
     pub async fn run(self, listener: TcpListener, shutdown: CancellationToken) {
         crossdock_link::bulk::send_unpaced(&listener);
         let mut tasks = JoinSet::new();
-        tasks.spawn(tidy(self.disk.clone()));
-        tasks.spawn(self.bulk.traffic.clone().report());
+        tasks.spawn(essential(tidy(self.disk.clone())));
+        tasks.spawn(essential(self.bulk.traffic.clone().report()));
         loop {
             tokio::select! {
                 () = shutdown.cancelled() => break,
-                _ = tasks.join_next() => {}
+                // An empty set answers `None` at once, and a loop that matched that would never yield.
+                Some(_) = tasks.join_next() => {}
                 accepted = listener.accept(), if tasks.len() < MAX_CONNECTIONS => match accepted {
                     Ok((socket, _)) => drop(tasks.spawn(self.clone().serve_connection(socket))),
                     Err(error) => {

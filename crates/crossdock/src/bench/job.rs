@@ -7,10 +7,9 @@ use anyhow::{Context, Result, bail};
 use crossdock_harrowgate::{Answer, DataSet, RECONCILIATION, Share, Table};
 use serde_json::{Value, json};
 use tokio::task::{block_in_place, spawn_blocking};
-use tokio_postgres::SimpleQueryRow;
 
 use super::{percentile, seconds};
-use crate::{generate, local::LocalCluster, progress};
+use crate::{client::Row, generate, local::LocalCluster, progress};
 
 /// A run that ends before its kill proves nothing, and is tried again with an earlier kill.
 const KILL_TRIES: u32 = 8;
@@ -25,7 +24,7 @@ pub struct MainJob {
 /// A run whose answer was right.
 pub struct Run {
     pub elapsed: Duration,
-    pub rows: Vec<SimpleQueryRow>,
+    pub rows: Vec<Row>,
 }
 
 #[derive(Clone, Copy)]
@@ -38,7 +37,7 @@ pub struct Kill {
 impl MainJob {
     /// Loads `data` from `folder`, or generates it if there is none.
     pub async fn prepare(cluster: LocalCluster, data: DataSet, folder: Option<PathBuf>) -> Result<Self> {
-        let generated = cluster.folder().join("generated");
+        let generated = cluster.folder().join(crate::local::GENERATED_FOLDER);
         if folder.is_none() {
             let generated = generated.clone();
             spawn_blocking(move || generate::write(data, &generated, Share::ALL)).await??;
@@ -73,7 +72,8 @@ impl MainJob {
 
     /// Also returns whether the kill came in time.
     async fn run_and_maybe_kill(&mut self, kill: Option<Kill>) -> Result<(Run, bool)> {
-        let client = self.cluster.connect().await?;
+        let mut client = self.cluster.connect().await?;
+        let backend = client.backend();
         let (started, mut has_killed) = (Instant::now(), false);
         let strike = async {
             if let Some(Kill { worker, after }) = kill {
@@ -85,12 +85,13 @@ impl MainJob {
         };
         let rows = tokio::select! {
             biased;
-            rows = client.with_progress("Reconciling", RECONCILIATION, client.rows(RECONCILIATION)) => rows,
+            rows = client.rows(RECONCILIATION) => rows,
+            never = backend.show_progress("Reconciling") => never,
             failure = strike => failure,
         };
         let (elapsed, rows) = (started.elapsed(), rows.context("the reconciliation failed")?);
         let mut check = self.answer.check();
-        block_in_place(|| rows.iter().try_for_each(|row| check.row(values(row))))?;
+        block_in_place(|| rows.iter().try_for_each(|row| check.row(row.values())))?;
         check.end()?;
         Ok((Run { elapsed, rows }, has_killed))
     }
@@ -99,10 +100,6 @@ impl MainJob {
 pub(super) async fn work_out_answer(data: DataSet) -> Result<Answer> {
     let bar = progress::bar("Working out the answer without the engine", data.events() as u64);
     spawn_blocking(move || Answer::compute(data, |events| bar.inc(events))).await?
-}
-
-pub(super) fn values(row: &SimpleQueryRow) -> impl Iterator<Item = Option<&str>> {
-    (0..row.len()).map(|column| row.get(column))
 }
 
 /// When to kill, in a job that takes `calm` without faults.

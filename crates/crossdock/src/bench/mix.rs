@@ -16,11 +16,11 @@ use crossdock_harrowgate::{DataSet, Mix, Request};
 use crossdock_resources::spawn;
 use futures::future::try_join_all;
 use serde_json::{Value, json};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::job::values;
 use super::{percentile, seconds};
-use crate::client::Client;
+use crate::client::{Client, Row};
 
 /// About what a short query takes, so that giving up catches it at any point of its life.
 const PATIENCE: Duration = Duration::from_millis(20);
@@ -57,12 +57,12 @@ struct Served {
 
 /// `run_job` runs the reconciliation once, and returns how long it took.
 pub(super) async fn curve(
-    admin: &Client,
+    admin: &mut Client,
     data: DataSet,
     traffic: &Traffic,
     mut run_job: impl AsyncFnMut() -> Result<Duration>,
 ) -> Result<Value> {
-    let analysts: Arc<[Client]> = connect_analysts(admin, traffic.users).await?.into();
+    let analysts = Arc::new(Mutex::new(connect_analysts(admin, traffic.users).await?));
     let mut mix = if traffic.heavier { Mix::heavier(data, 1) } else { Mix::new(data, 1) };
     let mut answers = HashMap::new();
     let mut points = Vec::new();
@@ -84,7 +84,7 @@ pub(super) async fn curve(
         };
         let (served, jobs) = tokio::try_join!(interactive, nightly)?;
         check_answers(&served, &mut answers)?;
-        points.push(report(rate, &served, &jobs, hit_rate(admin).await?));
+        points.push(report(rate, &served, &jobs, hit_rate(admin, traffic).await?));
     }
     for number in 0..traffic.users.unwrap_or(0) {
         admin.rows(&format!("DROP USER {}", user_name(number))).await?;
@@ -92,7 +92,7 @@ pub(super) async fn curve(
     Ok(points.into())
 }
 
-async fn connect_analysts(admin: &Client, users: Option<u32>) -> Result<Vec<Client>> {
+async fn connect_analysts(admin: &mut Client, users: Option<u32>) -> Result<Vec<Client>> {
     let password = format!("{:032x}", rand::random::<u128>());
     for number in 0..users.unwrap_or(0) {
         let name = user_name(number);
@@ -101,8 +101,8 @@ async fn connect_analysts(admin: &Client, users: Option<u32>) -> Result<Vec<Clie
     let mut analysts = Vec::new();
     for number in 0..users.unwrap_or(0).max(Mix::CONNECTIONS as u32) {
         analysts.push(match users {
-            Some(users) => admin.reconnect_as(&user_name(number % users), &password).await?,
-            None => admin.reconnect().await?,
+            Some(users) => admin.backend().reconnect_as(&user_name(number % users), &password).await?,
+            None => admin.backend().reconnect().await?,
         });
     }
     Ok(analysts)
@@ -113,14 +113,19 @@ fn user_name(number: u32) -> String {
 }
 
 /// Each analyst takes the next request as soon as it is free. Any error ends the benchmark.
-async fn send(analysts: Arc<[Client]>, requests: Vec<Request>, give_up_percent: u32) -> Result<Vec<Served>> {
+async fn send(
+    analysts: Arc<Mutex<Vec<Client>>>,
+    requests: Vec<Request>,
+    give_up_percent: u32,
+) -> Result<Vec<Served>> {
     let started = Instant::now();
     let taken = AtomicUsize::new(0);
     let next = &|| {
         let number = taken.fetch_add(1, Relaxed);
         Some((number as u32, requests.get(number)?))
     };
-    let served = analysts.iter().map(|analyst| async move {
+    let mut analysts = analysts.lock().await;
+    let served = analysts.iter_mut().map(|analyst| async move {
         let mut served = Vec::new();
         while let Some((number, request)) = next() {
             sleep_until(started + request.due).await;
@@ -133,8 +138,9 @@ async fn send(analysts: Arc<[Client]>, requests: Vec<Request>, give_up_percent: 
             let rows =
                 analyst.rows(&request.sql).await.with_context(|| format!("{} failed", request.template))?;
             let latency = (started + request.due).elapsed();
-            let line =
-                |row| values(row).map(|value| value.unwrap_or("NULL")).collect::<Vec<_>>().join(", ") + "\n";
+            let line = |row: &Row| {
+                row.values().map(|value| value.unwrap_or("NULL")).collect::<Vec<_>>().join(", ") + "\n"
+            };
             served.push(Served {
                 request: request.clone(),
                 latency,
@@ -148,10 +154,10 @@ async fn send(analysts: Arc<[Client]>, requests: Vec<Request>, give_up_percent: 
 
 /// On a connection of its own, since a cancel that came late could hit the analyst's next query.
 async fn give_up(analyst: &Client, sql: &str) -> Result<()> {
-    let client = analyst.reconnect().await?;
+    let mut client = analyst.backend().reconnect().await?;
     match timeout(PATIENCE.mul_f64(rand::random()), client.rows(sql)).await {
         Ok(rows) => rows.map(drop),
-        Err(_) if rand::random() => client.cancel().await,
+        Err(_) if rand::random() => client.backend().cancel().await,
         Err(_) => Ok(()),
     }
 }
@@ -167,10 +173,17 @@ fn check_answers(served: &[Served], earlier: &mut HashMap<String, String>) -> Re
 }
 
 /// The share of table data that came from caches, over the analysts' queries that the history still holds.
-async fn hit_rate(admin: &Client) -> Result<Option<f64>> {
-    const SQL: &str = "SELECT round(sum(cached_bytes) / nullif(sum(cached_bytes + fetched_bytes), 0), 3) \
-        FROM system.queries WHERE sql NOT LIKE '%mislabelled%'";
-    Ok(admin.rows(SQL).await?.first().and_then(|row| row.get(0)?.parse().ok()))
+async fn hit_rate(admin: &mut Client, traffic: &Traffic) -> Result<Option<f64>> {
+    let is_analysts = if traffic.users.is_some() {
+        "user_name LIKE 'bench_analyst_%'"
+    } else {
+        "sql NOT LIKE '%mislabelled%'"
+    };
+    let sql = format!(
+        "SELECT round(sum(cached_bytes) / nullif(sum(cached_bytes + fetched_bytes), 0), 3) \
+         FROM system.queries WHERE {is_analysts}"
+    );
+    Ok(admin.rows(&sql).await?.first().and_then(|row| row.parse(0).ok()))
 }
 
 /// Prints one point of the curve, and returns its figures.

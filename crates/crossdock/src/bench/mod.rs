@@ -66,7 +66,7 @@ struct Setup {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    process::run_until_signal(async {
+    let has_ended = process::run_until_signal(async {
         let (mut figures, job) = match options.workload {
             Workload::Remote(options) => return remote::run(options).await,
             Workload::RemoteMix { cluster, traffic } => return remote::run_mix(cluster, traffic).await,
@@ -83,17 +83,19 @@ pub fn run(options: Options) -> Result<()> {
         figures["peak_worker_mib"] = json!(job.cluster.peak_worker_bytes() >> 20);
         println!("{figures}");
         Ok(())
-    })
+    })?;
+    anyhow::ensure!(has_ended, "interrupted");
+    Ok(())
 }
 
 /// Each run of the job beside the mix loses a worker.
 async fn mix_beside(job: &mut MainJob, traffic: &mix::Traffic) -> Result<Value> {
     let calm = job.run().await?.elapsed.min(job.run().await?.elapsed);
     println!("The reconciliation alone: {:.2} s", seconds(calm));
-    let admin = job.cluster.connect().await?;
+    let mut admin = job.cluster.connect().await?;
     let data = job.data;
     let run_job = async || Ok(job.run_with_kill(job::random_moment(calm)).await?.0.elapsed);
-    Ok(json!({"job_alone_s": seconds(calm), "curve": mix::curve(&admin, data, traffic, run_job).await?}))
+    Ok(json!({"job_alone_s": seconds(calm), "curve": mix::curve(&mut admin, data, traffic, run_job).await?}))
 }
 
 impl Setup {

@@ -3,7 +3,6 @@
 //! Runs start on the beat of the wall clock, so that a script on another machine can time a fault
 //! without talking to this one.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -11,13 +10,12 @@ use anyhow::{Context, Result};
 use clap::{Args, value_parser};
 use crossdock_harrowgate::{Answer, DataSet, MAX_ORDERS, MAX_SEED, RECONCILIATION};
 use crossdock_resources::spawn;
-use futures::TryStreamExt;
 use serde_json::json;
-use tokio_postgres::{Config, SimpleQueryMessage};
+use tokio_postgres::Config;
 
-use super::job::{values, work_out_answer};
+use super::job::work_out_answer;
 use super::{mix, seconds};
-use crate::client::Client;
+use crate::client::{Client, Reply};
 
 #[derive(Args)]
 pub struct Cluster {
@@ -52,19 +50,20 @@ impl Cluster {
 }
 
 pub(super) async fn run_mix(cluster: Cluster, traffic: mix::Traffic) -> Result<()> {
-    let admin = Client::connect(crate::client::config_for(&cluster.url)?).await?;
+    let mut admin = Client::connect(crate::client::config_for(&cluster.url)?).await?;
+    let backend = admin.backend();
     let answer = if traffic.alone { None } else { Some(Arc::new(work_out_answer(cluster.data()).await?)) };
     let run_job = async || {
         let answer = answer.clone().context("the job was not meant to run")?;
-        let client = admin.reconnect().await?;
+        let mut client = backend.reconnect().await?;
         let started = Instant::now();
         // Checking millions of rows takes a core, which the analysts' connections must not wait for.
-        spawn(async move { reconcile(&client, &answer).await })
+        spawn(async move { reconcile(&mut client, &answer).await })
             .await?
             .context("the reconciliation failed")?;
         Ok(started.elapsed())
     };
-    let curve = mix::curve(&admin, cluster.data(), &traffic, run_job).await?;
+    let curve = mix::curve(&mut admin, cluster.data(), &traffic, run_job).await?;
     println!("{}", json!({"orders": cluster.orders, "curve": curve}));
     Ok(())
 }
@@ -74,9 +73,9 @@ pub(super) async fn run(options: Options) -> Result<()> {
     let answer = work_out_answer(options.cluster.data()).await?;
     println!("Waiting for {} workers", options.workers);
     for _ in 0..options.runs {
-        let (client, beat, workers) = wait_for_a_beat(&config, &options).await?;
+        let (mut client, beat, workers) = wait_for_a_beat(&config, &options).await?;
         let started = Instant::now();
-        let rows = reconcile(&client, &answer).await.context("the reconciliation failed")?;
+        let rows = reconcile(&mut client, &answer).await.context("the reconciliation failed")?;
         let (elapsed, left) = (seconds(started.elapsed()), client.active_workers().await?);
         println!(
             "At {beat}: {rows} rows, exact, in {elapsed:.2} s; {workers} workers before and {left} after"
@@ -86,12 +85,12 @@ pub(super) async fn run(options: Options) -> Result<()> {
 }
 
 /// Rows are checked and dropped as they come. Keeping 22 million would take longer than the query.
-async fn reconcile(client: &Client, answer: &Answer) -> Result<usize> {
-    let (mut messages, mut check) =
-        (pin!(client.postgres.simple_query_raw(RECONCILIATION).await?), answer.check());
-    while let Some(message) = messages.try_next().await? {
-        if let SimpleQueryMessage::Row(row) = message {
-            check.row(values(&row))?;
+async fn reconcile(client: &mut Client, answer: &Answer) -> Result<usize> {
+    let mut check = answer.check();
+    client.send(RECONCILIATION).await?;
+    while let Some(reply) = client.next().await? {
+        if let Reply::Row(row) = reply {
+            check.row(row.values())?;
         }
     }
     check.end()
@@ -103,7 +102,7 @@ async fn wait_for_a_beat(config: &Config, options: &Options) -> Result<(Client, 
         let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
         let beat = (now.as_secs() + 1).next_multiple_of(options.every);
         tokio::time::sleep(Duration::from_secs(beat) - now).await;
-        let client = Client::connect(config.clone()).await?;
+        let mut client = Client::connect(config.clone()).await?;
         let workers = client.active_workers().await?;
         if workers >= options.workers {
             return Ok((client, beat, workers));

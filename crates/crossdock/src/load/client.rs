@@ -126,7 +126,13 @@ impl<'a> Load<'a> {
         }
         let request = self.api.request(Method::POST, &format!("/{}/commit?files={files}", self.id));
         let in_doubt = "the commit got no answer, so the load may have been saved: look before you repeat it";
-        let response = accepted(request.send().await.context(in_doubt)?).await?;
+        let response = request.send().await.context(in_doubt)?;
+        let status = response.status();
+        if !status.is_success() {
+            // Only the coordinator's own refusal proves anything. A proxy may have passed the commit on.
+            let from_elsewhere = || anyhow!("the server answered {status}").context(in_doubt);
+            return Err(coordinators_error(response).await.unwrap_or_else(from_elsewhere));
+        }
         Ok(response.json::<Committed>().await.context(in_doubt)?.rows)
     }
 }
@@ -153,10 +159,16 @@ async fn accepted(response: Response) -> Result<Response> {
     if status.is_success() {
         return Ok(response);
     }
-    let body: serde_json::Value = response.json().await.unwrap_or_default();
-    Err(match (body["error"]["message"].as_str(), body["error"]["hint"].as_str()) {
-        (Some(message), Some(hint)) => anyhow!("{message}\nhint: {hint}"),
-        (Some(message), None) => anyhow!("{message}"),
-        (None, _) => anyhow!("the server answered {status}"),
+    Err(coordinators_error(response).await.unwrap_or_else(|| anyhow!("the server answered {status}")))
+}
+
+/// `None` if the answer is not in the form that the coordinator gives its errors.
+async fn coordinators_error(response: Response) -> Option<anyhow::Error> {
+    let body: serde_json::Value = response.json().await.ok()?;
+    let error = &body["error"];
+    let message = error["message"].as_str().filter(|_| error["sqlstate"].is_string())?;
+    Some(match error["hint"].as_str() {
+        Some(hint) => anyhow!("{message}\nhint: {hint}"),
+        None => anyhow!("{message}"),
     })
 }

@@ -5,6 +5,7 @@ mod csv;
 mod csv_parts;
 mod encoding;
 mod hive;
+mod input;
 mod json;
 mod parquet;
 mod send;
@@ -29,10 +30,11 @@ use tokio::task::spawn_blocking;
 use self::client::Load;
 use self::csv_parts::Part;
 use self::hive::Folders;
+use self::input::Input;
 use self::send::{Sender, Upload};
 pub use self::text_file::Reading;
 use self::text_file::{STANDARD_INPUT, TextFile};
-use crate::{local::Home, process, progress, settings};
+use crate::{local::Target, process, progress, settings};
 
 const MAX_FILES_AT_ONCE: usize = 32;
 /// Stops a loop of symbolic links.
@@ -57,7 +59,7 @@ pub struct Options {
     #[command(flatten)]
     reading: Reading,
     #[command(flatten)]
-    home: Home,
+    local: Target,
 }
 
 fn parse_server(text: &str) -> Result<String> {
@@ -76,14 +78,14 @@ pub struct Login {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    let login = match options.server {
+    let login = match options.server.filter(|_| !options.local.demo) {
         Some(server) => Login {
             server,
             user: options.user,
             password: settings::required_password()?,
             through_coordinator: false,
         },
-        None => options.home.running_cluster("--server")?.login(options.user),
+        None => options.local.access("--server")?.login(options.user),
     };
     let login = Login { through_coordinator: options.through_coordinator, ..login };
     // Each compressed file is unpacked into a temporary one, which stays open.
@@ -91,7 +93,7 @@ pub fn run(options: Options) -> Result<()> {
     let runtime = tokio::runtime::Runtime::new()?;
     let outcome = runtime.block_on(load(&login, &options.table, &options.paths, &options.reading));
     runtime.shutdown_background();
-    println!("{}", outcome?);
+    process::say(outcome?);
     Ok(())
 }
 
@@ -107,10 +109,10 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Readi
     }
     let load = Load::begin(login, table).await?;
     let (text_files, parquet_files): (Vec<_>, Vec<_>) =
-        files.iter().cloned().partition(|(path, _)| reading.is_text(path));
+        files.iter().cloned().partition(|file| reading.is_text(&file.path));
     let names: Vec<_> = load.columns.iter().flatten().map(|column| column.name.clone()).collect();
     let text_reading = reading.clone();
-    let open = move |(path, _): &(PathBuf, u64)| {
+    let open = move |Input { path, .. }: &Input| {
         let file = TextFile::open(path, &text_reading, &names).map(Arc::new);
         file.with_context(|| format!("cannot load {}", path.display()))
     };
@@ -121,9 +123,9 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Readi
         eprintln!("warning: a column will be called \"{name}\". If the first line is a row, use --no-header");
     }
     let text_bytes = text_files.iter().map(|file| file.bytes.end - file.bytes.start);
-    let bytes = parquet_files.iter().map(|(_, bytes)| *bytes).chain(text_bytes).sum();
+    let bytes = parquet_files.iter().map(|file| file.bytes).chain(text_bytes).sum();
     let bar = progress::bar("Loading", bytes);
-    let parquet_paths: Vec<_> = parquet_files.into_iter().map(|(path, _)| path).collect();
+    let parquet_paths: Vec<_> = parquet_files.into_iter().map(|file| file.path).collect();
     let csv_parts = spawn_blocking(move || csv_parts::cut(&text_files)).await??;
     let (columns, folders) = match &load.columns {
         Some(columns) => (columns.clone(), Folders::default()),
@@ -135,7 +137,7 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Readi
     // The first file defines a new table, so it must not race others that may have different columns.
     let first_goes_alone = load.columns.is_none() && !parquet_paths.is_empty();
     let mut uploads: Vec<_> = parquet_paths.into_iter().map(Upload::Parquet).collect();
-    let csv_position = if reading.is_text(&files[0].0) { 0 } else { uploads.len() };
+    let csv_position = if reading.is_text(&files[0].path) { 0 } else { uploads.len() };
     uploads.splice(csv_position..csv_position, csv_parts.into_iter().map(Upload::Csv));
 
     let sender = Sender { load: &load, columns: &columns, folders: &folders, bar: &bar };
@@ -145,6 +147,7 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Readi
     }
     let at_once = (process::cores() as usize).clamp(2, MAX_FILES_AT_ONCE);
     stream::iter(sends).buffer_unordered(at_once).try_collect::<()>().await?;
+    files.iter().try_for_each(Input::check_unchanged)?;
     let rows = load.commit(uploads.len()).await?;
     let plural = if files.len() == 1 { "" } else { "s" };
     Ok(format!(
@@ -193,14 +196,14 @@ fn in_parallel<Item: Sync, T: Send>(
 }
 
 /// Takes a folder's files in order of name, except hidden ones and markers such as `_SUCCESS`.
-fn collect(path: &Path, depth: usize, files: &mut Vec<(PathBuf, u64)>) -> Result<()> {
+fn collect(path: &Path, depth: usize, files: &mut Vec<Input>) -> Result<()> {
     if path == Path::new(STANDARD_INPUT) {
-        files.push((path.to_owned(), 0));
+        files.push(Input::new(path, None));
         return Ok(());
     }
     let metadata = std::fs::metadata(path)?;
     if !metadata.is_dir() {
-        files.push((path.to_owned(), metadata.len()));
+        files.push(Input::new(path, Some(&metadata)));
         return Ok(());
     }
     if depth == DEEPEST_FOLDER {

@@ -7,18 +7,20 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 
 use super::Shape;
 use super::home::{Access, Claim, HOST, Home, Purpose};
-use crate::client::Client;
+use crate::client::{Client, ServerError};
 use crate::settings::{PASSWORD_VARIABLE, SECRET_VARIABLE};
 
 const START_LIMIT: Duration = Duration::from_secs(60);
+const STOP_LIMIT: Duration = Duration::from_secs(15);
 
 const SYSTEM_FOLDERS: &str = "/dev:/etc:/proc:/sys";
 
 /// The store and the coordinator come first among the nodes.
+const COORDINATOR: usize = 1;
 const FIRST_WORKER: usize = 2;
 
 pub struct LocalCluster {
@@ -26,6 +28,8 @@ pub struct LocalCluster {
     nodes: Vec<Node>,
     claim: Claim,
     access: Access,
+    /// Until a login shows that `admin` has been given another.
+    has_generated_password: bool,
 }
 
 struct Node {
@@ -41,7 +45,7 @@ impl LocalCluster {
         let claim = home.claim(purpose)?;
         let access = Access::prepare(&claim)?;
         let Access { postgres_port, http_port, flight_port, worker_port, store_port, .. } = access;
-        let mut cluster = Self { nodes: Vec::new(), claim, access };
+        let mut cluster = Self { nodes: Vec::new(), claim, access, has_generated_password: true };
         cluster.add("store", &format!("store --host {HOST} --port {store_port}"))?;
         let coordinator = format!(
             "coordinator --host {HOST} --store http://{HOST}:{store_port} --postgres-port {postgres_port} \
@@ -59,7 +63,9 @@ impl LocalCluster {
             cluster.add(&format!("worker{number}"), &worker)?;
         }
         cluster.restore().await?;
-        cluster.allow_local_files().await?;
+        if cluster.has_generated_password {
+            cluster.allow_local_files().await?;
+        }
         Ok(cluster)
     }
 
@@ -75,6 +81,10 @@ impl LocalCluster {
 
     pub fn access(&self) -> &Access {
         &self.access
+    }
+
+    pub fn has_generated_password(&self) -> bool {
+        self.has_generated_password
     }
 
     pub fn folder(&self) -> &Path {
@@ -110,10 +120,10 @@ impl LocalCluster {
             for node in &mut self.nodes {
                 ensure!(node.is_running(), "{} did not start:\n{}", node.name, node.end_of_log());
             }
-            match self.active_workers().await {
-                Ok(count) if count == self.workers() => return Ok(()),
+            match self.is_ready().await {
+                Ok(true) => return Ok(()),
                 _ if started.elapsed() < START_LIMIT => tokio::time::sleep(Duration::from_millis(50)).await,
-                Ok(_) => bail!("some workers did not join: see the logs in {}", self.folder().display()),
+                Ok(false) => bail!("some workers did not join: see the logs in {}", self.folder().display()),
                 Err(error) => return Err(error.context("the cluster did not start")),
             }
         }
@@ -151,8 +161,18 @@ impl LocalCluster {
         peaks.max().unwrap_or(0) << 10
     }
 
-    async fn active_workers(&self) -> Result<usize> {
-        self.connect().await?.active_workers().await
+    /// Only a user can count the workers. Without a login, it is enough that one can take tasks.
+    async fn is_ready(&mut self) -> Result<bool> {
+        if self.has_generated_password {
+            match self.connect().await {
+                Err(error) if ServerError::is(&error, ServerError::WRONG_PASSWORD) => {
+                    self.has_generated_password = false
+                }
+                client => return Ok(client?.active_workers().await? == self.workers()),
+            }
+        }
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(START_LIMIT).build()?;
+        Ok(http.get(format!("{}/ready", self.access.http_url())).send().await?.status().is_success())
     }
 
     fn add(&mut self, name: &str, arguments: &str) -> Result<()> {
@@ -171,6 +191,15 @@ impl LocalCluster {
     }
 }
 
+impl Drop for LocalCluster {
+    /// The coordinator holds the last seconds of the audit trail in memory, so it goes first, and in good order.
+    fn drop(&mut self) {
+        if let Some(coordinator) = self.nodes.get_mut(COORDINATOR) {
+            coordinator.terminate();
+        }
+    }
+}
+
 /// Each worker has an address of its own, which tells them apart in `system.workers`.
 fn worker_host(number: usize) -> String {
     format!("127.0.1.{number}")
@@ -181,7 +210,21 @@ impl Node {
         self.process.as_mut().is_some_and(|process| matches!(process.try_wait(), Ok(None)))
     }
 
-    /// A crash loses nothing that was acknowledged, so this is also how a cluster is stopped.
+    /// Asks the node to leave, and waits a while for that.
+    fn terminate(&mut self) {
+        let started = Instant::now();
+        if self.is_running()
+            && let Some(process) = &self.process
+        {
+            // This fails only if the process is already gone.
+            let _ = kill_process(Pid::from_child(process), Signal::TERM);
+        }
+        while self.is_running() && started.elapsed() < STOP_LIMIT {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    /// A crash loses nothing that was acknowledged, so this is also how stores and workers are stopped.
     fn kill(&mut self) {
         if let Some(mut process) = self.process.take() {
             // Both fail only if the process is already gone.

@@ -6,27 +6,67 @@
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::Write;
 use std::net::{Ipv4Addr, TcpListener};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use crossdock_protocol::Secret;
+use crossdock_protocol::{FOLDER_MARK, Secret};
+use crossdock_resources::mark_folder;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 
+use crate::client::{Client, ServerError};
 use crate::{load::Login, settings};
 
 pub(super) const HOST: Ipv4Addr = Ipv4Addr::LOCALHOST;
 
 const OWNER_FILE: &str = "owner";
 const ACCESS_FILE: &str = "access.json";
+/// Where a demo or a benchmark writes its data before loading it.
+pub const GENERATED_FOLDER: &str = "generated";
+/// A command that asks whether a cluster is running holds its lock for a moment.
+const LOCK_PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Args, Clone)]
 pub struct Home {
     /// Where local clusters keep their files [default: ~/.crossdock]
     #[arg(long, env = "CROSSDOCK_HOME", value_name = "DIR")]
     home: Option<PathBuf>,
+}
+
+/// The local cluster that a command is meant for. A demo is never chosen unasked, since its tables do not last.
+#[derive(Args)]
+pub struct Target {
+    /// Mean the cluster of `crossdock demo`, and no other
+    #[arg(long)]
+    pub demo: bool,
+    #[command(flatten)]
+    pub home: Home,
+}
+
+impl Target {
+    /// How to reach it. The error suggests `option`, by which the caller takes another cluster's address.
+    pub fn access(&self, option: &str) -> Result<Access> {
+        let running = |purpose| {
+            let folder = self.home.folder(purpose).ok().filter(|folder| owner(folder).is_some())?;
+            Access::read(&folder).ok()?
+        };
+        let access = match (self.demo, running(Purpose::Local), running(Purpose::Demo)) {
+            (true, _, Some(access)) | (false, Some(access), _) => access,
+            (true, _, None) => bail!("no demo is running"),
+            (false, None, Some(_)) => {
+                bail!("only a demo is running, whose tables do not last: --demo means that one")
+            }
+            (false, None, None) => {
+                bail!("no local cluster is running: start one with `crossdock up`, or give {option}")
+            }
+        };
+        access.with_current_password()
+    }
 }
 
 /// Each has a folder of its own, so a demo or a benchmark never touches a user's tables.
@@ -43,17 +83,21 @@ impl Home {
         self.home.clone().or_else(default).context("there is no home folder: give --home")
     }
 
-    /// What to type for another command on the same clusters. After `cargo run`, that is not just `crossdock`.
-    pub(super) fn command_line(&self, command: &str) -> String {
-        let program = std::env::args_os().next().unwrap_or_else(|| "crossdock".into());
-        let home = self.home.as_ref().map(|home| format!(" --home {}", home.display()));
-        format!("{} {command}{}", program.display(), home.unwrap_or_default())
+    /// What to type for another command on the same cluster. After `cargo run`, that is not just `crossdock`.
+    pub(super) fn command_line(&self, command: &str, purpose: Purpose) -> String {
+        let program = PathBuf::from(std::env::args_os().next().unwrap_or_else(|| "crossdock".into()));
+        let home = self.home.as_ref().map(|home| format!(" --home {}", shell_word(home)));
+        let demo = if purpose == Purpose::Demo { " --demo" } else { "" };
+        format!("{} {command}{}{demo}", shell_word(&program), home.unwrap_or_default())
     }
 
-    /// Where the shell keeps the lines that were typed.
+    /// Where the shell keeps the lines that were typed. The line editor rewrites that file, so it must be its own.
     pub fn history_file(&self) -> Result<PathBuf> {
         fs::create_dir_all(self.root()?)?;
-        Ok(self.root()?.join("history"))
+        let path = self.root()?.join("history");
+        let is_ours = fs::read(&path).map_or(true, |text| text.is_empty() || text.starts_with(b"#V2\n"));
+        ensure!(is_ours, "{} is another program's file", path.display());
+        Ok(path)
     }
 
     fn folder(&self, purpose: Purpose) -> Result<PathBuf> {
@@ -64,24 +108,14 @@ impl Home {
         }))
     }
 
-    /// How to reach the cluster that `crossdock up`, or else `crossdock demo`, is running. The error
-    /// suggests `option`, by which the caller takes another cluster's address.
-    pub fn running_cluster(&self, option: &str) -> Result<Access> {
-        let folders =
-            [Purpose::Local, Purpose::Demo].into_iter().filter_map(|purpose| self.folder(purpose).ok());
-        let access =
-            folders.filter(|folder| owner(folder).is_some()).find_map(|folder| Access::read(&folder).ok()?);
-        access.with_context(|| {
-            format!("no local cluster is running: start one with `crossdock up`, or give {option}")
-        })
-    }
-
     /// Returns how many were running, once their processes are gone.
-    pub(super) fn stop_clusters(&self) -> Result<usize> {
+    pub(super) fn stop_clusters(&self, purposes: &[Purpose]) -> Result<usize> {
         let mut stopped = 0;
-        for purpose in [Purpose::Local, Purpose::Demo, Purpose::Bench] {
+        for &purpose in purposes {
             if let Some((lock, pid)) = owner(&self.folder(purpose)?) {
                 kill_process(pid, Signal::TERM)?;
+                // It may have been suspended by Ctrl-Z. This fails only if it has ended already.
+                let _ = kill_process(pid, Signal::CONT);
                 lock.lock_shared()?;
                 stopped += 1;
             }
@@ -91,17 +125,20 @@ impl Home {
 
     pub(super) fn claim(&self, purpose: Purpose) -> Result<Claim> {
         let folder = self.folder(purpose)?;
-        let mut lock = (DirBuilder::new().recursive(true).mode(0o700).create(&folder))
-            .and_then(|()| File::options().create(true).append(true).open(folder.join(OWNER_FILE)))
+        let lock = open_owner_file(&folder)
             .with_context(|| format!("cannot use the folder {}", folder.display()))?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => {
-                bail!("this cluster is already running: `crossdock down` stops it")
+        let started = Instant::now();
+        while let Err(refusal) = lock.try_lock() {
+            match refusal {
+                TryLockError::Error(error) => return Err(error.into()),
+                TryLockError::WouldBlock if started.elapsed() < LOCK_PATIENCE => sleep(LOCK_PATIENCE / 50),
+                TryLockError::WouldBlock => {
+                    bail!("this cluster is already running: `crossdock down` stops it")
+                }
             }
-            outcome => outcome?,
         }
-        lock.set_len(0)?;
-        write!(lock, "{}", std::process::id())?;
+        // Written in place and at a fixed width, which needs no new room on a full disk.
+        lock.write_all_at(format!("{:10}", std::process::id()).as_bytes(), 0)?;
         let wants_usual_ports = self.home.is_none() && purpose != Purpose::Bench;
         let claim = Claim { folder, wants_usual_ports, is_temporary: purpose != Purpose::Local, _lock: lock };
         claim.clear_if_temporary()?;
@@ -109,11 +146,27 @@ impl Home {
     }
 }
 
+fn shell_word(path: &Path) -> String {
+    let text = path.display().to_string();
+    let is_plain = text.chars().all(|letter| letter.is_alphanumeric() || "/._-:".contains(letter));
+    if is_plain { text } else { format!("'{}'", text.replace('\'', r"'\''")) }
+}
+
+/// Makes the folder ours, unless it holds somebody else's files. Earlier builds left no mark, only the access file.
+fn open_owner_file(folder: &Path) -> Result<File> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    let is_ours = folder.join(FOLDER_MARK).exists() || matches!(Access::read(folder), Ok(Some(_)));
+    let is_empty = fs::read_dir(folder)?.next().is_none();
+    ensure!(is_ours || is_empty, "it holds files that Crossdock did not make: give another --home");
+    mark_folder(folder)?;
+    Ok(File::options().create(true).write(true).truncate(false).open(folder.join(OWNER_FILE))?)
+}
+
 /// The lock file and the process of the cluster that is running in `folder`, if one is.
 fn owner(folder: &Path) -> Option<(File, Pid)> {
     let lock = File::open(folder.join(OWNER_FILE)).ok()?;
     lock.try_lock_shared().err()?;
-    let pid = Pid::from_raw(std::io::read_to_string(&lock).ok()?.parse().ok()?)?;
+    let pid = Pid::from_raw(std::io::read_to_string(&lock).ok()?.trim().parse().ok()?)?;
     Some((lock, pid))
 }
 
@@ -127,12 +180,15 @@ pub(super) struct Claim {
 }
 
 impl Claim {
-    /// Logs stay, since they may explain a failure.
+    /// Removes the nodes' folders and the generated data. Logs stay, since they may explain a failure.
     fn clear_if_temporary(&self) -> Result<()> {
         for entry in fs::read_dir(&self.folder)? {
-            let path = entry?.path();
-            if self.is_temporary && path.is_dir() {
-                fs::remove_dir_all(path)?;
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            let is_worker = name.strip_prefix("worker").is_some_and(|number| number.parse::<u8>().is_ok());
+            let is_ours = is_worker || ["store", "coordinator", GENERATED_FOLDER].contains(&name.as_str());
+            if self.is_temporary && is_ours && entry.file_type()?.is_dir() {
+                fs::remove_dir_all(entry.path())?;
             }
         }
         Ok(())
@@ -147,7 +203,7 @@ impl Drop for Claim {
 }
 
 /// A local cluster's generated credentials and its ports. Only its user can read them.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Access {
     pub(super) secret: String,
     pub password: String,
@@ -160,7 +216,20 @@ pub struct Access {
 
 impl Access {
     pub fn postgres_url(&self) -> String {
-        format!("postgresql://admin:{}@{HOST}:{}/crossdock", self.password, self.postgres_port)
+        let password = utf8_percent_encode(&self.password, NON_ALPHANUMERIC);
+        format!("postgresql://admin:{password}@{HOST}:{}/crossdock", self.postgres_port)
+    }
+
+    /// Takes the password from the environment if `admin` no longer has the generated one.
+    fn with_current_password(mut self) -> Result<Self> {
+        if let Some(given) = settings::password().filter(|given| given.reveal() != self.password) {
+            let login =
+                tokio::runtime::Runtime::new()?.block_on(Client::connect(self.postgres_url().parse()?));
+            if login.is_err_and(|error| ServerError::is(&error, ServerError::WRONG_PASSWORD)) {
+                self.password = given.reveal().to_owned();
+            }
+        }
+        Ok(self)
     }
 
     pub fn http_url(&self) -> String {
@@ -188,7 +257,8 @@ impl Access {
         let any_port = || rand::random_range(10_000..30_000);
         let usual = |port| if claim.wants_usual_ports { port } else { any_port() };
         let folder = &claim.folder;
-        let mut access = Self::read(folder)?.unwrap_or_else(|| Self {
+        let last = Self::read(folder)?;
+        let mut access = last.clone().unwrap_or_else(|| Self {
             secret: hex::encode(rand::random::<[u8; 24]>()),
             password: hex::encode(rand::random::<[u8; 10]>()),
             postgres_port: usual(5432),
@@ -207,7 +277,9 @@ impl Access {
             *port = listener.local_addr()?.port();
             held.push(listener);
         }
-        access.write(folder)?;
+        if last.as_ref() != Some(&access) {
+            access.write(folder)?;
+        }
         Ok(access)
     }
 
@@ -223,6 +295,7 @@ impl Access {
         let mut file = File::options().create(true).write(true).truncate(true).mode(0o600).open(&draft)?;
         file.write_all(&serde_json::to_vec_pretty(self)?)?;
         file.sync_all()?;
-        Ok(fs::rename(draft, folder.join(ACCESS_FILE))?)
+        fs::rename(draft, folder.join(ACCESS_FILE))?;
+        Ok(File::open(folder)?.sync_all()?)
     }
 }

@@ -8,10 +8,10 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::{Args, value_parser};
 pub use cluster::LocalCluster;
-pub use home::{Home, Purpose};
+pub use home::{GENERATED_FOLDER, Home, Purpose, Target};
 
-use crate::process;
-use crate::settings::parse_bytes;
+use crate::process::{self, say};
+use crate::settings::{PASSWORD_VARIABLE, parse_bytes};
 
 /// The size of a local cluster. What is not given is chosen to suit the machine.
 #[derive(Args, Clone, Copy)]
@@ -67,39 +67,44 @@ pub struct UpOptions {
 }
 
 pub fn up(options: UpOptions) -> Result<()> {
-    process::run_until_signal(async {
+    let stopped = process::run_until_signal(async {
         let shape = options.shape.resolve();
         let mut cluster = LocalCluster::start(&options.home, Purpose::Local, shape).await?;
-        println!("Crossdock is up: {shape}. Its tables are kept in {}.", cluster.folder().display());
-        serve(&mut cluster, &options.home).await
-    })
+        say(format!("Crossdock is up: {shape}. Its tables are kept in {}.", cluster.folder().display()));
+        serve(&mut cluster, &options.home, Purpose::Local).await
+    });
+    stopped.map(drop)
 }
 
 /// Says how to connect, and keeps the cluster whole until this is dropped.
-pub async fn serve(cluster: &mut LocalCluster, home: &Home) -> Result<()> {
+pub async fn serve(cluster: &mut LocalCluster, home: &Home, purpose: Purpose) -> Result<()> {
     let access = cluster.access();
-    println!("\n   psql     psql {}", access.postgres_url());
-    println!("   Shell    {}", home.command_line("sql"));
-    println!("   Load     {} TABLE FILE_OR_FOLDER...", home.command_line("load"));
-    println!("   Flight   {}", access.flight_url());
-    println!("   Console  {}  (user admin, password {})", access.http_url(), access.password);
-    println!("\nCtrl-C or `{}` stops it.", home.command_line("down"));
+    let (url, password) = match cluster.has_generated_password() {
+        true => (access.postgres_url(), format!("password {}", access.password)),
+        false => (
+            access.postgres_url().replace(&format!(":{}@", access.password), "@"),
+            format!(
+                "with the password that you gave it; the shell and loads take it from {PASSWORD_VARIABLE}"
+            ),
+        ),
+    };
+    say(format!("\n   psql     psql {url}"));
+    say(format!("   Shell    {}", home.command_line("sql", purpose)));
+    say(format!("   Load     {} TABLE FILE_OR_FOLDER...", home.command_line("load", purpose)));
+    say(format!("   Flight   {}", access.flight_url()));
+    say(format!("   Console  {}  (user admin, {password})", access.http_url()));
+    say(format!("\nCtrl-C or `{}` stops it.", home.command_line("down", purpose)));
     loop {
         tokio::time::sleep(Duration::from_secs(1)).await;
         for name in cluster.start_missing_nodes()? {
-            println!("{name} had ended, and was started again.");
+            say(format!("{name} had ended, and was started again."));
         }
     }
 }
 
-#[derive(Args)]
-pub struct DownOptions {
-    #[command(flatten)]
-    home: Home,
-}
-
-pub fn down(options: DownOptions) -> Result<()> {
-    let stopped = options.home.stop_clusters()?;
-    println!("{}", if stopped == 0 { "No local cluster is running." } else { "Crossdock is down." });
+pub fn down(target: Target) -> Result<()> {
+    let all = [Purpose::Local, Purpose::Demo, Purpose::Bench];
+    let stopped = target.home.stop_clusters(if target.demo { &[Purpose::Demo] } else { &all })?;
+    say(if stopped == 0 { "No local cluster is running." } else { "Crossdock is down." });
     Ok(())
 }

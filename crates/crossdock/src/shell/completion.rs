@@ -7,7 +7,6 @@ use rustyline::highlight::Highlighter;
 use rustyline::hint::Hinter;
 use rustyline::validate::Validator;
 use rustyline::{Context, Helper};
-use tokio_postgres::SimpleQueryMessage;
 
 use crate::client::Client;
 
@@ -31,11 +30,10 @@ pub struct Names {
 
 impl Names {
     /// The shell is still useful without them, so a failure leaves none.
-    pub async fn fetch(client: &Client) -> Self {
+    pub async fn fetch(client: &mut Client) -> Self {
         let mut names = Self::default();
-        for message in client.postgres.simple_query(COLUMNS).await.unwrap_or_default() {
-            let SimpleQueryMessage::Row(row) = message else { continue };
-            let [Some(schema), Some(table), Some(column)] = [0, 1, 2].map(|index| row.get(index)) else {
+        for row in client.rows(COLUMNS).await.unwrap_or_default() {
+            let [Some(schema), Some(table), Some(column)] = row.values().collect::<Vec<_>>()[..] else {
                 continue;
             };
             names.tables.insert(format!("{schema}.{table}"));

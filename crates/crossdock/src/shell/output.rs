@@ -1,12 +1,15 @@
 //! Prints rows as they arrive, so a result of any size passes through in bounded memory.
 
+use std::collections::HashSet;
 use std::io::{BufWriter, Result, Write};
+use std::iter::once;
 
 use clap::ValueEnum;
 use console::{Alignment, Term, measure_text_width, pad_str};
-use tokio_postgres::{Column, SimpleQueryRow, types::Type};
+use tokio_postgres::types::Type;
 
 use super::pager::Pager;
+use crate::client::{Column, Row};
 
 /// A table's columns are as wide as these first rows need.
 const MEASURED_ROWS: usize = 1000;
@@ -21,30 +24,25 @@ pub enum Format {
     Json,
 }
 
-pub(super) struct Printer<'a> {
+pub(super) struct Printer {
     format: Format,
-    columns: &'a [Column],
+    columns: Vec<Column>,
     output: BufWriter<Box<dyn Write>>,
     /// Whether someone is at the terminal to turn pages.
     may_page: bool,
     /// Rows that wait for the header to be printed.
-    held: Option<Vec<SimpleQueryRow>>,
+    held: Option<Vec<Row>>,
     widths: Vec<usize>,
     /// For a table that is too wide, the width of its longest name. Each value then gets a line.
     name_width: Option<usize>,
 }
 
-/// Whether our reader has gone, as `head` does.
-pub(super) fn is_closed_pipe(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe)
-}
-
-impl<'a> Printer<'a> {
-    pub(super) fn new(format: Format, columns: &'a [Column], may_page: bool) -> Self {
+impl Printer {
+    pub(super) fn new(format: Format, may_page: bool) -> Self {
         let output = BufWriter::new(Box::new(std::io::stdout()) as Box<dyn Write>);
         Self {
             format,
-            columns,
+            columns: Vec::new(),
             output,
             may_page,
             held: Some(Vec::new()),
@@ -53,7 +51,28 @@ impl<'a> Printer<'a> {
         }
     }
 
-    pub(super) fn row(&mut self, row: SimpleQueryRow) -> Result<()> {
+    /// In JSON, a name that is repeated gets a number, or a parser would keep only one of its values.
+    pub(super) fn set_columns(&mut self, mut columns: Vec<Column>) {
+        if matches!(self.format, Format::Json) {
+            let given: HashSet<_> = columns.iter().map(|column| column.name.clone()).collect();
+            let mut used = HashSet::new();
+            for column in &mut columns {
+                let numbered = (2..).map(|number| format!("{}_{number}", column.name));
+                let mut names =
+                    once(column.name.clone()).chain(numbered.filter(|name| !given.contains(name)));
+                column.name = names.find(|name| !used.contains(name)).unwrap_or_default();
+                used.insert(column.name.clone());
+            }
+        }
+        self.columns = columns;
+    }
+
+    /// For what `COPY` has formatted already.
+    pub(super) fn bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        self.output.write_all(bytes)
+    }
+
+    pub(super) fn row(&mut self, row: Row) -> Result<()> {
         let Some(held) = &mut self.held else { return self.print(&row) };
         held.push(row);
         if held.len() == MEASURED_ROWS { self.release() } else { Ok(()) }
@@ -66,12 +85,13 @@ impl<'a> Printer<'a> {
 
     fn release(&mut self) -> Result<()> {
         let Some(rows) = self.held.take().filter(|_| !self.columns.is_empty()) else { return Ok(()) };
-        let names = || self.columns.iter().map(Column::name);
-        let width = |(index, name)| {
-            let cells = rows.iter().map(|row| measure_text_width(&table_cell(row.get::<usize>(index))));
-            cells.fold(measure_text_width(name), usize::max)
-        };
-        self.widths = names().enumerate().map(width).collect();
+        let names = || self.columns.iter().map(|column| column.name.as_str());
+        self.widths = names().map(measure_text_width).collect();
+        for row in &rows {
+            for (width, value) in self.widths.iter_mut().zip(row.values()) {
+                *width = measure_text_width(&table_cell(value)).max(*width);
+            }
+        }
         let is_vertical = matches!(self.format, Format::Table) && !rows.is_empty() && self.is_too_wide();
         let lines = if is_vertical { rows.len() * (self.columns.len() + 1) } else { rows.len() + 2 };
         let is_too_long =
@@ -96,8 +116,8 @@ impl<'a> Printer<'a> {
         rows.iter().try_for_each(|row| self.print(row))
     }
 
-    fn print(&mut self, row: &SimpleQueryRow) -> Result<()> {
-        let values = (0..row.len()).map(|index| row.get(index));
+    fn print(&mut self, row: &Row) -> Result<()> {
+        let values = row.values();
         let line = match (self.format, self.name_width) {
             (Format::Table, None) => self.table_line(values),
             (Format::Table, Some(width)) => self.record(values, width),
@@ -117,15 +137,15 @@ impl<'a> Printer<'a> {
     }
 
     fn record<'v>(&self, values: impl Iterator<Item = Option<&'v str>>, name_width: usize) -> String {
-        let lines = values.zip(self.columns).map(|(value, column)| {
-            let name = table_cell(Some(column.name()));
+        let lines = values.zip(&self.columns).map(|(value, column)| {
+            let name = table_cell(Some(&column.name));
             format!(" {} │ {}\n", pad_str(&name, name_width, Alignment::Right, None), table_cell(value))
         });
         lines.collect()
     }
 
     fn table_line<'v>(&self, values: impl Iterator<Item = Option<&'v str>>) -> String {
-        let cells = values.zip(self.columns).zip(&self.widths).map(|((value, column), &width)| {
+        let cells = values.zip(&self.columns).zip(&self.widths).map(|((value, column), &width)| {
             let alignment = if is_number(column) { Alignment::Right } else { Alignment::Left };
             pad_str(&table_cell(value), width, alignment, None).into_owned()
         });
@@ -134,7 +154,8 @@ impl<'a> Printer<'a> {
 }
 
 fn is_number(column: &Column) -> bool {
-    [Type::INT2, Type::INT4, Type::INT8, Type::FLOAT4, Type::FLOAT8, Type::NUMERIC].contains(column.type_())
+    [Type::INT2, Type::INT4, Type::INT8, Type::FLOAT4, Type::FLOAT8, Type::NUMERIC]
+        .contains(&column.data_type)
 }
 
 /// Control characters are escaped, so that data cannot break the layout or command the terminal.
@@ -146,10 +167,10 @@ fn table_cell(value: Option<&str>) -> String {
     cell
 }
 
-/// As PostgreSQL writes it. CSV libraries cannot tell a null from an empty string.
+/// As PostgreSQL writes it: a null differs from an empty string, and no value reads as the end of a `COPY`.
 fn csv_line<'v>(values: impl Iterator<Item = Option<&'v str>>) -> String {
     let fields = values.map(|value| match value {
-        Some(text) if text.is_empty() || text.contains([',', '"', '\n', '\r']) => {
+        Some(text) if text.is_empty() || text == r"\." || text.contains([',', '"', '\n', '\r']) => {
             format!("\"{}\"", text.replace('"', "\"\""))
         }
         plain => plain.unwrap_or_default().into(),
@@ -162,9 +183,9 @@ fn json_member((column, value): (&Column, Option<&str>)) -> String {
     let quote = |text: &str| serde_json::Value::from(text).to_string();
     let value = match value {
         None => "null".into(),
-        Some(text) if *column.type_() == Type::BOOL => (text == "t").to_string(),
+        Some(text) if column.data_type == Type::BOOL => (text == "t").to_string(),
         Some(text) if is_number(column) && text.ends_with(|last: char| last.is_ascii_digit()) => text.into(),
         Some(text) => quote(text),
     };
-    format!("{}:{value}", quote(column.name()))
+    format!("{}:{value}", quote(&column.name))
 }

@@ -4,9 +4,11 @@
 //! an entry that a crash left torn fails its checksum when it is read.
 //!
 //! One thread does all the writing, so no query waits for it. What does not fit in its queue is not cached.
+//! Summaries cost a whole scan to make, so they go first, have room of their own, and can be read while they wait.
 //! That thread also watches the disk's free space, and evicts entries when spill files, exchange data or
 //! other programs need the room.
 
+use std::collections::hash_map::{Entry, HashMap};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
@@ -24,6 +26,8 @@ use super::{Key, ScanKind};
 
 const CHECKSUM_BYTES: usize = 8;
 const MAX_QUEUED_WRITES: usize = 1024;
+/// One part in this many of the queue's bytes is kept for summaries.
+const SUMMARY_SHARE: usize = 4;
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The cache leaves a tenth of the disk free, within these bounds. The least is more than a fast disk can
@@ -37,6 +41,8 @@ pub(super) struct Disk {
     bytes: AtomicU64,
     opened: Instant,
     writes: SyncSender<(Key, Bytes)>,
+    unwritten_summaries: Mutex<HashMap<Key, Bytes>>,
+    /// Of both `writes` and `unwritten_summaries`.
     queued_bytes: AtomicUsize,
     max_queued_bytes: usize,
     failures: AtomicU64,
@@ -56,6 +62,7 @@ impl Disk {
             bytes: AtomicU64::new(0),
             opened: Instant::now(),
             writes,
+            unwritten_summaries: Mutex::default(),
             queued_bytes: AtomicUsize::new(0),
             max_queued_bytes: memory_bytes / 2,
             failures: AtomicU64::new(0),
@@ -86,12 +93,16 @@ impl Disk {
 
     /// Returns whether the entry is here.
     pub fn record_read(&self, key: Key, kind: ScanKind) -> bool {
+        let is_unwritten = self.unwritten_summaries.lock().contains_key(&key);
         let mut ranking = self.ranking.lock();
         ranking.record_read(key, kind, self.opened.elapsed());
-        ranking.bytes_of(key).is_some()
+        is_unwritten || ranking.bytes_of(key).is_some()
     }
 
     pub fn read(&self, key: Key) -> Option<Bytes> {
+        if let Some(summary) = self.unwritten_summaries.lock().get(&key) {
+            return Some(summary.clone());
+        }
         let bytes = self.ranking.lock().bytes_of(key)?;
         match self.read_file(key, bytes) {
             Ok(contents) => Some(contents),
@@ -124,10 +135,20 @@ impl Disk {
             return;
         }
         let queued_bytes = self.queued_bytes.fetch_add(contents.len(), Relaxed);
-        let sent =
-            (queued_bytes < self.max_queued_bytes).then(|| self.writes.try_send((key, contents.clone())));
+        let has_room = queued_bytes < self.max_queued_bytes - self.max_queued_bytes / SUMMARY_SHARE;
+        let sent = has_room.then(|| self.writes.try_send((key, contents.clone())));
         if !matches!(sent, Some(Ok(()))) {
             self.queued_bytes.fetch_sub(contents.len(), Relaxed);
+        }
+    }
+
+    pub fn offer_summary(&self, key: Key, contents: &Bytes) {
+        if !self.would_keep(key, contents.len()) || self.queued_bytes.load(Relaxed) >= self.max_queued_bytes {
+            return;
+        }
+        if let Entry::Vacant(place) = self.unwritten_summaries.lock().entry(key) {
+            self.queued_bytes.fetch_add(contents.len(), Relaxed);
+            place.insert(contents.clone());
         }
     }
 
@@ -146,6 +167,7 @@ impl Disk {
         loop {
             let write = queue.recv_timeout(SPACE_CHECK_INTERVAL);
             let Some(disk) = disk.upgrade() else { return };
+            disk.write_summaries();
             let spare_bytes = disk.give_way();
             match write {
                 Ok((key, contents)) => {
@@ -155,6 +177,15 @@ impl Disk {
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
+        }
+    }
+
+    fn write_summaries(&self) {
+        let summaries = self.unwritten_summaries.lock().clone();
+        for (key, contents) in summaries {
+            self.write(key, &contents, self.give_way());
+            self.unwritten_summaries.lock().remove(&key);
+            self.queued_bytes.fetch_sub(contents.len(), Relaxed);
         }
     }
 

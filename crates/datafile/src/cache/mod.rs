@@ -105,12 +105,24 @@ impl TableCache {
 
     /// Each tier takes the entry or not, as it sees fit. This never waits for the disk.
     pub(crate) fn offer(&self, key: Key, bytes: &Bytes, file: &FileId, kind: ScanKind) {
+        self.offer_to_memory(key, bytes, file, kind);
+        if let Some(disk) = &self.disk {
+            disk.offer(key, bytes);
+        }
+    }
+
+    /// Unlike a block, a summary that is taken can be found at once, however slow the disk is.
+    pub(crate) fn offer_summary(&self, key: Key, bytes: &Bytes, file: &FileId, kind: ScanKind) {
+        self.offer_to_memory(key, bytes, file, kind);
+        if let Some(disk) = &self.disk {
+            disk.offer_summary(key, bytes);
+        }
+    }
+
+    fn offer_to_memory(&self, key: Key, bytes: &Bytes, file: &FileId, kind: ScanKind) {
         if self.suits_memory(bytes.len(), file, kind) {
             // The caller's bytes may be a slice, which would keep a larger buffer alive uncounted.
             self.memory.insert(key, Bytes::copy_from_slice(bytes));
-        }
-        if let Some(disk) = &self.disk {
-            disk.offer(key, bytes);
         }
     }
 

@@ -97,7 +97,7 @@ impl SummaryBuilder {
         let mut bytes = Vec::with_capacity(32 * self.filter.num_blocks() + 64);
         if self.filter.write(&mut bytes).is_ok() {
             let cache = &job.blocks.reader().cache;
-            cache.offer(self.summary.key, &bytes.into(), &selected.footer.file, job.blocks.kind());
+            cache.offer_summary(self.summary.key, &bytes.into(), &selected.footer.file, job.blocks.kind());
         }
     }
 }

@@ -6,11 +6,9 @@ use arrow_flight::decode::{DecodedPayload, FlightDataDecoder};
 use arrow_flight::error::FlightError;
 use arrow_flight::sql::server::PeekableFlightDataStream;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
-use crossdock_catalog::DEFAULT_SCHEMA;
 use crossdock_coordinator::Charge;
-use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_session::{DATABASE_NAME, IfExists, Load, Session};
+use crossdock_session::{DATABASE_NAME, Ident, IfExists, Load, Session};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tonic::Request;
@@ -29,9 +27,9 @@ pub async fn ingest(
     {
         return Err(ErrorKind::Unsupported.with(format!("cannot ingest into the catalog \"{catalog}\"")));
     }
-    let schema_name = command.schema.as_deref().filter(|schema| !schema.is_empty()).unwrap_or(DEFAULT_SCHEMA);
-    if schema_name.starts_with("pg_") {
-        return Err(ErrorKind::InvalidArgument.with(format!("the schema name \"{schema_name}\" is reserved")));
+    let schema_name = command.schema.as_deref().filter(|schema| !schema.is_empty());
+    if let Some(reserved) = schema_name.filter(|schema| schema.starts_with("pg_")) {
+        return Err(ErrorKind::InvalidArgument.with(format!("the schema name \"{reserved}\" is reserved")));
     }
     let options = command.table_definition_options.unwrap_or_default();
     let may_create = options.if_not_exist() == TableNotExistOption::Create;
@@ -45,7 +43,9 @@ pub async fn ingest(
     let Some(DecodedPayload::Schema(schema)) = next_payload(&mut decoder).await? else {
         return Err(ErrorKind::Protocol.with("the data must begin with its schema"));
     };
-    let name = TableRef::current(schema_name, &command.table);
+    let parts = schema_name.into_iter().chain([command.table.as_str()]);
+    let name =
+        session.table_to_load(&parts.map(|part| Ident::with_quote('"', part)).collect::<Vec<_>>().into())?;
     let mut load = session.begin_arrow_load(&name, &schema, may_create, if_exists).await?;
     if let Err(error) = receive(&mut decoder, &mut load).await {
         return Err(load.fail(error).await);

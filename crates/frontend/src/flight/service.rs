@@ -387,8 +387,10 @@ async fn update_each(mut session: Session, handle: &[u8], request: Upload) -> Re
     let statement = parse(&session, &handle).await?;
     let mut decoder = decoder_of(request);
     let mut changed = 0;
+    let mut expects_rows = false;
     let mut has_bound_a_row = false;
     while let Some(payload) = next_payload(&mut decoder).await? {
+        expects_rows |= announces_parameters(&payload);
         let DecodedPayload::RecordBatch(batch) = payload else { continue };
         // Each row is run when the next comes, so that a statement with only one stands alone.
         for row in 0..batch.num_rows() {
@@ -400,10 +402,15 @@ async fn update_each(mut session: Session, handle: &[u8], request: Upload) -> Re
             has_bound_a_row = true;
         }
     }
-    if has_bound_a_row || handle.parameters()?.len() >= statement.parameter_count() {
+    if has_bound_a_row || !expects_rows && handle.parameters()?.len() >= statement.parameter_count() {
         changed += rows_changed(session.execute(&statement, handle.parameters()?).await?).await?;
     }
     session.end_implicit_block().await.map(|()| changed)
+}
+
+/// After such a message the handle's old parameters no longer apply, even if no row follows.
+fn announces_parameters(payload: &DecodedPayload) -> bool {
+    matches!(payload, DecodedPayload::Schema(schema) if !schema.fields().is_empty())
 }
 
 /// It is 0 for a statement that counts no rows. The JDBC driver takes -1 for a query, and runs it again.
@@ -451,6 +458,9 @@ async fn bind(handle: &[u8], request: Upload) -> Result<Handle> {
     let mut decoder = decoder_of(request);
     let mut rows = 0;
     while let Some(payload) = next_payload(&mut decoder).await? {
+        if announces_parameters(&payload) && rows == 0 {
+            handle = Handle::new(handle.sql);
+        }
         let DecodedPayload::RecordBatch(batch) = payload else { continue };
         rows += batch.num_rows();
         if rows > 1 {

@@ -20,10 +20,9 @@ use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::routing::{post, put};
 use axum::{Extension, Json, Router};
-use crossdock_catalog::{Append, DEFAULT_SCHEMA};
-use crossdock_plan::TableRef;
+use crossdock_catalog::Append;
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_session::{Database, Role, User};
+use crossdock_session::{Database, Role, User, parse_name};
 use crossdock_storage::Upload;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -95,8 +94,11 @@ async fn begin(
     LoggedIn(user): LoggedIn,
     Query(request): Query<Begin>,
 ) -> Result<Body, HttpError> {
-    let (name, rights) = (table_name(&request.table)?, database.transaction(&user));
+    let session = database.session(user.clone());
+    let name = session.table_to_load(&parse_name(&request.table)?)?;
+    let rights = database.transaction(&user);
     database.audit().begin("begin load", &user).watching(&rights).note(rights.require_loading(&name))?;
+    session.check_loadable(&name).await?;
     if loads.open.lock().len() >= MAX_LOADS {
         return Err(ErrorKind::Overloaded.with(format!("{MAX_LOADS} loads are under way already")).into());
     }
@@ -255,21 +257,4 @@ impl Loads {
 
 fn load_is_over() -> Error {
     ErrorKind::UndefinedObject.with("the load is over")
-}
-
-/// As in SQL, a name is folded to lower case unless it is in double quotes.
-fn table_name(text: &str) -> Result<TableRef> {
-    let (mut parts, mut part, mut is_quoted) = (Vec::new(), String::new(), false);
-    for character in text.chars() {
-        match character {
-            '"' => is_quoted = !is_quoted,
-            _ if is_quoted => part.push(character),
-            '.' => parts.push(std::mem::take(&mut part)),
-            _ => part.push(character.to_ascii_lowercase()),
-        }
-    }
-    if is_quoted || parts.len() > 1 {
-        return Err(ErrorKind::Syntax.with(format!("{text} is not a name like orders or sales.orders")));
-    }
-    Ok(TableRef::current(parts.pop().unwrap_or_else(|| DEFAULT_SCHEMA.to_owned()), part))
 }

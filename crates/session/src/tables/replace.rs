@@ -182,6 +182,14 @@ impl Session {
         self.catalog.replace(append, urls_of(&table.data_files(None).await?), Rewrite::Exclusive)
     }
 
+    /// Refuses a load into a table whose rows no statement may change.
+    pub async fn check_loadable(&self, name: &TableRef) -> Result<()> {
+        if self.catalog.contains(name) {
+            self.writable_table(name).await?;
+        }
+        Ok(())
+    }
+
     /// A table whose rows a statement may change.
     pub(super) async fn writable_table(&self, name: &TableRef) -> Result<Arc<Table>> {
         let table = self.table(name).await?;

@@ -4,6 +4,7 @@
 //! count is the position which PostgreSQL's protocol reports with an error.
 
 use crossdock_protocol::{Error, ErrorKind, Result};
+use sqlparser::ast::ObjectName;
 use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
 
 /// The binder copies a table's name for each of its columns, so a name must be short.
@@ -49,6 +50,56 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
             lexer.token(first).map_err(|error| Error { position: Some(start.column as u32), ..error })?;
         tokens.push(TokenWithSpan::new(token, Span::new(start, Location::new(1, lexer.column))));
     }
+}
+
+/// A script, cut at its semicolons. The parts have no comments before them.
+#[derive(Debug, PartialEq)]
+pub struct Script<'a> {
+    pub statements: Vec<&'a str>,
+    /// What follows the last semicolon, if that is more than blanks and whole comments.
+    pub unfinished: Option<&'a str>,
+}
+
+/// Nothing after a malformed token can be cut with certainty, so all the rest is one statement, which will not parse.
+pub fn split(text: &str) -> Script<'_> {
+    let mut lexer = Lexer { rest: text, column: 1 };
+    let mut statements = Vec::new();
+    let mut start = None;
+    loop {
+        let before_blanks = lexer.rest;
+        if lexer.skip_blanks().is_err() {
+            return Script { statements, unfinished: start.or(Some(before_blanks)) };
+        }
+        let rest = lexer.rest;
+        let Some(first) = rest.chars().next() else { return Script { statements, unfinished: start } };
+        match lexer.token(first) {
+            Ok(Token::SemiColon) => {
+                statements
+                    .extend(start.take().map(|start: &str| start[..start.len() - rest.len()].trim_end()));
+            }
+            Ok(_) => start = start.or(Some(rest)),
+            Err(_) => {
+                let last = start.unwrap_or(rest);
+                let needs_more = lexer.rest.is_empty() || !last.trim_end().ends_with(';');
+                statements.extend((!needs_more).then_some(last));
+                return Script { statements, unfinished: needs_more.then_some(last) };
+            }
+        }
+    }
+}
+
+/// A name that is given outside any statement, such as `sales."Order Lines"`. Its parts may be reserved words.
+pub fn parse_name(text: &str) -> Result<ObjectName> {
+    let tokens = tokenize(text).unwrap_or_default();
+    let parts = tokens.split(|token| token.token == Token::Period).map(|part| match part {
+        [TokenWithSpan { token: Token::Word(word), span }] => Some(word.clone().into_ident(*span)),
+        _ => None,
+    });
+    parts.collect::<Option<Vec<_>>>().map(ObjectName::from).ok_or_else(|| {
+        invalid(format!("{text} is not a name like orders or sales.orders")).with_hint(
+            "As in SQL, a name with other characters than letters, digits and _ needs double quotes.",
+        )
+    })
 }
 
 struct Lexer<'a> {
@@ -339,8 +390,10 @@ impl<'a> Lexer<'a> {
             return Err(invalid("syntax error at or near \"$\""));
         }
         let delimiter = self.take(self.rest.len() - after_tag.len() + 1);
-        let length = self.rest.find(delimiter).ok_or_else(|| invalid("unterminated dollar-quoted string"))?;
-        let text = self.take(length);
+        let text = self.take(self.rest.find(delimiter).unwrap_or(self.rest.len()));
+        if self.rest.is_empty() {
+            return Err(invalid("unterminated dollar-quoted string"));
+        }
         self.take(delimiter.len());
         Ok(text.to_owned())
     }

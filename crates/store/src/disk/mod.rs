@@ -2,20 +2,21 @@
 //!
 //! ```text
 //! objects/KEY      one file for each object; a folder exists only while it holds one
-//! incoming/        files being written, which a rename publishes; emptied at start
+//! incoming/        files being written, which a rename publishes; removed at start
 //! uploads/ID/N     the parts of multipart uploads
 //! ballast          empty room, which is given up when the catalog needs it
 //! identity         a random number, chosen when the folder is first used
 //! ```
 
 mod failure;
+mod folder;
 mod key;
 mod listing;
 mod multipart;
 mod space;
 
 use std::fs::{self, File, Metadata, TryLockError};
-use std::io::{self, ErrorKind::*, Write};
+use std::io::{self, ErrorKind::*};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -75,11 +76,11 @@ impl Disk {
         fs::create_dir_all(folder)?;
         let folder = folder.canonicalize()?;
         let lock = lock_folder(&folder)?;
-        let [objects, incoming, uploads] = ["objects", "incoming", "uploads"].map(|name| folder.join(name));
-        ignore_missing(fs::remove_dir_all(&incoming))?;
-        [&objects, &incoming, &uploads].into_iter().try_for_each(fs::create_dir_all)?;
+        let identity = folder::claim(&folder)?;
+        let [objects, incoming, uploads] = folder::SUBFOLDERS.map(|name| folder.join(name));
+        folder::remove_drafts(&incoming)?;
         let disk = Self {
-            identity: identity_of(&folder, &incoming)?,
+            identity,
             space: Space::new(folder, spool_limit_bytes),
             objects,
             incoming,
@@ -261,20 +262,6 @@ fn lock_folder(folder: &Path) -> Outcome<File> {
             Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
         }
     }
-}
-
-fn identity_of(folder: &Path, incoming: &Path) -> Outcome<u64> {
-    let path = folder.join("identity");
-    if let Some(text) = ignore_missing(fs::read_to_string(&path))? {
-        return text.trim().parse().map_err(|_| Failure::Invalid("its identity file is damaged"));
-    }
-    let identity = xxh3_64(uuid::Uuid::new_v4().as_bytes());
-    let mut file = NamedTempFile::new_in(incoming)?;
-    writeln!(file, "{identity}")?;
-    file.as_file().sync_all()?;
-    file.persist(path).map_err(|failed| failed.error)?;
-    folder.ancestors().take(2).try_for_each(sync_folder)?;
-    Ok(identity)
 }
 
 fn stamp_at(path: &Path) -> io::Result<Option<Stamp>> {

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use uuid::Uuid;
@@ -73,6 +73,9 @@ impl Disk {
     pub fn expire_uploads(&self) -> Outcome<()> {
         for entry in fs::read_dir(&self.uploads)? {
             let folder = entry?.path();
+            if !is_upload_folder(&folder) {
+                continue;
+            }
             let touched = ignore_missing(fs::metadata(&folder).and_then(|folder| folder.modified()))?;
             if touched.is_some_and(|touched| touched.elapsed().is_ok_and(|idle| idle > UPLOAD_PATIENCE)) {
                 ignore_missing(fs::remove_dir_all(folder))?;
@@ -86,6 +89,12 @@ impl Disk {
         let id = Uuid::try_parse(id).map_err(|_| Failure::NoSuchUpload)?;
         Ok(self.uploads.join(format!("{}-{:016x}", id.simple(), xxh3_64(key.as_str().as_bytes()))))
     }
+}
+
+/// Whether the name is one that [`Disk::upload_folder`] makes.
+fn is_upload_folder(path: &Path) -> bool {
+    let parts = path.file_name().and_then(|name| name.to_str()?.split_once('-'));
+    parts.is_some_and(|(id, key_hash)| Uuid::try_parse(id).is_ok() && key_hash.len() == 16)
 }
 
 fn part_tag(hash: &Xxh3Default) -> String {

@@ -7,6 +7,7 @@ mod impostors;
 mod objects;
 mod proxy;
 mod refusals;
+mod shutdown;
 mod uploads;
 
 use std::path::Path;

@@ -1,0 +1,11 @@
+# `down` loses the last seconds of the audit trail
+
+Lost data. Fixed.
+
+**How it showed.** A statement that ran just before `down` was not in `system.audit` afterwards.
+
+**Cause.** Every node was sent SIGKILL.
+
+**Fix.** The coordinator is sent SIGTERM first, and has 15 s to save the trail.
+
+**Test.** `tests/test_local_cluster.py::test_down_keeps_the_audit_trail_and_stops_an_up_that_was_suspended`

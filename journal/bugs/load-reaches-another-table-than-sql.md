@@ -1,0 +1,14 @@
+# To a load and an ingestion, a bare name means another table than to SQL
+
+Lost data. Fixed.
+
+**How it showed.** A user with a schema of their own appended to somebody else's `public.t`, or replaced it. A doubled quote in a
+name was dropped.
+
+**Cause.** Both had a second copy of the rules for names, with no search path.
+
+**Fix.** They use the lexer, and the session's way of finding or placing a table.
+
+**Cost.** A name such as `my-table` now needs double quotes, as in SQL.
+
+**Test.** `tests/test_loading.py::test_a_name_means_the_same_table_to_a_load_and_an_ingestion_as_to_sql`
