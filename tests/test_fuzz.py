@@ -1,7 +1,7 @@
 """A slice of the fuzzer in fuzz/. To replay a seed that fails: `cd tests; python -m fuzz SEED`."""
 import pytest
 
-from fuzz import pieces, rounds
+from fuzz import orders, pieces, rounds
 from fuzz.engines import postgres_programs, postgres_server
 from harness import require
 
@@ -24,6 +24,13 @@ def test_random_queries_have_the_answers_of_duckdb_or_postgresql(postgres, round
     assert counts["equal to DuckDB"] > 0.75 * rounds.SEEDS_PER_ROUND
     assert counts[rounds.UNJUDGED] < 0.02 * rounds.SEEDS_PER_ROUND
     assert [what for what in rounds.EVIDENCE if not counts[f"queries that {what}"]] == []
+
+
+def test_random_queries_about_orders_and_equal_values_have_the_answers_of_postgresql(postgres):
+    seeds = range(orders.FIRST_SEED, orders.FIRST_SEED + 200)
+    counts, reports = rounds.run(seeds, postgres)
+    assert not reports, "\n".join(reports)
+    assert counts["equal to PostgreSQL"] > 0.9 * len(seeds)
 
 
 def test_shrinking_keeps_only_what_fails():

@@ -8,10 +8,9 @@ from random import Random
 
 from harness import Cluster
 
-from . import tables
+from . import orders, queries, tables
 from .engines import TIME_LIMIT_S, DuckDB, Failure, PostgreSQL, answer, describe, same_answer
 from .pieces import plain, shrink
-from .queries import generate
 from .tables import SEEDS_PER_ROUND
 
 SHRUNK_PER_ROUND = 3
@@ -44,6 +43,10 @@ RARER_EVIDENCE = {
 }
 UNJUDGED, WRONG = "no judge could answer", "WRONG"
 TIMED_OUT = "57014"
+
+
+def generate(seed):
+    return (orders if orders.is_order_seed(seed) else queries).generate(seed)
 
 
 def settings_of(seed):
@@ -130,6 +133,10 @@ def started(seed, postgres_address, postgres_first=False):
             with cluster.connect(prepare_threshold=None) as connection, closing(postgres.connection):
                 connection.execute(f"SET statement_timeout = '{TIME_LIMIT_S}s'")
                 judges = [DuckDB(data), postgres]
+                if orders.is_order_seed(seed):
+                    judges = [postgres]
+                    for engine in connection, postgres.connection:
+                        engine.execute(f"SET TimeZone = '{orders.zone_of(first_seed)}'")
                 yield Round(cluster, connection, judges[::-1] if postgres_first else judges)
         finally:
             cluster.stop()

@@ -27,10 +27,10 @@ pub use cast::{
 };
 pub use evaluator::{Evaluator, Projection, fold};
 pub use functions::{
-    BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, Function, Functions, ORDER_BUCKET, Resolved, functions,
+    BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, Function, Functions, ORDER_BUCKET, Resolved, functions,
     with_second_digits,
 };
 pub use kernels::membership::pack_long_list;
 pub use kernels::places::places;
-pub use kernels::temporal::interval_nanoseconds;
+pub use kernels::temporal::{add_interval, interval_nanoseconds};
 pub use stop::{StopCheck, check as check_for_stop, stoppable};

@@ -6,7 +6,7 @@ use arrow::datatypes::{ArrowNativeType, ByteViewType, DataType, Decimal128Type, 
 use crossdock_protocol::Result;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{KeyEncoder, floats};
+use crate::{KeyEncoder, variants};
 
 const NULL: u64 = 0x6c62_272e_07bb_0142;
 
@@ -38,11 +38,11 @@ fn add_column(column: &ArrayRef, hashes: &mut [u64]) -> Result<()> {
         UInt64 => target.add_integers::<u64>(column, u64::from),
         Float32 => {
             let values = column.as_primitive::<Float32Type>().values();
-            target.add(values.iter().map(|&value| floats::double(value.into()).to_bits()));
+            target.add(values.iter().map(|&value| variants::double(value.into()).to_bits()));
         }
         Float64 => {
             let values = column.as_primitive::<Float64Type>().values();
-            target.add(values.iter().map(|&value| floats::double(value).to_bits()));
+            target.add(values.iter().map(|&value| variants::double(value).to_bits()));
         }
         Decimal128(..) => {
             let values = column.as_primitive::<Decimal128Type>().values();

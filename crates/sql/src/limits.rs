@@ -12,7 +12,7 @@ use crate::tree::{Columns, Scalar, Tree};
 /// Expressions and queries inside each other.
 pub const MAX_NESTING: usize = 300;
 /// The operators and operands of one expression.
-const MAX_EXPRESSION_SIZE: usize = 300_000;
+pub const MAX_EXPRESSION_SIZE: usize = 300_000;
 /// Operators on top of each other in one expression. Aliases, subscripts and casts add to it without any nesting in the text.
 pub const MAX_EXPRESSION_HEIGHT: usize = 700;
 /// The members and elements of one type, at every level. `{'l': x, 'r': x}` doubles them.

@@ -14,7 +14,7 @@ use crossdock_plan::{
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 
-use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, scalar};
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, safety, scalar};
 
 pub fn lower(tree: Tree) -> Result<Query> {
     let shared_types =
@@ -343,7 +343,7 @@ impl Lowering {
 /// A condition that can fail is taken only if it is written before any that reads both sides.
 fn guard(conditions: &[Expression], side: &ColumnSet) -> Option<Expression> {
     let leading = conditions.iter().take_while(|test| test.reads_only(side) || !test.reads_some_of(side));
-    let safe = conditions[leading.clone().count()..].iter().filter(|test| scalar::cannot_fail(test));
+    let safe = conditions[leading.clone().count()..].iter().filter(|test| safety::cannot_fail(test));
     let own = leading.chain(safe).filter(|test| test.reads_only(side) && !test.is_volatile());
     Expression::all_of(own.cloned())
 }
@@ -351,7 +351,7 @@ fn guard(conditions: &[Expression], side: &ColumnSet) -> Option<Expression> {
 /// A key is computed for every row, so `kind = 'number' AND value::int = other.id` would fail without this.
 /// The guard stays in the residual, which drops whatever the null then matches.
 fn guarded(key: &Expression, guard: Option<&Expression>) -> Expression {
-    match guard.filter(|_| !scalar::cannot_fail(key)) {
+    match guard.filter(|_| !safety::cannot_fail(key)) {
         Some(guard) => scalar::when(guard.clone(), key.clone(), scalar::null(&key.data_type)),
         None => key.clone(),
     }

@@ -10,7 +10,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
-use crossdock_keys::{KeyEncoder, normalize};
+use crossdock_keys::{KeyEncoder, has_variants};
 use crossdock_plan::{AggregateCall, SortKey};
 use crossdock_protocol::Result;
 use itertools::Itertools;
@@ -38,36 +38,50 @@ pub(super) struct Collected {
     call: AggregateCall,
     finish: Finish,
     order: Option<KeyEncoder>,
+    /// If rows are compared with each other: by which of the arguments, and their encoder.
+    compared: Option<(Range<usize>, KeyEncoder)>,
     converter: RowConverter,
     groups: Vec<Vec<u8>>,
     rows: usize,
     row_bytes: usize,
 }
 
-/// One row: its encoded order columns and its encoded arguments, each after its length.
+/// One row: its encoded order columns, arguments and key, each after its length.
 #[derive(Clone, Copy)]
 struct Entry<'a> {
     rank: &'a [u8],
     arguments: &'a [u8],
+    /// What rows are compared by, if that is not simply their arguments.
+    key: Option<&'a [u8]>,
 }
 
-impl Entry<'_> {
+impl<'a> Entry<'a> {
+    fn parts(self) -> impl Iterator<Item = &'a [u8]> {
+        [self.rank, self.arguments].into_iter().chain(self.key)
+    }
+
     fn write(self, bytes: &mut Vec<u8>) {
-        for part in [self.rank, self.arguments] {
+        for part in self.parts() {
             bytes.extend((part.len() as u32).to_le_bytes());
             bytes.extend(part);
         }
     }
+
+    fn value(&self) -> &'a [u8] {
+        self.key.unwrap_or(self.arguments)
+    }
 }
 
-fn entries(mut bytes: &[u8]) -> impl Iterator<Item = Entry<'_>> {
+fn entries(mut bytes: &[u8], have_keys: bool) -> impl Iterator<Item = Entry<'_>> {
     let mut part = move || {
         let (length, rest) = bytes.split_first_chunk()?;
         let (part, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
         bytes = rest;
         Some(part)
     };
-    std::iter::from_fn(move || Some(Entry { rank: part()?, arguments: part()? }))
+    std::iter::from_fn(move || {
+        Some(Entry { rank: part()?, arguments: part()?, key: if have_keys { Some(part()?) } else { None } })
+    })
 }
 
 /// A stable sort. It gives up if the work is stopped, so the caller must check that again.
@@ -89,10 +103,10 @@ fn sort<'a, Key: Ord>(entries: &mut Vec<Entry<'a>>, key: impl Fn(&Entry<'a>) -> 
     *entries = sorted;
 }
 
-fn distinct_entries<'a>(bytes: &'a [u8]) -> Vec<Entry<'a>> {
-    let mut entries: Vec<_> = entries(bytes).collect();
-    sort(&mut entries, |entry| (entry.arguments, entry.rank));
-    entries.dedup_by_key(|entry| entry.arguments);
+fn distinct_entries(bytes: &[u8], have_keys: bool) -> Vec<Entry<'_>> {
+    let mut entries: Vec<_> = entries(bytes, have_keys).collect();
+    sort(&mut entries, |entry| (entry.value(), entry.rank));
+    entries.dedup_by_key(|entry| entry.value());
     entries
 }
 
@@ -104,33 +118,55 @@ impl Collected {
             .iter()
             .map(|argument| SortField::new_with_options(argument.data_type.clone(), nulls_last));
         let (order, converter) = (order_encoder(call, types)?, RowConverter::new(fields.collect())?);
-        Ok(Self { call: call.clone(), finish, order, converter, groups: Vec::new(), rows: 0, row_bytes: 0 })
+        // A distinct `string_agg` may be given further arguments, which are compared in place of its text.
+        let first = if finish == Finish::Join && call.arguments.len() > 2 { 2 } else { 0 };
+        let compared = first..call.arguments.len();
+        let needs_keys = (call.distinct || finish.ranks_values())
+            && (first > 0 || types[compared.clone()].iter().any(has_variants));
+        let encoder = needs_keys.then(|| KeyEncoder::equality(&types[compared.clone()])).transpose()?;
+        let compared = encoder.map(|encoder| (compared, encoder));
+        Ok(Self {
+            call: call.clone(),
+            finish,
+            order,
+            compared,
+            converter,
+            groups: Vec::new(),
+            rows: 0,
+            row_bytes: 0,
+        })
     }
 
     /// Duplicates are dropped whenever a group would outgrow its allocation.
     fn append(&mut self, group: usize, length: usize, write: impl FnOnce(&mut Vec<u8>)) {
+        let have_keys = self.compared.is_some();
         let bytes = &mut self.groups[group];
         self.row_bytes -= bytes.len();
         if self.call.distinct && bytes.len() + length > bytes.capacity() {
             let mut kept = Vec::new();
-            distinct_entries(bytes).into_iter().for_each(|entry| entry.write(&mut kept));
+            distinct_entries(bytes, have_keys).into_iter().for_each(|entry| entry.write(&mut kept));
             kept.reserve(kept.len() + length);
-            self.rows -= entries(bytes).count() - entries(&kept).count();
+            self.rows -= entries(bytes, have_keys).count() - entries(&kept, have_keys).count();
             *bytes = kept;
         }
         let start = bytes.len();
         write(bytes);
-        self.rows += entries(&bytes[start..]).count();
+        self.rows += entries(&bytes[start..], have_keys).count();
         self.row_bytes += bytes.len();
     }
 
     fn entries_in_order(&self, group: usize) -> Vec<Entry<'_>> {
         let bytes = &self.groups[group];
-        let mut entries = if self.call.distinct { distinct_entries(bytes) } else { entries(bytes).collect() };
+        let have_keys = self.compared.is_some();
+        let mut entries = if self.call.distinct {
+            distinct_entries(bytes, have_keys)
+        } else {
+            entries(bytes, have_keys).collect()
+        };
         // The ranks are all empty if the call has no order. A final phase is not told whether it has.
         let by_value = self.finish.ranks_values();
         if by_value || entries.first().is_some_and(|entry| !entry.rank.is_empty()) {
-            sort(&mut entries, |entry| (entry.rank, by_value.then_some(entry.arguments)));
+            sort(&mut entries, |entry| (entry.rank, by_value.then_some(entry.value())));
         }
         entries
     }
@@ -152,17 +188,19 @@ impl Function for Collected {
         groups: &[u32],
         filter: Option<&BooleanBuffer>,
     ) -> Result<()> {
-        let mut arguments = inputs[..self.call.arguments.len()].to_vec();
-        if self.call.distinct || (self.finish.ranks_values() && self.order.is_none()) {
-            arguments = arguments.iter().map(normalize).collect();
-        }
+        let keys = self
+            .compared
+            .as_ref()
+            .map(|(columns, encoder)| encoder.encode(&inputs[columns.clone()]))
+            .transpose()?;
         let ranks = self.order.as_ref().map(|order| order.encode(inputs)).transpose()?;
-        let arguments = self.converter.convert_columns(&arguments)?;
+        let arguments = self.converter.convert_columns(&inputs[..self.call.arguments.len()])?;
         let wanted = wanted_rows(&inputs[..usize::from(self.finish.skips_nulls())], filter);
         for_each_row(groups, wanted.as_ref(), |row, group| {
             let rank = ranks.as_ref().map_or(&[][..], |ranks| ranks.row(row).data());
-            let entry = Entry { rank, arguments: arguments.row(row).data() };
-            self.append(group, 8 + rank.len() + entry.arguments.len(), |bytes| entry.write(bytes));
+            let key = keys.as_ref().map(|keys| keys.row(row).data());
+            let entry = Entry { rank, arguments: arguments.row(row).data(), key };
+            self.append(group, entry.parts().map(|part| 4 + part.len()).sum(), |bytes| entry.write(bytes));
         });
         stop::check()
     }
@@ -203,6 +241,8 @@ impl Function for Collected {
 
     fn largest_group_bytes(&self) -> usize {
         let largest = self.groups.iter().max_by_key(|bytes| bytes.len());
-        largest.map_or(0, |bytes| COPIES_TO_FINISH * bytes.len() + INDEX_BYTES * entries(bytes).count())
+        largest.map_or(0, |bytes| {
+            COPIES_TO_FINISH * bytes.len() + INDEX_BYTES * entries(bytes, self.compared.is_some()).count()
+        })
     }
 }

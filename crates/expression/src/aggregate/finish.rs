@@ -4,11 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, Float64Array, IntervalMonthDayNanoArray, ListArray, StringViewBuilder,
-    UInt32Array, make_comparator,
+    Array, ArrayRef, AsArray, BooleanArray, Float64Array, IntervalMonthDayNanoArray, ListArray,
+    StringViewBuilder, UInt32Array, make_comparator,
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
-use arrow::compute::take;
+use arrow::compute::{nullif, take};
 use arrow::datatypes::{DataType, Field, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
 use crossdock_plan::AggregateCall;
 use crossdock_protocol::{ErrorKind, Result};
@@ -108,7 +108,7 @@ fn list(lengths: impl Iterator<Item = usize>, elements: ArrayRef, members: &Memb
 }
 
 fn join(members: &Members) -> Result<ArrayRef> {
-    let texts = members.arguments.iter().map(|argument| cast(argument, &DataType::Utf8View));
+    let texts = members.arguments.iter().take(2).map(|argument| cast(argument, &DataType::Utf8View));
     let texts = texts.collect::<Result<Vec<_>>>()?;
     let (values, separators) = (texts[0].as_string_view(), texts.get(1).map(AsArray::as_string_view));
     let (mut builder, mut joined) = (StringViewBuilder::new(), String::new());
@@ -153,6 +153,7 @@ fn percentiles(members: &Members, interpolate: bool) -> Result<ArrayRef> {
     for rows in members.groups() {
         let fractions = match (members.arguments.get(1), several) {
             _ if rows.is_empty() => Arc::new(Float64Array::new_null(usize::from(several.is_none()))),
+            (_, Some(lists)) if lists.is_null(rows.start) => Arc::new(Float64Array::new_null(0)),
             (_, Some(lists)) => lists.value(rows.start),
             (Some(fractions), _) => fractions.slice(rows.start, 1),
             (None, _) => Arc::new(Float64Array::from(vec![0.5])),
@@ -171,7 +172,12 @@ fn percentiles(members: &Members, interpolate: bool) -> Result<ArrayRef> {
             None,
         )?,
     };
-    if several.is_some() { list(lengths.into_iter(), results, members) } else { Ok(results) }
+    let Some(fractions) = several else { return Ok(results) };
+    let has_no_fractions = members.groups().map(|rows| !rows.is_empty() && fractions.is_null(rows.start));
+    Ok(nullif(
+        &list(lengths.into_iter(), results, members)?,
+        &BooleanArray::from(has_no_fractions.collect::<Vec<_>>()),
+    )?)
 }
 
 /// A row, and how far beyond it toward the next the percentile lies.

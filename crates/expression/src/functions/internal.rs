@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, Int64Array};
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use arrow::row::{RowConverter, SortField};
 use crossdock_keys::hash_columns;
 use crossdock_protocol::{ErrorKind, Result};
 
@@ -16,6 +17,9 @@ use crate::kernels::places::places;
 /// smaller number. Each doubling of the distance from `origin` is cut into `2^bits` ranges, so they
 /// suit both even and very skewed values.
 pub const ORDER_BUCKET: &str = "_order_bucket";
+
+/// `(value)`: bytes that differ between any two values that a function can tell apart, even if they are equal.
+pub const EXACT_FORM: &str = "_exact_form";
 
 /// `(words, keys...)`: where a row's keys belong in a Bloom filter of that many 64-bit words.
 pub const BLOOM_PLACE: &str = "_bloom_place";
@@ -33,6 +37,7 @@ pub(super) fn all() -> Vec<Function> {
     const BIGINT: Returns = Returns::Always(DataType::Int64);
     vec![
         builtin(ORDER_BUCKET, [overload(&[Any, Float, Integer], BIGINT, order_bucket)]),
+        builtin(EXACT_FORM, [overload(&[Any], Returns::Always(DataType::BinaryView), exact_form)]),
         builtin(BLOOM_PLACE, [overload(&[Integer, Any, Rest], BIGINT, bloom_place)]),
         builtin(
             BLOOM_WORD,
@@ -40,6 +45,13 @@ pub(super) fn all() -> Vec<Function> {
         ),
         builtin(BLOOM_BITS, [overload(&[Integer], BIGINT, |place| map_places(place, bloom_bits))]),
     ]
+}
+
+fn exact_form(arguments: &Arguments) -> Result<ArrayRef> {
+    let values = arguments.values[0].clone().into_array(arguments.rows)?;
+    let forms =
+        RowConverter::new(vec![SortField::new(values.data_type().clone())])?.convert_columns(&[values])?;
+    arguments.collect::<_, BinaryViewArray>(|row| Ok(Some(forms.row(row).data())))
 }
 
 fn bloom_place(arguments: &Arguments) -> Result<ArrayRef> {

@@ -83,7 +83,10 @@ fn select<'a, T: AsRef<str>>(
     pick: impl Fn(&'a str, usize) -> Option<T>,
 ) -> Result<ArrayRef> {
     let value = arguments.text(0);
-    arguments.map_text(|row, out| Ok(pick(value(row), row).map(|part| out.push_str(part.as_ref())).is_some()))
+    arguments.map_text(|row, out| {
+        json::check_escapes(value(row))?;
+        Ok(pick(value(row), row).map(|part| out.push_str(part.as_ref())).is_some())
+    })
 }
 
 fn member(arguments: &Arguments) -> Result<ArrayRef> {
@@ -118,7 +121,8 @@ fn as_text(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 fn kind(arguments: &Arguments) -> Result<ArrayRef> {
-    select(arguments, |value, _| Some(Kind::of(value).name()))
+    let value = arguments.text(0);
+    arguments.collect::<_, StringViewArray>(|row| Ok(Some(Kind::of(value(row)).name())))
 }
 
 fn length(arguments: &Arguments) -> Result<ArrayRef> {
@@ -143,6 +147,7 @@ fn lists<'a, Parts: Iterator<Item = Option<Cow<'a, str>>>>(
                 value(row),
             ));
         }
+        json::check_escapes(value(row))?;
         all.extend(parts(value(row), row));
         Ok(true)
     };
@@ -199,10 +204,7 @@ fn has_keys(arguments: &Arguments) -> Result<ArrayRef> {
 
 fn sort_key(arguments: &Arguments) -> Result<ArrayRef> {
     let value = arguments.text(0);
-    arguments.collect::<_, BinaryViewArray>(|row| {
-        let mut key = Vec::new();
-        json::write_key(value(row), 0, &mut key).map(|()| Some(key))
-    })
+    arguments.collect::<_, BinaryViewArray>(|row| Ok(Some(crossdock_keys::jsonb_key(value(row)))))
 }
 
 fn as_json(arguments: &Arguments) -> Result<Vec<StringViewArray>> {
@@ -326,5 +328,8 @@ fn edit(arguments: &Arguments) -> Result<ArrayRef> {
 
 fn rewrite(arguments: &Arguments, write: fn(&str, usize, &mut String) -> Result<()>) -> Result<ArrayRef> {
     let value = arguments.text(0);
-    arguments.map_text(|row, out| write(value(row), 0, out).map(|()| true))
+    arguments.map_text(|row, out| {
+        json::check_escapes(value(row))?;
+        write(value(row), 0, out).map(|()| true)
+    })
 }

@@ -31,7 +31,7 @@ use std::sync::{Arc, LazyLock};
 
 pub use calendar::with_second_digits;
 pub(crate) use call::Call;
-pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, ORDER_BUCKET};
+pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, ORDER_BUCKET};
 pub(crate) use pattern::Pattern;
 
 pub use signature::{Function, Resolved};

@@ -8,6 +8,7 @@ mod conversion;
 use std::borrow::Cow;
 
 pub use conversion::to_json;
+use crossdock_keys::jsonb_key;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use crate::stop;
@@ -187,6 +188,17 @@ pub(crate) fn write_canonical(value: &str, depth: usize, out: &mut String) -> Re
     Ok(())
 }
 
+/// `json` may hold an escape that stands for no text, such as half a surrogate pair. Such a value cannot be taken apart.
+pub(crate) fn check_escapes(value: &str) -> Result<()> {
+    let mut rest = if value.contains("\\u") { value } else { "" };
+    while let Some(start) = rest.find('"') {
+        let (string, after) = rest[start..].split_at(string_length(&rest.as_bytes()[start..]));
+        checked_text(string)?;
+        rest = after;
+    }
+    Ok(())
+}
+
 fn checked_text(string: &str) -> Result<Cow<'_, str>> {
     let text = as_text(string).filter(|text| !text.contains('\0'));
     text.ok_or_else(|| ErrorKind::InvalidText.with("unsupported Unicode escape sequence"))
@@ -232,34 +244,6 @@ impl Number {
             out.push_str(fraction);
         }
     }
-
-    fn write_key(&self, key: &mut Vec<u8>) {
-        if self.digits.is_empty() {
-            return key.push(1);
-        }
-        key.push(if self.is_negative { 0 } else { 2 });
-        let point = (self.point as u64 ^ 1 << 63).to_be_bytes();
-        let magnitude = point.into_iter().chain(self.digits.trim_end_matches('0').bytes()).chain([0]);
-        key.extend(magnitude.map(|byte| if self.is_negative { !byte } else { byte }));
-    }
-}
-
-/// Writes bytes that compare as a `jsonb` value does in PostgreSQL, where `1.0` equals `1`.
-pub(crate) fn write_key(value: &str, depth: usize, key: &mut Vec<u8>) -> Result<()> {
-    let kind = Kind::of(value);
-    let count = parts(value, kind).count() as u32;
-    // An empty array that stands alone comes before all else.
-    key.push(if depth == 0 && kind == Kind::Array && count == 0 { 0 } else { kind as u8 + 1 });
-    match kind {
-        Kind::Array | Kind::Object => {
-            let depth = deeper(depth)?;
-            key.extend(count.to_be_bytes());
-            parts(value, kind).try_for_each(|part| write_key(part, depth, key))?;
-        }
-        Kind::Number => Number::of(value)?.write_key(key),
-        _ => key.extend(as_text(value).unwrap_or_default().bytes().chain([0])),
-    }
-    Ok(())
 }
 
 /// `@>`. At the top, an array also contains each of its own scalars.
@@ -283,12 +267,7 @@ pub(crate) fn contains(outer: &str, inner: &str, depth: usize) -> Result<bool> {
         })),
         (Kind::Array, Kind::Array) => all(&mut elements(inner).map(has_element)),
         (Kind::Array, scalar) if depth == 0 && scalar != Kind::Object => has_element(inner),
-        (Kind::Number, Kind::Number) => {
-            let mut keys = [Vec::new(), Vec::new()];
-            write_key(outer, below, &mut keys[0])?;
-            write_key(inner, below, &mut keys[1])?;
-            Ok(keys[0] == keys[1])
-        }
+        (Kind::Number, Kind::Number) => Ok(jsonb_key(outer) == jsonb_key(inner)),
         _ => Ok(outer.trim_ascii() == inner.trim_ascii()),
     }
 }

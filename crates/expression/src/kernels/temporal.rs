@@ -116,6 +116,12 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Re
     })
 }
 
+/// `timestamps + interval` or `timestamps - interval`, for one interval.
+pub fn add_interval(timestamps: &ArrayRef, operator: BinaryOperator, interval: ArrayRef) -> Result<ArrayRef> {
+    let (left, right) = (&Value::column(timestamps.clone()), &Value { array: interval, constant: true });
+    arithmetic(operator, Pair { left, right }, timestamps.data_type())
+}
+
 /// Months and days move the calendar in `zone`, so a day may be 23 or 25 hours. The rest is elapsed time.
 pub(crate) fn later_by(mut instant: i64, step: IntervalMonthDayNano, zone: Zone) -> Option<i64> {
     if step.months != 0 {

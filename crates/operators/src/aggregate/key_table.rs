@@ -8,14 +8,14 @@
 //! memory that the next will need, so that cache misses overlap. New keys take a slower path.
 
 use std::ops::Range;
-use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray};
-use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType};
-use crossdock_keys::prefetch;
+use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
+use crossdock_keys::{has_variants, prefetch};
 use crossdock_protocol::Result;
 
 use super::dictionary::Dictionary;
+use super::first_values::FirstValues;
 use super::key_layout::KeyLayout;
 
 /// Few enough rows that what one pass touches is still in the nearest cache for the next.
@@ -30,8 +30,8 @@ pub(super) struct KeyTable {
     /// At most half of all slots are used.
     buckets: Vec<Bucket>,
     packed: Vec<u64>,
-    /// For each interval column, each group's first value. Its key says 30 days for a month.
-    intervals: Vec<(usize, Vec<IntervalMonthDayNano>)>,
+    /// For each column that has variants.
+    firsts: Vec<(usize, FirstValues)>,
 }
 
 #[inline(always)]
@@ -82,11 +82,9 @@ impl KeyTable {
     pub const MAX_GROUPS: usize = 1 << 28;
 
     pub fn new(types: &[DataType]) -> Result<Self> {
-        let intervals =
-            types.iter().enumerate().filter(|(_, data_type)| matches!(data_type, DataType::Interval(_)));
-        let intervals = intervals.map(|(column, _)| (column, Vec::new())).collect();
+        let varied = (0..types.len()).filter(|&column| has_variants(&types[column]));
         Ok(Self {
-            intervals,
+            firsts: varied.map(|column| (column, FirstValues::default())).collect(),
             layout: KeyLayout::new(types)?,
             keys: Vec::new(),
             buckets: Vec::new(),
@@ -106,7 +104,7 @@ impl KeyTable {
     pub fn memory_bytes(&self) -> usize {
         size_of::<u64>() * self.keys.capacity()
             + size_of_val(&self.buckets[..])
-            + 2 * size_of::<IntervalMonthDayNano>() * self.intervals.len() * self.len()
+            + self.firsts.iter().map(|(_, firsts)| firsts.memory_bytes()).sum::<usize>()
             + self.layout.dictionary.memory_bytes()
     }
 
@@ -163,14 +161,7 @@ impl KeyTable {
             }
         }
         self.packed = packed;
-        for (column, firsts) in &mut self.intervals {
-            for (&group, &value) in
-                groups.iter().zip(columns[*column].as_primitive::<IntervalMonthDayNanoType>().values())
-            {
-                firsts.extend((group as usize == firsts.len()).then_some(value));
-            }
-        }
-        Ok(())
+        self.firsts.iter_mut().try_for_each(|(column, firsts)| firsts.add(&columns[*column], groups))
     }
 
     #[inline(always)]
@@ -234,15 +225,14 @@ impl KeyTable {
         let mut columns = self
             .layout
             .unpack(&self.keys[groups.start * self.layout.words..groups.end * self.layout.words])?;
-        for (column, firsts) in &self.intervals {
-            let (values, nulls) = (firsts[groups.clone()].to_vec(), columns[*column].nulls().cloned());
-            columns[*column] = Arc::new(IntervalMonthDayNanoArray::new(values.into(), nulls));
+        for (column, firsts) in &self.firsts {
+            columns[*column] = firsts.of(groups.clone())?;
         }
         Ok(columns)
     }
 
     pub fn clear(&mut self) {
-        self.intervals.iter_mut().for_each(|(_, firsts)| *firsts = Vec::new());
+        self.firsts.iter_mut().for_each(|(_, firsts)| *firsts = FirstValues::default());
         (self.keys, self.buckets, self.layout.dictionary) = (Vec::new(), Vec::new(), Dictionary::default());
     }
 }

@@ -5,6 +5,7 @@
 
 mod complete;
 mod dictionary;
+mod first_values;
 mod groups;
 mod input;
 mod key_layout;

@@ -5,14 +5,14 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Scalar};
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
-use arrow::compute::kernels::numeric::{add, sub};
 use arrow::datatypes::{
     DataType, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
 };
+use crossdock_expression::add_interval;
 use crossdock_keys::normalize;
-use crossdock_plan::SortKey;
+use crossdock_plan::{BinaryOperator, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
@@ -28,6 +28,7 @@ pub(super) fn shifted(
     key: SortKey,
     offset: &ScalarValue,
     after: bool,
+    is_end: bool,
 ) -> Result<Vec<i128>> {
     let upwards = after != key.descending;
     let offset = offset.to_array()?;
@@ -35,9 +36,10 @@ pub(super) fn shifted(
         (DataType::Float32 | DataType::Float64, _) => {
             let offset = cast(&offset, &DataType::Float64)?.as_primitive::<Float64Type>().value(0);
             let offset = if upwards { offset } else { -offset };
-            // Infinity less infinity reaches all the way.
+            // Infinity less infinity takes in every number, at whichever end of the frame.
+            let outermost = if is_end != key.descending { f64::INFINITY } else { f64::NEG_INFINITY };
             let shift = |value: f64| {
-                if (value + offset).is_nan() && !value.is_nan() { offset } else { value + offset }
+                if (value + offset).is_nan() && !value.is_nan() { outermost } else { value + offset }
             };
             let shifted = cast(values, &DataType::Float64)?
                 .as_primitive::<Float64Type>()
@@ -49,13 +51,19 @@ pub(super) fn shifted(
                 DataType::Date32 => cast(values, &DataType::Timestamp(TimeUnit::Microsecond, None))?,
                 _ => values.clone(),
             };
-            let offset = Scalar::new(offset);
-            ascending(&if upwards { add(&moments, &offset)? } else { sub(&moments, &offset)? })?
+            let operator = if upwards { BinaryOperator::Add } else { BinaryOperator::Subtract };
+            ascending(&add_interval(&moments, operator, offset)?)?
         }
         (value_type, _) => {
             let distance = match value_type {
                 DataType::Decimal128(_, scale) => {
                     ascending(&cast(&offset, &DataType::Decimal128(38, *scale))?)?[0]
+                }
+                // As when an interval is added to a time, its months and days do not count.
+                DataType::Time64(_)
+                    if let Some(offset) = offset.as_primitive_opt::<IntervalMonthDayNanoType>() =>
+                {
+                    i128::from(offset.value(0).nanoseconds / 1000)
                 }
                 DataType::Date32 => ascending(&offset)?[0] * MICROSECONDS_PER_DAY,
                 _ => ascending(&offset)?[0],

@@ -124,7 +124,7 @@ impl Bound {
                 search.find_each(targets, current, tape)
             }
             Self::Range { key, offset, after, is_end, search } => {
-                let targets = shifted(current.batch.column(key.column), *key, offset, *after)?;
+                let targets = shifted(current.batch.column(key.column), *key, offset, *after, *is_end)?;
                 // No coordinate is past the greatest, which only nulls have.
                 let past_nulls: Vec<_> =
                     targets.iter().map(|&target| *is_end && target == i128::MAX).collect();

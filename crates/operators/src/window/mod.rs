@@ -48,9 +48,17 @@ pub(crate) fn open(
         resources: resources.clone(),
         partition_starts: VecDeque::new(),
         next_row: 0,
+        looks_only_back: plan.calls.iter().all(looks_only_back),
         longest_strings: plan.calls.iter().any(|call| !call.data_type().is_primitive()).then(VecDeque::new),
     };
     Ok(stream(move || window.next()))
+}
+
+fn looks_only_back(call: &WindowCall) -> bool {
+    let WindowFunction::Positional { function, arguments, ignore_nulls: false, .. } = &call.function else {
+        return false;
+    };
+    function == "row_number" || (function == "lag" && arguments.len() == 1)
 }
 
 /// Consecutive rows that are being answered. Rows are numbered from the start of the input.
@@ -107,6 +115,8 @@ struct Windowing {
     /// From the partition of `next_row` on. Once the input has ended, its length is the last of them.
     partition_starts: VecDeque<usize>,
     next_row: usize,
+    /// Whether rows can be answered before their partition ends, which that of a recursion may never do.
+    looks_only_back: bool,
     /// If answers may be strings: the end of each batch on the tape whose longest string is longer than
     /// all later ones, and that string's bytes.
     longest_strings: Option<VecDeque<(usize, usize)>>,
@@ -146,7 +156,8 @@ impl Windowing {
 
     fn is_ready(&self) -> bool {
         let last_start = self.partition_starts.back().copied().unwrap_or(0);
-        self.next_row < self.tape.end() && self.tape.rows_of_block(self.next_row).end <= last_start
+        self.next_row < self.tape.end()
+            && (self.looks_only_back || self.tape.rows_of_block(self.next_row).end <= last_start)
     }
 
     fn take_current(&mut self) -> Result<Current> {
@@ -163,9 +174,10 @@ impl Windowing {
         }
         let mut partitions = Vec::with_capacity(end - first_row);
         while self.next_row < end {
-            let partition = self.partition_starts[0]..self.partition_starts[1];
+            let next_start = self.partition_starts.get(1).copied();
+            let partition = self.partition_starts[0]..next_start.unwrap_or(self.tape.end());
             self.next_row = partition.end.min(end);
-            if self.next_row == partition.end {
+            if Some(self.next_row) == next_start {
                 self.partition_starts.pop_front();
             }
             partitions.resize(self.next_row - first_row, partition);

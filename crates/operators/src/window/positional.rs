@@ -28,8 +28,8 @@ enum Function {
     PercentRank(Frames),
     CumulativeDistribution(Frames),
     DenseRank(Search),
-    /// `ntile`, which reads its argument in a partition's first row.
-    Tile,
+    /// `ntile`, which starts at a partition's first row whose argument is not null.
+    Tile(Counting),
     /// `lead`, or with a direction of -1, `lag`.
     Neighbour {
         direction: i64,
@@ -57,7 +57,7 @@ impl Positional {
         let arguments = arguments.iter().map(|argument| derived.add(Column::Value(argument.clone())));
         let arguments: Vec<usize> = arguments.collect();
         let counting = match arguments.first() {
-            Some(&value) if ignore_nulls => {
+            Some(&value) if ignore_nulls || name == "ntile" => {
                 let column = derived.add(Column::ValuesSoFar(value));
                 Counting::Values(Box::new([column; 3].map(Search::new)))
             }
@@ -69,7 +69,7 @@ impl Positional {
             ("percent_rank", _) => Function::PercentRank(Frames::of_peers(derived)?),
             ("cume_dist", _) => Function::CumulativeDistribution(Frames::of_peers(derived)?),
             ("dense_rank", _) => Function::DenseRank(Search::new(derived.add(Column::PeerGroup))),
-            ("ntile", 1) => Function::Tile,
+            ("ntile", 1) => Function::Tile(counting),
             ("lead", 1..) => Function::Neighbour { direction: 1, counting },
             ("lag", 1..) => Function::Neighbour { direction: -1, counting },
             ("first_value" | "last_value", 1) | ("nth_value", 2) => Function::Nth {
@@ -116,10 +116,11 @@ impl Positional {
                 });
                 counts(ranks.collect::<Result<Vec<_>>>()?.into_iter())
             }
-            Function::Tile => {
-                let firsts: Vec<_> =
-                    current.partitions.iter().map(|partition| Some(partition.start)).collect();
-                tiles(&integers(Some(&tape.gather(self.arguments[0], &firsts)?), current)?, current)?
+            Function::Tile(counting) => {
+                let first =
+                    |partition: &Range<usize>| counting.nth(partition.clone(), 1, false, partition, tape);
+                let firsts = current.partitions.iter().map(first).collect::<Result<Vec<_>>>()?;
+                tiles(&integers(Some(&tape.gather(self.arguments[0], &firsts)?), current)?, &firsts, current)?
             }
             Function::Neighbour { direction, counting } => {
                 let distances = integers(argument(1), current)?;
@@ -250,9 +251,9 @@ fn nths(
 }
 
 /// The first tiles each take one of the rows that are left over.
-fn tiles(counts: &Int64Array, current: &Current) -> Result<ArrayRef> {
-    let tile = |count: i64, row: usize, partition: Range<usize>| -> Result<i64> {
-        let (count, position) = (positive(count, "ntile")? as usize, row - partition.start);
+fn tiles(counts: &Int64Array, firsts: &[Option<usize>], current: &Current) -> Result<ArrayRef> {
+    let tile = |count: i64, position: usize, partition: Range<usize>| -> Result<i64> {
+        let count = positive(count, "ntile")? as usize;
         let (size, left_over) = (partition.len() / count, partition.len() % count);
         let in_larger_tiles = left_over * (size + 1);
         let tile = match position.checked_sub(in_larger_tiles) {
@@ -261,10 +262,10 @@ fn tiles(counts: &Int64Array, current: &Current) -> Result<ArrayRef> {
         };
         Ok(tile as i64 + 1)
     };
-    let tiles = counts
-        .iter()
-        .zip(current.rows())
-        .map(|(count, (row, partition))| count.map(|count| tile(count, row, partition)).transpose());
+    let tiles = counts.iter().zip(firsts).zip(current.rows()).map(|((count, first), (row, partition))| {
+        let position = first.and_then(|first| row.checked_sub(first));
+        count.zip(position).map(|(count, position)| tile(count, position, partition)).transpose()
+    });
     Ok(Arc::new(tiles.collect::<Result<Int64Array>>()?))
 }
 

@@ -9,7 +9,7 @@ use super::calls::{Call, not_allowed};
 use super::scope::Clause;
 use super::select::{Direction, sortable};
 use super::{Binder, refuse};
-use crate::tree::{Column, ColumnSet, Scalar, scalar};
+use crate::tree::{Column, ColumnSet, Scalar, safety, scalar};
 use crate::typing::calls::{self, scalar_call};
 
 impl Binder<'_> {
@@ -119,6 +119,10 @@ impl Binder<'_> {
         let mut call = calls::aggregate_call(&syntax.name, arguments.clone())?;
         call.distinct =
             syntax.distinct || ["approx_distinct", "approx_count_distinct"].contains(&syntax.name.as_str());
+        if call.distinct && syntax.name.starts_with("json") {
+            // Values are compared, and not the text that they are joined as.
+            call.arguments.extend(arguments.iter().cloned());
+        }
         call.filter = syntax.filter.map(|filter| self.condition(filter, "FILTER")).transpose()?;
         match call.function.as_str() {
             "count_if" => return Ok(count_if(call)),
@@ -179,7 +183,7 @@ fn count_if(mut call: AggregateCall) -> AggregateCall {
 
 /// A value that is computed ahead of an aggregate's `FILTER`, made null for the rows in which it must not fail.
 pub fn if_passed(value: Expression, filter: Option<&Expression>) -> Expression {
-    match filter.filter(|filter| !filter.is_volatile() && !scalar::cannot_fail(&value)) {
+    match filter.filter(|filter| !filter.is_volatile() && !safety::cannot_fail(&value)) {
         Some(filter) => scalar::when(filter.clone(), value.clone(), scalar::null(&value.data_type)),
         None => value,
     }

@@ -191,6 +191,7 @@ impl Binder<'_> {
         items: impl Iterator<Item = &'a mut Item<'b>>,
     ) -> Result<Node> {
         let mut calls = std::mem::take(&mut level.aggregates);
+        let from_rows = level.pending.with_dependents(input.defined());
         let mut needed: ColumnSet = group_by.keys.iter().flat_map(Scalar::reads).collect();
         needed.extend(Operator::Aggregate { keys: Vec::new(), calls: calls.clone() }.reads());
         let lists = level.lists.extract_if(.., |(element, _)| needed.contains(element)).collect_vec();
@@ -205,6 +206,15 @@ impl Binder<'_> {
         let sources = columns.compute(&mut input, group_by.keys.clone());
         let sources = if group_by.sets.len() > 1 { columns.separate(&mut input, sources) } else { sources };
         let hidden = input.defined();
+
+        // A fraction is read from one of its group's rows, so it must be the same in all of them.
+        let percentiles = calls.iter().filter(|(_, call)| call.function.starts_with("percentile_"));
+        let fractions = percentiles.filter_map(|(_, call)| call.arguments.get(1)).cloned().collect_vec();
+        let is_key = fractions.iter().any(|fraction| fraction.reads_some_of(&from_rows));
+        refuse([(
+            is_key && group_by.sets.len() > 1,
+            "a column as a percentile's fraction in grouping sets",
+        )])?;
 
         let sets = (group_by.sets.len() > 1).then(|| GroupingSets {
             sets: group_by.sets,

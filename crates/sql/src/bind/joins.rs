@@ -10,7 +10,7 @@ use super::{Binder, refuse, unsupported};
 use crate::references::name_parts;
 use crate::sugar::{as_of, pending::Pending};
 use crate::syntax::Modifier;
-use crate::tree::{Node, scalar};
+use crate::tree::{Columns, Node, scalar};
 use crate::typing::{self, operators};
 
 impl Binder<'_> {
@@ -27,8 +27,10 @@ impl Binder<'_> {
             return Err(ErrorKind::UndefinedTable.with(message));
         }
         let (shared_names, alias) = shared_names(constraint, &left.fields, &right.fields);
+        // The times of an `ASOF JOIN` differ, and the left one is shown.
+        let shown = if nearest.is_some() { JoinKind::Left } else { kind };
         let merged =
-            shared_names.into_iter().map(|name| merge(name, &mut left.fields, kind, &mut right.fields));
+            shared_names.into_iter().map(|name| merge(name, &mut left.fields, shown, &mut right.fields));
         let (mut merged, mut conditions): (Vec<Field>, Vec<Expression>) =
             merged.collect::<Result<Vec<_>>>()?.into_iter().unzip();
         left.fields.append(&mut right.fields);
@@ -50,7 +52,7 @@ impl Binder<'_> {
             conditions.extend(written);
             as_of::join(&mut self.tree.columns, [left.node, right.node], conditions, kind == JoinKind::Left)?
         } else if let Some(condition) = written.into_iter().next() {
-            join_on(left.node, kind, right.node, condition, pending)?
+            join_on(&mut self.tree.columns, left.node, kind, right.node, condition, pending)?
         } else {
             left.node.join(kind, right.node, conditions)
         };
@@ -164,7 +166,8 @@ fn merge(
 /// A subquery in an outer join's condition is joined to the side that it reads. If it reads both,
 /// the condition becomes a filter on the optional side, which is then lateral.
 fn join_on(
-    left: Node,
+    columns: &mut Columns,
+    mut left: Node,
     kind: JoinKind,
     right: Node,
     condition: Expression,
@@ -173,7 +176,16 @@ fn join_on(
     match kind {
         _ if pending.is_empty() => Ok(left.join(kind, right, vec![condition])),
         JoinKind::Inner => Ok(pending.filter(left.join(kind, right, Vec::new()), condition)),
-        JoinKind::Right => join_on(right, JoinKind::Left, left, condition, pending),
+        JoinKind::Right => join_on(columns, right, JoinKind::Left, left, condition, pending),
+        JoinKind::Left if pending.draws_for_each_row() => {
+            // Each pair needs a draw of its own, so the right side is made lateral even if it reads nothing else.
+            let is_there = columns.compute(&mut left, [scalar::boolean(true)])[0];
+            let right = right.filter(vec![columns.value(is_there)]);
+            Ok(left.join(kind, pending.filter(right, condition), Vec::new()))
+        }
+        _ if pending.draws_for_each_row() => {
+            Err(unsupported("this use of a random value in the condition of a FULL JOIN"))
+        }
         _ => {
             let left = pending.apply_without(left, right.defined());
             let right = pending.apply_without(right, left.defined());

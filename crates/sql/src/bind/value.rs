@@ -12,7 +12,7 @@ use super::predicates::comparison;
 use super::{Binder, unsupported};
 use crate::references::name_parts;
 use crate::sugar::{pending::Pending, subqueries};
-use crate::tree::{Output, Tree, scalar};
+use crate::tree::{Node, Output, Tree, scalar};
 use crate::typing::{self, calls::scalar_call, literals, names, operators};
 use crate::{identifier, limits};
 
@@ -295,13 +295,14 @@ impl Binder<'_> {
     ) -> Result<T> {
         let rows = self.query(query)?.output;
         let runs_each_round = self.is_in_step();
+        let is_nested = self.levels.len() > 1;
         let (tree, pending) = self.tree_and_pending();
         let first = pending.count();
         let value = join(tree, pending, rows)?;
-        for rows in pending
-            .subqueries(first)
-            .filter(|rows| runs_each_round && rows.is_unrepeatable() && rows.can_be_shared())
-        {
+        // An uncorrelated subquery has one answer, however often the query around it runs.
+        let could_change =
+            |rows: &Node| (runs_each_round && rows.is_unrepeatable()) || (is_nested && rows.is_volatile());
+        for rows in pending.subqueries(first).filter(|rows| could_change(rows) && rows.can_be_shared()) {
             *rows = tree.materialize(rows.take());
         }
         Ok(value)

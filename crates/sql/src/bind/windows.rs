@@ -187,6 +187,9 @@ impl Binder<'_> {
                 *key = scalar::cast(key.clone(), &typing::TIMESTAMP);
             }
             *key = typing::zone::local(key.clone());
+        } else if key.data_type.is_floating() {
+            offsets =
+                offsets.into_iter().map(|offset| typing::assign(offset, &DataType::Float64)).try_collect()?;
         } else {
             refuse([(
                 !key.data_type.is_numeric(),
@@ -199,6 +202,7 @@ impl Binder<'_> {
             offsets.into_iter().map(|offset| self.constant(offset, "a frame offset")).try_collect()?;
         if offsets.iter().any(|offset| {
             !offset.is_null() && ScalarValue::new_zero(&offset.data_type()).is_ok_and(|zero| *offset < zero)
+                || matches!(offset, ScalarValue::Float64(Some(offset)) if offset.is_nan())
         }) {
             return Err(
                 ErrorKind::InvalidArgument.with("invalid preceding or following size in window function")

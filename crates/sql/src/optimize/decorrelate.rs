@@ -5,8 +5,12 @@
 //! the whole *domain*, every distinct value of the columns that it reads, by carrying those values
 //! through it as extra columns; the left side then joins on them. Where the right side equates
 //! each such column to a value of its own, that value serves instead and no domain is needed.
+//!
+//! Both shortcuts compute the right side for values that no left row has. So neither is taken below an
+//! operator that could fail on such a value, or run for ever.
 
 use std::collections::HashMap;
+use std::iter::successors;
 
 use crossdock_plan::{AggregateCall, Expression, JoinKind};
 use crossdock_protocol::{ErrorKind, Result};
@@ -14,15 +18,66 @@ use itertools::Itertools;
 
 use super::outer_rows;
 use crate::limits;
-use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Tree, counts_rows, scalar};
+use crate::tree::{
+    Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Tree, counts_rows, safety, scalar,
+};
 
 pub fn decorrelate(tree: &mut Tree) -> Result<()> {
     for id in super::sharing::readers_first(tree) {
         let node = tree.shared[id.0].output.node.take();
-        tree.shared[id.0].output.node = rewrite(outer_rows::separate_draws(node, &mut tree.columns)?, tree)?;
+        tree.shared[id.0].output.node = decorrelated(node, tree)?;
     }
-    tree.root.node = rewrite(outer_rows::separate_draws(tree.root.node.take(), &mut tree.columns)?, tree)?;
+    tree.root.node = decorrelated(tree.root.node.take(), tree)?;
     Ok(())
+}
+
+fn decorrelated(mut node: Node, tree: &mut Tree) -> Result<Node> {
+    if node.nodes().any(is_risky_subquery) {
+        node = node.rewrite(&mut |mut node| {
+            if let Operator::Filter(conditions) = &mut node.operator {
+                conditions.retain(|condition| {
+                    condition.is_volatile() || !filter_outer_rows(&mut node.inputs[0], condition)
+                });
+                return node.inputs.remove(0).filter(std::mem::take(conditions));
+            }
+            node
+        });
+    }
+    rewrite(outer_rows::separate_draws(node, &mut tree.columns)?, tree)
+}
+
+/// Whether `operator` could fail, or never end, if it ran for values that no outer row asks about. Conditions
+/// do not count, since they may be tried on any row.
+fn is_risky(operator: &Operator) -> bool {
+    match operator {
+        Operator::Recursion { .. } => true,
+        Operator::Filter(_) | Operator::Join { .. } => false,
+        _ => !operator.expressions().into_iter().all(safety::cannot_fail),
+    }
+}
+
+fn is_risky_subquery(node: &Node) -> bool {
+    is_dependent(node) && node.inputs[1].nodes().any(|node| is_risky(&node.operator))
+}
+
+/// Applies `condition` below the lowest risky subquery in `node` that it can do without. Returns whether there is one.
+fn filter_outer_rows(node: &mut Node, condition: &Expression) -> bool {
+    let passes = match node.operator {
+        Operator::Join { kind, .. } => kind != JoinKind::Full,
+        Operator::Filter(_) | Operator::Map(_) | Operator::Sort(_) | Operator::Unnest(_) => true,
+        _ => false,
+    };
+    if !passes || !condition.reads_only(&node.inputs[0].defined()) {
+        return false;
+    }
+    if filter_outer_rows(&mut node.inputs[0], condition) {
+        return true;
+    }
+    let is_place = is_risky_subquery(node);
+    if is_place {
+        node.inputs[0] = node.inputs[0].take().filter(vec![condition.clone()]);
+    }
+    is_place
 }
 
 pub(super) fn is_dependent(node: &Node) -> bool {
@@ -89,16 +144,21 @@ fn join(node: Node, tree: &mut Tree) -> Result<Node> {
 
 /// Takes out of `node` the conditions on `outer` that could as well be applied after it.
 fn hoist(node: &mut Node, outer: &ColumnSet, found: &mut Vec<Expression>) {
+    // These may repeat a row, and a volatile condition below them would then be tried for each copy.
+    let repeats_rows = matches!(node.operator, Operator::Join { .. } | Operator::Unnest(_));
     let inputs = match &mut node.operator {
         Operator::Filter(conditions) | Operator::Join { kind: JoinKind::Inner, conditions, .. } => {
             found.extend(conditions.extract_if(.., |condition| condition.reads_some_of(outer)));
             node.inputs.as_mut_slice()
         }
         Operator::Join { kind: JoinKind::Full, .. } => return,
+        operator if is_risky(operator) => return,
         Operator::Join { .. } | Operator::Map(_) | Operator::Unnest(_) => &mut node.inputs[..1],
         _ => return,
     };
-    inputs.iter_mut().for_each(|input| hoist(input, outer, found));
+    for input in inputs.iter_mut().filter(|input| !(repeats_rows && input.is_volatile())) {
+        hoist(input, outer, found);
+    }
 }
 
 /// An aggregate without keys has a row even for the left rows that match nothing.
@@ -115,9 +175,13 @@ fn join_totals(left: Node, mut totals: Node, tree: &mut Tree) -> Result<Node> {
 }
 
 /// `left` without the other subqueries that have been joined to it, which would make the plan double
-/// with each. They only add columns or drop rows, and a larger domain does no harm.
+/// with each. They only add columns or drop rows, so this gives the domain and perhaps more.
 pub(super) fn origin<'a>(left: &'a mut Node, needed: &ColumnSet) -> &'a mut Node {
-    let (mut origin_depth, mut node) = (0, &*left);
+    (0..depth_of_origin(left, needed)).fold(left, |node, _| &mut node.inputs[0])
+}
+
+fn depth_of_origin(left: &Node, needed: &ColumnSet) -> usize {
+    let (mut origin_depth, mut node) = (0, left);
     for depth in 1.. {
         let Some(input) = node.inputs.first().filter(|input| needed.is_subset(&input.defined())) else {
             break;
@@ -134,7 +198,7 @@ pub(super) fn origin<'a>(left: &'a mut Node, needed: &ColumnSet) -> &'a mut Node
         }
         node = input;
     }
-    (0..origin_depth).fold(left, |node, _| &mut node.inputs[0])
+    origin_depth
 }
 
 struct Domain<'a> {
@@ -145,6 +209,10 @@ struct Domain<'a> {
     digested: ColumnSet,
     /// Inside the step of a recursion that is itself being carried.
     is_in_step: bool,
+    /// Below a risky operator, which must see no value that the left side does not have.
+    is_exact: bool,
+    /// Whether equal values are told apart.
+    has_forms: bool,
     tree: &'a mut Tree,
 }
 
@@ -164,12 +232,12 @@ impl<'a> Domain<'a> {
                 }
             }
         });
-        outer_rows::spell_out_variants(&mut left, right, &mut tree.columns);
+        let has_forms = outer_rows::separate_variants(&mut left, right, &mut tree.columns);
         let mut outer: Vec<_> = right.free().intersection(&left.defined()).copied().collect();
         let (digested, digests): (ColumnSet, Vec<_>) =
             outer_rows::digest_arrays(&mut left, right, &outer, &mut tree.columns).into_iter().unzip();
         outer.extend(digests);
-        Self { left, outer, digested, is_in_step: false, tree }
+        Self { left, outer, digested, is_in_step: false, is_exact: false, has_forms, tree }
     }
 
     fn columns(&mut self) -> &mut Columns {
@@ -195,8 +263,7 @@ impl<'a> Domain<'a> {
 
     /// The distinct values of `outer`.
     fn values(&mut self) -> Result<Output> {
-        if self.origin().is_unrepeatable() && self.left.can_be_shared() {
-            // The domain must be of the very rows that the join sees.
+        if self.needs_the_very_rows() && self.left.can_be_shared() {
             self.left = self.tree.materialize(self.left.take());
         }
         let visible = self.origin().visible();
@@ -206,6 +273,24 @@ impl<'a> Domain<'a> {
         }
         let copy = Output { node: self.origin().clone(), columns: self.outer.clone() }.copy(self.columns());
         Ok(Output { node: copy.node.distinct(&copy.columns), columns: copy.columns })
+    }
+
+    /// Whether a copy of the origin could give other values than the join will see, where that matters.
+    fn needs_the_very_rows(&mut self) -> bool {
+        let depth = depth_of_origin(&self.left, &self.outer.iter().copied().collect());
+        let drops_rows = |node: &Node| {
+            matches!(
+                node.operator,
+                Operator::Filter(_) | Operator::Join { kind: JoinKind::Semi | JoinKind::Anti, .. }
+            )
+        };
+        let has_more = successors(Some(&self.left), |node| node.inputs.first()).take(depth).any(drops_rows);
+        // A group may keep any one of its equal values.
+        let groups =
+            |node: &Node| matches!(node.operator, Operator::Aggregate { .. } | Operator::Recursion { .. });
+        (self.is_exact && has_more)
+            || (self.has_forms && self.left.nodes().any(groups))
+            || self.origin().is_unrepeatable()
     }
 
     fn origin(&mut self) -> &mut Node {
@@ -218,7 +303,19 @@ impl<'a> Domain<'a> {
     }
 
     /// Computes `node` for every value of the domain at once.
-    fn carry(&mut self, mut node: Node) -> Result<Output> {
+    fn carry(&mut self, node: Node) -> Result<Output> {
+        self.below(is_risky(&node.operator), |domain| domain.carry_operator(node))
+    }
+
+    fn below<T>(&mut self, is_risky: bool, carry: impl FnOnce(&mut Self) -> T) -> T {
+        let was_exact = self.is_exact;
+        self.is_exact |= is_risky;
+        let carried = carry(self);
+        self.is_exact = was_exact;
+        carried
+    }
+
+    fn carry_operator(&mut self, mut node: Node) -> Result<Output> {
         if !self.is_read_by(&node) {
             let values = self.values()?;
             return Ok(Output {
@@ -226,7 +323,9 @@ impl<'a> Domain<'a> {
                 columns: values.columns,
             });
         }
-        if let Some(output) = self.substitute(&node) {
+        if !self.is_exact
+            && let Some(output) = self.substitute(&node)
+        {
             return Ok(output);
         }
         match &node.operator {
@@ -301,7 +400,7 @@ impl<'a> Domain<'a> {
         if let Operator::Aggregate { calls, .. } = &mut node.operator {
             defaults.extend(calls.iter_mut().filter_map(|call| self.default_result(call)));
         }
-        Ok((self.carry_unary(node)?, defaults))
+        Ok((self.below(is_risky(&node.operator), |domain| domain.carry_unary(node))?, defaults))
     }
 
     fn default_result(

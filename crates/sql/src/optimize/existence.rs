@@ -2,7 +2,7 @@
 
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind};
 
-use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, scalar};
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, safety};
 use crate::typing::calls;
 
 pub fn keep_deciding_rows(node: Node, columns: &mut Columns) -> Node {
@@ -28,6 +28,10 @@ fn keep_extremes(right: &mut Node, conditions: &mut [Expression], columns: &mut 
     let (keys, mut others): (Vec<_>, Vec<_>) =
         conditions.iter_mut().partition(|condition| condition.as_join_key(&own).is_some());
     let [inequality] = others.as_mut_slice() else { return None };
+    // The rows are grouped by the columns that the keys read.
+    if keys.iter().any(|key| safety::tells_variants_apart(key)) {
+        return None;
+    }
     let (side, function) = deciding_extreme(inequality, &own)?;
     let value = &mut inequality.operands[side];
     let call = calls::aggregate_call(function, vec![value.clone()])
@@ -52,6 +56,6 @@ fn deciding_extreme(test: &Expression, own: &ColumnSet) -> Option<(usize, &'stat
     let side = (0..2)
         .find(|&side| test.operands[side].reads_only(own) && !test.operands[1 - side].reads_some_of(own))?;
     // The aggregate also sees the rows that no key matches.
-    let is_safe = scalar::cannot_fail(&test.operands[side]) && !test.is_volatile();
+    let is_safe = safety::cannot_fail(&test.operands[side]) && !test.is_volatile();
     is_safe.then_some((side, if side == larger { "max" } else { "min" }))
 }

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use super::simplify::conditions_of;
 use crate::limits::MAX_EXPRESSION_HEIGHT;
 use crate::sugar::as_of;
-use crate::tree::scalar::cannot_fail;
+use crate::tree::safety::{cannot_fail, tells_variants_apart};
 use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, Source, Tree, scalar};
 
 /// A condition stays above a computed column rather than grow by more than this to pass it.
@@ -131,7 +131,9 @@ fn push(mut node: Node, mut conditions: Vec<Expression>, columns: &Columns) -> N
         }
         Operator::Aggregate { keys, .. } | Operator::Window { partition: keys, .. } if !keys.is_empty() => {
             let keys = keys.iter().copied().collect();
-            conditions.extract_if(.., |condition| condition.reads_only(&keys)).collect()
+            conditions
+                .extract_if(.., |condition| condition.reads_only(&keys) && !tells_variants_apart(condition))
+                .collect()
         }
         _ => Vec::new(),
     };
@@ -376,6 +378,7 @@ fn facts(node: &Node, column: Column) -> Vec<Expression> {
             condition.reads_any(&|read| read == column)
                 && !condition.reads_any(&|read| read != column)
                 && cannot_fail(condition)
+                && !tells_variants_apart(condition)
         };
         found.extend(conditions.iter().filter(is_fact).cloned());
     }

@@ -14,6 +14,7 @@ mod large_partitions;
 mod ordered_sets;
 mod outer_rows;
 mod prune;
+mod recursion_limits;
 mod sharing;
 mod simplify;
 mod sorts;
@@ -30,6 +31,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     // Simplifying first shows which subqueries are never looked at.
     each_output(tree, |node, _| simplify::simplify(node));
     prune::prune(tree);
+    each_output(tree, recursion_limits::stop_at_limits);
     decorrelate::decorrelate(tree)?;
     sharing::inline(tree)?;
     // What a needless sort reads would keep filters from moving down.
@@ -40,7 +42,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     filters::push_down(tree);
     crossdock_expression::check_for_stop()?;
     each_output(tree, existence::keep_deciding_rows);
-    each_output(tree, dependent_keys::compute_after_grouping);
+    each_output(tree, |node, _| dependent_keys::compute_after_grouping(node));
     large_partitions::group_whole_partitions(tree);
     ordered_sets::find_deciding_rows(tree);
     each_output(tree, distinct::count_first_appearances);

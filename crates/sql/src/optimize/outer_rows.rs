@@ -4,13 +4,15 @@
 //! read something that differs wherever its answer may.
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{Expression, ExpressionKind, UnaryOperator};
+use crossdock_expression::EXACT_FORM;
+use crossdock_keys::has_variants;
+use crossdock_plan::{Expression, ExpressionKind};
 use crossdock_protocol::Result;
 use itertools::Itertools;
 
 use super::decorrelate::{is_dependent, origin};
-use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, scalar};
-use crate::typing::{INTERVAL, TEXT, calls};
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, safety, scalar};
+use crate::typing::calls;
 
 /// Gives each outer row its own draws of the volatile functions in a correlated subquery.
 pub fn separate_draws(mut node: Node, columns: &mut Columns) -> Result<Node> {
@@ -21,29 +23,24 @@ pub fn separate_draws(mut node: Node, columns: &mut Columns) -> Result<Node> {
     Ok(node)
 }
 
-/// Each left row gets a random number, its ticket, which the right side's volatile calls then read.
-/// A round of a recursion cannot be shared with its domain, so there equal rows share their draws.
+/// Each left row gets a number of its own, its ticket, which the right side's volatile calls then read. The
+/// binder has taken out the subqueries that draw only once.
 fn issue_tickets(join: &mut Node, columns: &mut Columns) -> Result<()> {
-    let is_volatile = |node: &Node| node.operator.expressions().into_iter().any(Expression::is_volatile);
-    if join.reads_a_round() || !join.inputs[1].nodes().any(is_volatile) {
+    if !join.inputs[1].is_volatile() {
         return Ok(());
     }
-    let (outer, ticket) = (join.inputs[0].defined(), columns.add(DataType::Float64));
+    let ticket = if join.reads_a_round() {
+        // A round cannot be shared with its domain, but copies of it can be made to number their rows alike.
+        let read = join.inputs[1].free().intersection(&join.inputs[0].defined()).copied().collect();
+        columns.number_rows(origin(&mut join.inputs[0], &read), Vec::new(), Vec::new())
+    } else {
+        columns.compute(&mut join.inputs[0], [calls::scalar_call("random", Vec::new())?])[0]
+    };
     let has_ticket = scalar::is_not_null(columns.value(ticket));
-    join.inputs[1] = join.inputs[1].take().rewrite(&mut |mut node| {
-        if is_volatile(&node) && reads_some_of(&node, &outer) {
-            node.operator.expressions_mut().into_iter().for_each(|value| draw_if(value, &has_ticket));
-        }
-        node
+    join.inputs[1].for_each_operator(&mut |operator| {
+        operator.expressions_mut().into_iter().for_each(|value| draw_if(value, &has_ticket));
     });
-    if join.inputs[1].free().contains(&ticket) {
-        join.inputs[0] = join.inputs[0].take().map(vec![(ticket, calls::scalar_call("random", Vec::new())?)]);
-    }
     Ok(())
-}
-
-fn reads_some_of(node: &Node, columns: &ColumnSet) -> bool {
-    node.nodes().any(|node| !node.operator.reads().is_disjoint(columns))
 }
 
 fn draw_if(value: &mut Expression, condition: &Expression) {
@@ -55,43 +52,39 @@ fn draw_if(value: &mut Expression, condition: &Expression) {
     }
 }
 
-/// A month equals 30 days, but they are not the same to add to a date, and 0 equals -0. As text they differ.
-pub fn spell_out_variants(left: &mut Node, right: &mut Node, columns: &mut Columns) {
-    for &column in right.free().intersection(&left.defined()) {
-        let data_type = columns.type_of(column).clone();
-        if data_type != INTERVAL && !data_type.is_floating() {
+/// A month equals 30 days, but they are not the same to add to a date. Wherever `right` could tell such variants
+/// apart, it is made to read the value's exact form too. Returns whether there was any such place.
+pub fn separate_variants(left: &mut Node, right: &mut Node, columns: &mut Columns) -> bool {
+    let mut has_separated = false;
+    for &outer in right.free().intersection(&left.defined()) {
+        if !has_variants(columns.type_of(outer)) {
             continue;
         }
-        let text = columns.add(TEXT);
-        let spelled = scalar::cast(columns.value(text), &data_type);
+        let form = columns.add(DataType::BinaryView);
+        let has_form = scalar::is_not_null(columns.value(form));
         right.for_each_operator(&mut |operator| {
-            operator.expressions_mut().into_iter().for_each(|value| replace(value, column, &spelled, false));
+            for value in operator.expressions_mut() {
+                safety::for_each_telling_read(value, &mut |column, read| {
+                    if column == outer {
+                        *read = scalar::when(has_form.clone(), read.clone(), scalar::null(&read.data_type));
+                    }
+                });
+            }
         });
-        if right.free().contains(&text) {
-            let origin = origin(left, &[column].into());
-            *origin = origin.take().map(vec![(text, scalar::cast(columns.value(column), &TEXT))]);
+        if right.free().contains(&form) {
+            let origin = origin(left, &[outer].into());
+            *origin = origin.take().map(vec![(form, exact_form(columns.value(outer)))]);
+            has_separated = true;
         }
     }
+    has_separated
 }
 
-/// Leaves alone what is only compared, which takes equal values alike.
-fn replace(value: &mut Expression, column: Column, spelled: &Expression, is_compared: bool) {
-    if value.identity() == Some(column) && !is_compared {
-        *value = spelled.clone();
-        return;
-    }
-    let is_compared = match value.kind {
-        ExpressionKind::Binary(operator) if scalar::negated(operator).is_some() => true,
-        ExpressionKind::InList | ExpressionKind::Unary(UnaryOperator::IsNull | UnaryOperator::IsNotNull) => {
-            true
-        }
-        // The sign of a zero can change only the sign of another.
-        ExpressionKind::Binary(_) | ExpressionKind::Unary(_) | ExpressionKind::Cast { .. } => {
-            is_compared && value.data_type.is_floating()
-        }
-        _ => false,
-    };
-    value.operands.iter_mut().for_each(|operand| replace(operand, column, spelled, is_compared));
+/// That of an array or a struct is a digest, since it may be large.
+fn exact_form(value: Expression) -> Expression {
+    let is_nested = value.data_type.is_nested();
+    let form = scalar::call(EXACT_FORM, vec![value], DataType::BinaryView);
+    if is_nested { scalar::call("sha256", vec![form], DataType::BinaryView) } else { form }
 }
 
 /// Gives `left` a digest of each array that `right` unnests, and returns the arrays with their digests. As a key,
@@ -107,8 +100,7 @@ pub fn digest_arrays(
     let mut digests = Vec::new();
     for &array in outer.iter().filter(|column| unnested.contains(column)) {
         if matches!(columns.type_of(array), DataType::List(element) if !element.data_type().is_nested()) {
-            let text = scalar::cast(columns.value(array), &TEXT);
-            let digest = scalar::call("sha256", vec![text], DataType::BinaryView);
+            let digest = exact_form(columns.value(array));
             digests.push((array, columns.compute(origin(left, &[array].into()), [digest])[0]));
         }
     }

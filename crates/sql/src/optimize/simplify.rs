@@ -17,6 +17,8 @@ use crate::tree::{Node, Operator, Scalar, scalar};
 use crate::typing::digits;
 use crate::typing::extensions;
 
+const DAY_MICROSECONDS: i64 = 86_400_000_000;
+
 pub fn simplify(mut node: Node) -> Node {
     node.for_each_operator(&mut |operator| match operator {
         Operator::Filter(conditions) | Operator::Join { conditions, .. } => {
@@ -213,23 +215,24 @@ fn compare_day(left: &Expression, operator: BinaryOperator, right: &Expression) 
         return None;
     };
     let moment = &left.operands[0];
-    if !matches!(moment.data_type, DataType::Timestamp(..)) || moment.is_volatile() {
+    let (DataType::Timestamp(_, zone), false) = (&moment.data_type, moment.is_volatile()) else {
         return None;
-    }
+    };
+    let midnight = |days_later: i32| {
+        let day = Expression::literal(ScalarValue::Date32(day.checked_add(days_later)));
+        match *narrowed(&day, &moment.data_type)?.as_literal()? {
+            ScalarValue::TimestampMicrosecond(instant, _) => instant,
+            _ => None,
+        }
+    };
     let bound = |operator, days_later: i32| {
-        let midnight = narrowed(
-            &Expression::literal(ScalarValue::Date32(day.checked_add(days_later))),
-            &moment.data_type,
-        )?;
-        // Where midnight comes twice, the day has begun before the one that a cast gives.
-        let &ScalarValue::TimestampMicrosecond(Some(instant), ref zone) = midnight.as_literal()? else {
-            return None;
+        // Near a change of clocks, a day may begin twice, or not at midnight.
+        let instant = midnight(days_later)?;
+        let is_steady = |days: i32| {
+            midnight(days_later + days) == instant.checked_add(i64::from(days) * DAY_MICROSECONDS)
         };
-        let just_before =
-            Expression::literal(ScalarValue::TimestampMicrosecond(instant.checked_sub(1), zone.clone()));
-        let day_before = ScalarValue::Date32(day.checked_add(days_later - 1));
-        let is_start = fold(&scalar::cast(just_before, &DataType::Date32)).as_literal() == Some(&day_before);
-        (is_start && *day < i32::MAX).then(|| compare(moment.clone(), operator, midnight))
+        let bound = Expression::literal(ScalarValue::TimestampMicrosecond(Some(instant), zone.clone()));
+        (is_steady(-1) && is_steady(1)).then(|| compare(moment.clone(), operator, bound))
     };
     match operator {
         Less | GreaterOrEqual => bound(operator, 0),

@@ -8,7 +8,7 @@ use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind, Side}
 use crossdock_protocol::Result;
 use itertools::Itertools;
 
-use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, ascending, scalar};
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, ascending, safety, scalar};
 use crate::typing::{TEXT, arrays, calls::scalar_call, literals};
 
 #[derive(Default)]
@@ -46,6 +46,13 @@ impl Pending {
         columns.value(column)
     }
 
+    /// Whether some step gives other values each time that it is computed for one row.
+    pub fn draws_for_each_row(&self) -> bool {
+        self.steps
+            .iter()
+            .any(|step| step.is_volatile() && (step.inputs.is_empty() || !step.free().is_empty()))
+    }
+
     pub fn count(&self) -> usize {
         self.steps.len()
     }
@@ -69,12 +76,11 @@ impl Pending {
             step.for_each_operator(&mut |operator| {
                 operator.expressions_mut().into_iter().for_each(|value| spare(value, &outer, &is_reached));
             });
+            if !outer.is_empty() {
+                step.inputs.iter_mut().for_each(|rows| spare_recursions(rows, &is_reached));
+            }
             // Reading the flag makes an uncorrelated subquery run once for each of its values, so it is kept for the likely failures.
-            if !is_reached.reads_nothing()
-                && !step
-                    .nodes()
-                    .any(|node| node.operator.expressions().into_iter().any(Expression::is_volatile))
-            {
+            if !is_reached.reads_nothing() && !step.is_volatile() {
                 step.inputs.iter_mut().for_each(|rows| {
                     rows.for_each_operator(&mut |operator| {
                         for value in operator.expressions_mut() {
@@ -202,14 +208,22 @@ impl Pending {
 
 /// Makes null the parts of `value` that could fail on `outer`, for the rows that are not reached.
 fn spare(value: &mut Expression, outer: &ColumnSet, is_reached: &Expression) {
-    if scalar::step_cannot_fail(value) {
+    if safety::step_cannot_fail(value) {
         value.operands.iter_mut().for_each(|operand| spare(operand, outer, is_reached));
     } else if value.reads_some_of(outer) {
         *value = scalar::when(is_reached.clone(), value.clone(), scalar::null(&value.data_type));
     }
 }
 
-/// The same for a division or a cast from text that reads none of `outer`, which `spare` has left alone.
+/// A recursion might never end for a row that is not reached, so it gets no seed there.
+fn spare_recursions(node: &mut Node, is_reached: &Expression) {
+    match node.operator {
+        Operator::Recursion { .. } => node.inputs[0] = node.inputs[0].take().filter(vec![is_reached.clone()]),
+        _ => node.inputs.iter_mut().for_each(|input| spare_recursions(input, is_reached)),
+    }
+}
+
+/// Does what `spare` does for a division or a cast from text that reads none of `outer`.
 fn spare_uncorrelated(
     value: &mut Expression,
     outer: &ColumnSet,

@@ -142,14 +142,19 @@ fn compare_with_extremes(
     operator: BinaryOperator,
     subquery: Output,
 ) -> Result<(Expression, Expression)> {
+    // A cast need not keep the order of values, so the extremes are those of what is compared.
+    let comparison = operators::binary(value.clone(), operator, tree.columns.value(subquery.columns[0]))?;
+    let value = &comparison.operands[0];
+    let subquery = tree.columns.project(subquery.node, [comparison.operands[1].clone()]);
     let functions: &[&str] = match operator {
         BinaryOperator::Less | BinaryOperator::LessOrEqual => &["max"],
         BinaryOperator::Greater | BinaryOperator::GreaterOrEqual => &["min"],
         _ => &["min", "max"],
     };
     let (is_unknown, extremes) = summarize(tree, pending, value, subquery, functions)?;
-    let comparisons = extremes.into_iter().map(|extreme| operators::binary(value.clone(), operator, extreme));
-    let is_true = scalar::any(comparisons.collect::<Result<Vec<_>>>()?);
+    let comparisons =
+        extremes.into_iter().map(|extreme| Expression::predicate(value.clone(), operator, extreme));
+    let is_true = scalar::any(comparisons);
     Ok((scalar::coalesce(is_true, scalar::boolean(false)), is_unknown))
 }
 

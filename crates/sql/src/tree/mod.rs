@@ -9,6 +9,7 @@
 
 mod build;
 mod columns;
+pub mod safety;
 pub mod scalar;
 mod ties;
 
@@ -313,6 +314,11 @@ impl Node {
         let mut copy = self.clone();
         copy.for_each_operator(&mut |operator| operator.rename(&renamed));
         (copy, renamed)
+    }
+
+    /// Whether a volatile function is called here or below.
+    pub fn is_volatile(&self) -> bool {
+        self.nodes().any(|node| node.operator.expressions().into_iter().any(Expression::is_volatile))
     }
 
     /// Whether two runs may give different rows: by a volatile function, or by a choice among ties.

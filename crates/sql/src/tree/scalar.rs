@@ -270,21 +270,3 @@ pub fn negated(operator: BinaryOperator) -> Option<BinaryOperator> {
         _ => return None,
     })
 }
-
-/// Whether a value is safe to compute for rows that would never have reached it.
-pub fn cannot_fail(value: &Expression) -> bool {
-    step_cannot_fail(value) && value.operands.iter().all(cannot_fail)
-}
-
-/// The same, given its operands.
-pub fn step_cannot_fail(value: &Expression) -> bool {
-    match value.kind {
-        ExpressionKind::Column(_) | ExpressionKind::Literal(_) | ExpressionKind::InList => true,
-        ExpressionKind::Like { .. } => value.operands[1].as_literal().is_some(),
-        ExpressionKind::Unary(operator) => operator != UnaryOperator::Negate,
-        ExpressionKind::Binary(operator) => {
-            matches!(operator, BinaryOperator::And | BinaryOperator::Or) || negated(operator).is_some()
-        }
-        _ => false,
-    }
-}

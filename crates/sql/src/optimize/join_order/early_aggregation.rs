@@ -4,15 +4,13 @@
 //! a whole group just as it would each of the group's rows, so combining the groups afterwards
 //! gives the same result.
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use crossdock_plan::cardinality::number;
-use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, JoinKind};
+use crossdock_keys::has_variants;
+use crossdock_plan::{AggregateCall, Expression, JoinKind};
 
 use super::JoinOrderer;
 use crate::sugar::partial::{Levels, can_combine};
-use crate::tree::scalar::cannot_fail;
+use crate::tree::safety::cannot_fail;
 use crate::tree::{Column, ColumnSet, Node, Operator, Scalar};
-use crate::typing::{INTERVAL, digits, whole_digits};
 
 /// With fewer rows, another stage costs more than it saves.
 const MIN_ROWS: f64 = 250_000.0;
@@ -26,7 +24,7 @@ impl JoinOrderer<'_> {
         let Operator::Aggregate { keys, calls } = &mut node.operator else { return node };
         if rows < MIN_ROWS
             || calls.is_empty()
-            || !calls.iter().all(|(_, call)| can_combine(call) && inputs(call).all(is_harmless))
+            || !calls.iter().all(|(_, call)| can_combine(call) && inputs(call).all(cannot_fail))
         {
             return node;
         }
@@ -72,8 +70,7 @@ impl JoinOrderer<'_> {
         join.inputs.iter().take(sides).enumerate().find_map(|(side, input)| {
             let own = input.defined();
             let keys: Vec<_> = needed.intersection(&own).copied().collect();
-            // A group keeps one of its equal values, but 0 and -0, or a month and 30 days, can be told apart.
-            let has_variants = |data_type: &DataType| data_type.is_floating() || *data_type == INTERVAL;
+            // A group keeps only one of its equal values.
             if keys.is_empty()
                 || self.columns.types_of(&keys).iter().any(has_variants)
                 || !calls.iter().flat_map(|call| inputs(call)).all(|value| value.reads_only(&own))
@@ -90,34 +87,4 @@ impl JoinOrderer<'_> {
 
 fn inputs(call: &AggregateCall) -> impl Iterator<Item = &Expression> {
     call.arguments.iter().chain(&call.filter)
-}
-
-fn fits_in(operand: &Expression, result: &Expression) -> bool {
-    let both = digits(&operand.data_type).zip(digits(&result.data_type));
-    both.is_some_and(|(from, to)| from.1 <= to.1 && whole_digits(from) <= whole_digits(to))
-}
-
-/// Whether a value is safe to compute for rows that the join would have dropped.
-fn is_harmless(value: &Expression) -> bool {
-    let has_room = || {
-        digits(&value.data_type).is_some_and(|(precision, _)| {
-            value.data_type.is_decimal() && precision < DECIMAL128_MAX_PRECISION
-        })
-    };
-    let is_safe = match value.kind {
-        ExpressionKind::Binary(BinaryOperator::Add | BinaryOperator::Subtract | BinaryOperator::Multiply) => {
-            has_room()
-        }
-        // Dividing by a constant of at least one makes no value larger.
-        ExpressionKind::Binary(BinaryOperator::Divide) => {
-            let divisor = value.operands[1].as_literal().and_then(number);
-            value.data_type.is_decimal()
-                && divisor.is_some_and(|divisor| divisor >= 1.0)
-                && fits_in(&value.operands[0], value)
-        }
-        ExpressionKind::Cast { .. } => fits_in(&value.operands[0], value),
-        ExpressionKind::Case => true,
-        _ => return cannot_fail(value),
-    };
-    is_safe && value.operands.iter().all(is_harmless)
 }

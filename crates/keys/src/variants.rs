@@ -1,14 +1,19 @@
-//! Gives floats and intervals that SQL calls equal the same bits.
+//! Values that SQL calls equal, though a function can tell them apart: 0 and -0, a month and 30 days, and
+//! 1.0 and 1 in `jsonb`. Such values are *variants* of each other.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, make_array};
+use arrow::array::{Array, ArrayRef, AsArray, StringViewArray, StructArray, make_array};
 use arrow::datatypes::{
     DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
 };
+use crossdock_plan::Extension;
+
+use crate::jsonb;
 
 /// Turns `-0.0` into `0.0` and every NaN into one positive NaN, inside lists and structs too.
-/// An interval becomes days and less than a day, with months of 30 days. Any other array is returned as it is.
+/// An interval becomes days and less than a day, with months of 30 days.
+/// `jsonb` becomes text that sorts as it does, and is no longer JSON. Any other array is returned as it is.
 pub fn normalize(array: &ArrayRef) -> ArrayRef {
     match array.data_type() {
         DataType::Float32 => Arc::new(array.as_primitive::<Float32Type>().unary::<_, Float32Type>(single)),
@@ -16,7 +21,12 @@ pub fn normalize(array: &ArrayRef) -> ArrayRef {
         DataType::Interval(IntervalUnit::MonthDayNano) => Arc::new(
             array.as_primitive::<IntervalMonthDayNanoType>().unary::<_, IntervalMonthDayNanoType>(interval),
         ),
-        nested if has_several_forms(nested) => {
+        DataType::Struct(members) if Extension::of(array.data_type()) == Some(Extension::Jsonb) => {
+            let texts = array.as_struct().column(0).as_string_view();
+            let keys: StringViewArray = texts.iter().map(|text| text.map(jsonb::key_as_text)).collect();
+            Arc::new(StructArray::new(members.clone(), vec![Arc::new(keys)], array.nulls().cloned()))
+        }
+        nested if has_variants(nested) => {
             let data = array.to_data();
             let children = data.child_data().iter().map(|child| normalize(&make_array(child.clone())));
             let children = children.map(|child| child.to_data()).collect();
@@ -45,14 +55,16 @@ fn interval(value: IntervalMonthDayNano) -> IntervalMonthDayNano {
     IntervalMonthDayNano::new(months as i32, (length / DAY - months * 30) as i32, (length % DAY) as i64)
 }
 
-fn has_several_forms(data_type: &DataType) -> bool {
+/// Whether two values of this type can be equal without being the same.
+pub fn has_variants(data_type: &DataType) -> bool {
     match data_type {
         DataType::Float32 | DataType::Float64 | DataType::Interval(IntervalUnit::MonthDayNano) => true,
         DataType::List(element)
         | DataType::LargeList(element)
         | DataType::FixedSizeList(element, _)
-        | DataType::Map(element, _) => has_several_forms(element.data_type()),
-        DataType::Struct(fields) => fields.iter().any(|field| has_several_forms(field.data_type())),
+        | DataType::Map(element, _) => has_variants(element.data_type()),
+        _ if Extension::of(data_type) == Some(Extension::Jsonb) => true,
+        DataType::Struct(fields) => fields.iter().any(|field| has_variants(field.data_type())),
         _ => false,
     }
 }

@@ -1,0 +1,13 @@
+# A `LIMIT` does not end an endless recursion that is correlated or numbered
+
+Hang. Fixed.
+
+**How it showed.** Such queries ran until their time limit. PostgreSQL answers at once.
+
+**Cause.** A correlated limit is applied after the recursion, and a window answered no row before its partition ended.
+
+**Fix.** The step of a correlated recursion counts the rows found for each outer value, and stops at the limit. Under `UNION` it
+can count only one round's. A window of `row_number` and `lag` answers as rows arrive. Refusing the correlated form would have
+broken the many such queries that do end.
+
+**Test.** `crates/sql/tests/logic/subqueries.slt`
