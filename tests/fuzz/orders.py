@@ -25,6 +25,8 @@ ARRAYS = {f"{kind}s": kind for kind in ["k", "f", "span", "doc"]}
 TYPES |= {array: f"{TYPES[kind]}[]" for array, kind in ARRAYS.items()}
 # Every relation has these columns, each named for its kind, and `n`, which is different in every row.
 KINDS = list(TYPES)
+# An aggregate that read only outer columns would belong to the outer query.
+OF_OWN_ROWS = " FILTER (WHERE n IS NOT NULL)"
 DIRECTIONS = ["", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
 
 
@@ -66,13 +68,13 @@ class Generator:
                   lambda: self.over(rows, depth, lambda t, inner: f"(SELECT {inner(kind)} FROM {t} LIMIT 1 OFFSET {self.random.randrange(2)})")]
         if kind in ARRAYS:
             makers += 2 * [lambda: self.over(rows, depth, lambda t, inner: f"ARRAY(SELECT {inner(ARRAYS[kind])} FROM {t})"),
-                           lambda: self.over(rows, depth, lambda t, inner: f"(SELECT array_agg({inner(ARRAYS[kind])}) FROM {t})")]
+                           lambda: self.over(rows, depth, lambda t, inner: f"(SELECT array_agg({inner(ARRAYS[kind])}){OF_OWN_ROWS} FROM {t})")]
         elif f"{kind}s" in ARRAYS:
             makers += [lambda: f"({value(kind + 's')})[{self.random.randint(1, 2)}]"]
         if kind == "k":
             makers += [lambda: f"length({self.key(rows, depth - 1)}::text)",
-                       lambda: self.over(rows, depth, lambda t, inner: f"(SELECT max(length({inner(self.random.choice(KINDS))}::text)) FROM {t})"),
-                       lambda: self.over(rows, depth, lambda t, inner: f"(SELECT count(DISTINCT {inner(self.random.choice(KINDS))})::int FROM {t})")]
+                       lambda: self.over(rows, depth, lambda t, inner: f"(SELECT max(length({inner(self.random.choice(KINDS))}::text)){OF_OWN_ROWS} FROM {t})"),
+                       lambda: self.over(rows, depth, lambda t, inner: f"(SELECT count(DISTINCT {inner(self.random.choice(KINDS))}){OF_OWN_ROWS}::int FROM {t})")]
         if kind == "at":
             makers += [lambda: f"{value('at')} + {value('span')}"]
         return piece(f"({self.pick(*makers)})", leaf)
