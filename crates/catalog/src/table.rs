@@ -1,9 +1,9 @@
 //! A pinned version of a table, and the files that a scan of it must read.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
-use crossdock_datafile::Footer;
 use crossdock_datafile::prune::{Bounds, Outcomes};
 use crossdock_plan::{Codec, DeleteFile, FileFormat, FileSplit, PartitionKey, Scan, TableColumn, TableFiles};
 use crossdock_protocol::{ErrorKind, FileId, FileVersion, Result};
@@ -120,7 +120,7 @@ impl Table {
                 .flat_map(|file| cut_blindly(file, self.split_bytes(&file.file)))
                 .collect());
         }
-        let opened = self.open(&entries, scan, &deletes).await?;
+        let opened = self.open(&entries, scan, &tops, &deletes).await?;
         for top in &mut tops {
             let groups = opened
                 .iter()
@@ -159,7 +159,7 @@ impl Table {
         let count = ranked.len().div_ceil(4).min(MAX_FOOTERS);
         let entries: Vec<_> = ranked.into_iter().take(count).map(|(entry, _)| entry).collect();
         let mut splits = Vec::new();
-        for file in self.open(&entries, scan, &deletes).await? {
+        for file in self.open(&entries, scan, std::slice::from_ref(top), &deletes).await? {
             let bounds = file.bounds(key);
             for group in file.groups_for(scan) {
                 splits.extend(top.last_of(&bounds, group).map(|last| (file.split(group), last)));
@@ -259,13 +259,20 @@ impl Table {
         &self,
         entries: &[Entry<'_>],
         scan: &Scan,
+        tops: &[Top],
         deletes: &DeleteIndex<'_>,
     ) -> Result<Vec<Opened>> {
+        let filtered = scan.filter.iter().flat_map(|filter| filter.columns());
+        let compared = filtered.chain(tops.iter().map(|top| top.key.column));
+        let compared = &compared.map(|column| &scan.columns[column]).collect::<Vec<_>>();
         let reads = entries.iter().map(|&entry| async move {
             let whole = self.whole(entry, scan, deletes)?;
             let footer = self.files.reader.footer(&whole.file).await;
             let footer = footer.map_err(|error| error.context(format_args!("cannot read {}", whole.file)))?;
-            Ok(Opened { whole, footer, most_deleted: entry.file().rows - deletes.surviving_rows(entry) })
+            let bounds = compared.iter().map(|&column| (column.clone(), footer.bounds(&whole.in_file(column))));
+            let splits = (0..footer.group_rows().len()).map(|group| footer.split(group));
+            let groups = splits.map(|split| (split.range, split.rows)).collect();
+            Ok(Opened { bounds: bounds.collect(), whole, groups, most_deleted: entry.file().rows - deletes.surviving_rows(entry) })
         });
         stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_FOOTERS).try_collect().await
     }
@@ -313,10 +320,13 @@ fn entries_for<'a>(manifests: &'a [(&'a ListedManifest, Arc<Manifest>)], scan: &
     entries.collect()
 }
 
-/// A data file whose footer has been read.
+/// What planning needs of a data file's footer. The footers themselves could take gigabytes together.
 struct Opened {
     whole: FileSplit,
-    footer: Arc<Footer>,
+    /// Where each row group lies in the file, and how many rows it has.
+    groups: Vec<(Range<u64>, u64)>,
+    /// Of the columns that the scan is filtered or ordered by.
+    bounds: Vec<(TableColumn, Bounds)>,
     /// No more of its rows than this have been deleted.
     most_deleted: u64,
 }
@@ -324,23 +334,25 @@ struct Opened {
 impl Opened {
     /// For each row group.
     fn bounds(&self, column: &TableColumn) -> Bounds {
-        self.footer.bounds(&self.whole.in_file(column))
+        match self.bounds.iter().find(|(known, _)| known == column) {
+            Some((_, bounds)) => bounds.clone(),
+            None => Bounds::unknown(&column.data_type, self.groups.len()),
+        }
     }
 
     /// For each row group, how many rows it has left at the least. All the file's deletes may be in any one.
     fn surviving_rows(&self) -> Vec<u64> {
-        self.footer.group_rows().into_iter().map(|rows| rows.saturating_sub(self.most_deleted)).collect()
+        self.groups.iter().map(|(_, rows)| rows.saturating_sub(self.most_deleted)).collect()
     }
 
     fn groups_for(&self, scan: &Scan) -> Vec<usize> {
-        let rows = self.footer.group_rows();
         let bounds = |column: usize| self.bounds(&scan.columns[column]);
-        let wanted = Outcomes::of_filter(scan.filter.as_ref(), rows.len(), &bounds).may_be_true;
-        wanted.set_indices().filter(|&group| rows[group] > 0).collect()
+        let wanted = Outcomes::of_filter(scan.filter.as_ref(), self.groups.len(), &bounds).may_be_true;
+        wanted.set_indices().filter(|&group| self.groups[group].1 > 0).collect()
     }
 
     fn split(&self, group: usize) -> FileSplit {
-        let FileSplit { range, rows, .. } = self.footer.split(group);
+        let (range, rows) = self.groups[group].clone();
         FileSplit { range, rows, ..self.whole.clone() }
     }
 }

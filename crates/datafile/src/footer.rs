@@ -12,6 +12,7 @@ use bytes::Bytes;
 use crossdock_expression::{canonical_type, cast};
 use crossdock_plan::{FileSplit, TableColumn};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
+use crossdock_resources::blocking;
 use crossdock_storage::Storage;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
@@ -21,6 +22,7 @@ use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{
     ColumnChunkMetaData, FileMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
 };
+use tokio::sync::Semaphore;
 
 use crate::calendar::LegacyCalendar;
 use crate::checksums::BlockChecksums;
@@ -30,6 +32,8 @@ use crate::limits::check_footer_limits;
 use crate::prune::Bounds;
 
 const LARGEST_FOOTER_BYTES: u64 = 64 << 20;
+/// What the footers that are being fetched for planning may take together, and again those being decoded.
+const MAX_BYTES_IN_TURN: usize = 96 << 20;
 /// The magic number at the start of a file.
 const HEADER_BYTES: u64 = 4;
 
@@ -42,43 +46,76 @@ pub struct Footer {
     leaves: Vec<Range<usize>>,
     /// For each top-level column, made when it is first asked for.
     bounds: Vec<OnceLock<Bounds>>,
+    memory_bytes: usize,
 }
 
-impl Footer {
-    /// `fetch` gives the bytes in a range of the file.
-    pub(crate) async fn read<F>(file: &FileId, fetch: impl Fn(Range<u64>) -> F) -> Result<Self>
-    where
-        F: Future<Output = Result<Bytes>>,
-    {
-        let file_bytes = file.bytes;
-        let mut tail = fetch(tail_of(file)).await?;
-        let has_checksums = BlockChecksums::are_in(&tail);
-        let length = footer_length(&tail, file_bytes).map_err(|error| match has_checksums {
-            true => ErrorKind::Corrupt.with("the file is damaged in its last bytes"),
-            false => error,
-        })?;
-        let start = file_bytes - length;
+/// A footer as it is stored. Reading one takes steps, so that the memory for each can be set aside first.
+pub(crate) struct EncodedFooter {
+    file: FileId,
+    checksums: Option<BlockChecksums>,
+    bytes: Bytes,
+    /// About how much memory decoding it will take.
+    pub decoded_bytes: usize,
+}
+
+impl EncodedFooter {
+    /// What has to be fetched for the whole footer, unless the file's `tail` holds it.
+    pub fn longer_tail(file: &FileId, tail: &[u8]) -> Result<Option<Range<u64>>> {
+        let start = footer_start(tail, file.bytes)?;
         // The block in which the footer begins is needed whole.
-        let needed_start =
-            if has_checksums { start.saturating_sub(BlockChecksums::block_bytes(file_bytes)) } else { start };
-        if file_bytes - needed_start > tail.len() as u64 {
-            tail =
-                fetch(start.saturating_sub(BlockChecksums::overhead_bytes(file_bytes))..file_bytes).await?;
-        }
-        let tail_start = file_bytes - tail.len() as u64;
+        let needed_start = match BlockChecksums::are_in(tail) {
+            true => start.saturating_sub(BlockChecksums::block_bytes(file.bytes)),
+            false => start,
+        };
+        let is_short = file.bytes - needed_start > tail.len() as u64;
+        Ok(is_short.then(|| start.saturating_sub(BlockChecksums::overhead_bytes(file.bytes))..file.bytes))
+    }
+
+    /// Checks the footer in a `tail` that holds all of it.
+    pub fn in_tail(file: &FileId, tail: &Bytes) -> Result<Self> {
+        let start = footer_start(tail, file.bytes)?;
+        let tail_start = file.bytes - tail.len() as u64;
         let part = |range: Range<u64>| match range.start.checked_sub(tail_start) {
             Some(offset) => Ok(tail.slice(offset as usize..(range.end - tail_start) as usize)),
             None => Err(ErrorKind::Corrupt.with("its checksums do not fit its size")),
         };
-        let checksums = has_checksums.then(|| BlockChecksums::decode(&tail, file_bytes)).transpose()?;
-        let encoded = match &checksums {
+        let checksums =
+            BlockChecksums::are_in(tail).then(|| BlockChecksums::decode(tail, file.bytes)).transpose()?;
+        let bytes = match &checksums {
             Some(checksums) => {
                 let range = start..checksums.covered_bytes();
                 checksums.verify(&range, part(checksums.widen(&range)?)?)?
             }
-            None => part(start..file_bytes - FOOTER_SIZE as u64)?,
+            None => part(start..file.bytes - FOOTER_SIZE as u64)?,
         };
-        Self::decode(file.clone(), checksums, &encoded)
+        Ok(Self { file: file.clone(), checksums, decoded_bytes: check_footer_limits(&bytes)?, bytes })
+    }
+
+    pub fn decode(self) -> Result<Arc<Footer>> {
+        Footer::decode(self.file, self.checksums, &self.bytes).map(Arc::new)
+    }
+}
+
+impl Footer {
+    /// For planning, where no attempt's share covers a footer. Large ones take turns, across the whole process.
+    pub(crate) async fn read(file: &FileId, storage: &Storage) -> Result<Arc<Self>> {
+        static FETCHING: Semaphore = Semaphore::const_new(MAX_BYTES_IN_TURN);
+        static DECODING: Semaphore = Semaphore::const_new(MAX_BYTES_IN_TURN);
+        let permits = |bytes: usize| bytes.min(MAX_BYTES_IN_TURN) as u32;
+
+        let tail = storage.read_file(file, tail_of(file)).await?;
+        let Some(range) = EncodedFooter::longer_tail(file, &tail)? else {
+            return EncodedFooter::in_tail(file, &tail)?.decode();
+        };
+        let fetching = FETCHING.acquire_many(permits((range.end - range.start) as usize)).await;
+        let (tail, file) = (storage.read_file(file, range).await?, file.clone());
+        let (encoded, fetching) = blocking(move || Ok((EncodedFooter::in_tail(&file, &tail)?, fetching))).await?;
+        let decoding = DECODING.acquire_many(permits(encoded.decoded_bytes)).await;
+        blocking(move || {
+            let _held_until_decoded = (fetching, decoding);
+            encoded.decode()
+        })
+        .await
     }
 
     /// Checks what it reads, if the file has checksums.
@@ -95,7 +132,6 @@ impl Footer {
 
     pub(crate) fn decode(file: FileId, checksums: Option<BlockChecksums>, bytes: &[u8]) -> Result<Self> {
         let damaged = |error| ErrorKind::Corrupt.with(format!("its footer is damaged: {error}"));
-        check_footer_limits(bytes)?;
         let metadata = ParquetMetaDataReader::decode_metadata(bytes).map(with_row_count).map_err(damaged)?;
         check_layout(&metadata, file.bytes)?;
         // A writer's Arrow schema would bring dictionaries and other spellings that we only undo.
@@ -116,14 +152,15 @@ impl Footer {
         }
         check_names(arrow.schema().fields())?;
         let bounds = leaves.iter().map(|_| OnceLock::new()).collect();
-        Ok(Self { file, checksums, arrow, leaves, bounds })
+        let checksum_bytes = checksums.as_ref().map_or(0, BlockChecksums::memory_bytes);
+        let bound_bytes = leaves.len() * (1024 + 64 * arrow.metadata().num_row_groups());
+        let memory_bytes = arrow.metadata().memory_size() + checksum_bytes + bound_bytes;
+        Ok(Self { file, checksums, arrow, leaves, bounds, memory_bytes })
     }
 
     /// Counts the bounds as if all had been made.
-    pub(crate) fn memory_bytes(&self) -> usize {
-        let checksum_bytes = self.checksums.as_ref().map_or(0, BlockChecksums::memory_bytes);
-        let bound_bytes = self.leaves.len() * (1024 + 64 * self.row_groups().len());
-        self.arrow.metadata().memory_size() + checksum_bytes + bound_bytes
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
     }
 
     /// The top-level columns, typed as they are stored.
@@ -282,6 +319,14 @@ impl Footer {
     }
 }
 
+fn footer_start(tail: &[u8], file_bytes: u64) -> Result<u64> {
+    match footer_length(tail, file_bytes) {
+        Ok(length) => Ok(file_bytes - length),
+        Err(_) if BlockChecksums::are_in(tail) => Err(ErrorKind::Corrupt.with("the file is damaged in its last bytes")),
+        Err(error) => Err(error),
+    }
+}
+
 /// From the footer's first byte to the end of the file.
 pub(crate) fn footer_length(tail: &[u8], file_bytes: u64) -> Result<u64> {
     let ending = tail.last_chunk().and_then(|end| FooterTail::try_new(end).ok());
@@ -375,7 +420,7 @@ fn with_row_count(metadata: ParquetMetaData) -> ParquetMetaData {
         file.schema_descr_ptr(),
         file.column_orders().cloned(),
     );
-    ParquetMetaData::new(counted, groups.to_vec())
+    ParquetMetaData::new(counted, metadata.into_builder().take_row_groups())
 }
 
 /// Splits rely on this: each row group lies in a part of the file that no other shares.

@@ -76,9 +76,7 @@ impl Reader {
     pub async fn footer(&self, file: &FileId) -> Result<Arc<Footer>> {
         // A cached footer must not bypass the check of access.
         self.storage.check_access(&file.url)?;
-        let read =
-            async { Footer::read(file, |range| self.storage.read_file(file, range)).await.map(Arc::new) };
-        self.cache.footers.get_or_load(file.clone(), read).await
+        self.cache.footers.get_or_load(file.clone(), Footer::read(file, &self.storage)).await
     }
 
     /// Each key filter names a column of the scan's output. There is no I/O before the first pull.

@@ -4,6 +4,7 @@
 //! it. So 160 kB that nest 20,000 deep take 6 GB. This walks the Thrift first, and builds nothing.
 
 use crossdock_protocol::{Error, ErrorKind, Result};
+use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 
 /// A list or a map takes two levels, and a struct one.
 const DEEPEST_SCHEMA: usize = 32;
@@ -12,6 +13,8 @@ const MAX_PATH_BYTES: usize = 32 << 20;
 /// A column chunk is three to five structs, and takes about 500 bytes once decoded.
 const MAX_STRUCTS: usize = 2_000_000;
 const DEEPEST_VALUE: usize = 16;
+/// What a node of the schema takes once decoded, as Parquet's and as Arrow's, apart from its path.
+const SCHEMA_NODE_BYTES: usize = 1024;
 
 // The kinds of value, as Thrift's compact encoding numbers them.
 const STOP: u8 = 0;
@@ -29,17 +32,43 @@ const STRUCT: u8 = 12;
 
 // Field ids in `parquet.thrift`.
 const FILE_SCHEMA: i64 = 2;
+const FILE_ROW_GROUPS: i64 = 4;
+const GROUP_COLUMNS: i64 = 1;
 const ELEMENT_NAME: i64 = 4;
 const ELEMENT_CHILDREN: i64 = 5;
 
-/// `footer` is an encoded `FileMetaData`.
-pub fn check_footer_limits(footer: &[u8]) -> Result<()> {
+/// `footer` is an encoded `FileMetaData`. Returns about how much memory decoding it will take.
+pub fn check_footer_limits(footer: &[u8]) -> Result<usize> {
     let mut input = Input { bytes: footer, structs: 0 };
-    input.fields(|input, id, kind| match (id, kind) {
-        (FILE_SCHEMA, LIST) => check_schema(input),
-        (FILE_SCHEMA, _) => Err(malformed()),
-        _ => input.skip(kind, 0),
-    })
+    // Names and bounds are copied out, but they are seldom more than half of a footer.
+    let mut decoded_bytes = footer.len() / 2;
+    input.fields(|input, id, kind| {
+        match (id, kind) {
+            (FILE_SCHEMA, LIST) => decoded_bytes += check_schema(input)?,
+            (FILE_ROW_GROUPS, LIST) => decoded_bytes += check_row_groups(input)?,
+            (FILE_SCHEMA | FILE_ROW_GROUPS, _) => return Err(malformed()),
+            _ => input.skip(kind, 0)?,
+        }
+        Ok(())
+    })?;
+    Ok(decoded_bytes)
+}
+
+/// Returns what the row groups and their column chunks take once decoded.
+fn check_row_groups(input: &mut Input) -> Result<usize> {
+    let (groups, _) = input.list_header()?;
+    let mut chunks = 0;
+    for _ in 0..groups {
+        input.fields(|input, id, kind| {
+            if (id, kind) != (GROUP_COLUMNS, LIST) {
+                return input.skip(kind, 0);
+            }
+            let (count, _) = input.list_header()?;
+            chunks += count;
+            (0..count).try_for_each(|_| input.skip(STRUCT, 0))
+        })?;
+    }
+    Ok(groups * size_of::<RowGroupMetaData>() + chunks * size_of::<ColumnChunkMetaData>())
 }
 
 /// A group of the schema whose children are still being read.
@@ -48,8 +77,9 @@ struct OpenGroup {
     path_bytes: usize,
 }
 
-/// The schema's tree is stored as a list, in which each group is followed by its children.
-fn check_schema(input: &mut Input) -> Result<()> {
+/// The schema's tree is stored as a list, in which each group is followed by its children. Returns what
+/// it takes once decoded.
+fn check_schema(input: &mut Input) -> Result<usize> {
     let (count, STRUCT) = input.list_header()? else { return Err(malformed()) };
     let mut open: Vec<OpenGroup> = Vec::new();
     let mut all_path_bytes = 0;
@@ -80,7 +110,7 @@ fn check_schema(input: &mut Input) -> Result<()> {
         open.push(node);
         while open.pop_if(|group| group.children_left == 0).is_some() {}
     }
-    Ok(())
+    Ok(count * SCHEMA_NODE_BYTES + all_path_bytes)
 }
 
 struct Input<'a> {

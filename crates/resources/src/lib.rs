@@ -34,6 +34,12 @@ pub fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static
     AbortOnDropHandle::new(Handle::current().spawn(future))
 }
 
+/// Runs `work` off the I/O threads. If it panics, only its caller fails.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    let work = AbortOnDropHandle::new(tokio::task::spawn_blocking(work));
+    work.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))?
+}
+
 /// A cheap handle; clones share everything.
 #[derive(Clone)]
 pub struct Resources(Arc<Inner>);

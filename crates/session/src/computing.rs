@@ -5,19 +5,13 @@ use std::sync::{Arc, OnceLock};
 use crossdock_coordinator::{Allowance, Charge, Meter};
 use crossdock_expression::{StopCheck, stoppable};
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_resources::AbortOnDropHandle;
+pub use crossdock_resources::blocking;
 use parking_lot::Mutex;
 
 /// A plan is copied as it is optimised, cut into stages and sent.
 const COPIES_OF_A_PLAN: usize = 4;
 /// Its charge grows by this much at a time.
 const STEP_BYTES: usize = 64 << 10;
-
-/// If it panics, only its statement fails.
-pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    let work = AbortOnDropHandle::new(tokio::task::spawn_blocking(work));
-    work.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))?
-}
 
 /// For binding a statement. It stops, even in the middle of a constant, if the future is dropped or the
 /// plan outgrows the allowance. The charge is for what it returns.

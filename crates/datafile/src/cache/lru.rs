@@ -85,6 +85,10 @@ impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
 
     fn weigh(&self, key: &K, value: &V) {
         let bytes = ENTRY_BYTES + (self.bytes_of)(value);
+        if bytes > self.limit_bytes {
+            // It could not stay, and would push out everything else first.
+            return self.remove(key);
+        }
         let state = &mut *self.state.lock();
         if let Some(entry) = state.entries.get_mut(key) {
             state.bytes = state.bytes - std::mem::replace(&mut entry.bytes, bytes) + bytes;

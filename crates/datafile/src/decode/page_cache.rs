@@ -97,6 +97,10 @@ impl PageCache {
             self.missed.insert(key, bytes.max(MIN_MISSED_BYTES));
             return None;
         }
+        // A waiting request keeps its footer alive, outside any attempt's share.
+        if fetcher.footer.memory_bytes() > self.largest_chunk_bytes {
+            return None;
+        }
         let &Fetcher { blocks, footer, group, ahead, .. } = fetcher;
         // With the cache in it, a waiting request would keep its own queue open.
         let reader = Reader { pages: None, ..blocks.reader().clone() };

@@ -21,7 +21,7 @@ const TINY_FILE_BYTES: u64 = 128 << 10;
 /// A file that blocks are read from.
 #[derive(Clone)]
 pub(crate) enum Origin {
-    /// Only the footer's own bytes are read this way, and [`Footer::read`] checks those.
+    /// Only the footer's own bytes are read this way, and `EncodedFooter` checks those.
     Unopened(FileId),
     Opened(Arc<Footer>),
 }

@@ -22,6 +22,7 @@ use crate::decode::{Column, Rows};
 use crate::deletes::Deletes;
 use crate::fetch::{Fetcher, ReadAhead};
 use crate::footer::range_of;
+use crate::memory::Held;
 
 const BATCH_BYTES: usize = 2 << 20;
 /// The most of one row group that is requested at a time.
@@ -33,6 +34,7 @@ const MIN_DEFERRED_BYTES: u64 = 512 << 10;
 pub(super) struct Selected {
     pub split: FileSplit,
     pub footer: Arc<Footer>,
+    pub _footer_memory: Arc<Held>,
     pub group: usize,
     /// The tests that some of its rows may fail.
     pub tests: Vec<usize>,

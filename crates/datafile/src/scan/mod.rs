@@ -23,7 +23,7 @@ use prefetch::Prefetcher;
 use crate::cache::ScanKind;
 use crate::deletes::Deletes;
 use crate::fetch::Blocks;
-use crate::memory::Memory;
+use crate::memory::{Held, Memory};
 use crate::prune::Outcomes;
 use crate::{Footer, Reader};
 
@@ -153,7 +153,7 @@ impl Job {
 
     /// The row groups of `split` that may hold a row that passes, each with the tests that its
     /// statistics leave open.
-    fn select(&self, footer: &Arc<Footer>, split: &FileSplit) -> VecDeque<Selected> {
+    fn select(&self, footer: &Arc<Footer>, held: &Arc<Held>, split: &FileSplit) -> VecDeque<Selected> {
         let count = footer.row_groups().len();
         let bounds = |column: usize| footer.bounds(&split.in_file(&self.columns[column]));
         let mut wanted = BooleanBuffer::new_set(count);
@@ -189,7 +189,7 @@ impl Job {
         groups
             .map(|group| {
                 let tests = (0..self.tests.len()).filter(|&test| !is_settled(test, group)).collect();
-                Selected { split: split.clone(), footer: footer.clone(), group, tests }
+                Selected { split: split.clone(), footer: footer.clone(), _footer_memory: held.clone(), group, tests }
             })
             .collect()
     }

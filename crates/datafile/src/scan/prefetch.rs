@@ -7,20 +7,27 @@
 //! ```
 //!
 //! Many row groups are at each step at once. [`Prefetcher::advance`] moves on those whose bytes have come,
-//! in order, as far as the scan's memory allows. It never waits.
+//! in order, as far as the scan's memory allows. It waits only for the rest of a footer that is longer than
+//! its file's tail.
+//!
+//! A footer may take far more memory than the columns that are read. So it is reserved first, decoded on the
+//! scan's own thread, and shared by the neighbouring splits of its file.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use crossdock_plan::FileSplit;
-use crossdock_protocol::{FileId, Result};
+use crossdock_protocol::{ErrorKind, FileId, Result};
 use crossdock_resources::AbortOnDropHandle;
 
 use super::Job;
 use super::group::{Group, Selected, naming_file};
 use super::indexes::{Narrowed, Probing};
 use crate::Footer;
-use crate::fetch::Origin;
+use crate::fetch::{Origin, tail_of};
+use crate::footer::EncodedFooter;
+use crate::memory::Held;
 
 /// How many files or row groups may be at one step. It takes this many to hide the latency of tiny files.
 const MAX_AT_A_STEP: usize = 64;
@@ -33,7 +40,12 @@ const MAX_HELD_BYTES: usize = 96 << 20;
 
 pub(super) struct Prefetcher {
     splits: std::vec::IntoIter<FileSplit>,
-    footers: VecDeque<(FileSplit, PendingFooter)>,
+    /// Each with the request for its file's tail, unless the footer is cached or is that of the split before.
+    footers: VecDeque<(FileSplit, Option<PendingTail>)>,
+    /// That of the split that was selected last, if the next is of the same file.
+    shared_footer: Option<HeldFooter>,
+    /// What the latest footer took. The next is expected to be like it.
+    footer_bytes: usize,
     /// The size of the splits in `footers`.
     split_bytes: u64,
     selected: VecDeque<Selected>,
@@ -44,16 +56,18 @@ pub(super) struct Prefetcher {
     latest_had_rows: Option<bool>,
 }
 
-enum PendingFooter {
-    Cached(Arc<Footer>),
-    Fetching(AbortOnDropHandle<Result<Arc<Footer>>>),
-}
+type PendingTail = AbortOnDropHandle<Result<Bytes>>;
+
+/// A footer and its memory, which is given back when the last row group that uses it has been read.
+type HeldFooter = (Arc<Footer>, Arc<Held>);
 
 impl Prefetcher {
     pub fn new(splits: Vec<FileSplit>) -> Self {
         Self {
             splits: splits.into_iter(),
             footers: VecDeque::new(),
+            shared_footer: None,
+            footer_bytes: 0,
             split_bytes: 0,
             selected: VecDeque::new(),
             probing: VecDeque::new(),
@@ -102,7 +116,7 @@ impl Prefetcher {
                 self.narrow(job)?;
             } else if self.may_probe(job) {
                 self.probe(job)?;
-            } else if self.may_select() {
+            } else if self.may_select(job) {
                 self.select(job)?;
             } else {
                 return Ok(());
@@ -126,32 +140,35 @@ impl Prefetcher {
         self.probing.is_empty() && self.narrowed.is_empty()
     }
 
-    fn may_select(&self) -> bool {
+    fn may_select(&self, job: &Job) -> bool {
+        let is_here = |tail: &Option<PendingTail>| tail.as_ref().is_none_or(PendingTail::is_finished);
         self.selected.is_empty()
-            && self.footers.front().is_some_and(|(_, footer)| match footer {
-                PendingFooter::Cached(_) => true,
-                PendingFooter::Fetching(fetch) => fetch.is_finished(),
-            })
+            && self.footers.front().is_some_and(|(_, tail)| is_here(tail))
+            && (self.shared_footer.is_some() || 2 * self.footer_bytes <= room_bytes(job))
     }
 
     fn request_footers(&mut self, job: &Job) -> Result<()> {
         while self.footers.len() < MAX_AT_A_STEP && self.split_bytes < MAX_SPLIT_BYTES_AHEAD {
             let Some(split) = self.splits.next() else { break };
-            let footer = request_footer(&split.file, job)?;
+            let is_same_file = self.footers.back().is_some_and(|(earlier, _)| earlier.file == split.file);
+            let tail = if is_same_file { None } else { request_tail(&split.file, job)? };
             self.split_bytes += bytes_ahead(&split);
-            self.footers.push_back((split, footer));
+            self.footers.push_back((split, tail));
         }
         Ok(())
     }
 
     fn select(&mut self, job: &Job) -> Result<()> {
-        let Some((split, footer)) = self.footers.pop_front() else { return Ok(()) };
+        let Some((split, tail)) = self.footers.pop_front() else { return Ok(()) };
         self.split_bytes -= bytes_ahead(&split);
-        let footer = match footer {
-            PendingFooter::Cached(footer) => footer,
-            PendingFooter::Fetching(fetch) => job.resources.join(fetch)?,
+        let (footer, held) = match self.shared_footer.take() {
+            Some(shared) => shared,
+            None => load_footer(&split.file, tail, job)?,
         };
-        self.selected = job.select(&footer, &split);
+        self.footer_bytes = footer.memory_bytes();
+        self.selected = job.select(&footer, &held, &split);
+        let is_needed_again = self.footers.front().is_some_and(|(next, _)| next.file == split.file);
+        self.shared_footer = is_needed_again.then_some((footer, held));
         Ok(())
     }
 
@@ -192,22 +209,52 @@ fn bytes_ahead(split: &FileSplit) -> u64 {
     (split.range.end - split.range.start).min(MAX_SPLIT_BYTES_AHEAD / 4)
 }
 
-fn request_footer(file: &FileId, job: &Job) -> Result<PendingFooter> {
+/// `None` if the footer is cached.
+fn request_tail(file: &FileId, job: &Job) -> Result<Option<PendingTail>> {
     let reader = job.blocks.reader();
     // Whatever is cached of a file is reached through its footer, so this one check guards it all.
     reader.storage.resolve(&file.url)?;
-    if let Some(footer) = reader.cache.footers.get(file) {
-        return Ok(PendingFooter::Cached(footer));
+    if reader.cache.footers.get(file).is_some() {
+        return Ok(None);
     }
     let blocks = job.blocks.clone();
     let file = file.clone();
-    Ok(PendingFooter::Fetching(job.resources.spawn(async move {
-        let origin = Origin::Unopened(file.clone());
-        let read = async { Footer::read(&file, |range| blocks.read(&origin, range)).await.map(Arc::new) };
-        let footer = blocks.reader().cache.footers.get_or_load(file.clone(), read).await;
-        if footer.is_err() {
-            blocks.forget(&file, std::iter::empty());
+    let read = async move { blocks.read(&Origin::Unopened(file.clone()), tail_of(&file)).await };
+    Ok(Some(job.resources.spawn(read)))
+}
+
+fn load_footer(file: &FileId, tail: Option<PendingTail>, job: &Job) -> Result<HeldFooter> {
+    let cache = &job.blocks.reader().cache.footers;
+    let footer = match cache.get(file) {
+        Some(footer) => footer,
+        None => {
+            let footer = read_footer(file, tail, job).map_err(|error| {
+                if error.kind != ErrorKind::OutOfMemory {
+                    job.blocks.forget(file, std::iter::empty());
+                }
+                error.context(format_args!("cannot read {file}"))
+            })?;
+            cache.insert(file.clone(), footer.clone());
+            footer
         }
-        footer.map_err(|error| error.context(format_args!("cannot read {file}")))
-    })))
+    };
+    let held = job.memory.hold(footer.memory_bytes())?;
+    Ok((footer, Arc::new(held)))
+}
+
+fn read_footer(file: &FileId, tail: Option<PendingTail>, job: &Job) -> Result<Arc<Footer>> {
+    let origin = Origin::Unopened(file.clone());
+    let mut tail = match tail {
+        Some(request) => job.resources.join(request)?,
+        None => job.resources.wait(job.blocks.read(&origin, tail_of(file)))?,
+    };
+    let mut held = job.memory.hold(0)?;
+    if let Some(range) = EncodedFooter::longer_tail(file, &tail)? {
+        // It arrives in pieces, which are then joined.
+        held.grow_to(2 * (range.end - range.start) as usize)?;
+        tail = job.resources.wait(job.blocks.read(&origin, range))?;
+    }
+    let encoded = EncodedFooter::in_tail(file, &tail)?;
+    held.grow_to(tail.len() + encoded.decoded_bytes)?;
+    encoded.decode()
 }

@@ -89,6 +89,12 @@ impl<W: Write + Send> ParquetWriter<W> {
             + self.filters.len() * FILTER_BYTES
     }
 
+    /// How many column chunks the footer will describe so far.
+    pub fn chunks_written(&self) -> usize {
+        let groups = self.file.flushed_row_groups();
+        groups.len() * groups.first().map_or(0, |group| group.num_columns())
+    }
+
     pub fn bytes_written(&self) -> usize {
         self.file.bytes_written()
     }

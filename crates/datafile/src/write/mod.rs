@@ -26,6 +26,8 @@ use serde::{Deserialize, Serialize};
 pub use stored::{as_stored, file_batch, file_schema};
 
 const FILE_BYTES: usize = 256 << 20;
+/// Each takes about a kilobyte of its writer's memory, and half as much of every reader's.
+const FILE_CHUNKS: usize = 8000;
 /// What an [`Upload`] may hold.
 const UPLOAD_BYTES: usize = 10 << 20;
 
@@ -199,8 +201,8 @@ impl Writer {
             file.encoder.write(&file_batch(&self.schema, rows.columns(), rows.num_rows())?)?;
         }
         file.send(&self.resources)?;
-        let is_full = file.encoder.bytes_written() >= FILE_BYTES && !self.target.is_one_file;
-        if is_full { self.finish_file(key) } else { Ok(()) }
+        let is_full = file.encoder.bytes_written() >= FILE_BYTES || file.encoder.chunks_written() >= FILE_CHUNKS;
+        if is_full && !self.target.is_one_file { self.finish_file(key) } else { Ok(()) }
     }
 
     fn close(&mut self, key: &[Literal]) -> Result<()> {

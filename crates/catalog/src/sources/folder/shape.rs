@@ -4,6 +4,7 @@
 //! values might not fit, reading it is an error.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::datatypes::{DataType, Field, FieldRef};
 use crossdock_datafile::text::Sample;
@@ -19,6 +20,8 @@ use crate::files::Files;
 use crate::types::table_type;
 
 const FOOTERS_SAMPLED: usize = 128;
+/// Footers are kept only for estimates, so those beyond this are let go as soon as they are read.
+const MAX_KEPT_FOOTER_BYTES: usize = 32 << 20;
 /// A sample of text is far larger than a footer.
 const TEXTS_SAMPLED: usize = 16;
 const CONCURRENT_SAMPLES: usize = 128;
@@ -29,7 +32,7 @@ pub(super) struct Shape {
     /// Whether a file that is not compressed may be cut at any line break.
     pub has_one_line_records: bool,
     pub rows_per_byte: f64,
-    /// Those of the sampled files, if they are Parquet.
+    /// Those of some sampled files, if they are Parquet.
     pub footers: Vec<Arc<Footer>>,
 }
 
@@ -50,20 +53,25 @@ impl Shape {
     }
 
     pub async fn of_parquet(files: &Files, sampled: &[&ListedFile]) -> Result<Self> {
-        let reads = sampled
-            .iter()
-            .map(|&file| async move { files.reader.footer(&file.id).await.map_err(in_file(file)) });
+        let read_bytes = &AtomicUsize::new(0);
+        let reads = sampled.iter().map(|&file| async move {
+            let footer = files.reader.footer(&file.id).await.map_err(in_file(file))?;
+            let is_kept = read_bytes.fetch_add(footer.memory_bytes(), Relaxed) < MAX_KEPT_FOOTER_BYTES;
+            Ok::<_, Error>((file, footer.fields().clone(), footer.rows(), is_kept.then_some(footer)))
+        });
         let mut reads = stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_SAMPLES);
         let mut fields = Vec::new();
         let mut footers = Vec::new();
-        while let Some(footer) = reads.try_next().await? {
-            merge_fields(&mut fields, footer.fields()).map_err(|error| error.context(&footer.file))?;
+        let mut rows = 0;
+        let mut bytes = 0;
+        while let Some((file, found, file_rows, footer)) = reads.try_next().await? {
+            merge_fields(&mut fields, &found).map_err(|error| error.context(&file.id))?;
+            rows = file_rows.saturating_add(rows);
+            bytes += file.id.bytes;
             if footers.len() < FOOTERS_SAMPLED {
-                footers.push(footer);
+                footers.extend(footer);
             }
         }
-        let rows: u64 = footers.iter().map(|footer| footer.rows()).sum();
-        let bytes: u64 = footers.iter().map(|footer| footer.file.bytes).sum();
         let rows_per_byte = rows as f64 / bytes.max(1) as f64;
         Ok(Self {
             columns: columns_of(&fields)?,
