@@ -269,10 +269,16 @@ impl Table {
             let whole = self.whole(entry, scan, deletes)?;
             let footer = self.files.reader.footer(&whole.file).await;
             let footer = footer.map_err(|error| error.context(format_args!("cannot read {}", whole.file)))?;
-            let bounds = compared.iter().map(|&column| (column.clone(), footer.bounds(&whole.in_file(column))));
+            let bounds =
+                compared.iter().map(|&column| (column.clone(), footer.bounds(&whole.in_file(column))));
             let splits = (0..footer.group_rows().len()).map(|group| footer.split(group));
             let groups = splits.map(|split| (split.range, split.rows)).collect();
-            Ok(Opened { bounds: bounds.collect(), whole, groups, most_deleted: entry.file().rows - deletes.surviving_rows(entry) })
+            Ok(Opened {
+                bounds: bounds.collect(),
+                whole,
+                groups,
+                most_deleted: entry.file().rows - deletes.surviving_rows(entry),
+            })
         });
         stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_FOOTERS).try_collect().await
     }

@@ -109,7 +109,8 @@ impl Footer {
         };
         let fetching = FETCHING.acquire_many(permits((range.end - range.start) as usize)).await;
         let (tail, file) = (storage.read_file(file, range).await?, file.clone());
-        let (encoded, fetching) = blocking(move || Ok((EncodedFooter::in_tail(&file, &tail)?, fetching))).await?;
+        let (encoded, fetching) =
+            blocking(move || Ok((EncodedFooter::in_tail(&file, &tail)?, fetching))).await?;
         let decoding = DECODING.acquire_many(permits(encoded.decoded_bytes)).await;
         blocking(move || {
             let _held_until_decoded = (fetching, decoding);
@@ -322,7 +323,9 @@ impl Footer {
 fn footer_start(tail: &[u8], file_bytes: u64) -> Result<u64> {
     match footer_length(tail, file_bytes) {
         Ok(length) => Ok(file_bytes - length),
-        Err(_) if BlockChecksums::are_in(tail) => Err(ErrorKind::Corrupt.with("the file is damaged in its last bytes")),
+        Err(_) if BlockChecksums::are_in(tail) => {
+            Err(ErrorKind::Corrupt.with("the file is damaged in its last bytes"))
+        }
         Err(error) => Err(error),
     }
 }

@@ -8,16 +8,16 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::compute::take;
 use arrow::datatypes::DataType;
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 
-use crate::cast::{cast, try_cast};
+use crate::cast::{cast, cast_bytes, try_cast};
 use crate::kernels::{self, Room, choose::choose, text::variable_bytes};
 use crate::program::{Node, NodeId, Operation, Program};
 use crate::repeats::Repeats;
 use crate::stop;
+use crate::take;
 use crate::value::Value;
 
 /// Even a cheap branch is run on its own rows when fewer than one in this many reach it.
@@ -129,18 +129,23 @@ impl<'a> Evaluation<'a> {
             (Operation::Binary(operator), [left, right]) => {
                 kernels::binary(*operator, left, right, data_type, self.room)
             }
-            (Operation::Cast { null_on_failure: false }, [operand]) => {
-                operand.map(|array| cast(array, data_type))
-            }
-            (Operation::Cast { null_on_failure: true }, [operand]) => {
-                operand.map(|array| try_cast(array, data_type))
+            (&Operation::Cast { null_on_failure }, [operand]) => {
+                self.room.take(cast_bytes(&operand.array, data_type), "a cast")?;
+                operand.map(
+                    |array| if null_on_failure { try_cast(array, data_type) } else { cast(array, data_type) },
+                )
             }
             (Operation::Extreme(relation), [first, others @ ..]) => {
                 others.iter().try_fold(first.clone(), |best, other| {
                     stop::check()?;
                     let beaten = kernels::binary(*relation, other, &best, &DataType::Boolean, self.room)?;
                     let replaced = &beaten.rows_that_are(true, rows) | &!&best.valid(rows);
-                    overlay(Some(best.map(|array| cast(array, data_type))?), &replaced, other.clone(), node)
+                    self.overlay(
+                        Some(best.map(|array| cast(array, data_type))?),
+                        &replaced,
+                        other.clone(),
+                        node,
+                    )
                 })
             }
             (Operation::InSet(set), [operand]) => operand.map(|array| set.contains(array)),
@@ -209,7 +214,7 @@ impl<'a> Evaluation<'a> {
             };
             if taken.count_set_bits() > 0 {
                 let value = self.value_where(branch[branch.len() - 1], &taken)?;
-                result = Some(overlay(result, &taken, value, node)?);
+                result = Some(self.overlay(result, &taken, value, node)?);
                 open ^= &taken;
             }
         }
@@ -222,23 +227,30 @@ impl<'a> Evaluation<'a> {
         for &operand in &node.operands {
             let value = self.value_where(operand, &open)?;
             let nulls = value.nulls(self.rows);
-            result = Some(overlay(result, &open, value, node)?);
+            result = Some(self.overlay(result, &open, value, node)?);
             let Some(nulls) = nulls else { break };
             open &= &!nulls.inner();
         }
         Ok(result.unwrap_or_else(|| Value::null(&node.data_type)))
     }
-}
 
-/// Puts a branch's `value` into its `rows` of the result so far.
-fn overlay(result: Option<Value>, rows: &BooleanBuffer, value: Value, node: &Node) -> Result<Value> {
-    let value = value.map(|array| cast(array, &node.data_type))?;
-    match result {
-        Some(result) => choose(rows, &value, &result).map(Value::column),
-        None => Ok(value),
+    /// Puts a branch's `value` into its `rows` of the result so far.
+    fn overlay(
+        &self,
+        result: Option<Value>,
+        rows: &BooleanBuffer,
+        value: Value,
+        node: &Node,
+    ) -> Result<Value> {
+        let value = value.map(|array| cast(array, &node.data_type))?;
+        let Some(result) = result else { return Ok(value) };
+        let count = rows.count_set_bits();
+        self.room.take_for_repeating(&value, count)?;
+        self.room.take_for_repeating(&result, rows.len() - count)?;
+        choose(rows, &value, &result).map(Value::column)
     }
 }
 
 fn gather(value: Value, rows: &UInt32Array) -> Result<Value> {
-    if value.constant { Ok(value) } else { Ok(Value::column(take(&value.array, rows, None)?)) }
+    if value.constant { Ok(value) } else { Ok(Value::column(take(&value.array, rows)?)) }
 }

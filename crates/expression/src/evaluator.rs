@@ -5,6 +5,7 @@ use std::slice;
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch, new_empty_array};
 use crossdock_plan::{Expression, ExpressionKind, batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_resources::{Reservation, Resources};
 use datafusion_common::ScalarValue;
 
 use crate::evaluation::Evaluation;
@@ -12,8 +13,13 @@ use crate::kernels::Room;
 use crate::program::Program;
 use crate::value::Value;
 
-/// What an [`Evaluator`], which has no memory reserved for it, may allocate for growing values.
+/// What an [`Evaluator`] may allocate for growing values without reserving it.
 const UNRESERVED_BYTES: usize = 8 << 20;
+/// The same for one row, where there is no share to reserve from: a statement's constants, and rows that a client sends.
+const LONE_ROW_BYTES: usize = 64 << 20;
+
+/// A value is copied on its way out of a function, and again by whoever sends or stores it.
+const COPIES_OF_A_VALUE: usize = 3;
 
 /// A larger constant is computed where it is needed, rather than sent with every task.
 const FOLDED_BYTES: usize = 64 << 10;
@@ -41,19 +47,32 @@ impl Projection {
         let mut evaluation = Evaluation::new(program, batch.columns(), rows, &room);
         program.outputs.iter().map(|&id| room.broadcast(evaluation.value(id)?, rows)).collect()
     }
+
+    /// For one row that needs more room than a whole batch is given. It may have whatever `memory` can.
+    pub fn evaluate_large_row(&self, row: &RecordBatch, memory: &Reservation) -> Result<Vec<ArrayRef>> {
+        self.evaluate(row, memory.available() / COPIES_OF_A_VALUE)
+    }
 }
 
 /// One expression, ready to run. It may be shared between threads.
-pub struct Evaluator(Projection);
+pub struct Evaluator {
+    projection: Projection,
+    resources: Option<Resources>,
+}
 
 impl Evaluator {
     pub fn new(expression: &Expression) -> Result<Self> {
-        Projection::new(slice::from_ref(expression)).map(Self)
+        Ok(Self { projection: Projection::new(slice::from_ref(expression))?, resources: None })
+    }
+
+    /// A row that needs much memory may then use what is free of the task's share.
+    pub fn with_resources(self, resources: &Resources) -> Self {
+        Self { resources: Some(resources.clone()), ..self }
     }
 
     pub fn evaluate(&self, batch: &RecordBatch) -> Result<ArrayRef> {
         let rows = batch.num_rows();
-        match self.0.evaluate(batch, UNRESERVED_BYTES) {
+        match self.projection.evaluate(batch, UNRESERVED_BYTES) {
             Ok(mut columns) => Ok(columns.swap_remove(0)),
             Err(error) if error.kind == ErrorKind::OutOfMemory && rows > 1 => {
                 let first = self.evaluate(&batch.slice(0, rows / 2))?;
@@ -63,7 +82,17 @@ impl Evaluator {
                 }
                 Ok(arrow::compute::concat(&[&first, &second])?)
             }
+            Err(error) if error.kind == ErrorKind::OutOfMemory => {
+                Ok(self.evaluate_large_row(batch)?.swap_remove(0))
+            }
             Err(error) => Err(error),
+        }
+    }
+
+    fn evaluate_large_row(&self, row: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        match &self.resources {
+            Some(resources) => self.projection.evaluate_large_row(row, &resources.reservation("a condition")),
+            None => self.projection.evaluate(row, LONE_ROW_BYTES),
         }
     }
 
@@ -93,6 +122,9 @@ pub fn fold(expression: &Expression) -> Expression {
 
 fn constant_value(expression: &Expression) -> Result<ScalarValue> {
     let one_row = batch_of(&schema_of([]), Vec::new(), 1)?;
-    let columns = Projection::new(slice::from_ref(expression))?.evaluate(&one_row, FOLDED_BYTES)?;
+    // The result of a cast takes the place of a constant that is about as large.
+    let is_cast = matches!(expression.kind, ExpressionKind::Cast { .. });
+    let room_bytes = if is_cast { LONE_ROW_BYTES } else { FOLDED_BYTES };
+    let columns = Projection::new(slice::from_ref(expression))?.evaluate(&one_row, room_bytes)?;
     Ok(ScalarValue::try_from_array(&columns[0], 0)?)
 }

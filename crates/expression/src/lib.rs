@@ -2,7 +2,7 @@
 //!
 //! Overflow and division by zero are errors, `-0.0` equals `0.0`, and NaN equals itself and is
 //! the greatest number. A result always has exactly its expression's type. This crate works on
-//! one batch at a time, and knows nothing of operators, files or memory shares.
+//! one batch at a time, and knows nothing of operators or files.
 //!
 //! An [`Evaluator`] or a [`Projection`] compiles its expressions into a `program`, and an `evaluation` runs
 //! that over a batch. Operators are in `kernels`, and whatever is called by name is in `functions`.
@@ -32,5 +32,7 @@ pub use functions::{
 };
 pub use kernels::membership::pack_long_list;
 pub use kernels::places::places;
+pub use kernels::take::take;
 pub use kernels::temporal::{add_interval, interval_nanoseconds};
+pub use kernels::text::unshared_bytes;
 pub use stop::{StopCheck, check as check_for_stop, stoppable};

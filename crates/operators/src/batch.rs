@@ -3,9 +3,10 @@
 use arrow::array::{
     Array, ArrayRef, AsArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN, RecordBatch, UInt32Array,
 };
-use arrow::compute::{concat, concat_batches, take};
+use arrow::compute::{concat, concat_batches};
 use arrow::datatypes::{ByteViewType, DataType};
 use crossdock_exchange::block::own_strings;
+use crossdock_expression::take;
 use crossdock_plan::{BATCH_ROWS, Batches, batch_of};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
@@ -84,15 +85,24 @@ pub(crate) fn bytes_of_each_row(batch: &RecordBatch) -> Vec<usize> {
     bytes
 }
 
-/// The bytes of the longest string in any column.
-pub(crate) fn longest_string(batch: &RecordBatch) -> usize {
-    let views = batch.columns().iter().filter_map(|column| match column.data_type() {
-        DataType::Utf8View => Some(column.as_string_view().views()),
-        DataType::BinaryView => Some(column.as_binary_view().views()),
-        _ => None,
-    });
-    views.map(|views| views.iter().fold(0, |longest, &view| longest.max(view as u32))).max().unwrap_or(0)
-        as usize
+/// About the bytes of the largest string or nested value in any column.
+pub(crate) fn largest_value(columns: &[ArrayRef]) -> usize {
+    let longest = |views: &[u128]| views.iter().fold(0, |longest, &view| longest.max(view as u32)) as usize;
+    let largest = |column: &ArrayRef| match column.data_type() {
+        DataType::Utf8View => longest(column.as_string_view().views()),
+        DataType::BinaryView => longest(column.as_binary_view().views()),
+        DataType::Struct(_) => {
+            column.as_struct().columns().chunks(1).map(|member| 16 + largest_value(member)).sum()
+        }
+        DataType::List(element) if let Some(width) = element.data_type().primitive_width() => {
+            width * column.as_list::<i32>().offsets().lengths().max().unwrap_or(0)
+        }
+        DataType::List(_) | DataType::Map(..) => {
+            (0..column.len()).map(|row| column_bytes(&column.slice(row, 1))).max().unwrap_or(0)
+        }
+        _ => 0,
+    };
+    columns.iter().map(largest).max().unwrap_or(0)
 }
 
 /// What any batch of this many columns takes, beyond its rows.
@@ -125,7 +135,7 @@ pub(crate) fn detach_column(column: &ArrayRef) -> Result<ArrayRef> {
 /// The given rows of one batch. Strings are shared with it.
 pub(crate) fn take_rows(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch> {
     let rows = UInt32Array::from(rows);
-    let columns = batch.columns().iter().map(|column| take(column, &rows, None)).collect::<Result<_, _>>()?;
+    let columns = batch.columns().iter().map(|column| take(column, &rows)).collect::<Result<_, _>>()?;
     batch_of(batch.schema_ref(), columns, rows.len())
 }
 
@@ -140,6 +150,14 @@ pub(crate) fn split(batch: RecordBatch, limit_bytes: usize) -> Vec<RecordBatch> 
     let mut parts = split(batch.slice(0, rows / 2), limit_bytes);
     parts.extend(split(batch.slice(rows / 2, rows - rows / 2), limit_bytes));
     parts
+}
+
+/// The same rows, with very large batches cut up. Rows may share a long string, which an encoder copies for each.
+pub(crate) fn bounded(input: Batches) -> Batches {
+    Box::new(input.flat_map(|batch| match batch {
+        Ok(batch) => split(batch, 2 * BATCH_BYTES).into_iter().map(Ok).collect(),
+        Err(error) => vec![Err(error)],
+    }))
 }
 
 pub(crate) fn pick(batch: &RecordBatch, columns: &[usize]) -> Vec<ArrayRef> {

@@ -13,8 +13,8 @@ use crossdock_resources::Resources;
 
 use crate::spill::RowStore;
 use crate::{
-    Leaves, aggregate, expand, filter, join, limit, project, recursion, series, shortlist, sort, union,
-    unnest, values, window,
+    Leaves, aggregate, batch, expand, filter, join, limit, project, recursion, series, shortlist, sort,
+    union, unnest, values, window,
 };
 
 /// A key filter for one column, which a join above will fill in before it first pulls, or never.
@@ -120,7 +120,9 @@ impl Pipeline {
                 union::open(branches)
             }
             Relation::Recursion(plan) => recursion::open(plan, schema, self),
-            Relation::Write { input, target } => self.leaves.write(below.open(input)?, target),
+            Relation::Write { input, target } => {
+                self.leaves.write(batch::bounded(below.open(input)?), target)
+            }
         }
     }
 

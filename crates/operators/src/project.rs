@@ -10,9 +10,6 @@ use crossdock_resources::{Reservation, Resources};
 use crate::batch::{BATCH_BYTES, column_bytes};
 use crate::pipeline::stream;
 
-/// A value is copied on its way out of a function, and again by whoever sends or stores it.
-const COPIES_OF_A_VALUE: usize = 3;
-
 pub(crate) fn open(
     mut input: Batches,
     columns: &[Expression],
@@ -78,7 +75,7 @@ impl Computation {
 
     fn evaluate_large_row(&mut self, row: &RecordBatch) -> Result<Vec<ArrayRef>> {
         let memory = self.large_row.insert(self.resources.reservation("an expression"));
-        let columns = self.projection.evaluate(row, memory.available() / COPIES_OF_A_VALUE)?;
+        let columns = self.projection.evaluate_large_row(row, memory)?;
         memory.resize(columns.iter().map(|column| column_bytes(column)).sum())?;
         Ok(columns)
     }

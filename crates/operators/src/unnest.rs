@@ -1,8 +1,8 @@
 //! Turns lists into rows. A row whose lists are all null or empty gives none.
 
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, UInt32Array};
-use arrow::compute::take;
 use arrow::datatypes::SchemaRef;
+use crossdock_expression::take;
 use crossdock_plan::{BATCH_ROWS, Batches, batch_of};
 use crossdock_protocol::{ErrorKind, Result};
 
@@ -70,11 +70,11 @@ impl Cursor {
     fn columns_at(&self, positions: &[(usize, usize)]) -> Result<Vec<ArrayRef>> {
         let rows: UInt32Array = positions.iter().map(|&(row, _)| row as u32).collect();
         let column = |(column, lists): (&ArrayRef, &Option<ListArray>)| {
-            let Some(lists) = lists else { return take(column, &rows, None) };
+            let Some(lists) = lists else { return take(column, &rows) };
             let index = |&(row, element): &(usize, usize)| {
                 (element < length(lists, row)).then(|| lists.offsets()[row] as u32 + element as u32)
             };
-            take(lists.values(), &positions.iter().map(index).collect::<UInt32Array>(), None)
+            take(lists.values(), &positions.iter().map(index).collect::<UInt32Array>())
         };
         Ok(self.batch.columns().iter().zip(&self.lists).map(column).collect::<Result<_, _>>()?)
     }

@@ -50,11 +50,12 @@ pub(super) fn decoded_bytes(page: &Page, column: &ColumnDescriptor, batch_rows: 
         PhysicalType::INT96 | PhysicalType::BYTE_ARRAY => 16,
         PhysicalType::FIXED_LEN_BYTE_ARRAY => column.type_length().max(16) as usize,
     };
-    Ok(values.saturating_mul(value_bytes + OVERHEAD_BYTES).saturating_add(bytes_of_lengths(page, column)?))
+    Ok(values.saturating_mul(value_bytes + OVERHEAD_BYTES).saturating_add(delta_bytes(page, column, values)?))
 }
 
 /// In the delta encodings of strings, all of a page's lengths are decoded at once, as many as the page claims.
-fn bytes_of_lengths(page: &Page, column: &ColumnDescriptor) -> Result<usize> {
+/// Those of `values` strings that share a prefix with the one before are spelled out besides.
+fn delta_bytes(page: &Page, column: &ColumnDescriptor, values: usize) -> Result<usize> {
     let lists = match page.encoding() {
         Encoding::DELTA_LENGTH_BYTE_ARRAY => 1,
         Encoding::DELTA_BYTE_ARRAY => 2,
@@ -69,34 +70,60 @@ fn bytes_of_lengths(page: &Page, column: &ColumnDescriptor) -> Result<usize> {
             take(&mut body, length as usize)?;
         }
     }
+    let most = page.num_values() as usize;
+    let mut string_bytes = 0;
     // A page of nulls may leave its lists out.
     if !body.is_empty() {
-        (0..lists).try_for_each(|_| skip_deltas(&mut body, page.num_values() as usize))?;
+        for _ in 0..lists {
+            let (sum, largest) = measure_deltas(&mut body, most)?;
+            string_bytes += sum.min(largest.saturating_mul(values));
+        }
     }
-    Ok(page.num_values() as usize * lists * size_of::<i32>())
+    // They are written to a buffer that grows by doubling.
+    let spelled_bytes = if lists == 2 { string_bytes.saturating_mul(2) } else { 0 };
+    Ok(spelled_bytes.saturating_add(most * lists * size_of::<i32>()))
 }
 
-/// Passes over one list in the encoding `DELTA_BINARY_PACKED`, which may have `most` numbers.
-fn skip_deltas(body: &mut &[u8], most: usize) -> Result<()> {
+/// Reads one list of lengths in the encoding `DELTA_BINARY_PACKED`, which may have `most` of them. Returns
+/// their sum and the largest.
+fn measure_deltas(body: &mut &[u8], most: usize) -> Result<(usize, usize)> {
     let block_values = varint(body)?;
     let miniblocks = varint(body)?;
     let count = varint(body)?;
-    let _first = varint(body)?;
+    let mut length = signed(varint(body)?);
     if count > most || miniblocks == 0 || miniblocks > block_values || miniblocks > MAX_MINIBLOCKS {
         return Err(too_short());
     }
     let miniblock_values = block_values / miniblocks;
     let mut left = count.saturating_sub(1);
+    let mut largest = length.max(0) as usize;
+    let mut sum = largest;
     while left > 0 {
-        let _least_delta = varint(body)?;
+        let least_delta = signed(varint(body)?);
         for &width in take(body, miniblocks)?.iter().take(left.div_ceil(miniblock_values)) {
             let bytes = miniblock_values.saturating_mul(width.into()) / 8;
             // Some writers do not pad the last one.
-            take(body, bytes.min(body.len()))?;
+            let packed = take(body, bytes.min(body.len()))?;
+            for index in 0..left.min(miniblock_values) {
+                length = length.wrapping_add(least_delta).wrapping_add(unpacked(packed, index, width));
+                largest = largest.max(length.max(0) as usize);
+                sum += length.max(0) as usize;
+            }
             left = left.saturating_sub(miniblock_values);
         }
     }
-    Ok(())
+    Ok((sum, largest))
+}
+
+/// One of the numbers of `width` bits each that `packed` holds.
+fn unpacked(packed: &[u8], index: usize, width: u8) -> i32 {
+    let bit = index * usize::from(width);
+    let word = packed.iter().skip(bit / 8).take(5).rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+    (word >> (bit % 8) & ((1 << width.min(32)) - 1)) as i32
+}
+
+fn signed(zigzag: usize) -> i32 {
+    (zigzag >> 1) as i32 ^ -((zigzag & 1) as i32)
 }
 
 fn take<'a>(body: &mut &'a [u8], length: usize) -> Result<&'a [u8]> {

@@ -24,21 +24,19 @@ const VALUE_BYTES: usize = 16;
 /// Values are picked out one by one if fewer than one in this many are wanted.
 const SPARSE: usize = 8;
 
-/// A chunk of strings this large may hold more in one batch's rows than an attempt has room for.
-const HUGE_CHUNK_BYTES: i64 = 48 << 20;
-
 pub(crate) struct Decoder {
     pages: Pages,
     plain: Plain,
     data_type: DataType,
     calendar: Option<LegacyCalendar>,
     has_flags: bool,
-    is_huge: bool,
     rows: usize,
     dictionary: Option<ArrayRef>,
     page: Page,
     held_for_dictionary: Held,
     held_for_page: Held,
+    /// What the batch that is being read has taken from its pages so far.
+    batch_bytes: usize,
 }
 
 #[derive(Default)]
@@ -85,20 +83,17 @@ impl Decoder {
             data_type: data_type.clone(),
             calendar: footer.legacy_calendar(field),
             has_flags,
-            is_huge: !data_type.is_primitive() && chunk.uncompressed_size() > HUGE_CHUNK_BYTES,
             rows: footer.row_groups()[group].num_rows() as usize,
             dictionary: None,
             page: Page::default(),
             held_for_dictionary: fetcher.memory.hold(0)?,
             held_for_page: fetcher.memory.hold(0)?,
+            batch_bytes: 0,
         }))
     }
 
     /// How many rows from `first` on can be read in about `bytes`. At least one.
     pub fn rows_within(&mut self, first: usize, bytes: usize) -> Result<usize> {
-        if !self.is_huge {
-            return Ok(usize::MAX);
-        }
         self.move_to(first)?;
         let value_bytes =
             if self.page.indices.is_some() { 0 } else { self.plain.expected_bytes(&self.pages, 1) };
@@ -107,6 +102,7 @@ impl Decoder {
 
     pub fn read(&mut self, rows: &Rows) -> Result<ArrayRef> {
         let (mut parts, mut row, end) = (Vec::new(), rows.first, rows.first + rows.count);
+        self.batch_bytes = 0;
         while row < end {
             self.move_to(row)?;
             let count = end.min(self.page.end_row) - row;
@@ -205,7 +201,8 @@ impl Decoder {
         let nulls = self.page.advance(count);
         let few = wanted.as_ref().filter(|wanted| wanted.count_set_bits() < count / SPARSE);
         let Some(indices) = &mut self.page.indices else {
-            self.held_for_page.grow_to(self.plain.expected_bytes(&self.pages, count))?;
+            self.batch_bytes += self.plain.expected_bytes(&self.pages, count);
+            self.held_for_page.grow_to(self.batch_bytes)?;
             let picked = few.filter(|_| nulls.is_none()).map(|few| self.plain.pick(&mut self.pages, few));
             return match picked.transpose()?.flatten() {
                 Some(picked) => Ok(picked),

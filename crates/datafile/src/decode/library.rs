@@ -1,18 +1,22 @@
 //! Decodes any column with the `parquet` crate, which holds one whole page of it at a time.
 
+use std::collections::VecDeque;
 use std::io::{Chain, Read};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray};
-use arrow::compute::filter;
+use arrow::compute::{concat, filter};
 use bytes::buf::Reader;
 use bytes::{Buf, Bytes};
+use crossdock_exchange::block::own_strings;
+use crossdock_expression::unshared_bytes;
 use crossdock_plan::TableColumn;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowGroups};
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
+use parquet::basic::{Compression, Type as PhysicalType};
 use parquet::column::page::{Page, PageIterator, PageMetadata, PageReader};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
@@ -22,9 +26,11 @@ use parquet::schema::types::ColumnDescPtr;
 
 use super::evolution::evolved;
 use super::expansion::{HEADER_START_BYTES, decoded_bytes, decompressed_bytes};
+use super::inflate::Inflater;
 use super::{Rows, uneven};
 use crate::calendar::LegacyCalendar;
 use crate::fetch::{ChunkBytes, Fetcher};
+use crate::footer::range_of;
 use crate::memory::Held;
 
 pub(crate) struct Decoder {
@@ -32,15 +38,20 @@ pub(crate) struct Decoder {
     source: Source,
     column: TableColumn,
     calendar: Option<LegacyCalendar>,
+    /// Decoded rows that may still be asked for. They end before `next_row`, and begin at `first_row`.
+    pieces: VecDeque<ArrayRef>,
+    first_row: usize,
     next_row: usize,
+    group_rows: usize,
+    held_for_pieces: Held,
 }
 
 impl Decoder {
     pub fn open(fetcher: &Fetcher, field: usize, column: &TableColumn, batch_rows: usize) -> Result<Self> {
         let footer = fetcher.footer;
-        let leaves = footer
-            .chunks_for(fetcher.group, field, column)
-            .map(|chunk| Ok(Leaf { bytes: fetcher.open(chunk)?, page: fetcher.memory.hold(0)? }));
+        let leaves = footer.chunks_for(fetcher.group, field, column).map(|chunk| {
+            Ok(Leaf { bytes: fetcher.open(chunk)?, page: fetcher.memory.hold(0)?, page_bytes: 0 })
+        });
         let leaves = leaves.collect::<Result<_>>()?;
         let state = State { leaves, failure: None, batches_read: 0 };
         let source = Source(Arc::new(Mutex::new(state)));
@@ -53,16 +64,72 @@ impl Decoder {
             })
             .map_err(|error| source.explain(&error))?;
         let calendar = footer.legacy_calendar(field);
-        Ok(Self { batches, source, column: column.clone(), calendar, next_row: 0 })
+        Ok(Self {
+            batches,
+            source,
+            column: column.clone(),
+            calendar,
+            pieces: VecDeque::new(),
+            first_row: 0,
+            next_row: 0,
+            group_rows: footer.row_groups()[fetcher.group].num_rows() as usize,
+            held_for_pieces: fetcher.memory.hold(0)?,
+        })
+    }
+
+    /// How many of the `count` rows from `first` on take about `bytes`. It decodes them to find out.
+    pub fn rows_within(&mut self, first: usize, count: usize, bytes: usize) -> Result<usize> {
+        self.move_to(first)?;
+        let mut piece_bytes: usize = self.pieces.iter().map(unshared_bytes).sum();
+        while self.next_row < first + count && piece_bytes < bytes {
+            let piece = self.next()?;
+            piece_bytes += unshared_bytes(&piece);
+            self.pieces.push_back(piece);
+        }
+        // Joining them makes a copy.
+        self.held_for_pieces.grow_to(2 * piece_bytes)?;
+        Ok(count.min(self.next_row - first))
+    }
+
+    /// Leaves `row` in the first of the pieces.
+    fn move_to(&mut self, row: usize) -> Result<()> {
+        loop {
+            match self.pieces.front().map(|piece| self.first_row + piece.len()) {
+                Some(end) if end > row => return Ok(()),
+                Some(end) => {
+                    self.first_row = end;
+                    self.pieces.pop_front();
+                }
+                None => {
+                    let piece = self.next()?;
+                    self.pieces.push_back(piece);
+                }
+            }
+        }
+    }
+
+    fn take(&mut self, first: usize, count: usize) -> Result<ArrayRef> {
+        let mut parts = Vec::new();
+        let mut row = first;
+        while row < first + count {
+            self.move_to(row)?;
+            let (piece, offset) = (&self.pieces[0], row - self.first_row);
+            let length = (piece.len() - offset).min(first + count - row);
+            parts.push(piece.slice(offset, length));
+            row += length;
+        }
+        match &parts[..] {
+            [only] => Ok(only.clone()),
+            // Each part refers to its whole page, which would then be counted many times over.
+            _ => own_strings(concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?),
+        }
     }
 
     pub fn read(&mut self, rows: &Rows) -> Result<ArrayRef> {
-        let mut array = self.next()?;
-        while self.next_row <= rows.first {
-            array = self.next()?;
-        }
-        if (array.len(), self.next_row) != (rows.count, rows.first + rows.count) {
-            return Err(uneven());
+        let mut array = self.take(rows.first, rows.count)?;
+        if rows.first + rows.count == self.next_row {
+            self.pieces.clear();
+            self.first_row = self.next_row;
         }
         if let Some(wanted) = &rows.wanted {
             array = filter(&array, &BooleanArray::from(wanted.clone()))?;
@@ -77,6 +144,9 @@ impl Decoder {
         let batch = batch.ok_or_else(uneven)?.map_err(|error| self.source.explain(&error))?;
         self.source.0.lock().batches_read += 1;
         self.next_row += batch.num_rows();
+        if self.next_row > self.group_rows {
+            return Err(uneven());
+        }
         Ok(batch.column(0).clone())
     }
 }
@@ -100,8 +170,18 @@ impl RowGroups for OneRowGroup<'_> {
 
     fn column_chunks(&self, leaf: usize) -> Result<Box<dyn PageIterator>, ParquetError> {
         let chunk = self.group().column(leaf);
+        let inflater = Inflater::of(chunk.compression());
+        let compression = if inflater.is_some() { Compression::UNCOMPRESSED } else { chunk.compression() };
+        let described = chunk.clone().into_builder().set_compression(compression).build()?;
         let pages = ReservingPages {
-            pages: SerializedPageReader::new(Arc::new(self.source.clone()), chunk, self.num_rows(), None)?,
+            pages: SerializedPageReader::new(
+                Arc::new(self.source.clone()),
+                &described,
+                self.num_rows(),
+                None,
+            )?,
+            inflater,
+            chunk_start: range_of(chunk).start,
             source: self.source.clone(),
             column: chunk.column_descr_ptr(),
             batch_rows: self.batch_rows,
@@ -109,6 +189,7 @@ impl RowGroups for OneRowGroup<'_> {
             batch: 0,
             batch_bytes: 0,
             latest_page_bytes: 0,
+            pinned_bytes: 0,
         };
         Ok(Box::new(OneChunk(Some(Box::new(pages)))))
     }
@@ -137,6 +218,9 @@ impl Iterator for OneChunk {
 /// Hands a page to the `parquet` crate only once the memory for its values is reserved.
 struct ReservingPages {
     pages: SerializedPageReader<Source>,
+    /// If there is one, `pages` are still compressed.
+    inflater: Option<Inflater>,
+    chunk_start: u64,
     source: Source,
     column: ColumnDescPtr,
     batch_rows: usize,
@@ -145,9 +229,18 @@ struct ReservingPages {
     batch: usize,
     batch_bytes: usize,
     latest_page_bytes: usize,
+    /// The size of the latest page if it has strings. A batch keeps it alive after the next page is read.
+    pinned_bytes: usize,
 }
 
 impl ReservingPages {
+    fn inflate(&self, page: &mut Page) -> Result<()> {
+        let Some(inflater) = self.inflater else { return Ok(()) };
+        let state = self.source.0.lock();
+        let leaf = state.leaves.iter().find(|leaf| leaf.bytes.range().start == self.chunk_start);
+        inflater.inflate(page, leaf.map_or(0, |leaf| leaf.page_bytes))
+    }
+
     fn reserve_for(&mut self, page: &Page) -> Result<()> {
         let batch = self.source.0.lock().batches_read;
         if batch != self.batch {
@@ -155,15 +248,18 @@ impl ReservingPages {
             self.batch_bytes = self.latest_page_bytes;
         }
         self.latest_page_bytes = decoded_bytes(page, &self.column, self.batch_rows)?;
-        self.batch_bytes = self.batch_bytes.saturating_add(self.latest_page_bytes);
+        self.batch_bytes =
+            self.batch_bytes.saturating_add(self.latest_page_bytes).saturating_add(self.pinned_bytes);
+        let has_strings = self.column.physical_type() == PhysicalType::BYTE_ARRAY;
+        self.pinned_bytes = if has_strings { page.buffer().len() } else { 0 };
         self.held.grow_to(self.batch_bytes.min(isize::MAX as usize))
     }
 }
 
 impl PageReader for ReservingPages {
     fn get_next_page(&mut self) -> Result<Option<Page>, ParquetError> {
-        let Some(page) = self.pages.get_next_page()? else { return Ok(None) };
-        let reserved = self.reserve_for(&page);
+        let Some(mut page) = self.pages.get_next_page()? else { return Ok(None) };
+        let reserved = self.inflate(&mut page).and_then(|()| self.reserve_for(&page));
         self.source.keeping_failure(reserved).map(|()| Some(page))
     }
 
@@ -202,6 +298,8 @@ struct State {
 struct Leaf {
     bytes: ChunkBytes,
     page: Held,
+    /// What the latest header says that its page takes once decompressed.
+    page_bytes: usize,
 }
 
 struct SourceReader {
@@ -243,7 +341,8 @@ impl ChunkReader for Source {
         self.at(position, |leaf| {
             let start =
                 leaf.bytes.take(HEADER_START_BYTES.min((leaf.bytes.range().end - position) as usize))?;
-            leaf.page.grow_to(decompressed_bytes(&start))?;
+            leaf.page_bytes = decompressed_bytes(&start);
+            leaf.page.grow_to(leaf.page_bytes)?;
             Ok(start.reader().chain(SourceReader { source: self.clone(), position: leaf.bytes.position() }))
         })
     }

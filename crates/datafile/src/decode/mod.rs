@@ -10,6 +10,7 @@ mod expansion;
 mod flat;
 mod header;
 mod hybrid;
+mod inflate;
 mod library;
 mod page_cache;
 mod pages;
@@ -50,12 +51,12 @@ pub(crate) enum Column {
 }
 
 impl Column {
-    /// Unless the column is flat, every later read must be one of the group's batches of `batch_rows`.
+    /// Unless the column is flat, it is decoded `piece_rows` at a time, however many are asked for.
     pub fn open(
         fetcher: &Fetcher,
         field: Option<usize>,
         column: &TableColumn,
-        batch_rows: usize,
+        piece_rows: usize,
     ) -> Result<Self> {
         if column.field_id == TableColumn::ROW_POSITION_ID {
             return Ok(Self::Position(fetcher.footer.group_rows()[..fetcher.group].iter().sum()));
@@ -74,8 +75,17 @@ impl Column {
         }
         Ok(match flat::Decoder::open(fetcher, field, &column.data_type)? {
             Some(decoder) => Self::Flat(Box::new(decoder)),
-            None => Self::Library(Box::new(library::Decoder::open(fetcher, field, column, batch_rows)?)),
+            None => Self::Library(Box::new(library::Decoder::open(fetcher, field, column, piece_rows)?)),
         })
+    }
+
+    /// How many of the `count` rows from `first` on can be read in about `bytes`. At least one.
+    pub fn rows_within(&mut self, first: usize, count: usize, bytes: usize) -> Result<usize> {
+        match self {
+            Self::Missing(_) | Self::Position(_) => Ok(count),
+            Self::Flat(decoder) => Ok(decoder.rows_within(first, bytes)?.min(count)),
+            Self::Library(decoder) => decoder.rows_within(first, count, bytes),
+        }
     }
 
     pub fn read(&mut self, rows: &Rows) -> Result<ArrayRef> {

@@ -13,6 +13,8 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::FilterBuilder;
 use crossdock_plan::{BATCH_ROWS, FileSplit, batch_of};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
+use parquet::basic::Encoding;
+use parquet::file::metadata::ColumnChunkMetaData;
 
 use super::indexes::Narrowed;
 use super::summary::{Summary, SummaryBuilder};
@@ -25,6 +27,10 @@ use crate::footer::range_of;
 use crate::memory::Held;
 
 const BATCH_BYTES: usize = 2 << 20;
+/// Strings and lists that take more than this in one row group may crowd into one batch, and not fit there.
+const BULKY_BYTES: usize = 48 << 20;
+/// The `parquet` crate cannot cut a batch short, so it decodes bulky columns in pieces of one to eight rows.
+const PIECES_OF_A_BATCH: usize = 1024;
 /// The most of one row group that is requested at a time.
 const MAX_READ_AHEAD_BYTES: usize = 48 << 20;
 /// Less than this is fetched sooner than a round trip would be made for it later.
@@ -44,6 +50,8 @@ pub(super) struct Group {
     selected: Selected,
     /// By their place among the scan's columns.
     columns: BTreeMap<usize, Column>,
+    /// Those of them that cut a batch short where their values are long.
+    bulky: Vec<usize>,
     batch_rows: usize,
     /// Which batches the file's indexes leave to be read.
     batches: BooleanBuffer,
@@ -71,7 +79,7 @@ impl Selected {
             .collect()
     }
 
-    fn chunks(&self, job: &Job) -> impl Iterator<Item = &parquet::file::metadata::ColumnChunkMetaData> {
+    fn chunks(&self, job: &Job) -> impl Iterator<Item = &ColumnChunkMetaData> {
         let chunks = |(column, field): (usize, Option<usize>)| {
             Some(self.footer.chunks_for(self.group, field?, &job.columns[column]))
         };
@@ -104,12 +112,26 @@ impl Selected {
 
     /// Wide rows come in smaller batches.
     pub fn batch_rows(&self, job: &Job) -> usize {
-        let decoded_bytes = |chunk: &parquet::file::metadata::ColumnChunkMetaData| {
-            (chunk.uncompressed_size() as usize)
-                .saturating_add((chunk.num_values() as usize).saturating_mul(8))
-        };
         let row_bytes = self.chunks(job).map(decoded_bytes).fold(0, usize::saturating_add) / self.rows();
         (BATCH_BYTES / row_bytes.max(1)).clamp(1, BATCH_ROWS)
+    }
+
+    /// The columns whose long values might lie together. All the others would fit even in one batch.
+    fn bulky_columns(&self, job: &Job) -> Vec<usize> {
+        let size = |(column, field): (usize, Option<usize>)| {
+            let described =
+                Some(&job.columns[column]).filter(|described| !described.data_type.is_primitive())?;
+            let chunks = self.footer.chunks_for(self.group, field?, described);
+            Some((column, chunks.map(most_decoded_bytes).fold(0, usize::saturating_add)))
+        };
+        let mut sizes: Vec<_> = self.fields(job).into_iter().filter_map(size).collect();
+        sizes.sort_by_key(|&(_, bytes)| bytes);
+        let mut total_bytes = 0_usize;
+        let fits = |&(_, bytes): &(usize, usize)| {
+            total_bytes = total_bytes.saturating_add(bytes);
+            total_bytes <= BULKY_BYTES
+        };
+        sizes.into_iter().skip_while(fits).map(|(column, _)| column).collect()
     }
 }
 
@@ -127,9 +149,12 @@ impl Group {
         let defers = !expects_rows
             && selected.bytes_of(others.iter().filter_map(|&(_, field)| field)) >= MIN_DEFERRED_BYTES;
 
+        let bulky = selected.bulky_columns(job);
         let open = |(column, field): (usize, Option<usize>)| {
             let described = selected.split.in_file(&job.columns[column]);
-            Ok((column, Column::open(&fetcher, field, &described, batch_rows)?))
+            let piece_rows =
+                if bulky.contains(&column) { batch_rows.div_ceil(PIECES_OF_A_BATCH) } else { batch_rows };
+            Ok((column, Column::open(&fetcher, field, &described, piece_rows)?))
         };
         let mut columns: BTreeMap<_, _> = tested.into_iter().map(open).collect::<Result<_>>()?;
         if defers {
@@ -142,6 +167,7 @@ impl Group {
         Ok(Self {
             selected,
             columns,
+            bulky,
             batch_rows,
             batches,
             next_row: 0,
@@ -207,13 +233,12 @@ impl Group {
         job.blocks.forget(&self.selected.footer.file, blocks);
     }
 
-    /// Batches are sized by the average row, but very long strings may all lie together.
+    /// Batches are sized by the average row, but very long values may all lie together.
     fn rows_that_fit(&mut self, first: usize, mut count: usize) -> Result<Rows> {
-        if !self.columns.values().any(|column| matches!(column, Column::Library(_))) {
-            for column in self.columns.values_mut() {
-                if let Column::Flat(decoder) = column {
-                    count = count.min(decoder.rows_within(first, 2 * BATCH_BYTES)?);
-                }
+        let column_bytes = (2 * BATCH_BYTES / self.bulky.len().max(1)).max(BATCH_BYTES / 8);
+        for column in &self.bulky {
+            if let Some(column) = self.columns.get_mut(column) {
+                count = column.rows_within(first, count, column_bytes)?;
             }
         }
         (self.next_row, self.latest_rows) = (first + count, count);
@@ -257,6 +282,19 @@ impl Group {
         let arrays = gather(&mut self.columns, &mut decoded, &job.output, &rows)?;
         batch_of(&job.schema, arrays, rows.wanted_count)
     }
+}
+
+fn decoded_bytes(chunk: &ColumnChunkMetaData) -> usize {
+    (chunk.uncompressed_size() as usize).saturating_add((chunk.num_values() as usize).saturating_mul(8))
+}
+
+/// Strings that share prefixes may take any amount, unless the writer has said how much.
+fn most_decoded_bytes(chunk: &ColumnChunkMetaData) -> usize {
+    if !chunk.encodings().any(|encoding| encoding == Encoding::DELTA_BYTE_ARRAY) {
+        return decoded_bytes(chunk);
+    }
+    let string_bytes = chunk.unencoded_byte_array_data_bytes().map_or(usize::MAX, |bytes| bytes as usize);
+    decoded_bytes(chunk).saturating_add(string_bytes)
 }
 
 pub(super) fn naming_file(error: Error, file: &FileId) -> Error {

@@ -72,7 +72,8 @@ impl Scanner {
         resources: Resources,
     ) -> Result<Self> {
         let predicates = scan.filter.iter().flat_map(Expression::conjuncts);
-        let mut tests = predicates.map(|predicate| Test::of(predicate, scan)).collect::<Result<Vec<_>>>()?;
+        let mut tests =
+            predicates.map(|predicate| Test::of(predicate, scan, &resources)).collect::<Result<Vec<_>>>()?;
         tests.extend(
             key_filters.into_iter().map(|(output, keys)| Test {
                 columns: vec![scan.output[output]],
@@ -189,18 +190,25 @@ impl Job {
         groups
             .map(|group| {
                 let tests = (0..self.tests.len()).filter(|&test| !is_settled(test, group)).collect();
-                Selected { split: split.clone(), footer: footer.clone(), _footer_memory: held.clone(), group, tests }
+                Selected {
+                    split: split.clone(),
+                    footer: footer.clone(),
+                    _footer_memory: held.clone(),
+                    group,
+                    tests,
+                }
             })
             .collect()
     }
 }
 
 impl Test {
-    fn of(predicate: &Expression, scan: &Scan) -> Result<Self> {
+    fn of(predicate: &Expression, scan: &Scan, resources: &Resources) -> Result<Self> {
         let columns: Vec<_> = predicate.columns().into_iter().collect();
         let evaluator = Evaluator::new(
             &predicate.with_columns_moved(&|column| columns.partition_point(|&other| other < column)),
-        )?;
+        )?
+        .with_resources(resources);
         let schema = schema_of(columns.iter().map(|&column| scan.columns[column].data_type.clone()));
         Ok(Self { columns, kind: TestKind::Predicate { predicate: predicate.clone(), evaluator, schema } })
     }

@@ -8,16 +8,17 @@ use std::ops::Range;
 use bytes::{Buf, Bytes};
 use crossdock_plan::{Codec, FileSplit, TextFormat};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
-use crossdock_resources::{AbortOnDropHandle, Reservation, Resources};
+use crossdock_resources::{AbortOnDropHandle, Resources};
 use crossdock_storage::Storage;
+
+use super::zstd_frames::Frames;
+use crate::memory::{Held, Memory};
 
 const WINDOW_BYTES: u64 = 4 << 20;
 /// Past the end of a split, only the rest of one line is wanted.
 const OVERRUN_BYTES: u64 = 64 << 10;
 /// A parser holds the text of a batch several times over: raw, split into values, and as arrays.
 const COPIES_OF_TEXT: usize = 6;
-/// zstd's window at its usual levels.
-const DECOMPRESSOR_BYTES: usize = 9 << 20;
 
 pub(super) struct Input {
     /// `None` until the first read, since a decompressor takes memory.
@@ -25,8 +26,9 @@ pub(super) struct Input {
     download: Option<Download>,
     codec: Codec,
     resources: Resources,
-    memory: Reservation,
-    /// What the windows and the decompressor take.
+    pub memory: Memory,
+    held: Held,
+    /// What the download's windows take.
     fixed_bytes: usize,
     /// Read since the last batch was finished.
     pub pending_bytes: usize,
@@ -42,8 +44,8 @@ impl Input {
     ) -> Result<Self> {
         let window_bytes = WINDOW_BYTES.min(resources.memory_bytes() as u64 / 16).max(OVERRUN_BYTES);
         let fixed_bytes = (2 * window_bytes).min(split.file.bytes) as usize;
-        let mut memory = resources.reservation("a scan of text");
-        memory.resize(fixed_bytes)?;
+        let memory = Memory::new(resources.reservation("a scan of text"));
+        let held = memory.hold(fixed_bytes)?;
         let mut download = Download {
             storage: storage.clone(),
             resources: resources.clone(),
@@ -63,6 +65,7 @@ impl Input {
             codec: format.codec_of(&split.file.url),
             resources: resources.clone(),
             memory,
+            held,
             fixed_bytes,
             pending_bytes: 0,
         })
@@ -73,15 +76,14 @@ impl Read for Input {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.resources.check().map_err(io::Error::other)?;
         if let Some(download) = self.download.take() {
-            self.fixed_bytes += if self.codec == Codec::Zstd { DECOMPRESSOR_BYTES } else { 0 };
-            self.text = Some(decompressed(download, self.codec)?);
+            let held = self.memory.hold(0).map_err(io::Error::other)?;
+            self.text = Some(decompressed(download, self.codec, Some(held))?);
         }
         let length = self.text.as_mut().map_or(Ok(0), |text| text.read(buffer))?;
         self.pending_bytes += length;
-        let needed_bytes = self.fixed_bytes + COPIES_OF_TEXT * self.pending_bytes;
-        if needed_bytes > self.memory.bytes() {
-            self.memory.resize(needed_bytes).map_err(io::Error::other)?;
-        }
+        self.held
+            .grow_to(self.fixed_bytes + COPIES_OF_TEXT * self.pending_bytes)
+            .map_err(io::Error::other)?;
         Ok(length)
     }
 }
@@ -89,11 +91,12 @@ impl Read for Input {
 pub(super) fn decompressed<'a>(
     bytes: impl Read + Send + 'a,
     codec: Codec,
+    held: Option<Held>,
 ) -> io::Result<Box<dyn Read + Send + 'a>> {
     Ok(match codec {
         Codec::Plain => Box::new(bytes),
         Codec::Gzip => Box::new(flate2::bufread::MultiGzDecoder::new(BufReader::new(bytes))),
-        Codec::Zstd => Box::new(zstd::Decoder::new(bytes)?),
+        Codec::Zstd => Box::new(Frames::new(BufReader::with_capacity(128 << 10, bytes), held)?),
     })
 }
 

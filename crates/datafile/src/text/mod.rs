@@ -11,6 +11,7 @@ mod json;
 pub mod records;
 mod sample;
 mod write;
+mod zstd_frames;
 
 use arrow::array::{Array, RecordBatch, StringViewArray};
 use arrow::compute::{filter_record_batch, is_null, kernels::zip::zip};
@@ -60,10 +61,11 @@ impl Scanner {
         splits: Vec<FileSplit>,
         resources: Resources,
     ) -> Result<Batches> {
+        let filter = scan.filter.as_ref().map(Evaluator::new).transpose()?;
         let mut scanner = Self {
             scan: scan.clone(),
             format: format.clone(),
-            filter: scan.filter.as_ref().map(Evaluator::new).transpose()?,
+            filter: filter.map(|filter| filter.with_resources(&resources)),
             storage,
             resources,
             splits: splits.into_iter(),

@@ -28,7 +28,7 @@ impl Sample {
         let stored = storage.read_file(file, 0..file.bytes.min(FETCHED_BYTES)).await?;
         let mut unread = &stored[..];
         let mut text = Vec::new();
-        let outcome = decompressed(Read::by_ref(&mut unread), codec)
+        let outcome = decompressed(Read::by_ref(&mut unread), codec, None)
             .and_then(|all| all.take(TEXT_BYTES).read_to_end(&mut text));
         let is_whole_file = stored.len() as u64 == file.bytes && (text.len() as u64) < TEXT_BYTES;
         // A decompressor rightly complains of a stream that we have cut short.

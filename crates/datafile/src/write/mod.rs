@@ -201,7 +201,8 @@ impl Writer {
             file.encoder.write(&file_batch(&self.schema, rows.columns(), rows.num_rows())?)?;
         }
         file.send(&self.resources)?;
-        let is_full = file.encoder.bytes_written() >= FILE_BYTES || file.encoder.chunks_written() >= FILE_CHUNKS;
+        let is_full =
+            file.encoder.bytes_written() >= FILE_BYTES || file.encoder.chunks_written() >= FILE_CHUNKS;
         if is_full && !self.target.is_one_file { self.finish_file(key) } else { Ok(()) }
     }
 

@@ -273,7 +273,7 @@ impl Function for BestRow {
         let mut next = 0..;
         let positions: UInt32Array =
             groups.map(|group| self.values.get(group).and_then(|_| next.next())).collect();
-        Ok(arrow::compute::take(&found, &positions, None)?)
+        Ok(crate::take(&found, &positions)?)
     }
 
     fn clear(&mut self) {

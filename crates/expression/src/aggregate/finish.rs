@@ -8,7 +8,7 @@ use arrow::array::{
     StringViewBuilder, UInt32Array, make_comparator,
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
-use arrow::compute::{nullif, take};
+use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
 use crossdock_plan::AggregateCall;
 use crossdock_protocol::{ErrorKind, Result};
@@ -19,6 +19,7 @@ use crate::cast::cast;
 use crate::functions;
 use crate::kernels::out_of_range;
 use crate::kernels::temporal::{INTERVAL, scale_interval};
+use crate::take;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Finish {
@@ -143,7 +144,7 @@ fn mode(members: &Members) -> Result<ArrayRef> {
         }
         best
     };
-    Ok(take(values, &members.groups().map(commonest).collect::<UInt32Array>(), None)?)
+    Ok(take(values, &members.groups().map(commonest).collect::<UInt32Array>())?)
 }
 
 /// The second argument is a fraction, a list of them, or absent for the median.
@@ -169,7 +170,6 @@ fn percentiles(members: &Members, interpolate: bool) -> Result<ArrayRef> {
         false => take(
             values,
             &wanted.iter().map(|found| found.map(|(row, _)| row as u32)).collect::<UInt32Array>(),
-            None,
         )?,
     };
     let Some(fractions) = several else { return Ok(results) };

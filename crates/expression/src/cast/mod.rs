@@ -3,6 +3,7 @@
 mod escapes;
 mod exact;
 mod extension;
+mod growth;
 mod moment;
 mod moment_text;
 mod number;
@@ -13,6 +14,7 @@ mod zone;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray, new_null_array};
+use arrow::buffer::OffsetBuffer;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
     DataType, Date32Type, DurationMicrosecondType, Field, Float64Type, IntervalMonthDayNano,
@@ -23,6 +25,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 pub use escapes::check_escapes;
 pub use exact::{cast_exactly, has_digits, has_nanoseconds};
 pub(crate) use extension::{unwrapped, wrapped};
+pub(crate) use growth::cast_bytes;
 pub use moment_text::{write_date, write_timestamp};
 pub(crate) use parse::{parse_escaped_bytes, parse_hex};
 pub use text::shown;
@@ -114,6 +117,10 @@ fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result
         (Duration(_), Interval(IntervalUnit::MonthDayNano)) => via(&Duration(MICROSECOND))?,
         (List(_), List(element)) => {
             let (_, offsets, values, nulls) = array.as_list::<i32>().clone().into_parts();
+            // A slice keeps the elements of other rows, which must take no memory here and cause no error.
+            let (first, end) = (offsets[0], offsets[offsets.len() - 1]);
+            let values = values.slice(first as usize, (end - first) as usize);
+            let offsets = if first == 0 { offsets } else { OffsetBuffer::from_lengths(offsets.lengths()) };
             let values = convert(&values, element.data_type(), on_failure)?;
             Arc::new(ListArray::try_new(element.clone(), offsets, values, nulls)?)
         }

@@ -139,7 +139,7 @@ fn element(arguments: &Arguments) -> Result<ArrayRef> {
             usize::try_from(position(row)).ok().filter(|_| !arguments.is_null(row))?.checked_sub(1)?;
         span(lists, row).nth(skipped).map(|index| index as i32)
     };
-    Ok(arrow::compute::take(elements(lists), &(0..arguments.rows).map(index).collect::<Int32Array>(), None)?)
+    Ok(crate::take(elements(lists), &(0..arguments.rows).map(index).collect::<Int32Array>())?)
 }
 
 fn slice(arguments: &Arguments) -> Result<ArrayRef> {

@@ -108,11 +108,18 @@ fn element_or_scalar(arguments: &Arguments) -> Result<ArrayRef> {
     })
 }
 
+/// Each step may read all of the value, so a long path into a deep value takes long.
 fn at_path(arguments: &Arguments) -> Result<ArrayRef> {
-    select(arguments, |value, row| {
-        strings(&arguments.values[1], row)
-            .into_iter()
-            .try_fold(value.trim_ascii(), |value, step| json::step(value, step?))
+    let value = arguments.text(0);
+    arguments.map_text(|row, out| {
+        let mut part = value(row).trim_ascii();
+        for step in strings(&arguments.values[1], row) {
+            crate::stop::check()?;
+            let Some(inner) = step.and_then(|step| json::step(part, step)) else { return Ok(false) };
+            part = inner;
+        }
+        out.push_str(part);
+        Ok(true)
     })
 }
 

@@ -6,7 +6,7 @@ use arrow::array::{
     Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, ListArray, MapArray, StructArray, UInt32Array,
 };
 use arrow::buffer::OffsetBuffer;
-use arrow::compute::{nullif, take};
+use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field};
 use arrow::row::{RowConverter, SortField};
 use crossdock_plan::{Extension, map_of, map_parts};
@@ -18,6 +18,7 @@ use super::arguments::Arguments;
 use super::signature::Parameter::{Any, List, Map, Rest, Text};
 use super::signature::{Function, Returns, builtin, overload};
 use crate::cast::{cast_exactly, wrapped};
+use crate::take;
 
 pub(super) fn all() -> Vec<Function> {
     vec![
@@ -127,7 +128,7 @@ fn make_map(arguments: &Arguments) -> Result<ArrayRef> {
     }
     let column = |side: usize| {
         let elements = arguments.values[side].array.as_list::<i32>().values();
-        crate::cast(&take(elements, &spans(side).flatten().collect::<UInt32Array>(), None)?, types[side])
+        crate::cast(&take(elements, &spans(side).flatten().collect::<UInt32Array>())?, types[side])
     };
     let keys = column(0)?;
     let offsets = OffsetBuffer::<i32>::from_lengths(spans(0).map(|span| span.len()));

@@ -154,6 +154,22 @@ fn deeper(depth: usize) -> Result<usize> {
     }
 }
 
+/// About the most that [`write_canonical`] makes of any text. What looks like an exponent in a string counts too.
+pub(crate) fn most_canonical_bytes(text: &str) -> usize {
+    let zeros = |place: usize| {
+        let digits = text[place + 1..].trim_start_matches(['+', '-']);
+        let (digits, rest) = digits.split_at(digits.bytes().take_while(u8::is_ascii_digit).count());
+        let ends_number = rest.trim_ascii_start().bytes().next().is_none_or(|next| b",]}".contains(&next));
+        digits
+            .parse::<u32>()
+            .ok()
+            .filter(|_| ends_number)
+            .map_or(0, |exponent| exponent.min(MAX_EXPONENT) as usize)
+    };
+    // Each comma and colon gains a space.
+    text.len() * 3 / 2 + memchr::memchr2_iter(b'e', b'E', text.as_bytes()).map(zeros).sum::<usize>()
+}
+
 /// Writes a value as `jsonb` holds it.
 pub(crate) fn write_canonical(value: &str, depth: usize, out: &mut String) -> Result<()> {
     let value = value.trim_ascii();

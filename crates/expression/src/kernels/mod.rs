@@ -6,6 +6,7 @@ mod compare;
 pub mod decimal;
 pub mod membership;
 pub mod places;
+pub mod take;
 pub mod temporal;
 pub mod text;
 
@@ -45,14 +46,18 @@ impl Room {
         Ok(())
     }
 
-    /// A column of `value`. A repeated string is not copied here, but will be by whoever stores it.
-    pub fn broadcast(&self, value: Value, rows: usize) -> Result<ArrayRef> {
-        if value.constant {
-            self.take(
-                text::variable_bytes(&value, rows).saturating_sub(text::variable_bytes(&value, 1)),
-                "a constant",
-            )?;
+    /// Call this before putting `value` into that many rows. A repeated string is not copied then, but will
+    /// be by whoever stores it.
+    pub fn take_for_repeating(&self, value: &Value, rows: usize) -> Result<()> {
+        match value.constant {
+            true => self.take(text::variable_bytes(value, rows.saturating_sub(1)), "a constant"),
+            false => Ok(()),
         }
+    }
+
+    /// A column of `value`.
+    pub fn broadcast(&self, value: Value, rows: usize) -> Result<ArrayRef> {
+        self.take_for_repeating(&value, rows)?;
         value.into_array(rows)
     }
 }

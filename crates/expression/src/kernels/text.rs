@@ -30,6 +30,11 @@ pub fn variable_bytes(value: &Value, rows: usize) -> usize {
             (end - start) * elements.data_type().primitive_width().unwrap_or(16)
                 + variable_bytes(&elements, 0)
         }
+        DataType::Map(..) => {
+            let maps = value.array.as_map();
+            let (start, end) = (maps.offsets()[0] as usize, maps.offsets()[maps.len()] as usize);
+            variable_bytes(&Value::column(Arc::new(maps.entries().slice(start, end - start))), 0)
+        }
         DataType::Struct(_) => {
             let fields = value.array.as_struct().columns().iter();
             fields.map(|field| 16 * field.len() + variable_bytes(&Value::column(field.clone()), 0)).sum()
@@ -37,6 +42,12 @@ pub fn variable_bytes(value: &Value, rows: usize) -> usize {
         _ => 0,
     };
     if value.constant { bytes.saturating_mul(rows) } else { bytes }
+}
+
+/// What a column takes once no two of its rows share their bytes.
+pub fn unshared_bytes(array: &ArrayRef) -> usize {
+    let fixed_bytes = array.len() * array.data_type().primitive_width().unwrap_or(16);
+    fixed_bytes + variable_bytes(&Value::column(array.clone()), array.len())
 }
 
 pub fn concatenate(pair: Pair, result: &DataType, room: &Room) -> Result<ArrayRef> {

@@ -5,7 +5,7 @@
 //! rather than once for each joined row.
 
 use arrow::array::{Array, ArrayRef, UInt32Array};
-use arrow::compute::take;
+use crossdock_expression::take;
 use crossdock_protocol::Result;
 
 use super::key_table::KeyTable;
@@ -55,7 +55,7 @@ impl Memo {
         if count > 0 {
             firsts.truncate(count);
             let firsts = UInt32Array::from(firsts);
-            let keys: Vec<_> = keys.iter().map(|key| take(key, &firsts, None)).collect::<Result<_, _>>()?;
+            let keys: Vec<_> = keys.iter().map(|key| take(key, &firsts)).collect::<Result<_, _>>()?;
             table.find_or_add(&keys, row_groups)?;
             for (&first, &group) in firsts.values().iter().zip(&*row_groups) {
                 self.groups[rows[first as usize] as usize] = group;

@@ -62,7 +62,7 @@ pub(crate) fn open(
     number_build_rows: bool,
     pipeline: &Pipeline,
 ) -> Result<Batches> {
-    let shape = Arc::new(Shape::new(plan, number_build_rows)?);
+    let shape = Arc::new(Shape::new(plan, number_build_rows, &pipeline.resources)?);
     let (build_side, probe_side) = (plan.build, plan.build.other());
     // Dropping a row early must not turn a row of the other side into an unmatched one that is kept.
     let inherited = |side: Side| {

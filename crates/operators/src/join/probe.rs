@@ -10,8 +10,8 @@ use arrow::array::{
     Array, ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch, UInt32Array, new_null_array,
 };
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::take;
 use arrow::datatypes::SchemaRef;
+use crossdock_expression::take;
 use crossdock_plan::{BATCH_ROWS, Batches, JoinKind, Side, batch_of};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::Resources;
@@ -107,7 +107,7 @@ impl Probe {
         Self {
             build_matched: no_matches(&shape, build.side, &build.rows),
             build_row_bytes: gathered_row_bytes(&build.rows, build.bytes),
-            has_short_build_strings: batch::longest_string(&build.rows) <= SHORT_STRING_BYTES,
+            has_short_build_strings: batch::largest_value(build.rows.columns()) <= SHORT_STRING_BYTES,
             resources: resources.clone(),
             shape,
             build,
@@ -241,7 +241,7 @@ impl Probe {
             Source::Column(_, index) if unbroken => {
                 Ok(probe_rows.column(index).slice(probe.value(0) as usize, count))
             }
-            Source::Column(_, index) => Ok(take(probe_rows.column(index), probe, None)?),
+            Source::Column(_, index) => Ok(take(probe_rows.column(index), probe)?),
             Source::BuildRowNumber if self.chunk.is_whole_side => Ok(Arc::new(build.clone()) as ArrayRef),
             Source::BuildRowNumber => Ok(Arc::new(UInt32Array::new_null(count)) as ArrayRef),
             Source::Mark => Err(ErrorKind::Internal.with("a pair of rows has no mark")),
@@ -280,7 +280,7 @@ impl Probe {
         let columns = self.shape.output.iter().zip(self.shape.schema.fields()).map(|(source, field)| {
             Ok(match (*source, &chosen) {
                 (Source::Column(from, _), _) if from != side => new_null_array(field.data_type(), count),
-                (Source::Column(_, index), Some(chosen)) => take(rows.column(index), chosen, None)?,
+                (Source::Column(_, index), Some(chosen)) => take(rows.column(index), chosen)?,
                 (Source::Column(_, index), None) => rows.column(index).clone(),
                 (Source::BuildRowNumber, _) => new_null_array(field.data_type(), count),
                 (Source::Mark, _) => Arc::new(BooleanArray::new(matched.clone(), None)) as ArrayRef,

@@ -6,6 +6,7 @@ use arrow::datatypes::{DataType, FieldRef, SchemaRef};
 use crossdock_expression::Evaluator;
 use crossdock_plan::{BATCH_ROWS, Join, JoinKind, Side, schema_of};
 use crossdock_protocol::Result;
+use crossdock_resources::Resources;
 
 use super::places::Line;
 use crate::batch;
@@ -53,7 +54,7 @@ pub(super) enum Alone {
 }
 
 impl Shape {
-    pub fn new(plan: &Join, number_build_rows: bool) -> Result<Self> {
+    pub fn new(plan: &Join, number_build_rows: bool, resources: &Resources) -> Result<Self> {
         let side = |side| SideShape { schema: plan.side(side).schema(), keys: plan.key_columns(side) };
         let (left, right) = (side(Side::Left), side(Side::Right));
         let left_width = left.schema.fields().len();
@@ -70,7 +71,7 @@ impl Shape {
             let narrowed =
                 residual.with_columns_moved(&|column| read.partition_point(|&other| other < column));
             Ok(Residual {
-                evaluator: Evaluator::new(&narrowed)?,
+                evaluator: Evaluator::new(&narrowed)?.with_resources(resources),
                 columns: read.iter().map(|&column| source(column)).collect(),
                 schema: schema_of(read.iter().map(|&column| fields[column].data_type().clone())),
             })

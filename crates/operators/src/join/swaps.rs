@@ -10,8 +10,8 @@ use arrow::array::{
     PrimitiveArray, RecordBatch, UInt32Array, downcast_primitive,
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
-use arrow::compute::take;
 use arrow::datatypes::{ArrowNativeType, BinaryViewType, ByteViewType, DataType, StringViewType};
+use crossdock_expression::take;
 use crossdock_plan::batch_of;
 use crossdock_protocol::Result;
 
@@ -62,7 +62,7 @@ fn swapped(column: ArrayRef, swaps: &Swaps) -> Result<ArrayRef> {
         _ => {
             let mut order: Vec<u32> = (0..column.len() as u32).collect();
             swap(&mut order, swaps);
-            take(&column, &UInt32Array::from(order), None)?
+            take(&column, &UInt32Array::from(order))?
         }
     })
 }

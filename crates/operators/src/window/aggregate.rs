@@ -9,9 +9,10 @@
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
-use arrow::compute::{concat, take};
+use arrow::compute::concat;
 use arrow::datatypes::DataType;
 use crossdock_expression::aggregate::{Accumulators, inputs, state_types};
+use crossdock_expression::take;
 use crossdock_plan::{AggregateCall, BATCH_ROWS, Exclusion, Frame};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
@@ -22,8 +23,8 @@ use super::frames::{Frames, remaining_parts};
 use super::tape::Tape;
 use crate::batch;
 
-/// A guess at what a function such as `median` or `array_agg` takes for each row that it keeps.
-pub(super) const BYTES_PER_KEPT_ROW: usize = 32;
+/// What a function such as `median` or `array_agg` takes for each row that it keeps, beyond the row's strings and lists.
+const BYTES_PER_KEPT_ROW: usize = 32;
 
 /// Fewer shared rows than this are cheaper to read again than to merge.
 const MIN_SHARED_ROWS: usize = 8;
@@ -71,6 +72,7 @@ impl Aggregate {
             memory: resources.reservation("window aggregate"),
             other_bytes: 0,
             block: None,
+            most_rows: BATCH_ROWS,
             rows: Vec::new(),
             groups: Vec::new(),
         };
@@ -120,7 +122,7 @@ impl Aggregate {
         Ok(if results.len() == choices.len() {
             results
         } else {
-            take(&results, &UInt32Array::from(choices), None)?
+            take(&results, &UInt32Array::from(choices))?
         })
     }
 
@@ -131,7 +133,7 @@ impl Aggregate {
         while !frames.is_empty() {
             let mut bytes = 0;
             let fitting = frames.clone().take_while(|&frame| {
-                bytes += stretches(frame).map(|rows| rows.len()).sum::<usize>() * BYTES_PER_KEPT_ROW;
+                bytes += stretches(frame).map(|rows| rows.len()).sum::<usize>() * kept_row_bytes(tape);
                 bytes <= self.batch_bytes
             });
             let count = fitting.count().max(1);
@@ -219,7 +221,7 @@ impl Aggregate {
         }
         let heirs: Vec<u32> = (0..nodes.len() as u32).filter(|&group| parent_of(group).is_some()).collect();
         let theirs = UInt32Array::from_iter_values(heirs.iter().map(|group| group / 2));
-        let inherited = parent_states.iter().map(|state| take(state, &theirs, None));
+        let inherited = parent_states.iter().map(|state| take(state, &theirs));
         self.reader.finish()?.merge(0, &inherited.collect::<Result<Vec<_>, _>>()?, &heirs)?;
         for group in heirs {
             self.add(parents[group as usize / 2].end..nodes[group as usize].end, group, tape)?;
@@ -283,6 +285,11 @@ impl Aggregate {
     }
 }
 
+/// The most that one of the tape's rows takes in a function that keeps it.
+pub(super) fn kept_row_bytes(tape: &Tape) -> usize {
+    BYTES_PER_KEPT_ROW + tape.largest_value()
+}
+
 /// For each two neighbours, the rows that they share. `None` if no two share enough.
 fn parents_of(nodes: &[Range<usize>]) -> Option<Vec<Range<usize>>> {
     let shared = |pair: &[Range<usize>]| {
@@ -300,8 +307,11 @@ struct Reader {
     accumulator: Accumulators,
     memory: Reservation,
     other_bytes: usize,
-    /// The block being read and its first row's number, then the rows of it that wait, and their groups.
+    /// The block being read, and its first row's number.
     block: Option<(usize, RecordBatch)>,
+    /// How many rows of that block may wait. Nested values are copied for every frame that has them.
+    most_rows: usize,
+    /// The rows of it that wait, and their groups.
     rows: Vec<u32>,
     groups: Vec<u32>,
 }
@@ -316,9 +326,13 @@ impl Reader {
     fn add(&mut self, mut rows: Range<usize>, group: u32, tape: &mut Tape) -> Result<()> {
         while !rows.is_empty() {
             let within = self.block.as_ref().map_or(0..0, |(start, block)| *start..start + block.num_rows());
-            if !within.contains(&rows.start) || self.rows.len() >= BATCH_ROWS {
+            if !within.contains(&rows.start) || self.rows.len() >= self.most_rows {
                 self.finish()?;
-                self.block = Some(tape.block(rows.start)?);
+                let (_, block) = self.block.insert(tape.block(rows.start)?);
+                let is_nested =
+                    self.columns.iter().any(|&column| block.column(column).data_type().is_nested());
+                let copied_bytes = if is_nested { tape.largest_value() } else { 0 };
+                self.most_rows = batch::rows_within(batch::BATCH_BYTES, copied_bytes, 1);
                 continue;
             }
             let end = rows.end.min(within.end);
@@ -335,7 +349,7 @@ impl Reader {
             let unbroken = self.rows.iter().zip(first..).fold(true, |all, (&row, next)| all & (row == next));
             let scattered = (!unbroken).then(|| UInt32Array::from(self.rows.clone()));
             let read = |&column: &usize| match &scattered {
-                Some(rows) => take(block.column(column), rows, None),
+                Some(rows) => take(block.column(column), rows),
                 None => Ok(block.column(column).slice(first as usize, self.rows.len())),
             };
             let inputs: Vec<_> = self.columns.iter().map(read).collect::<Result<_, _>>()?;

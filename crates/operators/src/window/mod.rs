@@ -49,7 +49,7 @@ pub(crate) fn open(
         partition_starts: VecDeque::new(),
         next_row: 0,
         looks_only_back: plan.calls.iter().all(looks_only_back),
-        longest_strings: plan.calls.iter().any(|call| !call.data_type().is_primitive()).then(VecDeque::new),
+        variable_answers: plan.calls.iter().filter(|call| !call.data_type().is_primitive()).count(),
     };
     Ok(stream(move || window.next()))
 }
@@ -117,9 +117,8 @@ struct Windowing {
     next_row: usize,
     /// Whether rows can be answered before their partition ends, which that of a recursion may never do.
     looks_only_back: bool,
-    /// If answers may be strings: the end of each batch on the tape whose longest string is longer than
-    /// all later ones, and that string's bytes.
-    longest_strings: Option<VecDeque<(usize, usize)>>,
+    /// How many of the calls give strings or nested values.
+    variable_answers: usize,
 }
 
 impl Windowing {
@@ -134,7 +133,6 @@ impl Windowing {
             };
             let (extended, starts) = self.derived.extend(&batch, arguments)?;
             self.partition_starts.extend(starts.set_indices().map(|row| self.tape.end() + row));
-            self.note_longest_string(&extended);
             self.tape.push(extended)?;
         }
         let current = self.take_current()?;
@@ -144,14 +142,6 @@ impl Windowing {
         }
         self.tape.forget_before(self.partition_starts[0])?;
         batch_of(&self.schema, columns, current.partitions.len()).map(Some)
-    }
-
-    fn note_longest_string(&mut self, batch: &RecordBatch) {
-        let Some(strings) = &mut self.longest_strings else { return };
-        let longest = batch::longest_string(batch);
-        while strings.pop_back_if(|(_, bytes)| *bytes <= longest).is_some() {}
-        while strings.pop_front_if(|(end, _)| *end <= self.partition_starts[0]).is_some() {}
-        strings.push_back((self.tape.end() + batch.num_rows(), longest));
     }
 
     fn is_ready(&self) -> bool {
@@ -167,11 +157,10 @@ impl Windowing {
         if self.calls.iter().any(|call| matches!(call, Call::Aggregate(call) if call.result_grows())) {
             end = first_row + self.rows_with_growing_results(end);
         }
-        // One long string may be the answer for every row.
-        if let Some(&(_, longest)) = self.longest_strings.as_ref().and_then(VecDeque::front) {
-            end =
-                end.min(first_row + batch::rows_within(2 * batch::batch_bytes(&self.resources), longest, 1));
-        }
+        // One large value may be the answer of every call for every row.
+        let answer_bytes = self.variable_answers * self.tape.largest_value();
+        end =
+            end.min(first_row + batch::rows_within(2 * batch::batch_bytes(&self.resources), answer_bytes, 1));
         let mut partitions = Vec::with_capacity(end - first_row);
         while self.next_row < end {
             let next_start = self.partition_starts.get(1).copied();
@@ -189,7 +178,7 @@ impl Windowing {
     fn rows_with_growing_results(&self, end: usize) -> usize {
         let bounds = self.partition_starts.iter().zip(self.partition_starts.iter().skip(1));
         let longest = bounds.take_while(|&(&start, _)| start < end).map(|(start, next)| next - start).max();
-        let row_bytes = longest.unwrap_or(1) * aggregate::BYTES_PER_KEPT_ROW;
+        let row_bytes = self.variable_answers * longest.unwrap_or(1) * aggregate::kept_row_bytes(&self.tape);
         batch::rows_within(batch::batch_bytes(&self.resources), row_bytes, 1).min(end - self.next_row)
     }
 }

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array, new_null_array};
-use arrow::compute::{concat, take};
+use arrow::compute::concat;
 use arrow::datatypes::SchemaRef;
 use crossdock_exchange::block::own_strings;
+use crossdock_expression::take;
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 
@@ -27,6 +28,8 @@ pub(super) struct Tape {
     spilled_blocks: usize,
     /// Blocks read back from the spill, by their number in it, the most recently used last.
     cache: Vec<(usize, RecordBatch)>,
+    /// The end of each batch whose largest value is larger than all later ones, and that value's bytes.
+    largest_values: VecDeque<(usize, usize)>,
 }
 
 struct Block {
@@ -51,6 +54,7 @@ impl Tape {
             held_bytes: 0,
             spilled_blocks: 0,
             cache: Vec::new(),
+            largest_values: VecDeque::new(),
         }
     }
 
@@ -59,10 +63,18 @@ impl Tape {
         self.end
     }
 
+    /// The bytes of the largest string or nested value in the rows that have not been forgotten.
+    pub fn largest_value(&self) -> usize {
+        self.largest_values.front().map_or(0, |&(_, bytes)| bytes)
+    }
+
     pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
         let (rows, bytes) = (self.end..self.end + batch.num_rows(), batch::bytes_of(&batch));
         self.end = rows.end;
         self.held_bytes += bytes;
+        let largest = batch::largest_value(batch.columns());
+        while self.largest_values.pop_back_if(|(_, bytes)| *bytes <= largest).is_some() {}
+        self.largest_values.push_back((self.end, largest));
         self.blocks.push_back(Block { rows, place: Place::Memory { batch, bytes } });
         if self.memory.try_resize(self.memory_bytes()) {
             return Ok(());
@@ -91,6 +103,7 @@ impl Tape {
     }
 
     pub fn forget_before(&mut self, row: usize) -> Result<()> {
+        while self.largest_values.pop_front_if(|(end, _)| *end <= row).is_some() {}
         while let Some(block) = self.blocks.pop_front_if(|block| block.rows.end <= row) {
             match block.place {
                 Place::Memory { bytes, .. } => self.held_bytes -= bytes,
@@ -146,7 +159,7 @@ impl Tape {
             let count = rows.iter().take_while(|row| row.is_none_or(|row| within.contains(&row))).count();
             let indices: UInt32Array =
                 rows[..count].iter().map(|row| row.map(|row| (row - start) as u32)).collect();
-            let part = take(block.column(column), &indices, None)?;
+            let part = take(block.column(column), &indices)?;
             // A few strings from each of many blocks must not keep all those blocks alive.
             parts.push(if parts.len() < CACHED_BLOCKS { part } else { own_strings(part)? });
             rows = &rows[count..];

@@ -1,0 +1,82 @@
+//! Decompresses zstd, once the window that each frame asks for has been reserved.
+//!
+//! The usual levels take up to 8 MiB, but `zstd --long` and `--ultra` take 128 MiB.
+
+use std::io::{self, BufRead, Read};
+
+use zstd::stream::raw::{Decoder, InBuffer, Operation, OutBuffer};
+
+use crate::memory::Held;
+
+const MAGIC: [u8; 4] = [0x28, 0xB5, 0x2F, 0xFD];
+const LONGEST_HEADER_BYTES: usize = 18;
+/// zstd itself refuses a frame that asks for more.
+const LARGEST_WINDOW_BYTES: u64 = 128 << 20;
+/// The decoder's tables, and a block on either side of the window.
+const DECODER_BYTES: usize = 1 << 20;
+
+pub(super) struct Frames<R> {
+    input: R,
+    decoder: Decoder<'static>,
+    /// Bytes that were read ahead to look at a frame's header, and that the decoder has yet to take.
+    ahead: Vec<u8>,
+    is_between_frames: bool,
+    held: Option<Held>,
+}
+
+impl<R: BufRead> Frames<R> {
+    /// Only a reader that takes little of the text may do without `held`. It never touches most of a window.
+    pub fn new(input: R, held: Option<Held>) -> io::Result<Self> {
+        Ok(Self { input, decoder: Decoder::new()?, ahead: Vec::new(), is_between_frames: true, held })
+    }
+
+    /// Returns false at the end of the input.
+    fn begin_frame(&mut self) -> io::Result<bool> {
+        let missing = LONGEST_HEADER_BYTES - self.ahead.len();
+        self.input.by_ref().take(missing as u64).read_to_end(&mut self.ahead)?;
+        if let Some(held) = &mut self.held {
+            let window_bytes = window_bytes(&self.ahead).unwrap_or(0).min(LARGEST_WINDOW_BYTES);
+            held.grow_to(DECODER_BYTES + window_bytes as usize).map_err(io::Error::other)?;
+        }
+        self.is_between_frames = self.ahead.is_empty();
+        Ok(!self.ahead.is_empty())
+    }
+}
+
+impl<R: BufRead> Read for Frames<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut output = OutBuffer::around(buffer);
+        while output.pos() == 0 && output.capacity() > 0 {
+            if self.is_between_frames && !self.begin_frame()? {
+                break;
+            }
+            let mut input =
+                InBuffer::around(if self.ahead.is_empty() { self.input.fill_buf()? } else { &self.ahead });
+            self.is_between_frames = self.decoder.run(&mut input, &mut output)? == 0;
+            if input.src.is_empty() && output.pos() == 0 && !self.is_between_frames {
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "incomplete frame"));
+            }
+            let taken = input.pos();
+            if self.ahead.is_empty() {
+                self.input.consume(taken);
+            } else {
+                self.ahead.drain(..taken);
+            }
+        }
+        Ok(output.pos())
+    }
+}
+
+/// As RFC 8878 lays out a frame's header. `None` for a frame that is skipped or damaged.
+fn window_bytes(header: &[u8]) -> Option<u64> {
+    let (&descriptor, rest) = header.strip_prefix(&MAGIC)?.split_first()?;
+    let is_single_segment = descriptor & 0x20 != 0;
+    if !is_single_segment {
+        let base = 1_u64 << (10 + (rest.first()? >> 3));
+        return Some(base + base / 8 * u64::from(rest[0] & 7));
+    }
+    // The window is then the whole content, whose size follows the dictionary's id.
+    let id_bytes = [0, 1, 2, 4][usize::from(descriptor & 3)];
+    let size = rest.get(id_bytes..id_bytes + (1 << (descriptor >> 6)))?;
+    Some(size.iter().rev().fold(0, |size, &byte| size << 8 | u64::from(byte)))
+}

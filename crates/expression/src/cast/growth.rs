@@ -1,0 +1,47 @@
+//! Bounds what a cast allocates, so that one that is too large is refused first.
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::datatypes::DataType;
+use crossdock_plan::Extension;
+
+use crate::json;
+
+/// An element that is read from an array's text is a string of its own, then a view, and then a value.
+const PARSED_ELEMENT_BYTES: usize = 96;
+/// A batch of ordinary rows takes less than this, and is not worth cutting up.
+const UNCOUNTED_BYTES: usize = 4 << 20;
+
+/// Zero if the cast takes little, or no more than its operand does.
+pub(crate) fn cast_bytes(array: &ArrayRef, target: &DataType) -> usize {
+    Some(bytes(array, target)).filter(|&bytes| bytes > UNCOUNTED_BYTES).unwrap_or(0)
+}
+
+fn bytes(array: &ArrayRef, target: &DataType) -> usize {
+    let of_texts = |bytes: fn(&str) -> usize| array.as_string_view().iter().flatten().map(bytes).sum();
+    match (array.data_type(), target) {
+        (source, _) if source == target => 0,
+        (source, _) if Extension::of(source).is_some() => bytes(array.as_struct().column(0), target),
+        // The text grows by doubling, and is then copied into its column.
+        (DataType::Utf8View, _) if Extension::of(target) == Some(Extension::Jsonb) => {
+            of_texts(|text| 2 * json::most_canonical_bytes(text))
+        }
+        (DataType::Utf8View, DataType::List(element)) => {
+            let elements = |text: &str| 1 + memchr::memchr_iter(b',', text.as_bytes()).count();
+            let texts = array.as_string_view().iter().flatten();
+            texts.map(|text| elements(text) * PARSED_ELEMENT_BYTES + text.len()).sum::<usize>()
+                + bytes(array, element.data_type())
+        }
+        // Rows may share a dictionary's strings, and each gets a copy.
+        (DataType::Utf8View, _) if !target.is_primitive() => of_texts(str::len),
+        (DataType::List(_), DataType::List(element)) => {
+            let lists = array.as_list::<i32>();
+            let (first, end) = (lists.offsets()[0] as usize, lists.offsets()[lists.len()] as usize);
+            bytes(&lists.values().slice(first, end - first), element.data_type())
+        }
+        (DataType::Struct(_), DataType::Struct(members)) => {
+            let pairs = array.as_struct().columns().iter().zip(members);
+            pairs.map(|(values, member)| bytes(values, member.data_type())).sum()
+        }
+        _ => 0,
+    }
+}
