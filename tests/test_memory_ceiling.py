@@ -21,8 +21,17 @@ IMPOSSIBLE = [
     "SELECT length(greatest({})) FROM (SELECT repeat(name, 900000) AS text FROM depots WHERE depot_id = 1) t".format(
         ", ".join(f"reverse(substr(text, {start}))" for start in range(1, 60))),
 ]
-# The cast reads every element into a string of its own, and nothing is reserved or checked meanwhile.
-UNSTOPPABLE = "SELECT cardinality(('{' || repeat('1,', 4000000) || depot_id || '}')::text[]) FROM depots WHERE depot_id = 1"
+# Stands for a library that holds 165 MiB which nobody has counted. Only workers are given it.
+HOARDING_LIBRARY = """
+#include <string.h>
+#include <sys/mman.h>
+__attribute__((constructor)) static void hoard(int count, char **arguments) {
+    if (count > 1 && strcmp(arguments[1], "worker") == 0)
+        mmap(0, 165 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+}
+"""
+# Its task has a share for it, so one call allocates it all, and checks nothing meanwhile.
+UNSTOPPABLE = "SELECT length(repeat(left(name, 1), 45000000)) FROM depots WHERE depot_id = 1"
 # Stands for a library's call that never returns.
 ENDLESS_COMPARISON = """
 #include <stddef.h>
@@ -114,8 +123,8 @@ def test_a_huge_result_waits_for_its_slow_client_outside_the_coordinator(small_w
     assert small_workers.coordinator.peak_memory() - before < 256 << 20
 
 
-def test_memory_that_no_operator_counts_cannot_break_the_ceiling(start_cluster, harrowgate):
-    cluster = start_cluster(workers=1, memory_mib=256)
+def test_memory_that_no_operator_counts_cannot_break_the_ceiling(start_cluster, harrowgate, tmp_path):
+    cluster = start_cluster(workers=1, memory_mib=256, environment=preloading(tmp_path, HOARDING_LIBRARY))
     cluster.load("depots", harrowgate / "depots")
     [worker] = cluster.workers
     refused = Running(cluster, UNSTOPPABLE)

@@ -108,6 +108,7 @@ pub(crate) fn extension_of(field: &NestedField, metadata: &TableMetadata) -> Opt
 
 impl TableDefinition {
     pub(crate) fn to_metadata(&self, location: String) -> Result<TableMetadata> {
+        check_column_count(self.columns.len())?;
         let mut last_id = self.columns.len() as i32;
         let fields = (1..).zip(&self.columns).map(|(id, column)| column.to_field(id, &mut last_id));
         let schema = schema_of(fields.collect::<Result<_>>()?)?;
@@ -153,6 +154,15 @@ pub(crate) fn changing(metadata: TableMetadata, previous: Option<String>) -> Res
 
 pub(crate) fn built(builder: iceberg::Result<TableMetadataBuilder>) -> Result<TableMetadata> {
     Ok(builder.and_then(TableMetadataBuilder::build).map_err(refused)?.metadata)
+}
+
+/// A table with more could not be selected from whole.
+pub(crate) fn check_column_count(count: usize) -> Result<()> {
+    const MAX_COLUMNS: usize = 1664;
+    if count > MAX_COLUMNS {
+        return Err(ErrorKind::TooComplex.with(format!("a table can have at most {MAX_COLUMNS} columns")));
+    }
+    Ok(())
 }
 
 pub(crate) fn schema_of(fields: Vec<NestedFieldRef>) -> Result<Schema> {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use crossdock_catalog::Catalog;
 use crossdock_link::{Listener, MAX_MESSAGE_BYTES, Receiver, Sender};
+use crossdock_plan::Relation;
 use crossdock_planner::{Outputs, Stage};
 use crossdock_protocol::messages::{
     Assignment, Registration, Stores, ToCoordinator, ToWorker, Usage, Welcome,
@@ -42,6 +43,13 @@ const MESSAGES_AT_ONCE: usize = 16;
 /// A wide stage's tasks start all at once, and each may name thousands of pieces. Spelling them out
 /// on the control threads would keep heartbeats unread for so long that workers seemed silent.
 const WIDE_STAGE_TASKS: u32 = 128;
+
+/// A worker receives a task, decodes it, and copies its constants into operators and expressions.
+const COPIES_OF_A_TASK: usize = 4;
+/// For each column of an operator: its place in several schemas, and an array in a batch.
+const OPERATOR_COLUMN_BYTES: usize = 512;
+/// Workers keep enough outside all grants for plans that take less.
+const SMALL_PLAN_BYTES: u64 = 2 << 20;
 
 type Connection = crossdock_link::Connection<ToWorker, ToCoordinator>;
 
@@ -343,7 +351,37 @@ fn fill_in(assignment: Assignment, stage: &Stage, inputs: &Outputs) -> Result<As
         let message = format!("task {id} takes {} MiB to describe, too much to send", task.len() >> 20);
         return Err(ErrorKind::TooComplex.with(message));
     }
-    Ok(Assignment { task, ..assignment })
+    let memory_bytes = share_beside(plan_bytes(stage, task.len()), assignment.memory_bytes)?;
+    Ok(Assignment { task, memory_bytes, ..assignment })
+}
+
+/// About what a task takes on its worker before any row flows.
+fn plan_bytes(stage: &Stage, encoded_bytes: usize) -> u64 {
+    let columns = stage.fragment.nodes().map(|node| match node {
+        Relation::Scan(scan) => scan.columns.len(),
+        Relation::Exchange { types, .. } => types.len(),
+        Relation::Project { columns, .. } => columns.len(),
+        Relation::Join(join) => join.output.len(),
+        Relation::Aggregate(aggregate) => aggregate.keys.len() + aggregate.calls.len(),
+        _ => 0,
+    });
+    (COPIES_OF_A_TASK * encoded_bytes + OPERATOR_COLUMN_BYTES * columns.sum::<usize>()) as u64
+}
+
+/// What a task's plan leaves of its grant. A plan that leaves too little is not sent, since a worker could not
+/// refuse it in time. Like any attempt that runs out of memory, it is tried again with more.
+fn share_beside(plan_bytes: u64, grant_bytes: u64) -> Result<u64> {
+    if plan_bytes < SMALL_PLAN_BYTES {
+        return Ok(grant_bytes);
+    }
+    let most_bytes = grant_bytes / 4 * 3;
+    if plan_bytes > most_bytes {
+        let (needed, room) = (plan_bytes.div_ceil(1 << 20), most_bytes >> 20);
+        let message = format!("out of memory: the task's plan needs {needed} MiB and can have {room} MiB");
+        let hint = "Make the query or its constants smaller, or give workers more --memory.";
+        return Err(ErrorKind::OutOfMemory.with(message).with_hint(hint));
+    }
+    Ok(grant_bytes - plan_bytes)
 }
 
 fn expulsion() -> Error {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use crossdock_plan::Query;
-use crossdock_planner::{ClusterShape, Stage, StageGraph};
+use crossdock_planner::{ClusterShape, Describer, StageGraph};
 use crossdock_protocol::{Manifest, Result, StageId};
 use crossdock_resources::Resources;
 use crossdock_scheduler::Capacity;
@@ -21,7 +21,7 @@ use crate::limits::Permits;
 use crate::rows::Rows;
 use crate::run::{Delivery, Run};
 use crate::scouting;
-use crate::{Coordinator, Pinned, QueryHandle};
+use crate::{Coordinator, Pinned, QueryHandle, StageStatus, explain, planning};
 
 /// What to plan for while no worker is connected.
 const ASSUMED_CAPACITY: Capacity = Capacity { workers: 1, cores: 8, share_bytes: 48 << 20 };
@@ -30,23 +30,28 @@ const ASSUMED_CAPACITY: Capacity = Capacity { workers: 1, cores: 8, share_bytes:
 const SPOOL_BYTES_PER_CORE: u64 = 4 << 30;
 const MIN_SPOOL_BYTES: u64 = 64 << 30;
 
-/// For reading one client's result. It sizes the reader's buffers, and only a huge row needs it all.
+/// For reading one client's result. Only a huge row needs it all, and gets more if `--client-memory` is large.
 const READER_MEMORY_BYTES: usize = 48 << 20;
+const FETCH_BYTES: usize = 1 << 20;
 
 /// Result tasks that are read together, so that the reads overlap.
 const TASKS_AT_ONCE: u32 = 8;
 
 /// The stages that would run if every estimate came true.
-pub(crate) async fn preview(handle: &QueryHandle, query: Query, tables: &Pinned) -> Result<Vec<Arc<Stage>>> {
+pub(crate) async fn preview(handle: &QueryHandle, query: Query, tables: &Pinned) -> Result<Vec<StageStatus>> {
     let _turn = wait_for_turn(handle, &query, tables).await?;
     let files = scouting::files(&query, tables).await?;
-    let (mut graph, mut stages) = (StageGraph::new(handle.id(), query, files, shape(handle)), Vec::new());
-    while !graph.is_planned() {
-        stages.extend(graph.preview()?);
-        // Hundreds of stages take seconds, and a cancel must get through.
-        tokio::task::yield_now().await;
-    }
-    Ok(stages)
+    let (id, shape) = (handle.id(), shape(handle));
+    let preview = planning(&handle.backlog.allowance, move || {
+        let mut graph = StageGraph::new(id, query, files, shape);
+        let mut describer = Describer::default();
+        let mut statuses = Vec::new();
+        while !graph.is_planned() {
+            statuses.extend(graph.preview()?.iter().map(|stage| explain::planned(stage, &mut describer)));
+        }
+        Ok(statuses)
+    });
+    Ok(preview.await?.0)
 }
 
 /// Returns once the last stage has been planned.
@@ -64,8 +69,8 @@ pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> R
         handle.tuning.first_attempt_bytes.unwrap_or(u64::MAX),
     );
     let driver = Driver::admit(handle, run, shape.cores)?;
-    let mut graph = scouting::plan(&driver, query, files, &tables, shape).await?;
-    let result = driver.run_until_result(&mut graph).await?;
+    let graph = scouting::plan(&driver, query, files, &tables, shape).await?;
+    let (result, _) = driver.run_until_result(graph).await?;
     let (stage, types) = (result.id, result.fragment.types());
     Ok(Delivering {
         driver,
@@ -168,8 +173,15 @@ struct Reading {
 
 pub(crate) fn read(driver: &Driver, outputs: &[Arc<Manifest>], types: &[DataType]) -> Rows {
     let Coordinator(parts) = &driver.coordinator;
-    let resources = Resources::new(READER_MEMORY_BYTES, parts.scratch.clone(), Handle::current());
+    let memory_bytes = READER_MEMORY_BYTES.max(driver.backlog.allowance.most_in_turn());
+    let resources = Resources::new(memory_bytes, parts.scratch.clone(), Handle::current());
     let pieces = outputs.iter().flat_map(|manifest| manifest.pieces()).collect();
-    let batches = crossdock_exchange::read(pieces, None, types, parts.exchange.clone(), resources.clone());
+    let batches = crossdock_exchange::read(
+        pieces,
+        None,
+        types,
+        parts.exchange.with_fetch_bytes(FETCH_BYTES),
+        resources.clone(),
+    );
     Rows::new(resources, &driver.backlog, || Ok(batches))
 }

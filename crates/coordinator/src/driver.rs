@@ -19,7 +19,7 @@ use crate::distributed::read;
 use crate::record::Record;
 use crate::rows::Backlog;
 use crate::run::{Completed, Run};
-use crate::{Coordinator, QueryHandle};
+use crate::{Coordinator, QueryHandle, StageStatus, explain, planning};
 
 /// About how much of a result waits in the spool for its client. It is seconds' worth for the fastest.
 const AHEAD_BYTES: u64 = 2 << 30;
@@ -33,7 +33,7 @@ pub(crate) struct Driver {
     record: Arc<Record>,
     news: Arc<Notify>,
     cores: u32,
-    describer: Mutex<Describer>,
+    describer: Arc<Mutex<Describer>>,
 }
 
 impl Driver {
@@ -46,7 +46,7 @@ impl Driver {
             record,
             news: run.news.clone(),
             cores,
-            describer: Mutex::default(),
+            describer: Arc::default(),
         };
         driver.control().admit(run)?;
         driver.record.set_queued(true);
@@ -57,26 +57,42 @@ impl Driver {
         self.record.id
     }
 
-    /// Returns the result stage, as soon as it has been started.
-    pub(crate) async fn run_until_result(&self, graph: &mut StageGraph) -> Result<Arc<Stage>> {
+    /// Runs a step of planning, which takes long if the plan is very wide.
+    pub(crate) async fn plan<T: Send + 'static>(
+        &self,
+        step: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        Ok(planning(&self.backlog.allowance, step).await?.0)
+    }
+
+    /// Returns the result stage as soon as it has been started, and how many stages the query has had by then.
+    pub(crate) async fn run_until_result(&self, mut graph: StageGraph) -> Result<(Arc<Stage>, u32)> {
         let mut unreleased = BTreeSet::new();
         loop {
             graph.set_workers(self.control().capacity().workers);
-            let stages = graph.advance()?;
+            let describer = self.describer.clone();
+            let advance = self.plan(move || {
+                let stages = graph.advance()?;
+                let statuses: Vec<_> =
+                    stages.iter().map(|stage| explain::planned(stage, &mut describer.lock())).collect();
+                Ok((stages, statuses, graph.unplanned_work_bytes(), graph))
+            });
+            let (stages, statuses, unplanned_work_bytes, advanced) = advance.await?;
+            graph = advanced;
             // First, since rows may be delivered once the result stage starts. An output that was then
             // still being recomputed, for nobody, could come out differently and so fail the query.
             for stage in graph.release() {
                 unreleased.remove(&stage);
                 self.control().release(stage);
             }
-            self.start(&stages);
-            self.record.expect_work(graph.unplanned_work_bytes());
+            stages.iter().zip(statuses).for_each(|(stage, status)| self.start(stage, status));
+            self.record.expect_work(unplanned_work_bytes);
             unreleased.extend(stages.iter().map(|stage| stage.id));
             if let Some(result) = stages.last().filter(|_| graph.is_planned()).cloned() {
                 unreleased.remove(&result.id);
                 // No more will be planned. The scheduler keeps what the result stage still reads.
                 unreleased.into_iter().for_each(|stage| self.control().release(stage));
-                return Ok(result);
+                return Ok((result, graph.stage_count()));
             }
             for Completed { stage, manifests, homes } in self.until(Run::take_completed).await? {
                 graph.finish(stage, manifests, homes);
@@ -86,15 +102,15 @@ impl Driver {
 
     /// Runs a stage that no other will read, while no other runs. Returns its winners' manifests.
     pub(crate) async fn run_aside(&self, stage: &Arc<Stage>) -> Result<Vec<Arc<Manifest>>> {
-        self.start(std::slice::from_ref(stage));
+        let status = explain::planned(stage, &mut self.describer.lock());
+        self.start(stage, status);
         let manifests = self.winners(stage.id).await?;
         self.control().release(stage.id);
         Ok(manifests)
     }
 
-    /// Runs a plan that has no client, while no other runs. `None` if its rows are too large.
-    pub(crate) async fn run_for_rows(&self, graph: &mut StageGraph) -> Result<Option<RecordBatch>> {
-        let last = self.run_until_result(graph).await?;
+    /// The rows of the last stage of a plan that has no client. `None` if they are too large.
+    pub(crate) async fn rows_of(&self, last: &Stage) -> Result<Option<RecordBatch>> {
         let outputs = self.winners(last.id).await?;
         if outputs.iter().map(|output| output.decoded_bytes).sum::<u64>() > MAX_SCOUTED_BYTES {
             self.control().release(last.id);
@@ -132,13 +148,11 @@ impl Driver {
         (AHEAD_BYTES / task_bytes.max(1)).clamp(2, to_fill_the_cores) as u32
     }
 
-    fn start(&self, stages: &[Arc<Stage>]) {
-        for stage in stages {
-            self.record.stage_added(stage, &mut self.describer.lock());
-            let task_bytes = || stage.output_bytes() / u64::from(stage.task_count());
-            let horizon = stage.is_result.then(|| self.lookahead(task_bytes()));
-            self.control().add_stage(stage.clone(), horizon);
-        }
+    fn start(&self, stage: &Arc<Stage>, status: StageStatus) {
+        self.record.stage_added(stage.id, status);
+        let task_bytes = || stage.output_bytes() / u64::from(stage.task_count());
+        let horizon = stage.is_result.then(|| self.lookahead(task_bytes()));
+        self.control().add_stage(stage.clone(), horizon);
     }
 
     fn control(&self) -> &Control {

@@ -7,7 +7,6 @@ use std::task::{Context, Poll};
 
 use arrow::array::RecordBatch;
 use crossdock_plan::Query;
-use crossdock_planner::Describer;
 use crossdock_protocol::{Error, ErrorKind, QueryId, Result};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -121,11 +120,7 @@ impl QueryHandle {
     pub async fn explain(self, query: Query, tables: Pinned, format: ExplainFormat) -> Result<Vec<String>> {
         let stages = match local::suits(&query) {
             true => explain::on_the_coordinator(&query),
-            false => {
-                let stages = self.attend(distributed::preview(&self, query, &tables)).await?;
-                let mut describer = Describer::default();
-                stages.iter().map(|stage| explain::planned(stage, &mut describer)).collect()
-            }
+            false => self.attend(distributed::preview(&self, query, &tables)).await?,
         };
         self.end(Ok(()))?;
         Ok(format.render(&stages, None))

@@ -31,6 +31,7 @@ mod limits;
 mod load;
 mod local;
 mod meter;
+mod planning;
 mod record;
 mod registry;
 mod rows;
@@ -67,6 +68,7 @@ pub use limits::{Floor, Limits, Seat};
 pub use load::Load;
 pub use meter::Meter;
 use parking_lot::Mutex;
+pub use planning::planning;
 pub use standby::{ClientAddresses, Lease};
 pub use status::{
     AttemptStatus, OperatorStatus, QueryDetail, QueryState, QueryStatus, StageStatus, WorkerStatus,

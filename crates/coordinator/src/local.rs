@@ -4,10 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::compute::concat_batches;
 use arrow::datatypes::DataType;
 use crossdock_expression::{StopCheck, stoppable};
-use crossdock_operators::{KeyFilters, Leaves, execute};
+use crossdock_operators::{KeyFilters, Leaves, RowStore, execute};
 use crossdock_plan::{Batches, Query, Relation, Scan, SharedId, SourceId, WriteTarget};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::Resources;
@@ -39,32 +38,26 @@ pub(crate) async fn slot(coordinator: &Coordinator) -> Option<OwnedSemaphorePerm
 pub(crate) fn run(handle: &QueryHandle, query: Query, slot: OwnedSemaphorePermit) -> Rows {
     let resources = Resources::new(MEMORY_BYTES, handle.coordinator.0.scratch.clone(), Handle::current());
     Rows::new(resources.clone(), &handle.backlog, move || {
-        let mut reservation = resources.reservation("common table expressions");
-        let mut shared = Vec::new();
-        for mut relation in query.shared {
-            substitute(&mut relation, &shared);
-            let mut batches = Vec::new();
-            for batch in watched(&relation, &resources)? {
-                let batch = batch?;
-                // Once as batches, and once more when they are joined into one.
-                reservation.resize(reservation.bytes() + 2 * batch.get_array_memory_size())?;
-                batches.push(batch);
+        let mut shared = Shared(Vec::new());
+        for relation in query.shared {
+            let mut rows = RowStore::new(relation.schema(), "a common table expression", &resources);
+            for batch in watched(relation, &shared, &resources)? {
+                rows.push(&batch?)?;
             }
-            shared
-                .push(Relation::Values(crossdock_plan::Rows(concat_batches(&relation.schema(), &batches)?)));
+            shared.0.push(Arc::new(rows));
         }
-        let mut root = query.root;
-        substitute(&mut root, &shared);
-        let (batches, held) = (watched(&root, &resources)?, (slot, reservation));
-        // The slot and the memory are given back with the last batch.
-        Ok(Box::new(batches.inspect(move |_| _ = &held)))
+        let batches = watched(query.root, &shared, &resources)?;
+        // The slot is given back with the last batch.
+        Ok(Box::new(batches.inspect(move |_| _ = &slot)))
     })
 }
 
 /// A worker's allocator holds back what operators do not reserve, such as an expression's many
 /// intermediate values. Here that is measured instead.
-fn watched(relation: &Relation, resources: &Resources) -> Result<Batches> {
-    let (mut batches, resources) = (execute(relation, Arc::new(NoLeaves), resources)?, resources.clone());
+fn watched(mut relation: Relation, shared: &Shared, resources: &Resources) -> Result<Batches> {
+    read_shared_as_exchanges(&mut relation);
+    let mut batches = execute(&relation, Arc::new(shared.clone()), resources)?;
+    let resources = resources.clone();
     Ok(Box::new(std::iter::from_fn(move || {
         let (meter, resources) = (Meter::start(), resources.clone());
         let check: StopCheck = Arc::new(move || {
@@ -79,22 +72,26 @@ fn watched(relation: &Relation, resources: &Resources) -> Result<Batches> {
     })))
 }
 
-fn substitute(relation: &mut Relation, shared: &[Relation]) {
+fn read_shared_as_exchanges(relation: &mut Relation) {
     match relation {
-        Relation::Shared { id: SharedId(index), .. } => *relation = shared[*index].clone(),
-        _ => relation.inputs_mut().into_iter().for_each(|input| substitute(input, shared)),
+        Relation::Shared { id: SharedId(index), types } => {
+            *relation = Relation::Exchange { source: SourceId(*index as u32), types: std::mem::take(types) };
+        }
+        _ => relation.inputs_mut().into_iter().for_each(read_shared_as_exchanges),
     }
 }
 
-struct NoLeaves;
+/// The rows of the shared relations that have been computed, which are a local query's only leaves.
+#[derive(Clone)]
+struct Shared(Vec<Arc<RowStore>>);
 
-impl Leaves for NoLeaves {
+impl Leaves for Shared {
     fn scan(&self, _: &Scan, _: KeyFilters) -> Result<Batches> {
         not_here()
     }
 
-    fn exchange(&self, _: SourceId, _: &[DataType]) -> Result<Batches> {
-        not_here()
+    fn exchange(&self, source: SourceId, _: &[DataType]) -> Result<Batches> {
+        self.0.get(source.0 as usize).map_or_else(not_here, |rows| Ok(rows.read()))
     }
 
     fn write(&self, _: Batches, _: &WriteTarget) -> Result<Batches> {

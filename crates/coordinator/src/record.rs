@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
-use crossdock_planner::{Describer, Stage};
 use crossdock_protocol::messages::Usage;
 use crossdock_protocol::{
     AttemptId, Error, ErrorKind, Manifest, Profile, QueryId, Result, StageId, UserId, WorkerId,
@@ -15,7 +14,6 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::Limits;
-use crate::explain;
 use crate::run::spooled_bytes;
 use crate::{AttemptStatus, QueryDetail, QueryState, QueryStatus, StageStatus};
 
@@ -153,9 +151,8 @@ impl Record {
         self.progress.lock().result_rows += rows as u64;
     }
 
-    pub(crate) fn stage_added(&self, stage: &Stage, describer: &mut Describer) {
-        let status = StageStatus { started: self.age(), ..explain::planned(stage, describer) };
-        self.progress.lock().stages.insert(stage.id.number, status);
+    pub(crate) fn stage_added(&self, id: StageId, planned: StageStatus) {
+        self.progress.lock().stages.insert(id.number, StageStatus { started: self.age(), ..planned });
     }
 
     pub(crate) fn expect_work(&self, unplanned_work_bytes: Option<u64>) {

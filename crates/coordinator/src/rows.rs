@@ -32,7 +32,7 @@ const MIN_AWAITED_BYTES: usize = 1 << 20;
 /// Charges a query's user for its latest batches, which may be waiting for the client in some form.
 #[derive(Clone)]
 pub(crate) struct Backlog {
-    allowance: Allowance,
+    pub(crate) allowance: Allowance,
     account: Arc<Mutex<Account>>,
 }
 

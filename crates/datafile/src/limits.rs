@@ -37,6 +37,15 @@ const GROUP_COLUMNS: i64 = 1;
 const ELEMENT_NAME: i64 = 4;
 const ELEMENT_CHILDREN: i64 = 5;
 
+/// Refuses files with so many columns, or members of one struct, that matching them by name would take long.
+pub fn check_column_count(count: usize) -> Result<()> {
+    const MAX_COLUMNS: usize = 10_000;
+    if count > MAX_COLUMNS {
+        return Err(too_complex(format!("it has more than {MAX_COLUMNS} columns")));
+    }
+    Ok(())
+}
+
 /// `footer` is an encoded `FileMetaData`. Returns about how much memory decoding it will take.
 pub fn check_footer_limits(footer: &[u8]) -> Result<usize> {
     let mut input = Input { bytes: footer, structs: 0 };

@@ -36,12 +36,14 @@ pub struct Exchange {
     peers: Option<Arc<Peers>>,
     /// Only a worker holds any.
     copies: Option<Arc<Copies>>,
+    /// The most that a reader asks for at once. `None` if that follows from its memory.
+    fetch_bytes: Option<usize>,
 }
 
 impl Exchange {
     /// Writes to the store and reads from it, and nothing else.
     pub fn new(storage: Storage) -> Self {
-        Self { storage, priority: Priority::default(), peers: None, copies: None }
+        Self { storage, priority: Priority::default(), peers: None, copies: None, fetch_bytes: None }
     }
 
     pub fn with_peers(self, peers: Arc<Peers>) -> Self {
@@ -50,6 +52,11 @@ impl Exchange {
 
     pub fn with_copies(self, copies: Arc<Copies>) -> Self {
         Self { copies: Some(copies), ..self }
+    }
+
+    /// For a reader that may take much memory for one huge row, and must take little otherwise.
+    pub fn with_fetch_bytes(&self, bytes: usize) -> Self {
+        Self { fetch_bytes: Some(bytes), ..self.clone() }
     }
 
     /// The same, with requests that queue at this priority for workers and for the store.

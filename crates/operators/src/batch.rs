@@ -121,7 +121,8 @@ pub(crate) fn detach(batch: &RecordBatch) -> Result<RecordBatch> {
     batch_of(batch.schema_ref(), columns, batch.num_rows())
 }
 
-pub(crate) fn detach_column(column: &ArrayRef) -> Result<ArrayRef> {
+/// The same values, keeping little else alive.
+pub fn detach_column(column: &ArrayRef) -> Result<ArrayRef> {
     let bytes = column_bytes(column);
     let is_snug = |column: &ArrayRef| column.get_buffer_memory_size() <= bytes + bytes / 16;
     let column = if is_snug(column) { column.clone() } else { own_strings(column.clone())? };

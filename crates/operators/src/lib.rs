@@ -32,7 +32,8 @@ use crossdock_plan::{Batches, KeyFilter, Relation, Scan, SourceId, WriteTarget};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 
-pub use crate::batch::column_bytes;
+pub use crate::batch::{column_bytes, detach_column};
+pub use crate::spill::RowStore;
 
 /// Filters that a scan may apply, each with the number of the output column that it tests.
 pub type KeyFilters = Vec<(usize, Arc<dyn KeyFilter>)>;

@@ -127,10 +127,12 @@ impl Pipeline {
     }
 
     fn guarded(&self, relation: &Relation, open: impl FnOnce() -> Result<Batches>) -> Result<Batches> {
+        self.resources.check()?;
         let operator = match self.position {
             Some(position) => self.resources.as_operator(position, open)?,
             None => open()?,
         };
+        self.resources.check()?;
         let resources = self.resources.clone();
         Ok(Box::new(Guard {
             position: self.position,

@@ -239,7 +239,7 @@ impl Partitions {
 }
 
 /// Batches in order: the first in memory, and the rest, if there is no room for them, on disk.
-pub(crate) struct RowStore {
+pub struct RowStore {
     held: Vec<RecordBatch>,
     memory: Reservation,
     overflow: Spill,

@@ -5,6 +5,7 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
+use crossdock_expression::check_for_stop;
 use crossdock_plan::cardinality::{ColumnEstimate, ColumnEstimates, KeySide, joined_rows, pairs_per_match};
 use crossdock_plan::{Aggregate, AggregatePhase, Expression, Join, JoinKey, JoinKind, Relation, Scan};
 
@@ -43,7 +44,7 @@ impl StageGraph {
         self.visit_estimates(relation, &mut |node, size, _| {
             rows.insert(std::ptr::from_ref(node), size.rows.ceil() as u64);
         });
-        relation.nodes().map(|node| rows[&std::ptr::from_ref(node)]).collect()
+        relation.nodes().map(|node| rows.get(&std::ptr::from_ref(node)).copied().unwrap_or(0)).collect()
     }
 
     /// What the stages that `relation` will be cut into are likely to read: its leaves, and whatever
@@ -88,6 +89,10 @@ impl StageGraph {
     ) -> Estimate {
         let inputs: Vec<_> =
             relation.inputs().into_iter().map(|input| self.visit_estimates(input, visit)).collect();
+        if check_for_stop().is_err() {
+            // Any size will do, since `advance` is about to fail.
+            return Estimate::of(0);
+        }
         let size = self.estimate_node(relation, &inputs);
         visit(relation, &size, &inputs);
         size

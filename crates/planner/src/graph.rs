@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
+use crossdock_expression::check_for_stop;
 use crossdock_plan::cardinality::TableEstimate;
 use crossdock_plan::{FileSplit, Partitioning, Query, Relation, SharedId, SourceId, TableRef};
 use crossdock_protocol::{ErrorKind, Manifest, QueryId, Result, StageId, WorkerId};
@@ -138,7 +139,9 @@ impl StageGraph {
             return Err(ErrorKind::TooComplex.with(format!("the query needs more than {MAX_STAGES} stages")));
         }
         self.waiting_shared.clear();
-        match self.place(&mut root) {
+        let placed = self.place(&mut root);
+        check_for_stop()?;
+        match placed {
             Some(mut flow) => {
                 flow.notes.extend((!self.has_client).then(|| "the answer of a scout".to_owned()));
                 let stage = Stage {
@@ -153,6 +156,7 @@ impl StageGraph {
             }
             None => self.root = Some(root),
         }
+        check_for_stop()?;
         Ok(std::mem::take(&mut self.newly_started))
     }
 

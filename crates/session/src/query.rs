@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle};
+use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle, planning};
 use crossdock_plan::{Assignment, Origin, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
@@ -13,7 +13,6 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::Semaphore;
 
-use crate::computing::planning;
 use crate::pg_catalog::{self, Facts};
 use crate::statement::PrivateTable;
 use crate::table_builder::TableBuilder;

@@ -54,7 +54,7 @@ impl Scouts<'_> {
     /// A value of the key by which enough rows have passed the filter.
     async fn find_last(&mut self, scan: &Scan, top: &Top) -> Result<Option<ScalarValue>> {
         let (ranked, lasts) = self.rank(scan, top).await?;
-        let Some(scout) = self.plan_scout(scan, ranked, top.rows)? else { return Ok(None) };
+        let Some(scout) = self.plan_scout(scan, ranked, top.rows).await? else { return Ok(None) };
         self.stages += 1;
         // A stage that has enough rows ends with its leading tasks, and those hold the leading splits.
         let leading = self.driver.run_aside(&scout).await?;
@@ -71,10 +71,10 @@ impl Scouts<'_> {
     }
 
     /// A stage that reads `ranked` in order, until `rows` have passed. `None` if it would be a single task.
-    fn plan_scout(&self, scan: &Scan, ranked: Vec<FileSplit>, rows: u64) -> Result<Option<Arc<Stage>>> {
+    async fn plan_scout(&self, scan: &Scan, ranked: Vec<FileSplit>, rows: u64) -> Result<Option<Arc<Stage>>> {
         let input = Box::new(Relation::Scan(Scan { output: Vec::new(), ..scan.clone() }));
         let root = Relation::Limit { input, skip: 0, fetch: Some(rows) };
-        let mut graph = self.graph(root, Files::from([(scan.source, ranked)]));
+        let mut graph = self.graph(root, Files::from([(scan.source, ranked)])).await?;
         Ok(graph.advance()?.pop().filter(|stage| !stage.is_result))
     }
 }

@@ -75,9 +75,12 @@ pub(crate) async fn plan(
     scouts.find_key_ranges(&query).await?;
     scouts.try_few_splits(&query).await?;
     let lookups = lookups::find_lookups(&query, &scouts.files, tables);
-    Ok(StageGraph::new(driver.query(), query, scouts.files, shape)
-        .with_lookups(&lookups)
-        .after_stages(scouts.stages))
+    let (id, files, stages) = (driver.query(), scouts.files, scouts.stages);
+    driver
+        .plan(move || {
+            Ok(StageGraph::new(id, query, files, shape).with_lookups(&lookups).after_stages(stages))
+        })
+        .await
 }
 
 struct Scouts<'a> {
@@ -94,22 +97,23 @@ struct Scouts<'a> {
 
 impl Scouts<'_> {
     /// The plan of `root`. The scans that are not in `files` read all that is left of theirs.
-    fn graph(&self, root: Relation, mut files: Files) -> StageGraph {
+    async fn graph(&self, root: Relation, mut files: Files) -> Result<StageGraph> {
         let query = Query { estimates: self.estimates.clone(), ..Query::of(root) };
         for scan in query.scans() {
             files.entry(scan.source).or_insert_with(|| self.files[&scan.source].clone());
         }
         let lookups = lookups::find_lookups(&query, &files, self.tables);
-        StageGraph::new(self.driver.query(), query, files, self.shape)
-            .with_lookups(&lookups)
-            .after_stages(self.stages)
+        let (id, shape, stages) = (self.driver.query(), self.shape, self.stages);
+        let plan =
+            move || Ok(StageGraph::new(id, query, files, shape).with_lookups(&lookups).after_stages(stages));
+        self.driver.plan(plan).await
     }
 
     /// The rows of `root`, unless they are large.
     async fn ask(&mut self, root: Relation, files: Files) -> Result<Option<RecordBatch>> {
-        let mut graph = self.graph(root, files).without_client();
-        let rows = self.driver.run_for_rows(&mut graph).await?;
-        self.stages = graph.stage_count();
-        Ok(rows)
+        let graph = self.graph(root, files).await?.without_client();
+        let (last, stages) = self.driver.run_until_result(graph).await?;
+        self.stages = stages;
+        self.driver.rows_of(&last).await
     }
 }

@@ -113,7 +113,9 @@ impl Selected {
     /// Wide rows come in smaller batches.
     pub fn batch_rows(&self, job: &Job) -> usize {
         let row_bytes = self.chunks(job).map(decoded_bytes).fold(0, usize::saturating_add) / self.rows();
-        (BATCH_BYTES / row_bytes.max(1)).clamp(1, BATCH_ROWS)
+        // A column that the file lacks is filled in.
+        let missing_bytes = 16 * self.fields(job).values().filter(|field| field.is_none()).count();
+        (BATCH_BYTES / row_bytes.saturating_add(missing_bytes).max(1)).clamp(1, BATCH_ROWS)
     }
 
     /// The columns whose long values might lie together. All the others would fit even in one batch.

@@ -8,11 +8,12 @@ use std::io::{BufRead, BufReader};
 
 use arrow::array::StringViewBuilder;
 use arrow::datatypes::DataType;
-use crossdock_plan::{BATCH_ROWS, CsvDialect, FileSplit, TableColumn};
+use crossdock_plan::{CsvDialect, FileSplit, TableColumn};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::input::{Input, explain};
 use super::records::{Fault, Record, RecordReader};
+use super::leaves::Leaves;
 use super::{BATCH_BYTES, Parsed, Parser};
 
 const BUFFER_BYTES: usize = 64 << 10;
@@ -22,6 +23,7 @@ const MAX_COLUMNS: usize = 1664;
 pub(super) struct Rows {
     reader: RecordReader<BufReader<Input>>,
     record: Record,
+    leaves: Leaves,
     null: String,
     field_count: usize,
     /// For each of the scan's columns, its place in a record and whether it is of text.
@@ -43,6 +45,7 @@ impl Rows {
         dialect: &CsvDialect,
         columns: &[TableColumn],
     ) -> Result<Self> {
+        let leaves = Leaves::of(columns, &input.memory)?;
         let mut reader = reader_of(BufReader::with_capacity(BUFFER_BYTES, input), dialect);
         let mut header = Record::default();
         let read = match first_line {
@@ -63,6 +66,7 @@ impl Rows {
         Ok(Self {
             reader,
             record: header,
+            leaves,
             null: dialect.null.clone(),
             field_count: dialect.field_count.unwrap_or(names.len()),
             fields: columns.iter().map(field).collect(),
@@ -86,10 +90,10 @@ impl Parser for Rows {
     fn next_rows(&mut self) -> Result<Option<Parsed>> {
         let mut builders: Vec<_> =
             self.fields.iter().map(|field| field.map(|field| (field, StringViewBuilder::new()))).collect();
-        let mut rows = 0;
+        let mut is_empty = true;
         self.reader.input().get_mut().pending_bytes = 0;
-        while rows < BATCH_ROWS
-            && (rows == 0 || self.reader.input().get_ref().pending_bytes < BATCH_BYTES)
+        while self.leaves.have_room()
+            && (is_empty || self.reader.input().get_ref().pending_bytes < BATCH_BYTES)
             && self.advance()?
         {
             for &mut ((place, is_text), ref mut builder) in builders.iter_mut().flatten() {
@@ -98,8 +102,10 @@ impl Parser for Rows {
                 let is_null = text == self.null && !(is_text && self.record.is_quoted(place));
                 builder.append_option((!is_null).then_some(text));
             }
-            rows += 1;
+            self.leaves.add_row("");
+            is_empty = false;
         }
+        let rows = self.leaves.finish_batch()?;
         let columns = builders.into_iter().map(|builder| builder.map(|(_, mut builder)| builder.finish()));
         Ok((rows > 0).then(|| Parsed { rows, columns: columns.collect() }))
     }

@@ -5,20 +5,23 @@ use std::io::{BufRead, BufReader};
 
 use arrow::array::StringViewBuilder;
 use crossdock_expression::json::{self, Kind};
-use crossdock_plan::{BATCH_ROWS, TableColumn};
+use crossdock_plan::{TableColumn};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::input::{Input, explain};
+use super::leaves::Leaves;
 use super::{BATCH_BYTES, Parsed, Parser};
 
 pub(super) struct Objects {
     text: BufReader<Input>,
     keys: Keys,
+    leaves: Leaves,
 }
 
 impl Objects {
-    pub fn open(input: Input, columns: &[TableColumn]) -> Self {
-        Self { text: BufReader::with_capacity(64 << 10, input), keys: Keys::of(columns) }
+    pub fn open(input: Input, columns: &[TableColumn]) -> Result<Self> {
+        let leaves = Leaves::of(columns, &input.memory)?;
+        Ok(Self { text: BufReader::with_capacity(64 << 10, input), keys: Keys::of(columns), leaves })
     }
 }
 
@@ -26,9 +29,9 @@ impl Parser for Objects {
     fn next_rows(&mut self) -> Result<Option<Parsed>> {
         let mut builders: Vec<_> = (0..self.keys.count).map(|_| StringViewBuilder::new()).collect();
         let mut line = Vec::new();
-        let mut rows = 0;
+        let mut is_empty = true;
         self.text.get_mut().pending_bytes = 0;
-        while rows < BATCH_ROWS && (rows == 0 || self.text.get_ref().pending_bytes < BATCH_BYTES) {
+        while self.leaves.have_room() && (is_empty || self.text.get_ref().pending_bytes < BATCH_BYTES) {
             line.clear();
             if self.text.read_until(b'\n', &mut line).map_err(explain)? == 0 {
                 break;
@@ -36,8 +39,10 @@ impl Parser for Objects {
             let Some(object) = object_on(&line)? else { continue };
             let values = self.keys.values_in(object);
             builders.iter_mut().zip(values).for_each(|(builder, value)| builder.append_option(value));
-            rows += 1;
+            self.leaves.add_row(object);
+            is_empty = false;
         }
+        let rows = self.leaves.finish_batch()?;
         let columns = builders.iter_mut().zip(&self.keys.is_stored);
         let columns = columns.map(|(builder, is_stored)| is_stored.then(|| builder.finish()));
         Ok((rows > 0).then(|| Parsed { rows, columns: columns.collect() }))

@@ -8,6 +8,7 @@ mod csv;
 pub mod infer;
 mod input;
 mod json;
+mod leaves;
 pub mod records;
 mod sample;
 mod write;
@@ -121,7 +122,7 @@ impl Scanner {
                 let parser = csv::Rows::open(input, header.transpose()?, &split, dialect, &self.scan.columns);
                 Box::new(parser.map_err(|error| error.context(format_args!("cannot read {}", split.file)))?)
             }
-            None => Box::new(json::Objects::open(input, &self.scan.columns)),
+            None => Box::new(json::Objects::open(input, &self.scan.columns)?),
         };
         Ok(Some((split, parser)))
     }

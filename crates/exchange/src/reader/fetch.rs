@@ -56,7 +56,10 @@ impl Fetcher {
                 wanted.push_back(piece);
             }
         }
-        let most_fetch_bytes = (resources.memory_bytes() / 48).clamp(MIN_FETCH_BYTES, MAX_FETCH_BYTES);
+        let most_fetch_bytes = exchange
+            .fetch_bytes
+            .unwrap_or(resources.memory_bytes() / 48)
+            .clamp(MIN_FETCH_BYTES, MAX_FETCH_BYTES);
         let remote_bytes: usize = wanted.iter().map(|piece| piece.range.len()).sum();
         Self {
             exchange,

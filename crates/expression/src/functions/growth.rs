@@ -5,6 +5,7 @@ use arrow::array::{Array, AsArray};
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type, IntervalMonthDayNanoType};
 use crossdock_protocol::Result;
 
+use super::SERIES_PART_VALUES;
 use crate::cast::try_cast;
 use crate::kernels::temporal::{TIMESTAMP, interval_nanoseconds};
 use crate::kernels::text::variable_bytes;
@@ -97,10 +98,15 @@ fn array_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<Optio
             let largest = (0..counts.array.len()).map(numbers(&counts)?).max().unwrap_or(0);
             total(&|row| (2 * ELEMENT_BYTES + length(element, row)) * largest)
         }
-        ("generate_series", [start, stop, step]) => {
+        ("generate_series" | "series.starts" | "series.part", [start, stop, step]) => {
             let (start, stop, step) = (numbers(start)?, numbers(stop)?, numbers(step)?);
             let steps = |row| stop(row).saturating_sub(start(row)).checked_div(step(row)).unwrap_or(0);
-            total(&|row| ELEMENT_BYTES.saturating_mul(steps(row)))
+            let values = |row| match function {
+                "series.starts" => steps(row) / SERIES_PART_VALUES as i128,
+                "series.part" => steps(row).min(SERIES_PART_VALUES as i128),
+                _ => steps(row),
+            };
+            total(&|row| ELEMENT_BYTES.saturating_mul(values(row)))
         }
         ("array_to_string", [list, rest @ ..]) => {
             let between = |row| rest.iter().map(|text| length(text, row)).sum::<i128>();

@@ -33,6 +33,7 @@ pub use calendar::with_second_digits;
 pub(crate) use call::Call;
 pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, ORDER_BUCKET};
 pub(crate) use pattern::Pattern;
+pub use series::SERIES_PART_VALUES;
 
 pub use signature::{Function, Resolved};
 

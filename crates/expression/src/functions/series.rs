@@ -12,35 +12,50 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::Arguments;
 use super::signature::Parameter::{Integer, Interval, Numeric, Timestamp};
-use super::signature::{Function, Returns, builtin, overload};
+use super::signature::{Function, Overload, Returns, builtin, overload};
 use crate::cast::Zone;
 use crate::kernels::temporal::{interval_nanoseconds, later_by};
 
 const LIST: Returns = Returns::Computed(|types, _| DataType::new_list(types[0].clone(), true));
 
+/// How many values each part of a long series has.
+pub const SERIES_PART_VALUES: usize = 1 << 15;
+
+/// A whole series need not fit in memory. It is then the parts that begin at each of its starts, in order.
 pub(super) fn all() -> Vec<Function> {
-    let overloads = [
+    vec![
+        builtin("generate_series", overloads::<1, { usize::MAX }>()),
+        builtin("series.starts", overloads::<SERIES_PART_VALUES, { usize::MAX }>()),
+        builtin("series.part", overloads::<1, SERIES_PART_VALUES>()),
+    ]
+}
+
+/// These give one in every `STRIDE` of a series' first `COUNT` values.
+fn overloads<const STRIDE: usize, const COUNT: usize>() -> [Overload; 3] {
+    [
         overload(&[Integer, Integer, Integer], LIST, |arguments| {
             let step = arguments.read::<Int64Type>(2);
-            series::<Int64Type>(arguments, |row| step(row).into(), |value, row| value.checked_add(step(row)))
+            let next = |value: i64, row| value.checked_add(step(row));
+            series::<Int64Type, STRIDE, COUNT>(arguments, |row| step(row).into(), next)
         }),
         overload(&[Numeric, Numeric, Numeric], LIST, |arguments| {
             let step = arguments.read::<Decimal128Type>(2);
-            series::<Decimal128Type>(arguments, &step, |value, row| value.checked_add(step(row)))
+            series::<Decimal128Type, STRIDE, COUNT>(arguments, &step, |value, row| {
+                value.checked_add(step(row))
+            })
         }),
         overload(&[Timestamp, Timestamp, Interval], LIST, |arguments| {
             let step = arguments.read::<IntervalMonthDayNanoType>(2);
             let length = |row| interval_nanoseconds(step(row));
             let zone = Zone::of(arguments.values[0].data_type());
-            series::<TimestampMicrosecondType>(arguments, length, |value, row| {
+            series::<TimestampMicrosecondType, STRIDE, COUNT>(arguments, length, |value, row| {
                 later_by(value, step(row), zone)
             })
         }),
-    ];
-    vec![builtin("generate_series", overloads)]
+    ]
 }
 
-fn series<T: ArrowPrimitiveType<Native: Ord>>(
+fn series<T: ArrowPrimitiveType<Native: Ord>, const STRIDE: usize, const COUNT: usize>(
     arguments: &Arguments,
     step_length: impl Fn(usize) -> i128,
     next: impl Fn(T::Native, usize) -> Option<T::Native>,
@@ -48,8 +63,17 @@ fn series<T: ArrowPrimitiveType<Native: Ord>>(
     let [start, stop] = [0, 1].map(|index| arguments.read::<T>(index));
     let generate = |row, values: &mut Vec<T::Native>| {
         let (forward, mut value) = (step_length(row).cmp(&0), Some(start(row)));
-        while let Some(current) = value.filter(|value| forward.is_eq() || value.cmp(&stop(row)) != forward) {
-            values.push(current);
+        for index in 0..COUNT {
+            let Some(current) = value.filter(|value| forward.is_eq() || value.cmp(&stop(row)) != forward)
+            else {
+                break;
+            };
+            if index % STRIDE == 0 {
+                values.push(current);
+            }
+            if index % SERIES_PART_VALUES == 0 {
+                crate::stop::check()?;
+            }
             value = next(current, row);
             // A month less 29 days goes forward from most dates, but not from all.
             if forward.is_eq() || value.is_some_and(|value| value.cmp(&current) != forward) {

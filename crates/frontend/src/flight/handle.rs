@@ -46,6 +46,7 @@ impl Handle {
 
     /// Takes the one row of `batch` as `$1`, `$2` and so on.
     pub fn bind(&mut self, batch: &RecordBatch) -> Result<()> {
+        crossdock_session::check_row_size(batch)?;
         let values =
             batch.columns().iter().map(|column| Ok(Literal(ScalarValue::try_from_array(column, 0)?)));
         self.parameters = values.collect::<Result<_>>()?;

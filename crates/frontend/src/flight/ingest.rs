@@ -13,6 +13,8 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tonic::Request;
 
+use super::decoded::DecodedSizes;
+
 /// Returns the number of rows, once they are durable.
 pub async fn ingest(
     mut session: Session,
@@ -74,8 +76,10 @@ async fn receive(decoder: &mut FlightDataDecoder, load: &mut Load) -> Result<()>
 pub fn decoder_of(request: Request<PeekableFlightDataStream>) -> FlightDataDecoder {
     // A stream may be of any length, so the charge for its bytes starts again with each message.
     let charge = request.extensions().get::<Arc<Mutex<Charge>>>().cloned();
+    let mut sizes = DecodedSizes::default();
     let messages = request.into_inner().and_then(move |message| {
-        let resized = charge.as_ref().map_or(Ok(()), |charge| charge.lock().resize(message.data_body.len()));
+        let bytes = sizes.held_with(&message);
+        let resized = charge.as_ref().map_or(Ok(()), |charge| charge.lock().resize(bytes));
         std::future::ready(resized.map(|()| message).map_err(super::status))
     });
     // The first message may hold nothing but the command.

@@ -6,6 +6,7 @@
 //!
 //! The exception is a result that a client asks to have over several connections: see [`endpoints`].
 
+mod decoded;
 mod endpoints;
 mod handle;
 mod ingest;

@@ -21,6 +21,7 @@ use crate::leaf::{Leaf, Series};
 impl StageGraph {
     pub(crate) fn place(&mut self, relation: &mut Relation) -> Option<Flow> {
         let flow = self.place_operator(relation)?;
+        crossdock_expression::check_for_stop().ok()?;
         Some(flow.with_cost(self.own_cost(relation)))
     }
 

@@ -16,12 +16,14 @@ use crossdock_plan::{
     Assignment, Expression, Extension, TableColumn, TableRef, WriteTarget, batch_of, map_parts,
     matching_members, schema_of, type_name,
 };
+use crossdock_operators::detach_column;
 use crossdock_protocol::{AttemptId, Error, ErrorKind, QueryId, Result, StageId, TaskId};
 use crossdock_resources::{AbortOnDropHandle, Resources, Scratch, spawn};
 use crossdock_storage::Storage;
 use tokio::sync::Semaphore;
 
 use super::missing;
+use super::slices::Slices;
 use super::write::{positions_of, written_files};
 use crate::query::Deadline;
 use crate::{Entry, Session, blocking, in_zone};
@@ -222,6 +224,15 @@ impl Load {
 
     /// Columns of other types than [`Self::columns`] are converted, and a value that would not be whole is an error.
     pub async fn push(&mut self, batch: &RecordBatch) -> Result<()> {
+        for slice in Slices::new(batch, self.ingestion.table.columns()) {
+            self.push_slice(&slice?).await?;
+            // One batch may keep this thread busy for seconds.
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    async fn push_slice(&mut self, batch: &RecordBatch) -> Result<()> {
         let Self { columns, evaluators, ingestion, handle, rows, .. } = self;
         let push = handle.attend(async {
             if batch.num_columns() != columns.len() {
@@ -265,7 +276,8 @@ impl Ingestion {
         }
         let schema = schema_of(self.target.columns.iter().map(|column| column.sql_type()));
         let rows = arrays.first().map_or(0, |array| array.len());
-        let batch = batch_of(&schema, arrays, rows)?;
+        // A slice would keep all of its batch alive, and be charged for it.
+        let batch = batch_of(&schema, arrays.iter().map(detach_column).collect::<Result<_>>()?, rows)?;
         let bytes = batch.get_array_memory_size();
         if self.charge.bytes() + bytes > FILE_ROWS_BYTES || !self.try_to_hold(bytes) {
             self.start_writing().await?;

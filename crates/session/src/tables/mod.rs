@@ -10,21 +10,23 @@ pub(crate) mod lake;
 mod modify;
 mod replace;
 mod show_create;
+mod slices;
 mod write;
 
 pub(crate) use alter::schema_comment_key;
 pub(crate) use changes::target_of;
 use crossdock_catalog::{Kind, Object, Privilege, TEMPORARY_SCHEMA, TableLock, View};
+use crossdock_coordinator::planning;
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast, identifier, table_name};
 use datafusion_common::ScalarValue;
 pub(crate) use ingest::Ingestion;
 pub use ingest::{IfExists, Load, LoadColumn};
+pub use slices::check_row_size;
 use std::collections::HashSet;
 pub(crate) use write::Insertion;
 
-use crate::computing::planning;
 use crate::pg_catalog::Facts;
 use crate::{Outcome, Session, Statement};
 

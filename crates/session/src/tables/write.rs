@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::DataType;
 use crossdock_catalog::{Append, Kind, NewColumn, Table};
-use crossdock_coordinator::{Pinned, QueryHandle};
+use crossdock_coordinator::{Pinned, QueryHandle, planning};
 use crossdock_datafile::WrittenFile;
 use crossdock_expression::Evaluator;
 use crossdock_plan::{
@@ -23,8 +23,8 @@ use futures::TryStreamExt;
 
 use super::declarations::default_of;
 use super::definition::{self, no_column};
+use super::slices::Slices;
 use super::{simple_name, unsupported};
-use crate::computing::planning;
 use crate::pg_catalog::Facts;
 use crate::statement::{parse_expression, parse_query};
 use crate::{Session, Statement};
@@ -94,7 +94,8 @@ impl Session {
             Some(ingestion) => ingestion,
             None => self.begin_ingestion(name, table.clone(), query).await?,
         };
-        for rows in batches {
+        for rows in batches.iter().flat_map(|rows| Slices::new(rows, table.columns())).collect::<Vec<_>>() {
+            let rows = &rows?;
             let types: Vec<_> = rows.columns().iter().map(|column| column.data_type().clone()).collect();
             let values = self.whole_row(&table, given, &types, &mut ingestion.defaults).await?;
             let arrays = values.iter().map(|value| Evaluator::new(value)?.evaluate(rows));

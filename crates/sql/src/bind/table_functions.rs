@@ -1,6 +1,7 @@
 //! Functions in `FROM` that compute their rows. Those that read files are bound as tables.
 
 use arrow::datatypes::DataType;
+use crossdock_expression::SERIES_PART_VALUES;
 use crossdock_plan::{BinaryOperator, Expression, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
@@ -39,22 +40,31 @@ pub fn lists_of(name: &str, arguments: &[Expression]) -> Result<Option<Vec<Expre
 }
 
 fn series_list(arguments: &[Expression]) -> Result<Expression> {
+    let arguments = series_arguments(arguments)?;
+    let is_narrow = is_narrow(&arguments[0]);
+    let list = calls::scalar_call("generate_series", arguments)?;
+    Ok(if is_narrow { scalar::cast(list, &typing::list_of(DataType::Int32)) } else { list })
+}
+
+/// A series is computed in `bigint`, but one that starts with a smaller integer is given as `integer`.
+fn is_narrow(start: &Expression) -> bool {
+    matches!(start.data_type, DataType::Int16 | DataType::Int32)
+}
+
+/// The start, the stop and the step, in types that suit each other.
+fn series_arguments(arguments: &[Expression]) -> Result<Vec<Expression>> {
     let mut bounds = typing::unify(arguments[..2].to_vec(), "generate_series")?;
     let step = arguments.get(2).cloned().unwrap_or(typing::literals::number("1")?);
-    let arguments = if bounds[0].data_type.is_temporal() || step.data_type == typing::INTERVAL {
+    if bounds[0].data_type.is_temporal() || step.data_type == typing::INTERVAL {
         if typing::is_untyped(&bounds[0]) {
             bounds = bounds
                 .into_iter()
                 .map(|bound| typing::convert(bound, &typing::timestamp_with_zone()))
                 .try_collect()?;
         }
-        [bounds, vec![step]].concat()
-    } else {
-        typing::unify([bounds, vec![step]].concat(), "generate_series")?
-    };
-    let is_narrow = matches!(arguments[0].data_type, DataType::Int16 | DataType::Int32);
-    let list = calls::scalar_call("generate_series", arguments)?;
-    Ok(if is_narrow { scalar::cast(list, &typing::list_of(DataType::Int32)) } else { list })
+        return Ok([bounds, vec![step]].concat());
+    }
+    typing::unify([bounds, vec![step]].concat(), "generate_series")
 }
 
 impl Binder<'_> {
@@ -73,6 +83,9 @@ impl Binder<'_> {
             ("generate_series", Some(&[start, stop])) => self.series(start, stop, 1, &arguments)?,
             ("generate_series", Some(&[start, stop, step])) => self.series(start, stop, step, &arguments)?,
             ("generate_series", None) if let Some(output) = self.decimal_series(&arguments)? => output,
+            ("generate_series", None) if (2..=3).contains(&arguments.len()) => {
+                self.series_in_parts(&arguments, &mut level)?
+            }
             _ => self.elements(name, arguments, &mut level)?,
         };
         let numbers = output.columns.pop();
@@ -146,6 +159,35 @@ impl Binder<'_> {
         let Output { node, columns } = self.series(start, stop, step, &counts)?;
         let value = operators::binary(self.tree.columns.value(columns[0]), BinaryOperator::Multiply, unit)?;
         Ok(Some(self.tree.columns.project(node, [value, self.tree.columns.value(columns[1])])))
+    }
+
+    /// Any other series, which is made a part at a time so that it need not fit in memory.
+    fn series_in_parts(&mut self, arguments: &[Expression], level: &mut Level) -> Result<Output> {
+        // A call with the wrong types is reported under the name that the user wrote.
+        let data_type = element_type(&series_list(arguments)?);
+        let once = |argument| level.pending.once(&mut self.tree.columns, argument);
+        let mut arguments = series_arguments(arguments)?.into_iter().map(once).collect_vec();
+        let node = level.pending.apply_all(Node::default());
+        let (node, [start, part]) =
+            self.numbered_elements(level, node, calls::scalar_call("series.starts", arguments.clone())?)?;
+        arguments[0] = start;
+        let (node, [value, place]) =
+            self.numbered_elements(level, node, calls::scalar_call("series.part", arguments)?)?;
+        let parts_before = operators::binary(part, BinaryOperator::Subtract, scalar::bigint(1))?;
+        let values_before = operators::binary(
+            parts_before,
+            BinaryOperator::Multiply,
+            scalar::bigint(SERIES_PART_VALUES as i64),
+        )?;
+        let ordinal = operators::binary(values_before, BinaryOperator::Add, place)?;
+        Ok(self.tree.columns.project(node, [scalar::cast(value, &data_type), ordinal]))
+    }
+
+    /// Repeats each row of `node` for the elements of `list`. Also returns the element and its ordinal.
+    fn numbered_elements(&mut self, level: &mut Level, node: Node, list: Expression) -> Result<(Node, [Expression; 2])> {
+        let element = self.tree.columns.add(element_type(&list));
+        let (node, ordinal) = level.pending.unnest(&mut self.tree.columns, node, vec![(element, list)])?;
+        Ok((node, [element, ordinal].map(|column| self.tree.columns.value(column))))
     }
 
     /// The elements of each list and their ordinals, or the one value of an ordinary function.

@@ -7,43 +7,57 @@ use crossdock_plan::{
 };
 use itertools::Itertools;
 
+use super::ordered_sets::ORDERED_SETS;
 use crate::sugar::partial::{Calls, Levels, can_combine};
 use crate::tree::{Column, Columns, Node, Operator, depends_on_order, scalar};
 
-pub fn split_distinct_calls(node: Node, columns: &mut Columns) -> Node {
-    node.rewrite(&mut |mut node| {
-        let Operator::Aggregate { keys, calls } = &mut node.operator else { return node };
-        for (_, call) in calls.iter_mut() {
-            call.distinct &= !["min", "max", "bool_and", "bool_or"].contains(&call.function.as_str());
-        }
-        if !calls.iter().any(|(_, call)| can_split(call)) {
-            return node;
-        }
-        let (distinct, mut plain): (Calls, Calls) = calls.drain(..).partition(|(_, call)| can_split(call));
-        let values: Vec<_> = distinct.iter().map(|(_, call)| distinct_value(call)).unique().collect();
-        let mut input = node.inputs.remove(0);
-        let value_columns = if values.len() == 1 && plain.iter().all(|(_, call)| can_combine(call)) {
-            columns.compute(&mut input, values.clone())
-        } else {
-            separate(&mut input, &values, &mut plain, columns)
-        };
-        let mut levels = Levels::of(plain, columns);
-        for (result, call) in distinct {
-            let value = distinct_value(&call);
-            let arguments = values
-                .iter()
-                .zip(&value_columns)
-                .filter(|(other, _)| **other == value)
-                .map(|(_, &column)| columns.value(column));
-            levels
-                .totals
-                .push((result, scalar::aggregate(&call.function, arguments.collect(), call.data_type)));
-        }
-        input
-            .aggregate(&[keys.as_slice(), &value_columns].concat(), levels.parts)
-            .aggregate(keys, levels.totals)
-            .map(levels.results)
+/// Such a call then reads a plain aggregation, and can be rewritten like any other median.
+pub fn split_distinct_medians(node: Node, columns: &mut Columns) -> Node {
+    let is_concerned =
+        |(_, call): &(Column, AggregateCall)| call.distinct && ORDERED_SETS.contains(&call.function.as_str());
+    node.rewrite(&mut |node| match &node.operator {
+        Operator::Aggregate { calls, .. } if calls.iter().any(is_concerned) => split(node, columns),
+        _ => node,
     })
+}
+
+pub fn split_distinct_calls(node: Node, columns: &mut Columns) -> Node {
+    node.rewrite(&mut |node| split(node, columns))
+}
+
+fn split(mut node: Node, columns: &mut Columns) -> Node {
+    let Operator::Aggregate { keys, calls } = &mut node.operator else { return node };
+    for (_, call) in calls.iter_mut() {
+        call.distinct &= !["min", "max", "bool_and", "bool_or"].contains(&call.function.as_str());
+        if call.distinct && ["count", "sum", "avg"].contains(&call.function.as_str()) {
+            call.order.clear();
+        }
+    }
+    if !calls.iter().any(|(_, call)| can_split(call)) {
+        return node;
+    }
+    let (distinct, mut plain): (Calls, Calls) = calls.drain(..).partition(|(_, call)| can_split(call));
+    let values: Vec<_> = distinct.iter().map(|(_, call)| distinct_value(call)).unique().collect();
+    let mut input = node.inputs.remove(0);
+    let value_columns = if values.len() == 1 && plain.iter().all(|(_, call)| can_combine(call)) {
+        columns.compute(&mut input, values.clone())
+    } else {
+        separate(&mut input, &values, &mut plain, columns)
+    };
+    let mut levels = Levels::of(plain, columns);
+    for (result, call) in distinct {
+        let value = distinct_value(&call);
+        let arguments = values
+            .iter()
+            .zip(&value_columns)
+            .filter(|(other, _)| **other == value)
+            .map(|(_, &column)| columns.value(column));
+        levels.totals.push((result, scalar::aggregate(&call.function, arguments.collect(), call.data_type)));
+    }
+    input
+        .aggregate(&[keys.as_slice(), &value_columns].concat(), levels.parts)
+        .aggregate(keys, levels.totals)
+        .map(levels.results)
 }
 
 pub fn count_first_appearances(node: Node, columns: &mut Columns) -> Node {

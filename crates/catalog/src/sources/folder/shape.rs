@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use crossdock_datafile::text::Sample;
 use crossdock_datafile::text::infer::JsonInference;
-use crossdock_datafile::{Footer, widens};
+use crossdock_datafile::{Footer, check_column_count, widens};
 use crossdock_plan::{FileFormat, TextFormat, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::ListedFile;
@@ -123,6 +123,7 @@ impl Shape {
         }
         let mut columns = objects.members();
         columns.extend(inferences.into_iter().map(|(name, inference)| (name, inference.data_type())));
+        check_column_count(columns.len())?;
         if given.flag("all_varchar", false)? {
             columns
                 .iter_mut()
@@ -170,6 +171,7 @@ fn columns_of(fields: &[FieldRef]) -> Result<Vec<(String, DataType)>> {
 
 /// Matches fields by name. New ones come last.
 fn merge_fields(known: &mut Vec<FieldRef>, found: &[FieldRef]) -> Result<()> {
+    check_column_count(known.len().max(found.len()))?;
     for field in found {
         match known.iter_mut().find(|known| known.name() == field.name()) {
             Some(known) => {

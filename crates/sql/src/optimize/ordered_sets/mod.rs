@@ -20,7 +20,7 @@ use super::two_passes::{self, Rewriter};
 use crate::sugar::partial::{Calls, Levels, can_combine};
 use crate::tree::{Column, Columns, Node, Operator, Tree, ranking, scalar};
 
-const ORDERED_SETS: [&str; 4] = ["median", "mode", "percentile_cont", "percentile_disc"];
+pub(super) const ORDERED_SETS: [&str; 4] = ["median", "mode", "percentile_cont", "percentile_disc"];
 
 /// Each fraction costs a test of every row.
 const MAX_FRACTIONS: usize = 128;
@@ -52,7 +52,7 @@ fn rewrite(mut node: Node, rewriter: &mut Rewriter) -> Node {
             let mut rows = Input::new(&mut node.inputs[0], keys, &mut rewriter.tree.columns);
             for call in calls.iter_mut().filter_map(|(_, window)| of_whole_partition(window)) {
                 if let Some(fraction) = fraction(call) {
-                    rows.narrow_percentile(call, fraction);
+                    rows.narrow_percentile(call, float(fraction));
                     // A window's call is never descending, and ranks its own values.
                     call.order.clear();
                 }
@@ -70,7 +70,8 @@ fn by_sorting(mut node: Node, columns: &mut Columns) -> Node {
     let results = rows.merge_equal_values(calls).unwrap_or_default();
     for (_, call) in calls.iter_mut().filter(|(_, call)| !call.distinct) {
         match fraction(call) {
-            Some(fraction) => rows.narrow_percentile(call, fraction),
+            Some(fraction) => rows.narrow_percentile(call, float(fraction)),
+            None if has_computed_fraction(call) => rows.narrow_computed_percentile(call),
             None if call.function == "mode" => rows.replace_mode(call),
             None => {}
         }
@@ -139,6 +140,11 @@ fn fraction(call: &AggregateCall) -> Option<f64> {
         }
         _ => None,
     }
+}
+
+fn has_computed_fraction(call: &AggregateCall) -> bool {
+    matches!((call.function.as_str(), &call.arguments[..]), ("percentile_cont" | "percentile_disc", [_, fraction])
+        if fraction.data_type.is_numeric() && !fraction.is_volatile())
 }
 
 struct Input<'a> {
@@ -241,18 +247,27 @@ impl<'a> Input<'a> {
         ranking
     }
 
-    fn narrow_percentile(&mut self, call: &mut AggregateCall, fraction: f64) {
+    /// A fraction that is null or out of range still reaches the call, with the group's first rows.
+    fn narrow_computed_percentile(&mut self, call: &mut AggregateCall) {
+        let fraction = scalar::cast(call.arguments[1].clone(), &Float64);
+        let bounded = |operator, bound| Expression::predicate(fraction.clone(), operator, float(bound));
+        let is_valid = scalar::all([bounded(GreaterOrEqual, 0.0), bounded(LessOrEqual, 1.0)]);
+        self.narrow_percentile(call, scalar::when(is_valid.clone(), fraction.clone(), float(0.0)));
+        call.arguments[1] = scalar::when(is_valid, call.arguments[1].clone(), fraction);
+    }
+
+    fn narrow_percentile(&mut self, call: &mut AggregateCall, fraction: Expression) {
         let Ranking { order, number, count } = self.rank(take_value(call));
         let [number, count] =
             [number, count].map(|column| scalar::cast(self.columns.value(column), &Float64));
         let index = arithmetic(number, Subtract, float(1.0));
         // The result is the row at this index, or lies between it and the next.
         let (first, share) = if call.function == "percentile_disc" {
-            let rows = scalar::call("ceil", vec![arithmetic(count, Multiply, float(fraction))], Float64);
+            let rows = scalar::call("ceil", vec![arithmetic(count, Multiply, fraction)], Float64);
             (arithmetic(rows, Subtract, float(1.0)), float(0.0))
         } else {
             call.function = "percentile_cont".to_owned();
-            let position = arithmetic(arithmetic(count, Subtract, float(1.0)), Multiply, float(fraction));
+            let position = arithmetic(arithmetic(count, Subtract, float(1.0)), Multiply, fraction);
             let first = scalar::call("floor", vec![position.clone()], Float64);
             (first.clone(), arithmetic(position, Subtract, first))
         };

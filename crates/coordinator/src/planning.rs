@@ -1,21 +1,22 @@
-//! Runs computations off the I/O threads, so that they can be stopped and their memory counted.
+//! Runs the steps of planning off the I/O threads, so that they can be stopped and their memory counted.
 
 use std::sync::{Arc, OnceLock};
 
-use crossdock_coordinator::{Allowance, Charge, Meter};
 use crossdock_expression::{StopCheck, stoppable};
 use crossdock_protocol::{ErrorKind, Result};
-pub use crossdock_resources::blocking;
+use crossdock_resources::blocking;
 use parking_lot::Mutex;
+
+use crate::{Allowance, Charge, Meter};
 
 /// A plan is copied as it is optimised, cut into stages and sent.
 const COPIES_OF_A_PLAN: usize = 4;
 /// Its charge grows by this much at a time.
 const STEP_BYTES: usize = 64 << 10;
 
-/// For binding a statement. It stops, even in the middle of a constant, if the future is dropped or the
+/// For binding a statement, or cutting its plan into stages. It stops, even in the middle of a constant, if the future is dropped or the
 /// plan outgrows the allowance. The charge is for what it returns.
-pub(crate) async fn planning<T: Send + 'static>(
+pub async fn planning<T: Send + 'static>(
     allowance: &Allowance,
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<(T, Charge)> {

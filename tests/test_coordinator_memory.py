@@ -1,0 +1,181 @@
+"""No statement or message makes the coordinator take much more than its --client-memory, or keeps it from serving others."""
+import os
+import time
+
+import numpy
+import psycopg
+import pyarrow
+import pyarrow.flight
+import pytest
+
+from harness import Running, wait_until
+from harness.memory import MIB, check_answered, check_no_restart, is_refusal, numbers, outcome, write_many_row_groups
+
+# With --client-memory 512MiB, of which one user gets half.
+COORDINATOR_MAY_HOLD = 1280 * MIB
+DEEP_PATH = "(repeat('[', 500000) || {} || repeat(']', 500000))::json #> array_fill('0'::text, ARRAY[400000]) IS NULL"
+
+
+def check_coordinator_stayed_small(cluster):
+    assert cluster.coordinator.peak_memory() < COORDINATOR_MAY_HOLD
+    assert cluster.value("SELECT count(*) FROM t") == 1000
+
+
+def check_becomes_idle(node):
+    def is_idle():
+        before = node.cpu_seconds()
+        time.sleep(1)
+        return node.cpu_seconds() - before < 0.1
+
+    cancelled_at = node.cpu_seconds()
+    wait_until(is_idle, "the work to stop")
+    assert node.cpu_seconds() - cancelled_at < 5
+
+
+def field(number, body):
+    return bytes([number << 3 | 2, len(body)]) + body
+
+
+def flight_sql(name, body):
+    return field(1, b"type.googleapis.com/arrow.flight.protocol.sql." + name) + field(2, body)
+
+
+def put(cluster, command, batch, compression=None):
+    """Sends one batch over Flight. Returns the error, if any."""
+    os.environ["no_proxy"] = os.environ["NO_PROXY"] = "*"
+    with pyarrow.flight.connect(f"grpc://{cluster.host}:{cluster.flight_port}") as client:
+        options = pyarrow.flight.FlightCallOptions(headers=[client.authenticate_basic_token("admin", cluster.password)],
+                                                   write_options=pyarrow.ipc.IpcWriteOptions(compression=compression))
+        try:
+            writer, _ = client.do_put(pyarrow.flight.FlightDescriptor.for_command(command(client, options)), batch.schema, options)
+            writer.write_batch(batch)
+            writer.close()
+        except pyarrow.ArrowException as error:
+            return error
+
+
+def ingest(cluster, table, batch, compression=None):
+    """Creates the table, or appends to it."""
+    command = flight_sql(b"CommandStatementIngest", field(1, b"\x08\x01\x10\x02") + field(2, table.encode()))
+    return put(cluster, lambda *_: command, batch, compression)
+
+
+def execute_with_parameter(cluster, value, compression=None):
+    def prepared(client, options):
+        request = flight_sql(b"ActionCreatePreparedStatementRequest", field(1, b"SELECT $1 IS NULL"))
+        [result] = client.do_action(pyarrow.flight.Action("CreatePreparedStatement", request), options)
+        _, rest = first_field(result.body.to_pybytes())
+        handle, _ = first_field(first_field(rest)[0])
+        return flight_sql(b"CommandPreparedStatementUpdate", field(1, handle))
+
+    return put(cluster, prepared, pyarrow.record_batch([value], ["p"]), compression)
+
+
+def first_field(message):
+    """The bytes of a Protobuf message's first field, and the rest of the message."""
+    length, start = (message[1], 2) if message[1] < 128 else (message[1] - 128 + (message[2] << 7), 3)
+    return message[start:start + length], message[start + length:]
+
+
+def test_a_batch_of_few_of_a_tables_columns_is_ingested_in_slices(watched):
+    cluster = watched()
+    cluster.query(f"CREATE TABLE target (id integer, {', '.join(f'c{n} text' for n in range(200))})")
+    assert ingest(cluster, "target", pyarrow.record_batch({"id": numpy.arange(500_000, dtype="int32")})) is None
+    check_coordinator_stayed_small(cluster)
+    assert cluster.query("SELECT count(DISTINCT id), count(c199) FROM target") == [(500_000, 0)]
+
+
+def test_a_batch_whose_rows_share_a_long_string_is_ingested_in_slices(watched):
+    cluster = watched()
+    texts = pyarrow.DictionaryArray.from_arrays(numpy.zeros(1500, "int8"), pyarrow.array(["x" * 1_000_000]))
+    lists = pyarrow.array([[n] * (n % 3) for n in range(1500)], pyarrow.large_list(pyarrow.int32()))
+    assert ingest(cluster, "target", pyarrow.record_batch({"n": range(1500), "text": texts, "list": lists})) is None
+    check_coordinator_stayed_small(cluster)
+    sql = "SELECT sum(octet_length(text)), count_if(cardinality(list) = n % 3 AND n = ALL (list)) FROM target"
+    check_answered(cluster, sql, [(1_500_000_000, 1500)])
+
+
+def test_a_small_message_that_decodes_to_gigabytes_is_refused(watched):
+    cluster = watched()
+    zeros = pyarrow.array(numpy.zeros(5_000_000, "int64"))
+    assert ingest(cluster, "small", pyarrow.record_batch({"a": zeros}), "zstd") is None
+    assert "no room" in str(ingest(cluster, "large", pyarrow.record_batch({f"c{n}": zeros for n in range(50)}), "zstd"))
+    count = (1 << 31) - 1
+    nulls = pyarrow.ListArray.from_arrays([0, count], pyarrow.Array.from_buffers(pyarrow.null(), count, [None], null_count=count))
+    assert execute_with_parameter(cluster, pyarrow.array([1])) is None
+    assert "once decoded" in str(execute_with_parameter(cluster, nulls))
+    assert "no room" in str(execute_with_parameter(cluster, pyarrow.array([bytes(300 * MIB)]), "zstd"))
+    check_coordinator_stayed_small(cluster)
+
+
+def test_a_query_that_reads_no_table_cannot_fill_the_coordinator(watched):
+    cluster = watched()
+    constant = "'{" + "1," * 99_999 + "1}'::bigint[]"
+    result = outcome(cluster, f"SELECT sum(cardinality(CASE WHEN x > 0 THEN {constant} ELSE ARRAY[x] END)) FROM {numbers(8000)} u(x)")
+    check_coordinator_stayed_small(cluster)
+    assert result == [(7999 * 100_000 + 1,)] or is_refusal(result)
+
+
+def test_large_footers_cannot_fill_the_coordinator(watched, tmp_path):
+    cluster = watched(memory_mib=1900)
+    write_many_row_groups(tmp_path / "0.parquet", columns=300, groups=1000)
+    for number in range(1, 16):
+        os.link(tmp_path / "0.parquet", tmp_path / f"{number}.parquet")
+    result = outcome(cluster, f"EXPLAIN SELECT sum(c1) FROM '{tmp_path}/*.parquet'")
+    (tmp_path / "0.parquet").write_bytes(b"")  # a failed case keeps its folder
+    check_coordinator_stayed_small(cluster)
+    assert isinstance(result, list)
+
+
+def test_others_are_served_while_a_plan_is_cut_into_stages_and_a_cancel_stops_that(watched):
+    cluster = watched(memory_mib=1900, coordinator_options=["--client-memory", "16GiB"])
+    cluster.coordinator.environment["TOKIO_WORKER_THREADS"] = "1"
+    cluster.coordinator.restart()
+    cluster.restore()
+    query = Running(cluster, f"SELECT {', '.join(f'median(a + {n})' for n in range(1600))} FROM t")
+    # A query is queued from when it has been bound until its first stage starts.
+    query.wait_until(lambda: cluster.value("SELECT count(*) FROM system.queries WHERE state = 'queued' AND sql LIKE 'SELECT median%'"),
+                     "the query was bound")
+    enough = cluster.coordinator.cpu_seconds() + 1
+    query.wait_until(lambda: cluster.coordinator.cpu_seconds() > enough, "its plan was being cut")
+    assert cluster.value("SELECT 1") == 1
+    query.cancel()
+    check_becomes_idle(cluster.coordinator)
+
+
+@pytest.mark.parametrize("role", ["coordinator", "worker"])
+def test_a_cancel_reaches_a_long_path_into_deep_json(watched, role):
+    cluster = watched()
+    node, sql = {"coordinator": (cluster.coordinator, "SELECT " + DEEP_PATH.format("'1'")),
+                 "worker": (cluster.workers[0], f"SELECT {DEEP_PATH.format('a')} FROM t WHERE a = 1")}[role]
+    enough, query = node.cpu_seconds() + 1, Running(cluster, sql)
+    query.wait_until(lambda: node.cpu_seconds() > enough, "the call began")
+    query.cancel()
+    check_becomes_idle(node)
+    check_no_restart(cluster, query.error)
+
+
+@pytest.mark.parametrize("name, text", [
+    ("a.csv", lambda names: ",".join(names)),
+    ("a.json", lambda names: "{" + ",".join(f'"{name}":1' for name in names) + "}"),
+], ids=["csv", "json"])
+def test_a_file_with_tens_of_thousands_of_columns_is_refused_at_once(watched, tmp_path, name, text):
+    (tmp_path / name).write_text(text(f"{number:x}" for number in range(45_000)) + "\n")
+    with pytest.raises(psycopg.errors.StatementTooComplex, match="more than 10000 columns"):
+        watched().query(f"SELECT count(*) FROM '{tmp_path / name}'")
+
+
+def test_a_table_has_at_most_as_many_columns_as_a_query_can_select(watched):
+    cluster = watched()
+    create = lambda count: f"CREATE TABLE wide ({', '.join(f'c{n} int' for n in range(count))})"
+    assert outcome(cluster, create(1665)).sqlstate == "54001"
+    cluster.query(create(1664))
+    assert outcome(cluster, "ALTER TABLE wide ADD COLUMN more int").sqlstate == "54001"
+
+
+def test_a_result_may_hold_a_very_long_array(watched):
+    cluster = watched(memory_mib=1900, cores=1, coordinator_options=["--client-memory", "4GiB"])
+    with cluster.connect() as connection:
+        sql = "SELECT array_agg(repeat(md5(a::text), 2000)::bytea) FROM t"
+        [[values]] = connection.execute(sql, binary=True).fetchall()
+    assert sum(map(len, values)) == 64_000_000

@@ -1,0 +1,256 @@
+"""Wide tables, large footers, long arrays and values that grow are read and computed within a worker's memory.
+
+None of them may make a worker restart, which would throw away the work of every other query on it. The harness checks
+each worker's peak against its budget when the cluster stops.
+"""
+import gzip
+import json
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy
+import pyarrow
+import pyarrow.parquet
+import pytest
+import zstandard
+
+from harness import Running
+from harness.memory import (check_answered, check_answered_or_refused, check_no_restart, is_refusal, numbers, outcome,
+                            write_many_row_groups)
+
+CARTS = ("CREATE TABLE carts AS SELECT n, array_fill(n::bigint, ARRAY[CASE WHEN n = 1 THEN 20000 ELSE 1 END]) AS items"
+         " FROM generate_series(1, 20000) s(n)")  # one array has 160 kB, and the others one element
+
+
+def test_one_column_of_a_wide_table_can_be_summed(watched):
+    """The worker has the memory that the docs advise, and wrote the table itself."""
+    cluster = watched(memory_mib=512, cores=1)
+    columns = ", ".join(f"(n + {number}) % 3 AS c{number}" for number in range(200))
+    cluster.query(f"CREATE TABLE wide AS SELECT {columns} FROM generate_series(1::bigint, 2400000) s(n)")
+    check_answered(cluster, "SELECT sum(c0) FROM wide", [(2_400_000,)])
+
+
+def test_one_column_of_a_file_with_many_row_groups_can_be_summed(watched, tmp_path):
+    cluster = watched(memory_mib=1024, cores=2)
+    for groups in 100, 400:  # the first is the control
+        values, path = pyarrow.array(numpy.arange(groups * 1000) % 5), tmp_path / f"{groups}.parquet"
+        pyarrow.parquet.write_table(pyarrow.table({f"c{n}": values for n in range(100)}), path, row_group_size=1000)
+        check_answered(cluster, f"SELECT sum(c0) FROM '{path}'", [(groups * 2000,)])
+
+
+def test_a_large_footer_keeps_to_the_budget_and_fails_no_other_query(watched, tmp_path):
+    cluster, path = watched(memory_mib=256, cores=2, coordinator_options=["--client-memory", "4GiB"]), tmp_path / "0.parquet"
+    write_many_row_groups(path, columns=300, groups=1000)
+    cluster.query("CREATE TABLE texts AS SELECT md5(n::text) AS s FROM generate_series(1, 1000000) s(n)")
+    for _ in range(4):
+        culprit = Running(cluster, f"SELECT sum(c1) FROM '{path}'")
+        while not culprit.is_done():
+            check_answered(cluster, "SELECT count(DISTINCT s) FROM texts", [(1_000_000,)])
+        assert is_refusal(culprit.error) or culprit.rows() == [(499_500,)]
+    path.unlink()
+
+
+def test_a_zstd_file_with_a_long_window_keeps_to_the_budget(watched, tmp_path):
+    """As `zstd --long` or `zstd --ultra -22` writes it: the window is 128 MiB."""
+    cluster = watched(memory_mib=512, cores=4)
+    lines = b"".join(b"%d,%s\n" % (n, os.urandom(50).hex().encode()) for n in range(100_000))
+    settings = zstandard.ZstdCompressionParameters.from_level(3, window_log=27, enable_ldm=True)
+    with open(tmp_path / "0.csv.zst", "wb") as file, zstandard.ZstdCompressor(compression_params=settings).stream_writer(file) as text:
+        text.write(b"a,b\n" + lines * 20)
+    for number in range(1, 4):
+        os.link(tmp_path / "0.csv.zst", tmp_path / f"{number}.csv.zst")
+    cluster.query("CREATE TABLE texts AS SELECT md5(n::text) AS s FROM generate_series(1, 3000000) s(n)")
+    for _ in range(2):
+        assert cluster.value("SELECT count(DISTINCT s) FROM texts") == 3_000_000  # a worker in use keeps freed pages
+        with ThreadPoolExecutor(4) as pool:
+            results = list(pool.map(lambda _: outcome(cluster, f"SELECT count(*) FROM '{tmp_path}/*.csv.zst'"), range(4)))
+        assert results == [[(8_000_000,)]] * 4
+    check_no_restart(cluster, results)
+    check_within_budget(cluster)
+
+
+@pytest.mark.parametrize("codec", ["gzip", "brotli"])
+def test_a_page_that_inflates_beyond_its_stated_size_is_refused_without_a_restart(watched, tmp_path, codec):
+    if codec == "gzip":
+        stream = gzip.compress(bytes(32 << 20)) * 32
+    else:
+        sink = pyarrow.BufferOutputStream()
+        with pyarrow.CompressedOutputStream(sink, codec) as output:
+            for _ in range(20):
+                output.write(bytes(32 << 20))
+        stream = sink.getvalue().to_pybytes()
+    cluster, path = watched(), tmp_path / "a.parquet"
+    value = os.urandom(2 * len(stream))
+    table = pyarrow.table([[value]], pyarrow.schema([pyarrow.field("v", pyarrow.binary(), nullable=False)]))
+    pyarrow.parquet.write_table(table, path, compression=codec, use_dictionary=False, write_statistics=False)
+    sql = f"SELECT length(v) FROM '{path}'"
+    check_answered(cluster, sql, [(len(value),)])
+    chunk, content = pyarrow.parquet.read_metadata(path).row_group(0).column(0), bytearray(path.read_bytes())
+    stored_bytes = len(pyarrow.compress(len(value).to_bytes(4, "little") + value, codec))
+    end = chunk.data_page_offset + chunk.total_compressed_size
+    content[end - stored_bytes:end] = stream.ljust(stored_bytes, b"\0")
+    (tmp_path / "b.parquet").write_bytes(content)
+    result = outcome(cluster, sql.replace("a.parquet", "b.parquet"))
+    check_no_restart(cluster, result)
+    assert "a page cannot be decompressed" in str(result)
+
+
+def test_a_gigabyte_of_strings_that_share_one_prefix_can_be_read(watched, tmp_path):
+    cluster, path = watched(), tmp_path / "a.parquet"
+    table = pyarrow.table({"v": pyarrow.chunked_array([pyarrow.array(["x" * (1 << 20)])] * 1024)})
+    pyarrow.parquet.write_table(table, path, use_dictionary=False, write_statistics=False, column_encoding="DELTA_BYTE_ARRAY",
+                                data_page_size=1 << 30)
+    check_answered(cluster, f"SELECT sum(octet_length(v)) FROM '{path}'", [(1 << 30,)])
+
+
+def test_a_large_parameter_keeps_to_the_budget(watched):
+    cluster = watched(memory_mib=256, cores=2, coordinator_options=["--client-memory", "4GiB"])
+    cluster.query("CREATE TABLE texts AS SELECT md5(n::text) AS s FROM generate_series(1, 4000000) s(n)")
+    counts = ", ".join(f"count(*) FILTER (WHERE s {test} %(text)s)" for test in ("<", ">", "=", "<>"))
+    result = outcome(cluster, f"SELECT {counts} FROM texts", {"text": "z" + os.urandom(7_000_000).hex()})
+    check_no_restart(cluster, result)
+    assert result == [(4_000_000, 0, 0, 4_000_000)] or is_refusal(result)
+
+
+def test_a_plan_that_is_too_large_for_a_task_restarts_no_worker(watched):
+    cluster = watched(memory_mib=256, coordinator_options=["--client-memory", "4GiB"])
+    result = outcome(cluster, f"SELECT {', '.join(f'median(a + {n})' for n in range(700))} FROM t")
+    check_no_restart(cluster, result)
+    assert result == [tuple(500.5 + n for n in range(700))] or is_refusal(result)
+
+
+def test_a_table_whose_long_lists_lie_together_can_be_read(watched):
+    """No value has more than 400 kB, and Crossdock wrote the table itself."""
+    cluster = watched()
+    cluster.query("CREATE TABLE lists AS SELECT CASE WHEN n <= 1500 THEN array_fill(n::bigint, ARRAY[50000]) ELSE ARRAY[n] END AS list"
+                  " FROM generate_series(1, 200000) s(n)")
+    check_answered(cluster, "SELECT sum(cardinality(list)) FROM lists", [(1500 * 50_000 + 198_500,)])
+
+
+@pytest.mark.parametrize("kind", ["beside_a_list", "lz4", "shared_prefixes"])
+def test_a_file_of_long_strings_can_be_read(watched, tmp_path, kind):
+    cluster, path = watched(), tmp_path / "texts.parquet"
+    if kind == "shared_prefixes":
+        texts, options = ["x" * 100_000 + f"{n:04}" for n in range(8000)], {"use_dictionary": False, "column_encoding": "DELTA_BYTE_ARRAY"}
+    else:
+        texts, options = [f"{n:08}" * 125_000 if n < 800 else "" for n in range(200_000)], {"write_batch_size": 1}
+    table = pyarrow.table({"text": texts} | ({"tags": [["a"]] * len(texts)} if kind == "beside_a_list" else {}))
+    pyarrow.parquet.write_table(table, path, compression="lz4" if kind == "lz4" else "zstd", **options)
+    total = sum(map(len, texts))
+    if kind == "beside_a_list":
+        check_answered(cluster, f"SELECT sum(octet_length(text)) FROM '{path}'", [(total,)])  # the control
+        check_answered(cluster, f"SELECT sum(octet_length(text)), count(tags) FROM '{path}'", [(total, len(texts))])
+    else:
+        check_answered(cluster, f"SELECT sum(octet_length(text)) FROM '{path}'", [(total,)])
+
+
+@pytest.mark.parametrize("statement", ["delete", "export"])
+def test_a_table_whose_long_strings_lie_together_can_be_written_again(watched, tmp_path, statement):
+    cluster = watched()
+    text = "CASE WHEN n <= 800 THEN repeat(md5(n::text), 30000) ELSE '' END"
+    cluster.query(f"CREATE TABLE pages AS SELECT n, {text} AS text, {text}::bytea AS raw, to_jsonb({text}) AS parsed, ARRAY['a'] AS tags"
+                  " FROM generate_series(1, 200000) s(n)")
+    if statement == "delete":
+        check_answered(cluster, "DELETE FROM pages WHERE n = 5", 1)
+    else:
+        check_answered(cluster, f"COPY (SELECT * FROM pages WHERE n < 200) TO '{tmp_path}/pages.csv.zst'", 199)
+
+
+def test_an_as_of_join_carries_arrays(watched):
+    """A hundred embeddings of 32 kB each."""
+    cluster = watched(memory_mib=256)
+    cluster.query("CREATE TABLE events AS SELECT n::bigint AS at FROM generate_series(1, 40000) s(n)")
+    cluster.query("CREATE TABLE models AS SELECT n::bigint * 500 AS at, array_fill(n::float8, ARRAY[4096]) AS weights FROM generate_series(0, 99) s(n)")
+    expected = [(40_000 * 4096,)]
+    check_answered(cluster, "SELECT sum(cardinality(weights)) FROM events e JOIN models m ON m.at = e.at / 500 * 500", expected)  # the control
+    check_answered(cluster, "SELECT sum(cardinality(weights)) FROM events e ASOF JOIN models m ON e.at >= m.at", expected)
+
+
+def test_a_window_repeats_a_long_array(watched):
+    cluster = watched()
+    cluster.query(CARTS)
+    check_answered(cluster, "SELECT sum(cardinality(first)) FROM (SELECT first_value(items) OVER (ORDER BY n) AS first FROM carts) q",
+                   [(20_000 * 20_000,)])
+
+
+def test_sliding_frames_read_a_long_array_many_times(watched):
+    cluster = watched(memory_mib=256)
+    cluster.query(CARTS.replace("n = 1 THEN 20000", "n % 2000 = 1 THEN 200000"))
+    sql = "SELECT max(n) FROM (SELECT count(DISTINCT items) OVER (ORDER BY n ROWS 300 PRECEDING) AS n FROM carts WHERE n < 600) q"
+    check_answered(cluster, sql, [(301,)])
+
+
+def test_a_case_that_picks_one_long_array(watched):
+    """The table and the result have under 1 MB."""
+    cluster = watched()
+    cluster.query(CARTS)
+    check_answered(cluster, "SELECT sum(cardinality(CASE WHEN n = 1 THEN items || 0::bigint ELSE items END)) FROM carts", [(40_000,)])
+
+
+def test_a_constant_array_in_a_case(watched):
+    cluster = watched()
+    cluster.query("CREATE TABLE many AS SELECT n::bigint AS n FROM generate_series(1, 20000) s(n)")
+    constant = "'{" + ",".join(map(str, range(20_000))) + "}'::bigint[]"
+    check_answered(cluster, f"SELECT sum(cardinality(CASE WHEN n > 1 THEN {constant} ELSE ARRAY[n] END)) FROM many", [(19_999 * 20_000 + 1,)])
+
+
+@pytest.mark.parametrize("sql, expected", [
+    ("SELECT cardinality(('{' || repeat('1,', 4000000) || a || '}')::text[]) FROM t WHERE a = 1", 4_000_001),
+    ("SELECT length(('[' || repeat('1e400,', 1000000) || a || ']')::jsonb::text) FROM t WHERE a = 1", 403_000_003),
+], ids=["text_to_array", "text_to_jsonb"])
+def test_a_cast_that_grows_is_answered_or_refused_without_a_restart(watched, sql, expected):
+    check_answered_or_refused(watched(memory_mib=256), sql, [(expected,)])
+
+
+def test_json_lines_with_many_different_keys_can_be_read(watched, tmp_path):
+    """Each line has under 100 bytes."""
+    cluster, path = watched(), tmp_path / "events.json"
+    lines = ({"id": n, "attributes": [{f"k{(n + place) % 1500}": 1} for place in range(5)]} for n in range(100_000))
+    path.write_text("".join(json.dumps(line) + "\n" for line in lines))
+    check_answered(cluster, f"SELECT count(id) FROM '{path}'", [(100_000,)])  # the control
+    check_answered(cluster, f"SELECT count(attributes) FROM '{path}'", [(100_000,)])
+
+
+@pytest.mark.parametrize("sql", [
+    "SELECT count(*) FROM documents WHERE cardinality(string_to_array(body, ' ')) > 5",
+    "SELECT count(*) FROM documents JOIN t ON a = id AND 'word' || a = ANY (string_to_array(body, ' '))",
+], ids=["where", "join"])
+def test_a_condition_has_as_much_memory_as_the_select_list(watched, sql):
+    """Each document has 700 kB or less, and the worker has nearly 2 GB."""
+    cluster = watched(memory_mib=1900)
+    cluster.query("CREATE TABLE documents AS SELECT n AS id, repeat('word' || n || ' ', 100000) AS body FROM generate_series(1, 20) s(n)")
+    check_answered(cluster, "SELECT count_if(cardinality(string_to_array(body, ' ')) > 5) FROM documents", [(20,)])  # the control
+    check_answered(cluster, sql, [(20,)])
+
+
+@pytest.mark.parametrize("call, expected", [
+    ("percentile_disc((SELECT 0.5)) WITHIN GROUP (ORDER BY n)", 2_000_000),
+    ("median(DISTINCT n)", 2_000_000.5),
+    ("count(DISTINCT n ORDER BY n)", 4_000_000),
+], ids=["computed_fraction", "distinct_median", "ordered_count"])
+def test_an_aggregate_with_a_small_result_spills(watched, call, expected):
+    cluster = watched(memory_mib=256)
+    cluster.query("CREATE TABLE many AS SELECT n::bigint AS n FROM generate_series(1, 4000000) s(n)")
+    control = "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY n), count(DISTINCT n) FROM many"
+    check_answered(cluster, control, [(2_000_000, 4_000_000)])
+    check_answered(cluster, f"SELECT {call} FROM many", [(expected,)])
+
+
+def test_a_running_string_agg_over_small_partitions(watched):
+    """The largest result has under 1 MB."""
+    cluster = watched(memory_mib=256)
+    cluster.query("CREATE TABLE notes AS SELECT n, repeat(md5(n::text), 300) AS text FROM generate_series(0, 999) s(n)")
+    check_answered(cluster, "SELECT max(octet_length(so_far)) FROM (SELECT string_agg(text, '') OVER (PARTITION BY n / 100 ORDER BY n) AS so_far"
+                   " FROM notes) q", [(960_000,)])
+
+
+@pytest.mark.parametrize("sql, expected", [
+    ("SELECT count(*) FROM generate_series(timestamp '2024-01-01', timestamp '2024-02-01', interval '1 second')", 31 * 86400 + 1),
+    ("SELECT count(*) FROM generate_series(1, (SELECT max(a) * 30000 FROM t))", 30_000_000),
+    (f"WITH pairs AS (SELECT a.x::bigint * 3000 + b.x AS n FROM {numbers(3000)} a(x), {numbers(3000)} b(x))"
+     " SELECT (SELECT max(n) FROM pairs) - (SELECT min(n) FROM pairs)", 8_999_999),
+], ids=["seconds_of_a_month", "computed_bound", "shared_rows"])
+def test_generated_rows_need_not_fit_in_memory(watched, sql, expected):
+    cluster = watched(memory_mib=1024)
+    check_answered(cluster, "SELECT count(*) FROM generate_series(1, 30000000)", [(30_000_000,)])  # the control
+    check_answered(cluster, sql, [(expected,)])
