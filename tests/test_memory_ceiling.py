@@ -21,17 +21,17 @@ IMPOSSIBLE = [
     "SELECT length(greatest({})) FROM (SELECT repeat(name, 900000) AS text FROM depots WHERE depot_id = 1) t".format(
         ", ".join(f"reverse(substr(text, {start}))" for start in range(1, 60))),
 ]
-# Stands for a library that holds 165 MiB which nobody has counted. Only workers are given it.
+# Stands for a library that holds 178 MiB which nobody has counted. Only workers are given it.
 HOARDING_LIBRARY = """
 #include <string.h>
 #include <sys/mman.h>
 __attribute__((constructor)) static void hoard(int count, char **arguments) {
     if (count > 1 && strcmp(arguments[1], "worker") == 0)
-        mmap(0, 165 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+        mmap(0, 178 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
 }
 """
 # Its task has a share for it, so one call allocates it all, and checks nothing meanwhile.
-UNSTOPPABLE = "SELECT length(repeat(left(name, 1), 45000000)) FROM depots WHERE depot_id = 1"
+UNSTOPPABLE = "SELECT length(repeat(left(name, 1), 32000000)) FROM depots WHERE depot_id = 1"
 # Stands for a library's call that never returns.
 ENDLESS_COMPARISON = """
 #include <stddef.h>

@@ -13,7 +13,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::FilterBuilder;
 use crossdock_plan::{BATCH_ROWS, FileSplit, batch_of};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
-use parquet::basic::Encoding;
+use parquet::basic::{Encoding, Type as PhysicalType};
 use parquet::file::metadata::ColumnChunkMetaData;
 
 use super::indexes::Narrowed;
@@ -290,13 +290,11 @@ fn decoded_bytes(chunk: &ColumnChunkMetaData) -> usize {
     (chunk.uncompressed_size() as usize).saturating_add((chunk.num_values() as usize).saturating_mul(8))
 }
 
-/// Strings that share prefixes may take any amount, unless the writer has said how much.
+/// Strings that share prefixes may take any amount. The size that pyarrow states for them counts only their suffixes.
 fn most_decoded_bytes(chunk: &ColumnChunkMetaData) -> usize {
-    if !chunk.encodings().any(|encoding| encoding == Encoding::DELTA_BYTE_ARRAY) {
-        return decoded_bytes(chunk);
-    }
-    let string_bytes = chunk.unencoded_byte_array_data_bytes().map_or(usize::MAX, |bytes| bytes as usize);
-    decoded_bytes(chunk).saturating_add(string_bytes)
+    let shares_prefixes = chunk.column_type() == PhysicalType::BYTE_ARRAY
+        && chunk.encodings().any(|encoding| encoding == Encoding::DELTA_BYTE_ARRAY);
+    if shares_prefixes { usize::MAX } else { decoded_bytes(chunk) }
 }
 
 pub(super) fn naming_file(error: Error, file: &FileId) -> Error {

@@ -132,7 +132,7 @@ impl Branch {
         for (_, call) in &mut self.calls {
             call.arguments[0] = value.clone();
             let fraction = fraction(call).expect("a branch has only percentiles");
-            rows.narrow_percentile(call, fraction);
+            rows.narrow_percentile(call, float(fraction));
         }
         input.aggregate(keys, self.calls)
     }

@@ -1,0 +1,15 @@
+# Generated rows must fit in memory
+
+Broken promise. Partly fixed.
+
+**How it showed.** The seconds of one month from `generate_series` got 53200, and so did a series with a computed bound, and a
+large common table expression in a query that reads no table.
+
+**Cause.** Any series but one of constant numbers was built as one list. The coordinator kept shared relations in memory only.
+
+**Fix.** In `FROM`, such a series is unnested twice: first every 32,768th value, and then the part that starts at each. Shared
+relations on the coordinator spill. A series in a select list is still one list, since it must keep step with the others there.
+
+**Cost.** Such a series is stepped through twice.
+
+**Test.** `tests/test_wide_and_uneven.py::test_generated_rows_need_not_fit_in_memory`.

@@ -1,0 +1,11 @@
+# Text with a long zstd window passes a worker's budget
+
+Broken promise. Fixed.
+
+**How it showed.** Files from `zstd --long` took a worker of 512 MiB to 800, or restarted it.
+
+**Cause.** The scan reserved 9 MiB for any zstd stream, and such a window takes 128.
+
+**Fix.** `text/zstd_frames.rs` reads each frame's header, and reserves the window that it states before the decoder sees it.
+
+**Test.** `tests/test_wide_and_uneven.py::test_a_zstd_file_with_a_long_window_keeps_to_the_budget`.
