@@ -83,7 +83,7 @@ def test_a_page_that_inflates_beyond_its_stated_size_is_refused_without_a_restar
     value = os.urandom(2 * len(stream))
     table = pyarrow.table([[value]], pyarrow.schema([pyarrow.field("v", pyarrow.binary(), nullable=False)]))
     pyarrow.parquet.write_table(table, path, compression=codec, use_dictionary=False, write_statistics=False,
-                                write_page_checksum=False)
+                                write_page_checksum=False, data_page_version="1.0")
     sql = f"SELECT length(v) FROM '{path}'"
     check_answered(cluster, sql, [(len(value),)])
     chunk, content = pyarrow.parquet.read_metadata(path).row_group(0).column(0), bytearray(path.read_bytes())
