@@ -161,7 +161,7 @@ def test_a_cancel_reaches_a_long_path_into_deep_json(watched, role):
 ], ids=["csv", "json"])
 def test_a_file_with_tens_of_thousands_of_columns_is_refused_at_once(watched, tmp_path, name, text):
     (tmp_path / name).write_text(text(f"{number:x}" for number in range(45_000)) + "\n")
-    with pytest.raises(psycopg.errors.StatementTooComplex, match="more than 10000 columns"):
+    with pytest.raises(psycopg.errors.StatementTooComplex, match=r"more than \d+ columns"):
         watched().query(f"SELECT count(*) FROM '{tmp_path / name}'")
 
 

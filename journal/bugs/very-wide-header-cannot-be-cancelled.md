@@ -6,6 +6,6 @@ Hang. Fixed.
 
 **Cause.** Columns are matched by name in quadratic time, and nothing limited their number.
 
-**Fix.** Files of any format with more than 10,000 columns, or members of one struct, are refused first with 54001.
+**Fix.** Files of any format with more than 10,000 columns, or members of one struct, are refused first with 54001. A CSV header may have 1,664.
 
 **Test.** `tests/test_coordinator_memory.py::test_a_file_with_tens_of_thousands_of_columns_is_refused_at_once`.

@@ -27,8 +27,8 @@ pub use cast::{
 };
 pub use evaluator::{Evaluator, Projection, fold};
 pub use functions::{
-    BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, Function, Functions, ORDER_BUCKET, Resolved, SERIES_PART_VALUES, functions,
-    with_second_digits,
+    BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, Function, Functions, ORDER_BUCKET, Resolved,
+    SERIES_PART_VALUES, functions, with_second_digits,
 };
 pub use kernels::membership::pack_long_list;
 pub use kernels::places::places;

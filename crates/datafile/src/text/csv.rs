@@ -12,8 +12,8 @@ use crossdock_plan::{CsvDialect, FileSplit, TableColumn};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::input::{Input, explain};
-use super::records::{Fault, Record, RecordReader};
 use super::leaves::Leaves;
+use super::records::{Fault, Record, RecordReader};
 use super::{BATCH_BYTES, Parsed, Parser};
 
 const BUFFER_BYTES: usize = 64 << 10;

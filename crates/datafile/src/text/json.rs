@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader};
 
 use arrow::array::StringViewBuilder;
 use crossdock_expression::json::{self, Kind};
-use crossdock_plan::{TableColumn};
+use crossdock_plan::TableColumn;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::input::{Input, explain};

@@ -71,7 +71,9 @@ fn leaves(data_type: &DataType) -> usize {
 /// The most leaves of any struct that is an element of a list, at any depth.
 fn widest_element(data_type: &DataType) -> usize {
     match data_type {
-        DataType::Struct(members) => members.iter().map(|member| widest_element(member.data_type())).max().unwrap_or(0),
+        DataType::Struct(members) => {
+            members.iter().map(|member| widest_element(member.data_type())).max().unwrap_or(0)
+        }
         DataType::List(element) if let DataType::Struct(_) = element.data_type() => {
             leaves(element.data_type()).max(widest_element(element.data_type()))
         }

@@ -12,11 +12,11 @@ use crossdock_catalog::{Append, Kind, NewColumn, Object, Privilege, Table, Table
 use crossdock_coordinator::{Charge, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_expression::{Evaluator, canonical_type, cast, cast_exactly};
+use crossdock_operators::detach_column;
 use crossdock_plan::{
     Assignment, Expression, Extension, TableColumn, TableRef, WriteTarget, batch_of, map_parts,
     matching_members, schema_of, type_name,
 };
-use crossdock_operators::detach_column;
 use crossdock_protocol::{AttemptId, Error, ErrorKind, QueryId, Result, StageId, TaskId};
 use crossdock_resources::{AbortOnDropHandle, Resources, Scratch, spawn};
 use crossdock_storage::Storage;

@@ -184,7 +184,12 @@ impl Binder<'_> {
     }
 
     /// Repeats each row of `node` for the elements of `list`. Also returns the element and its ordinal.
-    fn numbered_elements(&mut self, level: &mut Level, node: Node, list: Expression) -> Result<(Node, [Expression; 2])> {
+    fn numbered_elements(
+        &mut self,
+        level: &mut Level,
+        node: Node,
+        list: Expression,
+    ) -> Result<(Node, [Expression; 2])> {
         let element = self.tree.columns.add(element_type(&list));
         let (node, ordinal) = level.pending.unnest(&mut self.tree.columns, node, vec![(element, list)])?;
         Ok((node, [element, ordinal].map(|column| self.tree.columns.value(column))))
