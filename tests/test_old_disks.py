@@ -1,9 +1,35 @@
-"""A store comes back with an older copy of its disk. That is refused while anything remembers better."""
+"""Stores come back with old or empty disks, and have nowhere to catch up from. That is refused while anything remembers better."""
+import json
 import re
 import shutil
 
 import psycopg
 import pytest
+
+from harness import wait_until
+from harness.cluster import preloading
+from harness.tap import cluster_behind_a_tap
+
+VERSION = "SELECT version FROM v"
+WAITING = "waiting for workers"
+
+
+def set_version(cluster, number):
+    """A view is read without any worker."""
+    cluster.query(f"CREATE OR REPLACE VIEW v AS SELECT {number} AS version")
+
+
+def remembered_by(node):
+    path = node.dir / "cluster-id"
+    return path.read_text() if path.exists() else None
+
+
+def wait_until_it_knows(witness, cluster):
+    wait_until(lambda: remembered_by(witness) == remembered_by(cluster.coordinator), f"{witness.name} to hear of the commit")
+
+
+def this_life_of(node):
+    return node.log().rpartition("starting role")[2]
 
 
 def with_a_backup(start_cluster, tmp_path, stores):
@@ -37,49 +63,143 @@ def refusal(coordinator):
     return re.search(r"--restore-revision (\d+)", hint)[1]
 
 
-@pytest.mark.parametrize("witness, old_store", [("coordinator", 0), ("worker", 0), ("store", 0), ("store", 1)])
-def test_any_one_witness_is_enough_and_the_latest_disk_mends_it(start_cluster, tmp_path, witness, old_store):
-    cluster = with_a_backup(start_cluster, tmp_path, stores=2 if witness == "store" else 1)
-    store, coordinator, [worker] = cluster.stores[old_store], cluster.coordinator, cluster.workers
+@pytest.mark.parametrize("witness", ["coordinator", "worker", "store"])
+def test_any_one_witness_is_enough_and_the_latest_disk_mends_it(start_cluster, tmp_path, witness):
+    cluster = with_a_backup(start_cluster, tmp_path, stores=3 if witness == "store" else 1)
+    # The first two stores hold the root.
+    stores, coordinator, [worker] = cluster.stores[:2], cluster.coordinator, cluster.workers
     coordinator.kill(wipe_disk=witness != "coordinator")
     worker.kill(wipe_disk=witness != "worker")
-    put_back(store, tmp_path)
-    for node in coordinator, store, worker:
+    for store in stores:
+        put_back(store, tmp_path)
+    for node in coordinator, *stores, worker:
         node.start()
     refusal(coordinator)
     # As a service manager would.
     refusal(coordinator.start())
 
-    store.kill(wipe_disk=True)
-    (tmp_path / f"{store.name}-latest").rename(store.dir)
+    for store in stores:
+        store.swap_disk(tmp_path / f"{store.name}-latest")
     assert cluster.restore().value("SELECT count(*) FROM notes") == 30
     with pytest.raises(psycopg.OperationalError):
         cluster.connect("eve", "her%20own")
 
 
-@pytest.mark.parametrize("old_store", [0, 1])
-def test_a_running_coordinator_notices(start_cluster, tmp_path, old_store):
-    cluster = with_a_backup(start_cluster, tmp_path, stores=2)
-    put_back(cluster.stores[old_store], tmp_path)
-    cluster.stores[old_store].start()
+@pytest.mark.parametrize("stores", [1, 2])
+def test_a_running_coordinator_notices(start_cluster, tmp_path, stores):
+    cluster = with_a_backup(start_cluster, tmp_path, stores)
+    for store in cluster.stores:
+        put_back(store, tmp_path)
+    for store in cluster.stores:
+        store.start()
     refusal(cluster.coordinator)
     refusal(cluster.coordinator.start())
 
 
-def test_a_witness_that_comes_late_is_still_believed(start_cluster, tmp_path):
-    cluster = with_a_backup(start_cluster, tmp_path, stores=1)
-    [store], coordinator, [worker] = cluster.stores, cluster.coordinator, cluster.workers
-    worker.kill()
-    for node in coordinator, store:
-        put_back(node, tmp_path)
-    store.start(), coordinator.start()
+def only_an_absent_worker_remembers(start_cluster, tmp_path, witness_seconds):
+    cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", witness_seconds])
+    nodes = cluster.coordinator, cluster.stores[0]
+    set_version(cluster, 1)
+    backups = [node.copy_disk(tmp_path / node.name) for node in nodes]
+    set_version(cluster, 2)
+    wait_until_it_knows(cluster.workers[0], cluster)
+    cluster.workers[0].kill()
+    for node, backup in zip(nodes, backups):
+        node.swap_disk(backup)
+    for node in nodes:
+        node.start()
+    return cluster
+
+
+def test_a_store_that_has_restarted_is_not_served_before_its_witnesses_are_heard(start_cluster, tmp_path):
+    cluster = only_an_absent_worker_remembers(start_cluster, tmp_path, witness_seconds=600)
+    wait_until(lambda: WAITING in this_life_of(cluster.coordinator), "the coordinator to say what it waits for")
+    cluster.workers[0].start()
+    refusal(cluster.coordinator)
+    assert "coordinating" not in this_life_of(cluster.coordinator)
+
+
+def test_no_witness_is_waited_for_if_the_store_has_not_restarted(start_cluster):
+    cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 600])
+    set_version(cluster, 1)
+    cluster.workers[0].kill()
+    cluster.coordinator.restart(wipe_disk=True)
+    cluster.wait_for_workers(0)
+
+
+@pytest.mark.parametrize("restarts", [0, 1])
+def test_a_witness_that_comes_late_is_still_believed(start_cluster, tmp_path, restarts):
+    cluster = only_an_absent_worker_remembers(start_cluster, tmp_path, witness_seconds=0)
     cluster.wait_for_workers(0)
     # The revision passes the one that the worker remembers.
     for number in range(100):
         cluster.query(f"CREATE SCHEMA s{number}")
-    worker.start()
-    refusal(coordinator)
-    refusal(coordinator.start())
+    for _ in range(restarts):
+        cluster.coordinator.restart()
+        cluster.wait_for_workers(0)
+    cluster.workers[0].start()
+    refusal(cluster.coordinator)
+    refusal(cluster.coordinator.start())
+
+
+def emptied_but_for_an_absent_worker(start_cluster, witness_seconds):
+    cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", witness_seconds])
+    cluster.query("CREATE TABLE t AS SELECT 1 AS id")
+    cluster.workers[0].kill()
+    for node in cluster.coordinator, cluster.stores[0]:
+        node.kill(wipe_disk=True)
+    for node in cluster.coordinator, cluster.stores[0]:
+        node.start()
+    return cluster
+
+
+def test_empty_stores_are_not_taken_for_new_before_a_worker_is_heard(start_cluster):
+    cluster = emptied_but_for_an_absent_worker(start_cluster, witness_seconds=600)
+    wait_until(lambda: WAITING in this_life_of(cluster.coordinator), "the coordinator to say what it waits for")
+    cluster.workers[0].start()
+    assert cluster.coordinator.wait() != 0 and "came back empty" in this_life_of(cluster.coordinator)
+    assert not list((cluster.stores[0].dir / "objects").iterdir())
+
+
+def test_a_cluster_that_no_worker_has_joined_gives_way_to_one_that_a_worker_remembers(start_cluster):
+    cluster = emptied_but_for_an_absent_worker(start_cluster, witness_seconds=0)
+    cluster.wait_for_workers(0)
+    cluster.query("CREATE TABLE t (id int)")
+    cluster.workers[0].start()
+    assert cluster.coordinator.wait() != 0 and "a worker remembers cluster" in this_life_of(cluster.coordinator)
+
+
+def with_a_standby(start_cluster, tmp_path):
+    """Returns a cluster that has no worker, its standby, and a backup from before the last commit."""
+    cluster = start_cluster(workers=0, coordinator_options=["--standby"])
+    standby = cluster.add_node("coordinator", list(cluster.coordinator.options)).start()
+    set_version(cluster, 1)
+    wait_until_it_knows(standby, cluster)
+    return cluster, standby, cluster.stores[0].copy_disk(tmp_path / "backup")
+
+
+def test_a_standby_is_a_witness(start_cluster, tmp_path):
+    cluster, standby, backup = with_a_standby(start_cluster, tmp_path)
+    set_version(cluster, 2)
+    wait_until_it_knows(standby, cluster)
+    cluster.coordinator.kill()
+    cluster.stores[0].swap_disk(backup).start()
+    refusal(standby)
+    assert "coordinating" not in standby.log()
+
+
+def test_a_standby_that_remembers_more_than_the_store_stops_the_holder(start_cluster, tmp_path):
+    cluster, second, backup = with_a_standby(start_cluster, tmp_path)
+    first = cluster.coordinator
+    second.kill()
+    set_version(cluster, 2)
+    first.kill()
+    cluster.stores[0].swap_disk(backup).start()
+    second.start()
+    wait_until(lambda: "serving clients" in second.log(), "the one that missed the commit to serve")
+    first.start()
+    refusal(first)
+    refusal(second)
 
 
 def test_a_backup_is_restored_only_by_naming_its_revision(start_cluster, tmp_path):
@@ -97,3 +217,83 @@ def test_a_backup_is_restored_only_by_naming_its_revision(start_cluster, tmp_pat
     # Left in place, the option does nothing more.
     coordinator.restart()
     assert cluster.restore().value("SELECT count(*) FROM notes") == 11
+    # Nor does it excuse falling back to the same backup again.
+    coordinator.kill()
+    for store in cluster.stores:
+        store.swap_disk(tmp_path / store.name).start()
+    assert refusal(coordinator.start()) != revision
+
+
+def test_no_option_excuses_stores_that_have_lost_both_copies_of_some_files(start_cluster, tmp_path):
+    cluster = with_a_backup(start_cluster, tmp_path, stores=3)
+    cluster.coordinator.kill()
+    for store in cluster.stores[1:]:
+        put_back(store, tmp_path)
+        store.start()
+    assert cluster.coordinator.start().wait() != 0
+    said = this_life_of(cluster.coordinator)
+    assert "lacks files that the catalog names" in said and "--restore-revision" not in said
+
+
+@pytest.mark.parametrize("stores", [1, 2])
+def test_a_commit_is_refused_if_a_store_went_back_to_before_its_files_were_written(start_cluster, tmp_path, stores):
+    """No commit has come since the backup, so no revision shows it."""
+    cluster = start_cluster(workers=1, stores=stores)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS id")
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; INSERT INTO t VALUES (2)")
+        backup = cluster.stores[-1].copy_disk(tmp_path / "backup")
+        connection.execute("SAVEPOINT the_row_is_written_out")
+        cluster.stores[-1].swap_disk(backup).start()
+        with pytest.raises(psycopg.Error, match="has lost tables/"):
+            connection.execute("COMMIT")
+    assert cluster.query("SELECT id FROM t") == [(1,)]
+
+
+FAILING_SYNC = """
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int descriptor) {
+    char link[64], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    char *last = readlink(link, path, sizeof path - 1) > 0 ? strrchr(path, '/') : NULL;
+    if (last && !strcmp(last, "/catalog") && access(getenv("SYNC_FAILS"), F_OK) == 0) return errno = ENOSPC, -1;
+    return syscall(SYS_fsync, descriptor);
+}
+"""
+
+
+def test_a_commit_that_the_store_could_not_sync_is_not_acknowledged(start_cluster, tmp_path):
+    """The folder that holds the root cannot be synced, as on a full thin volume. A loss of power would undo the rename."""
+    cluster, marker = start_cluster(start=False, workers=0), tmp_path / "sync-fails"
+    cluster.stores[0].environment |= preloading(tmp_path, FAILING_SYNC) | {"SYNC_FAILS": str(marker)}
+    set_version(cluster.restore(), 1)
+    set_version(cluster, 2)
+    marker.touch()
+    with pytest.raises(psycopg.errors.DiskFull):
+        set_version(cluster, 3)
+    marker.unlink()
+    set_version(cluster, 4)
+    assert cluster.value(VERSION) == 4
+
+
+@pytest.mark.parametrize("dropped", [(), ("crossdock-crc32", "location")], ids=["current", "of an earlier version"])
+def test_a_copy_of_the_bucket_under_another_prefix_is_refused_and_left_alone(start_cluster, seaweedfs, dropped):
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
+    client = seaweedfs.client
+    keys = lambda prefix: [item["Key"] for item in client.list_objects_v2(Bucket=tap.bucket, Prefix=prefix)["Contents"]]
+    cluster.query("CREATE TABLE t AS SELECT 1 AS id")
+    cluster.coordinator.kill()
+    for key in keys("crossdock/"):
+        body = client.get_object(Bucket=tap.bucket, Key=key)["Body"].read()
+        if key.endswith("root.json") and dropped:
+            body = json.dumps({name: value for name, value in json.loads(body).items() if name not in dropped})
+        client.put_object(Bucket=tap.bucket, Key=key.replace("crossdock/", "backup/", 1), Body=body)
+    copied = keys("backup/tables/")
+    trial = start_cluster(start=False, workers=0, store_urls=[f"s3://{tap.bucket}/backup"], environment=tap.environment)
+    assert trial.coordinator.start().wait() != 0 and "holds a copy of the cluster" in trial.coordinator.log()
+    assert keys("backup/tables/") == copied

@@ -91,6 +91,20 @@ class Node:
         self.kill(wipe_disk)
         self.start()
 
+    def copy_disk(self, to):
+        """As a snapshot of a running machine would."""
+        self.pause()
+        shutil.copytree(self.dir, to)
+        self.resume()
+        return to
+
+    def swap_disk(self, copy, keep_at=None):
+        """The node is left stopped, with `copy` as its disk."""
+        self.kill()
+        self.dir.rename(keep_at) if keep_at else shutil.rmtree(self.dir)
+        shutil.copytree(copy, self.dir)
+        return self
+
     def pause(self):
         """Returns once every thread has stopped, which on a busy machine is some milliseconds after the signal."""
         self.process.send_signal(signal.SIGSTOP)
@@ -148,6 +162,9 @@ class Cluster:
         self.secret, self.password = secrets.token_hex(24), secrets.token_hex(12)
         self.environment = (base_environment() | (environment or {})
                             | {"CROSSDOCK_SECRET": self.secret, "CROSSDOCK_PASSWORD": self.password})
+        if not workers:
+            # Or its coordinator would wait for a worker to say that the stores are new.
+            self.environment.setdefault("CROSSDOCK_WITNESS_SECONDS", "0")
         self._hosts = network
         self._network = network.subnet if network else f"127.{128 + secrets.randbelow(127)}.{secrets.randbelow(256)}"
         self.host = f"{self._network}.1"

@@ -169,8 +169,22 @@ class CoreFaults(Faults):
             store.start()
 
     def empty_store(self):
-        """The coordinator must refuse it, and so must one that remembers nothing."""
-        store, coordinator = self.rng.choice(self.testbed.stores), self.testbed.coordinator
+        store = self.rng.choice(self.testbed.stores)
+        (self.destroy_a_disk if len(self.testbed.stores) > 1 else self.hide_the_only_disk)(store, self.testbed.coordinator)
+
+    def destroy_a_disk(self, store, coordinator):
+        """The coordinator must refill the store from the others, and so must one that remembers nothing."""
+        with self.noted("empty", [store, coordinator]):
+            for remembers in True, False:
+                terms = coordinator.log().count("serving clients")
+                store.restart(wipe_disk=True)
+                if not remembers:
+                    coordinator.restart(wipe_disk=True)
+                wait_until(lambda: coordinator.log().count("serving clients") > terms, "the store to catch up", PATIENCE_S)
+                self.wait_for_coordinator()
+
+    def hide_the_only_disk(self, store, coordinator):
+        """The coordinator must refuse the empty store, and so must one that remembers nothing."""
         with self.noted("empty", [store, coordinator]):
             store.kill()
             disk = store.dir.rename(store.dir.with_suffix(".aside"))

@@ -174,8 +174,9 @@ def leftovers(history):
     stores = [seen for seen in last if seen.role == "store"]
     found = len({table for store in stores for table in store.tables}), sum(store.data_files for store in stores)
     for audit in history.events["audited"][-1:]:
-        if found != (audit.tables, audit.files):
-            yield f"the stores hold {found[0]} tables and {found[1]} data files, and the catalog {audit.tables} and {audit.files}"
+        copies = audit.files * min(len(stores), 2)
+        if found != (audit.tables, copies):
+            yield f"the stores hold {found[0]} tables and {found[1]} data files, and should hold {audit.tables} and {copies}"
 
 
 def memory_is_a_ceiling(history):

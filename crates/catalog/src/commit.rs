@@ -31,6 +31,8 @@ struct Prepared {
     applied: Applied,
     /// Those of all the folders that hold its new files.
     writers: Vec<Arc<Writer>>,
+    /// The paths of its new files, both data and metadata.
+    new_files: Vec<String>,
 }
 
 impl Transaction {
@@ -84,7 +86,8 @@ impl Catalog {
 
         // From here on only the root can say whether the files are wanted.
         tables.iter().flat_map(|table| &table.writers).for_each(|writer| writer.leave_to_root());
-        let commit = turn.commit(|root| {
+        let new_files: Vec<_> = tables.iter().flat_map(|table| table.new_files.iter().cloned()).collect();
+        let commit = turn.commit(&new_files, |root| {
             self.check_requester(root)?;
             tables.iter().try_for_each(|table| table.settle_folders(root))?;
             changes.apply_to(root, &tables)?;
@@ -109,9 +112,12 @@ impl Catalog {
         let base = root.pointer_in(&folder).cloned();
         let may_expire =
             root.chores.values().filter_map(|chore| chore.expiry_in(&folder)).count() < MAX_PENDING_EXPIRIES;
-        let files = &self.shared.files;
+        let files = &self.shared.files.noting_writes();
         let applied = draft.apply(files, base.as_deref(), &name, writers[0].folder(), may_expire).await?;
-        Ok(Prepared { name, folder, base, applied, writers })
+        let data = draft.batches.iter().flat_map(|batch| &batch.files);
+        let mut new_files = files.written_paths();
+        new_files.extend(data.filter_map(|file| files.own_path(file.file_path())).map(str::to_owned));
+        Ok(Prepared { name, folder, base, applied, writers, new_files })
     }
 }
 

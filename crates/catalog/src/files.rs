@@ -43,6 +43,8 @@ pub(crate) struct Files {
     pub connections: Arc<Mutex<Arc<Connections>>>,
     /// If set, what is written stays here, by path. It is how a transaction reads its own writes.
     memory: Option<Arc<Mutex<HashMap<String, Bytes>>>>,
+    /// If set, the paths of the files that have been written through this view.
+    written: Option<Arc<Mutex<Vec<String>>>>,
 }
 
 impl Files {
@@ -55,6 +57,7 @@ impl Files {
             manifests: Arc::new(manifests),
             connections: Arc::default(),
             memory: None,
+            written: None,
         }
     }
 
@@ -103,6 +106,15 @@ impl Files {
         Self { memory: Some(Arc::default()), ..self.clone() }
     }
 
+    /// A view of the same files that notes its writes, for [`Self::written_paths`].
+    pub fn noting_writes(&self) -> Self {
+        Self { written: Some(Arc::default()), ..self.clone() }
+    }
+
+    pub fn written_paths(&self) -> Vec<String> {
+        self.written.as_ref().map_or_else(Vec::new, |written| written.lock().clone())
+    }
+
     pub fn in_memory(&self, path: &str) -> Option<Bytes> {
         self.memory.as_ref()?.lock().get(path).cloned()
     }
@@ -115,6 +127,9 @@ impl Files {
     }
 
     pub async fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
+        if let Some(written) = &self.written {
+            written.lock().push(path.to_owned());
+        }
         let Some(memory) = &self.memory else { return self.storage.put(path, bytes).await };
         memory.lock().insert(path.to_owned(), bytes);
         Ok(())

@@ -135,7 +135,7 @@ impl Catalog {
         let path = files.write_loose_metadata(&pointer.folder, &after).await?;
         let has_expired =
             before.snapshots().any(|snapshot| after.snapshot_by_id(snapshot.snapshot_id()).is_none());
-        let commit = turn.commit(|root| {
+        let commit = turn.commit(std::slice::from_ref(&path), |root| {
             self.check_requester(root)?;
             root.swap_table(name, Some(&pointer), &pointer.folder, &path)?;
             if has_expired {

@@ -9,11 +9,13 @@
 //! `partitions` and `top`, and finds in `deletes` what has been deleted. A write goes from `append` into a
 //! `transaction`, which keeps a `draft` of each table, and then through `commit` and `snapshot` to `root`.
 //! `sweep` deletes the files that no version needs. `checksum` and `rollback` make sure that what is read
-//! is what was last written. `sources` reads the tables that are defined elsewhere, in the same way.
+//! is what was last written. `takeover` opens the catalog, `root_store` and `stores` watch over the stores' disks, and
+//! `catch_up` refills one that has lost files. `sources` reads the tables that are defined elsewhere, in the same way.
 
 mod alter;
 mod append;
 mod avro;
+mod catch_up;
 mod checksum;
 mod commit;
 mod definitions;
@@ -27,6 +29,7 @@ mod foreign;
 mod foreign_files;
 mod history;
 mod layout;
+mod lineage;
 mod locks;
 mod manifest;
 mod names;
@@ -36,12 +39,14 @@ mod requester;
 mod rights;
 mod rollback;
 mod root;
+mod root_store;
 mod snapshot;
 mod sources;
 mod stores;
 mod subset;
 mod sweep;
 mod table;
+mod takeover;
 mod top;
 mod transaction;
 mod types;
@@ -68,6 +73,7 @@ pub use layout::{NewColumn, TableDefinition};
 pub use locks::TableLock;
 pub use requester::Requester;
 pub use rights::{Acl, Actor, Object, PUBLIC, Principal, Privilege, READERS, WRITERS};
+pub use rollback::Awaited;
 pub use root::{EPOCH_TRUSTED_FOR, View};
 use root::{Ledger, Pointer};
 pub use sources::TableSource;
@@ -110,10 +116,18 @@ struct Shared {
 
 impl Catalog {
     /// Takes the next epoch, after which no earlier coordinator can commit. Stores that are not
-    /// those of the `remembered` cluster, or are older, are refused with `Configuration`.
-    pub async fn open(storage: Storage, remembered: Option<Checkpoint>) -> Result<Self> {
+    /// those of the `remembered` cluster, or have lost more than they can copy from each other, are refused
+    /// with `StoreLostData`.
+    pub fn open(
+        storage: Storage,
+        remembered: impl IntoIterator<Item = Checkpoint>,
+    ) -> BoxFuture<'static, Result<Self>> {
+        Box::pin(Self::open_remembering(storage, remembered.into_iter().collect()))
+    }
+
+    async fn open_remembering(storage: Storage, remembered: Vec<Checkpoint>) -> Result<Self> {
         let shared = Arc::new(Shared {
-            ledger: Ledger::take_over(&storage, remembered).await?,
+            ledger: Ledger::take_over(&storage, &remembered).await?,
             files: Files::new(storage.clone(), Reader::new(storage, READER_CACHE_BYTES)),
             versions: Cache::new(VERSION_CACHE_BYTES, |version| version.memory_bytes()),
             live_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
@@ -122,7 +136,7 @@ impl Catalog {
         });
         // No write that an earlier coordinator began can commit any more.
         sweep::abort_uploads_in(&shared, &[TABLES_FOLDER]).await;
-        let background = join(sweep::run(shared.clone()), rollback::keep_marks_current(shared.clone()));
+        let background = join(sweep::run(shared.clone()), rollback::keep_root_current(shared.clone()));
         let background = crossdock_resources::spawn(essential(background.map(drop)));
         let writer = shared.clone();
         let commits =
@@ -141,17 +155,9 @@ impl Catalog {
     }
 
     /// Fails with `Superseded` if another coordinator has opened the catalog, and with
-    /// `Configuration` if a store has lost its data.
+    /// `StoreLostData` if a store has lost its data.
     pub async fn confirm_current(&self) -> Result<()> {
-        self.confirm_epoch().await?;
-        let Shared { ledger, files, .. } = &*self.shared;
-        stores::check(
-            &files.storage,
-            self.cluster(),
-            ledger.progress.marked_revision(),
-            ledger.root().revision,
-        )
-        .await
+        self.shared.ledger.confirm_every_store().await
     }
 
     /// The part of [`Self::confirm_current`] that asks only the store which holds the root.

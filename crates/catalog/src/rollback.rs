@@ -1,41 +1,54 @@
-//! Notices a store that has come back with an older disk, and lets an operator say that this is meant.
+//! Notices stores that have come back with older disks, and lets an operator say that this is meant.
 //!
-//! Such a store looks healthy, and has silently undone acknowledged writes. So the root's revision is
-//! also kept elsewhere: in the coordinator's folder, on every worker, and in the other stores' marks.
-//! The root in turn says how far those marks have got. While any of them remembers a later revision
-//! than a store shows, the catalog does not open.
+//! Such a store looks healthy, and has silently undone acknowledged writes. So the latest commit is also
+//! remembered by witnesses: the coordinator's folder, its standbys, every worker, and the stores' marks. While any
+//! of them remembers a commit that no store's root includes, the catalog does not open. The root lists the workers,
+//! so that a new coordinator knows whom to wait for.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result};
 use crossdock_resources::CheckpointFile;
 use crossdock_storage::Storage;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
-use crate::{Catalog, Shared, root, stores};
+use crate::lineage::Lineage;
+use crate::root::Root;
+use crate::root_store::{Latest, RootStore};
+use crate::stores::Marks;
+use crate::{Catalog, Shared};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-/// Tells other disks how far the root has got.
-pub(crate) struct Progress {
-    /// Our takeover. Whatever an earlier coordinator made known is older.
-    first: Checkpoint,
+/// Tells other disks how far the root has got, and the root who they are.
+pub(crate) struct Witnesses {
     latest: watch::Sender<Checkpoint>,
     file: Mutex<Option<CheckpointFile>>,
-    /// Every store's mark has reached this revision.
-    marked_revision: AtomicU64,
+    /// The hosts of the workers, which each commit takes into the root.
+    pub workers: Mutex<BTreeSet<String>>,
+    /// Asks for a commit that changes no table, because what is stored of the root is out of date.
+    pub needs_commit: Notify,
 }
 
-impl Progress {
-    pub fn new(first: Checkpoint, marked_revision: u64) -> Self {
+/// Whom a new coordinator must hear from before it may believe the stores.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Awaited {
+    /// The stores are empty. Any worker can say whether they are new.
+    AnyWorker,
+    /// The hosts of the workers that may remember more than the stores do.
+    Workers(BTreeSet<String>),
+}
+
+impl Witnesses {
+    pub fn new(root: &Root) -> Self {
         Self {
-            first,
-            latest: watch::Sender::new(first),
+            latest: watch::Sender::new(root.checkpoint()),
             file: Mutex::default(),
-            marked_revision: marked_revision.into(),
+            workers: Mutex::new(root.workers.clone()),
+            needs_commit: Notify::new(),
         }
     }
 
@@ -45,35 +58,69 @@ impl Progress {
         file.as_ref().inspect(|file| file.write(checkpoint));
         self.latest.send_replace(checkpoint);
     }
-
-    pub fn marked_revision(&self) -> u64 {
-        self.marked_revision.load(Relaxed)
-    }
 }
 
 impl Catalog {
     /// The latest commit, and each later one.
     pub fn checkpoints(&self) -> watch::Receiver<Checkpoint> {
-        self.shared.ledger.progress.latest.subscribe()
+        self.shared.ledger.witnesses.latest.subscribe()
     }
 
     /// From now on, each commit is written to `file` before it is acknowledged.
     pub fn record_checkpoints_in(&self, file: CheckpointFile) {
-        let progress = &self.shared.ledger.progress;
-        let mut slot = progress.file.lock();
-        slot.insert(file).write(*progress.latest.borrow());
+        let witnesses = &self.shared.ledger.witnesses;
+        let mut slot = witnesses.file.lock();
+        slot.insert(file).write(*witnesses.latest.borrow());
     }
 
     /// Leaves `checkpoint` in the file for the next start to find, whatever is committed later.
     pub fn record_last_checkpoint(&self, checkpoint: Checkpoint) {
-        self.shared.ledger.progress.file.lock().take().inspect(|file| file.write(checkpoint));
+        self.shared.ledger.witnesses.file.lock().take().inspect(|file| file.write(checkpoint));
     }
 
-    /// Fails with `Configuration` if a node of this cluster remembers a commit that the root did not
+    /// The next commit lists a worker at `host` as a witness.
+    pub fn add_witness(&self, host: String) {
+        self.shared.ledger.witnesses.workers.lock().insert(host);
+    }
+
+    /// Replaces the list of witnesses, and commits it if the root has another.
+    pub fn set_witnesses(&self, hosts: BTreeSet<String>) {
+        let ledger = &self.shared.ledger;
+        let is_new = ledger.root().workers != hosts;
+        *ledger.witnesses.workers.lock() = hosts;
+        if is_new {
+            ledger.witnesses.needs_commit.notify_one();
+        }
+    }
+
+    /// Whether the cluster was founded without any worker's word that the stores were new, and has had none since.
+    pub fn has_had_no_worker(&self) -> bool {
+        let ledger = &self.shared.ledger;
+        ledger.root().has_had_no_worker && ledger.witnesses.workers.lock().is_empty()
+    }
+
+    pub async fn awaited_witnesses(storage: &Storage) -> Result<Awaited> {
+        Ok(match RootStore::new(storage).latest().await? {
+            None => Awaited::AnyWorker,
+            Some(Latest { is_certain: true, .. }) => Awaited::Workers(BTreeSet::new()),
+            Some(Latest { root, .. }) => Awaited::Workers(root.workers),
+        })
+    }
+
+    /// Whether a node that remembers `commit` proves that the first store has lost writes.
+    pub async fn is_contradicted_by(storage: &Storage, commit: Checkpoint) -> Result<bool> {
+        Ok(match RootStore::new(storage).read_first().await? {
+            Some((root, _)) if root.cluster == commit.cluster => !root.includes(commit),
+            Some((root, _)) => root.has_had_no_worker,
+            None => true,
+        })
+    }
+
+    /// Fails with `StoreLostData` if a node of this cluster remembers a commit that the root did not
     /// have when we took over. The next start is then refused too.
     pub async fn check_remembered(&self, remembered: Checkpoint) -> Result<()> {
-        let first = self.shared.ledger.progress.first;
-        if remembered.coordinator == first.coordinator || remembered.revision < first.revision {
+        let root = self.shared.ledger.root();
+        if remembered.coordinator == root.coordinator || root.includes(remembered) {
             return Ok(());
         }
         // It may as well have heard from our successor.
@@ -85,57 +132,59 @@ impl Catalog {
             return Err(ErrorKind::Superseded.with(message));
         };
         confirmed?;
-        let current = self.shared.ledger.root().revision;
-        // Our own commits may have carried the root past what the node remembers, without being what it remembers.
-        let revision = remembered.revision.max(current + 1);
-        self.record_last_checkpoint(Checkpoint { revision, ..remembered });
-        Err(refusal(0, first.revision - 1, remembered.revision, current))
+        self.record_last_checkpoint(remembered);
+        Err(refusal(root.revision, remembered.revision))
     }
 
-    /// Accepts the loss of later writes, if the stored root is at exactly `revision`. Otherwise it does
-    /// nothing, so an option that was left in a service's definition cannot excuse a later accident.
-    pub async fn restore(storage: &Storage, revision: u64, remembered: Option<Checkpoint>) -> Result<()> {
-        let marked = stores::survey(storage).await?.map_or(0, |marked| marked.latest_revision);
+    /// Accepts the loss of writes, if the latest that is remembered and lost has exactly the revision `given_up`.
+    /// Otherwise it does nothing, so an option that was left in a service's definition cannot excuse a later accident.
+    pub async fn restore(storage: &Storage, given_up: u64, remembered: &[Checkpoint]) -> Result<()> {
+        let marks = Marks::read(storage).await?;
+        let roots = RootStore::new(storage);
+        let Some(Latest { mut root, version, .. }) = roots.latest().await? else { return Ok(()) };
+        let witnesses: Vec<_> = remembered.iter().copied().chain(marks.checkpoints()).collect();
+        if latest_lost(&root, &witnesses) != Some(given_up) {
+            return Ok(());
+        }
+        tracing::warn!(
+            revision = root.revision,
+            "restoring the catalog: writes after this revision are given up"
+        );
         // Nodes that are away may remember more. No catalog commits once a microsecond, so this passes them all.
         let microseconds =
             SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_micros() as u64);
-        let beyond = remembered.map_or(0, |remembered| remembered.revision).max(marked).max(microseconds);
-        let restore = root::rewrite_at(storage, revision, |root| {
-            tracing::warn!(revision, "restoring the catalog: writes after this revision are given up");
-            root.revision = root.revision.max(beyond) + 1;
-            root.epoch = remembered.map_or(root.epoch, |remembered| remembered.epoch.max(root.epoch));
-            root.marked_revision = 0;
-        });
-        restore.await
+        root.revision = root.revision.max(given_up).max(microseconds) + 1;
+        root.lineage = Some(Lineage::starting_at(root.revision));
+        root.epoch = witnesses.iter().map(|witness| witness.epoch).fold(root.epoch, Ord::max);
+        roots.write_first(&root, version.as_ref()).await.map(drop)
     }
 }
 
-/// Follows the commits without holding them up, so that they need only the first store.
-pub(crate) async fn keep_marks_current(shared: Arc<Shared>) {
-    let storage = &shared.files.storage;
-    let progress = &shared.ledger.progress;
-    let mut checkpoints = progress.latest.subscribe();
+/// Makes the commits that [`Witnesses::needs_commit`] asks for.
+pub(crate) async fn keep_root_current(shared: Arc<Shared>) {
+    let ledger = &shared.ledger;
     loop {
-        let Checkpoint { cluster, revision, .. } = *checkpoints.borrow_and_update();
-        match stores::advance(storage, cluster, progress.marked_revision(), revision).await {
-            Ok(()) => {
-                progress.marked_revision.store(revision, Relaxed);
-                checkpoints.changed().await.expect("the sender is in `shared`");
-            }
-            // Whoever next confirms the catalog reports what is wrong.
-            Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
-        }
+        ledger.witnesses.needs_commit.notified().await;
+        // Whoever next confirms the catalog reports what is wrong, and asks again.
+        ledger.commit(|_| Ok(())).await.ok();
+        tokio::time::sleep(RETRY_PAUSE).await;
     }
 }
 
-/// The store at `position` shows the revision `found`, and the root is now at `root_revision`.
-pub(crate) fn refusal(position: usize, found: u64, remembered: u64, root_revision: u64) -> Error {
+/// The revision of the latest commit that one of `witnesses` remembers and `root` does not include.
+pub(crate) fn latest_lost(root: &Root, witnesses: &[Checkpoint]) -> Option<u64> {
+    let lost =
+        witnesses.iter().filter(|&&witness| witness.cluster == root.cluster && !root.includes(witness));
+    lost.map(|witness| witness.revision).max()
+}
+
+pub(crate) fn refusal(found: u64, remembered: u64) -> Error {
     let message = format!(
-        "store {} has gone back to an older copy: it is at revision {found}, and other nodes remember {remembered}",
-        position + 1
+        "the catalog's store has gone back to an older copy: it is at revision {found}, \
+         and lacks a revision {remembered} that other nodes remember"
     );
-    ErrorKind::Configuration.with(message).with_hint(format!(
+    ErrorKind::StoreLostData.with(message).with_hint(format!(
         "Give that store its latest disk. To restore a backup instead, and lose the writes made since, \
-         start the coordinator with --restore-revision {root_revision}."
+         start the coordinator with --restore-revision {remembered}."
     ))
 }

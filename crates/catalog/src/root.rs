@@ -27,19 +27,20 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 use uuid::Uuid;
 
+use crate::lineage::Lineage;
 use crate::locks::{TableLock, TableLocks};
 use crate::names::{already_exists, changed_meanwhile, missing_schema};
 use crate::rights::Acls;
-use crate::rollback::{self, Progress};
+use crate::rollback::Witnesses;
+use crate::root_store::RootStore;
+use crate::stores::{self, Sequence, Stores};
 use crate::sweep::Chore;
-use crate::{DEFAULT_SCHEMA, checksum, stores};
+use crate::{DEFAULT_SCHEMA, checksum, takeover};
 
-/// On the first store, whichever way other objects are spread.
-const PATH: &str = "catalog/root.json";
 /// Members that this version does not know are refused, since writing the root again would erase them. The versions
 /// that wrote format 1 passed over them instead, and the number keeps those out.
 const FORMAT: u32 = 2;
-/// A swap loses only to a rival that is starting too, or to a late write of our own.
+/// A swap loses only to a late write of our own, or because the store has restarted.
 const TRIES: usize = 8;
 const IN_DOUBT: &str = "The change may have been saved. Look before you repeat it.";
 
@@ -56,16 +57,33 @@ pub(crate) struct Root {
     _checksum: IgnoredAny,
     format: u32,
     pub cluster: ClusterId,
-    /// Zero until every store has been marked as this cluster's.
     pub epoch: Epoch,
+    /// Rises with every commit, and is never used for two. So it may skip numbers.
     pub revision: u64,
-    /// Every other store's mark has reached this revision.
+    /// `None` in a root of an earlier version, as are the next three.
+    #[serde(default)]
+    pub lineage: Option<Lineage>,
+    /// A store whose mark has reached this has all its files.
+    #[serde(default)]
+    pub sequence: Option<Sequence>,
+    /// The URL under which the tables name their files.
+    #[serde(default)]
+    pub location: Option<String>,
+    /// The life of the store in which this was written to it, if it is one of ours.
+    #[serde(default)]
+    pub incarnation: Option<u64>,
+    /// What earlier versions had instead of `sequence`: every other store's mark has reached this revision.
     #[serde(default)]
     pub marked_revision: u64,
+    /// The hosts of the workers, which remember later commits if this root is an old one.
+    #[serde(default)]
+    pub workers: BTreeSet<String>,
+    #[serde(default)]
+    pub has_had_no_worker: bool,
     /// Names the last commit, so that its author can tell whether a write landed. A successor leaves it.
     commit: Uuid,
     /// Makes rivals' documents differ even when they take the same epoch from the same root.
-    coordinator: Uuid,
+    pub coordinator: Uuid,
     pub schemas: BTreeMap<String, BTreeMap<String, Entry>>,
     pub values: BTreeMap<String, String>,
     #[serde(default)]
@@ -143,14 +161,20 @@ impl Pointer {
 }
 
 impl Root {
-    fn first() -> Self {
+    pub fn first() -> Self {
         Self {
             _checksum: IgnoredAny,
             format: FORMAT,
             cluster: ClusterId(Uuid::new_v4()),
             epoch: Epoch(0),
             revision: 0,
+            lineage: Some(Lineage::default()),
+            sequence: None,
+            location: None,
+            incarnation: None,
             marked_revision: 0,
+            workers: BTreeSet::new(),
+            has_had_no_worker: true,
             commit: Uuid::nil(),
             coordinator: Uuid::nil(),
             schemas: BTreeMap::from([(DEFAULT_SCHEMA.to_owned(), BTreeMap::new())]),
@@ -160,7 +184,33 @@ impl Root {
         }
     }
 
-    fn checkpoint(&self) -> Checkpoint {
+    /// The first root of the next coordinator, which is to be written in that `incarnation` of the first store.
+    pub fn taken_over(mut self, incarnation: Option<u64>) -> Self {
+        let last = self.checkpoint();
+        self.lineage.get_or_insert(Lineage::starting_at(last.revision)).end_term(last);
+        self.format = FORMAT;
+        self.epoch.0 += 1;
+        self.revision += 1;
+        self.coordinator = Uuid::new_v4();
+        self.incarnation = incarnation;
+        self.chores.values_mut().for_each(Chore::abandon_if_open);
+        self
+    }
+
+    pub fn written_in(&self, incarnation: Option<u64>) -> Self {
+        Self { incarnation, ..self.clone() }
+    }
+
+    /// Whether this root is `commit`, or has come from it.
+    pub fn includes(&self, commit: Checkpoint) -> bool {
+        commit.cluster == self.cluster
+            && match &self.lineage {
+                Some(lineage) if commit.coordinator != self.coordinator => lineage.includes(commit),
+                _ => commit.revision <= self.revision,
+            }
+    }
+
+    pub fn checkpoint(&self) -> Checkpoint {
         Checkpoint {
             cluster: self.cluster,
             epoch: self.epoch,
@@ -218,11 +268,30 @@ impl Root {
         self.schemas == other.schemas && self.values == other.values && self.acls == other.acls
     }
 
-    fn pointers(&self) -> impl Iterator<Item = &Arc<Pointer>> {
+    pub fn pointers(&self) -> impl Iterator<Item = &Arc<Pointer>> {
         self.schemas.values().flat_map(BTreeMap::values).filter_map(Entry::pointer)
     }
 
-    fn encode(&self) -> Result<bytes::Bytes> {
+    pub fn decode(path: &str, bytes: bytes::Bytes) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Header {
+            format: u32,
+        }
+        let bytes = checksum::verify(path, bytes)?;
+        let damaged = |error| {
+            ErrorKind::Corrupt.with(format!("{path} is damaged, or was written by a later version: {error}"))
+        };
+        let Header { format } = serde_json::from_slice(&bytes).map_err(damaged)?;
+        if !(1..=FORMAT).contains(&format) {
+            let message = format!(
+                "the catalog has format {format}, and this version of Crossdock reads up to {FORMAT}"
+            );
+            return Err(ErrorKind::Configuration.with(message));
+        }
+        serde_json::from_slice(&bytes).map_err(damaged)
+    }
+
+    pub fn encode(&self) -> Result<bytes::Bytes> {
         let failed = |error| ErrorKind::Internal.with(format!("cannot encode the catalog: {error}"));
         serde_json::to_vec(self).map(|json| checksum::add(&json)).map_err(failed)
     }
@@ -251,8 +320,11 @@ impl Entry {
 
 /// This coordinator's hold on the root: the copy that reads see, and the way to commit a change.
 pub(crate) struct Ledger {
-    store: Storage,
-    pub progress: Progress,
+    roots: RootStore,
+    stores: Stores,
+    /// Whether a store's disk can go back without the root's version showing it.
+    may_lose_files: bool,
+    pub witnesses: Witnesses,
     seen: Mutex<Seen>,
     /// Held to add a change to the group, and for the whole of a write. It is granted in order.
     queue: tokio::sync::Mutex<Queue>,
@@ -270,6 +342,8 @@ pub(crate) struct Ledger {
 struct Queue {
     /// The stored version of the root that reads see.
     version: Version,
+    /// That of the latest group, whether or not it landed.
+    last_revision: u64,
     group: Option<Group>,
 }
 
@@ -311,8 +385,9 @@ pub(crate) struct TableTurn<'a> {
 }
 
 impl TableTurn<'_> {
-    pub async fn commit<T>(self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
-        self.ledger.commit(change).await
+    /// As [`Ledger::commit_files`].
+    pub async fn commit<T>(self, new_files: &[String], change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
+        self.ledger.commit_files(new_files, change).await
     }
 }
 
@@ -323,71 +398,26 @@ struct Seen {
 }
 
 impl Ledger {
-    pub async fn take_over(storage: &Storage, remembered: Option<Checkpoint>) -> Result<Self> {
-        let store = first_store(storage)?;
-        for _ in 0..TRIES {
-            match Self::try_to_take_over(storage, &store, remembered).await {
-                Ok((root, version)) => {
-                    let alone_from =
-                        (root.epoch > Epoch(1)).then(|| Instant::now() + EPOCH_TRUSTED_FOR + CLOCK_ALLOWANCE);
-                    let progress = Progress::new(root.checkpoint(), root.marked_revision);
-                    let seen = Seen { root: Arc::new(root), retired: Vec::new() };
-                    return Ok(Self {
-                        store,
-                        progress,
-                        seen: Mutex::new(seen),
-                        queue: Queue { version, group: None }.into(),
-                        alone_from,
-                        turns: TableLocks::default(),
-                        has_group: Notify::new(),
-                        abandoned: Mutex::default(),
-                        is_in_doubt: false.into(),
-                    });
-                }
-                Err(error) if error.kind == ErrorKind::Conflict => {}
-                Err(error) => return Err(error),
-            }
+    pub async fn take_over(storage: &Storage, remembered: &[Checkpoint]) -> Result<Self> {
+        let (root, version, reached) = takeover::take_over(storage, remembered).await?;
+        let witnesses = Witnesses::new(&root);
+        if root.sequence.is_none() {
+            // The stores have just been given their second copies.
+            witnesses.needs_commit.notify_one();
         }
-        Err(ErrorKind::Superseded.with("other coordinators keep opening the catalog"))
-    }
-
-    async fn try_to_take_over(
-        storage: &Storage,
-        store: &Storage,
-        remembered: Option<Checkpoint>,
-    ) -> Result<(Root, Version)> {
-        // Marks are read first: they are written after the root, so marks without a root mean a loss.
-        let marked = stores::survey(storage).await?;
-        let cluster = remembered.map(|remembered| remembered.cluster);
-        let (mut root, version) =
-            match (read(store).await?, cluster.or(marked.as_ref().map(|marked| marked.cluster))) {
-                (Some(found), _) => found,
-                (None, Some(cluster)) => return Err(stores::lost(0, cluster)),
-                (None, None) => {
-                    let root = Root::first();
-                    let version = store.put_if_absent(PATH, root.encode()?).await?;
-                    (root, version)
-                }
-            };
-        if let Some(cluster) = cluster.filter(|&cluster| cluster != root.cluster) {
-            return Err(stores::foreign(0, root.cluster, cluster));
-        }
-        if root.epoch == Epoch(0) {
-            stores::mark(storage, root.cluster).await?;
-        }
-        stores::check(storage, root.cluster, root.marked_revision, root.revision).await?;
-        let latest =
-            remembered.map(|remembered| remembered.revision).max(marked.map(|marked| marked.latest_revision));
-        if let Some(latest) = latest.filter(|&latest| latest > root.revision) {
-            return Err(rollback::refusal(0, root.revision, latest, root.revision));
-        }
-        root.format = FORMAT;
-        root.epoch.0 += 1;
-        root.revision += 1;
-        root.coordinator = Uuid::new_v4();
-        root.chores.values_mut().for_each(Chore::abandon_if_open);
-        let version = store.put_if_unchanged(PATH, root.encode()?, &version).await?;
-        Ok((root, version))
+        Ok(Self {
+            roots: RootStore::new(storage),
+            stores: Stores::new(storage.clone(), reached),
+            may_lose_files: storage.store_count() > 1 || !storage.is_service(),
+            witnesses,
+            queue: Queue { version, last_revision: root.revision, group: None }.into(),
+            alone_from: (root.epoch > Epoch(1)).then(|| Instant::now() + EPOCH_TRUSTED_FOR + CLOCK_ALLOWANCE),
+            seen: Mutex::new(Seen { root: Arc::new(root), retired: Vec::new() }),
+            turns: TableLocks::default(),
+            has_group: Notify::new(),
+            abandoned: Mutex::default(),
+            is_in_doubt: false.into(),
+        })
     }
 
     pub fn root(&self) -> Arc<Root> {
@@ -408,15 +438,49 @@ impl Ledger {
         self.seen.lock().retired.iter().filter_map(Weak::upgrade).any(|held| held.metadata == metadata)
     }
 
+    /// Commits a `change` that names the files at `paths`, provided that the stores still have them. A store may have
+    /// gone back since they were written, to a moment that no revision tells from the present.
+    pub async fn commit_files<T>(
+        &self,
+        paths: &[String],
+        change: impl Fn(&mut Root) -> Result<T>,
+    ) -> Result<T> {
+        if paths.is_empty() || !self.may_lose_files {
+            return self.commit(change).await;
+        }
+        for _ in 0..TRIES {
+            let before = self.root();
+            if let Some(loss) = self.stores.find_loss(paths, before.checkpoint()).await? {
+                // A file is also missing if it was swept, because its table was dropped or we were replaced.
+                // Those have errors of their own, which a refused change gives.
+                return self.commit(|root| change(root).and(Err(loss.clone()))).await;
+            }
+            let commit = self.commit(|root| {
+                // The swap succeeds only in the incarnation that `root` names. If that is a new one, we look again.
+                if root.incarnation != before.incarnation {
+                    return Ok(None);
+                }
+                root.sequence = Some(self.stores.reached());
+                change(root).map(Some)
+            });
+            if let Some(result) = commit.await? {
+                return Ok(result);
+            }
+        }
+        Err(ErrorKind::StoreUnavailable.with("the first store keeps restarting"))
+    }
+
     /// Applies `change` durably and at most once. If the store fails or this future is dropped, the
     /// change may still land, until [`Self::settle`] returns.
     pub async fn commit<T>(&self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
         if let Some(moment) = self.alone_from.filter(|&moment| moment > Instant::now()) {
             tokio::time::sleep_until(moment).await;
         }
+        self.roots.wait_for_second_store().await?;
         for _ in 0..TRIES {
             let mut queue = self.queue.lock().await;
-            let mut root = queue.group.as_ref().map_or_else(|| self.next_root(), |group| group.root.clone());
+            let mut root =
+                queue.group.as_ref().map_or_else(|| self.next_root(&queue), |group| group.root.clone());
             let result = match (change(&mut root), &queue.group) {
                 (Ok(result), _) => result,
                 (Err(refusal), group) => {
@@ -431,6 +495,7 @@ impl Ledger {
             };
             let is_visible = !root.looks_like(&self.root());
             let outcome = queue.group.take().map_or_else(Outcome::default, |group| group.outcome);
+            queue.last_revision = root.revision;
             queue.group = Some(Group { root, outcome: outcome.clone() });
             let _waiter = is_visible.then(|| Waiter { ledger: self, outcome: outcome.clone() });
             self.has_group.notify_one();
@@ -443,10 +508,12 @@ impl Ledger {
     }
 
     /// What a new group starts from.
-    fn next_root(&self) -> Root {
-        let mut root = Root::clone(&self.root());
-        root.revision += 1;
-        root.marked_revision = self.progress.marked_revision();
+    fn next_root(&self, queue: &Queue) -> Root {
+        let mut root = self.root().written_in(queue.version.incarnation());
+        root.revision = queue.last_revision + 1;
+        root.sequence = Some(self.stores.reached());
+        root.workers = self.witnesses.workers.lock().clone();
+        root.has_had_no_worker &= root.workers.is_empty();
         root.commit = Uuid::new_v4();
         root
     }
@@ -492,9 +559,11 @@ impl Ledger {
             && !self.is_in_doubt.load(Ordering::SeqCst)
     }
 
+    /// `version` moves on only when the root that it names is durable, and has been installed.
     async fn swap(&self, next: &Root, version: &mut Version) -> Result<Landing> {
-        let failure = match self.store.put_if_unchanged(PATH, next.encode()?, version).await {
+        let failure = match self.roots.write_first(next, Some(version)).await {
             Ok(written) => {
+                self.roots.write_copy(next).await.map_err(landed_unsafely)?;
                 *version = written;
                 self.install(next.clone());
                 return Ok(Landing::Landed);
@@ -502,17 +571,24 @@ impl Ledger {
             Err(failure) => failure,
         };
         let known = self.root();
-        let found = read(&self.store).await.map_err(|error| in_doubt(&failure, error))?;
-        let landed = found.as_ref().is_some_and(|(root, _)| root.commit == next.commit);
-        let (found, found_version) = match still_ours(&known, found) {
-            Ok(found) => found,
-            Err(_) if landed => return Ok(Landing::Landed),
-            Err(error) => return Err(in_doubt(&failure, error)),
-        };
-        // Only one of our own abandoned writes can have moved the root, and then this one cannot land.
+        let found = self.roots.read_first().await;
+        let found = found.and_then(|found| found.ok_or_else(|| stores::lost(0, known.cluster)));
+        let (found, mut found_version) = found.map_err(|error| in_doubt(&failure, error))?;
+        let landed = found.commit == next.commit;
+        let explain = |error| if landed { landed_unsafely(error) } else { in_doubt(&failure, error) };
+        match self.roots.check_ours(&known, &found, &found_version).await {
+            Err(error) if landed && error.kind == ErrorKind::Superseded => {
+                return self.roots.write_copy(next).await.map(|()| Landing::Landed).map_err(explain);
+            }
+            checked => checked.map_err(explain)?,
+        }
+        // Only a restart or one of our own abandoned writes can have changed the version, and then this one cannot land.
         let was_overtaken = found_version != *version;
+        if found.commit != known.commit {
+            found_version = self.make_durable(&found, found_version).await.map_err(explain)?;
+            self.install(found);
+        }
         *version = found_version;
-        self.install(found);
         if landed {
             Ok(Landing::Landed)
         } else if was_overtaken || failure.kind == ErrorKind::Conflict {
@@ -520,6 +596,15 @@ impl Ledger {
         } else {
             Err(in_doubt(&failure, failure.clone()))
         }
+    }
+
+    /// For a root whose write did not succeed, and that can be read all the same. One of our stores may have failed to
+    /// sync it, and only a write that succeeds proves otherwise.
+    async fn make_durable(&self, root: &Root, mut version: Version) -> Result<Version> {
+        if version.incarnation().is_some() {
+            version = self.roots.write_first(root, Some(&version)).await?;
+        }
+        self.roots.write_copy(root).await.map(|()| version)
     }
 
     /// Once this returns, [`Self::root`] has the outcome of every earlier turn at the tables in `folders`.
@@ -533,13 +618,30 @@ impl Ledger {
         Ok(TableTurn { ledger: self, _locks: locks })
     }
 
+    /// Asks only the first store, unless that has restarted since the last commit.
     pub async fn confirm_current(&self) -> Result<()> {
         let known = self.root();
-        still_ours(&known, read(&self.store).await?).map(drop)
+        let (_, version) = self.roots.read_ours(&known).await?;
+        if version.incarnation() != known.incarnation {
+            // A commit tells our successor that the store has come back with the right disk.
+            self.witnesses.needs_commit.notify_one();
+        }
+        Ok(())
+    }
+
+    pub async fn confirm_every_store(&self) -> Result<()> {
+        self.confirm_current().await?;
+        let known = self.root();
+        let (has_copy, ()) =
+            tokio::try_join!(self.roots.check_copy(&known), self.stores.check(known.checkpoint()))?;
+        if !has_copy {
+            self.witnesses.needs_commit.notify_one();
+        }
+        Ok(())
     }
 
     fn install(&self, root: Root) {
-        self.progress.record(root.checkpoint());
+        self.witnesses.record(root.checkpoint());
         let seen = &mut *self.seen.lock();
         let kept: HashSet<_> = root.pointers().map(Arc::as_ptr).collect();
         seen.retired.retain(|pointer| pointer.strong_count() > 0);
@@ -549,67 +651,19 @@ impl Ledger {
     }
 }
 
-fn first_store(storage: &Storage) -> Result<Storage> {
-    storage.each_store().next().ok_or_else(|| ErrorKind::Internal.with("there is no store"))
-}
-
-/// Changes the stored root without taking over, if it is at `revision`.
-pub(crate) async fn rewrite_at(
-    storage: &Storage,
-    revision: u64,
-    change: impl FnOnce(&mut Root),
-) -> Result<()> {
-    let store = first_store(storage)?;
-    if let Some((mut root, version)) = read(&store).await?.filter(|(root, _)| root.revision == revision) {
-        change(&mut root);
-        store.put_if_unchanged(PATH, root.encode()?, &version).await?;
-    }
-    Ok(())
-}
-
-async fn read(store: &Storage) -> Result<Option<(Root, Version)>> {
-    #[derive(Deserialize)]
-    struct Header {
-        format: u32,
-    }
-    let Some((bytes, version)) = store.get_versioned(PATH).await? else {
-        return Ok(None);
-    };
-    let bytes = checksum::verify(PATH, bytes)?;
-    let damaged = |error| {
-        ErrorKind::Corrupt.with(format!("{PATH} is damaged, or was written by a later version: {error}"))
-    };
-    let Header { format } = serde_json::from_slice(&bytes).map_err(damaged)?;
-    if !(1..=FORMAT).contains(&format) {
-        let message =
-            format!("the catalog has format {format}, and this version of Crossdock reads up to {FORMAT}");
-        return Err(ErrorKind::Configuration.with(message));
-    }
-    Ok(Some((serde_json::from_slice(&bytes).map_err(damaged)?, version)))
-}
-
-/// Checks the stored root against one that was known before it was read.
-fn still_ours(known: &Root, found: Option<(Root, Version)>) -> Result<(Root, Version)> {
-    let (root, version) = found.ok_or_else(|| stores::lost(0, known.cluster))?;
-    if root.cluster != known.cluster {
-        Err(stores::foreign(0, root.cluster, known.cluster))
-    } else if root.epoch > known.epoch {
-        let message =
-            format!("this coordinator (epoch {}) has been replaced by epoch {}", known.epoch, root.epoch);
-        Err(ErrorKind::Superseded.with(message))
-    } else if root.revision < known.revision || root.coordinator != known.coordinator {
-        Err(rollback::refusal(0, root.revision, known.revision, root.revision))
-    } else {
-        Ok((root, version))
-    }
-}
-
 /// Only a lost race is sure to have written nothing.
 fn in_doubt(failure: &Error, error: Error) -> Error {
     match failure.kind {
         ErrorKind::StoreUnavailable => error.with_hint(IN_DOUBT),
         _ => error,
     }
+}
+
+/// For a commit that the first store has, but that might not outlast that store's power or its disk.
+fn landed_unsafely(error: Error) -> Error {
+    // Whoever gets a conflict repeats the change.
+    let kind = if error.kind == ErrorKind::Conflict { ErrorKind::StoreUnavailable } else { error.kind };
+    Error { kind, ..error }.with_hint(IN_DOUBT)
 }
 
 fn may_have_landed(error: &Error) -> bool {

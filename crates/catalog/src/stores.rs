@@ -1,110 +1,224 @@
-//! A mark on every store that says whose it is and where in the list it belongs.
+//! A mark on every store that says whose it is, where in the list it belongs, and whether it has all its files.
 //!
-//! Objects are spread by their store's position, so an emptied, added, removed or moved store would
-//! make tables look damaged or gone. A store may change its address, as long as it keeps its disk.
+//! Objects are spread by their store's position, so an added, removed or moved store would make tables look
+//! damaged or gone. A store may change its address.
 //!
-//! Marks also follow the root's revision, a moment behind it, so that the stores vouch for each other:
-//! see [`crate::rollback`].
+//! With several stores, a commit that adds files first raises every mark to a new [`Sequence`], then checks that
+//! the files are there, and then names that sequence in the root. So a disk whose mark has reached the root's
+//! sequence has every committed file, and any other is behind. It is put right by [`crate::catch_up`].
 
-use bytes::Bytes;
-use crossdock_protocol::{ClusterId, Error, ErrorKind, Result};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result};
 use crossdock_storage::{Storage, Version};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use uuid::Uuid;
 
-use crate::{checksum, rollback};
+use crate::checksum;
+use crate::root::Root;
 
 const PATH: &str = "catalog/store.json";
+const CONCURRENT_LOOKUPS: usize = 32;
 
-#[derive(Serialize, Deserialize)]
-struct Mark {
+/// Orders the raisings of the marks. No two have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Sequence(Epoch, u64);
+
+impl Sequence {
+    pub const fn first_of(epoch: Epoch) -> Self {
+        Self(epoch, 0)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Mark {
     cluster: ClusterId,
     position: usize,
     stores: usize,
-    /// The root had reached this revision when the mark was written.
+    /// `None` until the store has been given its files.
     #[serde(default)]
-    revision: u64,
+    pub sequence: Option<Sequence>,
+    /// With `coordinator`, a commit that was durable when the mark was written.
+    #[serde(default)]
+    pub revision: u64,
+    #[serde(default)]
+    coordinator: Uuid,
+    /// On the first store, a coordinator that is to stop, because its commits keep a successor from taking over.
+    #[serde(default)]
+    replaced: Option<Uuid>,
 }
 
 impl Mark {
-    fn encode(&self) -> Bytes {
-        checksum::add(serde_json::json!(self).to_string().as_bytes())
+    pub fn new(position: usize, stores: usize, sequence: Option<Sequence>, commit: Checkpoint) -> Self {
+        let Checkpoint { cluster, revision, coordinator, .. } = commit;
+        Self { cluster, position, stores, sequence, revision, coordinator, replaced: None }
     }
-}
 
-/// What the marks say of a cluster, without its root.
-pub(crate) struct Marked {
-    pub cluster: ClusterId,
-    pub latest_revision: u64,
-}
-
-/// Leaves alone a store that already has a mark, for [`check`] to judge.
-pub(crate) async fn mark(storage: &Storage, cluster: ClusterId) -> Result<()> {
-    let stores = storage.store_count();
-    for (position, store) in storage.each_store().enumerate() {
-        match store.put_if_absent(PATH, Mark { cluster, position, stores, revision: 0 }.encode()).await {
-            Err(error) if error.kind != ErrorKind::Conflict => return Err(error),
-            _ => {}
+    pub async fn write(&self, store: &Storage, expected: Option<&Version>) -> Result<Version> {
+        let bytes = checksum::add(serde_json::json!(self).to_string().as_bytes());
+        match expected {
+            Some(version) => store.put_if_unchanged(PATH, bytes, version).await,
+            None => store.put_if_absent(PATH, bytes).await,
         }
     }
-    Ok(())
-}
 
-/// `None` if no store has served any cluster.
-pub(crate) async fn survey(storage: &Storage) -> Result<Option<Marked>> {
-    let marks = read(storage).await?;
-    let Some(cluster) = marks.iter().flatten().map(|mark| mark.cluster).next() else { return Ok(None) };
-    let revisions = marks.iter().flatten().filter(|mark| mark.cluster == cluster).map(|mark| mark.revision);
-    Ok(Some(Marked { cluster, latest_revision: revisions.max().unwrap_or(0) }))
-}
+    async fn read(store: &Storage) -> Result<Option<(Self, Version)>> {
+        let Some((bytes, version)) = store.get_versioned(PATH).await? else { return Ok(None) };
+        let mark = serde_json::from_slice(&checksum::verify(PATH, bytes)?);
+        let mark = mark.map_err(|error| ErrorKind::Corrupt.with(format!("{PATH} is damaged: {error}")))?;
+        Ok(Some((mark, version)))
+    }
 
-/// Raises the marks from `marked_revision` to `revision`. One that has fallen behind is left for [`check`] to find.
-pub(crate) async fn advance(
-    storage: &Storage,
-    cluster: ClusterId,
-    marked_revision: u64,
-    revision: u64,
-) -> Result<()> {
-    // The first store has the root itself.
-    let advances = storage.each_store().enumerate().skip(1).map(|(position, store)| async move {
-        match read_one(&store).await? {
-            Some((mark, _)) if mark.cluster == cluster && mark.revision >= revision => Ok(()),
-            Some((mark, version)) if mark.cluster == cluster && mark.revision >= marked_revision => {
-                store.put_if_unchanged(PATH, Mark { revision, ..mark }.encode(), &version).await.map(drop)
-            }
-            _ => Err(lost(position, cluster)),
+    fn check_place(&self, cluster: ClusterId, position: usize, stores: usize) -> Result<()> {
+        if self.cluster != cluster {
+            return Err(foreign(position, self.cluster, cluster));
         }
-    });
-    try_join_all(advances).await.map(drop)
-}
-
-/// Every mark has been at `marked_revision` or later. The root is at `revision`.
-pub(crate) async fn check(
-    storage: &Storage,
-    cluster: ClusterId,
-    marked_revision: u64,
-    revision: u64,
-) -> Result<()> {
-    let marks = read(storage).await?;
-    for (position, mark) in marks.iter().enumerate() {
-        let mark = mark.as_ref().ok_or_else(|| lost(position, cluster))?;
-        if mark.cluster != cluster {
-            return Err(foreign(position, mark.cluster, cluster));
-        }
-        if (mark.position, mark.stores) != (position, marks.len()) {
+        if (self.position, self.stores) != (position, stores) {
             return Err(refusal(format!(
-                "the list of stores has changed: store {} of {} was store {} of {}",
+                "the list of stores has changed: store {} of {stores} was store {} of {}",
                 position + 1,
-                marks.len(),
-                mark.position + 1,
-                mark.stores
+                self.position + 1,
+                self.stores
             )));
         }
-        if position > 0 && mark.revision < marked_revision {
-            return Err(rollback::refusal(position, mark.revision, marked_revision, revision));
-        }
+        Ok(())
+    }
+}
+
+/// What each store held when it was asked, by position.
+pub(crate) struct Marks(pub Vec<Option<(Mark, Version)>>);
+
+impl Marks {
+    pub async fn read(storage: &Storage) -> Result<Self> {
+        try_join_all(storage.each_store().map(|store| async move { Mark::read(&store).await }))
+            .await
+            .map(Self)
+    }
+
+    /// The commits that the marks remember.
+    pub fn checkpoints(&self) -> impl Iterator<Item = Checkpoint> {
+        self.0.iter().flatten().map(|(mark, _)| Checkpoint {
+            cluster: mark.cluster,
+            epoch: mark.sequence.map_or(Epoch(0), |Sequence(epoch, _)| epoch),
+            revision: mark.revision,
+            coordinator: mark.coordinator,
+        })
+    }
+
+    /// Fails if any mark is that of another cluster, or of another place in the list.
+    pub fn check_places(&self, cluster: ClusterId) -> Result<()> {
+        let mut marks =
+            self.0.iter().enumerate().filter_map(|(position, found)| Some((position, found.as_ref()?)));
+        marks.try_for_each(|(position, (mark, _))| mark.check_place(cluster, position, self.0.len()))
+    }
+}
+
+/// Asks the coordinator of `root` to stop committing.
+pub(crate) async fn ask_to_yield(storage: &Storage, root: &Root) -> Result<()> {
+    let first = storage.store(0);
+    let Some((mark, version)) = Mark::read(&first).await? else { return Ok(()) };
+    if mark.replaced != Some(root.coordinator) {
+        Mark { replaced: Some(root.coordinator), ..mark }.write(&first, Some(&version)).await?;
     }
     Ok(())
+}
+
+/// A serving coordinator's hold on the marks.
+pub(crate) struct Stores {
+    storage: Storage,
+    /// Every mark has been seen at this sequence or a later one.
+    reached: Mutex<Sequence>,
+    /// Counts the commits that have asked for the marks to be raised.
+    requests: AtomicU64,
+    raising: tokio::sync::Mutex<()>,
+}
+
+impl Stores {
+    pub fn new(storage: Storage, reached: Sequence) -> Self {
+        Self { storage, reached: Mutex::new(reached), requests: 0.into(), raising: Default::default() }
+    }
+
+    pub fn reached(&self) -> Sequence {
+        *self.reached.lock()
+    }
+
+    /// Fails with `StoreLostData` if a store is not as we left it, and with `Superseded` if we are asked to yield.
+    pub async fn check(&self, ours: Checkpoint) -> Result<()> {
+        try_join_all((0..self.storage.store_count()).map(|position| self.read_mark(position, ours)))
+            .await
+            .map(drop)
+    }
+
+    /// Says which of the files at `paths` is missing. If none is, every copy of each is on a disk whose mark has got
+    /// to [`Self::reached`].
+    pub async fn find_loss(&self, paths: &[String], ours: Checkpoint) -> Result<Option<Error>> {
+        if self.storage.store_count() > 1 {
+            self.raise(ours).await?;
+        }
+        let copies =
+            paths.iter().flat_map(|path| self.storage.holders_of(path).map(move |holder| (path, holder)));
+        let lookups = copies.map(|(path, holder)| async move {
+            let found = self.storage.store(holder).find(path).await?;
+            Result::<_>::Ok(found.is_none().then(|| {
+                let message = format!("store {} has lost {path} since it was written", holder + 1);
+                ErrorKind::StoreUnavailable.with(message).with_hint("Nothing was saved. Repeat the write.")
+            }))
+        });
+        let mut lookups = stream::iter(lookups.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_LOOKUPS);
+        while let Some(loss) = lookups.try_next().await? {
+            if loss.is_some() {
+                return Ok(loss);
+            }
+        }
+        Ok(None)
+    }
+
+    /// One raising serves all who asked before it began.
+    async fn raise(&self, ours: Checkpoint) -> Result<()> {
+        let needed = Sequence(ours.epoch, self.requests.fetch_add(1, SeqCst) + 1);
+        let _turn = self.raising.lock().await;
+        if self.reached() >= needed {
+            return Ok(());
+        }
+        let next = Sequence(ours.epoch, self.requests.load(SeqCst));
+        try_join_all((0..self.storage.store_count()).map(|position| self.raise_mark(position, next, ours)))
+            .await?;
+        *self.reached.lock() = next;
+        Ok(())
+    }
+
+    async fn raise_mark(&self, position: usize, next: Sequence, ours: Checkpoint) -> Result<()> {
+        loop {
+            let (mark, version) = self.read_mark(position, ours).await?;
+            if mark.sequence >= Some(next) {
+                return Ok(());
+            }
+            let raised = Mark::new(position, mark.stores, Some(next), ours);
+            match raised.write(&self.storage.store(position), Some(&version)).await {
+                Err(error) if error.kind == ErrorKind::Conflict => {}
+                outcome => return outcome.map(drop),
+            }
+        }
+    }
+
+    async fn read_mark(&self, position: usize, ours: Checkpoint) -> Result<(Mark, Version)> {
+        let reached = self.reached();
+        let found = Mark::read(&self.storage.store(position)).await?;
+        let (mark, version) = found.ok_or_else(|| lost(position, ours.cluster))?;
+        mark.check_place(ours.cluster, position, self.storage.store_count())?;
+        if mark.replaced == Some(ours.coordinator) {
+            let message =
+                format!("this coordinator (epoch {}) has been replaced by one that is starting", ours.epoch);
+            return Err(ErrorKind::Superseded.with(message));
+        }
+        if mark.sequence < Some(reached) {
+            return Err(gone_back(position));
+        }
+        Ok((mark, version))
+    }
 }
 
 pub(crate) fn lost(position: usize, cluster: ClusterId) -> Error {
@@ -114,25 +228,24 @@ pub(crate) fn lost(position: usize, cluster: ClusterId) -> Error {
     ))
 }
 
+/// No option excuses this, since the root would name files that are nowhere.
+pub(crate) fn gone_back(position: usize) -> Error {
+    let message = format!(
+        "store {} has gone back to an older copy, and lacks files that the catalog names",
+        position + 1
+    );
+    ErrorKind::StoreLostData.with(message).with_hint(
+        "Give that store its latest disk. To restore a backup instead, put every store back to it.",
+    )
+}
+
 pub(crate) fn foreign(position: usize, found: ClusterId, expected: ClusterId) -> Error {
     refusal(format!("store {} belongs to cluster {found}, not to cluster {expected}", position + 1))
 }
 
 fn refusal(message: String) -> Error {
-    ErrorKind::Configuration.with(message).with_hint(
+    ErrorKind::StoreLostData.with(message).with_hint(
         "Give the same stores in the same order, each with its own folder. \
          To start a new cluster, give every node an empty folder.",
     )
-}
-
-async fn read(storage: &Storage) -> Result<Vec<Option<Mark>>> {
-    let marks = storage.each_store().map(|store| async move { read_one(&store).await });
-    Ok(try_join_all(marks).await?.into_iter().map(|found| found.map(|(mark, _)| mark)).collect())
-}
-
-async fn read_one(store: &Storage) -> Result<Option<(Mark, Version)>> {
-    let Some((bytes, version)) = store.get_versioned(PATH).await? else { return Ok(None) };
-    let mark = serde_json::from_slice(&checksum::verify(PATH, bytes)?);
-    let mark = mark.map_err(|error| ErrorKind::Corrupt.with(format!("{PATH} is damaged: {error}")))?;
-    Ok(Some((mark, version)))
 }

@@ -1,13 +1,13 @@
 //! Talks to workers, on threads that do nothing else, so that a heartbeat never waits behind
 //! planning or a client's rows.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crossdock_catalog::Catalog;
+use crossdock_catalog::{Awaited, Catalog};
 use crossdock_link::{Listener, MAX_MESSAGE_BYTES, Receiver, Sender};
 use crossdock_plan::Relation;
 use crossdock_planner::{Outputs, Stage};
@@ -17,12 +17,12 @@ use crossdock_protocol::messages::{
 use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result, Secret, WorkerId};
 use crossdock_resources::essential;
 use crossdock_scheduler::TICK;
-use futures::stream::FuturesOrdered;
+use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, timeout};
+use tokio::time::{Instant, MissedTickBehavior, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::control::Control;
@@ -118,13 +118,13 @@ async fn keep_time(control: Arc<Control>) {
 /// The workers' port.
 pub(crate) struct Reception {
     listener: Listener<ToWorker, ToCoordinator>,
-    /// A worker that came before the catalog was open.
-    early: Option<(Connection, Registration)>,
+    /// The workers that came before the catalog was open, by their incarnations.
+    early: HashMap<u64, (Connection, Registration)>,
 }
 
 impl Reception {
     pub(crate) async fn open(address: SocketAddr, secret: Secret) -> Result<Self> {
-        Ok(Self { listener: Listener::bind(address, secret).await?, early: None })
+        Ok(Self { listener: Listener::bind(address, secret).await?, early: HashMap::new() })
     }
 
     pub(crate) fn address(&self) -> SocketAddr {
@@ -132,21 +132,45 @@ impl Reception {
     }
 
     /// A coordinator whose own disk is empty or old cannot tell that the stores' are too, but a worker can.
-    pub(crate) async fn ask_first_worker(mut self) -> (Option<Checkpoint>, Self) {
-        let first = async {
-            loop {
-                if let Some(early) = registration(self.listener.accept().await, None).await {
-                    return early;
+    /// Waits for the `awaited` workers for up to `patience`, and for a moment for any other.
+    pub(crate) async fn hear_witnesses(mut self, awaited: Awaited, patience: Duration) -> Self {
+        let mut absent = match &awaited {
+            Awaited::AnyWorker => BTreeSet::from(["any".to_owned()]),
+            Awaited::Workers(hosts) => hosts.clone(),
+        };
+        let began = Instant::now();
+        let mut has_said_why = false;
+        let mut arriving = FuturesUnordered::new();
+        while self.early.is_empty() || !absent.is_empty() {
+            let deadline = began + if has_said_why { patience } else { FIRST_WORKER_WAIT };
+            tokio::select! {
+                connection = self.listener.accept() => arriving.push(registration(connection, None)),
+                Some(arrived) = arriving.next() => if let Some((connection, registration)) = arrived {
+                    absent.retain(|host| awaited != Awaited::AnyWorker && *host != registration.host);
+                    self.early.insert(registration.incarnation, (connection, registration));
+                },
+                () = sleep_until(deadline) => {
+                    if absent.is_empty() || deadline >= began + patience {
+                        break;
+                    }
+                    tracing::info!(?absent, ?patience, "waiting for workers, which may remember more than the stores");
+                    has_said_why = true;
                 }
             }
-        };
-        self.early = timeout(FIRST_WORKER_WAIT, first).await.ok();
-        (self.early.as_ref().and_then(|(_, registration)| registration.checkpoint), self)
+        }
+        if has_said_why && !absent.is_empty() {
+            tracing::warn!(?absent, "taking the stores as they are, without hearing from these workers");
+        }
+        self
+    }
+
+    pub(crate) fn early_workers(&self) -> Vec<Registration> {
+        self.early.values().map(|(_, registration)| registration.clone()).collect()
     }
 
     async fn serve(mut self, host: Arc<Host>) {
         let mut workers = JoinSet::new();
-        if let Some((connection, registration)) = self.early.take() {
+        for (_, (connection, registration)) in self.early.drain() {
             workers.spawn(essential(host.clone().attend(connection, registration)));
         }
         loop {
@@ -207,6 +231,7 @@ impl Host {
             sender.send(&ToWorker::Refused(refusal.clone())).await.ok();
             return self.doubt_the_stores(remembered, refusal);
         }
+        self.catalog.add_witness(registration.host.clone());
         // Room for a start and a stop in every slot, and for the leases of a worker that is not reading.
         let (outbox, outgoing) = mpsc::channel(256 + 16 * registration.cores.min(4096) as usize);
         let expelled = CancellationToken::new();
@@ -236,11 +261,13 @@ impl Host {
     /// Stops this coordinator if the refused worker's memory is better evidence than the stores.
     fn doubt_the_stores(&self, remembered: Checkpoint, refusal: Error) {
         if remembered.cluster == self.catalog.cluster() {
-            if matches!(refusal.kind, ErrorKind::Configuration | ErrorKind::Superseded) {
+            if matches!(refusal.kind, ErrorKind::StoreLostData | ErrorKind::Superseded) {
                 self.control.close(refusal);
             }
-        } else if self.catalog.epoch() == Epoch(1) && self.catalog.tables().is_empty() {
-            // We founded the cluster and nothing has been saved since: the stores were not new, but emptied.
+        } else if self.catalog.has_had_no_worker()
+            || self.catalog.epoch() == Epoch(1) && self.catalog.tables().is_empty()
+        {
+            // Nothing speaks for this cluster against the worker's: the stores were not new, but emptied.
             self.catalog.record_last_checkpoint(remembered);
             self.control.close(refusal);
         }
@@ -391,5 +418,5 @@ fn expulsion() -> Error {
 fn another_cluster(ours: ClusterId, theirs: ClusterId) -> Error {
     let message = format!("the stores hold cluster {ours}, but a worker remembers cluster {theirs}");
     let hint = "Restore the stores' data. To start afresh instead, empty the folders of the other nodes too.";
-    ErrorKind::Configuration.with(message).with_hint(hint)
+    ErrorKind::StoreLostData.with(message).with_hint(hint)
 }

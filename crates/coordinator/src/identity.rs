@@ -1,37 +1,57 @@
 //! Opens the catalog, once the stores answer and are known to be ours and up to date.
 
-use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
-use crossdock_catalog::Catalog;
+use crossdock_catalog::{Awaited, Catalog};
+use crossdock_protocol::messages::Registration;
 use crossdock_protocol::{Checkpoint, ErrorKind, Result};
 use crossdock_resources::CheckpointFile;
 use crossdock_storage::Storage;
 
+use crate::control::Control;
+
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const PROBES_BETWEEN_REMINDERS: u64 = 200;
+/// How long a worker that has left may still be listed as a witness.
+const WITNESS_LIST_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Takes over. The stores must hold all that this node's folder and the first worker to call remember,
-/// unless `restore_revision` says that they were put back on purpose.
+/// The workers that must be heard before the stores are believed.
+pub(crate) async fn awaited_workers(storage: &Storage, file: &CheckpointFile) -> Result<Awaited> {
+    match Catalog::awaited_witnesses(storage).await? {
+        // We know for ourselves that the stores are not new.
+        Awaited::AnyWorker if file.read()?.is_some() => Ok(Awaited::Workers([].into())),
+        awaited => Ok(awaited),
+    }
+}
+
+/// Takes over. The stores must hold all that this node's folder and the `workers` remember, unless
+/// `restore_revision` says that they were put back on purpose.
 pub(crate) async fn open_catalog(
     storage: &Storage,
-    folder: &Path,
-    from_worker: Option<Checkpoint>,
+    file: CheckpointFile,
+    workers: &[Registration],
     restore_revision: Option<u64>,
 ) -> Result<Catalog> {
-    let file = CheckpointFile::in_folder(folder);
-    let remembered = match (file.read()?, from_worker) {
-        (Some(own), Some(other)) if other.cluster == own.cluster && other.revision > own.revision => {
-            Some(other)
-        }
-        (own, other) => own.or(other),
-    };
+    let of_workers = workers.iter().filter_map(|worker| worker.checkpoint);
+    let mut remembered: Vec<Checkpoint> = file.read()?.into_iter().chain(of_workers).collect();
+    // A worker that has strayed from another cluster is refused later.
+    let cluster = remembered.first().map(|first| first.cluster);
+    remembered.retain(|checkpoint| Some(checkpoint.cluster) == cluster);
     if let Some(revision) = restore_revision {
-        Catalog::restore(storage, revision, remembered).await?;
+        Catalog::restore(storage, revision, &remembered).await?;
     }
     let catalog = Catalog::open(storage.clone(), remembered).await?;
     catalog.record_checkpoints_in(file);
     Ok(catalog)
+}
+
+/// Workers are listed as they join. This takes out those that have left.
+pub(crate) async fn keep_listing_witnesses(catalog: Catalog, control: Arc<Control>) {
+    loop {
+        tokio::time::sleep(WITNESS_LIST_INTERVAL).await;
+        catalog.set_witnesses(control.workers().into_iter().map(|worker| worker.host).collect());
+    }
 }
 
 /// Nodes start in any order, so this waits for as long as it takes.

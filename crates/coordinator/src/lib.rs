@@ -57,7 +57,7 @@ use crossdock_link::bulk::BulkLinks;
 use crossdock_plan::TableRef;
 use crossdock_protocol::messages::Stores;
 use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, QueryId, Result, Secret, UserId};
-use crossdock_resources::{AbortOnDropHandle, Scratch, essential};
+use crossdock_resources::{AbortOnDropHandle, CheckpointFile, Scratch, essential};
 pub use crossdock_scheduler::{AttemptCause, AttemptState, WorkerState};
 use crossdock_storage::Storage;
 pub use explain::ExplainFormat;
@@ -90,8 +90,10 @@ pub struct CoordinatorConfig {
     pub spool_limit_bytes: Option<u64>,
     /// What all clients' messages, statements, plans and unread rows may take together.
     pub client_memory_bytes: usize,
-    /// The revision of a backup that the stores were put back to.
+    /// The latest revision that is given up, because the stores were put back to a backup.
     pub restore_revision: Option<u64>,
+    /// How long to wait for workers that may remember more than the stores.
+    pub witness_patience: Duration,
 }
 
 /// The version of each table that a query reads.
@@ -125,6 +127,7 @@ struct Parts {
     janitor: Janitor,
     _cleaning: AbortOnDropHandle<()>,
     _renewing: AbortOnDropHandle<()>,
+    _listing: AbortOnDropHandle<()>,
     _watching: AbortOnDropHandle<()>,
     load: Arc<Mutex<Load>>,
     _sampling: AbortOnDropHandle<()>,
@@ -142,6 +145,7 @@ impl Coordinator {
             spool_limit_bytes,
             client_memory_bytes,
             restore_revision,
+            witness_patience,
         } = config;
         // Nobody else can take over what is done here, so it waits for a store as long as a task may.
         let storage = Storage::connect_with_patience(&stores, &secret, crossdock_scheduler::STORE_PATIENCE)?;
@@ -152,8 +156,11 @@ impl Coordinator {
         let address = reception.address();
 
         identity::wait_for_stores(&storage).await?;
-        let (from_worker, reception) = threads.run(reception.ask_first_worker()).await?;
-        let catalog = identity::open_catalog(&storage, &folder, from_worker, restore_revision).await?;
+        let file = CheckpointFile::in_folder(&folder);
+        let awaited = identity::awaited_workers(&storage, &file).await?;
+        let reception = threads.run(reception.hear_witnesses(awaited, witness_patience)).await?;
+        let catalog =
+            identity::open_catalog(&storage, file, &reception.early_workers(), restore_revision).await?;
         tracing::info!(cluster = %catalog.cluster(), epoch = %catalog.epoch(), %address, "coordinating");
 
         let peers = Peers::new(links, catalog.epoch(), None);
@@ -175,6 +182,10 @@ impl Coordinator {
                 load.clone(),
             ))),
             load,
+            _listing: crossdock_resources::spawn(essential(identity::keep_listing_witnesses(
+                catalog.clone(),
+                control.clone(),
+            ))),
             catalog,
             _watching: crossdock_resources::spawn(essential(storage.clone().watch())),
             storage,

@@ -3,10 +3,14 @@
 //! The holder rewrites a small object on the first store several times a second. A standby reads it, and takes it
 //! by compare-and-swap once it has stood still for long enough. No clocks are compared. The lease only
 //! decides *when* to take over: what keeps two coordinators from both committing is the catalog's epoch.
+//!
+//! The lease also carries the holder's latest checkpoint, which makes each standby a witness to what was saved.
 
 use std::time::Duration;
 
-use crossdock_protocol::{Error, ErrorKind, Result, Secret};
+use crossdock_catalog::Catalog;
+use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result, Secret};
+use crossdock_resources::CheckpointFile;
 use crossdock_storage::{Storage, Version};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -39,11 +43,15 @@ struct Document {
     /// Makes each write differ from the last.
     renewals: u64,
     is_released: bool,
+    #[serde(default)]
+    checkpoint: Option<Checkpoint>,
 }
 
 /// A lease that this process holds, or held when it last looked.
 pub struct Lease {
     store: Storage,
+    /// What this node remembers.
+    file: CheckpointFile,
     document: Document,
     /// Of our latest write that is known to have landed.
     version: Option<Version>,
@@ -52,71 +60,134 @@ pub struct Lease {
 /// What a standby has seen of another's lease.
 struct Sighting {
     version: Version,
-    expires_at: Instant,
+    /// For how much longer the lease must be seen to stand still.
+    remaining: Duration,
+    has_seen_an_outage: bool,
+}
+
+impl Sighting {
+    /// Counts the `gap` between two answers that both showed this version. Only time in which the store was seen
+    /// to work brings the expiry nearer. A failed request does not put it off, or a takeover would need a long run of luck.
+    fn count(&mut self, gap: Duration, had_failures: bool) {
+        if gap > LONGEST_GAP {
+            let allowance = if self.has_seen_an_outage { EXPIRY } else { EXPIRY_AFTER_AN_OUTAGE };
+            self.remaining = self.remaining.max(allowance);
+            self.has_seen_an_outage = true;
+        } else if !had_failures {
+            self.remaining = self.remaining.saturating_sub(gap);
+        }
+    }
 }
 
 impl Lease {
     /// Stands by until the lease is free, released or expired, and then takes it. It has connections of
     /// its own, so that it never waits behind a query's requests.
-    pub async fn acquire(stores: &[String], secret: &Secret, addresses: ClientAddresses) -> Result<Self> {
-        let store = Storage::connect_with_patience(&stores[..stores.len().min(1)], secret, Duration::ZERO)?;
-        let document = Document { holder: Uuid::new_v4(), addresses, renewals: 0, is_released: false };
-        let mut lease = Self { store, document, version: None };
-        let mut sighting: Option<Sighting> = None;
+    pub async fn acquire(
+        stores: &[String],
+        secret: &Secret,
+        addresses: ClientAddresses,
+        file: CheckpointFile,
+    ) -> Result<Self> {
+        let connect =
+            || Storage::connect_with_patience(&stores[..stores.len().min(1)], secret, Duration::ZERO);
+        let document =
+            Document { holder: Uuid::new_v4(), addresses, renewals: 0, is_released: false, checkpoint: None };
+        let mut lease = Self { store: connect()?, file, document, version: None };
+        let mut sighting = None;
         let mut last_answer = Instant::now();
+        let mut had_failures = false;
         loop {
-            let found = match lease.read().await {
-                Ok(found) => found,
-                Err(error) if error.kind == ErrorKind::StoreUnavailable => {
-                    if let Some(sighting) = &mut sighting {
-                        sighting.expires_at = Instant::now() + EXPIRY_AFTER_AN_OUTAGE;
-                    }
-                    sleep(POLL_INTERVAL).await;
-                    continue;
+            let look = async {
+                let found = lease.read().await?;
+                let gap = std::mem::replace(&mut last_answer, Instant::now()).elapsed();
+                if let (Some((_, version)), Some(sighting @ Sighting { .. })) = (&found, &mut sighting)
+                    && sighting.version == *version
+                {
+                    sighting.count(gap, had_failures);
                 }
-                Err(error) => return Err(error),
+                let is_taken = lease.may_take(found, gap, &mut sighting).await?;
+                if is_taken {
+                    lease.write().await?;
+                }
+                Result::<bool>::Ok(is_taken)
             };
-            let now = Instant::now();
-            let expiry = if now - last_answer > LONGEST_GAP { EXPIRY_AFTER_AN_OUTAGE } else { EXPIRY };
-            last_answer = now;
-            let is_free = match (&found, &mut sighting) {
-                (None, _) => true,
-                (Some((Some(seen), _)), _) if seen.is_released || seen.holder == lease.document.holder => {
-                    true
+            let outcome = look.await;
+            had_failures = outcome.is_err();
+            match outcome {
+                Ok(true) => return Ok(lease),
+                // Whether its disk can be put right is for the takeover to find out.
+                Err(error) if error.kind == ErrorKind::StoreLostData => lease.store = connect()?,
+                // Once the store has answered, a refusal is no mistake in our settings, and may pass.
+                Err(error) if error.kind == ErrorKind::Configuration && sighting.is_none() => {
+                    return Err(error);
                 }
-                (Some((_, version)), Some(sighting)) if sighting.version == *version && expiry == EXPIRY => {
-                    now >= sighting.expires_at
-                }
-                (Some((seen, version)), _) => {
-                    if sighting.is_none() {
-                        let holder = seen.as_ref().map(|seen| seen.addresses.postgres.as_str());
-                        tracing::info!(holder, "standing by");
-                    }
-                    sighting = Some(Sighting { version: version.clone(), expires_at: now + expiry });
-                    false
-                }
-            };
-            lease.version = found.map(|(_, version)| version);
-            if is_free {
-                match lease.write().await {
-                    Ok(()) => return Ok(lease),
-                    Err(error) if error.kind == ErrorKind::Configuration => return Err(error),
-                    Err(_) => {}
-                }
+                _ => {}
             }
             sleep(POLL_INTERVAL).await;
         }
     }
 
+    /// `found` is the answer that came `gap` after the one before it.
+    async fn may_take(
+        &mut self,
+        found: Option<(Option<Document>, Version)>,
+        gap: Duration,
+        sighting: &mut Option<Sighting>,
+    ) -> Result<bool> {
+        self.version = found.as_ref().map(|(_, version)| version.clone());
+        let Some((seen, version)) = found else { return Ok(true) };
+        if let Some(sighting) = sighting.as_ref().filter(|sighting| sighting.version == version) {
+            return Ok(sighting.remaining.is_zero());
+        }
+        if let Some(seen) = &seen {
+            // A holder that serves less than we remember must be stopped.
+            let is_wrong = self.compare_memories(seen.checkpoint).await?;
+            if is_wrong || seen.is_released || seen.holder == self.document.holder {
+                return Ok(true);
+            }
+        }
+        if sighting.is_none() {
+            tracing::info!(holder = seen.map(|seen| seen.addresses.postgres), "standing by");
+        }
+        let mut fresh = Sighting { version, remaining: EXPIRY, has_seen_an_outage: false };
+        fresh.count(gap, true);
+        *sighting = Some(fresh);
+        Ok(false)
+    }
+
+    /// Keeps the holder's checkpoint if it says more than our own. Returns whether we alone know that the store has lost writes.
+    async fn compare_memories(&self, theirs: Option<Checkpoint>) -> Result<bool> {
+        let Some(theirs) = theirs else { return Ok(false) };
+        let is_news = match self.file.read()? {
+            None => true,
+            Some(ours) if ours.coordinator == theirs.coordinator && ours.revision <= theirs.revision => {
+                ours != theirs
+            }
+            Some(ours) => {
+                let is_lost = |commit| within_time(Catalog::is_contradicted_by(&self.store, commit));
+                match (is_lost(theirs).await?, is_lost(ours).await?) {
+                    (false, true) => return Ok(true),
+                    (true, false) => true,
+                    _ => ours.cluster == theirs.cluster && ours.revision < theirs.revision,
+                }
+            }
+        };
+        if is_news {
+            self.file.write(theirs);
+        }
+        Ok(false)
+    }
+
     /// Renews the lease until another coordinator is seen to have taken it. A store that is away ends nothing.
     pub async fn keep(&mut self) -> Error {
+        let mut pause = RENEWAL_INTERVAL;
         loop {
-            sleep(RENEWAL_INTERVAL).await;
-            if let Err(error) = self.renew().await
-                && error.kind == ErrorKind::Superseded
-            {
-                return error;
-            }
+            sleep(pause).await;
+            pause = match self.renew().await {
+                Ok(()) => RENEWAL_INTERVAL,
+                Err(error) if error.kind == ErrorKind::Superseded => return error,
+                Err(_) => POLL_INTERVAL,
+            };
         }
     }
 
@@ -165,6 +236,7 @@ impl Lease {
 
     async fn write(&mut self) -> Result<()> {
         self.document.renewals += 1;
+        self.document.checkpoint = self.file.read()?;
         let bytes = serde_json::json!(self.document).to_string().into();
         self.version = Some(match &self.version {
             Some(version) => within_time(self.store.put_if_unchanged(PATH, bytes, version)).await?,

@@ -71,7 +71,7 @@ impl Tenure {
                 let confirmed = &mut *self.confirmed.lock();
                 *confirmed = Some(asked).max(*confirmed);
             }
-            Err(error) if matches!(error.kind, ErrorKind::Superseded | ErrorKind::Configuration) => {
+            Err(error) if matches!(error.kind, ErrorKind::Superseded | ErrorKind::StoreLostData) => {
                 self.control.close(error.clone());
             }
             Err(_) => {}

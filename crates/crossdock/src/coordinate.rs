@@ -5,12 +5,32 @@ use std::time::Duration;
 use anyhow::Result;
 use crossdock_coordinator::{ClientAddresses, Coordinator, CoordinatorConfig, Lease};
 use crossdock_frontend::FrontendConfig;
-use crossdock_resources::{AbortOnDropHandle, essential};
+use crossdock_protocol::{Error, ErrorKind};
+use crossdock_resources::{AbortOnDropHandle, CheckpointFile, essential};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 /// How long a coordinator that has let its lease go waits to hear who has it.
 const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(3);
+const LAST_RENEWAL_PATIENCE: Duration = Duration::from_millis(500);
+
+/// A store has lost data while we served, and there are others that it may catch up from. That takes a new start.
+#[derive(Debug)]
+pub struct MustCatchUp;
+
+impl std::fmt::Display for MustCatchUp {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("a store must catch up")
+    }
+}
+
+async fn deposed(coordinator: &Coordinator) -> anyhow::Error {
+    let error: Error = coordinator.deposed().await;
+    match error.kind == ErrorKind::StoreLostData && coordinator.storage().store_count() > 1 {
+        true => anyhow::Error::new(error).context(MustCatchUp),
+        false => error.into(),
+    }
+}
 
 /// Serves as the only coordinator, deposing any other. On `shutdown`, queries in flight fail.
 pub async fn alone(
@@ -25,8 +45,8 @@ pub async fn alone(
     let handover = frontend.handover.clone();
     // Clients are still served during the shutdown, so that they hear why their queries failed.
     let leave = async {
-        if let Some(error) = shutdown.run_until_cancelled(coordinator.deposed()).await {
-            return Err(error.into());
+        if let Some(error) = shutdown.run_until_cancelled(deposed(&coordinator)).await {
+            return Err(error);
         }
         coordinator.shut_down().await;
         handover.save_audit_trail().await;
@@ -50,8 +70,9 @@ pub async fn with_standbys(
     let acquire = {
         let (stores, secret) = (config.stores.clone(), config.secret.clone());
         let addresses = addresses_of(&frontend);
+        let file = CheckpointFile::in_folder(&config.folder);
         AbortOnDropHandle::new(
-            lease_thread.spawn(async move { Lease::acquire(&stores, &secret, addresses).await }),
+            lease_thread.spawn(async move { Lease::acquire(&stores, &secret, addresses, file).await }),
         )
     };
     let Some(lease) = shutdown.run_until_cancelled(acquire).await else { return Ok(()) };
@@ -73,7 +94,14 @@ pub async fn with_standbys(
     };
     let leave = async {
         tokio::select! {
-            error = coordinator.deposed() => return Err(error.into()),
+            error = deposed(&coordinator) => {
+                // The release carries our last checkpoint, so no standby serves a disk that lacks it.
+                if error.downcast_ref::<Error>().is_some_and(|error| error.kind == ErrorKind::StoreLostData) {
+                    release.cancel();
+                    tokio::time::timeout(LAST_RENEWAL_PATIENCE, &mut holding).await.ok();
+                }
+                return Err(error);
+            }
             lost = &mut holding => return lost?.map(drop),
             () = drain => {}
         }

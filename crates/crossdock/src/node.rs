@@ -101,6 +101,9 @@ pub struct CoordinatorOptions {
     /// Accept stores that were put back to a backup, and give up later writes. The refusal without it names the revision
     #[arg(long, env = "CROSSDOCK_RESTORE_REVISION", value_name = "NUMBER")]
     restore_revision: Option<u64>,
+    /// How long a start waits for workers that may remember more than stores which are empty or have restarted
+    #[arg(long, env = "CROSSDOCK_WITNESS_SECONDS", value_name = "SECONDS", default_value_t = 12)]
+    witness_seconds: u32,
 }
 
 #[derive(Args)]
@@ -162,6 +165,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         secret: node.secret.clone(),
         spool_limit_bytes: options.spool_limit,
         restore_revision: options.restore_revision,
+        witness_patience: Duration::from_secs(options.witness_seconds.into()),
         client_memory_bytes: options.client_memory.unwrap_or_else(|| process::memory_bytes() / 2) as usize,
     };
     let tls_files = options.tls_certificate.zip(options.tls_key);
@@ -179,25 +183,22 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
     };
     let runtime =
         Builder::new_multi_thread().enable_all().thread_stack_size(COORDINATOR_STACK_BYTES).build()?;
-    if !options.standby {
-        let outcome = runtime.block_on(coordinate::alone(config, frontend, &node.shutdown));
-        runtime.shutdown_background();
-        return outcome;
-    }
-    let lease_thread =
-        Builder::new_multi_thread().worker_threads(1).thread_name("lease").enable_all().build()?;
-    let drain_limit = Duration::from_secs(options.drain_seconds);
-    let life =
-        coordinate::with_standbys(config, frontend, drain_limit, lease_thread.handle(), &node.shutdown);
-    let outcome = runtime.block_on(life);
+    let outcome = if options.standby {
+        let lease_thread =
+            Builder::new_multi_thread().worker_threads(1).thread_name("lease").enable_all().build()?;
+        let drain_limit = Duration::from_secs(options.drain_seconds);
+        let life =
+            coordinate::with_standbys(config, frontend, drain_limit, lease_thread.handle(), &node.shutdown);
+        let outcome = runtime.block_on(life);
+        lease_thread.shutdown_background();
+        outcome
+    } else {
+        runtime.block_on(coordinate::alone(config, frontend, &node.shutdown))
+    };
     runtime.shutdown_background();
-    lease_thread.shutdown_background();
-    match outcome.as_ref().err().and_then(|error| error.downcast_ref::<Error>()) {
-        Some(error) if error.kind == ErrorKind::Superseded && !node.shutdown.is_cancelled() => {
-            tracing::warn!(%error, "restarting as a standby");
-            restart(RUNNING_EXECUTABLE)
-        }
-        _ => outcome,
+    match outcome {
+        Err(error) if !node.shutdown.is_cancelled() => start_again_after(error, options.standby),
+        outcome => outcome,
     }
 }
 
@@ -211,6 +212,20 @@ fn check_ports(host: IpAddr, ports: &[u16]) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// Returns the error if a new start would not help.
+fn start_again_after(error: anyhow::Error, has_standby: bool) -> Result<()> {
+    match error.downcast_ref::<Error>() {
+        Some(cause) if error.is::<coordinate::MustCatchUp>() => {
+            tracing::warn!(error = %cause, "restarting, so that the store can catch up from the others");
+        }
+        Some(cause) if cause.kind == ErrorKind::Superseded && has_standby => {
+            tracing::warn!(error = %cause, "restarting as a standby");
+        }
+        _ => return Err(error),
+    }
+    restart(RUNNING_EXECUTABLE)
 }
 
 pub fn worker(options: WorkerOptions) -> Result<()> {

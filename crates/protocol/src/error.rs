@@ -72,6 +72,8 @@ pub enum ErrorKind {
     StoreUnavailable,
     /// Stored bytes are missing, or fail their checks.
     Corrupt,
+    /// A store has come back empty or old, or is not the cluster's.
+    StoreLostData,
     /// A conditional write lost its race.
     Conflict,
     /// This coordinator has been replaced, or is shutting down.
@@ -134,7 +136,7 @@ impl ErrorKind {
             Self::Corrupt => "XX001",
             Self::Conflict => "40001",
             Self::Superseded => "57P01",
-            Self::Configuration => "F0000",
+            Self::Configuration | Self::StoreLostData => "F0000",
             Self::Internal => "XX000",
         }
     }
@@ -151,7 +153,8 @@ impl ErrorKind {
             | Cardinality | BadFile | Authentication | Forbidden | Protocol | Cancelled
             | NotEnoughWorkers | CrashesWorkers | UndefinedDatabase | UndefinedStatement
             | UndefinedCursor | FailedTransaction | ReadOnlyTransaction | DuplicateColumn
-            | WrongObjectType | HasDependents | NotNull | Superseded | Configuration | Internal => false,
+            | WrongObjectType | HasDependents | NotNull | Superseded | StoreLostData | Configuration
+            | Internal => false,
         }
     }
 }

@@ -5,6 +5,10 @@ use std::io::{ErrorKind::NotFound, Write};
 use std::path::{Path, PathBuf};
 
 use crossdock_protocol::{Checkpoint, Error, Result};
+use parking_lot::Mutex;
+
+/// A read in the middle of a write could see a revision that never was.
+static IN_USE: Mutex<()> = Mutex::new(());
 
 /// It is not synced. An old or missing checkpoint only makes the check against the stores weaker.
 #[derive(Clone)]
@@ -16,6 +20,7 @@ impl CheckpointFile {
     }
 
     pub fn read(&self) -> Result<Option<Checkpoint>> {
+        let _turn = IN_USE.lock();
         match std::fs::read(&self.0) {
             Ok(bytes) => Ok(Checkpoint::parse(&String::from_utf8_lossy(&bytes))),
             Err(error) if error.kind() == NotFound => Ok(None),
@@ -25,6 +30,7 @@ impl CheckpointFile {
 
     /// Writes in place, which neither a crash nor a full disk can leave half done. A failure is only logged.
     pub fn write(&self, checkpoint: Checkpoint) {
+        let _turn = IN_USE.lock();
         let file = File::options().write(true).create(true).truncate(false).open(&self.0);
         if let Err(error) = file.and_then(|mut file| file.write_all(format!("{checkpoint}\n").as_bytes())) {
             tracing::warn!(%error, path = %self.0.display(), "cannot record the catalog's revision");

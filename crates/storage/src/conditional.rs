@@ -19,7 +19,42 @@ use crate::Storage;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Version(UpdateVersion);
 
+impl Version {
+    /// Which life of one of our stores gave this version. `None` for another service.
+    pub fn incarnation(&self) -> Option<u64> {
+        crate::wire::incarnation_of(self.0.e_tag.as_ref()?)
+    }
+}
+
 impl Storage {
+    /// Fails if the service takes a write whose condition does not hold. Some accept the headers and ignore them.
+    pub async fn check_conditional_writes(&self) -> Result<()> {
+        const PATH: &str = "catalog/conditions";
+        let (shard, location) = self.locate(PATH)?;
+        if shard.bucket.is_none() {
+            return Ok(());
+        }
+        self.put(PATH, "probe".into()).await?;
+        let stale = UpdateVersion { e_tag: Some(format!("\"{:032}\"", 0)), version: None };
+        for (header, mode) in [("If-None-Match", PutMode::Create), ("If-Match", PutMode::Update(stale))] {
+            let write = || shard.objects.put_opts(&location, "probe".into(), mode.clone().into());
+            match shard.retry(self.write(0), PATH, write).await {
+                Err(error) if error.kind == ErrorKind::Conflict => {}
+                Err(error) => return Err(error),
+                Ok(_) => {
+                    let message = format!(
+                        "store {} ignores {header}, so two coordinators could overwrite each other's commits",
+                        shard.url
+                    );
+                    return Err(ErrorKind::Configuration
+                        .with(message)
+                        .with_hint("Use a service that supports conditional writes."));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// `None` if there is no such object.
     pub async fn get_versioned(&self, path: &str) -> Result<Option<(Bytes, Version)>> {
         let (shard, location) = self.locate(path)?;

@@ -2,7 +2,7 @@
 //!
 //! An object's home is the store that its path hashes to. If that is lost, a spooled object goes to one of the next
 //! stores in the list instead, and readers look there too. This is safe only because each of the spool's names is
-//! written once. Tables and the catalog always stay at home.
+//! written once. Tables and the catalog never move.
 
 use crossdock_protocol::{ErrorKind, Result};
 use futures::future::BoxFuture;

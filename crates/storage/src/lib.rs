@@ -3,13 +3,14 @@
 //! Paths are relative to the cluster's root, with `/` between their parts, and a prefix is a whole
 //! number of parts. Every call rides out a short outage by itself, so an error is final for the
 //! caller: `StoreUnavailable` after the retries, `Corrupt` for an object that is missing or too
-//! short, `Conflict` for a lost race, `DiskFull`, or `Configuration`. Whatever is written outside
+//! short, `Conflict` for a lost race, `DiskFull`, `StoreLostData`, or `Configuration`. Whatever is written outside
 //! `spool/` is on disk before it is acknowledged. This crate does not know what the objects hold.
 //!
 //! Calls queue for their turn (see `limiter`), so a call that has begun must be polled or dropped, never set aside.
 
 mod bulk;
 mod conditional;
+mod copies;
 mod external;
 mod failover;
 mod hedge;
@@ -138,7 +139,12 @@ impl Storage {
 
     /// One handle for each store alone, in order, for what must be written to every one of them.
     pub fn each_store(&self) -> impl Iterator<Item = Storage> {
-        self.shards.iter().map(|shard| Self { shards: Arc::new([shard.clone()]), ..self.clone() })
+        (0..self.shards.len()).map(|position| self.store(position))
+    }
+
+    /// Whether every store is another party's S3 service, which has no disk of its own to go back.
+    pub fn is_service(&self) -> bool {
+        self.shards.iter().all(|shard| shard.bulk.is_none())
     }
 
     /// The `s3://` address under which other tools find `path`.
@@ -153,24 +159,30 @@ impl Storage {
 
     /// The whole of an object that must exist. [`Self::get_versioned`] reads one that may not.
     pub async fn get(&self, path: &str) -> Result<Bytes> {
-        Ok(self.get_versioned(path).await?.ok_or_else(|| missing(path))?.0)
+        for holder in self.holders_of(path) {
+            if let Some((bytes, _)) = self.store(holder).get_versioned(path).await? {
+                return Ok(bytes);
+            }
+        }
+        Err(missing(path))
     }
 
     /// `None` if there is no such object.
     pub async fn find(&self, path: &str) -> Result<Option<Object>> {
-        let (shard, location) = self.locate(path)?;
-        let head = || async {
-            match shard.objects.head(&location).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                found => found.map(Some),
+        let location = parse(path)?;
+        for shard in self.shards_holding(path) {
+            let head = || async {
+                match shard.objects.head(&location).await {
+                    Err(object_store::Error::NotFound { .. }) => Ok(None),
+                    found => found.map(Some),
+                }
+            };
+            if let Some(found) = shard.retry(self.read(0), path, head).await? {
+                let modified = found.last_modified.into();
+                return Ok(Some(Object { path: path.to_owned(), bytes: found.size, modified }));
             }
-        };
-        let found = shard.retry(self.read(0), path, head).await?;
-        Ok(found.map(|found| Object {
-            path: path.to_owned(),
-            bytes: found.size,
-            modified: found.last_modified.into(),
-        }))
+        }
+        Ok(None)
     }
 
     /// Readers see all of the object or none of it.
@@ -181,6 +193,10 @@ impl Storage {
     /// Like [`Self::put`] of the chunks joined together, without the copy.
     pub fn put_chunks<'a>(&'a self, path: &'a str, chunks: Vec<Bytes>) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
+            if self.holders_of(path).count() > 1 {
+                let writes = self.shards_holding(path).map(|shard| self.put_in(shard, path, &chunks));
+                return try_join_all(writes).await.map(drop);
+            }
             let places = self.places_of(path);
             failover::in_any(&places, &|shard| self.put_in(shard, path, &chunks)).await
         })
@@ -213,7 +229,10 @@ impl Storage {
                 modified: entry.last_modified.into(),
             })
             .collect();
-        objects.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+        // Of a file's two copies, that with the later time stands for it.
+        objects
+            .sort_unstable_by(|left, right| (&left.path, right.modified).cmp(&(&right.path, left.modified)));
+        objects.dedup_by(|later, earlier| later.path == earlier.path);
         Ok(objects)
     }
 
@@ -233,8 +252,11 @@ impl Storage {
 
     /// Deleting what does not exist succeeds.
     pub async fn delete(&self, path: &str) -> Result<()> {
-        let (shard, location) = self.locate(path)?;
-        self.unless_lost(shard, shard.retry(self.write(0), path, || shard.objects.delete(&location))).await
+        let location = &parse(path)?;
+        let deletions = self.shards_holding(path).map(|shard| {
+            self.unless_lost(shard, shard.retry(self.write(0), path, || shard.objects.delete(location)))
+        });
+        futures::future::join_all(deletions).await.into_iter().collect()
     }
 
     /// Deletes what lies under `prefix` now. A store that is down does not hold up the others.

@@ -89,9 +89,20 @@ impl Storage {
         let may_have_moved = own.iter().any(|(path, _)| self.places_of(path).len() > 1);
         let found = match may_have_moved {
             true => failover::with_fallback(shard, at_home, || self.read_one_by_one(&own)).await?,
-            false => at_home.await?,
+            false => match at_home.await {
+                Err(error) if error.kind == ErrorKind::Corrupt => {
+                    self.read_second_copies(&own).await.ok_or(error)?
+                }
+                found => found?,
+            },
         };
         Ok(positions.into_iter().zip(found).collect())
+    }
+
+    /// For ranges that have one home, which lacks some of their files.
+    async fn read_second_copies(&self, ranges: &[(String, Range<u64>)]) -> Option<Vec<Bytes>> {
+        let second = self.shards_holding(&ranges.first()?.0).nth(1)?;
+        self.read_from(second, ranges, None).await.ok()
     }
 
     /// Looks for each range in every store that may hold it.

@@ -16,6 +16,8 @@ use crate::{Priority, Storage};
 pub(crate) const USUAL_PATIENCE: Duration = Duration::from_secs(15);
 /// A store that throttles is alive, and another worker would fare no better. So throttling has a limit of its own.
 const THROTTLED_PATIENCE: Duration = Duration::from_secs(10 * 60);
+/// S3 refuses a token that has just expired, and the next request has a new one. These tries take about a second.
+const TRIES_AFTER_A_REFUSAL: u32 = 8;
 const WARNING_INTERVAL: Duration = Duration::from_secs(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
@@ -103,6 +105,7 @@ impl Shard {
     ) -> Result<T> {
         let limiter = if demand.is_write { &self.writes } else { &self.reads };
         let mut backoff = Backoff::new();
+        let mut refusals = 0;
         loop {
             let place =
                 OptionFuture::from(self.window_for(demand).map(|window| window.admit(demand.bytes))).await;
@@ -129,6 +132,14 @@ impl Shard {
                 }
                 Err(error) if error.kind == ErrorKind::Configuration && self.has_expiring_credentials => {
                     return Err(Error { kind: ErrorKind::StoreUnavailable, ..error });
+                }
+                Err(error) if error.kind == ErrorKind::Configuration && self.bucket.is_some() => {
+                    drop((place, permit));
+                    refusals += 1;
+                    if refusals > TRIES_AFTER_A_REFUSAL || self.patience.is_zero() {
+                        return Err(error);
+                    }
+                    backoff.pause_after(error, Duration::MAX).await?;
                 }
                 Err(error) => return Err(error),
             }

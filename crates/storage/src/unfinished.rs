@@ -25,6 +25,8 @@ const SIGNATURE_LIFETIME: Duration = Duration::from_secs(15 * 60);
 pub struct UnfinishedUpload {
     pub path: String,
     id: String,
+    /// The position of its store.
+    store: usize,
 }
 
 /// What is needed for `ListMultipartUploads`, which `object_store` lacks.
@@ -55,7 +57,7 @@ impl Storage {
     /// The unfinished uploads under `prefix` that will not go away by themselves.
     pub async fn unfinished_uploads(&self, prefix: &str) -> Result<Vec<UnfinishedUpload>> {
         let mut uploads = Vec::new();
-        for shard in self.shards.iter() {
+        for (store, shard) in self.shards.iter().enumerate() {
             let Some(bucket) = &shard.bucket else { continue };
             let key_prefix = format!("{}{prefix}/", bucket.key_prefix);
             let mut page = Page { is_truncated: true, ..Page::default() };
@@ -65,6 +67,7 @@ impl Storage {
                 uploads.extend(ours.map(|entry| UnfinishedUpload {
                     path: entry.key[bucket.key_prefix.len()..].to_owned(),
                     id: entry.upload_id.clone(),
+                    store,
                 }));
             }
         }
@@ -73,7 +76,7 @@ impl Storage {
 
     /// Aborting an upload that has ended meanwhile succeeds.
     pub async fn abort_upload(&self, upload: &UnfinishedUpload) -> Result<()> {
-        let shard = self.shard_of(&upload.path);
+        let shard = &self.shards[upload.store];
         let location = parse(&upload.path)?;
         let abort = || async {
             match shard.objects.abort_multipart(&location, &upload.id).await {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result};
+use futures::future::try_join_all;
 use http::Method;
 use object_store::multipart::PartId;
 use object_store::path::Path;
@@ -30,6 +31,14 @@ const SMALL_WRITE: Demand = Demand { priority: Priority::Bulk, is_write: true, b
 /// Nothing is visible before [`Self::finish`], and dropping the upload removes its parts. It holds
 /// about 10 MiB: one part being filled and one being sent.
 pub struct Upload {
+    storage: Storage,
+    path: String,
+    /// One for each store that must hold the object, its home first. They share their buffers.
+    transfers: Vec<Transfer>,
+}
+
+/// An upload to one store.
+struct Transfer {
     shard: Arc<Shard>,
     location: Path,
     priority: Priority,
@@ -50,22 +59,51 @@ struct Multipart {
 
 impl Storage {
     pub fn upload(&self, path: &str) -> Result<Upload> {
-        let (shard, location) = self.locate(path)?;
-        let shard = shard.clone();
-        Ok(Upload {
-            shard,
-            location,
+        let location = crate::parse(path)?;
+        let transfers = self.shards_holding(path).map(|shard| Transfer {
+            shard: shard.clone(),
+            location: location.clone(),
             priority: self.priority,
             pending: Vec::new(),
             pending_bytes: 0,
             total_bytes: 0,
             multipart: None,
-        })
+        });
+        Ok(Upload { storage: self.clone(), path: path.to_owned(), transfers: transfers.collect() })
     }
 }
 
 impl Upload {
-    pub async fn write(&mut self, mut bytes: Bytes) -> Result<()> {
+    pub async fn write(&mut self, bytes: Bytes) -> Result<()> {
+        try_join_all(self.transfers.iter_mut().map(|transfer| transfer.write(bytes.clone()))).await.map(drop)
+    }
+
+    /// Returns the object's size.
+    pub async fn finish(self) -> Result<u64> {
+        Ok(try_join_all(self.transfers.into_iter().map(Transfer::finish)).await?[0])
+    }
+
+    /// A URL to which someone else may `PUT` the part with this index, instead of [`Self::write`].
+    pub async fn presign_part(&mut self, index: usize) -> Result<String> {
+        self.transfers[0].presign_part(index).await
+    }
+
+    /// Joins the parts that were sent to signed URLs, given the ETag that the store answered for each. Those URLs
+    /// can change nothing afterwards. They all lead to the object's home, so its second copy is made from there.
+    pub async fn finish_presigned(mut self, e_tags: Vec<String>, bytes: u64) -> Result<()> {
+        self.transfers.swap_remove(0).finish_presigned(e_tags, bytes).await?;
+        let Self { storage, path, .. } = &self;
+        if let [home, second] = storage.holders_of(path).collect::<Vec<_>>()[..] {
+            // The sender's word for the size is not taken.
+            let stored = storage.store(home).find(path).await?.ok_or_else(|| crate::missing(path))?;
+            storage.copy_between(home, second, path, stored.bytes).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Transfer {
+    async fn write(&mut self, mut bytes: Bytes) -> Result<()> {
         self.total_bytes += bytes.len() as u64;
         while !bytes.is_empty() {
             let parts = self.multipart.as_ref().map_or(0, |multipart| multipart.parts.len());
@@ -81,16 +119,14 @@ impl Upload {
         Ok(())
     }
 
-    /// Returns the object's size.
-    pub async fn finish(mut self) -> Result<u64> {
+    async fn finish(mut self) -> Result<u64> {
         if self.multipart.is_some() {
             self.send_part().await?;
         }
         self.complete().await
     }
 
-    /// A URL to which someone else may `PUT` the part with this index, instead of [`Self::write`].
-    pub async fn presign_part(&mut self, index: usize) -> Result<String> {
+    async fn presign_part(&mut self, index: usize) -> Result<String> {
         let multipart = match &mut self.multipart {
             Some(multipart) => multipart,
             none => none.insert(Multipart::begin(&self.shard, &self.location).await?),
@@ -103,9 +139,7 @@ impl Upload {
         presigner.url(Method::PUT, &self.location, &options).await
     }
 
-    /// Joins the parts that were sent to signed URLs, given the ETag that the store answered for each. Those URLs
-    /// can change nothing afterwards.
-    pub async fn finish_presigned(mut self, e_tags: Vec<String>, bytes: u64) -> Result<()> {
+    async fn finish_presigned(mut self, e_tags: Vec<String>, bytes: u64) -> Result<()> {
         let multipart = self
             .multipart
             .as_mut()

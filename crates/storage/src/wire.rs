@@ -41,6 +41,16 @@ pub const IDENTITY_HEADER: &str = "x-crossdock-store";
 /// The most that an HTTP port takes for a request's line and headers, which it holds before it knows who sent them.
 pub const MAX_HEADER_BYTES: usize = 16 << 10;
 
+/// The ETag of an object under `catalog/` begins with the store's incarnation: a random number that it chooses
+/// each time it starts. So a conditional write fails if the store has restarted since the object was read.
+pub fn tag_in_incarnation(incarnation: u64, tag: &str) -> String {
+    format!("{incarnation:016x}@{tag}")
+}
+
+pub(crate) fn incarnation_of(tag: &str) -> Option<u64> {
+    u64::from_str_radix(tag.trim_matches('"').split_once('@')?.0, 16).ok()
+}
+
 /// Whether a request to one of our S3 endpoints may be shown to the S3 library at all. That library
 /// gathers a browser's form upload, of up to 5 GiB, before it looks at any signature. It reads no
 /// other body before access is checked, and nothing of ours takes forms.
@@ -167,7 +177,7 @@ pub(crate) fn unproven(has_answered: bool) -> Error {
 }
 
 pub(crate) fn wrong_identity() -> Error {
-    ErrorKind::Configuration
+    ErrorKind::StoreLostData
         .with("it has come back empty, or with another store's disk")
         .with_hint("Start that store again with its own --dir.")
 }

@@ -53,27 +53,26 @@ async fn coordinators_that_start_together_agree_on_the_cluster_and_differ_in_epo
 }
 
 #[tokio::test]
-async fn an_emptied_foreign_added_removed_or_moved_store_is_refused() {
+async fn a_foreign_added_removed_or_moved_store_is_refused() {
     let [first, second, empty, foreign] = [(); 4].map(|()| TestStore::start());
     let (first, second, empty, foreign) = tokio::join!(first, second, empty, foreign);
     let catalog = open(&storage_of(&[&first, &second])).await;
     open(&foreign.storage()).await;
-    let lists: [&[&TestStore]; 7] = [
+    let lists: [&[&TestStore]; 6] = [
         &[&first],
         &[&second],
         &[&second, &first],
-        &[&first, &empty],
-        &[&empty, &second],
+        &[&empty, &first],
         &[&first, &second, &empty],
         &[&first, &foreign],
     ];
     for list in lists {
         let error = Catalog::open(storage_of(list), None).await.err().unwrap();
-        assert_eq!(error.kind, ErrorKind::Configuration, "{error}");
+        assert_eq!(error.kind, ErrorKind::StoreLostData, "{error}");
     }
     for store in [&empty, &foreign] {
         let error = Catalog::open(store.storage(), Some(checkpoint(&catalog))).await.err().unwrap();
-        assert_eq!(error.kind, ErrorKind::Configuration, "{error}");
+        assert_eq!(error.kind, ErrorKind::StoreLostData, "{error}");
     }
     assert!(empty.storage().list("catalog").await.unwrap().is_empty());
     catalog.confirm_current().await.unwrap();
@@ -86,9 +85,9 @@ async fn a_running_coordinator_notices_a_store_that_is_emptied_or_rolled_back() 
     let backup = storage.get("catalog/root.json").await.unwrap();
     load(&catalog, &storage, "t", 0..1).await;
     storage.put("catalog/root.json", backup).await.unwrap();
-    assert_eq!(catalog.confirm_current().await.unwrap_err().kind, ErrorKind::Configuration);
+    assert_eq!(catalog.confirm_current().await.unwrap_err().kind, ErrorKind::StoreLostData);
     storage.delete_prefix("catalog").await.unwrap();
-    assert_eq!(catalog.create_schema("s").await.unwrap_err().kind, ErrorKind::Configuration);
+    assert_eq!(catalog.create_schema("s").await.unwrap_err().kind, ErrorKind::StoreLostData);
     assert!(storage.list("catalog").await.unwrap().is_empty());
 }
 

@@ -32,6 +32,7 @@ pub struct Rig {
 pub fn config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig {
     CoordinatorConfig {
         restore_revision: None,
+        witness_patience: Duration::ZERO,
         address: (store.address().ip(), 0).into(),
         folder: folder.path().into(),
         stores: vec![store.url()],

@@ -66,7 +66,7 @@ async fn a_worker_that_reconnects_replaces_its_earlier_registration() {
 async fn a_coordinator_that_remembers_refuses_an_empty_store() {
     let rig = Rig::start().await;
     let refusal = Coordinator::start(config(&TestStore::start().await, &rig.folder)).await.err().unwrap();
-    assert_eq!(refusal.kind, ErrorKind::Configuration);
+    assert_eq!(refusal.kind, ErrorKind::StoreLostData);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -47,9 +47,10 @@ impl LocalCluster {
         let Access { postgres_port, http_port, flight_port, worker_port, store_port, .. } = access;
         let mut cluster = Self { nodes: Vec::new(), claim, access, has_generated_password: true };
         cluster.add("store", &format!("store --host {HOST} --port {store_port}"))?;
+        // All the nodes share one disk, so no worker can remember more than the store.
         let coordinator = format!(
             "coordinator --host {HOST} --store http://{HOST}:{store_port} --postgres-port {postgres_port} \
-             --http-port {http_port} --flight-port {flight_port} --worker-port {worker_port}"
+             --http-port {http_port} --flight-port {flight_port} --worker-port {worker_port} --witness-seconds 0"
         );
         cluster.add("coordinator", &coordinator)?;
         for number in 1..=shape.workers {

@@ -29,7 +29,7 @@ impl IntoResponse for HttpError {
             AlreadyExists | Conflict => StatusCode::CONFLICT,
             Overloaded | NotEnoughWorkers | StoreUnavailable | Superseded => StatusCode::SERVICE_UNAVAILABLE,
             DiskFull => StatusCode::INSUFFICIENT_STORAGE,
-            OutOfMemory | CrashesWorkers | Corrupt | Configuration | Io | Internal => {
+            OutOfMemory | CrashesWorkers | Corrupt | StoreLostData | Configuration | Io | Internal => {
                 StatusCode::INTERNAL_SERVER_ERROR
             }
             _ => StatusCode::BAD_REQUEST,

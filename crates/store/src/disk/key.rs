@@ -31,7 +31,12 @@ impl Key {
 
     /// Whether it is among the few objects that must be written to drop a table or to expire its versions.
     pub fn is_catalog(&self) -> bool {
-        self.0.starts_with("catalog/") || self.0.ends_with(".metadata.json")
+        self.is_mutable() || self.0.ends_with(".metadata.json")
+    }
+
+    /// Whether it is one of the few objects that are replaced, by conditional writes.
+    pub fn is_mutable(&self) -> bool {
+        self.0.starts_with("catalog/")
     }
 
     pub fn must_last(&self) -> bool {

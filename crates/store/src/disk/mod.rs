@@ -22,6 +22,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use crossdock_storage::wire::tag_in_incarnation;
 pub use failure::{Failure, Outcome};
 pub use key::Key;
 pub use listing::Entry;
@@ -39,6 +40,8 @@ pub struct Disk {
     incoming: PathBuf,
     uploads: PathBuf,
     identity: u64,
+    /// See [`tag_in_incarnation`].
+    incarnation: u64,
     space: Arc<Space>,
     /// Whoever replaces or deletes an object holds its key's lock, which makes conditions atomic.
     key_locks: Vec<Mutex<()>>,
@@ -81,6 +84,7 @@ impl Disk {
         folder::remove_drafts(&incoming)?;
         let disk = Self {
             identity,
+            incarnation: xxh3_64(uuid::Uuid::new_v4().as_bytes()),
             space: Space::new(folder, spool_limit_bytes),
             objects,
             incoming,
@@ -115,7 +119,11 @@ impl Disk {
     pub fn read(&self, key: &Key) -> Outcome<(File, Stamp)> {
         let file = ignore_missing(File::open(self.path_of(key)))?.ok_or(Failure::NoSuchKey)?;
         let metadata = file.metadata()?;
-        if metadata.is_file() { Ok((file, Stamp::of(&metadata))) } else { Err(Failure::NoSuchKey) }
+        if metadata.is_file() {
+            Ok((file, self.tagged(key, Stamp::of(&metadata))))
+        } else {
+            Err(Failure::NoSuchKey)
+        }
     }
 
     /// Begins an object that will take `bytes`.
@@ -130,9 +138,9 @@ impl Disk {
         if key.must_last() {
             file.as_file().sync_all()?;
         }
-        let (stamp, path) = (Stamp::of(&file.as_file().metadata()?), self.path_of(&key));
+        let (stamp, path) = (self.tagged(&key, Stamp::of(&file.as_file().metadata()?)), self.path_of(&key));
         let _guard = self.lock(&key);
-        let current = stamp_at(&path)?;
+        let current = stamp_at(&path)?.map(|stamp| self.tagged(&key, stamp));
         if !condition.holds(current.as_ref()) {
             // The client may conclude that its own earlier try won, and we may have crashed in that one.
             if current.is_some() {
@@ -203,6 +211,13 @@ impl Disk {
         }
         folders[1..].iter().rev().for_each(|folder| drop(fs::remove_dir(self.objects.join(folder))));
         Ok(())
+    }
+
+    fn tagged(&self, key: &Key, stamp: Stamp) -> Stamp {
+        match key.is_mutable() {
+            true => Stamp { tag: tag_in_incarnation(self.incarnation, &stamp.tag), ..stamp },
+            false => stamp,
+        }
     }
 
     fn next_write_time(&self) -> SystemTime {

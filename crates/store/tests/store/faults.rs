@@ -112,7 +112,7 @@ async fn a_store_that_comes_back_empty_is_neither_read_nor_written() {
         storage.probe().await.unwrap_err(),
     ];
     for error in errors {
-        assert_eq!(error.kind, ErrorKind::Configuration);
+        assert_eq!(error.kind, ErrorKind::StoreLostData);
         assert!(error.message.contains("come back empty"), "{error}");
     }
     assert_eq!(leftovers(&store), [""; 0]);

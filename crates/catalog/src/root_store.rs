@@ -1,0 +1,145 @@
+//! Where the root is kept: on the first store, and with several stores, in a copy on the second.
+//!
+//! The first store alone decides races, by compare-and-swap. The copy is written after it, and before the
+//! commit is acknowledged or shown to anyone. So the copy is never ahead of a first store that is well, and it
+//! never lacks a commit that a client knows of. If the root does not include the copy, the first store has
+//! lost writes, and the copy takes its place at the next takeover.
+
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_storage::{Storage, Version};
+
+use crate::root::Root;
+use crate::{rollback, stores};
+
+const PATH: &str = "catalog/root.json";
+const COPY_PATH: &str = "catalog/root-copy.json";
+
+pub(crate) struct RootStore {
+    first: Storage,
+    second: Option<Storage>,
+}
+
+/// The latest root that any store holds.
+pub(crate) struct Latest {
+    pub root: Root,
+    /// Of what the first store holds, which may be an older root.
+    pub version: Option<Version>,
+    /// Whether no later root can have been lost: a store that holds this one has not restarted since it was written.
+    pub is_certain: bool,
+}
+
+impl RootStore {
+    pub fn new(storage: &Storage) -> Self {
+        Self { first: storage.store(0), second: storage.each_store().nth(1) }
+    }
+
+    pub async fn latest(&self) -> Result<Option<Latest>> {
+        // The copy is read first, so that a commit between the two reads cannot put it ahead.
+        let copy = self.read_copy().await?;
+        let stored = read(&self.first, PATH).await?;
+        let is_certain =
+            stored.iter().chain(&copy).any(|(root, version)| root.incarnation == version.incarnation());
+        let (stored, version) = stored.unzip();
+        let root = match (stored, copy) {
+            (Some(root), Some((copy, _)))
+                if copy.cluster != root.cluster || root.includes(copy.checkpoint()) =>
+            {
+                root
+            }
+            (_, Some((root, _))) | (Some(root), None) => root,
+            (None, None) => return Ok(None),
+        };
+        Ok(Some(Latest { root, version, is_certain }))
+    }
+
+    /// Reads the first store's root, and fails unless it is `known` or a later commit of the same coordinator.
+    pub async fn read_ours(&self, known: &Root) -> Result<(Root, Version)> {
+        let (root, version) = self.read_first().await?.ok_or_else(|| stores::lost(0, known.cluster))?;
+        self.check_ours(known, &root, &version).await?;
+        Ok((root, version))
+    }
+
+    pub async fn read_first(&self) -> Result<Option<(Root, Version)>> {
+        read(&self.first, PATH).await
+    }
+
+    /// `root` and `version` are what the first store held at some moment after `known` had been stored.
+    pub async fn check_ours(&self, known: &Root, root: &Root, version: &Version) -> Result<()> {
+        if root.coordinator != known.coordinator || root.revision < known.revision {
+            return Err(divergence(0, known, root));
+        }
+        // A store that has restarted may have gone back to a time before we were replaced.
+        if version.incarnation() != known.incarnation {
+            self.check_copy(known).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the copy, if there should be one, has reached `known`. Fails if it is a successor's.
+    pub async fn check_copy(&self, known: &Root) -> Result<bool> {
+        match self.read_copy().await? {
+            Some((copy, _)) if copy.coordinator == known.coordinator => Ok(copy.revision >= known.revision),
+            Some((copy, _)) if !known.includes(copy.checkpoint()) => Err(divergence(1, known, &copy)),
+            _ => Ok(self.second.is_none()),
+        }
+    }
+
+    /// Returns once the second store answers. A commit that found it away only after writing to the first
+    /// would be left in doubt, and would hold up every read.
+    pub async fn wait_for_second_store(&self) -> Result<()> {
+        let Some(second) = &self.second else { return Ok(()) };
+        second.find(COPY_PATH).await.map(drop)
+    }
+
+    /// The compare-and-swap on the first store. It must be followed by [`Self::write_copy`].
+    pub async fn write_first(&self, root: &Root, expected: Option<&Version>) -> Result<Version> {
+        write(&self.first, PATH, root, expected).await
+    }
+
+    /// Brings the copy up to `root`, which the first store has taken. It never puts the copy back.
+    pub async fn write_copy(&self, root: &Root) -> Result<()> {
+        let Some(second) = &self.second else { return Ok(()) };
+        loop {
+            let (copy, version) = self.read_copy().await?.unzip();
+            if let Some(copy) = copy.filter(|copy| !root.includes(copy.checkpoint())) {
+                let is_ahead = copy.includes(root.checkpoint());
+                return if is_ahead { Ok(()) } else { Err(divergence(1, root, &copy)) };
+            }
+            let incarnation = version.as_ref().and_then(Version::incarnation);
+            match write(second, COPY_PATH, &root.written_in(incarnation), version.as_ref()).await {
+                Err(error) if error.kind == ErrorKind::Conflict => {}
+                outcome => return outcome.map(drop),
+            }
+        }
+    }
+
+    async fn read_copy(&self) -> Result<Option<(Root, Version)>> {
+        let Some(second) = &self.second else { return Ok(None) };
+        read(second, COPY_PATH).await
+    }
+}
+
+async fn read(store: &Storage, path: &str) -> Result<Option<(Root, Version)>> {
+    let Some((bytes, version)) = store.get_versioned(path).await? else { return Ok(None) };
+    Ok(Some((Root::decode(path, bytes)?, version)))
+}
+
+async fn write(store: &Storage, path: &str, root: &Root, expected: Option<&Version>) -> Result<Version> {
+    match expected {
+        Some(version) => store.put_if_unchanged(path, root.encode()?, version).await,
+        None => store.put_if_absent(path, root.encode()?).await,
+    }
+}
+
+/// Why the store at `position` holds `found`, which does not follow from `known` by our own commits.
+fn divergence(position: usize, known: &Root, found: &Root) -> Error {
+    if found.cluster != known.cluster {
+        stores::foreign(position, found.cluster, known.cluster)
+    } else if found.epoch > known.epoch {
+        let message =
+            format!("this coordinator (epoch {}) has been replaced by epoch {}", known.epoch, found.epoch);
+        ErrorKind::Superseded.with(message)
+    } else {
+        rollback::refusal(found.revision, known.revision)
+    }
+}

@@ -1,0 +1,43 @@
+//! With several stores, each file of a table or of the audit trail is kept on two: its home, and the next in the list.
+//!
+//! A write or a deletion goes to both, and succeeds only if both do. A read goes to the home, and to the other
+//! only if the home lacks the file. That is safe because a file never changes. Which store has lost files, and
+//! so needs [`Storage::copy_between`], is for the catalog to find out.
+
+use std::sync::Arc;
+
+use crossdock_protocol::Result;
+
+use crate::shard::Shard;
+use crate::{HISTORY_FOLDER, Storage, TABLES_FOLDER};
+
+const COPY_BYTES: u64 = 4 << 20;
+
+impl Storage {
+    /// The positions of the stores that must hold `path`, its home first.
+    pub fn holders_of(&self, path: &str) -> impl Iterator<Item = usize> + use<> {
+        let must_last = matches!(path.split('/').next(), Some(TABLES_FOLDER | HISTORY_FOLDER));
+        let stores = self.shards.len();
+        let copies = if must_last { stores.min(2) } else { 1 };
+        (0..stores).cycle().skip(self.shard_number(path)).take(copies)
+    }
+
+    pub(crate) fn shards_holding(&self, path: &str) -> impl Iterator<Item = &Arc<Shard>> + use<'_> {
+        self.holders_of(path).map(|position| &self.shards[position])
+    }
+
+    /// A handle for the store at `position` alone.
+    pub fn store(&self, position: usize) -> Storage {
+        Self { shards: Arc::new([self.shards[position].clone()]), ..self.clone() }
+    }
+
+    /// Copies a file of `bytes` bytes from the store at one position to that at another, through this node.
+    pub async fn copy_between(&self, from: usize, to: usize, path: &str, bytes: u64) -> Result<()> {
+        let source = self.store(from);
+        let mut upload = self.store(to).upload(path)?;
+        for start in (0..bytes).step_by(COPY_BYTES as usize) {
+            upload.write(source.get_range(path, start..bytes.min(start + COPY_BYTES)).await?).await?;
+        }
+        upload.finish().await.map(drop)
+    }
+}

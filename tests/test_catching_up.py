@@ -1,0 +1,191 @@
+"""One of several stores comes back with an old or empty disk. It is refilled from the others, and nothing is lost."""
+import itertools
+import json
+import os
+import random
+import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pyarrow.parquet
+import pytest
+
+from harness import wait_until
+
+SEED = int(os.environ.get("SEED", 1))
+ROUNDS = int(os.environ.get("DISK_ROUNDS", 8))
+
+
+def terms(coordinators):
+    return sum(node.log().count("serving clients") for node in coordinators)
+
+
+def files_of(store):
+    objects = store.dir / "objects"
+    return {path.relative_to(objects) for path in objects.glob("tables/**/*") if path.is_file()}
+
+
+def lose_disk(cluster, store, backup=None):
+    """Returns once the coordinator has noticed by itself, and serves again."""
+    before = terms([cluster.coordinator])
+    store.swap_disk(backup).start() if backup else store.restart(wipe_disk=True)
+    wait_until(lambda: terms([cluster.coordinator]) > before, "the store to catch up")
+    cluster.wait_for_workers(len(cluster.workers))
+
+
+def without_caches(cluster):
+    for node in cluster.coordinator, *cluster.workers:
+        node.kill(wipe_disk=True)
+    return cluster.restore()
+
+
+@pytest.mark.parametrize("stores", [2, 3])
+def test_every_store_in_turn_may_lose_its_disk(start_cluster, tmp_path, stores):
+    cluster = start_cluster(workers=1, stores=stores)
+    cluster.query("CREATE TABLE t PARTITION BY (n) AS SELECT n FROM generate_series(1, 12) AS s(n)")
+    # It is large enough to go in several parts, and the client sends it to one store only.
+    pyarrow.parquet.write_table(pyarrow.table({"bytes": [random.randbytes(1 << 20) for _ in range(12)]}), tmp_path / "large.parquet")
+    cluster.load("large", tmp_path / "large.parquet")
+    cluster.query("CREATE USER ana PASSWORD 'her-own-password'")
+    noted = "SELECT count(*) FROM system.audit WHERE sql LIKE 'CREATE TABLE t %'"
+    assert cluster.value(noted) == 1
+    for store in cluster.stores:
+        files = files_of(store)
+        lose_disk(cluster, store)
+        assert files_of(store) == files
+    without_caches(cluster).connect("ana", "her-own-password").close()
+    assert cluster.value("SELECT sum(n * n) FROM t") == 650 and cluster.value(noted) == 1
+    assert cluster.value("SELECT sum(length(bytes)) FROM large") == 12 << 20
+
+
+@pytest.mark.parametrize("position", [0, 1])
+def test_a_store_that_lacks_only_the_last_write_catches_up_whichever_disk_comes_next(start_cluster, tmp_path, position):
+    cluster = start_cluster(workers=1, stores=2)
+    store, other = cluster.stores[position], cluster.stores[1 - position]
+    cluster.query("CREATE TABLE t (n bigint)")
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; INSERT INTO t VALUES (1)")
+        backup = store.copy_disk(tmp_path / "backup")
+        connection.execute("COMMIT")
+    # Only the other store remembers.
+    for node in cluster.coordinator, *cluster.workers:
+        node.kill(wipe_disk=True)
+    store.swap_disk(backup, keep_at=tmp_path / "latest")
+    cluster.restore().query("INSERT INTO t VALUES (2)")
+    assert files_of(store) == files_of(other)
+    lose_disk(cluster, store, tmp_path / "latest")
+    lose_disk(cluster, other)
+    assert without_caches(cluster).value("SELECT sum(n) FROM t") == 3
+
+
+def test_a_cluster_that_kept_one_copy_of_each_file_is_given_the_second(start_cluster):
+    cluster = start_cluster(workers=1, stores=2)
+    cluster.query("CREATE TABLE t PARTITION BY (n) AS SELECT n FROM generate_series(1, 12) AS s(n)")
+    cluster.coordinator.kill()
+    files = sorted(files_of(cluster.stores[0]))
+    for number, file in enumerate(files):
+        (cluster.stores[number % 2].dir / "objects" / file).unlink()
+    (cluster.stores[1].dir / "objects/catalog/root-copy.json").unlink()
+    for path in [path for store in cluster.stores for path in (store.dir / "objects/catalog").iterdir()]:
+        later = {"crossdock-crc32", "sequence", "lineage", "location", "incarnation", "workers", "has_had_no_worker"}
+        path.write_text(json.dumps({name: value for name, value in json.loads(path.read_text()).items() if name not in later}))
+    cluster.restore().query("CREATE SCHEMA upgraded")
+    assert files_of(cluster.stores[0]) == files_of(cluster.stores[1]) == set(files)
+    lose_disk(cluster, cluster.stores[0])
+    assert without_caches(cluster).value("SELECT sum(n * n) FROM t") == 650
+
+
+class Clients:
+    """Writers that add rows and raise a counter, and readers that must see every acknowledged write, once."""
+
+    def __init__(self, cluster, coordinators):
+        self.cluster, self.hosts = cluster, ",".join(node.host for node in coordinators)
+        self.numbers, self.acknowledged, self.refused, self.counter = itertools.count(), set(), set(), 0
+        self.is_over = threading.Event()
+        cluster.query("CREATE TABLE ledger (n bigint); CREATE VIEW counter AS SELECT 0 AS n")
+
+    def query(self, sql):
+        with psycopg.connect(host=self.hosts, port=self.cluster.postgres_port, user="admin", password=self.cluster.password,
+                             dbname="crossdock", autocommit=True, connect_timeout=3) as connection:
+            cursor = connection.execute(sql)
+            return [value for value, in cursor] if cursor.description else None
+
+    def insert(self):
+        number = next(self.numbers)
+        rows = f"VALUES ({number})" if number % 2 else f"SELECT n FROM generate_series({number}, {number}) AS s(n)"
+        try:
+            self.query(f"INSERT INTO ledger {rows}")
+        except psycopg.Error as error:
+            if error.sqlstate and "may have been saved" not in str(error):
+                self.refused.add(number)
+            raise
+        self.acknowledged.add(number)
+
+    def count(self):
+        self.query(f"CREATE OR REPLACE VIEW counter AS SELECT {self.counter + 1} AS n")
+        self.counter += 1
+
+    def read(self):
+        acknowledged, counter = set(self.acknowledged), self.counter
+        assert self.query("SELECT n FROM counter")[0] >= counter
+        found = self.query("SELECT n FROM ledger")
+        assert acknowledged <= set(found) and len(found) == len(set(found)) and not self.refused & set(found)
+
+    def repeat(self, step):
+        while not self.is_over.wait(0.05):
+            try:
+                step()
+            except psycopg.Error as error:
+                assert error.sqlstate in (None, "57P01", "58030", "F0000"), error
+
+    def wait_for_a_write(self):
+        first = next(self.numbers)
+        wait_until(lambda: max(self.acknowledged.copy(), default=-1) > first, "a new write to be acknowledged", timeout_s=120)
+
+
+@pytest.mark.parametrize("stores", [2, 3])
+def test_disks_that_go_back_at_random_under_writes_and_failovers_lose_nothing(start_cluster, tmp_path, stores):
+    """One disk at a time is emptied, or is given any earlier state of its own, also one from before an earlier repair."""
+    cluster, rng = start_cluster(start=False, stores=stores, coordinator_options=["--standby"]), random.Random(SEED + stores)
+    standby = cluster.add_node("coordinator", list(cluster.coordinator.options))
+    coordinators = [cluster.coordinator, standby]
+    for worker in cluster.workers:
+        worker.options[1] += f",{standby.host}:{cluster.worker_port}"
+    for node in cluster.nodes[:-1]:
+        node.start()
+    cluster.wait_for_workers(2)
+    standby.start()
+    clients, backups = Clients(cluster, coordinators), {store: [] for store in cluster.stores}
+
+    def harm(number):
+        store = rng.choice(cluster.stores)
+        backups[store].append(store.copy_disk(tmp_path / str(number)))
+        time.sleep(rng.random() ** 3)
+        crashed = [node for node in coordinators if rng.random() < 0.3]
+        for node in crashed:
+            node.kill(wipe_disk=rng.random() < 0.5)
+        disk = rng.choice([None, backups[store][-1], rng.choice(backups[store])])
+        store.swap_disk(disk).start() if disk else store.restart(wipe_disk=True)
+        for node in crashed:
+            node.start()
+
+    with ThreadPoolExecutor(5) as threads:
+        running = [threads.submit(clients.repeat, step) for step in [clients.insert] * 2 + [clients.count] + [clients.read] * 2]
+        try:
+            for number in range(ROUNDS):
+                clients.wait_for_a_write()
+                harm(number)
+            clients.wait_for_a_write()
+        finally:
+            clients.is_over.set()
+    for client in running:
+        client.result()
+    assert any("copying files" in node.log() for node in coordinators), "no store ever fell behind"
+    standby.kill()
+    cluster.nodes.remove(standby)
+    shutil.rmtree(standby.dir)
+    without_caches(cluster)
+    clients.read()
+    shutil.rmtree(tmp_path)

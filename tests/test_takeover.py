@@ -1,0 +1,70 @@
+"""Coordinators on an S3 service that is busy, fails requests, or does not keep its word."""
+from contextlib import suppress
+
+import psycopg
+import pytest
+
+from harness import wait_until
+from harness.tap import Tap, cluster_behind_a_tap
+
+
+def start_successor(cluster, tap):
+    cluster.coordinator.should_run = False
+    successor = cluster.add_node("coordinator", list(cluster.coordinator.options))
+    successor.environment |= tap.environment
+    return successor.start()
+
+
+def wait_until_it_coordinates(cluster, node):
+    wait_until(lambda: cluster.check_no_node_crashed() or "coordinating" in node.log(), "the takeover")
+
+
+@pytest.mark.parametrize("refusals", [1, 20], ids=["once", "for longer than one request is tried"])
+def test_refused_requests_do_not_stop_the_coordinator(start_cluster, seaweedfs, refusals):
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs, workers=0)
+    cluster.query("CREATE VIEW v AS SELECT 1 AS n")
+    refused = []
+
+    def rule(request):
+        if request.is_root("GET") and len(refused) < refusals:
+            refused.append(request)
+            return Tap.refusal(400, "ExpiredToken")
+
+    tap.rule = rule
+    wait_until(lambda: cluster.check_no_node_crashed() or len(refused) == refusals, "the checks of the epoch")
+    assert cluster.value("SELECT n FROM v") == 1
+
+
+@pytest.mark.parametrize("answer", [None, Tap.refusal(500, "InternalError")], ids=["lost races", "errors"])
+def test_a_successor_takes_over_from_one_that_commits_before_each_of_its_tries(start_cluster, seaweedfs, answer):
+    cluster, first_tap = cluster_behind_a_tap(start_cluster, seaweedfs, workers=0)
+    tap, tries = Tap(seaweedfs, first_tap.bucket), []
+
+    def rule(request):
+        if request.is_root("PUT"):
+            tries.append(request)
+            with suppress(psycopg.Error):
+                cluster.query(f"CREATE SCHEMA s{len(tries)}")
+                return answer if len(tries) % 2 else None
+
+    tap.rule = rule
+    wait_until_it_coordinates(cluster, start_successor(cluster, tap))
+    assert len(tries) > 1 and cluster.coordinator.wait() != 0 and "has been replaced" in cluster.coordinator.log()
+
+
+def test_a_standby_takes_over_though_every_tenth_request_fails(start_cluster, seaweedfs):
+    cluster, first_tap = cluster_behind_a_tap(start_cluster, seaweedfs, workers=0, coordinator_options=["--standby"])
+    tap, requests = Tap(seaweedfs, first_tap.bucket), []
+    tap.rule = lambda request: requests.append(request) or (None if len(requests) % 10 else Tap.refusal(500, "InternalError"))
+    standby = start_successor(cluster, tap)
+    wait_until(lambda: "standing by" in standby.log() and len(requests) > 10, "the standby to meet an error")
+    cluster.coordinator.kill()
+    wait_until_it_coordinates(cluster, standby)
+
+
+@pytest.mark.parametrize("header", ["If-Match", "If-None-Match"])
+def test_a_service_that_ignores_a_condition_is_refused(start_cluster, seaweedfs, header):
+    tap = Tap(seaweedfs)
+    tap.rule = lambda request: (200, [("ETag", '"taken"')], b"") if header.lower() in map(str.lower, request.headers) else None
+    cluster = start_cluster(start=False, workers=0, store_urls=[f"s3://{tap.bucket}/crossdock"], environment=tap.environment)
+    assert cluster.coordinator.start().wait() != 0 and f"ignores {header}" in cluster.coordinator.log()
