@@ -208,3 +208,20 @@ def test_rows_that_have_a_timestamptz_can_be_changed_in_any_time_zone(cluster, c
         connection.execute(change.format(t=t))
         assert connection.execute(f"SELECT id, n FROM {t} WHERE seen = {moment} AND visits[1] = seen ORDER BY id").fetchall() == expected
         connection.execute(f"DROP TABLE {t}")
+
+
+@pytest.mark.parametrize("change, expected", [
+    ("DELETE FROM {live} WHERE EXISTS (SELECT 1 FROM {old} WHERE {old}.id = {live}.id)", [(1, 0), (3, 0)]),
+    ("DELETE FROM {live} USING {old} WHERE crossdock.{old}.id = crossdock.{live}.id", [(1, 0), (3, 0)]),
+    ("UPDATE {live} SET n = (SELECT max({old}.n) FROM {old} WHERE {old}.id = {live}.id)", [(1, None), (2, 99), (3, None)]),
+    ("UPDATE {live} SET n = {old}.n FROM {old} WHERE {old}.id = {live}.id", [(1, 0), (2, 99), (3, 0)]),
+    ("MERGE INTO {live} USING {old} ON {old}.id = {live}.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT VALUES (id, n)"
+     " WHEN NOT MATCHED BY SOURCE AND id = 1 THEN DELETE", [(2, 99), (3, 0), (4, 99)]),
+])
+def test_a_change_tells_its_table_from_one_of_the_same_name_in_another_schema(cluster, change, expected):
+    live, old = f"live{secrets.token_hex(4)}", f"old{secrets.token_hex(4)}"
+    cluster.query(f"CREATE SCHEMA {live}; CREATE TABLE {live}.t AS SELECT id, 0 AS n FROM (VALUES (1), (2), (3)) v(id);"
+                  f"CREATE SCHEMA {old}; CREATE TABLE {old}.t AS SELECT id, 99 AS n FROM (VALUES (2), (4)) v(id)")
+    cluster.query(change.format(live=f"{live}.t", old=f"{old}.t"))
+    assert cluster.query(f"SELECT * FROM {live}.t ORDER BY id") == expected
+    cluster.query(f"DROP SCHEMA {live} CASCADE; DROP SCHEMA {old} CASCADE")

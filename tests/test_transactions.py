@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from harness import wait_until
-from harness.clients import http
+from harness.clients import http, wait_for_state
 
 
 @pytest.fixture
@@ -16,6 +16,14 @@ def s(cluster):
     cluster.query(f"CREATE SCHEMA {name}")
     yield name
     cluster.query(f"DROP SCHEMA IF EXISTS {name} CASCADE")
+
+
+@pytest.fixture
+def a(cluster, s):
+    """A session in that schema, and in a zone that has summer time."""
+    with cluster.connect() as connection:
+        connection.execute(f"SET search_path = {s}; SET timezone = 'Europe/Berlin'")
+        yield connection
 
 
 def rows(connection, sql):
@@ -116,6 +124,13 @@ def test_repeatable_read_keeps_the_versions_of_its_first_query_even_of_a_dropped
     ("INSERT INTO {s}.t VALUES (2)", "ALTER TABLE {s}.t ADD COLUMN m int"),
     ("INSERT INTO {s}.t VALUES (2)", "CREATE OR REPLACE TABLE {s}.t AS SELECT 5 AS n"),
     ("SELECT * FROM {s}.t FOR UPDATE", "UPDATE {s}.t SET n = 2"),
+    ("SELECT * FROM {s}.t FOR UPDATE", "SELECT * FROM {s}.t FOR UPDATE; CREATE TABLE {s}.elsewhere (n int)"),
+    ("SELECT * FROM {s}.t FOR SHARE", "SELECT * FROM {s}.t FOR UPDATE; CREATE TABLE {s}.elsewhere (n int)"),
+    ("CREATE OR REPLACE TABLE {s}.t AS SELECT n::text FROM {s}.t", "INSERT INTO {s}.t VALUES (2)"),
+    ("CREATE VIEW {s}.v AS SELECT * FROM {s}.t; CREATE TABLE {s}.new AS SELECT * FROM {s}.v; DROP TABLE {s}.t", "INSERT INTO {s}.t VALUES (2)"),
+    ("CREATE TABLE {s}.new AS SELECT * FROM {s}.t; ALTER TABLE {s}.t RENAME TO old; ALTER TABLE {s}.new RENAME TO t", "INSERT INTO {s}.t VALUES (2)"),
+    ("ALTER TABLE {s}.t ADD COLUMN m text; UPDATE {s}.t SET m = n; ALTER TABLE {s}.t DROP COLUMN n", "INSERT INTO {s}.t VALUES (2)"),
+    ("ALTER TABLE {s}.t ADD COLUMN m int; UPDATE {s}.t SET m = 5", "ALTER TABLE {s}.t ADD COLUMN gone text; ALTER TABLE {s}.t DROP COLUMN gone"),
     ("DROP TABLE {s}.t", "CREATE OR REPLACE TABLE {s}.t AS SELECT 5 AS n"),
     ("DROP SCHEMA {s} CASCADE", "CREATE TABLE {s}.new (n int)"),
     ("CREATE TABLE {s}.new (n int)", "DROP SCHEMA {s} CASCADE"),
@@ -201,3 +216,110 @@ def test_the_console_refuses_what_it_would_forget_before_the_next_run(cluster, s
     assert cluster.query(f"SELECT * FROM {s}.t") == []
     assert run(f"BEGIN; {insert}; ROLLBACK") and run(f"SET search_path = {s}; BEGIN; INSERT INTO t VALUES (2); COMMIT")
     assert cluster.query(f"SELECT * FROM {s}.t") == [(2,)]
+
+
+@pytest.mark.parametrize("ours, theirs", [
+    ("SELECT * FROM t FOR SHARE; CREATE TABLE ours (n int)", "SELECT * FROM t FOR SHARE; CREATE TABLE theirs (n int)"),
+    ("INSERT INTO t VALUES (2); SELECT * FROM t", "SELECT * FROM t FOR UPDATE; CREATE TABLE theirs (n int)"),
+    ("CREATE OR REPLACE TABLE t AS SELECT 5 AS n", "INSERT INTO t VALUES (2)"),
+    ("SELECT * FROM t; ALTER TABLE t RENAME TO u", "INSERT INTO t VALUES (2)"),
+])
+def test_transactions_that_rely_on_nothing_of_each_others_both_commit(cluster, s, a, ours, theirs):
+    a.execute("CREATE TABLE t AS SELECT 1 AS n; SELECT * FROM t")
+    a.execute(f"BEGIN; {ours}")
+    cluster.query(f"SET search_path = {s}; {theirs}")
+    a.execute("COMMIT")
+
+
+def test_a_rebuild_that_stands_alone_is_run_again_after_an_insert(start_cluster):
+    """The worker is paused only to keep the statement running while another commits."""
+    cluster, rebuild = start_cluster(workers=1), "CREATE OR REPLACE TABLE t AS SELECT n::bigint FROM t"
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    cluster.workers[0].pause()
+    with ThreadPoolExecutor(1) as pool:
+        rebuilding = pool.submit(cluster.query, rebuild)
+        wait_for_state(cluster, rebuild, "running")
+        cluster.query("INSERT INTO t VALUES (2)")
+        cluster.workers[0].resume()
+        rebuilding.result()
+    assert cluster.query("SELECT n FROM t ORDER BY n") == [(1,), (2,)]
+
+
+def test_for_update_protects_a_read_at_the_head_of_a_pipeline_and_is_refused_in_a_view(cluster, s, a):
+    a.execute("CREATE TABLE accounts AS SELECT 100 AS balance")
+    assert sqlstate(a, "CREATE VIEW locked AS SELECT * FROM accounts FOR UPDATE") == "0A000"
+    with pytest.raises(psycopg.errors.SerializationFailure), a.pipeline():
+        [(balance,)] = rows(a, "SELECT balance FROM accounts FOR UPDATE")
+        cluster.query(f"UPDATE {s}.accounts SET balance = balance + 1")
+        a.execute(f"UPDATE accounts SET balance = {balance - 30}")
+    assert rows(a, "SELECT balance FROM accounts") == [(101,)]
+
+
+def test_now_is_the_time_of_the_transaction(a):
+    a.execute("CREATE TABLE t (given timestamptz, by_default timestamptz DEFAULT now())")
+    a.execute("INSERT INTO t (given) VALUES (now())")
+    a.execute("BEGIN")
+    [(began,)] = rows(a, "SELECT now()")
+    a.execute("INSERT INTO t (given) SELECT current_timestamp FROM t")
+    [(now, statement)] = rows(a, "SELECT transaction_timestamp(), statement_timestamp()")
+    assert began == now < statement
+    a.execute("COMMIT")
+    assert rows(a, "SELECT given = by_default, given < now() FROM t") == [(True, True)] * 2
+    assert rows(a, "SELECT max(given) FROM t") == [(began,)]
+
+
+@pytest.mark.parametrize("second", ["VALUES (3, 4)", "SELECT unnest(ARRAY[3]), unnest(ARRAY[4])"])
+def test_an_insert_after_gathered_rows_sees_that_the_columns_have_changed(cluster, s, a, second):
+    a.execute("CREATE TABLE t (x int, y int)")
+    a.execute("BEGIN; INSERT INTO t VALUES (1, 2)")
+    cluster.query(f"ALTER TABLE {s}.t DROP COLUMN x, ADD COLUMN z int")
+    assert sqlstate(a, f"INSERT INTO t (x, y) {second}") == "40001"
+
+
+def test_an_insert_after_gathered_rows_goes_to_the_table_that_has_the_name_now(cluster, s, a):
+    a.execute("CREATE TABLE t (n int)")
+    a.execute("BEGIN; INSERT INTO t VALUES (1)")
+    cluster.query(f"ALTER TABLE {s}.t RENAME TO old; CREATE TABLE {s}.t (n int)")
+    a.execute("INSERT INTO t VALUES (2); COMMIT")
+    assert (rows(a, "SELECT * FROM old"), rows(a, "SELECT * FROM t")) == ([(1,)], [(2,)])
+
+
+def test_expiry_acts_on_the_table_that_a_name_means_in_the_transaction(cluster, s, a):
+    for sql in "CREATE TABLE live AS SELECT 1 AS n", "CREATE TABLE fresh AS SELECT 1 AS n", "INSERT INTO live VALUES (2)", "INSERT INTO fresh VALUES (2)":
+        a.execute(sql)
+    a.execute("BEGIN; ALTER TABLE live RENAME TO backup; ALTER TABLE fresh RENAME TO live; CALL expire_versions(live, 1); COMMIT")
+    assert (len(versions(cluster, s, "backup")), len(versions(cluster, s, "live"))) == (2, 1)
+
+
+def test_a_statement_that_commits_by_itself_says_so_in_a_string_that_fails(cluster, s, a):
+    said, script = [], f"CALL expire_versions({s}.t, 1); SELECT 1 / 0"
+    a.execute("CREATE TABLE t (n int)")
+    a.add_notice_handler(lambda notice: said.append(notice.message_primary))
+    assert sqlstate(a, script) == "22012" and "committed by itself" in str(said)
+    assert "committed by itself" in str(http(f"{cluster.http_url}/api/sql", ("admin", cluster.password), script))
+
+
+def test_a_rollback_takes_back_cursors_modes_and_on_commit_drop(a):
+    a.execute("BEGIN; DECLARE early CURSOR FOR SELECT 1; SAVEPOINT s; CREATE TEMP TABLE x (n int) ON COMMIT DROP")
+    a.execute("DECLARE late CURSOR FOR SELECT * FROM x; SET TRANSACTION READ ONLY; ROLLBACK TO s")
+    assert rows(a, "FETCH 1 FROM early") == [(1,)] and sqlstate(a, "FETCH 1 FROM late") == "34000"
+    a.execute("ROLLBACK TO s; CREATE TEMP TABLE x AS SELECT 1 AS n")
+    a.execute("CREATE TEMP TABLE y (n int) ON COMMIT DROP; ALTER TABLE y RENAME TO z; DECLARE kept CURSOR WITH HOLD FOR SELECT 1; COMMIT")
+    assert rows(a, "SELECT * FROM x") == [(1,)] and sqlstate(a, "SELECT * FROM z") == "42P01"
+    a.execute("BEGIN; DECLARE held CURSOR WITH HOLD FOR SELECT 1; ROLLBACK")
+    assert rows(a, "FETCH 1 FROM kept") == [(1,)] and sqlstate(a, "FETCH 1 FROM held") == "34000"
+
+
+@pytest.mark.parametrize("script, expected", [
+    ("BEGIN; SELECT 1; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", "25001"),
+    ("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; BEGIN ISOLATION LEVEL READ COMMITTED", "25001"),
+    ("BEGIN; BEGIN READ ONLY; CREATE TABLE t (n int)", "25006"),
+    ("BEGIN; SET TRANSACTION SNAPSHOT '00000003-0000001B-1'", "0A000"),
+    ("BEGIN; DECLARE c CURSOR FOR SELECT 1; FETCH 1 FROM c; FETCH 0 FROM c", "0A000"),
+    ("CREATE SCHEMA never CLONE public", "0A000"),
+    ("CREATE TABLE t (n int); TRUNCATE t ON CLUSTER other", "0A000"),
+    ("CREATE TABLE t (n int); ALTER TABLE t ADD COLUMN m int SET LOCATION elsewhere", "42601"),
+    ("SET GLOBAL timezone = 'UTC'", "0A000"),
+])
+def test_a_mode_or_a_clause_is_obeyed_or_refused(a, script, expected):
+    assert sqlstate(a, script) == expected

@@ -2,6 +2,7 @@
 import datetime as dt
 import math
 import random
+import secrets
 import socket
 import struct
 import uuid
@@ -303,3 +304,38 @@ def test_a_burst_of_connections_waits_in_the_kernel_rather_than_being_dropped(st
     with ExitStack() as links:
         for _ in range(400):
             links.enter_context(socket.create_connection((cluster.host, cluster.postgres_port), timeout=10))
+
+
+def ask(wire, *requests):
+    """Each is a statement, or messages that lack their Sync. Gives the answer to the last in short."""
+    for request in requests:
+        wire.send(message(b"Q", request) if isinstance(request, str) else request + SYNC)
+        tags = wire.tags()
+    return tags
+
+
+@pytest.mark.parametrize("describe", [message(b"D", b"S", "s"), bind(statement="s") + message(b"D", b"P", "")], ids=["statement", "portal"])
+@pytest.mark.parametrize("columns, answer", [("3 AS a, 4 AS b", "DC"), ("1.6::float8 AS a, 2 AS b", "[0A000]"), ("2 AS b, 1 AS a", "[0A000]")])
+def test_a_prepared_statement_fails_rather_than_force_a_new_result_into_its_old_columns(cluster, describe, columns, answer):
+    with Wire(cluster) as wire:
+        ask(wire, "CREATE TEMP TABLE t AS SELECT 1 AS a, 2 AS b", parse("SELECT * FROM t", "s") + describe)
+        assert ask(wire, f"CREATE OR REPLACE TEMP TABLE t AS SELECT {columns}", bind(statement="s") + execute()).lstrip("2") == answer
+
+
+def test_a_portal_reads_from_its_bind_and_ends_with_its_savepoint_or_transaction(cluster):
+    with Wire(cluster) as wire:
+        read = parse("SELECT * FROM t")
+        ask(wire, "CREATE TEMP TABLE t AS SELECT 1 AS n", "BEGIN", read + bind("early"), "SAVEPOINT s", "INSERT INTO t VALUES (2)")
+        assert ask(wire, read + bind("late") + execute(1, "late"), "ROLLBACK TO s", "INSERT INTO t VALUES (3)", execute(0, "early")) == "DC"
+        assert ask(wire, execute(0, "late")) == "[34000]"
+        ask(wire, "ROLLBACK", "BEGIN", parse("INSERT INTO t VALUES (4)") + bind("write"))
+        assert ask(wire, parse("ROLLBACK") + bind() + execute() + execute(0, "write")) == "12C[34000]"
+
+
+def test_set_config_changes_the_session_only_if_it_is_run_for_the_session(cluster):
+    call = "SELECT set_config('TimeZone', 'Asia/Tokyo', {})"
+    with Wire(cluster) as wire:
+        for request in call.format("'on'"), call.format("false") + " HAVING false", parse(call.format("false")) + bind() + message(b"D", b"P", ""):
+            ask(wire, request)
+            assert wire.connection.execute("SHOW TimeZone").fetchall() == [("UTC",)], request
+        assert wire.connection.execute(call.format("%s"), [False]).fetchall() == wire.connection.execute("SHOW TimeZone").fetchall()

@@ -299,3 +299,22 @@ def test_an_owner_may_do_everything_and_rights_outlast_the_coordinator(start_clu
         assert connection.execute(scene.fill("SELECT * FROM {s}.loaded")).fetchall() == []
         with pytest.raises(errors.InsufficientPrivilege):
             connection.execute(scene.fill("SELECT * FROM {t}"))
+
+
+@pytest.mark.parametrize("ours, theirs, read", [
+    ("GRANT INSERT ON {s}.mine TO {user}", "DROP TABLE {s}.mine; ALTER TABLE {t} RENAME TO mine", "{s}.mine"),
+    ("GRANT INSERT ON {s}.mine TO {user}", "ALTER TABLE {s}.mine OWNER TO admin; INSERT INTO {s}.mine SELECT * FROM {t}", "{s}.mine"),
+    ("ALTER TABLE {s}.mine RENAME TO kept", "ALTER TABLE {s}.mine OWNER TO admin; INSERT INTO {s}.mine SELECT * FROM {t}", "{s}.kept"),
+    ("COMMENT ON VIEW {s}.v IS 'old text'", "DROP VIEW {s}.v; CREATE VIEW {s}.v AS SELECT 1; GRANT SELECT ON {s}.v TO {user}", "{s}.v"),
+    ("CREATE OR REPLACE VIEW {s}.v AS SELECT * FROM {s}.mine", "ALTER VIEW {s}.v OWNER TO admin; GRANT SELECT ON {s}.v TO {user}", None),
+    ("CREATE SCHEMA {s}_new", "CREATE SCHEMA {s}_new; CREATE TABLE {s}_new.t AS SELECT * FROM {t}", "{s}_new.t"),
+])
+def test_a_transaction_cannot_go_by_its_own_old_copy_of_an_objects_rights(scene, ours, theirs, read):
+    scene.admin("GRANT CREATE ON CATALOG crossdock TO {user}")
+    scene.sql("CREATE TABLE {s}.mine (n int, note text); CREATE VIEW {s}.v AS SELECT 1 AS n")
+    with scene.cluster.connect(*scene.login) as connection:
+        connection.execute(scene.fill(f"BEGIN; {ours}"))
+        scene.admin(theirs, "REVOKE CREATE ON CATALOG crossdock FROM {user}")
+        with pytest.raises(errors.SerializationFailure):
+            connection.execute(scene.fill(f"SELECT * FROM {read}" if read else "COMMIT"))
+    scene.admin("DROP SCHEMA IF EXISTS {s}_new CASCADE")

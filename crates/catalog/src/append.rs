@@ -132,10 +132,12 @@ impl Transaction {
     }
 
     fn draft_with(&self, append: Append) -> Result<(Draft, u64)> {
-        let Append { writer, layout, mut files, has_loaded_files, has_files_without_ids, .. } = append;
+        let Append { name, writer, layout, mut files, has_loaded_files, has_files_without_ids, .. } = append;
         let layout = layout.ok_or_else(undefined)?;
-        let mut draft =
-            self.changes.drafts.get(writer.table_folder()).map_or(layout.draft, |draft| Draft::clone(draft));
+        let mut draft = match self.changes.drafts.get(writer.table_folder()) {
+            Some(draft) => draft.check_same_layout(&layout.draft, &name).map(|()| Draft::clone(draft))?,
+            None => layout.draft,
+        };
         let is_partitioned =
             !has_loaded_files || layout.metadata.default_partition_spec().fields().is_empty();
         if has_files_without_ids && !matches!(draft.changes.last(), Some(TableChange::MapNames)) {

@@ -4,7 +4,7 @@
 //! the same name or removed the same file, or if one changed a table's columns under the other's write.
 //! A `Conflict` always means that nothing was committed, so the work may safely be repeated.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use crossdock_plan::TableRef;
@@ -17,7 +17,7 @@ use crate::names::{already_exists, changed_meanwhile};
 use crate::root::{Entry, Pointer, Root};
 use crate::sweep::{Chore, Writer};
 use crate::transaction::Changes;
-use crate::{Catalog, TEMPORARY_SCHEMA, Transaction};
+use crate::{Catalog, Object, TEMPORARY_SCHEMA, Transaction};
 
 const CONCURRENT_TABLES: usize = 16;
 /// While a long query holds up the deletion of expired versions, no more of them expire.
@@ -41,9 +41,10 @@ impl Transaction {
     pub fn commit(&mut self) -> BoxFuture<'static, Result<()>> {
         self.release_snapshot();
         let (catalog, changes) = (self.catalog.clone(), self.take_lasting_changes());
+        let reads = std::mem::take(&mut *self.reads.lock());
         Box::pin(async move {
             let Some(changes) = changes else { return Ok(()) };
-            let outcome = catalog.commit(&changes).await;
+            let outcome = catalog.commit(&changes, &reads).await;
             if outcome
                 .as_ref()
                 .is_err_and(|error| matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Conflict))
@@ -60,11 +61,17 @@ impl Transaction {
         let mut lasting = Arc::unwrap_or_clone(std::mem::take(&mut self.changes));
         let mut temporary = Changes::default();
         temporary.names.extend(lasting.names.extract_if(.., |(schema, _), _| schema == TEMPORARY_SCHEMA));
+        for folder in &lasting.dropped_at_commit {
+            temporary
+                .names
+                .retain(|_, change| !change.after.as_ref().is_some_and(|entry| entry.is_in(folder)));
+            lasting.drafts.remove(folder);
+        }
         for pointer in temporary.names.values().filter_map(|change| change.after.as_ref()?.pointer()) {
             temporary.drafts.extend(lasting.drafts.remove_entry(&pointer.folder));
         }
         self.changes = Arc::new(temporary);
-        let Changes { schemas, names, drafts, values, acls, watched: _ } = &lasting;
+        let Changes { schemas, names, drafts, values, acls, watched: _, dropped_at_commit: _ } = &lasting;
         let is_empty = schemas.is_empty()
             && names.is_empty()
             && drafts.is_empty()
@@ -75,9 +82,10 @@ impl Transaction {
 }
 
 impl Catalog {
-    async fn commit(&self, changes: &Changes) -> Result<()> {
+    async fn commit(&self, changes: &Changes, reads: &BTreeMap<String, String>) -> Result<()> {
         let ledger = &self.shared.ledger;
-        let turn = ledger.table_turn(changes.drafts.keys().cloned().collect()).await?;
+        let turn =
+            ledger.table_turn(changes.drafts.keys().chain(changes.watched.keys()).cloned().collect()).await?;
         let root = ledger.root();
         let preparations = changes.drafts.values().map(|draft| self.prepare(draft, changes, &root));
         let preparations = stream::iter(preparations.collect::<Vec<_>>()).buffered(CONCURRENT_TABLES);
@@ -90,6 +98,7 @@ impl Catalog {
         let commit = turn.commit(&new_files, |root| {
             self.check_requester(root)?;
             tables.iter().try_for_each(|table| table.settle_folders(root))?;
+            changes.check_reads(root, reads)?;
             changes.apply_to(root, &tables)?;
             root.apply_acls(&changes.acls)
         });
@@ -149,11 +158,63 @@ impl Changes {
         found.map(|((schema, name), _)| TableRef::current(schema, name))
     }
 
-    fn apply_to(&self, root: &mut Root, tables: &[Prepared]) -> Result<()> {
-        for (folder, (pointer, name)) in &self.watched {
-            if root.pointer_in(folder) != Some(pointer) {
-                return Err(changed_meanwhile(name));
+    /// See [`Transaction::note_read`].
+    fn check_reads(&self, root: &Root, reads: &BTreeMap<String, String>) -> Result<()> {
+        let replaced = self.names.values().filter_map(|change| {
+            let folder = &change.before.as_ref()?.pointer()?.folder;
+            let is_replaced = || match &change.after {
+                Some(entry) => !entry.is_in(folder),
+                None => self.name_of(folder).is_none(),
+            };
+            (reads.contains_key(folder) && is_replaced()).then_some(folder)
+        });
+        let narrowed = self.drafts.values().filter(|draft| draft.drops_a_column()).map(|draft| &draft.folder);
+        for folder in replaced.chain(narrowed) {
+            if let Some((read, current)) = reads.get(folder).zip(root.pointer_in(folder))
+                && current.metadata != *read
+                && let Some(name) = root.name_of(folder)
+            {
+                return Err(changed_meanwhile(&name));
             }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_watched(&self, root: &Root) -> Result<()> {
+        let mut watched = self.watched.iter();
+        match watched.find(|(folder, watch)| root.pointer_in(folder) != Some(&watch.pointer)) {
+            Some((_, watch)) => Err(changed_meanwhile(&watch.name)),
+            None => Ok(()),
+        }
+    }
+
+    /// See [`Transaction::check_changes_still_apply`]. A name that was free hides whatever has taken it
+    /// since, and has rights of its own, so that conflict can wait for the commit.
+    pub(crate) fn check_against(&self, root: &Root) -> Result<()> {
+        for (schema, change) in &self.schemas {
+            if root.schemas.contains_key(schema) != change.before {
+                return Err(schema_changed(schema));
+            }
+        }
+        let mut created = BTreeSet::new();
+        for ((schema, name), change) in &self.names {
+            let name = TableRef::current(schema, name);
+            match &change.before {
+                None => _ = created.insert(Object::relation(&name)),
+                Some(before) if root.entry(&name).is_some_and(|entry| entry.is_same_object(before)) => {}
+                Some(_) => return Err(changed_meanwhile(&name)),
+            }
+        }
+        let mut lists = self.acls.iter().filter(|(object, _)| !created.contains(object));
+        lists.try_for_each(|(object, change)| root.check_acl(object, change))
+    }
+
+    fn apply_to(&self, root: &mut Root, tables: &[Prepared]) -> Result<()> {
+        self.check_watched(root)?;
+        for (folder, watch) in self.watched.iter().filter(|(_, watch)| watch.is_exclusive) {
+            // The pointer gets a new revision, so the next to commit who watches the table fails.
+            let name = root.name_of(folder).ok_or_else(|| changed_meanwhile(&watch.name))?;
+            root.point(&name, folder, &watch.pointer.metadata)?;
         }
         for (schema, change) in &self.schemas {
             if root.schemas.contains_key(schema) != change.before {
@@ -202,8 +263,9 @@ impl Changes {
                     Some(_) => changed_meanwhile(&name),
                 });
             }
+            let keeps_its_name = is(&change.after);
             if let Some(Entry::Table(pointer)) = current {
-                renamed.extend((!is_shared).then(|| pointer.folder.clone()));
+                renamed.extend((!keeps_its_name).then(|| pointer.folder.clone()));
                 unnamed.insert(pointer.folder.clone(), pointer);
             }
         }

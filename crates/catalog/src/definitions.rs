@@ -8,11 +8,11 @@ use crossdock_protocol::{ErrorKind, Result};
 use crate::append::new_table_folder;
 use crate::draft::Draft;
 use crate::names::{already_exists, check_name, missing, missing_schema, not_a_table, quoted};
-use crate::root::{Entry, Pointer, View};
+use crate::root::{Entry, Pointer};
 use crate::transaction::Change;
 use crate::{
     Acl, Catalog, ColumnChange, DEFAULT_SCHEMA, Object, Privilege, TEMPORARY_SCHEMA, TableChange,
-    TableDefinition, Transaction,
+    TableDefinition, Transaction, View,
 };
 
 /// Views are kept in the root, which is rewritten by every commit.
@@ -92,7 +92,7 @@ impl Transaction {
         match self.entry(name) {
             Some(Entry::View(old)) if replace => {
                 self.require(Privilege::Alter, &object)?;
-                if old.query != view.query {
+                if (&old.query, &old.environment) != (&view.query, &view.environment) {
                     self.take_ownership(&object)?;
                 }
             }

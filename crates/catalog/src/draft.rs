@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use crossdock_plan::TableRef;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use iceberg::spec::{DataFile, PartitionSpecRef, SchemaRef, TableMetadata};
 use parking_lot::Mutex;
 
@@ -19,7 +19,7 @@ use crate::root::Pointer;
 use crate::snapshot::NewSnapshot;
 use crate::sweep::Writer;
 use crate::version::Version;
-use crate::{Catalog, Rewrite, Table, TableChange, Transaction};
+use crate::{Catalog, ColumnChange, Rewrite, Table, TableChange, Transaction};
 
 /// Each has a folder, which is noted in the root.
 const MAX_BATCHES: usize = 2000;
@@ -32,6 +32,8 @@ pub(crate) struct Draft {
     /// The columns and partitioning that the table had when the draft began.
     base_schema: SchemaRef,
     base_spec: PartitionSpecRef,
+    /// The draft's new columns take the ids after this one, and its files carry those ids.
+    base_last_column_id: i32,
     pub changes: Vec<TableChange>,
     /// Whether the draft makes a new version, which a change of layout alone does not.
     pub has_snapshot: bool,
@@ -77,7 +79,8 @@ impl Transaction {
         let (folder, pointer) = self.locate(name)?;
         let files = &self.catalog.shared.files;
         if let Some(draft) = self.changes.drafts.get(&folder) {
-            return Ok((Draft::clone(draft), draft.base(files, pointer.as_deref(), name).await?));
+            let base = draft.base(files, pointer.as_deref(), name).await?;
+            return Ok((Draft { base_last_column_id: base.last_column_id(), ..Draft::clone(draft) }, base));
         }
         let base = files.metadata(&pointer.ok_or_else(|| changed_meanwhile(name))?.metadata).await?;
         Ok((Draft::new(folder, &base), base))
@@ -103,6 +106,7 @@ impl Draft {
             created: None,
             base_schema: base.current_schema().clone(),
             base_spec: base.default_partition_spec().clone(),
+            base_last_column_id: base.last_column_id(),
             changes: Vec::new(),
             has_snapshot: false,
             batches: Vec::new(),
@@ -121,6 +125,12 @@ impl Draft {
 
     pub fn is_of_new_table(&self) -> bool {
         self.created.is_some()
+    }
+
+    pub fn drops_a_column(&self) -> bool {
+        self.changes
+            .iter()
+            .any(|change| matches!(change, TableChange::Column { change: ColumnChange::Drop, .. }))
     }
 
     /// Takes files out of the table, whether they were committed or are this draft's own.
@@ -150,13 +160,28 @@ impl Draft {
             (None, Some(created)) => TableMetadata::clone(created),
             (None, None) => return Err(changed_meanwhile(name)),
         };
-        if !has_same_columns(base.current_schema(), &self.base_schema)
-            || *base.default_partition_spec() != self.base_spec
-        {
-            let message = format!("the columns of {} were changed meanwhile", quoted(name));
-            return Err(ErrorKind::Conflict.with(message));
+        self.check_layout(&base, name).map(|()| base)
+    }
+
+    /// Fails unless the draft means on `base` what it meant on the metadata that it began from.
+    fn check_layout(&self, base: &TableMetadata, name: &TableRef) -> Result<()> {
+        let adds_columns = self.changes.iter().any(|change| matches!(change, TableChange::AddColumn(_)));
+        if adds_columns && base.last_column_id() != self.base_last_column_id {
+            return Err(columns_changed(name));
         }
-        Ok(base)
+        self.check_began_with(base.current_schema(), base.default_partition_spec(), name)
+    }
+
+    /// Fails unless files that were made for `other`, a draft of the same table, fit this one too.
+    pub fn check_same_layout(&self, other: &Self, name: &TableRef) -> Result<()> {
+        self.check_began_with(&other.base_schema, &other.base_spec, name)
+    }
+
+    fn check_began_with(&self, schema: &SchemaRef, spec: &PartitionSpecRef, name: &TableRef) -> Result<()> {
+        if has_same_columns(schema, &self.base_schema) && *spec == self.base_spec {
+            return Ok(());
+        }
+        Err(columns_changed(name))
     }
 
     /// `base`, with the columns and properties that this draft gives the table.
@@ -225,6 +250,10 @@ impl Draft {
         *self.preview.lock() = Some(Preview { base, table: table.clone() });
         Ok(table)
     }
+}
+
+fn columns_changed(name: &TableRef) -> Error {
+    ErrorKind::Conflict.with(format!("the columns of {} were changed meanwhile", quoted(name)))
 }
 
 /// Comments do not count, since no file depends on them.

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crossdock_plan::TableRef;
-use crossdock_protocol::Result;
+use crossdock_protocol::{ErrorKind, Result};
 use iceberg::spec::TableMetadata;
 
-use crate::Catalog;
 use crate::layout::{built, changing, name_mapping, with_name_mapping};
-use crate::names::{changed_meanwhile, missing, not_a_table};
+use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
 use crate::root::Pointer;
+use crate::{Catalog, Transaction};
 
 /// A table with this property forgets its older versions as it is written to, down to about this many.
 pub const KEEP_VERSIONS: &str = "crossdock.keep-versions";
@@ -72,7 +72,40 @@ pub struct PastVersion {
     pub total_files: Option<u64>,
 }
 
+impl Transaction {
+    /// Forgets all but the newest `keep` versions, and those that a branch or tag names. Returns how
+    /// many went. Files that only they had are deleted once no query can be reading them.
+    ///
+    /// It commits by itself, and acts on the table that `name` means in this transaction.
+    pub async fn expire_versions(&self, name: &TableRef, keep: usize) -> Result<usize> {
+        let (folder, Some(pointer)) = self.locate(name)? else {
+            let message = format!("table {} has no versions, since it has not been committed", quoted(name));
+            return Err(ErrorKind::UndefinedObject.with(message));
+        };
+        let Catalog { shared, .. } = &self.catalog;
+        let uuid = shared.files.metadata(&pointer.metadata).await?.uuid();
+        drop(pointer);
+        let committed_name = shared.ledger.root().name_of(&folder).ok_or_else(|| changed_meanwhile(name))?;
+        let mut expired_count = 0;
+        let update = self.catalog.update_table(&committed_name, Duration::ZERO, |metadata, previous| {
+            if metadata.uuid() != uuid {
+                return Err(changed_meanwhile(name));
+            }
+            let expired = Retention { versions: keep, milliseconds: 0 }.expired(&metadata);
+            expired_count = expired.len();
+            built(Ok(changing(metadata, Some(previous))?.remove_snapshots(&expired)))
+        });
+        update.await?;
+        Ok(expired_count)
+    }
+}
+
 impl Catalog {
+    /// See [`Transaction::expire_versions`].
+    pub async fn expire_versions(&self, name: &TableRef, keep: usize) -> Result<usize> {
+        self.transaction().expire_versions(name, keep).await
+    }
+
     /// Oldest first.
     pub async fn history(&self, name: &TableRef) -> Result<Vec<PastVersion>> {
         let pointer = self.pointer(name)?;
@@ -92,19 +125,6 @@ impl Catalog {
         let mut versions: Vec<_> = versions.collect();
         versions.sort_by_key(|version| (version.number, version.committed));
         Ok(versions)
-    }
-
-    /// Forgets all but the newest `keep` versions, and those that a branch or tag names. Returns how
-    /// many went. Files that only they had are deleted once no query can be reading them.
-    pub async fn expire_versions(&self, name: &TableRef, keep: usize) -> Result<usize> {
-        let mut expired_count = 0;
-        let update = self.update_table(name, Duration::ZERO, |metadata, previous| {
-            let expired = Retention { versions: keep, milliseconds: 0 }.expired(&metadata);
-            expired_count = expired.len();
-            built(Ok(changing(metadata, Some(previous))?.remove_snapshots(&expired)))
-        });
-        update.await?;
-        Ok(expired_count)
     }
 
     pub(crate) fn pointer(&self, name: &TableRef) -> Result<Arc<Pointer>> {

@@ -107,6 +107,12 @@ pub(crate) fn extension_of(field: &NestedField, metadata: &TableMetadata) -> Opt
 }
 
 impl TableDefinition {
+    /// Its columns with the types that they would be stored as.
+    pub fn stored_columns(&self) -> Result<Vec<TableColumn>> {
+        let metadata = self.to_metadata(String::new())?;
+        columns_of(&metadata, metadata.current_schema())
+    }
+
     pub(crate) fn to_metadata(&self, location: String) -> Result<TableMetadata> {
         check_column_count(self.columns.len())?;
         let mut last_id = self.columns.len() as i32;

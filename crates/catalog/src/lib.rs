@@ -51,6 +51,7 @@ mod top;
 mod transaction;
 mod types;
 mod version;
+mod view;
 
 use std::sync::Arc;
 
@@ -74,7 +75,7 @@ pub use locks::TableLock;
 pub use requester::Requester;
 pub use rights::{Acl, Actor, Object, PUBLIC, Principal, Privilege, READERS, WRITERS};
 pub use rollback::Awaited;
-pub use root::{EPOCH_TRUSTED_FOR, View};
+pub use root::EPOCH_TRUSTED_FOR;
 use root::{Ledger, Pointer};
 pub use sources::TableSource;
 pub use sources::connections::{Connection, ConnectionKind};
@@ -87,6 +88,7 @@ pub use top::Top;
 pub use transaction::{TEMPORARY_SCHEMA, Transaction, ValueChange};
 pub use types::table_type;
 use version::Version;
+pub use view::{QueryEnvironment, View};
 
 pub const DEFAULT_SCHEMA: &str = "public";
 

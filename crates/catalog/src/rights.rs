@@ -163,14 +163,17 @@ impl Acls {
 
 impl Root {
     /// Fails with `Conflict` if another transaction has changed the same list otherwise.
+    pub(crate) fn check_acl(&self, object: &Object, change: &Change<Acl>) -> Result<()> {
+        let current = self.acls.get(object);
+        if current != change.before && current != change.after {
+            return Err(ErrorKind::Conflict.with(format!("the rights on {object} were changed meanwhile")));
+        }
+        Ok(())
+    }
+
     pub(crate) fn apply_acls(&mut self, changes: &BTreeMap<Object, Change<Acl>>) -> Result<()> {
-        for (object, Change { before, after }) in changes {
-            let current = self.acls.get(object);
-            if current != *before && current != *after {
-                return Err(
-                    ErrorKind::Conflict.with(format!("the rights on {object} were changed meanwhile"))
-                );
-            }
+        for (object, change) in changes {
+            self.check_acl(object, change)?;
             // A grant that raced with a drop must not wait for the next object of that name.
             let is_gone = match &object.0[..] {
                 [catalog, schema] if catalog == OWN_CATALOG => !self.schemas.contains_key(schema),
@@ -179,7 +182,7 @@ impl Root {
                 }
                 _ => false,
             };
-            self.acls.set(object, if is_gone { Acl::default() } else { after.clone() });
+            self.acls.set(object, if is_gone { Acl::default() } else { change.after.clone() });
         }
         Ok(())
     }
@@ -308,7 +311,7 @@ impl Transaction {
         let mut acl = self.acl(object);
         acl.grants.retain(|(holder, privilege)| *holder != grantee || !privileges.contains(privilege));
         acl.grants.extend(privileges.iter().filter(|_| are_granted).map(|&privilege| (grantee, privilege)));
-        self.set_acl(object, acl)
+        self.change_acl(object, acl)
     }
 
     /// A view lends its owner's rights, so nobody may give an object to a role that they are not in.
@@ -319,7 +322,18 @@ impl Transaction {
                 ErrorKind::Forbidden.with("permission denied: you must be a member of the new owner's role")
             );
         }
-        self.set_acl(object, Acl { owner: Some(owner), ..self.acl(object) })
+        self.change_acl(object, Acl { owner: Some(owner), ..self.acl(object) })
+    }
+
+    /// For an object that stays as it is. The new list is meant for that one, and not for whichever has its name at the commit.
+    fn change_acl(&mut self, object: &Object, acl: Acl) -> Result<()> {
+        if let [catalog, schema, name] = &object.0[..]
+            && catalog == OWN_CATALOG
+        {
+            let name = TableRef::current(schema, name);
+            self.bind(&name, self.entry(&name))?;
+        }
+        self.set_acl(object, acl)
     }
 
     /// Checks that the actor may make `object`, and makes them its owner.
@@ -339,10 +353,9 @@ impl Transaction {
     /// For a view whose query is being replaced. It must not go on lending another's rights.
     pub(crate) fn take_ownership(&mut self, object: &Object) -> Result<()> {
         let acl = self.acl(object);
-        match acl.owner.is_some_and(|owner| self.acts_for(owner)) {
-            true => Ok(()),
-            false => self.set_acl(object, Acl { owner: self.actor_id(), ..acl }),
-        }
+        let owner = acl.owner.filter(|&owner| self.acts_for(owner)).or(self.actor_id());
+        // Set even if it is the same, so that the commit fails if the view has been given away meanwhile.
+        self.set_acl(object, Acl { owner, ..acl })
     }
 
     /// For a rename. Under its new name the relation may show through another's view, so that needs `SELECT`.

@@ -35,7 +35,7 @@ use crate::rollback::Witnesses;
 use crate::root_store::RootStore;
 use crate::stores::{self, Sequence, Stores};
 use crate::sweep::Chore;
-use crate::{DEFAULT_SCHEMA, checksum, takeover};
+use crate::{DEFAULT_SCHEMA, View, checksum, takeover};
 
 /// Members that this version does not know are refused, since writing the root again would erase them. The versions
 /// that wrote format 1 passed over them instead, and the number keeps those out.
@@ -97,49 +97,6 @@ pub(crate) struct Root {
 pub(crate) enum Entry {
     Table(Arc<Pointer>),
     View(Arc<View>),
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredView")]
-pub struct View {
-    pub query: String,
-    /// By the column's name. The empty name is for the view itself.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub comments: BTreeMap<String, String>,
-    /// Whether it was made by `CREATE EXTERNAL TABLE`, and so is a table to its users.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub is_external_table: bool,
-}
-
-/// Older roots hold only a view's query.
-#[derive(Deserialize)]
-#[serde(untagged, deny_unknown_fields)]
-enum StoredView {
-    Query(String),
-    Whole {
-        query: String,
-        #[serde(default)]
-        comments: BTreeMap<String, String>,
-        #[serde(default)]
-        is_external_table: bool,
-    },
-}
-
-impl From<StoredView> for View {
-    fn from(stored: StoredView) -> Self {
-        match stored {
-            StoredView::Query(query) => Self { query, ..Self::default() },
-            StoredView::Whole { query, comments, is_external_table } => {
-                Self { query, comments, is_external_table }
-            }
-        }
-    }
-}
-
-impl View {
-    pub(crate) fn bytes(&self) -> usize {
-        self.query.len() + self.comments.iter().map(|(column, text)| column.len() + text.len()).sum::<usize>()
-    }
 }
 
 /// Whoever holds one keeps the files of that version from being swept.

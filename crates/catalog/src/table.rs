@@ -58,6 +58,18 @@ impl Table {
         Self { version, files, subset: Arc::default(), _held: held }
     }
 
+    /// The same through all of a table's versions and names.
+    pub fn uuid(&self) -> uuid::Uuid {
+        self.version.uuid
+    }
+
+    /// Whether rows that are written for one are right for the other, which may be a later version.
+    pub fn is_written_like(&self, other: &Self) -> bool {
+        let (ours, theirs) = (&self.version, &other.version);
+        (ours.uuid, ours.spec_id, &ours.columns, &ours.required)
+            == (theirs.uuid, theirs.spec_id, &theirs.columns, &theirs.required)
+    }
+
     pub fn columns(&self) -> &[TableColumn] {
         &self.version.columns
     }

@@ -13,11 +13,12 @@ use std::sync::Arc;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 
 use crate::draft::Draft;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
-use crate::root::{Entry, Pointer, Root, View};
-use crate::{Acl, Actor, Catalog, Object, Table};
+use crate::root::{Entry, Pointer, Root};
+use crate::{Acl, Actor, Catalog, Object, Table, View};
 
 /// Holds the temporary tables and views of whoever names it.
 pub const TEMPORARY_SCHEMA: &str = "pg_temp";
@@ -32,6 +33,9 @@ pub struct Transaction {
     /// The root that reads see. Without one, each read sees the latest.
     snapshot: Option<Arc<Root>>,
     pub(crate) changes: Arc<Changes>,
+    /// By the folder of each table that a query has read, the path of the first metadata that was read.
+    /// Clones share it, since a rollback to a savepoint does not make the client forget what it saw.
+    pub(crate) reads: Arc<Mutex<BTreeMap<String, String>>>,
     pub(crate) actor: Option<Actor>,
 }
 
@@ -45,8 +49,19 @@ pub(crate) struct Changes {
     pub drafts: BTreeMap<String, Arc<Draft>>,
     pub values: Vec<(String, ValueChange)>,
     pub acls: BTreeMap<Object, Change<Acl>>,
-    /// By their folders, tables that must still be as they were read, and their names.
-    pub watched: BTreeMap<String, (Arc<Pointer>, TableRef)>,
+    /// By their folders, tables that must still be as they were read.
+    pub watched: BTreeMap<String, Watch>,
+    /// The folders of temporary tables that were created `ON COMMIT DROP`.
+    pub dropped_at_commit: BTreeSet<String>,
+}
+
+/// What stands in for the row locks of `SELECT ... FOR UPDATE` and `FOR SHARE`.
+#[derive(Clone)]
+pub(crate) struct Watch {
+    pub name: TableRef,
+    pub pointer: Arc<Pointer>,
+    /// Whether the commit counts as a write to the table, for everyone else who watches it.
+    pub is_exclusive: bool,
 }
 
 #[derive(Clone)]
@@ -60,7 +75,13 @@ pub type ValueChange = Arc<dyn Fn(Option<&str>) -> Result<String> + Send + Sync>
 
 impl Catalog {
     pub fn transaction(&self) -> Transaction {
-        Transaction { catalog: self.clone(), snapshot: None, changes: Arc::default(), actor: None }
+        Transaction {
+            catalog: self.clone(),
+            snapshot: None,
+            changes: Arc::default(),
+            reads: Arc::default(),
+            actor: None,
+        }
     }
 }
 
@@ -154,11 +175,45 @@ impl Transaction {
 
     /// Makes the commit fail if anyone else has written to the table by then, since this snapshot. That
     /// protects what was read as a lock would, without making anyone wait.
-    pub fn watch(&mut self, name: &TableRef) -> Result<()> {
+    pub fn watch(&mut self, name: &TableRef, is_exclusive: bool) -> Result<()> {
         if let (folder, Some(pointer)) = self.locate(name)? {
-            self.changes_mut()?.watched.entry(folder).or_insert((pointer, name.clone()));
+            let first = Watch { name: name.clone(), pointer, is_exclusive };
+            self.changes_mut()?.watched.entry(folder).or_insert(first).is_exclusive |= is_exclusive;
         }
         Ok(())
+    }
+
+    /// Fails now if a watched table would make the commit fail.
+    pub fn check_watched_tables(&self) -> Result<()> {
+        self.changes.check_watched(&self.catalog.shared.ledger.root())
+    }
+
+    /// If this transaction drops the table or a column of it, or gives its name to another, it may have
+    /// copied the values first. So the commit then fails if anyone else has written to the table since this snapshot.
+    pub fn note_read(&self, name: &TableRef) {
+        if let (Ok((folder, Some(pointer))), None) = (self.locate(name), &name.version) {
+            self.reads.lock().entry(folder).or_insert_with(|| pointer.metadata.clone());
+        }
+    }
+
+    /// Call it when a transaction begins.
+    pub fn forget_reads(&mut self) {
+        self.reads = Arc::default();
+    }
+
+    /// For a temporary table.
+    pub fn drop_at_commit(&mut self, name: &TableRef) -> Result<()> {
+        let (folder, _) = self.locate(name)?;
+        self.changes_mut()?.dropped_at_commit.insert(folder);
+        Ok(())
+    }
+
+    /// Fails with `Conflict` if another transaction has since changed a name or a list of rights that this
+    /// one has changed. Call it before each statement: such changes are kept by name, and would otherwise
+    /// give one object's owner and grants to whatever has its name now, and would hide a revocation.
+    pub fn check_changes_still_apply(&self) -> Result<()> {
+        let latest = self.catalog.shared.ledger.root();
+        self.snapshot.iter().chain([&latest]).try_for_each(|root| self.changes.check_against(root))
     }
 
     pub fn value(&self, key: &str) -> Result<Option<String>> {
@@ -220,7 +275,7 @@ impl Transaction {
     }
 
     pub(crate) fn changes_mut(&mut self) -> Result<&mut Changes> {
-        let Changes { schemas, names, drafts, values, watched, acls } = &*self.changes;
+        let Changes { schemas, names, drafts, values, watched, acls, dropped_at_commit: _ } = &*self.changes;
         if schemas.len() + names.len().max(acls.len()) + drafts.len() + values.len() + watched.len()
             > MAX_CHANGES
         {

@@ -82,6 +82,8 @@ pub enum ErrorKind {
     Io,
     /// A broken invariant: our bug.
     Internal,
+    /// The statement comes too late in its transaction.
+    ActiveTransaction,
 }
 
 impl ErrorKind {
@@ -124,6 +126,7 @@ impl ErrorKind {
             Self::UndefinedDatabase => "3D000",
             Self::UndefinedStatement => "26000",
             Self::UndefinedCursor => "34000",
+            Self::ActiveTransaction => "25001",
             Self::FailedTransaction => "25P02",
             Self::ReadOnlyTransaction => "25006",
             Self::Cancelled => "57014",
@@ -152,9 +155,9 @@ impl ErrorKind {
             | InvalidLogarithm | InvalidPower | InvalidSubstring | InvalidPattern | InvalidArgument
             | Cardinality | BadFile | Authentication | Forbidden | Protocol | Cancelled
             | NotEnoughWorkers | CrashesWorkers | UndefinedDatabase | UndefinedStatement
-            | UndefinedCursor | FailedTransaction | ReadOnlyTransaction | DuplicateColumn
-            | WrongObjectType | HasDependents | NotNull | Superseded | StoreLostData | Configuration
-            | Internal => false,
+            | UndefinedCursor | ActiveTransaction | FailedTransaction | ReadOnlyTransaction
+            | DuplicateColumn | WrongObjectType | HasDependents | NotNull | Superseded | StoreLostData
+            | Configuration | Internal => false,
         }
     }
 }

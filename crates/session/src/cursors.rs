@@ -14,7 +14,7 @@ use futures::StreamExt;
 use futures::stream::Fuse;
 use parking_lot::Mutex;
 
-use crate::{Column, Outcome, Rows, Session, Statement};
+use crate::{Column, Moment, Outcome, Rows, Session, Statement};
 
 const MAX_CURSORS: usize = 64;
 
@@ -23,6 +23,7 @@ pub(crate) struct Cursors(HashMap<String, Cursor>);
 
 struct Cursor {
     columns: Vec<Column>,
+    declared: Moment,
     outlasts_block: bool,
     /// Its statement's, which covers its name.
     _charge: Arc<Charge>,
@@ -42,6 +43,10 @@ impl Cursors {
 
     pub fn end_block(&mut self) {
         self.0.retain(|_, cursor| cursor.outlasts_block);
+    }
+
+    pub fn close_since(&mut self, moment: Moment) {
+        self.0.retain(|_, cursor| cursor.declared < moment);
     }
 
     pub fn close(&mut self, which: &ast::CloseCursor) -> Result<Outcome> {
@@ -125,7 +130,13 @@ impl Session {
         let remainder = Arc::new(Mutex::new(Some(Remainder { first: None, rest: rows.fuse() })));
         self.cursors.0.insert(
             identifier(name),
-            Cursor { columns, outlasts_block, _charge: statement.charge.clone(), remainder },
+            Cursor {
+                columns,
+                declared: self.moment,
+                outlasts_block,
+                _charge: statement.charge.clone(),
+                remainder,
+            },
         );
         Outcome::done("DECLARE CURSOR")
     }
@@ -135,7 +146,8 @@ fn rows_wanted(direction: &FetchDirection) -> Result<usize> {
     let wanted = match direction {
         FetchDirection::Next | FetchDirection::Forward { limit: None } => Some(1),
         FetchDirection::Count { limit } | FetchDirection::Forward { limit: Some(limit) } => {
-            limit.to_string().parse().ok()
+            // Zero asks for the current row again.
+            limit.to_string().parse().ok().filter(|&count| count > 0)
         }
         FetchDirection::All | FetchDirection::ForwardAll => Some(usize::MAX),
         _ => None,

@@ -45,7 +45,7 @@ pub use rows::{Column, Rows};
 pub use session::{Outcome, Session};
 pub use statement::Statement;
 pub use tables::{IfExists, Load, LoadColumn, check_row_size};
-pub use transaction::TransactionState;
+pub use transaction::{Moment, TransactionState};
 pub use types::{PostgresType, ScalarType};
 pub use users::{Role, S3Key, User, Users};
 pub use verifier::Verifier;

@@ -7,7 +7,9 @@ use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle, planning
 use crossdock_plan::{Assignment, Origin, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
-use crossdock_sql::{Bound, ColumnStatistics, Context, ReadRights, Table, TableStatistics, ast, identifier};
+use crossdock_sql::{
+    Bound, ColumnStatistics, Context, ReadRights, Table, TableStatistics, View, ast, identifier,
+};
 use datafusion_common::ScalarValue;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
@@ -16,7 +18,7 @@ use tokio::sync::Semaphore;
 use crate::pg_catalog::{self, Facts};
 use crate::statement::PrivateTable;
 use crate::table_builder::TableBuilder;
-use crate::tables::Insertion;
+use crate::tables::{Insertion, check_columns_read};
 use crate::{Column, Rows, Session, Statement, audit, blocking, system};
 
 /// Counting those that views read.
@@ -58,11 +60,14 @@ impl Session {
     ) -> Result<Description> {
         self.database.users().refresh(&self.user)?;
         self.check_transaction(statement)?;
+        if statement.takes_a_snapshot() {
+            self.catalog.check_changes_still_apply()?;
+        }
         let qualified = self.qualify(statement);
         let statement = &*qualified;
         if let Some(ast::Statement::Insert(insert)) = statement.syntax() {
             let table = self.table(&self.table_of(insert)?).await?;
-            let Insertion { statement, types, .. } = Insertion::of(statement, insert, &table)?;
+            let Insertion { statement, types, .. } = self.insertion(statement, insert, &table).await?;
             let found = self.describe_query(&statement, declared, Some(types)).await?;
             return Ok(Description { parameters: found.parameter_types, columns: None });
         }
@@ -100,7 +105,7 @@ impl Session {
         Ok(Description { parameters: found.parameter_types, columns })
     }
 
-    async fn describe_query(
+    pub(crate) async fn describe_query(
         &self,
         statement: &Statement,
         declared: Vec<Option<DataType>>,
@@ -215,6 +220,7 @@ impl Session {
         if context.rights.as_ref().is_some_and(|rights| !rights.guarded_views.is_empty()) {
             handle.make_confidential();
         }
+        pinned.keys().chain(context.known_as.values()).for_each(|name| self.catalog.note_read(name));
         context.result_types = result_types;
         let statement = statement.clone();
         // The context comes back too, since freeing it there would hide as much of the plan from the count.
@@ -233,12 +239,15 @@ impl Session {
         parameters: Vec<ScalarValue>,
         mut facts: Facts,
     ) -> Result<(Context, Pinned, Charge)> {
-        let (now, user) = (chrono::Utc::now(), self.user.name.to_string());
+        let (now, statement_time) = self.times();
         let mut context = Context {
             parameters,
             now,
-            user,
+            statement_time,
+            user: self.user.name.to_string(),
             time_zone: self.time_zone(),
+            zone_of_literals: statement.zone_of_literals.clone(),
+            defaults: statement.defaults.clone(),
             search_path: self.search_path(),
             ..Context::default()
         };
@@ -247,6 +256,7 @@ impl Session {
         for private in &statement.private_tables {
             let name = PrivateTable::reference(private.name);
             context.tables.insert(name.clone(), stored(&private.table, &private.columns));
+            context.known_as.extend(private.known_as.clone().map(|known_as| (name.clone(), known_as)));
             rights.may_read.insert((None, name.clone()), true);
             pinned.insert(name, private.table.clone());
         }
@@ -263,16 +273,21 @@ impl Session {
                 );
             }
             let Some(table) = self.look_up(&name, &mut pinned, &mut facts).await? else { continue };
-            if let Table::View(text) = &table {
+            if let Table::View(view) = &table {
                 let mut charge = self.allowance().nothing();
-                let view = crossdock_sql::parse_within(text, |bytes| charge.resize(bytes))?;
-                let named = view.iter().flat_map(|view| crossdock_sql::table_references(view, &context));
+                let query = view.parse(|bytes| charge.resize(bytes))?;
+                let named = view.table_references(&query, &context).into_iter();
                 pending.extend(named.map(|read| (Some(name.clone()), read)));
             }
             if let Table::Rows(rows) = &table {
                 rows_charge.resize(rows_charge.bytes() + rows.get_array_memory_size())?;
             }
             context.tables.insert(name, table);
+        }
+        for name in context.tables.keys() {
+            if let Some(view) = self.catalog.view(name) {
+                check_columns_read(name, &view.environment, &pinned)?;
+            }
         }
         context.rights = Some(rights);
         Ok((context, pinned, rows_charge))
@@ -300,14 +315,14 @@ impl Session {
         }
         if is_ours && pg_catalog::SCHEMAS.contains(&name.schema.as_str()) {
             return match pg_catalog::view(name) {
-                Some(text) => Ok(Some(Table::View(text))),
+                Some(text) => Ok(Some(Table::View(View::new(text)))),
                 None => Ok(facts.table(&name.name, self).await?.map(Table::Rows)),
             };
         }
         if is_ours && name.schema == system::SCHEMA {
             match name.name.as_str() {
                 "audit" => return self.look_up_audit_trail(name, pinned).await.map(Some),
-                "history" => return Ok(Some(Table::View(audit::HISTORY.into()))),
+                "history" => return Ok(Some(Table::View(View::new(audit::HISTORY.into())))),
                 "grants" => return Ok(Some(Table::Rows(self.grants()?))),
                 _ => {}
             }
@@ -323,7 +338,11 @@ impl Session {
             .await;
         }
         if let Some(view) = self.catalog.view(name) {
-            return Ok(Some(Table::View(pg_catalog::restate_view(view.query.clone())?)));
+            return Ok(Some(Table::View(View {
+                text: view.query.clone(),
+                zone_of_literals: view.environment.time_zone.clone(),
+                restate: |query| pg_catalog::restate(query).map(drop),
+            })));
         }
         let Some(table) = self.catalog.source(&name.origin, self.is_administrator())?.pin(name).await? else {
             return Ok(None);

@@ -238,7 +238,7 @@ impl Session {
     }
 
     /// A session of the owner of `relation`, for work that is done for them. It shares this one's snapshot,
-    /// changes and time zone, and nothing else. `None` if this session is that already.
+    /// changes, time and time zone, and nothing else. `None` if this session is that already.
     pub(crate) fn session_of_owner(&self, relation: &TableRef) -> Result<Option<Self>> {
         let owner = self.catalog.acl(&Object::relation(relation)).owner;
         let Some(owner) = owner.filter(|&owner| owner != self.user.id) else { return Ok(None) };
@@ -248,6 +248,7 @@ impl Session {
         })?;
         let mut session = self.database.session(owner);
         session.settings.take_time_zone_of(&self.settings);
+        session.statement_began = Some(self.times().0);
         session.catalog = self.catalog.clone();
         session.catalog.empty_schema(TEMPORARY_SCHEMA)?;
         session.catalog.read_as(users.requester(&session.user).principal);

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use chrono::{DateTime, Utc};
 use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction};
 use crossdock_coordinator::ExplainFormat;
 use crossdock_coordinator::{Allowance, Seat};
@@ -16,7 +17,7 @@ use crate::audit::Details;
 use crate::cursors::Cursors;
 use crate::settings::Settings;
 use crate::tables::Ingestion;
-use crate::transaction::Block;
+use crate::transaction::{Block, Moment};
 use crate::{Backend, Canceller, CopyFormat, Database, Entry, Load, Role, Rows, Statement, User, blocking};
 
 /// Shorter text is parsed sooner than another thread would wake.
@@ -32,6 +33,11 @@ pub struct Session {
     pub(crate) ingestions: HashMap<TableRef, Ingestion>,
     /// Present during a transaction.
     pub(crate) block: Option<Block>,
+    pub(crate) moment: Moment,
+    /// See [`Self::take_voided`].
+    pub(crate) voided: Option<Moment>,
+    /// Present during a statement or a load.
+    pub(crate) statement_began: Option<DateTime<Utc>>,
     pub(crate) cursors: Cursors,
     pub(crate) canceller: Canceller,
     pub(crate) backend: Arc<Backend>,
@@ -74,6 +80,9 @@ impl Session {
             user,
             settings,
             block: None,
+            moment: Moment::default(),
+            voided: None,
+            statement_began: None,
             cursors: Cursors::default(),
             canceller,
             warnings: Vec::new(),
@@ -121,6 +130,7 @@ impl Session {
             self.database.audit().wait_for_room(&self.user).await;
             let mut entry = self.begin_entry("statement").of_sql(&statement.text_without_secrets());
             let outcome = self.execute_unrecorded(statement, parameters).await;
+            self.stop_statement_clock();
             let outcome = self.conclude(outcome).await;
             if let Err(error) = &outcome
                 && entry.note_failure_of(statement, error)
@@ -151,6 +161,7 @@ impl Session {
         let entry = self.database.audit().begin(action, &self.user);
         self.details = entry.details.clone();
         self.catalog.act_as(self.database.users().requester(&self.user));
+        self.statement_began = Some(Utc::now());
         entry.watching(&self.catalog)
     }
 
@@ -172,11 +183,14 @@ impl Session {
         if !statement.leaves_inserts_gathered() {
             self.finish_ingestions().await?;
         }
-        if statement.takes_a_snapshot() {
-            self.settle_earlier_commits(statement).await?;
-            self.take_snapshot();
-        }
-        let outcome = self.dispatch(&self.qualify(statement), parameters).await;
+        let outcome = async {
+            if statement.takes_a_snapshot() {
+                self.settle_earlier_commits(statement).await?;
+                self.take_snapshot()?;
+            }
+            self.dispatch(&self.qualify(statement), parameters).await
+        };
+        let outcome = outcome.await;
         self.release_snapshot();
         outcome
     }
@@ -241,10 +255,10 @@ impl Session {
             Sql::Declare { stmts } if stmts.len() == 1 => {
                 self.declare(statement, &stmts[0], parameters).await
             }
-            Sql::Fetch { name, direction, into: None, .. } => self.cursors.fetch(name, direction),
+            Sql::Fetch { name, direction, into: None, position: _ } => self.cursors.fetch(name, direction),
             Sql::Close { cursor } => self.cursors.close(cursor),
 
-            Sql::Set(ast::Set::SetTransaction { modes, session, .. }) => {
+            Sql::Set(ast::Set::SetTransaction { modes, session, snapshot: None }) => {
                 self.set_transaction(modes, *session)
             }
             Sql::Set(set) => self.set(set),
@@ -255,10 +269,16 @@ impl Session {
                 obj_name,
             } => Ok(Outcome::Rows(Rows::of_batch("SHOW", self.show_create(obj_name).await?))),
 
-            Sql::StartTransaction { modes, statements, .. } if statements.is_empty() => {
-                self.begin_block(modes)
-            }
-            Sql::Commit { chain: false, .. } => self.commit().await,
+            Sql::StartTransaction {
+                modes,
+                statements,
+                modifier: None,
+                exception: None,
+                has_end_keyword: false,
+                begin: _,
+                transaction: _,
+            } if statements.is_empty() => self.begin_block(modes),
+            Sql::Commit { chain: false, modifier: None, end: _ } => self.commit().await,
             Sql::Rollback { chain: false, savepoint: None } => self.roll_back(),
             Sql::Rollback { chain: false, savepoint: Some(name) } => self.roll_back_to(&identifier(name)),
             Sql::Savepoint { name } => self.savepoint(identifier(name), statement.charge.clone()),

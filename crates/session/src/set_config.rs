@@ -5,13 +5,16 @@
 
 use std::sync::Arc;
 
+use arrow::array::AsArray;
+use arrow::datatypes::DataType;
+use crossdock_expression::cast;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, SelectItem};
 use crossdock_sql::{StatementKind, identifier};
 use datafusion_common::ScalarValue;
 
 use crate::Session;
-use crate::statement::parameter_number;
+use crate::statement::{bare_select, parameter_number};
 
 /// The three arguments of one call.
 pub(crate) type Call = [Expr; 3];
@@ -20,10 +23,9 @@ pub(crate) type Call = [Expr; 3];
 pub(crate) fn extract(statement: &mut crossdock_sql::Statement) -> Vec<Call> {
     let StatementKind::Sql(syntax) = &mut statement.kind else { return Vec::new() };
     let Some(ast::Statement::Query(query)) = Arc::get_mut(syntax) else { return Vec::new() };
-    let ast::SetExpr::Select(select) = &mut *query.body else { return Vec::new() };
-    if !select.from.is_empty() || select.selection.is_some() || query.limit_clause.is_some() {
-        return Vec::new();
-    }
+    // Any other clause could leave the query without a row, and the call unmade.
+    let is_bare = bare_select(query).is_some();
+    let (ast::SetExpr::Select(select), true) = (&mut *query.body, is_bare) else { return Vec::new() };
     let mut calls = Vec::new();
     for item in &mut select.projection {
         let (value, alias) = match &*item {
@@ -57,11 +59,17 @@ impl Session {
     pub(crate) fn apply_set_config(&mut self, calls: &[Call], parameters: &[ScalarValue]) -> Result<()> {
         for [name, value, is_local] in calls {
             let name = text_of(name, parameters)?.unwrap_or_default();
-            let is_local = text_of(is_local, parameters)?.is_some_and(|flag| flag.starts_with(['t', 'T']));
+            let is_local = text_of(is_local, parameters)?.map_or(Ok(false), |flag| boolean(&flag))?;
             self.set_config(&name, text_of(value, parameters)?.as_deref(), is_local)?;
         }
         Ok(())
     }
+}
+
+/// As SQL reads one.
+fn boolean(text: &str) -> Result<bool> {
+    let value = cast(&ScalarValue::Utf8View(Some(text.to_owned())).to_array()?, &DataType::Boolean)?;
+    Ok(value.as_boolean().value(0))
 }
 
 /// `None` for a null.

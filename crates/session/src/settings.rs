@@ -197,6 +197,11 @@ impl Session {
         self.settings.time_zone()
     }
 
+    /// The same, as it is kept beside stored SQL.
+    pub(crate) fn time_zone_to_store(&self) -> String {
+        self.time_zone().unwrap_or_else(|| "UTC".into())
+    }
+
     /// The schemas in which a name without one is looked for, in order. Only those that exist are given.
     pub(crate) fn search_path(&self) -> Vec<String> {
         let written = schemas_in(self.settings.get("search_path")).unwrap_or_default();
@@ -232,7 +237,9 @@ impl Session {
 
     pub(crate) fn set(&mut self, set: &ast::Set) -> Result<Outcome> {
         let (name, value, local) = match set {
-            ast::Set::SingleAssignment { scope, variable, values, .. } => {
+            ast::Set::SingleAssignment { scope, variable, values, hivevar: false }
+                if *scope != Some(ast::ContextModifier::Global) =>
+            {
                 let is_path = variable.to_string().trim_matches('"').eq_ignore_ascii_case("search_path");
                 (
                     variable.to_string(),
@@ -244,7 +251,7 @@ impl Session {
                 let zone = text_of(std::slice::from_ref(value)).filter(|zone| zone != "local");
                 ("TimeZone".into(), zone, *local)
             }
-            ast::Set::SetNames { charset_name, .. } => {
+            ast::Set::SetNames { charset_name, collation_name: None } => {
                 ("client_encoding".into(), Some(charset_name.value.clone()), false)
             }
             _ => return Err(ErrorKind::Unsupported.with("this form of SET is not supported")),

@@ -42,7 +42,7 @@ fn schema_condition(options: &ast::ShowStatementOptions) -> Option<String> {
 fn columns_of(name: &ast::ObjectName) -> Result<String> {
     let table = table_name(name)?;
     let is_named = match name.0.len() {
-        1 => format!("r._oid = to_regclass({})", literal(&table.name)),
+        1 => format!("r._is_visible AND r._name = {}", literal(&table.name)),
         _ => format!("r._schema = {} AND r._name = {}", literal(&table.schema), literal(&table.name)),
     };
     Ok(format!(

@@ -1,11 +1,12 @@
 //! A parsed statement, with what a protocol needs to know of it before it runs.
 
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use crossdock_catalog::Table;
 use crossdock_coordinator::{Allowance, Charge, Meter};
-use crossdock_plan::{TableColumn, TableRef};
+use crossdock_plan::{Expression, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{ConnectionChange, StatementKind, UserChange, ast};
 
@@ -24,6 +25,10 @@ pub struct Statement {
     /// For all the statements of one text.
     pub(crate) charge: Arc<Charge>,
     pub(crate) private_tables: Vec<PrivateTable>,
+    /// By the column's position in the table that is written to.
+    pub(crate) defaults: HashMap<usize, Expression>,
+    /// For a stored query, the time zone of the session that wrote it.
+    pub(crate) zone_of_literals: Option<String>,
     pub(crate) catalog_query: Option<Arc<CatalogQuery>>,
 }
 
@@ -38,6 +43,8 @@ struct Findings {
 #[derive(Clone)]
 pub(crate) struct PrivateTable {
     pub name: &'static str,
+    /// The name by which the statement's own expressions know it, if they do.
+    pub known_as: Option<TableRef>,
     /// They may be others than the table's own.
     pub columns: Vec<TableColumn>,
     pub table: Arc<Table>,
@@ -49,7 +56,7 @@ impl PrivateTable {
     pub const CHANGES: &str = "changes of the statement";
 
     pub fn target(table: Arc<Table>) -> Self {
-        Self { name: Self::TARGET, columns: table.columns().to_vec(), table }
+        Self { name: Self::TARGET, known_as: None, columns: table.columns().to_vec(), table }
     }
 
     /// No schema of a user's can have this name.
@@ -76,6 +83,8 @@ impl Statement {
             parameter_count,
             charge: charge.clone(),
             private_tables: Vec::new(),
+            defaults: HashMap::new(),
+            zone_of_literals: None,
         };
         Ok(parsed.into_iter().zip(findings).map(statement).collect())
     }
@@ -173,6 +182,16 @@ impl Statement {
         )
     }
 
+    /// Whether it is a query that calls `set_config`, and so must not be started until it is to run.
+    pub fn changes_settings(&self) -> bool {
+        !self.set_config.is_empty()
+    }
+
+    /// Whether starting it has no effect but to take its snapshot.
+    pub fn is_plain_query(&self) -> bool {
+        matches!(self.syntax(), Some(ast::Statement::Query(_))) && !self.changes_settings()
+    }
+
     pub fn changes_tables(&self) -> bool {
         matches!(
             self.parsed.kind,
@@ -187,7 +206,7 @@ impl Statement {
             Some(CreateTable(create)) => create.temporary,
             Some(CreateView(create)) => create.temporary,
             Some(Set(_) | StartTransaction { .. } | Declare { .. }) => true,
-            _ => !self.set_config.is_empty(),
+            _ => self.changes_settings(),
         }
     }
 
@@ -273,18 +292,31 @@ pub(crate) fn parameter_number(expression: &ast::Expr) -> Option<usize> {
 
 /// For text that we wrote or stored ourselves.
 pub(crate) fn parse_query(text: &str) -> Result<ast::Query> {
-    let statements = crossdock_sql::parse(text)?;
-    let query = statements.first().and_then(crossdock_sql::Statement::query).cloned();
-    query.ok_or_else(|| ErrorKind::Internal.with(format!("not a query: {text}")))
+    let statement = crossdock_sql::parse_stored_query(text, |_| Ok(()))?;
+    statement.query().cloned().ok_or_else(|| ErrorKind::Internal.with(format!("not a query: {text}")))
 }
 
+/// Fails unless all of `text` is one expression.
 pub(crate) fn parse_expression(text: &str) -> Result<ast::Expr> {
-    match parse_query(&format!("SELECT {text}"))?
-        .body
-        .as_select()
-        .and_then(|select| select.projection.first())
-    {
-        Some(ast::SelectItem::UnnamedExpr(expression)) => Ok(expression.clone()),
-        _ => Err(ErrorKind::Internal.with(format!("not an expression: {text}"))),
+    let query = parse_query(&format!("SELECT {text}"))?;
+    match bare_select(&query).map(|select| &select.projection[..]) {
+        Some([ast::SelectItem::UnnamedExpr(expression)]) => Ok(expression.clone()),
+        _ => Err(ErrorKind::Syntax.with(format!("not an expression: {text}"))),
     }
+}
+
+/// The `SELECT` of a query that has a select list and no other clause.
+pub(crate) fn bare_select(query: &ast::Query) -> Option<&ast::Select> {
+    let ast::Query { with: None, order_by: None, limit_clause: None, fetch: None, locks, body, .. } = query
+    else {
+        return None;
+    };
+    let select = body.as_select()?;
+    let ast::Select { distinct: None, selection: None, having: None, qualify: None, from, group_by, .. } =
+        select
+    else {
+        return None;
+    };
+    let is_grouped = !matches!(group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
+    (locks.is_empty() && from.is_empty() && !is_grouped).then_some(select)
 }

@@ -7,9 +7,10 @@
 
 use std::sync::Arc;
 
-use crossdock_catalog::{Kind, Transaction};
+use chrono::{DateTime, Utc};
+use crossdock_catalog::Transaction;
 use crossdock_coordinator::Charge;
-use crossdock_plan::TableRef;
+use crossdock_plan::Origin;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::{self, TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
 use datafusion_common::ScalarValue;
@@ -37,17 +38,25 @@ pub(crate) struct Block {
     read_only: bool,
     /// Whether all its statements read the snapshot that the first one took.
     repeatable_read: bool,
+    /// Whether a statement has taken a snapshot, after which the isolation level cannot change.
+    has_read: bool,
+    /// When its first statement began. `None` until that has ended.
+    began: Option<DateTime<Utc>>,
     /// Counts the statements that committed by themselves, such as `CREATE USER`.
     irreversible: u64,
     start: Mark,
     savepoints: Vec<(String, Mark, Arc<Charge>)>,
-    /// Temporary tables that were created `ON COMMIT DROP`.
-    pub dropped_at_commit: Vec<TableRef>,
 }
+
+/// Orders cursors and portals among a session's blocks and savepoints. A rollback closes those that came later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment(u64);
 
 /// A moment that a rollback may return to.
 #[derive(Clone)]
 struct Mark {
+    moment: Moment,
+    read_only: bool,
     irreversible: u64,
     settings: Settings,
     catalog: Transaction,
@@ -76,6 +85,29 @@ impl Session {
             self.abort(block);
         } else if let Some(block) = &mut self.block {
             block.failed = true;
+        }
+    }
+
+    pub fn moment(&self) -> Moment {
+        self.moment
+    }
+
+    /// If a block has ended or been partly rolled back since the last call, the portals from this moment on are void.
+    pub fn take_voided(&mut self) -> Option<Moment> {
+        self.voided.take()
+    }
+
+    /// What `now()` gives, and what `statement_timestamp()` does.
+    pub(crate) fn times(&self) -> (DateTime<Utc>, DateTime<Utc>) {
+        let statement = self.statement_began.unwrap_or_else(Utc::now);
+        (self.block.as_ref().and_then(|block| block.began).unwrap_or(statement), statement)
+    }
+
+    /// The time of a block's first statement stays, as the time of the transaction.
+    pub(crate) fn stop_statement_clock(&mut self) {
+        let began = self.statement_began.take();
+        if let Some(block) = &mut self.block {
+            block.began = block.began.or(began);
         }
     }
 
@@ -123,22 +155,32 @@ impl Session {
     }
 
     /// A statement reads all its tables in one snapshot, so it never sees half of a transaction.
-    pub(crate) fn take_snapshot(&mut self) {
+    pub(crate) fn take_snapshot(&mut self) -> Result<()> {
         if !(self.is_in_repeatable_block() && self.catalog.has_snapshot()) {
             self.catalog.take_snapshot();
         }
+        if let Some(block) = &mut self.block {
+            block.has_read = true;
+        }
+        self.catalog.check_changes_still_apply()
     }
 
     /// `SELECT ... FOR UPDATE` locks nothing. Its transaction fails instead, if it commits any change after
-    /// someone else has written to one of the tables.
+    /// someone else has written to one of the tables, or has locked one and committed a change.
     pub(crate) fn watch_tables_read_for_update(&mut self, statement: &Statement) -> Result<()> {
-        if self.block.is_none() || statement.parsed.query().is_none_or(|query| query.locks.is_empty()) {
-            return Ok(());
+        let lock = statement.parsed.query().and_then(|query| query.locks.first());
+        let (Some(lock), Some(_)) = (lock, &self.block) else { return Ok(()) };
+        for name in crossdock_sql::table_references(&statement.parsed, &Default::default()) {
+            if name.origin != Origin::Cluster {
+                return Err(ErrorKind::Unsupported
+                    .with(format!("cannot lock rows of {name}, which is kept elsewhere")));
+            }
+            // The others are common table expressions, system tables, or errors that binding will report.
+            if self.catalog.contains(&name) {
+                self.catalog.watch(&name, lock.lock_type == ast::LockType::Update)?;
+            }
         }
-        let mut names = crossdock_sql::table_references(&statement.parsed, &Default::default());
-        // The others are common table expressions, or errors that binding will report.
-        names.retain(|name| self.catalog.contains(name));
-        names.iter().try_for_each(|name| self.catalog.watch(name))
+        Ok(())
     }
 
     /// An idle session must not keep old files from being deleted.
@@ -159,6 +201,7 @@ impl Session {
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
         if self.block.is_some() {
+            self.catalog.check_watched_tables()?;
             return self.change_tables(statement, parameters).await;
         }
         let mut tries = 0;
@@ -167,7 +210,8 @@ impl Session {
             self.begin_implicit_block();
             let attempt = async {
                 let _turn = self.wait_for_rivals(statement).await?;
-                self.catalog.take_snapshot();
+                self.take_snapshot()?;
+                self.watch_tables_read_for_update(statement)?;
                 let outcome = self.change_tables(statement, parameters.clone()).await?;
                 self.commit_implicit_block().await.map(|()| outcome)
             };
@@ -207,44 +251,52 @@ impl Session {
     pub(crate) fn changed(&mut self, tag: impl Into<String>) -> Result<Outcome> {
         if let Some(block) = &mut self.block {
             block.irreversible += 1;
-            if !block.is_implicit {
-                self.warnings
-                    .push("this statement has committed by itself, and ROLLBACK will not undo it".into());
-            }
+            let undoer = if block.is_implicit { "an error in a later statement" } else { "ROLLBACK" };
+            self.warnings
+                .push(format!("this statement has committed by itself, and {undoer} will not undo it"));
         }
         Outcome::done(tag)
     }
 
-    fn new_block(&self) -> Block {
+    fn new_block(&mut self) -> Block {
+        self.catalog.forget_reads();
         Block {
             is_implicit: true,
             failed: false,
             read_only: self.is_read_only(),
             repeatable_read: self.is_repeatable_read(),
+            has_read: false,
+            began: None,
             irreversible: 0,
             start: self.mark(),
             savepoints: Vec::new(),
-            dropped_at_commit: Vec::new(),
         }
     }
 
-    fn mark(&self) -> Mark {
+    fn mark(&mut self) -> Mark {
+        self.moment.0 += 1;
         let mut catalog = self.catalog.clone();
         catalog.release_snapshot();
         let irreversible = self.block.as_ref().map_or(0, |block| block.irreversible);
-        Mark { irreversible, settings: self.settings.clone(), catalog }
+        Mark {
+            moment: self.moment,
+            read_only: self.is_read_only(),
+            irreversible,
+            settings: self.settings.clone(),
+            catalog,
+        }
     }
 
     pub(crate) fn begin_block(&mut self, modes: &[TransactionMode]) -> Result<Outcome> {
         let modes = Modes::of(modes)?;
         if self.transaction_state() != TransactionState::Idle {
             self.warnings.push("there is already a transaction in progress".into());
-            return Outcome::done("BEGIN");
         }
-        let mut block = self.block.take().unwrap_or_else(|| self.new_block());
-        block.is_implicit = false;
-        block.set(&modes);
-        self.block = Some(block);
+        self.begin_implicit_block();
+        if let Some(block) = &mut self.block {
+            block.set(&modes)?;
+            block.is_implicit = false;
+        }
         Outcome::done("BEGIN")
     }
 
@@ -262,7 +314,7 @@ impl Session {
                 self.settings.set_repeatable_read_by_default(repeatable_read)?;
             }
         } else if let Some(block) = &mut self.block {
-            block.set(&modes);
+            block.set(&modes)?;
         } else if modes.read_only.is_some() || modes.repeatable_read == Some(true) {
             return Err(no_block("SET TRANSACTION"));
         }
@@ -285,7 +337,6 @@ impl Session {
     async fn commit_block(&mut self, block: Block) -> Result<()> {
         let commit = async {
             self.finish_ingestions().await?;
-            self.catalog.drop(Kind::Table, &block.dropped_at_commit, true)?;
             self.catalog.commit().await
         };
         if let Err(error) = commit.await {
@@ -293,14 +344,19 @@ impl Session {
             return Err(error);
         }
         self.settings.end_block();
-        self.cursors.end_block();
+        self.close_block();
         Ok(())
     }
 
     fn abort(&mut self, block: Block) {
-        self.cursors.end_block();
         self.catalog.release_snapshot();
         self.return_to(block.start);
+        self.close_block();
+    }
+
+    fn close_block(&mut self) {
+        self.cursors.end_block();
+        self.voided = Some(Moment::default());
     }
 
     pub(crate) fn roll_back(&mut self) -> Result<Outcome> {
@@ -327,7 +383,10 @@ impl Session {
 
     pub(crate) fn release(&mut self, name: &str) -> Result<Outcome> {
         let block = self.explicit_block("RELEASE SAVEPOINT")?;
-        block.savepoints.truncate(block.find(name)?);
+        let index = block.find(name)?;
+        // As in PostgreSQL, `READ ONLY` lasts only as long as the savepoint under which it was set.
+        block.read_only = block.savepoints[index].1.read_only;
+        block.savepoints.truncate(index);
         Outcome::done("RELEASE")
     }
 
@@ -337,6 +396,7 @@ impl Session {
         block.savepoints.truncate(index + 1);
         block.failed = false;
         let mark = block.savepoints[index].1.clone();
+        block.read_only = mark.read_only;
         let irreversible = block.irreversible - mark.irreversible;
         self.return_to(mark);
         rolled_back(irreversible)
@@ -349,15 +409,23 @@ impl Session {
     /// Rows that are still being gathered came after the last savepoint, which wrote out those before it.
     fn return_to(&mut self, mark: Mark) {
         self.ingestions.clear();
+        self.cursors.close_since(mark.moment);
+        self.voided = self.voided.into_iter().chain([mark.moment]).min();
         self.settings = mark.settings;
         self.catalog.roll_back_to(&mark.catalog);
     }
 }
 
 impl Block {
-    fn set(&mut self, modes: &Modes) {
+    fn set(&mut self, modes: &Modes) -> Result<()> {
+        let repeatable_read = modes.repeatable_read.unwrap_or(self.repeatable_read);
+        if repeatable_read != self.repeatable_read && (self.has_read || !self.savepoints.is_empty()) {
+            let message = "SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint";
+            return Err(ErrorKind::ActiveTransaction.with(message));
+        }
+        self.repeatable_read = repeatable_read;
         self.read_only = modes.read_only.unwrap_or(self.read_only);
-        self.repeatable_read = modes.repeatable_read.unwrap_or(self.repeatable_read);
+        Ok(())
     }
 
     fn find(&self, name: &str) -> Result<usize> {

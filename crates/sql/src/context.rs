@@ -5,23 +5,36 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use chrono::{DateTime, Utc};
-use crossdock_plan::{Assignment, TableColumn, TableFiles, TableRef};
+use crossdock_plan::{Assignment, Expression, TableColumn, TableFiles, TableRef};
+use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
+
+use crate::references::references_in;
+use crate::typing::zone;
+use crate::{Statement, parse_stored_query};
 
 #[derive(Clone, Debug, Default)]
 pub struct Context {
     /// A table that is missing here does not exist.
     pub tables: HashMap<TableRef, Table>,
+    /// The schema and name that qualify the columns of a table which stands in for another.
+    pub known_as: HashMap<TableRef, TableRef>,
     /// Without them, every table may be read.
     pub rights: Option<ReadRights>,
     /// The values of `$1`, `$2` and so on.
     pub parameters: Vec<ScalarValue>,
+    /// The value of each [`crate::default_placeholder`], by its position.
+    pub defaults: HashMap<usize, Expression>,
+    /// When the transaction began.
     pub now: DateTime<Utc>,
+    pub statement_time: DateTime<Utc>,
     pub user: String,
     /// For `current_schema`. The caller has already written a schema before each name that is not in `public`.
     pub search_path: Vec<String>,
     /// As `crossdock_expression::zone_label` spells it. `None` stands for UTC.
     pub time_zone: Option<String>,
+    /// For stored SQL, the zone in which its author's literals are read. `None` stands for `time_zone`.
+    pub zone_of_literals: Option<String>,
     /// For `INSERT`: what the result's columns are converted to.
     pub result_types: Option<Vec<Assignment>>,
 }
@@ -43,8 +56,35 @@ pub enum Table {
     },
     /// Rows that are already in memory, with named columns.
     Rows(RecordBatch),
-    /// The text of a query. The tables that it reads must be in the context too.
-    View(String),
+    /// The tables that it reads must be in the context too.
+    View(View),
+}
+
+#[derive(Clone, Debug)]
+pub struct View {
+    /// One query.
+    pub text: String,
+    /// See [`Context::zone_of_literals`].
+    pub zone_of_literals: Option<String>,
+    /// Rewrites, in the parsed query, the syntax that the binder does not know.
+    pub restate: fn(&mut Statement) -> Result<()>,
+}
+
+impl View {
+    pub fn new(text: String) -> Self {
+        Self { text, zone_of_literals: None, restate: |_| Ok(()) }
+    }
+
+    /// See [`crate::parse_within`] for `make_room`.
+    pub fn parse(&self, make_room: impl FnMut(usize) -> Result<()>) -> Result<Statement> {
+        let mut query = parse_stored_query(&self.text, make_room)?;
+        (self.restate)(&mut query).map(|()| query)
+    }
+
+    /// The tables that `query`, which is this view's, may read.
+    pub fn table_references(&self, query: &Statement, context: &Context) -> Vec<TableRef> {
+        zone::reading_literals_in(self.zone_of_literals.as_deref(), || references_in(query, context))
+    }
 }
 
 /// Statistics only ever choose among equivalent plans, so wrong ones cannot change an answer.

@@ -24,12 +24,13 @@ use crossdock_plan::Query;
 use crossdock_protocol::Result;
 pub use sqlparser::ast;
 
-pub use context::{ColumnStatistics, Context, ReadRights, Table, TableStatistics};
+pub use context::{ColumnStatistics, Context, ReadRights, Table, TableStatistics, View};
 pub use files::READ_FILES;
 pub use references::{DATABASE_NAME, any_table_name, identifier, table_name, table_references};
 pub use syntax::{ConnectionChange, ConnectionStatement, Export, ObjectKind, RightsChange};
-pub use syntax::{Optimize, Statement, StatementKind, UserChange, parse, parse_within};
+pub use syntax::{Optimize, Statement, StatementKind, UserChange, parse, parse_stored_query, parse_within};
 pub use syntax::{Script, parse_name, split};
+pub use syntax::{default_placeholder, position_of_default, written_text};
 pub use typing::names::{data_type, second_digits};
 pub use typing::zone::in_zone;
 
@@ -53,7 +54,7 @@ pub struct Description {
 pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
     limits::with_deep_stack(|| {
         let (mut tree, column_names, derived_scales) =
-            typing::zone::within(context.time_zone.as_deref(), || bind::bind(statement, context))?;
+            in_zones_of(context, || bind::bind(statement, context))?;
         optimize::optimize(&mut tree)?;
         Ok(Bound { query: lower::lower(tree)?, column_names, derived_scales })
     })
@@ -63,7 +64,11 @@ pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
 /// the client has declared is given in the context as a null of that type; any other is left out,
 /// or given as `ScalarValue::Null`.
 pub fn describe(statement: &Statement, context: &Context) -> Result<Description> {
-    limits::with_deep_stack(|| {
-        typing::zone::within(context.time_zone.as_deref(), || bind::describe(statement, context))
+    limits::with_deep_stack(|| in_zones_of(context, || bind::describe(statement, context)))
+}
+
+fn in_zones_of<T>(context: &Context, work: impl FnOnce() -> T) -> T {
+    typing::zone::within(context.time_zone.as_deref(), || {
+        typing::zone::reading_literals_in(context.zone_of_literals.as_deref(), work)
     })
 }

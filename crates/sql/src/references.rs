@@ -86,7 +86,12 @@ fn moment_of(moment: &ast::Expr, context: &Context) -> Result<Option<ScalarValue
             ControlFlow::Break(())
         });
     }
-    let context = Context { tables: Default::default(), result_types: None, ..context.clone() };
+    let context = Context {
+        tables: Default::default(),
+        result_types: None,
+        zone_of_literals: typing::zone::of_literals(),
+        ..context.clone()
+    };
     let bound = crate::bind(&statement, &context).map_err(|error| Error { position: None, ..error })?;
     match bound.query.root {
         Relation::Values(rows) if rows.0.num_rows() == 1 => {
@@ -102,6 +107,12 @@ fn moment_of(moment: &ast::Expr, context: &Context) -> Result<Option<ScalarValue
 /// Every table that [`Statement::query`] may read, once each. Some may be the names of common table
 /// expressions, so it is no error if one does not exist. The context gives the times of `AS OF`.
 pub fn table_references(statement: &Statement, context: &Context) -> Vec<TableRef> {
+    typing::zone::reading_literals_in(context.zone_of_literals.as_deref(), || {
+        references_in(statement, context)
+    })
+}
+
+pub(crate) fn references_in(statement: &Statement, context: &Context) -> Vec<TableRef> {
     let mut references = References { context, found: Vec::new() };
     if let Some(query) = statement.query() {
         let ControlFlow::Continue(()) = query.visit(&mut references);

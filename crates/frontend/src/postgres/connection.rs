@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_session::{Canceller, Outcome, Session, Statement, TransactionState};
+use crossdock_session::{Canceller, Moment, Outcome, Session, Statement, TransactionState};
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
@@ -199,6 +199,9 @@ impl Connection {
 
     /// Ends a statement that has no `DataRow`s.
     pub async fn complete(&mut self, outcome: Outcome) -> Result<()> {
+        if let Some(moment) = self.session.take_voided() {
+            self.extended.close_portals_since(moment);
+        }
         let tag = match outcome {
             Outcome::Done(tag) => tag,
             Outcome::Copy(rows, format) => return copy_out(rows, format, &mut self.output).await,
@@ -220,8 +223,14 @@ impl Connection {
     fn fail(&mut self, error: &Error) -> Result<()> {
         self.script.clear();
         self.session.fail_transaction();
-        self.extended.close_portals();
+        self.close_portals();
         self.output.send_error(error)
+    }
+
+    /// Cancels whatever they were still running.
+    fn close_portals(&mut self) {
+        self.session.take_voided();
+        self.extended.close_portals_since(Moment::default());
     }
 
     fn ready(&mut self) -> Result<()> {
@@ -238,7 +247,7 @@ impl Connection {
             TransactionState::Failed => TransactionStatus::Error,
         };
         if status == TransactionStatus::Idle {
-            self.extended.close_portals();
+            self.close_portals();
         }
         self.output.send(ReadyForQuery::new(status))
     }

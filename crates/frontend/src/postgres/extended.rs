@@ -1,11 +1,14 @@
 //! The extended protocol: prepared statements, and the portals that run them with parameters.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use crossdock_coordinator::Charge;
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_session::{Column, Outcome, PostgresType, Statement};
+use crossdock_session::{Column, Moment, Outcome, PostgresType, Statement};
 use datafusion_common::ScalarValue;
+use parking_lot::Mutex;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
@@ -15,7 +18,7 @@ use pgwire::messages::response::EmptyQueryResponse;
 
 use super::connection::Connection;
 use super::parameters;
-use super::results::{Format, OpenResult, describe_rows, wire_columns};
+use super::results::{Format, OpenResult, WireColumn, describe_rows, result_has_changed, wire_columns};
 
 const MAX_STATEMENTS: usize = 4096;
 const MAX_STATEMENT_BYTES: usize = 32 << 20;
@@ -28,8 +31,7 @@ const UNSPECIFIED: u32 = 0;
 #[derive(Default)]
 pub struct Extended {
     statements: HashMap<String, Prepared>,
-    /// Each with the charge for its name and its parameters.
-    portals: HashMap<String, (Portal, Charge)>,
+    portals: HashMap<String, Portal>,
 }
 
 struct Prepared {
@@ -39,19 +41,36 @@ struct Prepared {
     parameter_types: Vec<u32>,
     /// Once the client has been told these, every execution must keep to them.
     described: Option<Vec<Column>>,
+    announced: Announced,
     /// For its name and its parameters' types. The statement has its own.
     _charge: Charge,
 }
 
-enum Portal {
+/// The columns of a statement's latest portal to be described. Some drivers describe only the first.
+type Announced = Arc<Mutex<Option<Arc<[WireColumn]>>>>;
+
+struct Portal {
+    state: State,
+    bound: Moment,
+    /// Its statement's.
+    announced: Announced,
+    is_described: bool,
+    /// For its name and its parameters.
+    _charge: Charge,
+}
+
+enum State {
     Empty,
-    Bound {
-        statement: Statement,
-        values: Vec<ScalarValue>,
-        described: Option<Vec<Column>>,
-        formats: Vec<i16>,
-    },
+    Bound(Box<Binding>),
     Open(OpenResult),
+}
+
+struct Binding {
+    statement: Statement,
+    values: Vec<ScalarValue>,
+    parameter_types: Vec<u32>,
+    described: Option<Vec<Column>>,
+    formats: Vec<i16>,
 }
 
 impl Extended {
@@ -64,16 +83,15 @@ impl Extended {
         Ok(())
     }
 
-    /// Cancels whatever they were still running.
-    pub fn close_portals(&mut self) {
-        self.portals.clear();
+    pub fn close_portals_since(&mut self, moment: Moment) {
+        self.portals.retain(|_, portal| portal.bound < moment);
     }
 
     fn statement(&mut self, name: &str) -> Result<&mut Prepared> {
         self.statements.get_mut(name).ok_or_else(|| no_statement(name))
     }
 
-    fn take_portal(&mut self, name: &str) -> Result<(Portal, Charge)> {
+    fn take_portal(&mut self, name: &str) -> Result<Portal> {
         let missing = || ErrorKind::UndefinedCursor.with(format!("portal \"{name}\" does not exist"));
         self.portals.remove(name).ok_or_else(missing)
     }
@@ -107,7 +125,14 @@ impl Connection {
             .session
             .allowance()
             .charge(size_of::<Prepared>() + name.len() + size_of_val(&parameter_types[..]))?;
-        let prepared = Prepared { statement, text_bytes, parameter_types, described: None, _charge };
+        let prepared = Prepared {
+            statement,
+            text_bytes,
+            parameter_types,
+            described: None,
+            announced: Announced::default(),
+            _charge,
+        };
         self.extended.statements.insert(name, prepared);
         self.output.send(ParseComplete::new())
     }
@@ -140,17 +165,27 @@ impl Connection {
         let bytes = name.len()
             + size_of_val(&bind.result_column_format_codes[..])
             + ScalarValue::size_of_vec(&values);
-        let charge = self.session.allowance().charge(bytes)?;
-        let portal = prepared.statement.clone().map_or(Portal::Empty, |statement| Portal::Bound {
-            statement,
-            values,
-            described: prepared.described.clone(),
-            formats: bind.result_column_format_codes,
+        let _charge = self.session.allowance().charge(bytes + size_of_val(&prepared.parameter_types[..]))?;
+        let announced = prepared.announced.clone();
+        let mut state = prepared.statement.clone().map_or(State::Empty, |statement| {
+            State::Bound(Box::new(Binding {
+                statement,
+                values,
+                parameter_types: prepared.parameter_types.clone(),
+                described: prepared.described.clone(),
+                formats: bind.result_column_format_codes,
+            }))
         });
+        self.extended.portals.remove(&name);
         if self.extended.portals.len() >= MAX_PORTALS {
             return Err(ErrorKind::TooComplex.with("this connection has too many open portals"));
         }
-        self.extended.portals.insert(name, (portal, charge));
+        // As in PostgreSQL, a query reads the tables as they are when it is bound.
+        if matches!(&state, State::Bound(binding) if binding.statement.is_plain_query()) {
+            state = self.open(state).await?;
+        }
+        let portal = Portal { state, bound: self.session.moment(), announced, is_described: false, _charge };
+        self.extended.portals.insert(name, portal);
         self.output.send(BindComplete::new())
     }
 
@@ -161,6 +196,7 @@ impl Connection {
             let prepared = self.extended.statement(&name)?;
             self.output.send(ParameterDescription::new(prepared.parameter_types.clone()))?;
             prepared.described.clone_from(&columns);
+            *prepared.announced.lock() = None;
             return match columns {
                 Some(columns) => self.output.send(describe_rows(&wire_columns(
                     &columns,
@@ -173,31 +209,46 @@ impl Connection {
         if let Some(columns) = self.session.cursor_columns(&name) {
             return self.output.send(describe_rows(&wire_columns(columns, &[], None)?));
         }
-        // Drivers describe every portal just before they execute it. Starting it now saves binding
-        // it twice, and is harmless, since a statement that returns rows changes no table.
-        let (portal, charge) = self.extended.take_portal(&name)?;
-        let portal = self.open(portal).await?;
-        match &portal {
-            Portal::Open(result) => self.output.send(describe_rows(result.columns()))?,
-            _ => self.output.send(NoData::new())?,
+        let mut portal = self.extended.take_portal(&name)?;
+        let columns = match &portal.state {
+            State::Bound(binding) if binding.statement.changes_settings() => {
+                let columns = self.columns_now(&binding.statement, &binding.parameter_types).await?;
+                Some(wire_columns(&columns, &binding.formats, Some(&binding.statement))?)
+            }
+            // Any other statement that returns rows changes nothing, and starting it now saves binding it twice.
+            _ => {
+                portal.state = self.open(portal.state).await?;
+                if let State::Open(result) = &portal.state { Some(result.columns().clone()) } else { None }
+            }
+        };
+        match &columns {
+            Some(columns) => self.output.send(describe_rows(columns))?,
+            None => self.output.send(NoData::new())?,
         }
-        self.extended.portals.insert(name, (portal, charge));
+        *portal.announced.lock() = columns;
+        self.extended.portals.insert(name, Portal { is_described: true, ..portal });
         Ok(())
     }
 
     pub async fn execute(&mut self, execute: Execute) -> Result<()> {
         let name = execute.name.unwrap_or_default();
-        let (portal, charge) = self.extended.take_portal(&name)?;
-        match self.open(portal).await? {
-            Portal::Empty => self.output.send(EmptyQueryResponse::new()),
-            Portal::Bound { statement, values, .. } => {
-                let outcome = self.session.execute(&statement, values).await?;
+        let portal = self.extended.take_portal(&name)?;
+        match self.open(portal.state).await? {
+            State::Empty => self.output.send(EmptyQueryResponse::new()),
+            State::Bound(binding) => {
+                let outcome = self.session.execute(&binding.statement, binding.values).await?;
                 self.complete(outcome).await
             }
-            Portal::Open(mut result) => {
+            State::Open(mut result) => {
+                let announced = portal.announced.lock().clone().filter(|_| !portal.is_described);
+                if announced.is_some_and(|announced| !look_alike(&announced, result.columns())) {
+                    return Err(result_has_changed());
+                }
                 let limit = usize::try_from(execute.max_rows).ok().filter(|&rows| rows > 0);
                 result.send(&mut self.output, limit).await?;
-                self.extended.portals.insert(name, (Portal::Open(result), charge));
+                self.extended
+                    .portals
+                    .insert(name, Portal { state: State::Open(result), is_described: true, ..portal });
                 Ok(())
             }
         }
@@ -213,30 +264,45 @@ impl Connection {
     }
 
     /// Starts a bound portal, if it returns rows.
-    async fn open(&mut self, portal: Portal) -> Result<Portal> {
-        match portal {
-            Portal::Bound { statement, values, described, formats } if statement.returns_rows() => {
-                // Changes may follow before the next `Sync`, and what this reads may bear on their commit.
-                self.session.begin_implicit_block();
-                let Outcome::Rows(rows) = self.session.execute(&statement, values).await? else {
-                    return Err(ErrorKind::Internal.with("a query returned no result"));
-                };
-                let columns =
-                    wire_columns(described.as_deref().unwrap_or(rows.columns()), &formats, Some(&statement))?;
-                Ok(Portal::Open(OpenResult::new(rows, columns)?))
-            }
-            portal => Ok(portal),
+    async fn open(&mut self, state: State) -> Result<State> {
+        let Binding { statement, values, parameter_types, described, formats } = match state {
+            State::Bound(binding) if binding.statement.returns_rows() => *binding,
+            other => return Ok(other),
+        };
+        // Changes may follow before the next `Sync`, and what this reads may bear on their commit.
+        self.session.begin_implicit_block();
+        let Outcome::Rows(rows) = self.session.execute(&statement, values).await? else {
+            return Err(ErrorKind::Internal.with("a query returned no result"));
+        };
+        let columns =
+            wire_columns(described.as_deref().unwrap_or(rows.columns()), &formats, Some(&statement))?;
+        let is_as_promised = |found: &[Column]| {
+            wire_columns(found, &[], Some(&statement)).map(|found| look_alike(&columns, &found))
+        };
+        // The values of parameters can change a column's type, and it is then converted. A change to a table must not.
+        if !is_as_promised(rows.columns())?
+            && !is_as_promised(&self.columns_now(&statement, &parameter_types).await?)?
+        {
+            return Err(result_has_changed());
         }
+        OpenResult::new(rows, columns).map(State::Open)
+    }
+
+    async fn columns_now(&mut self, statement: &Statement, parameter_types: &[u32]) -> Result<Vec<Column>> {
+        Ok(self
+            .session
+            .describe_request(statement, declared(parameter_types))
+            .await?
+            .columns
+            .unwrap_or_default())
     }
 
     /// Gives every parameter of a statement a type, and returns its columns.
     async fn infer_types(&mut self, name: &str) -> Result<Option<Vec<Column>>> {
         let prepared = self.extended.statement(name)?;
         let Some(statement) = &prepared.statement else { return Ok(None) };
-        let known = |&oid| (oid != UNSPECIFIED).then(|| PostgresType::from_oid(oid).data_type());
         let description =
-            self.session.describe_request(statement, prepared.parameter_types.iter().map(known).collect());
-        let description = description.await?;
+            self.session.describe_request(statement, declared(&prepared.parameter_types)).await?;
         for (index, oid) in prepared.parameter_types.iter_mut().enumerate() {
             if *oid == UNSPECIFIED {
                 let inferred = description.parameters.get(index).map_or(PostgresType::TEXT, PostgresType::of);
@@ -245,6 +311,19 @@ impl Connection {
         }
         Ok(description.columns)
     }
+}
+
+fn declared(parameter_types: &[u32]) -> Vec<Option<DataType>> {
+    let known = |&oid| (oid != UNSPECIFIED).then(|| PostgresType::from_oid(oid).data_type());
+    parameter_types.iter().map(known).collect()
+}
+
+fn look_alike(left: &[WireColumn], right: &[WireColumn]) -> bool {
+    left.len() == right.len()
+        && left
+            .iter()
+            .zip(right)
+            .all(|(left, right)| left.name == right.name && left.postgres_type == right.postgres_type)
 }
 
 fn no_statement(name: &str) -> Error {

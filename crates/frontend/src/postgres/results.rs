@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_session::{Column, CopyFormat, PostgresType, Rows, Statement, blocking};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
@@ -89,6 +89,11 @@ pub fn describe_rows(columns: &[WireColumn]) -> RowDescription {
     RowDescription::new(columns.iter().map(describe).collect())
 }
 
+/// In PostgreSQL's words.
+pub fn result_has_changed() -> Error {
+    ErrorKind::Unsupported.with("cached plan must not change result type")
+}
+
 /// A result that is being fetched. Dropping it cancels the query.
 pub struct OpenResult {
     columns: Arc<[WireColumn]>,
@@ -109,14 +114,14 @@ struct Chunk {
 impl OpenResult {
     pub fn new(rows: Rows, columns: Arc<[WireColumn]>) -> Result<Self> {
         if rows.columns().len() != columns.len() {
-            return Err(ErrorKind::Unsupported.with("cached plan must not change result type"));
+            return Err(result_has_changed());
         }
         let (command, shared) = (rows.command(), columns.clone());
         let chunks = encode_ahead(rows, move |batch| rows::encode(rows::DATA_ROW, batch, &shared));
         Ok(Self { columns, command, chunks, unsent: None })
     }
 
-    pub fn columns(&self) -> &[WireColumn] {
+    pub fn columns(&self) -> &Arc<[WireColumn]> {
         &self.columns
     }
 

@@ -63,13 +63,6 @@ fn spell_vectors(statement: &mut ast::Statement) -> Result<()> {
     Ok(())
 }
 
-/// The same for a view, which is kept as its author wrote it.
-pub(crate) fn restate_view(text: String) -> Result<String> {
-    let Some(mut statement) = crossdock_sql::parse(&text)?.pop() else { return Ok(text) };
-    let restated = restate(&mut statement)?.is_some();
-    Ok(statement.query().filter(|_| restated).map_or(text, ToString::to_string))
-}
-
 pub(super) fn expand(syntax: &mut impl VisitMut) -> Result<()> {
     syntax.visit(&mut Expander::default()).break_value().map_or(Ok(()), Err)
 }

@@ -19,7 +19,7 @@ use std::sync::{Arc, LazyLock};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind};
 use crossdock_sql::{StatementKind, ast, table_name};
-pub(crate) use dialect::{restate, restate_view};
+pub(crate) use dialect::restate;
 pub(crate) use facts::Facts;
 
 pub(crate) const SCHEMAS: [&str; 2] = ["pg_catalog", "information_schema"];

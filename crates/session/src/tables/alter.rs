@@ -7,7 +7,7 @@ use crossdock_plan::{TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{ast, data_type, identifier};
 
-use super::declarations::{COMMENT, Key, KeyKind, default_property, properties_of};
+use super::declarations::{COMMENT, Key, KeyKind, default_property, default_zone_property, properties_of};
 use super::definition::{self, DeclaredKey, key_columns, no_column};
 use super::{missing, simple_name, unsupported};
 use crate::Session;
@@ -60,7 +60,7 @@ impl Session {
                 names.map(|name| of_column(name, ColumnChange::Drop)).collect()
             }
             AlterColumn { column_name, op } => {
-                vec![self.altered_column(column_of(table, column_name)?, op).await?]
+                self.altered_column(column_of(table, column_name)?, op).await?
             }
             AddConstraint { constraint, .. } => {
                 vec![self.added_key(self.table_key(constraint)?, name, table)?]
@@ -86,10 +86,9 @@ impl Session {
         &self,
         column: &TableColumn,
         operation: &ast::AlterColumnOperation,
-    ) -> Result<TableChange> {
+    ) -> Result<Vec<TableChange>> {
         use ast::AlterColumnOperation::{DropDefault, DropNotNull, SetDataType, SetDefault};
-        let change = |change| TableChange::Column { name: column.name.clone(), change };
-        let key = default_property(column.field_id);
+        let change = |change| vec![TableChange::Column { name: column.name.clone(), change }];
         Ok(match operation {
             SetDataType { data_type: wider, using: None, .. } => {
                 if crossdock_sql::second_digits(wider).is_some() {
@@ -98,10 +97,13 @@ impl Session {
                 change(ColumnChange::Widen(data_type(wider)?))
             }
             DropNotNull => change(ColumnChange::AllowNulls),
-            DropDefault => TableChange::Property { key, value: None },
+            DropDefault => {
+                let keys = [default_property(column.field_id), default_zone_property(column.field_id)];
+                keys.map(|key| TableChange::Property { key, value: None }).into()
+            }
             SetDefault { value } => {
-                self.default_value(&value.to_string(), column).await?;
-                TableChange::Property { key, value: Some(value.to_string()) }
+                let properties = self.declare_default(value, column).await?;
+                properties.map(|(key, value)| TableChange::Property { key, value: Some(value) }).into()
             }
             other => return Err(unsupported(format_args!("ALTER COLUMN ... {other}"))),
         })

@@ -10,13 +10,14 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::Table;
-use crossdock_plan::{Assignment, TableColumn, TableRef};
+use crossdock_plan::{Assignment, Origin, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, Expr, MergeClauseKind, TableFactor, TableWithJoins, VisitMut, VisitorMut};
-use crossdock_sql::{DATABASE_NAME, identifier};
+use crossdock_sql::{DATABASE_NAME, any_table_name, default_placeholder, identifier};
 
-use super::declarations::{default_of, quoted};
-use super::write::{fill_default, positions_of};
+use super::declarations::quoted;
+use super::defaults::fill_default;
+use super::write::positions_of;
 use super::{simple_name, unsupported};
 use crate::statement::{PrivateTable, parse_expression, parse_query};
 use crate::{Session, Statement};
@@ -37,8 +38,8 @@ pub(crate) struct ChangeQuery {
 /// The table that is changed, as the statement's expressions see it.
 struct Target<'a> {
     table: &'a Table,
-    /// As SQL.
-    alias: String,
+    name: &'a TableRef,
+    alias: Option<String>,
 }
 
 /// One way to change a row.
@@ -76,10 +77,7 @@ impl Session {
         let Some((written_name, alias)) = target_of(syntax) else { return Ok(None) };
         let name = self.resolve(written_name)?;
         let table = self.writable_table(&name).await?;
-        let target = Target {
-            table: &table,
-            alias: quoted(&alias.map_or(name.name.clone(), |alias| identifier(&alias.name))),
-        };
+        let target = Target { table: &table, name: &name, alias: alias.map(|alias| identifier(&alias.name)) };
         let (mut query, clauses) = match syntax {
             ast::Statement::Update(update) => target.update(update)?,
             ast::Statement::Delete(delete) => target.delete(delete)?,
@@ -100,12 +98,12 @@ impl Session {
             query = with_constants_outside(query)?;
         }
         query.with = statement.parsed.query().and_then(|whole| whole.with.clone());
-        drop_schema_prefix(&mut query, &name);
-        let mut statement = statement.with_query(query)?;
+        let mut statement = self.with_defaults_of(&table, statement.with_query(query)?).await?;
         let columns =
             table.columns().iter().cloned().chain([TableColumn::file_url(), TableColumn::row_position()]);
         statement.private_tables.push(PrivateTable {
             name: PrivateTable::TARGET,
+            known_as: Some(name.clone()),
             columns: columns.collect(),
             table: table.clone(),
         });
@@ -153,7 +151,7 @@ impl Target<'_> {
 
     fn merge(&self, merge: &ast::Merge) -> Result<(ast::Query, Vec<Action>)> {
         let has = |kind| merge.clauses.iter().any(|clause| clause.clause_kind == kind);
-        let source_alias = alias_of(&merge.source);
+        let source_name = self.name_of_source(&merge.source);
         let keeps_target = has(MergeClauseKind::NotMatchedBySource);
         let join = match (has(MergeClauseKind::NotMatched), keeps_target) {
             (false, false) => "INNER",
@@ -161,16 +159,13 @@ impl Target<'_> {
             (false, true) => "RIGHT",
             (true, true) => "FULL",
         };
-        let source = match &source_alias {
-            Some(alias) if keeps_target => format!("(SELECT *, true AS {IN_SOURCE} FROM source) AS {alias}"),
-            None if keeps_target => {
-                return Err(unsupported("NOT MATCHED BY SOURCE with a source that has no name"));
-            }
-            _ => "source".to_owned(),
+        let source = match keeps_target {
+            true => format!("source CROSS JOIN LATERAL (SELECT true AS {IN_SOURCE}) AS {IN_SOURCE}"),
+            false => "source".to_owned(),
         };
         let mut clauses = Vec::new();
         for clause in &merge.clauses {
-            clauses.push(self.merge_clause(clause, source_alias.as_deref(), keeps_target)?);
+            clauses.push(self.merge_clause(clause, source_name.as_deref(), keeps_target)?);
         }
 
         // The clause is chosen once, in a subquery of its own, since its conditions may be volatile.
@@ -209,16 +204,15 @@ impl Target<'_> {
         source: Option<&str>,
         keeps_target: bool,
     ) -> Result<Clause> {
-        let position = format!("{}.{}", self.alias, quoted(&TableColumn::row_position().name));
+        let target = self.qualifier();
+        let position = format!("{target}.{}", quoted(&TableColumn::row_position().name));
         // A clause that has only one side's row sees only that side's columns.
         let (test, side) = match clause.clause_kind {
             MergeClauseKind::Matched if keeps_target => {
                 (format!("{position} IS NOT NULL AND {IN_SOURCE}"), None)
             }
             MergeClauseKind::Matched => (format!("{position} IS NOT NULL"), None),
-            MergeClauseKind::NotMatchedBySource => {
-                (format!("{IN_SOURCE} IS NULL"), Some(self.alias.as_str()))
-            }
+            MergeClauseKind::NotMatchedBySource => (format!("{IN_SOURCE} IS NULL"), Some(target.as_str())),
             MergeClauseKind::NotMatched | MergeClauseKind::NotMatchedByTarget => {
                 (format!("{position} IS NULL"), source)
             }
@@ -244,7 +238,12 @@ impl Target<'_> {
             ast::MergeAction::DoNothing { .. } => Action::Nothing,
         };
         if let Some(side) = side {
-            let mut qualifier = Qualifier { table: self.table, side: parse_expression(side)?, depth: 0 };
+            let side = match parse_expression(side)? {
+                Expr::CompoundIdentifier(parts) => parts,
+                Expr::Identifier(name) => vec![name],
+                _ => return Err(ErrorKind::Internal.with(format!("not a name: {side}"))),
+            };
+            let mut qualifier = Qualifier { table: self.table, side, depth: 0 };
             let Continue(()) = condition.visit(&mut qualifier);
             if let Action::Write(values) = &mut action {
                 let Continue(()) = values.visit(&mut qualifier);
@@ -268,7 +267,7 @@ impl Target<'_> {
                 }
             }
         }
-        self.assigned(self.row_of(&self.alias)?, &names, values)
+        self.assigned(self.row_of(&self.qualifier())?, &names, values)
     }
 
     fn inserted_row(&self, names: &[ast::ObjectName], values: &ast::Values) -> Result<Vec<Expr>> {
@@ -279,12 +278,11 @@ impl Target<'_> {
         if values.len() < names.len() || values.len() > most {
             return Err(ErrorKind::Syntax.with("INSERT must have as many expressions as target columns"));
         }
-        let defaults = self
-            .table
-            .columns()
-            .iter()
-            .map(|column| parse_expression(default_of(self.table, column).unwrap_or("NULL")));
-        self.assigned(defaults.collect::<Result<_>>()?, names, values.to_vec())
+        self.assigned(
+            (0..self.table.columns().len()).map(default_placeholder).collect(),
+            names,
+            values.to_vec(),
+        )
     }
 
     /// `row`, with `values` in the columns that have `names`.
@@ -297,7 +295,7 @@ impl Target<'_> {
         let names = names.iter().map(simple_name).collect::<Result<Vec<_>>>()?;
         for (position, value) in positions_of(&names, self.table.columns())?.into_iter().zip(values) {
             row[position] = value;
-            fill_default(&mut row[position], self.table, position)?;
+            fill_default(&mut row[position], position);
         }
         Ok(row)
     }
@@ -312,13 +310,38 @@ impl Target<'_> {
     }
 
     fn relation(&self) -> String {
-        format!("{} AS {}", PrivateTable::sql_name(PrivateTable::TARGET), self.alias)
+        let alias = self.alias.as_ref().map(|alias| format!(" AS {}", quoted(alias)));
+        PrivateTable::sql_name(PrivateTable::TARGET) + &alias.unwrap_or_default()
+    }
+
+    /// What to write before one of its columns, as SQL.
+    fn qualifier(&self) -> String {
+        self.alias.as_deref().map_or_else(|| full_name(self.name), quoted)
+    }
+
+    /// The same for the source of a `MERGE`, which may be a table of the same name in another schema.
+    fn name_of_source(&self, source: &TableFactor) -> Option<String> {
+        let name = match source {
+            TableFactor::Table { alias: Some(alias), .. }
+            | TableFactor::Derived { alias: Some(alias), .. }
+            | TableFactor::UNNEST { alias: Some(alias), .. }
+            | TableFactor::Function { alias: Some(alias), .. }
+            | TableFactor::NestedJoin { alias: Some(alias), .. } => &alias.name,
+            TableFactor::Table { name, args: None, .. }
+                if any_table_name(name).name == self.name.name && self.alias.is_none() =>
+            {
+                return Some(full_name(&any_table_name(name)));
+            }
+            TableFactor::Table { name, .. } => name.0.last()?.as_ident()?,
+            _ => return None,
+        };
+        Some(quoted(&identifier(name)))
     }
 
     fn place(&self) -> String {
         let [file, position] =
             [TableColumn::file_url(), TableColumn::row_position()].map(|column| quoted(&column.name));
-        format!("{0}.{file}, {0}.{position}", self.alias)
+        format!("{0}.{file}, {0}.{position}", self.qualifier())
     }
 }
 
@@ -352,18 +375,10 @@ fn with_constants_outside(mut inner: ast::Query) -> Result<ast::Query> {
     Ok(outer)
 }
 
-/// As SQL.
-fn alias_of(source: &TableFactor) -> Option<String> {
-    let name = match source {
-        TableFactor::Table { alias: Some(alias), .. }
-        | TableFactor::Derived { alias: Some(alias), .. }
-        | TableFactor::UNNEST { alias: Some(alias), .. }
-        | TableFactor::Function { alias: Some(alias), .. }
-        | TableFactor::NestedJoin { alias: Some(alias), .. } => &alias.name,
-        TableFactor::Table { name, .. } => name.0.last()?.as_ident()?,
-        _ => return None,
-    };
-    Some(quoted(&identifier(name)))
+/// As SQL, with its catalog.
+fn full_name(table: &TableRef) -> String {
+    let catalog = if let Origin::Catalog(name) = &table.origin { name } else { DATABASE_NAME };
+    [catalog, &table.schema, &table.name].map(quoted).join(".")
 }
 
 /// The right side of `SET (a, b) = (1, 2)`.
@@ -427,7 +442,7 @@ impl VisitorMut for Filler<'_> {
 /// Gives the bare names of the table's columns to one side of the join. It leaves subqueries alone.
 struct Qualifier<'a> {
     table: &'a Table,
-    side: Expr,
+    side: Vec<ast::Ident>,
     depth: usize,
 }
 
@@ -445,26 +460,11 @@ impl VisitorMut for Qualifier<'_> {
     }
 
     fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Infallible> {
-        if let (Expr::Identifier(name), Expr::Identifier(side), 0) = (&*expression, &self.side, self.depth)
+        if let (Expr::Identifier(name), 0) = (&*expression, self.depth)
             && self.table.columns().iter().any(|column| column.name == identifier(name))
         {
-            *expression = Expr::CompoundIdentifier(vec![side.clone(), name.clone()]);
+            *expression = Expr::CompoundIdentifier([&self.side[..], std::slice::from_ref(name)].concat());
         }
         Continue(())
     }
-}
-
-/// The target has an alias in the query, so `schema.table.column` becomes `table.column`.
-fn drop_schema_prefix(query: &mut ast::Query, target: &TableRef) {
-    let Continue(()) = ast::visit_expressions_mut(query, |expression| {
-        if let Expr::CompoundIdentifier(names) = expression
-            && let [database @ .., schema, table, _] = names.as_slice()
-            && database.iter().all(|database| identifier(database) == DATABASE_NAME)
-            && identifier(schema) == target.schema
-            && identifier(table) == target.name
-        {
-            names.drain(..names.len() - 2);
-        }
-        Continue::<Infallible>(())
-    });
 }

@@ -18,10 +18,14 @@ use super::unsupported;
 pub(crate) const COMMENT: &str = "comment";
 /// The query of a materialized view.
 pub(crate) const QUERY: &str = "crossdock.query";
+/// What else the meaning of that query depends on, as JSON.
+pub(crate) const QUERY_ENVIRONMENT: &str = "crossdock.query-environment";
 /// Followed by the key's name.
 const KEY: &str = "crossdock.key.";
 /// Followed by the column's field id.
 const DEFAULT: &str = "crossdock.default.";
+/// The same, for the time zone in which the default's literals are read.
+const DEFAULT_ZONE: &str = "crossdock.default-zone.";
 
 /// Each option of `WITH (...)`, and its property.
 pub(super) const OPTIONS: [(&str, &str); 2] =
@@ -117,6 +121,10 @@ impl Key {
 
 pub(super) fn default_property(field_id: i32) -> String {
     format!("{DEFAULT}{field_id}")
+}
+
+pub(super) fn default_zone_property(field_id: i32) -> String {
+    format!("{DEFAULT_ZONE}{field_id}")
 }
 
 /// The text of a column's default value.

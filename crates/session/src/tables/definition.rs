@@ -8,7 +8,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::helpers::stmt_create_table::CreateTableBuilder;
 use crossdock_sql::{Bound, ast, data_type, identifier, second_digits};
 
-use super::declarations::{Key, KeyKind, default_property, properties_of};
+use super::declarations::{Key, KeyKind, properties_of};
 use super::unsupported;
 use crate::Session;
 
@@ -126,8 +126,7 @@ impl Session {
         for (column, syntax) in numbered.iter().zip(&create.columns) {
             for option in &syntax.options {
                 if let ast::ColumnOption::Default(value) = &option.option {
-                    self.default_value(&value.to_string(), column).await?;
-                    properties.insert(default_property(column.field_id), value.to_string());
+                    properties.extend(self.declare_default(value, column).await?);
                 }
                 declared.extend(self.column_key(option, &column.name)?);
             }

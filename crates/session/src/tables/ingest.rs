@@ -14,8 +14,8 @@ use crossdock_datafile::WrittenFile;
 use crossdock_expression::{Evaluator, canonical_type, cast, cast_exactly};
 use crossdock_operators::detach_column;
 use crossdock_plan::{
-    Assignment, Expression, Extension, TableColumn, TableRef, WriteTarget, batch_of, map_parts,
-    matching_members, schema_of, type_name,
+    Assignment, Extension, TableColumn, TableRef, WriteTarget, batch_of, map_parts, matching_members,
+    schema_of, type_name,
 };
 use crossdock_protocol::{AttemptId, Error, ErrorKind, QueryId, Result, StageId, TaskId};
 use crossdock_resources::{AbortOnDropHandle, Resources, Scratch, spawn};
@@ -39,8 +39,6 @@ static ENCODERS: Semaphore = Semaphore::const_new(4);
 /// The rows for one table.
 pub(crate) struct Ingestion {
     pub table: Arc<Table>,
-    /// For each of the table's columns, once it has been needed.
-    pub defaults: Vec<Option<Expression>>,
     append: Append,
     target: WriteTarget,
     storage: Storage,
@@ -105,7 +103,6 @@ impl Session {
     ) -> Result<Ingestion> {
         let append = self.catalog.begin_append(name).await?;
         Ok(Ingestion {
-            defaults: vec![None; table.columns().len()],
             table,
             target: append.target()?,
             append,
@@ -140,9 +137,9 @@ impl Session {
             self.catalog.require(Privilege::Insert, &Object::relation(name))?;
             let given = positions_of(columns, table.columns())?;
             let sent: Vec<_> = given.iter().map(|&position| table.columns()[position].clone()).collect();
-            let mut ingestion = self.begin_ingestion(name, table.clone(), handle.id()).await?;
+            let ingestion = self.begin_ingestion(name, table.clone(), handle.id()).await?;
             let types: Vec<_> = sent.iter().map(TableColumn::sql_type).collect();
-            let values = self.whole_row(&table, &given, &types, &mut ingestion.defaults).await?;
+            let values = self.whole_row(&table, &given, &types).await?;
             Ok((sent, values.iter().map(Evaluator::new).collect::<Result<_>>()?, ingestion))
         });
         let (columns, evaluators, ingestion) = prepare.await?;
@@ -180,7 +177,7 @@ impl Session {
         self.permit_change()?;
         self.database.coordinator().confirm_epoch().await?;
         self.begin_implicit_block();
-        self.take_snapshot();
+        self.take_snapshot()?;
         let exists = self.catalog.contains(name);
         if !exists && !may_create {
             return Err(missing(name));

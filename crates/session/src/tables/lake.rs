@@ -17,9 +17,10 @@ use crossdock_sql::{
 use datafusion_common::ScalarValue;
 use futures::TryStreamExt;
 
-use super::declarations::literal;
+use super::declarations::{literal, quoted};
 use super::write::{Insertion, writing, written_files};
 use super::{definition, unsupported};
+use crate::statement::parse_expression;
 use crate::{Outcome, Role, Session, Statement, copy};
 
 /// The attached catalog that a statement changes, and the table or the schema in it.
@@ -75,17 +76,20 @@ impl Session {
     /// It is kept as a view of `read_files`, so each query lists the files anew, with its own user's rights.
     pub(super) async fn create_external_table(&mut self, create: &ast::CreateTable) -> Result<()> {
         let name = self.place(&create.name, create.temporary)?;
+        if !create.constraints.is_empty() {
+            return Err(unsupported("a constraint on an external table"));
+        }
         let mut arguments = vec![literal(create.location.as_deref().unwrap_or_default())];
         if let ast::CreateTableOptions::With(options) = &create.table_options {
             arguments.extend(options.iter().filter_map(|option| match option {
                 ast::SqlOption::KeyValue { key, value } => {
-                    Some(format!("{key} => {}", literal(&text_of(value)?)))
+                    Some(format!("{} => {}", quoted(&identifier(key)), literal(&text_of(value)?)))
                 }
                 _ => None,
             }));
         }
         if !create.columns.is_empty() {
-            let columns: Vec<_> = create.columns.iter().map(ToString::to_string).collect();
+            let columns = create.columns.iter().map(external_column).collect::<Result<Vec<_>>>()?;
             arguments.push(format!("columns => {}", literal(&columns.join(", "))));
         }
         let query = format!("SELECT * FROM {READ_FILES}({})", arguments.join(", "));
@@ -178,7 +182,8 @@ impl Session {
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
             let append = catalog.begin_append(&name).await?;
-            let Insertion { statement, given, types } = Insertion::of(statement, insert, &append.layout()?)?;
+            let Insertion { statement, given, types } =
+                self.insertion(statement, insert, &append.layout()?).await?;
             let (bound, pinned) = self.bind(&handle, &statement, parameters, Some(types)).await?;
             Ok((append, given, bound.query, pinned))
         });
@@ -226,8 +231,7 @@ impl Session {
     ) -> Result<u64> {
         let prepare = handle.attend(async {
             let table = append.layout()?;
-            let mut defaults = vec![None; table.columns().len()];
-            let columns = self.whole_row(&table, given, &query.root.types(), &mut defaults).await?;
+            let columns = self.whole_row(&table, given, &query.root.types()).await?;
             let rows = Relation::Project { columns, input: Box::new(query.root) };
             Ok(Query { root: writing(rows, append.target()?, Vec::new()), ..query })
         });
@@ -243,6 +247,20 @@ impl Session {
         self.catalog.require_trust_with_files()?;
         self.catalog.outside().register_foreign(name, &url).await?;
         self.changed("CALL")
+    }
+}
+
+/// As SQL, which is parsed once to make sure that it declares the same type again.
+fn external_column(column: &ast::ColumnDef) -> Result<String> {
+    if let Some(option) = column.options.first() {
+        return Err(unsupported(format_args!("{option} on a column of an external table")));
+    }
+    let printed = column.data_type.to_string();
+    match parse_expression(&format!("CAST(NULL AS {printed})")) {
+        Ok(ast::Expr::Cast { data_type, .. }) if data_type == column.data_type => {
+            Ok(format!("{} {printed}", quoted(&identifier(&column.name))))
+        }
+        _ => Err(unsupported(format_args!("the type {printed} in an external table"))),
     }
 }
 

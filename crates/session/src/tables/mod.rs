@@ -4,6 +4,7 @@
 mod alter;
 mod changes;
 pub(crate) mod declarations;
+mod defaults;
 mod definition;
 mod ingest;
 pub(crate) mod lake;
@@ -11,12 +12,12 @@ mod modify;
 mod replace;
 mod show_create;
 mod slices;
+mod views;
 mod write;
 
 pub(crate) use alter::schema_comment_key;
 pub(crate) use changes::target_of;
-use crossdock_catalog::{Kind, Object, Privilege, TEMPORARY_SCHEMA, TableLock, View};
-use crossdock_coordinator::planning;
+use crossdock_catalog::{Kind, Object, Privilege, TableLock};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast, identifier, table_name};
@@ -24,10 +25,9 @@ use datafusion_common::ScalarValue;
 pub(crate) use ingest::Ingestion;
 pub use ingest::{IfExists, Load, LoadColumn};
 pub use slices::check_row_size;
-use std::collections::HashSet;
+pub(crate) use views::check_columns_read;
 pub(crate) use write::Insertion;
 
-use crate::pg_catalog::Facts;
 use crate::{Outcome, Session, Statement};
 
 pub(crate) fn handles(syntax: &ast::Statement) -> bool {
@@ -120,12 +120,24 @@ impl Session {
                 schema_name: ast::SchemaName::Simple(name),
                 if_not_exists,
                 or_replace: false,
-                ..
+                with: None,
+                options: None,
+                default_collate_spec: None,
+                clone: None,
             } => {
                 let outcome = self.catalog.create_schema(&simple_name(name)?);
                 self.unless_it_exists(*if_not_exists, outcome).map(|_| "CREATE SCHEMA".into())?
             }
-            Sql::Drop { object_type, names, if_exists, cascade, .. } => {
+            Sql::Drop {
+                object_type,
+                names,
+                if_exists,
+                cascade,
+                restrict: _,
+                purge: _,
+                temporary: false,
+                table: None,
+            } => {
                 for name in names {
                     self.drop(*object_type, name, *if_exists, *cascade).await?;
                 }
@@ -174,48 +186,6 @@ impl Session {
             }
             outcome => outcome.map(Some),
         }
-    }
-
-    /// The view is kept as text, and bound anew by each query that reads it.
-    async fn create_view(&mut self, statement: &Statement, create: &ast::CreateView) -> Result<()> {
-        if statement.parameter_count() > 0 {
-            return Err(unsupported("a view that has parameters"));
-        }
-        check_view_options(&create.options)?;
-        // As in PostgreSQL, a view of a temporary table is temporary itself.
-        let read = crossdock_sql::table_references(&statement.parsed, &Default::default());
-        let reads_temporaries = read.iter().any(|name| name.schema == TEMPORARY_SCHEMA);
-        let name = self.place(&create.name, create.temporary || reads_temporaries)?;
-        let mut query =
-            statement.parsed.view_text().ok_or_else(|| unsupported("this form of CREATE VIEW"))?;
-        let mut names = self.check_view(&name, &query, create.or_replace).await?;
-        if !create.columns.is_empty() {
-            query = with_columns_renamed(&query, &names, &create.columns);
-            names = self.check_view(&name, &query, create.or_replace).await?;
-        }
-        names.sort();
-        if let Some([name, _]) = names.array_windows().find(|[left, right]| left == right) {
-            return Err(ErrorKind::DuplicateColumn.with(format!("column \"{name}\" is named twice")));
-        }
-        if create.materialized {
-            return self.create_materialized_view(statement, &name, query).await.map(drop);
-        }
-        let comments = self.catalog.view(&name).map(|old| old.comments.clone()).unwrap_or_default();
-        self.catalog.create_view(&name, View { query, comments, ..View::default() }, create.or_replace)
-    }
-
-    /// Checks a view's query, and gives the names of its columns.
-    async fn check_view(&self, name: &TableRef, query: &str, replaces: bool) -> Result<Vec<String>> {
-        let stored = self.parse(query.to_owned()).await?.pop().ok_or_else(|| unsupported("an empty view"))?;
-        let (context, _pinned, _rows_charge) = self.pin_tables(&stored, Vec::new(), Facts::default()).await?;
-        if context.tables.contains_key(name) && replaces {
-            return Err(
-                ErrorKind::InvalidArgument.with(format!("view \"{}\" would depend on itself", name.name))
-            );
-        }
-        let bound = planning(&self.allowance(), move || crossdock_sql::bind(&stored.parsed, &context)).await;
-        // A position would count from the start of the query, not of the statement.
-        Ok(bound.map_err(|error| Error { position: None, ..error })?.0.column_names)
     }
 
     async fn drop(
@@ -272,29 +242,17 @@ impl Session {
             _ => return Err(usage()),
         };
         if procedure == "register_table" {
-            return self.register_table(&table_name(&table.into())?, second).await;
+            return self.register_table(&self.place(&table.into(), false)?, second).await;
         }
         let keep = definition::positive_number(second).ok_or_else(usage)?;
         let table = self.resolve(&table.into())?;
         self.catalog.require(Privilege::Alter, &Object::relation(&table))?;
-        let expired = self.catalog.outside().expire_versions(&table, keep as usize).await?;
+        let expired = self.catalog.expire_versions(&table, keep as usize).await?;
         if expired == 0 {
             self.warnings.push("there was no version to expire".into());
         }
         self.changed("CALL")
     }
-}
-
-/// Every view is a security barrier that reads with its owner's rights. An option that asks for more is refused.
-fn check_view_options(options: &ast::CreateTableOptions) -> Result<()> {
-    let ast::CreateTableOptions::With(options) = options else { return Ok(()) };
-    let is_obeyed = |option: &ast::SqlOption| {
-        let ast::SqlOption::KeyValue { key, value } = option else { return false };
-        let is_off = matches!(value.to_string().to_ascii_lowercase().trim_matches('\''), "false" | "off");
-        identifier(key) == "security_barrier" || identifier(key) == "security_invoker" && is_off
-    };
-    let refused = options.iter().find(|option| !is_obeyed(option));
-    refused.map_or(Ok(()), |option| Err(unsupported(format_args!("the option {option} of a view"))))
 }
 
 fn simple_name(name: &ast::ObjectName) -> Result<String> {
@@ -310,16 +268,4 @@ fn unsupported(what: impl std::fmt::Display) -> Error {
 
 fn missing(name: &TableRef) -> Error {
     ErrorKind::UndefinedTable.with(format!("relation \"{name}\" does not exist"))
-}
-
-/// Takes a query's columns by name if it can, since `*` gives them other positions once a column is dropped.
-fn with_columns_renamed(query: &str, old: &[String], new: &[ast::ViewColumnDef]) -> String {
-    let new: Vec<_> = new.iter().map(|column| column.name.to_string()).collect();
-    if new.len() > old.len() || old.iter().collect::<HashSet<_>>().len() < old.len() {
-        return format!("SELECT * FROM (\n{query}\n) AS renamed ({})", new.join(", "));
-    }
-    let items = old.iter().map(|name| declarations::quoted(name)).enumerate();
-    let items: Vec<_> =
-        items.map(|(index, name)| format!("renamed.{name} AS {}", new.get(index).unwrap_or(&name))).collect();
-    format!("SELECT {} FROM (\n{query}\n) AS renamed", items.join(", "))
 }

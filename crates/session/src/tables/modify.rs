@@ -220,7 +220,7 @@ async fn read_back(table: &Table, written: &[WrittenFile], columns: Vec<TableCol
         }
     }
     Ok(Changes {
-        table: PrivateTable { name: PrivateTable::CHANGES, columns, table: scratch },
+        table: PrivateTable { name: PrivateTable::CHANGES, known_as: None, columns, table: scratch },
         old_rows,
         inserted_rows,
     })

@@ -5,13 +5,12 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
-use crossdock_catalog::{Append, DataFile, NewColumn, Rewrite, Table, TableDefinition};
-use crossdock_plan::{SortKey, TableRef, has_part};
+use crossdock_catalog::{Append, DataFile, Rewrite, Table};
+use crossdock_plan::{SortKey, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{Optimize, ast, identifier};
 
-use super::declarations::{QUERY, quoted};
+use super::declarations::QUERY;
 use super::modify::lone_scan;
 use super::unsupported;
 use super::write::positions_of;
@@ -25,13 +24,26 @@ const COMPACTION_TASK_BYTES: u64 = 3 << 30;
 
 impl Session {
     pub(super) async fn truncate(&mut self, truncate: &ast::Truncate) -> Result<()> {
-        if truncate.partitions.is_some() {
+        // There are no sequences to restart and no child tables, and keys are not enforced.
+        let ast::Truncate {
+            table_names,
+            if_exists,
+            partitions,
+            on_cluster,
+            cascade: _,
+            identity: _,
+            table: _,
+        } = truncate;
+        if on_cluster.is_some() {
+            return Err(unsupported("ON CLUSTER"));
+        }
+        if partitions.is_some() {
             return Err(unsupported("TRUNCATE ... PARTITION")
                 .with_hint("DELETE drops whole files without reading them."));
         }
-        for target in &truncate.table_names {
+        for target in table_names {
             let name = self.resolve(&target.name)?;
-            if !truncate.if_exists || self.catalog.contains(&name) {
+            if !if_exists || self.catalog.contains(&name) {
                 let files = self.writable_table(&name).await?.data_files(None).await?;
                 self.catalog.remove(&name, urls_of(&files), Rewrite::Exclusive).await?;
             }
@@ -96,16 +108,15 @@ impl Session {
         table: &Arc<Table>,
         condition: &ast::Expr,
     ) -> Result<Vec<DataFile>> {
-        let mut query = parse_query(&format!(
-            "SELECT 1 FROM {} AS {}",
-            PrivateTable::sql_name(PrivateTable::TARGET),
-            quoted(&name.name)
-        ))?;
+        let mut query =
+            parse_query(&format!("SELECT 1 FROM {}", PrivateTable::sql_name(PrivateTable::TARGET)))?;
         if let ast::SetExpr::Select(select) = &mut *query.body {
             select.selection = Some(condition.clone());
         }
         let mut statement = statement.with_query(query)?;
-        statement.private_tables.push(PrivateTable::target(table.clone()));
+        statement
+            .private_tables
+            .push(PrivateTable { known_as: Some(name.clone()), ..PrivateTable::target(table.clone()) });
         let (handle, _deadline) = self.begin_query(&statement)?;
         let files = handle.attend(async {
             let (bound, _) = self.bind(&handle, &statement, Vec::new(), None).await?;
@@ -137,49 +148,6 @@ impl Session {
             return Err(ErrorKind::Internal.with(format!("a compaction of {expected} rows wrote {added}")));
         }
         Ok(())
-    }
-
-    /// A materialized view is a table that remembers its query. Returns the number of its rows.
-    pub(super) async fn create_materialized_view(
-        &mut self,
-        statement: &Statement,
-        name: &TableRef,
-        query: String,
-    ) -> Result<u64> {
-        let source = statement.with_query(parse_query(&query)?)?;
-        let columns = self.describe(&source, Vec::new()).await?.columns.unwrap_or_default().into_iter();
-        let columns = columns.map(|column| NewColumn {
-            has_derived_scale: has_part(&column.data_type, &DataType::is_decimal),
-            ..NewColumn::new(column.name, column.data_type)
-        });
-        let properties = HashMap::from([(QUERY.to_owned(), query)]);
-        self.catalog.create_table(
-            name,
-            &TableDefinition { columns: columns.collect(), properties, ..TableDefinition::default() },
-        )?;
-        self.refresh(statement, name).await
-    }
-
-    pub(super) async fn refresh(&mut self, statement: &Statement, name: &TableRef) -> Result<u64> {
-        let table = self.table(name).await?;
-        let query = table.properties().get(QUERY).ok_or_else(|| not_materialized(name))?;
-        let source = statement.with_query(parse_query(query)?)?;
-        let (handle, _deadline) = self.begin_query(statement)?;
-        let types = table.columns().iter().map(|column| column.assignment()).collect();
-        let bound = handle.attend(async {
-            let owner = self.session_of_owner(name)?;
-            if owner.is_some() {
-                handle.make_confidential();
-            }
-            owner.as_ref().unwrap_or(self).bind(&handle, &source, Vec::new(), Some(types)).await
-        });
-        let bound = bound.await;
-        // A position would count from the start of the view's query, not of this statement.
-        let (bound, pinned) = bound.map_err(|error| crossdock_protocol::Error { position: None, ..error })?;
-        let append = self
-            .write(handle, name, &table, &positions_of(&[], table.columns())?, bound.query, pinned)
-            .await?;
-        self.catalog.replace(append, urls_of(&table.data_files(None).await?), Rewrite::Exclusive)
     }
 
     /// Refuses a load into a table whose rows no statement may change.
@@ -229,6 +197,6 @@ fn sort_key(key: &ast::OrderByExpr, table: &Table) -> Result<SortKey> {
     Ok(SortKey { column, descending, nulls_first: key.options.nulls_first.unwrap_or(descending) })
 }
 
-fn urls_of(files: &[DataFile]) -> HashSet<Arc<str>> {
+pub(super) fn urls_of(files: &[DataFile]) -> HashSet<Arc<str>> {
     files.iter().map(|file| file.url.clone()).collect()
 }

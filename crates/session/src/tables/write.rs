@@ -9,24 +9,23 @@ use std::sync::Arc;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::DataType;
 use crossdock_catalog::{Append, Kind, NewColumn, Table};
-use crossdock_coordinator::{Pinned, QueryHandle, planning};
+use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_expression::Evaluator;
 use crossdock_plan::{
     Assignment, Expression, ExpressionKind, Query, Relation, SortKey, TableColumn, TableRef, Transform,
     WriteTarget,
 };
-use crossdock_protocol::{Error, ErrorKind, QueryId, Result};
-use crossdock_sql::{any_table_name, ast, identifier};
+use crossdock_protocol::{ErrorKind, QueryId, Result};
+use crossdock_sql::{any_table_name, ast};
 use datafusion_common::ScalarValue;
 use futures::TryStreamExt;
 
-use super::declarations::default_of;
+use super::defaults::{fill_default, is_default};
 use super::definition::{self, no_column};
 use super::slices::Slices;
 use super::{simple_name, unsupported};
-use crate::pg_catalog::Facts;
-use crate::statement::{parse_expression, parse_query};
+use crate::statement::parse_query;
 use crate::{Session, Statement};
 
 /// How many tables may have rows gathered for them at once.
@@ -51,14 +50,15 @@ impl Session {
         let name = self.table_of(insert)?;
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
-            if self.ingestions.len() >= MAX_INGESTIONS {
+            let mut table = self.writable_table(&name).await?;
+            // Another session may have changed the table, or given its name to another, since rows were gathered.
+            let is_outdated =
+                self.ingestions.get(&name).is_some_and(|rows| !rows.table.is_written_like(&table));
+            if is_outdated || self.ingestions.len() >= MAX_INGESTIONS {
                 self.finish_ingestions().await?;
+                table = self.writable_table(&name).await?;
             }
-            let table = match self.ingestions.get(&name) {
-                Some(ingestion) => ingestion.table.clone(),
-                None => self.writable_table(&name).await?,
-            };
-            let Insertion { statement, given, types } = Insertion::of(statement, insert, &table)?;
+            let Insertion { statement, given, types } = self.insertion(statement, insert, &table).await?;
             let (bound, pinned) = self.bind(&handle, &statement, parameters, Some(types)).await?;
             Ok((table, given, bound.query, pinned))
         });
@@ -97,7 +97,7 @@ impl Session {
         for rows in batches.iter().flat_map(|rows| Slices::new(rows, table.columns())).collect::<Vec<_>>() {
             let rows = &rows?;
             let types: Vec<_> = rows.columns().iter().map(|column| column.data_type().clone()).collect();
-            let values = self.whole_row(&table, given, &types, &mut ingestion.defaults).await?;
+            let values = self.whole_row(&table, given, &types).await?;
             let arrays = values.iter().map(|value| Evaluator::new(value)?.evaluate(rows));
             ingestion.push(arrays.collect::<Result<_>>()?).await?;
         }
@@ -144,8 +144,7 @@ impl Session {
         given: &[usize],
         query: Query,
     ) -> Result<(Query, Append)> {
-        let mut defaults = vec![None; table.columns().len()];
-        let columns = self.whole_row(table, given, &query.root.types(), &mut defaults).await?;
+        let columns = self.whole_row(table, given, &query.root.types()).await?;
         let append = self.catalog.begin_append(name).await?;
         let rows = Relation::Project { columns, input: Box::new(query.root) };
         Ok((Query { root: writing(rows, append.target()?, Vec::new()), ..query }, append))
@@ -190,8 +189,8 @@ impl Session {
             self.catalog.drop(Kind::Table, std::slice::from_ref(name), true)?;
         }
         self.catalog.create_table(name, &definition)?;
-        if let Some(block) = self.block.as_mut().filter(|_| create.on_commit == Some(ast::OnCommit::Drop)) {
-            block.dropped_at_commit.push(name.clone());
+        if create.on_commit == Some(ast::OnCommit::Drop) {
+            self.catalog.drop_at_commit(name)?;
         }
         Ok(())
     }
@@ -213,82 +212,39 @@ impl Session {
     }
 
     /// An expression for each of the table's columns, over columns of `types` that go to the positions
-    /// `given`. The others get their defaults, which are remembered in `defaults`.
+    /// `given`. The others get their defaults.
     pub(super) async fn whole_row(
         &self,
         table: &Table,
         given: &[usize],
         types: &[DataType],
-        defaults: &mut [Option<Expression>],
     ) -> Result<Vec<Expression>> {
         let mut values = Vec::new();
         for (index, column) in table.columns().iter().enumerate() {
-            let value = match (
-                given.iter().position(|&given| given == index),
-                &defaults[index],
-                default_of(table, column),
-            ) {
-                (Some(position), ..) => Expression::column(position, types[position].clone()),
-                (None, Some(known), _) => known.clone(),
-                (None, None, Some(text)) => {
-                    defaults[index].insert(self.default_value(text, column).await?).clone()
-                }
-                (None, None, None) => Expression::literal(ScalarValue::try_new_null(&column.sql_type())?),
+            let value = match given.iter().position(|&given| given == index) {
+                Some(position) => Expression::column(position, types[position].clone()),
+                None => self.default_value(table, column).await?,
             };
             values.push(converted(value, &column.sql_type()));
         }
         Ok(values)
     }
 
-    /// Binds the text of a column's default. It may be volatile, and is then computed for each row.
-    pub(super) async fn default_value(&self, text: &str, column: &TableColumn) -> Result<Expression> {
-        let refusal = || unsupported("a default that has a subquery or a parameter");
-        let statement = self.parse(format!("SELECT {text}")).await?.pop().ok_or_else(refusal)?;
-        let (mut context, ..) = self.pin_tables(&statement, Vec::new(), Facts::without_relations()).await?;
-        context.result_types = Some(vec![column.assignment()]);
-        let bound =
-            planning(&self.allowance(), move || crossdock_sql::bind(&statement.parsed, &context)).await;
-        let (bound, _) = bound.map_err(|error| {
-            Error { position: None, ..error }.context(format_args!("the default of \"{}\"", column.name))
-        })?;
-        one_row(&bound.query.root).and_then(|mut values| values.pop()).ok_or_else(refusal)
-    }
-}
-
-/// The values of a relation that is one row made from nothing, as expressions over no columns.
-fn one_row(relation: &Relation) -> Option<Vec<Expression>> {
-    match relation {
-        Relation::Values(rows) if rows.0.num_rows() == 1 => {
-            let values = rows.0.columns().iter().map(|column| ScalarValue::try_from_array(column, 0).ok());
-            values.map(|value| value.map(Expression::literal)).collect()
-        }
-        Relation::Project { input, columns } => {
-            let inputs = one_row(input)?;
-            Some(
-                columns
-                    .iter()
-                    .map(|column| column.with_columns_replaced(&|input, _| inputs[input].clone()))
-                    .collect(),
-            )
-        }
-        _ => None,
-    }
-}
-
-impl<'a> Insertion<'a> {
-    pub fn of(statement: &'a Statement, insert: &ast::Insert, table: &Table) -> Result<Self> {
+    pub(crate) async fn insertion<'a>(
+        &self,
+        statement: &'a Statement,
+        insert: &ast::Insert,
+        table: &Table,
+    ) -> Result<Insertion<'a>> {
         let names = insert.columns.iter().map(simple_name).collect::<Result<Vec<_>>>()?;
         let mut given = positions_of(&names, table.columns())?;
+        // `DEFAULT VALUES` is a short row too.
+        let source = match &insert.source {
+            Some(source) => Cow::Borrowed(&**source),
+            None => Cow::Owned(parse_query("VALUES (DEFAULT)")?),
+        };
         let mut statement = Cow::Borrowed(statement);
-        // `DEFAULT VALUES`.
-        if insert.source.is_none() {
-            given.truncate(1);
-            let first = default_of(table, &table.columns()[0]).unwrap_or("NULL");
-            statement = Cow::Owned(statement.with_query(parse_query(&format!("VALUES ({first})"))?)?);
-        }
-        if let Some(source) = &insert.source
-            && let ast::SetExpr::Values(values) = &*source.body
-        {
+        if let ast::SetExpr::Values(values) = &*source.body {
             // Without a list of names, a short row leaves the last columns to their defaults.
             if let Some(row) = values.rows.first().filter(|_| names.is_empty()) {
                 given.truncate(row.len());
@@ -296,27 +252,16 @@ impl<'a> Insertion<'a> {
             if values.rows.iter().any(|row| row.iter().any(is_default)) {
                 let mut values = values.clone();
                 for (value, &position) in values.rows.iter_mut().flat_map(|row| row.iter_mut().zip(&given)) {
-                    fill_default(value, table, position)?;
+                    fill_default(value, position);
                 }
                 let body = Box::new(ast::SetExpr::Values(values));
-                statement = Cow::Owned(statement.with_query(ast::Query { body, ..*source.clone() })?);
+                let filled = statement.with_query(ast::Query { body, ..source.into_owned() })?;
+                statement = Cow::Owned(self.with_defaults_of(table, filled).await?);
             }
         }
         let types = given.iter().map(|&position| table.columns()[position].assignment()).collect();
-        Ok(Self { statement, given, types })
+        Ok(Insertion { statement, given, types })
     }
-}
-
-fn is_default(value: &ast::Expr) -> bool {
-    matches!(value, ast::Expr::Identifier(word) if word.quote_style.is_none() && identifier(word) == "default")
-}
-
-/// Replaces the word `DEFAULT` by the default of the column at `position`.
-pub(super) fn fill_default(value: &mut ast::Expr, table: &Table, position: usize) -> Result<()> {
-    if is_default(value) {
-        *value = parse_expression(default_of(table, &table.columns()[position]).unwrap_or("NULL"))?;
-    }
-    Ok(())
 }
 
 /// Runs a query whose root is a `Write`, and gives `append` the files.

@@ -191,9 +191,8 @@ impl Binder<'_> {
     pub(super) fn named_call(&self, name: &str, arguments: Vec<Expression>) -> Result<Expression> {
         match (name, arguments.as_slice()) {
             (_, []) if let Some(value) = self.session_value(name) => Ok(value),
-            ("now" | "transaction_timestamp" | "statement_timestamp" | "clock_timestamp", []) => {
-                Ok(self.now())
-            }
+            ("now" | "transaction_timestamp", []) => Ok(self.now()),
+            ("statement_timestamp" | "clock_timestamp", []) => Ok(moment(self.context.statement_time)),
             ("current_schemas", [with_implicit]) => {
                 let path = &self.context.search_path;
                 let list = |first: Option<&str>| {
@@ -243,9 +242,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn now(&self) -> Expression {
-        let now =
-            ScalarValue::TimestampMicrosecond(Some(self.context.now.timestamp_micros()), Some("UTC".into()));
-        crossdock_expression::fold(&scalar::cast(Expression::literal(now), &typing::timestamp_with_zone()))
+        moment(self.context.now)
     }
 
     /// The functions that are written without brackets.
@@ -281,4 +278,9 @@ impl Binder<'_> {
         self.level().lists.push((element, lists.remove(0)));
         Ok(self.tree.columns.value(element))
     }
+}
+
+fn moment(time: chrono::DateTime<chrono::Utc>) -> Expression {
+    let time = ScalarValue::TimestampMicrosecond(Some(time.timestamp_micros()), Some("UTC".into()));
+    crossdock_expression::fold(&scalar::cast(Expression::literal(time), &typing::timestamp_with_zone()))
 }

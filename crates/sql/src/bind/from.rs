@@ -17,7 +17,7 @@ use crate::references::{name_parts, requested_version};
 
 use crate::files::table_of_call;
 use crate::tree::{Source, StoredTable};
-use crate::{DATABASE_NAME, Table, any_table_name, identifier, parse, typing};
+use crate::{DATABASE_NAME, Table, View, any_table_name, identifier, typing};
 
 /// Throughout, `lateral` holds the fields of the items to the left.
 impl Binder<'_> {
@@ -118,9 +118,11 @@ impl Binder<'_> {
 
     /// A table or a view from the context.
     fn defined_table(&mut self, name: &ast::ObjectName, reference: TableRef) -> Result<FromItem> {
-        let label = name_parts(name).pop();
-        let database = if let Origin::Catalog(name) = &reference.origin { name } else { DATABASE_NAME };
-        let schema: Arc<[String]> = [database.to_owned(), reference.schema.clone()].into();
+        let known_as = self.context.known_as.get(&reference);
+        let label = known_as.map_or_else(|| name_parts(name).pop(), |table| Some(table.name.clone()));
+        let TableRef { origin, schema, .. } = known_as.unwrap_or(&reference);
+        let database = if let Origin::Catalog(name) = origin { name } else { DATABASE_NAME };
+        let schema: Arc<[String]> = [database.to_owned(), schema.clone()].into();
         let missing = || {
             ErrorKind::UndefinedTable
                 .with(format!("relation \"{}\" does not exist", name_parts(name).join(".")))
@@ -159,7 +161,7 @@ impl Binder<'_> {
                 let names = rows.schema_ref().fields().iter().map(|field| field.name().clone()).collect();
                 Named { output: self.tree.columns.read(Source::Rows(rows.clone()), types), names }
             }
-            Table::View(text) => self.view(&reference, text)?,
+            Table::View(view) => self.view(&reference, view)?,
         };
         let mut item = self.as_from_item(result, label);
         item.fields.iter_mut().for_each(|field| field.schema = schema.clone());
@@ -194,12 +196,9 @@ impl Binder<'_> {
     }
 
     /// A view sees nothing of the query that reads it.
-    fn view(&mut self, name: &TableRef, text: &str) -> Result<Named> {
-        let statements = parse(text)?;
-        let query = statements
-            .first()
-            .and_then(crate::Statement::query)
-            .ok_or_else(|| ErrorKind::Corrupt.with("a view's text is not a query"))?;
+    fn view(&mut self, name: &TableRef, view: &View) -> Result<Named> {
+        let statement = view.parse(|_| Ok(()))?;
+        let query = statement.query().ok_or_else(|| ErrorKind::Internal.with("a view has no query"))?;
         self.note_row_names(query);
         use std::mem::take;
         let outer = (
@@ -209,7 +208,8 @@ impl Binder<'_> {
             take(&mut self.parameters),
         );
         let earlier_columns = self.tree.columns.count();
-        let result = self.query(query);
+        let result =
+            typing::zone::reading_literals_in(view.zone_of_literals.as_deref(), || self.query(query));
         (self.view, self.levels, self.common_tables, self.parameters) = outer;
         let mut result = result?;
         if self.context.rights.as_ref().is_some_and(|rights| rights.guarded_views.contains(name)) {

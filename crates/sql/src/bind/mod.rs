@@ -172,6 +172,11 @@ impl<'a> Binder<'a> {
     }
 
     fn parameter(&mut self, name: &str) -> Result<Expression> {
+        if let Some(default) =
+            syntax::default_named(name).and_then(|position| self.context.defaults.get(&position))
+        {
+            return Ok(default.clone());
+        }
         let number = name.strip_prefix('$').and_then(|number| number.parse::<usize>().ok());
         let missing = || ErrorKind::UndefinedObject.with(format!("there is no parameter {name}"));
         let index = number.filter(|number| (1..=MAX_PARAMETERS).contains(number)).ok_or_else(missing)? - 1;

@@ -3,6 +3,7 @@
 use crossdock_protocol::Result;
 use sqlparser::ast::helpers::attached_token::AttachedToken;
 use sqlparser::ast::{self, AssignmentTarget, MergeAction, MergeClauseKind, Statement, TableFactor};
+use sqlparser::parser::Parser;
 
 use super::Optimize;
 use super::grammar::Grammar;
@@ -210,16 +211,29 @@ impl Grammar {
             return Err(self.unsupported("this form of ALTER VIEW"));
         }
         let table_name = ast::RenameTableNameKind::To(self.qualified_name()?);
-        Ok(Statement::AlterTable(ast::AlterTable {
-            name,
-            if_exists,
-            only: false,
-            operations: vec![ast::AlterTableOperation::RenameTable { table_name }],
-            location: None,
-            on_cluster: None,
-            table_type: None,
-            end_token: AttachedToken::empty(),
-        }))
+        Ok(alteration(name, if_exists, vec![ast::AlterTableOperation::RenameTable { table_name }]))
+    }
+
+    pub fn alter_table(&mut self) -> Result<Statement> {
+        self.expect("alter table")?;
+        let if_exists = self.eat("if exists");
+        // No table has children.
+        self.eat("only");
+        let name = self.borrow(|parser| parser.parse_object_name(false))?;
+        Ok(alteration(name, if_exists, self.list(Self::table_operation)?))
+    }
+
+    fn table_operation(&mut self) -> Result<ast::AlterTableOperation> {
+        let words_before = if self.at("alter column") { 3 } else { 2 };
+        if !self.at("alter") || !self.at_offset(words_before, "set default") {
+            return self.borrow(Parser::parse_alter_table_operation);
+        }
+        self.expect("alter")?;
+        self.eat("column");
+        let column_name = self.label()?;
+        self.expect("set default")?;
+        let op = ast::AlterColumnOperation::SetDefault { value: self.expression_as_written()? };
+        Ok(ast::AlterTableOperation::AlterColumn { column_name, op })
     }
 
     /// The table that a statement changes.
@@ -247,4 +261,21 @@ impl Grammar {
     fn returning(&mut self) -> Result<Option<Vec<ast::SelectItem>>> {
         self.after("returning", |grammar| grammar.list(Self::select_item))
     }
+}
+
+fn alteration(
+    name: ast::ObjectName,
+    if_exists: bool,
+    operations: Vec<ast::AlterTableOperation>,
+) -> Statement {
+    Statement::AlterTable(ast::AlterTable {
+        name,
+        if_exists,
+        only: false,
+        operations,
+        location: None,
+        on_cluster: None,
+        table_type: None,
+        end_token: AttachedToken::empty(),
+    })
 }

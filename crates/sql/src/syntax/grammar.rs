@@ -3,13 +3,16 @@
 //! The rules are methods of [`Grammar`], in the files beside this one. They never backtrack. Each takes
 //! the words and symbols that it looks for as lower-case text, such as `"group by"` or `"("`.
 
+use std::sync::Arc;
+
 use crossdock_protocol::{Error, ErrorKind, Result};
 use sqlparser::ast::helpers::attached_token::AttachedToken;
-use sqlparser::ast::{Ident, ObjectName};
+use sqlparser::ast::{Expr, Ident, ObjectName, Value};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 
+use super::ByteOffsets;
 use super::lexer::SYMBOLS;
 use crate::limits::too_deep;
 use crossdock_expression::keywords;
@@ -23,6 +26,7 @@ pub struct Grammar {
     /// For each opening bracket, the index of the token that closes it.
     closers: Vec<usize>,
     depth: usize,
+    pub(super) offsets: ByteOffsets,
     /// The position of an error at the end of the input.
     end: u32,
 }
@@ -45,7 +49,7 @@ pub fn is(token: &Token, text: &str) -> bool {
 }
 
 impl Grammar {
-    pub fn new(tokens: Vec<TokenWithSpan>, end: u32) -> Self {
+    pub fn new(tokens: Vec<TokenWithSpan>, source: Arc<str>) -> Self {
         let mut closers = vec![tokens.len(); tokens.len()];
         let mut open = Vec::new();
         for (index, token) in tokens.iter().enumerate() {
@@ -55,7 +59,8 @@ impl Grammar {
                 _ => {}
             }
         }
-        Self { library: library_parser(tokens), closers, depth: 0, end }
+        let end = source.chars().count() as u32 + 1;
+        Self { library: library_parser(tokens), closers, depth: 0, offsets: ByteOffsets::new(source), end }
     }
 
     /// The token that is `ahead` places after the next one.
@@ -190,6 +195,14 @@ impl Grammar {
             parts.push(self.label()?);
         }
         Ok(parts.into())
+    }
+
+    /// See [`super::written_text`].
+    pub fn expression_as_written(&mut self) -> Result<Expr> {
+        let start = self.offsets.advance_to(self.span().start);
+        self.expression()?;
+        let end = self.offsets.advance_to(self.library.get_current_token().span.end);
+        Ok(Expr::value(Value::Placeholder(self.offsets.text[start..end].to_owned())))
     }
 
     /// Applies one of the library's rules.

@@ -100,15 +100,21 @@ impl Statement {
             if let [Identifier(schema), Identifier(table)] = &name.0[..]
                 && position(schema.span.start).is_none()
             {
-                added.extend(position(table.span.start).map(|_| (table.span.start, format!("{schema}."))));
+                added.extend(
+                    position(table.span.start)
+                        .map(|_| (table.span.start, format!("\"{}\".", schema.value.replace('"', "\"\"")))),
+                );
             }
             ControlFlow::Continue(())
         });
         added.sort();
         let tokens = lexer::tokenize(self.text()).ok()?;
-        let keyword = tokens.iter().find(|token| is(&token.token, "as"))?;
-        let mut start = self.text.start + ByteOffsets::new(self.text()).advance_to(keyword.span.end);
-        let mut offsets = ByteOffsets::new(&self.source);
+        // After a dot, even this word is a name.
+        let [_, keyword] = tokens
+            .array_windows()
+            .find(|[before, token]| is(&token.token, "as") && before.token != Token::Period)?;
+        let mut start = self.text.start + ByteOffsets::new(self.text().into()).advance_to(keyword.span.end);
+        let mut offsets = ByteOffsets::new(self.source.clone());
         let mut text = String::new();
         for (location, schema) in added {
             let end = offsets.advance_to(location);
@@ -145,6 +151,38 @@ fn query_of(statement: &ast::Statement) -> Option<&ast::Query> {
 /// Parses any number of statements, separated by semicolons.
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
     parse_within(text, |_| Ok(()))
+}
+
+/// Parses the text of a view, or any other that must be exactly one query.
+pub fn parse_stored_query(text: &str, make_room: impl FnMut(usize) -> Result<()>) -> Result<Statement> {
+    match <[Statement; 1]>::try_from(parse_within(text, make_room)?) {
+        Ok([statement]) if matches!(&statement.kind, StatementKind::Sql(syntax) if matches!(**syntax, ast::Statement::Query(_))) => {
+            Ok(statement)
+        }
+        _ => Err(ErrorKind::Syntax.with("stored SQL must be exactly one query")),
+    }
+}
+
+/// The text of an expression that is to be stored, such as a column's default. The parser checks it, and then
+/// keeps only the text: what the library prints for a tree does not always parse to that tree again.
+pub fn written_text(value: &ast::Expr) -> Option<&str> {
+    match value {
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(text), .. }) => Some(text),
+        _ => None,
+    }
+}
+
+/// Stands for one of [`crate::Context::defaults`]. No text parses to it.
+pub fn default_placeholder(position: usize) -> ast::Expr {
+    ast::Expr::value(ast::Value::Placeholder(format!("DEFAULT {position}")))
+}
+
+pub fn position_of_default(value: &ast::Expr) -> Option<usize> {
+    default_named(written_text(value)?)
+}
+
+pub(crate) fn default_named(placeholder: &str) -> Option<usize> {
+    placeholder.strip_prefix("DEFAULT ")?.parse().ok()
 }
 
 /// Tells `make_room`, before each step, the most bytes that it may then hold.
@@ -187,20 +225,19 @@ fn has_too_many_dimensions(tokens: &[TokenWithSpan]) -> bool {
 }
 
 fn parse_tokens(source: Arc<str>, tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
-    let mut grammar = Grammar::new(tokens, source.chars().count() as u32 + 1);
-    let mut offsets = ByteOffsets::new(&source);
+    let mut grammar = Grammar::new(tokens, source.clone());
     let mut statements = Vec::new();
     loop {
         while grammar.eat(";") {}
         if grammar.at_end(0) {
             return Ok(statements);
         }
-        let start = offsets.advance_to(grammar.span().start);
+        let start = grammar.offsets.advance_to(grammar.span().start);
         let kind = grammar.statement()?;
         if Height(0).measure(&kind).is_break() {
             return Err(too_deep());
         }
-        let end = offsets.advance_to(grammar.span().start);
+        let end = grammar.offsets.advance_to(grammar.span().start);
         statements.push(Statement { kind, source: source.clone(), text: start..end });
     }
 }
@@ -216,22 +253,26 @@ pub(crate) fn position(location: Location) -> Option<u32> {
 }
 
 /// Turns ascending locations into byte offsets.
-struct ByteOffsets<'a> {
-    characters: std::str::CharIndices<'a>,
+struct ByteOffsets {
+    text: Arc<str>,
+    offset: usize,
     column: u64,
 }
 
-impl<'a> ByteOffsets<'a> {
-    fn new(text: &'a str) -> Self {
-        Self { characters: text.char_indices(), column: 1 }
+impl ByteOffsets {
+    fn new(text: Arc<str>) -> Self {
+        Self { text, offset: 0, column: 1 }
     }
 
     /// The end of the input has no location, so looking for it runs to the end.
     fn advance_to(&mut self, target: Location) -> usize {
-        while self.column != target.column && self.characters.next().is_some() {
+        while self.column != target.column
+            && let Some(character) = self.text[self.offset..].chars().next()
+        {
+            self.offset += character.len_utf8();
             self.column += 1;
         }
-        self.characters.offset()
+        self.offset
     }
 }
 

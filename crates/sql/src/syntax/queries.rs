@@ -70,8 +70,14 @@ impl Grammar {
         }
         self.limits(&mut query)?;
         self.eat("for read only");
-        let strengths = ["for update", "for no key update", "for share", "for key share"];
-        if self.choose(strengths.map(|words| (words, ()))).is_some() {
+        use ast::LockType::{Share, Update};
+        let strengths = [
+            ("for update", Update),
+            ("for no key update", Update),
+            ("for share", Share),
+            ("for key share", Share),
+        ];
+        if let Some(lock_type) = self.choose(strengths) {
             // There is never a lock to wait for.
             self.eat("nowait");
             if !self.at_end(0) {
@@ -79,7 +85,7 @@ impl Grammar {
                     self.unsupported("locking rows, other than by a plain clause at the end of a statement,")
                 );
             }
-            query.locks.push(ast::LockClause { lock_type: ast::LockType::Update, of: None, nonblock: None });
+            query.locks.push(ast::LockClause { lock_type, of: None, nonblock: None });
         }
         Ok(query)
     }

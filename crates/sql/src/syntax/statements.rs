@@ -44,6 +44,7 @@ impl Grammar {
             None if self.at("delete") => self.delete(),
             None if self.at("merge") => self.merge(),
             None if self.at("alter view") || self.at("alter materialized view") => self.rename_view(),
+            None if self.at("alter table") => self.alter_table(),
             None if self.at("explain") => self.explain(),
             None if self.at("declare") => self.declare(),
             None if self.at("copy") => self.copy(),
@@ -257,7 +258,7 @@ impl Grammar {
             ast::ColumnDef { name: self.name()?, data_type: self.type_name()?, options: Vec::new() };
         while !self.at_one_of(0, ", )") {
             let name = self.after("constraint", Self::name)?;
-            let option = match self.after("default", Self::expression)? {
+            let option = match self.after("default", Self::expression_as_written)? {
                 Some(value) => Some(ast::ColumnOption::Default(value)),
                 None => self.borrow(Parser::parse_optional_column_option)?,
             };

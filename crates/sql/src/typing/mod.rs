@@ -196,7 +196,8 @@ pub fn convert(value: Expression, data_type: &DataType) -> Result<Expression> {
     if value.is_null_literal() && can_cast(&value.data_type, data_type) {
         Ok(scalar::null(data_type))
     } else if untyped_text(&value).is_some() && *data_type != TEXT {
-        evaluate(&scalar::cast(scalar::cast(value, &target), data_type)).map(Expression::literal)
+        evaluate(&scalar::cast(scalar::cast(value, &zone::literal_type(data_type)), data_type))
+            .map(Expression::literal)
     } else if zone::local_type(&value.data_type) == target {
         Ok(scalar::cast(value, data_type))
     } else if *data_type == TEXT

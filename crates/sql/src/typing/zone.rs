@@ -16,6 +16,31 @@ use crate::tree::scalar;
 // The zone belongs to the thread, because it is needed wherever a literal is read or two types meet.
 thread_local!(static ZONE: RefCell<Arc<str>> = RefCell::new("UTC".into()));
 
+// Set while stored SQL is bound.
+thread_local!(static ZONE_OF_LITERALS: RefCell<Option<String>> = const { RefCell::new(None) });
+
+/// As in PostgreSQL, a literal in a view or a default is read in its author's zone, while functions and casts
+/// follow the session's. `None` stands for the session's.
+pub fn reading_literals_in<T>(zone: Option<&str>, work: impl FnOnce() -> T) -> T {
+    struct Restore(Option<String>);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            ZONE_OF_LITERALS.set(self.0.take());
+        }
+    }
+    let _restore = Restore(ZONE_OF_LITERALS.replace(zone.map(str::to_owned)));
+    work()
+}
+
+pub fn of_literals() -> Option<String> {
+    ZONE_OF_LITERALS.with_borrow(Clone::clone)
+}
+
+/// The type in which a quoted literal is read on its way to `data_type`.
+pub fn literal_type(data_type: &DataType) -> DataType {
+    of_literals().map_or_else(|| local_type(data_type), |zone| in_zone(data_type, Some(&zone)))
+}
+
 /// `None` stands for UTC.
 pub fn within<T>(zone: Option<&str>, work: impl FnOnce() -> T) -> T {
     struct Restore(Arc<str>);

@@ -44,7 +44,9 @@ impl Engine {
                 self.context.time_zone = zone_label(value.to_string().trim_matches('\''));
                 return Ok(Answer::default());
             }
-            ast::Statement::CreateView(view) => (&view.name, Table::View(statement.view_text().unwrap())),
+            ast::Statement::CreateView(view) => {
+                (&view.name, Table::View(crossdock_sql::View::new(statement.view_text().unwrap())))
+            }
             ast::Statement::CreateTable(table) if table.query.is_some() => {
                 (&table.name, Table::Rows(self.query(statement)?))
             }

@@ -127,7 +127,9 @@ fn recursive_queries_are_put_in_order_between_checks_for_a_stop() {
 #[test]
 fn a_view_that_reads_itself_is_refused() {
     let mut context = context();
-    context.tables.insert(public("mirror"), Table::View("SELECT * FROM mirror".into()));
+    context
+        .tables
+        .insert(public("mirror"), Table::View(crossdock_sql::View::new("SELECT * FROM mirror".into())));
     assert_eq!(bind(&parse("TABLE mirror").unwrap()[0], &context).unwrap_err().kind, ErrorKind::TooComplex);
 }
 

@@ -1,0 +1,69 @@
+//! Views, as the root keeps them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredView")]
+pub struct View {
+    pub query: String,
+    pub environment: QueryEnvironment,
+    /// By the column's name. The empty name is for the view itself.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub comments: BTreeMap<String, String>,
+    /// Whether it was made by `CREATE EXTERNAL TABLE`, and so is a table to its users.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_external_table: bool,
+}
+
+/// What the meaning of a stored query depends on, besides its text. Older views have none of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct QueryEnvironment {
+    /// The zone in which its literals are read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time_zone: Option<String>,
+    /// By table and name, the field ids of the columns that it read when it was written.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub columns_read: BTreeMap<Uuid, BTreeMap<String, i32>>,
+    /// The names of its result's columns. Only a materialized view needs them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub column_names: Vec<String>,
+}
+
+/// Older roots hold only a view's query.
+#[derive(Deserialize)]
+#[serde(untagged, deny_unknown_fields)]
+enum StoredView {
+    Query(String),
+    Whole {
+        query: String,
+        #[serde(default)]
+        environment: QueryEnvironment,
+        #[serde(default)]
+        comments: BTreeMap<String, String>,
+        #[serde(default)]
+        is_external_table: bool,
+    },
+}
+
+impl From<StoredView> for View {
+    fn from(stored: StoredView) -> Self {
+        match stored {
+            StoredView::Query(query) => Self { query, ..Self::default() },
+            StoredView::Whole { query, environment, comments, is_external_table } => {
+                Self { query, environment, comments, is_external_table }
+            }
+        }
+    }
+}
+
+impl View {
+    pub(crate) fn bytes(&self) -> usize {
+        let columns = self.environment.columns_read.values().flat_map(BTreeMap::keys);
+        let texts = self.comments.iter().flat_map(|(column, text)| [column, text]).chain(columns);
+        self.query.len() + texts.map(String::len).sum::<usize>()
+    }
+}

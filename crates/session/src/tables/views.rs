@@ -1,0 +1,232 @@
+//! Makes views, and refreshes materialized ones.
+//!
+//! A view is kept as the text that its author wrote, and is bound anew by each query that reads it. What else
+//! its meaning depends on is kept beside it, so that it means the same to every reader, or fails.
+
+use std::collections::{HashMap, HashSet};
+
+use arrow::datatypes::DataType;
+use crossdock_catalog::{
+    NewColumn, QueryEnvironment, Rewrite, TEMPORARY_SCHEMA, Table, TableDefinition, View,
+};
+use crossdock_coordinator::{Pinned, planning};
+use crossdock_plan::{Origin, Relation, TableRef, has_part};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_sql::{ast, identifier};
+
+use super::declarations::{QUERY, QUERY_ENVIRONMENT, quoted};
+use super::replace::{not_materialized, urls_of};
+use super::unsupported;
+use super::write::positions_of;
+use crate::pg_catalog::Facts;
+use crate::statement::parse_query;
+use crate::{Session, Statement};
+
+impl Session {
+    pub(super) async fn create_view(
+        &mut self,
+        statement: &Statement,
+        create: &ast::CreateView,
+    ) -> Result<()> {
+        if statement.parameter_count() > 0 {
+            return Err(unsupported("a view that has parameters"));
+        }
+        check_view_options(&create.options)?;
+        if !create.query.locks.is_empty() {
+            return Err(unsupported("locking rows in a view"));
+        }
+        // As in PostgreSQL, a view of a temporary table is temporary itself.
+        let read = crossdock_sql::table_references(&statement.parsed, &Default::default());
+        let reads_temporaries = read.iter().any(|name| name.schema == TEMPORARY_SCHEMA);
+        let name = self.place(&create.name, create.temporary || reads_temporaries)?;
+        let mut query =
+            statement.parsed.view_text().ok_or_else(|| unsupported("this form of CREATE VIEW"))?;
+        let mut environment = self.check_view(&name, &query, create.or_replace).await?;
+        if !create.columns.is_empty() {
+            query = with_columns_renamed(&query, &environment.column_names, &create.columns);
+            environment = self.check_view(&name, &query, create.or_replace).await?;
+        }
+        let mut names = HashSet::new();
+        if let Some(name) = environment.column_names.iter().find(|name| !names.insert(*name)) {
+            return Err(ErrorKind::DuplicateColumn.with(format!("column \"{name}\" is named twice")));
+        }
+        if create.materialized {
+            return self.create_materialized_view(statement, &name, query, &environment).await.map(drop);
+        }
+        environment.column_names.clear();
+        let comments = self.catalog.view(&name).map(|old| old.comments.clone()).unwrap_or_default();
+        self.catalog.create_view(
+            &name,
+            View { query, environment, comments, ..View::default() },
+            create.or_replace,
+        )
+    }
+
+    /// Binds a view's query, and notes what its meaning depends on.
+    async fn check_view(&self, name: &TableRef, query: &str, replaces: bool) -> Result<QueryEnvironment> {
+        let statements: Result<[Statement; 1], _> = self.parse(query.to_owned()).await?.try_into();
+        let [stored] = statements.map_err(|_| unsupported("a view that is not one query"))?;
+        let (context, pinned, _rows_charge) = self.pin_tables(&stored, Vec::new(), Facts::default()).await?;
+        if context.tables.contains_key(name) && replaces {
+            return Err(
+                ErrorKind::InvalidArgument.with(format!("view \"{}\" would depend on itself", name.name))
+            );
+        }
+        let named = crossdock_sql::table_references(&stored.parsed, &context);
+        let bound = planning(&self.allowance(), move || crossdock_sql::bind(&stored.parsed, &context)).await;
+        let (bound, _) = bound.map_err(without_position)?;
+        let time_zone = Some(self.time_zone_to_store());
+        let mut environment =
+            QueryEnvironment { time_zone, column_names: bound.column_names, ..Default::default() };
+        for node in bound.query.nodes() {
+            if let Relation::Scan(scan) = node
+                && named.contains(&scan.table)
+                && let Some(table) = pinned.get(&scan.table).filter(|_| has_field_ids(&scan.table))
+            {
+                let columns = scan.columns.iter().map(|column| (column.name.clone(), column.field_id));
+                environment.columns_read.entry(table.uuid()).or_default().extend(columns);
+            }
+        }
+        Ok(environment)
+    }
+
+    /// A materialized view is a table that remembers its query. Returns the number of its rows.
+    async fn create_materialized_view(
+        &mut self,
+        statement: &Statement,
+        name: &TableRef,
+        query: String,
+        environment: &QueryEnvironment,
+    ) -> Result<u64> {
+        let mut definition = self.table_for(&statement.with_query(parse_query(&query)?)?).await?;
+        let environment = serde_json::json!(environment).to_string();
+        definition.properties =
+            HashMap::from([(QUERY.to_owned(), query), (QUERY_ENVIRONMENT.to_owned(), environment)]);
+        self.catalog.create_table(name, &definition)?;
+        self.refresh(statement, name).await
+    }
+
+    /// A table that has the columns of a stored query.
+    async fn table_for(&self, source: &Statement) -> Result<TableDefinition> {
+        let found = self.describe_query(source, Vec::new(), None).await.map_err(without_position)?;
+        let columns = found.column_names.into_iter().zip(found.column_types);
+        let columns = columns.map(|(name, data_type)| NewColumn {
+            has_derived_scale: has_part(&data_type, &DataType::is_decimal),
+            ..NewColumn::new(name, data_type)
+        });
+        Ok(TableDefinition { columns: columns.collect(), ..TableDefinition::default() })
+    }
+
+    pub(super) async fn refresh(&mut self, statement: &Statement, name: &TableRef) -> Result<u64> {
+        let table = self.table(name).await?;
+        let query = table.properties().get(QUERY).ok_or_else(|| not_materialized(name))?;
+        let environment = table.properties().get(QUERY_ENVIRONMENT).map(|json| serde_json::from_str(json));
+        let damaged =
+            |error| ErrorKind::Corrupt.with(format!("{QUERY_ENVIRONMENT} of {name} is damaged: {error}"));
+        let environment: QueryEnvironment = environment.transpose().map_err(damaged)?.unwrap_or_default();
+        let mut source = statement.with_query(parse_query(query)?)?;
+        source.zone_of_literals.clone_from(&environment.time_zone);
+        let (handle, _deadline) = self.begin_query(statement)?;
+        let plan = handle.attend(async {
+            let owner = self.session_of_owner(name)?;
+            if owner.is_some() {
+                handle.make_confidential();
+            }
+            let reader = owner.as_ref().unwrap_or(self);
+            check_result_fits(name, &table, &environment, &reader.table_for(&source).await?)?;
+            let types = table.columns().iter().map(|column| column.assignment()).collect();
+            let (bound, pinned) = reader.bind(&handle, &source, Vec::new(), Some(types)).await?;
+            check_columns_read(name, &environment, &pinned).map(|()| (bound, pinned))
+        });
+        let (bound, pinned) = plan.await.map_err(without_position)?;
+        let append = self
+            .write(handle, name, &table, &positions_of(&[], table.columns())?, bound.query, pinned)
+            .await?;
+        self.catalog.replace(append, urls_of(&table.data_files(None).await?), Rewrite::Exclusive)
+    }
+}
+
+/// A position would count from the start of the view's query, not of the statement.
+fn without_position(error: Error) -> Error {
+    Error { position: None, ..error }
+}
+
+/// An earlier version has the columns that it had, and files number theirs anew at each listing.
+fn has_field_ids(table: &TableRef) -> bool {
+    table.version.is_none() && !matches!(table.origin, Origin::Files(_))
+}
+
+/// Fails if a name that the view's query reads has passed to another column of the same table.
+pub(crate) fn check_columns_read(
+    view: &TableRef,
+    environment: &QueryEnvironment,
+    pinned: &Pinned,
+) -> Result<()> {
+    for (name, table) in pinned.iter().filter(|(name, _)| has_field_ids(name)) {
+        let Some(read) = environment.columns_read.get(&table.uuid()) else { continue };
+        let mut columns = table.columns().iter();
+        if columns.any(|column| read.get(&column.name).is_some_and(|&id| id != column.field_id)) {
+            let message =
+                format!("a column of {name} that view {view} reads has been replaced by another of its name");
+            return Err(ErrorKind::UndefinedColumn.with(message).with_hint("Create the view again."));
+        }
+    }
+    Ok(())
+}
+
+/// Fails unless each column of `result` is the one that the materialized view keeps in its place, and loses nothing there.
+fn check_result_fits(
+    name: &TableRef,
+    table: &Table,
+    environment: &QueryEnvironment,
+    result: &TableDefinition,
+) -> Result<()> {
+    let result = result.stored_columns()?;
+    let fits = result.len() == table.columns().len()
+        && result.iter().zip(table.columns()).enumerate().all(|(position, (new, kept))| {
+            // The view's own column may have been renamed since.
+            let first_name = environment.column_names.get(position).unwrap_or(&kept.name);
+            (new.field_id, &new.name) == (kept.field_id, first_name)
+                && is_kept_exactly(&new.sql_type(), &kept.sql_type())
+        });
+    if fits {
+        return Ok(());
+    }
+    let message = format!("the query of materialized view {name} no longer gives the columns that it has");
+    Err(ErrorKind::TypeMismatch.with(message).with_hint("Drop the view, and create it again."))
+}
+
+/// A number that is too large is an error when it is written, so only digits after the point can be lost.
+fn is_kept_exactly(from: &DataType, to: &DataType) -> bool {
+    let scale = |number: &DataType| match number {
+        DataType::Decimal128(_, scale) => Some(*scale),
+        _ => number.is_integer().then_some(0),
+    };
+    from == to
+        || matches!((from, to), (DataType::Float32, DataType::Float64))
+        || scale(from).zip(scale(to)).is_some_and(|(from, to)| from <= to)
+}
+
+/// Takes a query's columns by name if it can, since `*` gives them other positions once a column is dropped.
+fn with_columns_renamed(query: &str, old: &[String], new: &[ast::ViewColumnDef]) -> String {
+    let new: Vec<_> = new.iter().map(|column| quoted(&identifier(&column.name))).collect();
+    if new.len() > old.len() || old.iter().collect::<HashSet<_>>().len() < old.len() {
+        return format!("SELECT * FROM (\n{query}\n) AS renamed ({})", new.join(", "));
+    }
+    let items = old.iter().map(|name| quoted(name)).enumerate();
+    let items: Vec<_> =
+        items.map(|(index, name)| format!("renamed.{name} AS {}", new.get(index).unwrap_or(&name))).collect();
+    format!("SELECT {} FROM (\n{query}\n) AS renamed", items.join(", "))
+}
+
+/// Every view is a security barrier that reads with its owner's rights. An option that asks for more is refused.
+fn check_view_options(options: &ast::CreateTableOptions) -> Result<()> {
+    let ast::CreateTableOptions::With(options) = options else { return Ok(()) };
+    let is_obeyed = |option: &ast::SqlOption| {
+        let ast::SqlOption::KeyValue { key, value } = option else { return false };
+        let is_off = matches!(value.to_string().to_ascii_lowercase().trim_matches('\''), "false" | "off");
+        identifier(key) == "security_barrier" || identifier(key) == "security_invoker" && is_off
+    };
+    let refused = options.iter().find(|option| !is_obeyed(option));
+    refused.map_or(Ok(()), |option| Err(unsupported(format_args!("the option {option} of a view"))))
+}

@@ -1,0 +1,71 @@
+"""Views, materialized views and defaults go on meaning what their author wrote, or fail."""
+import secrets
+
+import psycopg
+import pytest
+
+
+@pytest.fixture
+def run(cluster):
+    """Runs statements in a schema of the test's own, and gives the rows of the last."""
+    schema = f"s{secrets.token_hex(4)}"
+    with cluster.connect(prepare_threshold=None) as connection:
+        def run(*statements):
+            cursor = [connection.execute(sql) for sql in statements][-1]
+            return cursor.fetchall() if cursor.description else None
+
+        run(f"CREATE SCHEMA {schema}", f"SET search_path = {schema}")
+        yield run
+        run(f"DROP SCHEMA {schema} CASCADE")
+
+
+WRITES_OF_A_DEFAULT = [
+    "INSERT INTO t (id) VALUES (1)", "UPDATE t SET x = DEFAULT", "INSERT INTO t VALUES (2, DEFAULT)", "INSERT INTO t DEFAULT VALUES",
+    "INSERT INTO t (id) SELECT id FROM t", "MERGE INTO t USING (SELECT 9 AS k) s ON k = id WHEN NOT MATCHED THEN INSERT (id) VALUES (k)"]
+
+
+@pytest.mark.parametrize("default", [
+    "'it''''s'", "$$a''b$$", "1 + 2 OPERATOR(pg_catalog.*) 3", "'é' /* note */ || 'e' -- note\n",
+    r"""'x\'' || (SELECT 1); SELECT $$y$$ --'"""])
+def test_a_default_is_kept_as_it_was_written(run, default):
+    expected = run(f"SELECT ({default})::text")
+    for declaration in f"CREATE TABLE t (id int, x text DEFAULT {default})", f"ALTER TABLE t ALTER x SET DEFAULT {default}, ADD COLUMN y int":
+        assert run(declaration, *WRITES_OF_A_DEFAULT, "SELECT DISTINCT x FROM t") == expected
+
+
+def test_names_and_strings_in_a_view_are_never_taken_for_sql(run):
+    name = r'a\"", 2 AS b FROM (SELECT 1 AS x) renamed; SELECT 1 AS x FROM ( --'
+    assert run(f'CREATE VIEW v ("{name}") AS SELECT 1 AS x', f'SELECT "{name}", * FROM v') == [(1, 1)]
+    assert run("CREATE VIEW w AS SELECT $$a''b$$ AS text, pg_catalog.abs(1)", "SELECT text FROM w") == [("a''b",)]
+    assert run(r'CREATE TABLE "t\""" AS SELECT 1 AS n', r'DESCRIBE "t\"""') == [("n", "integer", False)]
+
+
+def test_a_literal_keeps_its_authors_zone_and_a_function_follows_the_readers(run):
+    run("SET timezone = 'America/New_York'", "CREATE TABLE t (id int, x timestamptz DEFAULT '2024-07-01 00:00')")
+    query = "SELECT count(*) FILTER (WHERE x = '2024-07-01') = count(*) AS all_match, max(extract(hour FROM x))::int AS hour FROM t"
+    run(f"CREATE VIEW v AS {query}", f"CREATE MATERIALIZED VIEW m AS {query}")
+    run("SET timezone = 'Europe/Berlin'", *WRITES_OF_A_DEFAULT, "REFRESH MATERIALIZED VIEW m")
+    assert run("SELECT * FROM v") == run("SELECT * FROM m") == [(True, 6)]
+
+
+@pytest.mark.parametrize("change", [
+    "ALTER TABLE t DROP COLUMN net, ADD COLUMN stock int",
+    "ALTER TABLE t DROP COLUMN net, ADD COLUMN net int",
+    "ALTER TABLE t RENAME net TO x; ALTER TABLE t RENAME gross TO net; ALTER TABLE t RENAME x TO gross",
+    "CREATE OR REPLACE TABLE t AS SELECT 1.6 AS net, 2 AS gross",
+    "ALTER TABLE m DROP COLUMN net, ADD COLUMN net int",
+])
+def test_a_refresh_neither_shifts_nor_rounds_a_value(run, change):
+    run("CREATE TABLE t AS SELECT 1 AS net, 2 AS gross", "CREATE MATERIALIZED VIEW m AS SELECT * FROM t", change)
+    with pytest.raises(psycopg.errors.DatatypeMismatch):
+        run("REFRESH MATERIALIZED VIEW m")
+
+
+def test_a_view_fails_rather_than_read_another_column_and_follows_a_table_that_is_replaced(run):
+    run("CREATE TABLE t AS SELECT 1 AS net, 2 AS gross", "CREATE VIEW v AS SELECT net FROM t", "CREATE MATERIALIZED VIEW m AS SELECT net FROM t")
+    run("ALTER TABLE t RENAME net TO old_net", "ALTER TABLE t RENAME gross TO net")
+    for sql in "SELECT * FROM v", "REFRESH MATERIALIZED VIEW m":
+        with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
+            run(sql)
+    run("CREATE OR REPLACE TABLE t AS SELECT 0 AS other, 3 AS net", "ALTER TABLE m RENAME net TO total", "REFRESH MATERIALIZED VIEW m")
+    assert run("SELECT * FROM v") == run("SELECT total FROM m") == [(3,)]
