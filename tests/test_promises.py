@@ -90,6 +90,17 @@ def a_cancel_that_closed_the_connection(history):
     vars(history.completed("set up")[0]).update(complete=False, give_up="cancel", gave_up=True, error="closed")
 
 
+@caught_by("failures_have_a_cause")
+def a_conflict_without_a_rival(history):
+    vars(history.completed("unrivalled")[0]).update(complete=False, sqlstate="40001", error="a conflict")
+
+
+@caught_by("failures_have_a_cause")
+def a_query_that_a_stores_loss_of_power_failed_before_its_first_row(history):
+    fault = history.faults_on("store", {"power"})[0]
+    vars(history.completed("read")[0]).update(sent=fault.at, at=fault.at + 1, first_rows_at=None, complete=False, sqlstate="XX001", error="lost")
+
+
 @caught_by("cancel_means_stop")
 def a_thread_that_runs_on(history):
     later(history, "worker", 6, queries=["q1_1"])

@@ -4,6 +4,7 @@ Each transfer also leaves a receipt, in the same transaction. So a read of the t
 holds, and the judge works out from those what every balance must be. The clients that do this are others than those
 of `workload`, and run beside them.
 """
+import time
 from collections import Counter
 
 from .protocols import Manner
@@ -14,6 +15,10 @@ TABLES = ["checking", "savings", "receipts"]
 SET_UP = [f"CREATE TABLE {table} (account bigint, balance bigint) {partitions} WITH (keep_versions = 3)"
           for table, partitions in zip(TABLES, ["PARTITION BY (bucket(4, account))", "", ""])]
 SET_UP += [f"INSERT INTO checking SELECT n, {OPENING_BALANCE} FROM generate_series(0, {ACCOUNTS - 1}) AS s(n)"]
+# Only one client writes to this table, so a conflict there is always a false one.
+PRIVATE_TABLE = "counter"
+SET_UP += [f"CREATE TABLE {PRIVATE_TABLE} WITH (keep_versions = 3) AS SELECT 0 AS n"]
+WITHOUT_A_RIVAL = f"BEGIN; UPDATE {PRIVATE_TABLE} SET n = n + (SELECT count(*) FROM checking); COMMIT"
 # A receipt is a row whose account is minus the transfer's number.
 BALANCES = " UNION ALL ".join(f"SELECT '{table}', account, balance FROM {table}" for table in TABLES)
 
@@ -52,10 +57,19 @@ class Banker(Workload):
         return self.sql("transfer", WITHIN_A_TABLE.format(**facts), **facts)
 
     def compact(self, _):
-        return self.sql("compact", f"OPTIMIZE {self.rng.choice(TABLES)} {self.rng.choice(['', 'ORDER BY account'])}")
+        table = self.rng.choice(TABLES)
+        return self.sql("compact", f"OPTIMIZE {table} {self.rng.choice(['', 'ORDER BY account'])}", compacted=table)
 
     def balances(self, _):
         return self.sql("balances", BALANCES, is_short=False, give_up_share=0)
+
+
+class Loner(Workload):
+    """Its transactions read what the bankers are changing, and change only a table of its own."""
+
+    def next(self, _):
+        time.sleep(self.rng.uniform(0, 0.5))
+        return Statement("unrivalled", WITHOUT_A_RIVAL, "postgres", Manner(statements=3))
 
 
 def rows_after(transfers):

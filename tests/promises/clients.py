@@ -22,7 +22,7 @@ from .workload import FOR_DUCKDB, LEDGER, LISTING, LOG_FILES, READS, REWRITTEN_R
 # Clients are processes, so that none waits for another's interpreter. Flight's driver does not survive a fork.
 PROCESSES = multiprocessing.get_context("spawn")
 NUMBERS_A_CLIENT = 1_000_000
-BANKERS = 2
+BANK_CLIENTS = [bank.Banker, bank.Banker, bank.Loner]
 
 
 class Client:
@@ -71,7 +71,7 @@ class Client:
         for [table] in self.send(Statement("listing", LISTING)).rows:
             self.send(Statement("table", SUMMARY.format(table), facts={"table": table}))
         self.send(Statement("balances", bank.BALANCES))
-        for table in bank.TABLES:
+        for table in [*bank.TABLES, bank.PRIVATE_TABLE]:
             self.send(Statement("expire", f"CALL expire_versions({table}, 1)"))
         _, relations = request(self.find_coordinator(), self.password, "/api/tables")
         files = [relation["files"] for relation in relations if relation["kind"] == "table"]
@@ -94,9 +94,9 @@ class Crowd:
         shared = (client.hosts, client.password, client.folder, seed, self.is_over, self.busy_since)
         self.processes = [PROCESSES.Process(target=keep_sending, args=(chooser, index, *shared), daemon=True) for index in range(count)]
         # Faults are timed by the clients above, whatever these are doing.
-        unwatched = (*shared[:-1], [0] * (count + BANKERS))
-        self.processes += [PROCESSES.Process(target=keep_sending, args=(bank.Banker, count + index, *unwatched), daemon=True)
-                           for index in range(BANKERS)]
+        unwatched = (*shared[:-1], [0] * (count + len(BANK_CLIENTS)))
+        self.processes += [PROCESSES.Process(target=keep_sending, args=(kind, count + index, *unwatched), daemon=True)
+                           for index, kind in enumerate(BANK_CLIENTS)]
 
     @contextmanager
     def sending(self):

@@ -116,7 +116,7 @@ def failures_have_a_cause(history):
         is_expected = sqlstate and sqlstate == statement.must_fail or sqlstate == "42P01" and statement.kind in ("table", "drop")
         is_expected = is_expected or sqlstate == "40001" and statement.may_conflict and has_a_rival(statement, history)
         is_orphaned = overlaps(deaths, *span) and sqlstate in (None, "57P01", "F0000")
-        is_spool_lost = overlaps(lost_spools, *span) and sqlstate == "XX001"
+        is_spool_lost = overlaps(lost_spools, *span) and sqlstate == "XX001" and statement.first_rows_at
         if statement.at - statement.sent >= PATIENCE_S:
             yield f"{statement} hung"
         elif not (is_own_doing or is_expected or is_orphaned or is_spool_lost):
@@ -124,7 +124,9 @@ def failures_have_a_cause(history):
 
 
 def has_a_rival(transaction, history):
-    others = (other for other in history.of_kind("transfer", "compact") if other is not transaction and not is_refused(other))
+    """Receipts are only appended, so compacting them is no cause for a conflict."""
+    writers = (other for other in history.of_kind("transfer", "compact") if other.compacted != "receipts")
+    others = (other for other in writers if other is not transaction and not is_refused(other))
     # A client that has left cannot tell when its commit landed.
     return any(other.sent < transaction.at and transaction.sent < other.at + (0 if other.complete else PATIENCE_S) for other in others)
 
@@ -285,7 +287,7 @@ def tally(history):
 def the_run_proves_something(history):
     counts = tally(history)
     needed = ["read: complete", "ledger: complete", "append: complete", "create: complete", "drop: complete", "endless: 57014",
-              "transfer: complete", "compact: complete", "balances: complete",
+              "transfer: complete", "compact: complete", "balances: complete", "unrivalled: complete",
               *(f"complete over {protocol}" for protocol in ("postgres", "flight", "http", "load")),
               "retried: worker lost", "retried: worker silent", "spilled", "threads seen", "spools seen", "audits"]
     for aim in history.events["aim"]:
