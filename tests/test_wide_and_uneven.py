@@ -98,6 +98,17 @@ def test_a_page_that_inflates_beyond_its_stated_size_is_refused_without_a_restar
     assert "a page cannot be decompressed" in str(result)
 
 
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+@pytest.mark.parametrize("codec", ["gzip", "brotli"])
+def test_lists_in_many_pages_are_decompressed_each_to_its_own_size(cluster, tmp_path, codec, version):
+    lists, name = [None if n % 7 == 0 else [str(n) * (n % 50)] * (n % 4) for n in range(5000)], f"pages_{codec}_{version[0]}"
+    pyarrow.parquet.write_table(pyarrow.table({"n": range(5000), "v": lists}), tmp_path / "a.parquet", compression=codec,
+                                data_page_version=version, data_page_size=1000, write_batch_size=10)
+    cluster.query(f"CREATE LOCATION {name} '{tmp_path}'")
+    assert cluster.query(f"SELECT n, v FROM '{tmp_path}/a.parquet' ORDER BY n") == list(enumerate(lists))
+    cluster.query(f"DROP LOCATION {name}")
+
+
 def test_a_gigabyte_of_strings_that_share_one_prefix_can_be_read(watched, tmp_path):
     cluster, path = watched(), tmp_path / "a.parquet"
     table = pyarrow.table({"v": pyarrow.chunked_array([pyarrow.array(["x" * (1 << 20)])] * 1024)})

@@ -153,7 +153,7 @@ pub(crate) fn split(batch: RecordBatch, limit_bytes: usize) -> Vec<RecordBatch> 
     parts
 }
 
-/// The same rows, with very large batches cut up. Rows may share a long string, which an encoder copies for each.
+/// The same rows, with very large batches cut up. Rows may share a long string, which an encoder or a key copies for each.
 pub(crate) fn bounded(input: Batches) -> Batches {
     Box::new(input.flat_map(|batch| match batch {
         Ok(batch) => split(batch, 2 * BATCH_BYTES).into_iter().map(Ok).collect(),

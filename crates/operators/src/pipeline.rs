@@ -151,7 +151,7 @@ impl Pipeline {
         Ok(deferred(move || {
             drop(stand_in);
             let known = |promised: &PromisedFilter| Some((promised.column, promised.filter.get()?.clone()));
-            leaves.scan(&scan, filters.iter().filter_map(known).collect())
+            leaves.scan(&scan, filters.iter().filter_map(known).collect()).map(batch::bounded)
         }))
     }
 }

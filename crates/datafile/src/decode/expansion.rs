@@ -25,10 +25,10 @@ pub(super) const HEADER_START_BYTES: usize = 8;
 
 /// What a page's header says that it takes once decompressed. Every writer begins the header with
 /// the page's kind and then this, each as Thrift's tag for the next integer field and a varint.
-pub(super) fn decompressed_bytes(header_start: &[u8]) -> usize {
-    let [0x15, _kind, 0x15, varint @ ..] = header_start else { return 0 };
+pub(super) fn decompressed_bytes(header_start: &[u8]) -> Option<usize> {
+    let [0x15, _kind, 0x15, varint @ ..] = header_start else { return None };
     let length = varint.iter().position(|&byte| byte < 0x80).map_or(varint.len(), |last| last + 1);
-    varint[..length].iter().rev().fold(0, |zigzag, &byte| zigzag << 7 | usize::from(byte & 0x7f)) >> 1
+    Some(varint[..length].iter().rev().fold(0, |zigzag, &byte| zigzag << 7 | usize::from(byte & 0x7f)) >> 1)
 }
 
 /// The most that any `batch_rows` neighbouring rows of `page` take once they are decoded.

@@ -1,14 +1,13 @@
 //! Decodes any column with the `parquet` crate, which holds one whole page of it at a time.
 
 use std::collections::VecDeque;
-use std::io::{Chain, Read};
+use std::io::Read;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::compute::{concat, filter};
-use bytes::buf::Reader;
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use crossdock_exchange::block::own_strings;
 use crossdock_expression::unshared_bytes;
 use crossdock_plan::TableColumn;
@@ -27,7 +26,7 @@ use parquet::schema::types::ColumnDescPtr;
 use super::evolution::evolved;
 use super::expansion::{HEADER_START_BYTES, decoded_bytes, decompressed_bytes};
 use super::inflate::Inflater;
-use super::{Rows, uneven};
+use super::{Rows, damaged, uneven};
 use crate::calendar::LegacyCalendar;
 use crate::fetch::{ChunkBytes, Fetcher};
 use crate::footer::range_of;
@@ -302,9 +301,12 @@ struct Leaf {
     page_bytes: usize,
 }
 
+/// Reads a page's header.
 struct SourceReader {
     source: Source,
     position: u64,
+    /// What is left of the header's first bytes, once they have been looked at.
+    start: Option<Bytes>,
 }
 
 impl Source {
@@ -334,17 +336,12 @@ impl Length for Source {
 }
 
 impl ChunkReader for Source {
-    type T = Chain<Reader<Bytes>, SourceReader>;
+    type T = SourceReader;
 
-    /// The crate reads only pages' headers this way. It will allocate as much as one says.
+    /// The crate reads only pages' headers this way. If it has peeked at the header already, it asks for a reader
+    /// at the page's body, and never uses it.
     fn get_read(&self, position: u64) -> Result<Self::T, ParquetError> {
-        self.at(position, |leaf| {
-            let start =
-                leaf.bytes.take(HEADER_START_BYTES.min((leaf.bytes.range().end - position) as usize))?;
-            leaf.page_bytes = decompressed_bytes(&start);
-            leaf.page.grow_to(leaf.page_bytes)?;
-            Ok(start.reader().chain(SourceReader { source: self.clone(), position: leaf.bytes.position() }))
-        })
+        Ok(SourceReader { source: self.clone(), position, start: None })
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
@@ -355,9 +352,27 @@ impl ChunkReader for Source {
     }
 }
 
+impl Leaf {
+    /// Takes the first bytes of a header, and reserves as much as they say that the crate will allocate.
+    fn begin_header(&mut self) -> Result<Bytes> {
+        let left = self.bytes.range().end - self.bytes.position();
+        let start = self.bytes.take(HEADER_START_BYTES.min(left as usize))?;
+        self.page_bytes = decompressed_bytes(&start).ok_or_else(|| damaged("a page's header is damaged"))?;
+        self.page.grow_to(self.page_bytes)?;
+        Ok(start)
+    }
+}
+
 impl Read for SourceReader {
     fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
-        let bytes = self.source.at(self.position, |leaf| leaf.bytes.take_some(buffer.len()))?;
+        let start = match &mut self.start {
+            Some(start) => start,
+            none => none.insert(self.source.at(self.position, Leaf::begin_header)?),
+        };
+        let bytes = match start.len() {
+            0 => self.source.at(self.position, |leaf| leaf.bytes.take_some(buffer.len()))?,
+            length => start.split_to(length.min(buffer.len())),
+        };
         buffer[..bytes.len()].copy_from_slice(&bytes);
         self.position += bytes.len() as u64;
         Ok(bytes.len())
