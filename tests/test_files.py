@@ -187,6 +187,21 @@ def test_the_most_specific_location_decides(cluster, folder, tmp_path):
     cluster.query("; ".join(f"DROP LOCATION inner_{name}" for name in inner))
 
 
+def test_a_location_over_the_nodes_folders_does_not_open_them(start_cluster):
+    cluster = start_cluster(workers=1)
+    objects = cluster.stores[0].dir / "objects"
+    cluster.query(f"CREATE TABLE t AS SELECT 1 AS n; CREATE LOCATION machine '/' WITH (writable); CREATE LOCATION inside '{objects}/tables'")
+    (cluster.dir / "link").symlink_to(objects)
+    cluster.query(f"COPY t TO '{cluster.dir}/t.csv'")
+    assert cluster.value(f"SELECT n FROM '{cluster.dir}/*.csv'") == 1
+    for url in [f"{objects}/catalog/root.json", f"{objects}/tables/**/*.parquet", f"{cluster.dir}/link/catalog/*.json",
+                f"{cluster.dir}/**/root.json", "/proc/self/environ"]:
+        with pytest.raises(InsufficientPrivilege):
+            cluster.query(f"SELECT * FROM read_csv('{url}')")
+    with pytest.raises(InsufficientPrivilege):
+        cluster.query(f"COPY t TO '{objects}/catalog/root.json'")
+
+
 def test_a_location_over_the_clusters_own_bucket_does_not_open_its_files(start_cluster, bucket):
     cluster = start_cluster(workers=1, **bucket.cluster_options)
     cluster.query("CREATE TABLE t AS SELECT 1 AS n")

@@ -65,11 +65,16 @@ def test_tables_outlast_down_and_up_and_no_credentials_are_typed(home, harrowgat
         assert succeed("sql", "--home", home, "--format", "csv", "SELECT count(*) AS n FROM depots") == "n\n400\n"
 
 
-def test_files_on_this_machine_need_no_loading_and_the_clusters_own_stay_closed(home, harrowgate):
+def test_files_on_this_machine_need_no_loading_and_the_clusters_own_stay_closed(tmp_path, harrowgate):
+    home = tmp_path / "07:30"
     with up(home):
         assert succeed("sql", "--home", home, "--format", "csv", f"SELECT count(*) AS n FROM '{harrowgate}/depots'") == "n\n400\n"
         for path in [home / "local/access.json", "/proc/self/environ"]:
             assert "42501" in crossdock("sql", "--home", home, f"SELECT * FROM read_csv('{path}')").stderr
+        succeed("sql", "--home", home, "DROP LOCATION this_machine")
+        succeed("down", "--home", home)
+    with up(home):
+        assert "42501" in crossdock("sql", "--home", home, f"SELECT count(*) FROM '{harrowgate}/depots'").stderr
 
 
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])

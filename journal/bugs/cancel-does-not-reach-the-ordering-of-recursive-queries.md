@@ -9,5 +9,6 @@ minutes.
 
 **Fix.** The ordering is a topological sort, and the searches use hash sets. It checks for a stop, as do the expansion of grouping sets and
 every step into a nested part of a statement.
+A window with 60,000 keys was as slow to stop, so a clause may sort or group by 1,664, as in PostgreSQL.
 
 **Test.** `recursive_queries_are_put_in_order_between_checks_for_a_stop` in `crates/sql/tests/sql/errors.rs`

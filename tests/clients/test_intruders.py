@@ -1,9 +1,10 @@
 """Strangers try every port, and users try what their role does not allow. Nothing is learnt, and nothing changes."""
 import base64
 import http.client
+import select
 import socket
 import ssl
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 
 import botocore.config
 import botocore.exceptions
@@ -249,3 +250,16 @@ def test_flight_reads_little_of_a_connection_that_has_not_logged_in(cluster):
             while more := link.recv(1 << 16):
                 received += more
     assert b"too soon" in received and b"too late" not in received
+
+
+def test_the_bodies_of_requests_to_the_catalog_count_towards_their_users_memory(start_cluster):
+    cluster = start_cluster(workers=0, coordinator_options=["--client-memory", "64MiB"])
+    login = new_user(cluster, "none")
+    head = (b"POST /iceberg/v1/tables/rename HTTP/1.1\r\nHost: h\r\nContent-Type: application/json\r\nContent-Length: 2000000\r\n"
+            b"Authorization: Basic %s\r\n\r\n" % base64.b64encode(":".join(login).encode()))
+    with ExitStack() as stack:
+        links = [stack.enter_context(socket.create_connection((cluster.host, cluster.http_port), 60)) for _ in range(40)]
+        for link in links:
+            with suppress(OSError):
+                link.sendall(head + b" " * 1_999_999)
+        assert select.select(links, [], [], 60)[0], "no request was refused"

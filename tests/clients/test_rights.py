@@ -288,6 +288,28 @@ def test_rights_follow_their_table_and_a_revocation_reaches_an_open_transaction(
     assert scene.sql("SELECT * FROM system.grants") == []
 
 
+@pytest.mark.parametrize("revocation", ["REVOKE ALL ON SCHEMA {s} FROM {group}", "REVOKE {group} FROM {user}"])
+@pytest.mark.parametrize("change", ["INSERT INTO {t} VALUES (3, 'x')", "DROP TABLE {t}", "CREATE TABLE {s}.u AS SELECT 1 AS n"])
+def test_a_change_does_not_commit_after_its_right_was_revoked(scene, change, revocation):
+    scene.admin("GRANT ALL ON SCHEMA {s} TO {group}")
+    with scene.cluster.connect(*scene.login) as connection:
+        connection.execute(scene.fill(f"BEGIN; {change}"))
+        scene.admin(revocation)
+        with pytest.raises(errors.InsufficientPrivilege):
+            connection.execute("COMMIT")
+    assert scene.admin("SELECT table_name, (SELECT count(*) FROM {t}) FROM information_schema.tables WHERE table_schema = '{s}'") == [("t", 2)]
+
+
+def test_a_change_commits_after_a_rename_and_the_loss_of_other_rights(scene):
+    scene.admin("GRANT INSERT ON {t} TO {user}", "GRANT SELECT ON SCHEMA {s} TO {group}")
+    with scene.cluster.connect(*scene.login) as connection:
+        connection.execute(scene.fill("SHOW CREATE TABLE {t}"))
+        connection.execute(scene.fill("BEGIN; INSERT INTO {t} SELECT * FROM {t}"))
+        scene.admin("ALTER TABLE {t} RENAME TO u", "REVOKE {group} FROM {user}")
+        connection.execute("COMMIT")
+    assert scene.admin("SELECT count(*) FROM {s}.u") == [(4,)]
+
+
 def test_an_owner_may_do_everything_and_rights_outlast_the_coordinator(start_cluster, tmp_path):
     scene = Scene(start_cluster(workers=1), tmp_path)
     reader = new_user(scene.cluster, "read")

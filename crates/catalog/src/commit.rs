@@ -96,11 +96,12 @@ impl Catalog {
         tables.iter().flat_map(|table| &table.writers).for_each(|writer| writer.leave_to_root());
         let new_files: Vec<_> = tables.iter().flat_map(|table| table.new_files.iter().cloned()).collect();
         let commit = turn.commit(&new_files, |root| {
-            self.check_requester(root)?;
+            // It is judged by the root as it was, but a conflict is the better explanation.
+            let permission = self.check_requester(root);
             tables.iter().try_for_each(|table| table.settle_folders(root))?;
             changes.check_reads(root, reads)?;
             changes.apply_to(root, &tables)?;
-            root.apply_acls(&changes.acls)
+            root.apply_acls(&changes.acls).and(permission)
         });
         commit.await?;
         for table in tables {

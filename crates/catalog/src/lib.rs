@@ -72,6 +72,7 @@ use futures::future::{BoxFuture, join};
 pub use history::{KEEP_SECONDS, KEEP_VERSIONS, PastVersion};
 pub use layout::{NewColumn, TableDefinition};
 pub use locks::TableLock;
+use requester::Reliances;
 pub use requester::Requester;
 pub use rights::{Acl, Actor, Object, PUBLIC, Principal, Privilege, READERS, WRITERS};
 pub use rollback::Awaited;
@@ -102,6 +103,7 @@ const READER_CACHE_BYTES: usize = 512 << 20;
 pub struct Catalog {
     shared: Arc<Shared>,
     requester: Option<Requester>,
+    reliances: Reliances,
     _background: Arc<[AbortOnDropHandle<()>; 2]>,
 }
 
@@ -143,7 +145,12 @@ impl Catalog {
         let writer = shared.clone();
         let commits =
             crossdock_resources::spawn(essential(async move { writer.ledger.write_groups().await }));
-        let catalog = Self { shared, requester: None, _background: Arc::new([background, commits]) };
+        let catalog = Self {
+            shared,
+            requester: None,
+            reliances: Reliances::default(),
+            _background: Arc::new([background, commits]),
+        };
         catalog.connections();
         Ok(catalog)
     }

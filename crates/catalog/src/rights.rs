@@ -13,6 +13,7 @@ use crossdock_protocol::{ErrorKind, Result, UserId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::requester::Right;
 use crate::root::Root;
 use crate::transaction::Change;
 use crate::{Requester, TEMPORARY_SCHEMA, Transaction};
@@ -91,8 +92,15 @@ impl Object {
     }
 
     /// Itself, and then what it is in.
-    fn lineage(&self) -> impl Iterator<Item = Self> {
+    pub(crate) fn lineage(&self) -> impl Iterator<Item = Self> {
         (1..=self.0.len()).rev().map(|length| Self(self.0[..length].to_vec()))
+    }
+
+    pub(crate) fn as_own_relation(&self) -> Option<TableRef> {
+        match &self.0[..] {
+            [catalog, schema, name] if catalog == OWN_CATALOG => Some(TableRef::current(schema, name)),
+            _ => None,
+        }
     }
 
     fn is_temporary(&self) -> bool {
@@ -118,6 +126,15 @@ pub struct Acl {
 }
 
 impl Acl {
+    pub(crate) fn is_owned_by(&self, principal: &Principal) -> bool {
+        self.owner.is_some_and(|owner| principal.roles.contains(&owner))
+    }
+
+    pub(crate) fn allows(&self, principal: &Principal, privilege: Privilege) -> bool {
+        self.is_owned_by(principal)
+            || principal.roles.iter().any(|&role| self.grants.contains(&(role, privilege)))
+    }
+
     /// What an object has until someone changes it.
     fn initial(object: &Object) -> Self {
         let mut acl = Self::default();
@@ -162,6 +179,16 @@ impl Acls {
 }
 
 impl Root {
+    /// Whether it is the cluster's own catalog, or in it.
+    pub(crate) fn has(&self, object: &Object) -> bool {
+        match &object.0[..] {
+            [catalog, ..] if catalog != OWN_CATALOG => false,
+            [_, schema] => self.schemas.contains_key(schema),
+            [_, schema, name] => self.entry(&TableRef::current(schema, name)).is_some(),
+            _ => true,
+        }
+    }
+
     /// Fails with `Conflict` if another transaction has changed the same list otherwise.
     pub(crate) fn check_acl(&self, object: &Object, change: &Change<Acl>) -> Result<()> {
         let current = self.acls.get(object);
@@ -175,13 +202,7 @@ impl Root {
         for (object, change) in changes {
             self.check_acl(object, change)?;
             // A grant that raced with a drop must not wait for the next object of that name.
-            let is_gone = match &object.0[..] {
-                [catalog, schema] if catalog == OWN_CATALOG => !self.schemas.contains_key(schema),
-                [catalog, schema, name] if catalog == OWN_CATALOG => {
-                    self.entry(&TableRef::current(schema, name)).is_none()
-                }
-                _ => false,
-            };
+            let is_gone = object.0[0] == OWN_CATALOG && !self.has(object);
             self.acls.set(object, if is_gone { Acl::default() } else { change.after.clone() });
         }
         Ok(())
@@ -210,7 +231,7 @@ impl Transaction {
     /// Until this is called, everything is allowed and nothing gets an owner.
     pub fn act_as(&mut self, requester: Requester) {
         self.actor = Some(Actor { principal: requester.principal.clone(), touched: Arc::default() });
-        self.catalog = self.catalog.on_behalf_of(requester);
+        self.catalog.requester = Some(requester);
     }
 
     /// Judges rights as `principal`, while the audit trail goes on noting them for the same request.
@@ -242,10 +263,10 @@ impl Transaction {
             return true;
         }
         let holds_in = |root: &Root| {
-            object.lineage().map(|object| self.acl_in(root, &object)).any(|acl| {
-                acl.owner.is_some_and(|owner| principal.roles.contains(&owner))
-                    || principal.roles.iter().any(|&role| acl.grants.contains(&(role, privilege)))
-            })
+            object
+                .lineage()
+                .map(|object| self.acl_in(root, &object))
+                .any(|acl| acl.allows(principal, privilege))
         };
         let snapshot = self.root();
         let latest = self.catalog.shared.ledger.root();
@@ -275,6 +296,7 @@ impl Transaction {
         let Some(Actor { principal, touched }) = &self.actor else { return Ok(()) };
         touched.lock().insert(object.clone());
         if privileges.iter().any(|&privilege| self.allows(principal, privilege, object)) {
+            self.rely_on(Right::OneOf(privileges.to_vec()), object);
             return Ok(());
         }
         let message = format!("permission denied for {} {object}", object.kind());
@@ -322,15 +344,13 @@ impl Transaction {
                 ErrorKind::Forbidden.with("permission denied: you must be a member of the new owner's role")
             );
         }
+        self.rely_on(Right::Membership(owner), object);
         self.change_acl(object, Acl { owner: Some(owner), ..self.acl(object) })
     }
 
     /// For an object that stays as it is. The new list is meant for that one, and not for whichever has its name at the commit.
     fn change_acl(&mut self, object: &Object, acl: Acl) -> Result<()> {
-        if let [catalog, schema, name] = &object.0[..]
-            && catalog == OWN_CATALOG
-        {
-            let name = TableRef::current(schema, name);
+        if let Some(name) = object.as_own_relation() {
             self.bind(&name, self.entry(&name))?;
         }
         self.set_acl(object, acl)
@@ -355,7 +375,9 @@ impl Transaction {
         let acl = self.acl(object);
         let owner = acl.owner.filter(|&owner| self.acts_for(owner)).or(self.actor_id());
         // Set even if it is the same, so that the commit fails if the view has been given away meanwhile.
-        self.set_acl(object, Acl { owner, ..acl })
+        self.set_acl(object, Acl { owner, ..acl })?;
+        owner.inspect(|&owner| self.rely_on(Right::Membership(owner), object));
+        Ok(())
     }
 
     /// For a rename. Under its new name the relation may show through another's view, so that needs `SELECT`.
@@ -397,8 +419,9 @@ impl Transaction {
         let Some(Actor { principal, touched }) = &self.actor else { return Ok(()) };
         touched.lock().insert(object.clone());
         if principal.is_administrator
-            || object.lineage().filter_map(|object| self.acl(&object).owner).any(|owner| self.acts_for(owner))
+            || object.lineage().any(|object| self.acl(&object).is_owned_by(principal))
         {
+            self.rely_on(Right::Ownership, object);
             return Ok(());
         }
         Err(ErrorKind::Forbidden.with(format!("must be owner of {} {object}", object.kind())))

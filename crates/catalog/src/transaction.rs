@@ -76,7 +76,7 @@ pub type ValueChange = Arc<dyn Fn(Option<&str>) -> Result<String> + Send + Sync>
 impl Catalog {
     pub fn transaction(&self) -> Transaction {
         Transaction {
-            catalog: self.clone(),
+            catalog: Self { reliances: Default::default(), ..self.clone() },
             snapshot: None,
             changes: Arc::default(),
             reads: Arc::default(),

@@ -160,6 +160,9 @@ impl Session {
     pub(crate) fn begin_entry(&mut self, action: &'static str) -> Entry {
         let entry = self.database.audit().begin(action, &self.user);
         self.details = entry.details.clone();
+        if self.block.is_none() {
+            self.catalog.forget_reliances();
+        }
         self.catalog.act_as(self.database.users().requester(&self.user));
         self.statement_began = Some(Utc::now());
         entry.watching(&self.catalog)

@@ -260,6 +260,7 @@ impl Session {
 
     fn new_block(&mut self) -> Block {
         self.catalog.forget_reads();
+        self.catalog.forget_reliances();
         Block {
             is_implicit: true,
             failed: false,

@@ -225,6 +225,10 @@ impl Users {
 
     /// Who `user` is now, and how a commit finds out again. Someone who has been dropped has no roles.
     pub(crate) fn requester(&self, user: &User) -> Requester {
+        self.requester_with(user, Role::None)
+    }
+
+    fn requester_with(&self, user: &User, role: Role) -> Requester {
         let principal = self.principal(user.id).unwrap_or_else(|| Principal {
             id: user.id,
             name: user.name.clone(),
@@ -235,7 +239,7 @@ impl Users {
         let identify = move |values: &BTreeMap<String, String>| {
             let known = parsed.lock().clone();
             let directory = Directory::unless_parsed(values.get(CATALOG_KEY).map(String::as_str), &known)?;
-            directory.refresh(&user).map(|user| directory.standings[&user.id].principal.clone())
+            directory.refresh(&user)?.require(role).map(|()| directory.standings[&user.id].principal.clone())
         };
         Requester { principal, identify: Arc::new(identify) }
     }
@@ -247,9 +251,7 @@ impl Users {
 
     /// The same for the catalog's other changes that are no part of a transaction.
     pub(crate) fn catalog_for(&self, user: &User, role: Role) -> Result<Catalog> {
-        // The roles are noted first. If the check came first, one that was lost in between would not be missed.
-        let catalog = self.catalog.on_behalf_of(self.requester(user));
-        self.refresh(user)?.require(role).map(|()| catalog)
+        user.require(role).map(|()| self.catalog.on_behalf_of(self.requester_with(user, role)))
     }
 
     /// What a login as `name` must prove, and who it then is. An unknown name gets a decoy.

@@ -18,6 +18,8 @@ const START_LIMIT: Duration = Duration::from_secs(60);
 const STOP_LIMIT: Duration = Duration::from_secs(15);
 
 const SYSTEM_FOLDERS: &str = "/dev:/etc:/proc:/sys";
+/// It is there until a new cluster has been set up. Later starts leave alone what an administrator has changed.
+const FIRST_START_FILE: &str = "first-start";
 
 /// The store and the coordinator come first among the nodes.
 const COORDINATOR: usize = 1;
@@ -44,6 +46,10 @@ impl LocalCluster {
     pub async fn start(home: &Home, purpose: Purpose, shape: Shape) -> Result<Self> {
         let claim = home.claim(purpose)?;
         let access = Access::prepare(&claim)?;
+        let unfinished = claim.folder.join(FIRST_START_FILE);
+        if !claim.folder.join("store").exists() {
+            File::create(&unfinished)?;
+        }
         let Access { postgres_port, http_port, flight_port, worker_port, store_port, .. } = access;
         let mut cluster = Self { nodes: Vec::new(), claim, access, has_generated_password: true };
         cluster.add("store", &format!("store --host {HOST} --port {store_port}"))?;
@@ -64,18 +70,18 @@ impl LocalCluster {
             cluster.add(&format!("worker{number}"), &worker)?;
         }
         cluster.restore().await?;
-        if cluster.has_generated_password {
+        if unfinished.exists() && cluster.has_generated_password {
             cluster.allow_local_files().await?;
+            fs::remove_file(unfinished)?;
         }
         Ok(cluster)
     }
 
-    /// Lets administrators query the files of whoever started the cluster, except those that hold its secrets.
+    /// Lets administrators query the files of whoever started the cluster. Its own folder is closed by its mark.
     async fn allow_local_files(&self) -> Result<()> {
-        let own_folder = std::path::absolute(self.folder())?.display().to_string().replace('\'', "''");
         let statement = format!(
             "CREATE OR REPLACE LOCATION this_machine 'file:///' \
-             WITH (administrators_only, writable, except = '{SYSTEM_FOLDERS}:{own_folder}')"
+             WITH (administrators_only, writable, except = '{SYSTEM_FOLDERS}')"
         );
         self.connect().await?.rows(&statement).await.map(drop)
     }

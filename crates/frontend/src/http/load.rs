@@ -18,6 +18,8 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
+use axum::handler::Handler;
+use axum::middleware::from_fn;
 use axum::routing::{post, put};
 use axum::{Extension, Json, Router};
 use crossdock_catalog::Append;
@@ -33,6 +35,7 @@ use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use uuid::Uuid;
 
+use super::login::charge_for_body;
 use super::{HttpError, LoggedIn};
 
 const MAX_LOADS: usize = 256;
@@ -76,7 +79,7 @@ pub(super) fn routes() -> Router<Database> {
     let loads = Loads { open: Mutex::default(), uploads: Semaphore::new(MAX_UPLOADS) };
     Router::new()
         .route("/api/loads", post(begin))
-        .route("/api/loads/{id}/files/{number}", put(upload).post(join_parts))
+        .route("/api/loads/{id}/files/{number}", put(upload).post(join_parts.layer(from_fn(charge_for_body))))
         .route("/api/loads/{id}/files/{number}/parts/{index}", post(sign_part))
         .route("/api/loads/{id}/commit", post(commit))
         .layer(Extension(Arc::new(loads)))

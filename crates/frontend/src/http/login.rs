@@ -4,18 +4,19 @@
 use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
-use axum::Json;
-use axum::body::HttpBody;
+use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequestParts, Request, State};
 use axum::http::header::{AUTHORIZATION, CONNECTION};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue};
 use axum::middleware::Next;
 use axum::response::Response;
+use axum::{Extension, Json};
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use crossdock_coordinator::Allowance;
 use crossdock_protocol::{ErrorKind, Result, Secret};
 use crossdock_session::{Database, User};
+use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 
 use super::HttpError;
@@ -47,6 +48,26 @@ pub(super) async fn settle_answer(mut request: Request, next: Next) -> Response 
         None => _ = response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close")),
     }
     response
+}
+
+/// For routes that gather their request's body. It is read only after the login, and charged until the answer.
+pub(super) async fn charge_for_body(
+    Extension(payer): Extension<Payer>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let charge = Arc::new(OnceLock::new());
+    let kept = charge.clone();
+    let charged = |body: Body| {
+        let on_first_read = stream::once(async move {
+            let Some(allowance) = payer.0.get() else { return body.into_data_stream() };
+            let (body, growing) = bodies::incoming(body, allowance, |refusal| refusal);
+            kept.get_or_init(|| growing);
+            body.into_data_stream()
+        });
+        Body::from_stream(on_first_read.flatten())
+    };
+    next.run(request.map(charged)).await
 }
 
 /// A second lock, for a browser that has been taught the password, as by a proxy's prompt.

@@ -161,7 +161,7 @@ impl Grammar {
         let has_name = self.at_name(0) && !self.at_one_of(0, "partition rows range groups");
         let window_name = has_name.then(|| self.name()).transpose()?;
         let mut partition_by =
-            self.after("partition by", |grammar| grammar.list(Self::expression))?.unwrap_or_default();
+            self.after("partition by", |grammar| grammar.keys(Self::expression))?.unwrap_or_default();
         let order_by = if self.at("order") { self.order_by()? } else { Vec::new() };
         let units = self.choose([
             ("rows", WindowFrameUnits::Rows),

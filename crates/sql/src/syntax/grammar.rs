@@ -14,7 +14,7 @@ use sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 
 use super::ByteOffsets;
 use super::lexer::SYMBOLS;
-use crate::limits::too_deep;
+use crate::limits::{MAX_SELECTED_COLUMNS, too_deep};
 use crossdock_expression::keywords;
 
 /// Brackets, subqueries and joins inside each other.
@@ -136,6 +136,16 @@ impl Grammar {
             items.push(rule(self)?);
         }
         Ok(items)
+    }
+
+    /// The keys of a clause that sorts or groups. Planning compares each with every other.
+    pub fn keys<T>(&mut self, rule: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        let keys = self.list(rule)?;
+        if keys.len() > MAX_SELECTED_COLUMNS {
+            let message = format!("a clause may sort or group by at most {MAX_SELECTED_COLUMNS} keys");
+            return Err(ErrorKind::TooComplex.with(message));
+        }
+        Ok(keys)
     }
 
     /// Any number of `rule`, separated by commas, and then `closer`.

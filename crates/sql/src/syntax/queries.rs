@@ -178,11 +178,12 @@ impl Grammar {
     }
 
     fn select(&mut self, select: &mut Select) -> Result<()> {
-        select.distinct =
-            match self.after("distinct on", |grammar| grammar.bracketed_list(Self::expression))? {
-                Some(keys) => Some(ast::Distinct::On(keys)),
-                None => self.choose([("distinct", Some(ast::Distinct::Distinct)), ("all", None)]).flatten(),
-            };
+        select.distinct = match self
+            .after("distinct on", |grammar| grammar.bracketed(|list| list.keys(Self::expression)))?
+        {
+            Some(keys) => Some(ast::Distinct::On(keys)),
+            None => self.choose([("distinct", Some(ast::Distinct::Distinct)), ("all", None)]).flatten(),
+        };
         let is_empty = self.at_end(0) || self.at_one_of(0, AFTER_A_SELECT_LIST);
         if !is_empty || select.distinct.is_some() {
             select.projection = self.list(Self::select_item)?;
@@ -264,7 +265,7 @@ impl Grammar {
         if quantifier == Some(SetQuantifier::All) && is_over {
             return Ok(ast::GroupByExpr::All(Vec::new()));
         }
-        let mut elements = self.list(Self::grouping_element)?;
+        let mut elements = self.keys(Self::grouping_element)?;
         if quantifier == Some(SetQuantifier::Distinct) {
             let first = elements.remove(0);
             elements.insert(0, Modifier::Distinct.on(first));
@@ -291,7 +292,7 @@ impl Grammar {
 
     pub fn order_by(&mut self) -> Result<Vec<ast::OrderByExpr>> {
         self.expect("order by")?;
-        self.list(|grammar| {
+        self.keys(|grammar| {
             let expr = grammar.expression()?;
             let sort = grammar.choose([
                 ("asc", ast::OrderBySort::Asc),

@@ -83,6 +83,7 @@ fn statements_that_are_too_deep_or_would_explode_are_refused() {
         format!("SELECT 1 UNION SELECT 1 UNION SELECT 1{}", " INTERSECT SELECT 1".repeat(100_000)),
         format!("SELECT ({}) < ({}) FROM sales", row("id", 25_000), row("1", 25_000)),
         format!("SELECT (ARRAY[id]){} FROM sales", "[1:2]".repeat(100_000)),
+        format!("SELECT count(*) OVER (PARTITION BY {}) FROM sales", row("id", 2000)),
         format!("SELECT id AS a0, {aliases} FROM sales"),
         wrapping("{'l': x, 'r': x}", 32),
         wrapping("{'l': x}", 63),

@@ -7,6 +7,7 @@ mod objects;
 
 use axum::extract::{DefaultBodyLimit, FromRequest, Path, Query, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
+use axum::middleware::from_fn;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Form, Json, Router};
@@ -19,7 +20,7 @@ use crossdock_session::{Database, User};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::login::{Peer, authenticate, refuse_other_sites};
+use super::login::{Peer, authenticate, charge_for_body, refuse_other_sites};
 use super::{HttpError, LoggedIn};
 use crate::sockets::too_late_to_log_in;
 
@@ -46,6 +47,7 @@ pub(super) fn routes(database: &Database, has_tls: bool) -> Router<Database> {
         .route("/namespaces/{schema}/register", post(register_table))
         .route("/transactions/commit", post(commit_transaction))
         .route("/tables/rename", post(rename_table))
+        .layer(from_fn(charge_for_body))
         .layer(Extension(Scheme(if has_tls { "https" } else { "http" })));
     Router::new().nest("/iceberg/v1", catalog).merge(objects::routes(database))
 }
