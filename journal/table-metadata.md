@@ -1,7 +1,7 @@
 # Planning on 700,000 files
 
 **Decision.** Keep an outline of each snapshot's manifests beside its manifest list, and decode manifests with a small
-Avro walker of our own. The `iceberg` crate still writes them, and handles all other metadata.
+Avro walker of our own. We have since come to [write them too](bugs/rewritten-manifest-loses-partition-values.md).
 
 ## The problem
 

@@ -3,7 +3,9 @@ import datetime
 import gzip
 import io
 import json
+import os
 import secrets
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
@@ -256,6 +258,24 @@ def test_a_file_that_changes_under_a_query_fails_it(start_cluster, bucket, chang
     for value in [3, 4]:
         put(value)
         assert cluster.value(query) == 10 * value
+
+
+def test_a_local_file_that_is_replaced_with_its_date_kept_is_read_anew(cluster, folder):
+    """As `cp -p` does from a tree whose files all have one date, as those of archives and images often do."""
+    for value in 111, 222:
+        write(folder / "next.parquet", {"v": [value]})
+        os.utime(folder / "next.parquet", (1_700_000_000, 1_700_000_000))
+        live = shutil.copy2(folder / "next.parquet", folder / "live.parquet")
+        for _ in range(4):
+            assert cluster.query(f"SELECT v FROM '{live}' WHERE v = {value}") == [(value,)]
+
+
+def test_a_declared_timestamptz_is_read_in_any_time_zone(cluster, folder):
+    write(folder / "a.csv", "at\n2024-01-01 10:00:00+00\n")
+    with cluster.connect() as connection:
+        connection.execute("SET TimeZone = 'Europe/Berlin'")
+        read = f"SELECT at::text FROM read_csv('{folder}/a.csv', columns => 'at timestamptz')"
+        assert connection.execute(read).fetchall() == [("2024-01-01 11:00:00+01",)]
 
 
 def test_exports_are_read_back_by_us_and_by_duckdb(cluster, folder):

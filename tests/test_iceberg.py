@@ -162,8 +162,12 @@ def commit_deletes(table, **description):
 def test_a_delete_file_that_is_missing_is_an_error_and_never_an_undeleted_row(cluster):
     cluster.query("CREATE TABLE merged_on_read AS SELECT 1 AS n")
     table = catalog_of(cluster).load_table("public.merged_on_read")
-    commit_deletes(table, content=DataFileContent.POSITION_DELETES, file_path=f"{table.location()}/data/deletes.parquet",
+    with table.io.new_output(url := f"{table.location()}/data/deletes.parquet").create() as output:
+        output.write(bytes(100))
+    commit_deletes(table, content=DataFileContent.POSITION_DELETES, file_path=url,
                    file_format=FileFormat.PARQUET, partition=Record(), record_count=1, file_size_in_bytes=100)
+    [stored] = [path for path in cluster.table_files() if str(path).endswith(url.removeprefix("s3://crossdock"))]
+    stored.unlink()
     with pytest.raises(psycopg.errors.DataCorrupted, match="deletes.parquet"):
         cluster.query("SELECT count(*) FROM merged_on_read")
     assert cluster.value("SELECT n FROM merged_on_read FOR VERSION AS OF 1") == 1

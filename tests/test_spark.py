@@ -9,7 +9,9 @@ import pytest
 from harness.clients import flight
 from lake.catalogs import Warehouse
 from lake.histories import History
+from lake.metadata import check_kept, state_of
 from lake.spark import attach, attach_crossdock, java_table, start_spark
+from test_iceberg import catalog_of
 
 SEEDS = range(*map(int, os.environ.get("HISTORIES", "0:4").split(":")))
 HISTORIES_AT_ONCE = 4
@@ -82,3 +84,24 @@ def test_spark_reads_a_loaded_file_as_we_do_whatever_its_types(spark, cluster, t
     theirs = spark.sql(query.format(attach_crossdock(spark, cluster) + ".")).collect()
     assert list(map(tuple, theirs)) == cluster.query(query.format("")) == [("2024-05-06 07:08:09",) * 3]
     cluster.query("DROP TABLE loaded_for_spark")
+
+
+@pytest.mark.parametrize("version", [1, 2, 3])
+def test_what_we_do_not_mean_to_change_comes_out_as_spark_wrote_it(spark, start_cluster, version, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    cluster = start_cluster(workers=1)
+    table = f"{attach_crossdock(spark, cluster)}.public.t"
+    spark.sql(f"""CREATE TABLE {table} (id int, `sales region` string, price decimal(9, 2), at timestamp) USING iceberg
+                  PARTITIONED BY (`sales region`, price, hours(at)) TBLPROPERTIES ('format-version'='{version}')""")
+    spark.sql(f"ALTER TABLE {table} WRITE ORDERED BY id")
+    spark.sql(f"INSERT INTO {table} SELECT id, IF(id > 1, 'north', NULL), id - 2.5, timestamp '2026-01-01 12:00:00' FROM range(4)")
+    spark.sql(f"ALTER TABLE {table} CREATE TAG audited RETAIN 900 DAYS")
+    state = lambda: state_of(catalog_of(cluster).load_table("public.t"), cluster=cluster)
+    before = state()
+    for change in ["ALTER TABLE t ADD COLUMN note text", "INSERT INTO t SELECT * FROM t WHERE id = 2", "DELETE FROM t WHERE id = 0"][:2 + (version == 2)]:
+        cluster.query(change)
+        check_kept(before, before := state())
+    spark.sql(f"REFRESH TABLE {table}")
+    found = spark.sql(f"SELECT id FROM {table} WHERE `sales region` = 'north' AND price = -0.5 AND at > timestamp '2026-01-01 00:00:00'")
+    assert [row.id for row in found.collect()] == [2, 2]
+    assert spark.sql(f"SELECT * FROM {table} VERSION AS OF 'audited'").count() == 4

@@ -10,7 +10,8 @@ use iceberg::spec::{NestedField, NestedFieldRef, TableMetadata, UnboundPartition
 
 use crate::fit::widens;
 use crate::layout::{
-    NewColumn, built, changing, extension_of, name_mapping, schema_of, type_property_names, with_name_mapping,
+    NewColumn, built, changing, children_of, extension_of, name_mapping, schema_of, type_property_names,
+    with_name_mapping,
 };
 use crate::types::{from_iceberg, to_iceberg};
 
@@ -89,7 +90,8 @@ impl TableChange {
             }
         }
         let known = name_mapping(&metadata)?;
-        let builder = changing(metadata, None)?.add_current_schema(schema_of(fields)?);
+        let schema = schema_of(fields, metadata.current_schema().identifier_field_ids().collect())?;
+        let builder = changing(metadata, None)?.add_current_schema(schema);
         let changed = built(
             builder.and_then(|builder| builder.remove_properties(&removed)?.set_properties(properties)),
         )?;
@@ -104,7 +106,10 @@ impl ColumnChange {
         let mut field = NestedField::clone(&fields[index]);
         match self {
             Self::Rename(new_name) => field.name = new_name.clone(),
-            Self::AllowNulls => field.required = false,
+            Self::AllowNulls => {
+                refuse_identifier(&field, metadata)?;
+                field.required = false;
+            }
             Self::Comment(text) => {
                 text.as_deref().map_or(Ok(()), check_length)?;
                 field.doc = text.clone();
@@ -112,6 +117,8 @@ impl ColumnChange {
             Self::Widen(wider) => widen(&mut field, wider, metadata)?,
             Self::Drop => {
                 refuse_partition_source(&field, metadata)?;
+                refuse_identifier(&field, metadata)?;
+                refuse_sort_key(&field, metadata)?;
                 fields.remove(index);
                 return Ok(());
             }
@@ -146,11 +153,35 @@ fn widen(field: &mut NestedField, wider: &DataType, metadata: &TableMetadata) ->
 
 fn refuse_partition_source(field: &NestedField, metadata: &TableMetadata) -> Result<()> {
     let mut keys = metadata.partition_specs_iter().flat_map(|spec| spec.fields());
-    if keys.any(|key| key.source_id == field.id) {
+    if keys.any(|key| holds(field, key.source_id)) {
         let message = format!("the table is partitioned by column \"{}\"", field.name);
         return Err(ErrorKind::HasDependents.with(message));
     }
     Ok(())
+}
+
+/// Other engines upsert by the identifier fields.
+fn refuse_identifier(field: &NestedField, metadata: &TableMetadata) -> Result<()> {
+    if metadata.current_schema().identifier_field_ids().any(|id| holds(field, id)) {
+        let message = format!("column \"{}\" is one of the table's identifier fields", field.name);
+        return Err(ErrorKind::HasDependents.with(message));
+    }
+    Ok(())
+}
+
+/// Other engines cannot open a table whose sort order names a column that is gone.
+fn refuse_sort_key(field: &NestedField, metadata: &TableMetadata) -> Result<()> {
+    if metadata.default_sort_order().fields.iter().any(|key| holds(field, key.source_id)) {
+        return Err(
+            ErrorKind::HasDependents.with(format!("the table is sorted by column \"{}\"", field.name))
+        );
+    }
+    Ok(())
+}
+
+/// Whether `field`, or a field inside it, has this id.
+fn holds(field: &NestedField, id: i32) -> bool {
+    field.id == id || children_of(field).iter().any(|child| holds(child, id))
 }
 
 fn check_length(text: &str) -> Result<()> {

@@ -17,6 +17,7 @@ use crate::draft::{Batch, Draft};
 use crate::layout::{NewColumn, TableDefinition, columns_of};
 use crate::names::{check_name, missing_schema, not_a_table};
 use crate::root::{Entry, Pointer, Root};
+use crate::snapshot::Reading;
 use crate::sweep::Writer;
 use crate::transaction::Change;
 use crate::{Catalog, Object, Privilege, TableChange, TableLock, Transaction, fit};
@@ -104,9 +105,9 @@ impl Transaction {
     pub fn replace(&mut self, append: Append, removed: HashSet<Arc<str>>, rewrite: Rewrite) -> Result<u64> {
         let metadata = &append.layout.as_ref().ok_or_else(undefined)?.metadata;
         check_changeable(metadata)?;
-        let read_sequence = metadata.last_sequence_number();
+        let reading = Reading::of(metadata);
         let (mut draft, rows) = self.draft_with(append)?;
-        draft.remove(removed, rewrite, read_sequence);
+        draft.remove(removed, rewrite, reading);
         self.keep(draft).map(|()| rows)
     }
 
@@ -120,7 +121,7 @@ impl Transaction {
         let (mut draft, base) = self.draft_of(name).await?;
         self.require_one_of(&WRITING, &Object::relation(name))?;
         check_changeable(&base)?;
-        draft.remove(removed, rewrite, base.last_sequence_number());
+        draft.remove(removed, rewrite, Reading::of(&base));
         self.keep(draft)
     }
 

@@ -1,9 +1,11 @@
-//! Just enough of Avro to walk through a manifest without building its values.
+//! Just enough of Avro to walk through manifests and their lists without building their values, and to write
+//! manifests.
 //!
-//! The `iceberg` crate's reader makes a tree and five hash maps for each file, which for 700,000
-//! files took 38 s of CPU. `journal/table-metadata.md` has the comparison.
+//! No stored file is given to the `iceberg` crate's reader. That drops what it does not know, follows a
+//! schema that holds itself until the stack overflows, and took 38 s of CPU for 700,000 files.
+//! `journal/table-metadata.md` has the comparison.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::Read;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -11,6 +13,8 @@ use serde_json::Value;
 
 const MAGIC: &[u8] = b"Obj\x01";
 const SYNC_BYTES: usize = 16;
+/// Other readers hold a block at a time.
+const RECORDS_IN_A_BLOCK: usize = 64;
 const LARGEST_CONTENT_BYTES: usize = 512 << 20;
 
 /// A schema, reduced to what decides the bytes.
@@ -44,7 +48,7 @@ impl Container {
             Ok(())
         })?;
         let schema = properties.get("avro.schema").and_then(|json| serde_json::from_slice(json).ok());
-        let shape = schema.and_then(|schema| Shape::of(&schema, &mut HashMap::new())).ok_or_else(damaged)?;
+        let shape = schema.and_then(|schema| Shape::of(&schema)).ok_or_else(damaged)?;
         let codec = properties.get("avro.codec").map_or(&b"null"[..], Vec::as_slice);
         let (sync, mut count, mut content) = (input.take(SYNC_BYTES)?, 0usize, Vec::new());
         while !input.0.is_empty() {
@@ -59,14 +63,32 @@ impl Container {
         }
         Ok(Self { properties, shape, count, content })
     }
-}
 
-/// The Avro library allocates what a length claims before it looks for that many bytes. So a file is
-/// walked through here before the library sees it.
-pub(crate) fn check_lengths(bytes: &[u8]) -> Result<()> {
-    let Container { shape, count, content, .. } = Container::decode(bytes)?;
-    let mut input = Input(&content);
-    (0..count).try_for_each(|_| input.skip(&shape))
+    /// The file is not compressed.
+    pub fn encode(properties: &BTreeMap<String, Vec<u8>>, records: &[Output]) -> Vec<u8> {
+        let sync: [u8; SYNC_BYTES] = rand::random();
+        let mut output = Output(MAGIC.to_vec());
+        output.long(properties.len() as i64);
+        for (name, value) in properties {
+            output.bytes(name.as_bytes());
+            output.bytes(value);
+        }
+        output.long(0);
+        output.0.extend(sync);
+        for block in records.chunks(RECORDS_IN_A_BLOCK) {
+            output.long(block.len() as i64);
+            output.long(block.iter().map(|record| record.0.len() as i64).sum());
+            block.iter().for_each(|record| output.0.extend(&record.0));
+            output.0.extend(sync);
+        }
+        output.0
+    }
+
+    /// One that holds JSON.
+    pub fn property<T: serde::de::DeserializeOwned>(&self, name: &str) -> Result<T> {
+        serde_json::from_slice(self.properties.get(name).ok_or_else(damaged)?)
+            .map_err(|error| ErrorKind::Corrupt.with(format!("its {name} is damaged: {error}")))
+    }
 }
 
 fn decompress(codec: &[u8], block: &[u8], content: &mut Vec<u8>) -> Result<()> {
@@ -92,12 +114,16 @@ fn decompress(codec: &[u8], block: &[u8], content: &mut Vec<u8>) -> Result<()> {
 }
 
 impl Shape {
+    pub fn of(schema: &Value) -> Option<Self> {
+        Self::within(schema, &mut HashMap::new())
+    }
+
     /// Of named types, manifests refer again only to fixed ones. `sizes` has those seen so far.
-    fn of(schema: &Value, sizes: &mut HashMap<String, usize>) -> Option<Self> {
+    fn within(schema: &Value, sizes: &mut HashMap<String, usize>) -> Option<Self> {
         if let Value::Array(branches) = schema {
             return branches
                 .iter()
-                .map(|branch| Self::of(branch, sizes))
+                .map(|branch| Self::within(branch, sizes))
                 .collect::<Option<_>>()
                 .map(Self::Union);
         }
@@ -114,10 +140,10 @@ impl Shape {
                 sizes.insert(schema["name"].as_str()?.to_owned(), size);
                 Self::Fixed(size)
             }
-            "array" => Self::Array(Box::new(Self::of(&schema["items"], sizes)?)),
+            "array" => Self::Array(Box::new(Self::within(&schema["items"], sizes)?)),
             "record" => {
                 let field = |field: &Value| {
-                    Some((field["name"].as_str()?.to_owned(), Self::of(&field["type"], sizes)?))
+                    Some((field["name"].as_str()?.to_owned(), Self::within(&field["type"], sizes)?))
                 };
                 Self::Record(schema["fields"].as_array()?.iter().map(field).collect::<Option<_>>()?)
             }
@@ -147,7 +173,11 @@ impl<'a> Input<'a> {
     }
 
     pub fn size(&mut self) -> Result<usize> {
-        usize::try_from(self.long()?).map_err(|_| damaged())
+        self.number()
+    }
+
+    pub fn number<T: TryFrom<i64>>(&mut self) -> Result<T> {
+        T::try_from(self.long()?).map_err(|_| damaged())
     }
 
     pub fn take(&mut self, length: usize) -> Result<&'a [u8]> {
@@ -176,7 +206,12 @@ impl<'a> Input<'a> {
             } else if count < 0 {
                 let _block_bytes = self.long()?;
             }
+            let unread = self.0.len();
             (0..count.unsigned_abs()).try_for_each(|_| read(self))?;
+            // With items of no bytes, a small file could take hours to walk through.
+            if self.0.len() == unread {
+                return Err(damaged());
+            }
         }
     }
 
@@ -190,6 +225,25 @@ impl<'a> Input<'a> {
             Shape::Union(_) => self.branch(shape).and_then(|branch| self.skip(branch)),
             Shape::Record(fields) => fields.iter().try_for_each(|(_, field)| self.skip(field)),
         }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Output(pub Vec<u8>);
+
+impl Output {
+    pub fn long(&mut self, value: i64) {
+        let mut zigzag = ((value << 1) ^ (value >> 63)) as u64;
+        while zigzag >= 0x80 {
+            self.0.push(zigzag as u8 | 0x80);
+            zigzag >>= 7;
+        }
+        self.0.push(zigzag as u8);
+    }
+
+    pub fn bytes(&mut self, bytes: &[u8]) {
+        self.long(bytes.len() as i64);
+        self.0.extend(bytes);
     }
 }
 

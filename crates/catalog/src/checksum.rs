@@ -39,6 +39,13 @@ pub(crate) fn verify(path: &str, file: Bytes) -> Result<Bytes> {
     Ok(file)
 }
 
+/// A JSON document without its checksum, which would be wrong for any document that is derived from it.
+pub(crate) fn parse_json(file: &[u8]) -> serde_json::Result<serde_json::Value> {
+    let mut members: serde_json::Map<_, _> = serde_json::from_slice(file)?;
+    members.remove("crossdock-crc32");
+    Ok(members.into())
+}
+
 fn digits_of(body: &[u8]) -> String {
     format!("{:08x}", crc32fast::hash(body))
 }

@@ -71,7 +71,7 @@ impl Transaction {
             temporary.drafts.extend(lasting.drafts.remove_entry(&pointer.folder));
         }
         self.changes = Arc::new(temporary);
-        let Changes { schemas, names, drafts, values, acls, watched: _, dropped_at_commit: _ } = &lasting;
+        let Changes { schemas, names, drafts, values, acls, .. } = &lasting;
         let is_empty = schemas.is_empty()
             && names.is_empty()
             && drafts.is_empty()
@@ -281,7 +281,7 @@ impl Changes {
             root.schema_mut(schema)?.insert(name.clone(), entry);
         }
         renamed.iter().for_each(|folder| root.abandon_creations_in(folder));
-        unnamed.values().for_each(|pointer| root.leave_to_sweeper(pointer));
+        unnamed.values().for_each(|pointer| root.leave_to_sweeper(pointer, self.keeps_dropped_files));
         Ok(())
     }
 }

@@ -92,7 +92,7 @@ impl<'a> DeleteIndex<'a> {
 
 impl<'a> Delete<'a> {
     fn of(table: &Table, entry: Entry<'a>) -> Result<Self> {
-        let id = table.file_id(entry.file())?;
+        let id = table.file_id(entry)?;
         let mut keys = Vec::new();
         let file = match &entry.file().content {
             Content::Data => {

@@ -11,12 +11,13 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use iceberg::spec::{DataFile, PartitionSpecRef, SchemaRef, TableMetadata};
 use parking_lot::Mutex;
+use serde_json::Value;
 
 use crate::files::{Files, METADATA_SUFFIX};
 use crate::history::Retention;
 use crate::names::{changed_meanwhile, quoted};
 use crate::root::Pointer;
-use crate::snapshot::NewSnapshot;
+use crate::snapshot::{NewSnapshot, Reading};
 use crate::sweep::Writer;
 use crate::version::Version;
 use crate::{Catalog, ColumnChange, Rewrite, Table, TableChange, Transaction};
@@ -40,8 +41,8 @@ pub(crate) struct Draft {
     pub batches: Vec<Arc<Batch>>,
     /// The URLs of committed files.
     pub removed: Arc<HashSet<Arc<str>>>,
-    /// The table's sequence number when its rows were first read in order to change them.
-    pub read_sequence: Option<i64>,
+    /// The versions whose rows were read in order to change them, oldest first.
+    pub readings: Vec<Reading>,
     /// Whether any row is added, changed or deleted, as opposed to moved by a compaction.
     pub changes_rows: bool,
     /// Whether the draft relied on the absence of rows. See [`crate::Rewrite::Exclusive`].
@@ -79,7 +80,7 @@ impl Transaction {
         let (folder, pointer) = self.locate(name)?;
         let files = &self.catalog.shared.files;
         if let Some(draft) = self.changes.drafts.get(&folder) {
-            let base = draft.base(files, pointer.as_deref(), name).await?;
+            let (base, _) = draft.base(files, pointer.as_deref(), name).await?;
             return Ok((Draft { base_last_column_id: base.last_column_id(), ..Draft::clone(draft) }, base));
         }
         let base = files.metadata(&pointer.ok_or_else(|| changed_meanwhile(name))?.metadata).await?;
@@ -111,7 +112,7 @@ impl Draft {
             has_snapshot: false,
             batches: Vec::new(),
             removed: Arc::default(),
-            read_sequence: None,
+            readings: Vec::new(),
             changes_rows: false,
             is_exclusive: false,
             preview: Arc::default(),
@@ -134,9 +135,11 @@ impl Draft {
     }
 
     /// Takes files out of the table, whether they were committed or are this draft's own.
-    pub fn remove(&mut self, mut urls: HashSet<Arc<str>>, rewrite: Rewrite, read_sequence: i64) {
+    pub fn remove(&mut self, mut urls: HashSet<Arc<str>>, rewrite: Rewrite, reading: Reading) {
         self.has_snapshot = true;
-        self.read_sequence.get_or_insert(read_sequence);
+        if self.readings.last() != Some(&reading) {
+            self.readings.push(reading);
+        }
         self.changes_rows |= rewrite != Rewrite::Compaction;
         self.is_exclusive |= rewrite == Rewrite::Exclusive;
         for batch in &mut self.batches {
@@ -153,14 +156,19 @@ impl Draft {
         Arc::make_mut(&mut self.removed).extend(urls);
     }
 
-    /// The metadata that the draft applies to, given the table's committed pointer.
-    async fn base(&self, files: &Files, pointer: Option<&Pointer>, name: &TableRef) -> Result<TableMetadata> {
-        let base = match (pointer, &self.created) {
-            (Some(pointer), _) => files.metadata(&pointer.metadata).await?,
-            (None, Some(created)) => TableMetadata::clone(created),
+    /// The metadata that the draft applies to, given the table's committed pointer, and its stored JSON.
+    async fn base(
+        &self,
+        files: &Files,
+        pointer: Option<&Pointer>,
+        name: &TableRef,
+    ) -> Result<(TableMetadata, Value)> {
+        let (base, json) = match (pointer, &self.created) {
+            (Some(pointer), _) => files.metadata_with_json(&pointer.metadata).await?,
+            (None, Some(created)) => (TableMetadata::clone(created), Value::Null),
             (None, None) => return Err(changed_meanwhile(name)),
         };
-        self.check_layout(&base, name).map(|()| base)
+        self.check_layout(&base, name).map(|()| (base, json))
     }
 
     /// Fails unless the draft means on `base` what it meant on the metadata that it began from.
@@ -198,7 +206,7 @@ impl Draft {
         folder: &str,
         may_expire: bool,
     ) -> Result<Applied> {
-        let base = self.base(files, pointer, name).await?;
+        let (base, json) = self.base(files, pointer, name).await?;
         let mut listed: Vec<_> =
             base.metadata_log().iter().map(|entry| entry.metadata_file.clone()).collect();
         let layout = self.layout_on(base)?;
@@ -207,16 +215,16 @@ impl Draft {
             false => None,
         };
         let retention = Retention::of(&layout).filter(|_| may_expire && self.has_snapshot);
-        let expired = retention.map_or_else(Vec::new, |retention| retention.due(&layout));
+        let expired = retention.map_or(Ok(Vec::new()), |retention| retention.due(&layout))?;
 
         let previous = pointer.map(|pointer| files.storage.url_of(&pointer.metadata));
         let builder = crate::layout::changing(layout, previous)?;
         let (path, metadata) = match &snapshot {
-            Some(snapshot) => snapshot.write(builder, &expired).await?,
+            Some(snapshot) => snapshot.write(builder, &json, &expired).await?,
             None => {
                 let path = format!("{folder}/{}.{METADATA_SUFFIX}", uuid::Uuid::new_v4().simple());
                 let metadata = crate::layout::built(Ok(builder))?;
-                files.write_metadata(&path, &metadata).await?;
+                files.write_metadata(&path, &metadata, &json).await?;
                 (path, metadata)
             }
         };

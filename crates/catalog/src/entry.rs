@@ -3,17 +3,21 @@
 use std::borrow::Cow;
 
 use crossdock_protocol::Result;
+use iceberg::spec::ManifestStatus;
 
 use crate::avro::{Container, Input, Shape, damaged};
-
-/// The status of an entry whose file has left the table.
-const DELETED: i64 = 2;
 
 /// One file's entry, with its values still in Iceberg's binary form.
 #[derive(Default)]
 pub(crate) struct RawEntry<'a> {
-    /// `None` if it is that of the manifest.
+    /// One of the values of [`ManifestStatus`].
+    status: i64,
+    /// `None` if it is that of the manifest. So with the sequence numbers.
+    pub snapshot_id: Option<i64>,
     pub sequence: Option<i64>,
+    pub file_sequence: Option<i64>,
+    /// The whole `data_file` record, from which the fields below come.
+    pub encoded: &'a [u8],
     pub content: i64,
     pub url: Option<&'a [u8]>,
     pub format: &'a [u8],
@@ -38,34 +42,40 @@ pub(crate) struct Metrics<'a> {
     pub bytes: Option<u64>,
 }
 
-/// `ids` are sorted.
-pub(crate) fn live_entries<'a>(container: &'a Container, ids: &[i64]) -> Result<Vec<RawEntry<'a>>> {
+/// Those of deleted files too. `ids` are sorted.
+pub(crate) fn entries<'a>(container: &'a Container, ids: &[i64]) -> Result<Vec<RawEntry<'a>>> {
     let mut input = Input(&container.content);
     let mut entries = Vec::new();
+    // Some writers put -1 where they mean that the manifest's number is inherited.
+    let own = |number: i64| (number != -1).then_some(number);
     for _ in 0..container.count {
-        let mut status = None;
-        let mut sequence = None;
+        let (mut status, mut snapshot_id, mut sequence, mut file_sequence) = (None, None, None, None);
         let mut entry = None;
         for (name, shape) in container.shape.fields()? {
             match (name.as_str(), input.branch(shape)?) {
                 ("status", Shape::Int) => status = Some(input.long()?),
-                ("sequence_number", Shape::Long) => sequence = Some(input.long()?),
+                ("snapshot_id", Shape::Long) => snapshot_id = own(input.long()?),
+                ("sequence_number", Shape::Long) => sequence = own(input.long()?),
+                ("file_sequence_number", Shape::Long) => file_sequence = own(input.long()?),
                 ("data_file", shape) => entry = Some(RawEntry::read(&mut input, shape, ids)?),
                 (_, shape) => input.skip(shape)?,
             }
         }
-        let (status, entry) = status.zip(entry).ok_or_else(damaged)?;
-        if status != DELETED {
-            // Some writers put -1 where they mean that the manifest's number is inherited.
-            entries.push(RawEntry { sequence: sequence.filter(|&number| number >= 0), ..entry });
-        }
+        let (status, entry) =
+            status.filter(|status| (0..=2).contains(status)).zip(entry).ok_or_else(damaged)?;
+        entries.push(RawEntry { status, snapshot_id, sequence, file_sequence, ..entry });
     }
     if input.0.is_empty() { Ok(entries) } else { Err(damaged()) }
 }
 
 impl<'a> RawEntry<'a> {
+    pub fn is(&self, status: ManifestStatus) -> bool {
+        self.status == status as i64
+    }
+
     fn read(input: &mut Input<'a>, shape: &Shape, ids: &[i64]) -> Result<Self> {
         let mut entry = Self { columns: vec![Metrics::default(); ids.len()], ..Self::default() };
+        let start = input.0;
         for (name, shape) in shape.fields()? {
             match (name.as_str(), input.branch(shape)?) {
                 ("file_path", Shape::Bytes) => entry.url = Some(input.bytes()?),
@@ -104,6 +114,7 @@ impl<'a> RawEntry<'a> {
                 (_, shape) => input.skip(shape)?,
             }
         }
+        entry.encoded = &start[..start.len() - input.0.len()];
         Ok(entry)
     }
 

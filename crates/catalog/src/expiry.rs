@@ -1,64 +1,84 @@
 //! Finds and deletes the files that only a table's expired versions had.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use crossdock_protocol::{ErrorKind, Result};
+use iceberg::spec::ManifestFile;
 
 use crate::files::{Files, METADATA_SUFFIX, beside};
+use crate::foreign_snapshots::is_in;
 use crate::outline;
 
-/// `before` and `after` are the paths of the table's metadata on either side of the expiry.
-///
-/// Files are deleted before whatever names them, so a run that is interrupted can be repeated: what
-/// it finds missing has been dealt with. Files outside `table_folder` are not ours, and stay.
-pub(crate) async fn delete_expired(
-    files: &Files,
-    table_folder: &str,
-    before: &str,
-    after: &str,
-) -> Result<()> {
-    let Some(before) = unless_gone(files.metadata(before).await)? else { return Ok(()) };
-    let after = files.metadata(after).await?;
-    let (mut kept_manifests, mut manifests, mut lists) = (HashSet::new(), HashSet::new(), Vec::new());
-    for snapshot in after.snapshots() {
-        // Another client may have expired this one too by now, and deleted files for itself.
-        let Some(list) = unless_gone(files.manifest_list(snapshot, after.format_version()).await)? else {
-            return Ok(());
+/// The paths of the files that an expiry has made waste, and that are still there.
+#[derive(Default)]
+pub(crate) struct Expired {
+    data: Vec<String>,
+    manifests: Vec<String>,
+    lists: Vec<String>,
+}
+
+impl Expired {
+    /// `before` and `after` are the paths of the table's metadata on either side of the expiry. Files
+    /// outside `table_folder` are not ours, and are left out.
+    pub async fn find(files: &Files, table_folder: &str, before: &str, after: &str) -> Result<Self> {
+        let Some(before) = unless_gone(files.metadata(before).await)? else { return Ok(Self::default()) };
+        let after = files.metadata(after).await?;
+        let by_url = |listed: ManifestFile| (listed.manifest_path.clone(), listed);
+        let (mut kept_manifests, mut manifests, mut lists) = (HashMap::new(), HashMap::new(), Vec::new());
+        for snapshot in after.snapshots() {
+            // Another client may have expired this one too by now, and deleted files for itself.
+            let Some(list) = unless_gone(files.manifest_list(snapshot).await)? else {
+                return Ok(Self::default());
+            };
+            kept_manifests.extend(list.into_iter().map(by_url));
+        }
+        let kept_lists: HashSet<_> = after.snapshots().map(|snapshot| snapshot.manifest_list()).collect();
+        for snapshot in before.snapshots().filter(|snapshot| !kept_lists.contains(snapshot.manifest_list())) {
+            manifests
+                .extend(unless_gone(files.manifest_list(snapshot).await)?.into_iter().flatten().map(by_url));
+            let Some(path) = files.own_path(snapshot.manifest_list()) else { continue };
+            lists.extend([path.to_owned(), beside(path, outline::SUFFIX), beside(path, METADATA_SUFFIX)]);
+        }
+        manifests.retain(|url, _| !kept_manifests.contains_key(url));
+        let path_of = |url: &str| {
+            files.storage.path_of(url).filter(|path| is_in(path, table_folder)).map(str::to_owned)
         };
-        kept_manifests.extend(list.into_iter().map(|manifest| manifest.manifest_path));
-    }
-    for snapshot in
-        before.snapshots().filter(|snapshot| after.snapshot_by_id(snapshot.snapshot_id()).is_none())
-    {
-        let list = unless_gone(files.manifest_list(snapshot, before.format_version()).await)?;
-        manifests.extend(
-            list.into_iter()
-                .flatten()
-                .map(|manifest| manifest.manifest_path)
-                .filter(|url| !kept_manifests.contains(url)),
-        );
-        let Some(path) = files.own_path(snapshot.manifest_list()) else { continue };
-        lists.extend([path.to_owned(), beside(path, outline::SUFFIX), beside(path, METADATA_SUFFIX)]);
-    }
-    let mut data = HashSet::new();
-    for url in &manifests {
-        if let Some(manifest) = unless_gone(files.manifest(url).await)? {
-            data.extend(manifest.files.iter().map(|file| file.url.clone()));
+        let mut data = HashSet::new();
+        for listed in manifests.values() {
+            if let Some(manifest) = unless_gone(files.manifest(listed).await)? {
+                data.extend(manifest.files.iter().filter_map(|file| path_of(&file.url)));
+            }
         }
-    }
-    for url in &kept_manifests {
-        if !data.is_empty() {
-            files.manifest(url).await?.files.iter().for_each(|file| _ = data.remove(&file.url));
+        for listed in kept_manifests.values() {
+            if !data.is_empty() {
+                let manifest = files.manifest(listed).await?;
+                manifest
+                    .files
+                    .iter()
+                    .filter_map(|file| files.storage.path_of(&file.url))
+                    .for_each(|path| _ = data.remove(path));
+            }
         }
+        lists.retain(|path| is_in(path, table_folder));
+        Ok(Self {
+            data: Vec::from_iter(data),
+            manifests: manifests.keys().filter_map(|url| path_of(url)).collect(),
+            lists,
+        })
     }
-    let manifests: Vec<_> =
-        manifests.iter().filter_map(|url| files.storage.path_of(url)).map(str::to_owned).collect();
-    let data = data.iter().filter_map(|url| files.storage.path_of(url)).map(str::to_owned).collect();
-    for mut paths in [data, manifests, lists] {
-        paths.retain(|path| path.strip_prefix(table_folder).is_some_and(|rest| rest.starts_with('/')));
-        files.delete(paths).await?;
+
+    pub fn paths(&self) -> impl Iterator<Item = &str> {
+        self.data.iter().chain(&self.manifests).chain(&self.lists).map(String::as_str)
     }
-    Ok(())
+
+    /// Files are deleted before whatever names them, so a run that is interrupted can be repeated: what
+    /// it finds missing has been dealt with.
+    pub async fn delete(self, files: &Files) -> Result<()> {
+        for paths in [self.data, self.manifests, self.lists] {
+            files.delete(paths).await?;
+        }
+        Ok(())
+    }
 }
 
 /// The store reports a missing file as `Corrupt`. Here that means that it has been deleted already.

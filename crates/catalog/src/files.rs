@@ -1,6 +1,4 @@
 //! Iceberg's metadata files, read from and written to the store.
-//!
-//! The `iceberg` crate encodes them in memory, and never touches the store itself.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,20 +9,18 @@ use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Grant, R
 use crossdock_storage::Storage;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::io::FileIO;
-use iceberg::spec::{
-    FormatVersion, ManifestEntry, ManifestFile, ManifestList, ManifestListWriter, ManifestMetadata,
-    ManifestStatus, ManifestWriter, ManifestWriterBuilder, PartitionSpec, SchemaRef, Snapshot, TableMetadata,
-    Type,
-};
+use iceberg::spec::{FormatVersion, ManifestFile, ManifestListWriter, Snapshot, TableMetadata, Type};
 use parking_lot::Mutex;
-use serde::Deserialize;
 use serde_json::Value;
 use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_128;
 
-use crate::avro::check_lengths;
-use crate::checksum;
+use crate::avro::Container;
 use crate::manifest::Manifest;
+use crate::manifest_writer::{self, Entry, Header};
 use crate::sources::connections::Connections;
+use crate::version::CONCURRENT_READS;
+use crate::{checksum, entry, manifest_list, metadata};
 
 pub(crate) const METADATA_SUFFIX: &str = "metadata.json";
 /// Deeper types make JSON that we could write but not read back.
@@ -160,27 +156,44 @@ impl Files {
             .await
     }
 
-    pub async fn metadata(&self, path: &str) -> Result<TableMetadata> {
-        serde_json::from_slice(&checksum::verify(path, self.get(path).await?)?)
-            .map_err(|error| damaged(path, error))
+    /// Tells the file at `url` from others that have had that URL. `added_by` is the snapshot that added it
+    /// to the table with the UUID `table`.
+    pub fn version_of(&self, url: &str, table: Uuid, added_by: i64) -> FileVersion {
+        // Each of our own writes has a new folder, named by a UUID. Other tools choose their files' names.
+        let folder = self.own_path(url).and_then(|path| path.split('/').nth(2));
+        if folder.is_some_and(|folder| Uuid::try_parse(folder).is_ok()) {
+            return FileVersion::Unique;
+        }
+        let identity = format!("{:?} {table} {added_by} {}", self.version, self.storage.service_of(url));
+        FileVersion::OfTable(Uuid::from_u128(xxh3_128(identity.as_bytes())))
     }
 
-    pub async fn write_metadata(&self, path: &str, metadata: &TableMetadata) -> Result<()> {
+    pub async fn metadata(&self, path: &str) -> Result<TableMetadata> {
+        Ok(self.metadata_with_json(path).await?.0)
+    }
+
+    /// The JSON is needed to write the table's next metadata.
+    pub async fn metadata_with_json(&self, path: &str) -> Result<(TableMetadata, Value)> {
+        let bytes = checksum::verify(path, self.get(path).await?)?;
+        let json = checksum::parse_json(&bytes).map_err(|error| damaged(path, error))?;
+        Ok((metadata::parse(&json).map_err(|error| damaged(path, error))?, json))
+    }
+
+    /// `previous` is the JSON from which `metadata` was derived, or null. Returns the JSON that was written.
+    pub async fn write_metadata(
+        &self,
+        path: &str,
+        metadata: &TableMetadata,
+        previous: &Value,
+    ) -> Result<Value> {
         let mut fields = metadata.schemas_iter().flat_map(|schema| schema.as_struct().fields());
         if fields.any(|field| depth_of(&field.field_type) > DEEPEST_TYPE) {
             return Err(
                 ErrorKind::TooComplex.with(format!("a column may be nested at most {DEEPEST_TYPE} deep"))
             );
         }
-        let bytes = serde_json::to_vec(metadata)
-            .map_err(|error| ErrorKind::InvalidArgument.with(error.to_string()))?;
-        self.put(path, checksum::add(&bytes)).await
-    }
-
-    /// For metadata that comes with no snapshot of ours. Returns the new file's path.
-    pub async fn write_loose_metadata(&self, table_folder: &str, metadata: &TableMetadata) -> Result<String> {
-        let path = format!("{table_folder}/metadata/{}.{METADATA_SUFFIX}", Uuid::new_v4().simple());
-        self.write_metadata(&path, metadata).await.map(|()| path)
+        let json = metadata::encode(metadata, previous)?;
+        self.put(path, checksum::add(json.to_string().as_bytes())).await.map(|()| json)
     }
 
     pub async fn delete(&self, paths: impl IntoIterator<Item = String>) -> Result<()> {
@@ -189,18 +202,39 @@ impl Files {
         stream::iter(deletions).buffer_unordered(CONCURRENT_DELETIONS).try_collect().await
     }
 
-    pub async fn manifest_list(
+    pub async fn manifest_list(&self, snapshot: &Snapshot) -> Result<Vec<ManifestFile>> {
+        self.decode(snapshot.manifest_list(), manifest_list::decode).await
+    }
+
+    /// The same, for a list that is to be written again. Version 1 may leave out the counts of files and
+    /// rows, which later versions require, so those are taken from the manifests.
+    pub async fn counted_manifest_list(&self, snapshot: &Snapshot) -> Result<Vec<ManifestFile>> {
+        let counted = self.manifest_list(snapshot).await?.into_iter().map(|mut listed| async move {
+            let files = [listed.added_files_count, listed.existing_files_count, listed.deleted_files_count];
+            let rows = [listed.added_rows_count, listed.existing_rows_count, listed.deleted_rows_count];
+            if !files.contains(&None) && !rows.contains(&None) {
+                return Ok(listed);
+            }
+            let url = listed.manifest_path.clone();
+            let count = move |bytes: &[u8]| {
+                manifest_writer::count(&entry::entries(&Container::decode(bytes)?, &[])?, &mut listed);
+                Ok(listed)
+            };
+            self.decode(&url, count).await
+        });
+        stream::iter(counted.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await
+    }
+
+    async fn decode<T: Send + 'static>(
         &self,
-        snapshot: &Snapshot,
-        format: FormatVersion,
-    ) -> Result<Vec<ManifestFile>> {
-        let url = snapshot.manifest_list();
+        url: &str,
+        decode: impl FnOnce(&[u8]) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         let bytes = self.read(url).await?;
-        check_lengths(&bytes).map_err(|error| error.context(url))?;
-        // The Avro library panics at some damaged schemas.
-        let list = std::panic::catch_unwind(|| ManifestList::parse_with_version(&bytes, format));
-        let list = list.map_err(|_| damaged(url, "its Avro schema is not valid"))?;
-        Ok(list.map_err(|error| damaged(url, error))?.consume_entries().into_iter().collect())
+        let decoded = tokio::task::spawn_blocking(move || decode(&bytes)).await;
+        decoded
+            .map_err(|error| damaged(url, error))?
+            .map_err(|error| error.context(format_args!("{url} is damaged")))
     }
 
     pub async fn write_manifest_list(
@@ -228,72 +262,39 @@ impl Files {
         self.write(url, checksum::add(&encode.await.map_err(refused)?)).await
     }
 
-    pub async fn manifest(&self, url: &str) -> Result<Arc<Manifest>> {
-        let load = async {
-            let bytes = self.read(url).await?;
-            let decoded = tokio::task::spawn_blocking(move || Manifest::decode(&bytes)).await;
-            let decoded = decoded.map_err(|error| damaged(url, error))?;
-            decoded.map(Arc::new).map_err(|error| error.context(format_args!("manifest {url}")))
-        };
-        self.manifests.get_or_load((self.version.clone(), url.to_owned()), load).await
+    pub async fn manifest(&self, listed: &ManifestFile) -> Result<Arc<Manifest>> {
+        self.manifest_at(&listed.manifest_path, listed.added_snapshot_id).await
     }
 
-    /// The whole entries of a manifest's live files, with what they inherit from `listed` filled in.
-    /// This is far slower than [`Self::manifest`], and only for rewriting them.
-    pub async fn live_entries(
-        &self,
-        listed: &ManifestFile,
-    ) -> Result<(ManifestMetadata, Vec<ManifestEntry>)> {
-        let url = listed.manifest_path.as_str();
-        let bytes = self.read(url).await?;
-        let decode = move || check_lengths(&bytes).map(|()| iceberg::spec::Manifest::parse_avro(&bytes));
-        let decoded = tokio::task::spawn_blocking(decode).await.map_err(|error| damaged(url, error))?;
-        let decoded = decoded.map_err(|error| error.context(url))?;
-        let (entries, metadata) = decoded.map_err(|error| damaged(url, error))?.into_parts();
-        let mut entries: Vec<_> =
-            entries.into_iter().filter(|entry| entry.is_alive()).map(Arc::unwrap_or_clone).collect();
-        for entry in &mut entries {
-            entry.snapshot_id.get_or_insert(listed.added_snapshot_id);
-            let sequence_number = *entry.sequence_number.get_or_insert(listed.sequence_number);
-            entry.file_sequence_number.get_or_insert(sequence_number);
-        }
+    /// `added_by` is the snapshot that added it. That does not matter for a manifest that we wrote ourselves.
+    pub async fn manifest_at(&self, url: &str, added_by: i64) -> Result<Arc<Manifest>> {
+        let load = self.decode(url, |bytes| Manifest::decode(bytes).map(Arc::new));
+        self.manifests.get_or_load((self.version_of(url, Uuid::nil(), added_by), url.to_owned()), load).await
+    }
+
+    /// The whole entries of a manifest's live files, for rewriting them.
+    pub async fn live_entries(&self, listed: &ManifestFile) -> Result<(Header, Vec<Entry>)> {
+        let (url, inherited) = (listed.manifest_path.as_str(), listed.clone());
+        let (header, entries) =
+            self.decode(url, move |bytes| manifest_writer::existing_entries(bytes, &inherited)).await?;
         let counts = listed.added_files_count.zip(listed.existing_files_count);
         if counts.is_some_and(|(added, existing)| added as usize + existing as usize != entries.len()) {
             return Err(damaged(url, "it names fewer or more files than its list says"));
         }
-        Ok((metadata, entries))
+        Ok((header, entries))
     }
 
-    /// Added files take their sequence number from whichever snapshot adds the manifest.
     pub async fn write_manifest(
         &self,
         url: String,
         format: FormatVersion,
         snapshot_id: i64,
-        schema: &SchemaRef,
-        spec: &PartitionSpec,
-        entries: Vec<ManifestEntry>,
+        (header, entries): (Header, Vec<Entry>),
     ) -> Result<ManifestFile> {
-        let memory = FileIO::new_with_memory();
-        let builder = ManifestWriterBuilder::new(
-            memory.new_output(&url).map_err(refused)?,
-            Some(snapshot_id),
-            schema.clone(),
-            spec.clone(),
-        );
-        let runtime = tokio::runtime::Handle::current();
-        let encode = async move {
-            let mut writer = match format {
-                FormatVersion::V1 => builder.build_v1(),
-                FormatVersion::V2 => builder.build_v2_data(),
-                FormatVersion::V3 => builder.build_v3_data(),
-            };
-            entries.into_iter().try_for_each(|entry| add_entry(&mut writer, entry))?;
-            Ok((writer.write_manifest_file().await?, memory.new_input(&url)?.read().await?))
-        };
-        let encoded = tokio::task::spawn_blocking(move || runtime.block_on(encode)).await;
-        let (mut manifest, bytes): (ManifestFile, Bytes) =
-            encoded.map_err(|error| ErrorKind::Internal.with(error.to_string()))?.map_err(refused)?;
+        let encoded =
+            tokio::task::spawn_blocking(move || header.encode(&entries, url, format, snapshot_id)).await;
+        let (mut manifest, bytes) =
+            encoded.map_err(|error| ErrorKind::Internal.with(error.to_string()))??;
         let bytes = checksum::add(&bytes);
         manifest.manifest_length = bytes.len() as i64;
         self.write(&manifest.manifest_path, bytes).await?;
@@ -301,43 +302,9 @@ impl Files {
     }
 }
 
-/// For metadata that another party wrote, which may use parts of Iceberg that we do not know.
-pub(crate) fn parse_metadata(json: &Value) -> Result<TableMetadata> {
-    TableMetadata::deserialize(json).map_err(|error| match unknown_type(&json["schemas"]) {
-        Some(name) => ErrorKind::Unsupported.with(format!("the Iceberg type {name} cannot be read")),
-        None => ErrorKind::Unsupported.with(format!(
-            "its metadata, of format version {}, cannot be read: {error}",
-            json["format-version"]
-        )),
-    })
-}
-
-fn unknown_type(schema: &Value) -> Option<&str> {
-    match schema {
-        Value::Array(items) => items.iter().find_map(unknown_type),
-        Value::Object(members) => ["fields", "type", "element", "key", "value"]
-            .iter()
-            .find_map(|key| unknown_type(members.get(*key)?)),
-        Value::String(name) => Some(name.as_str())
-            .filter(|name| ["unknown", "geometry", "geography"].iter().any(|new| name.starts_with(new))),
-        _ => None,
-    }
-}
-
-fn add_entry(writer: &mut ManifestWriter, entry: ManifestEntry) -> iceberg::Result<()> {
-    let ManifestEntry { status, snapshot_id, sequence_number, file_sequence_number, data_file } = entry;
-    match (status, snapshot_id.zip(sequence_number)) {
-        (ManifestStatus::Existing, Some((snapshot_id, sequence_number))) => {
-            writer.add_existing_file(data_file, snapshot_id, sequence_number, file_sequence_number)
-        }
-        (ManifestStatus::Deleted, Some((_, sequence_number))) => {
-            writer.add_delete_file(data_file, sequence_number, file_sequence_number)
-        }
-        (ManifestStatus::Added, _) => writer.add_file(data_file, -1),
-        (_, None) => {
-            Err(iceberg::Error::new(iceberg::ErrorKind::DataInvalid, "a file has no sequence number"))
-        }
-    }
+/// For metadata that comes with no snapshot of ours.
+pub(crate) fn loose_metadata_path(table_folder: &str) -> String {
+    format!("{table_folder}/metadata/{}.{METADATA_SUFFIX}", Uuid::new_v4().simple())
 }
 
 fn depth_of(stored: &Type) -> usize {

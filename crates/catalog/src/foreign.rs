@@ -1,7 +1,7 @@
 //! Tables as other Iceberg clients see them. They write their own data files and manifests, and ask
 //! us to apply their changes to the metadata. The types are the bodies of Iceberg's REST protocol.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::Read;
 use std::time::Duration;
 
@@ -12,14 +12,17 @@ use iceberg::spec::{
 };
 use iceberg::{TableRequirement, TableUpdate};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use crate::append::new_table_folder;
-use crate::files::parse_metadata;
-use crate::layout::{built, changing};
+use crate::files::loose_metadata_path;
+use crate::history::Update;
+use crate::layout::built;
 use crate::names::check_name;
 use crate::root::Root;
+use crate::sweep::Chore;
 use crate::version::Version;
-use crate::{Acl, Catalog, Object};
+use crate::{Acl, Catalog, Object, checksum, metadata};
 
 /// Spark reads the versions that it has expired after its commit, to find their files. So we leave them for a while.
 const EXPIRY_GRACE: Duration = Duration::from_secs(60 * 60);
@@ -49,7 +52,7 @@ pub struct ForeignCommit {
 pub struct ForeignTable {
     /// `None` for a table that is only staged.
     metadata_location: Option<String>,
-    metadata: TableMetadata,
+    metadata: Value,
     /// Whether its files lie in the cluster's own tables, as they do unless it was registered.
     #[serde(skip)]
     pub is_stored_here: bool,
@@ -58,7 +61,10 @@ pub struct ForeignTable {
 impl Catalog {
     pub async fn load_foreign(&self, name: &TableRef) -> Result<ForeignTable> {
         let pointer = self.pointer(name)?;
-        Ok(self.foreign_table(&pointer.metadata, self.shared.files.metadata(&pointer.metadata).await?))
+        Ok(self.foreign_table(
+            &pointer.metadata,
+            self.shared.files.metadata_with_json(&pointer.metadata).await?.1,
+        ))
     }
 
     pub async fn create_foreign(&self, schema: &str, mut creation: ForeignCreation) -> Result<ForeignTable> {
@@ -90,13 +96,14 @@ impl Catalog {
         if creation.stage_create == Some(true) {
             // Nothing is remembered. The commit that creates the table repeats all of this.
             claim(&mut Root::clone(&self.shared.ledger.root()), &name, &folder, "")?;
+            let metadata = metadata::encode(&metadata, &Value::Null)?;
             return Ok(ForeignTable { metadata_location: None, metadata, is_stored_here: true });
         }
-        self.add_foreign(&name, &folder, metadata).await
+        self.add_foreign(&name, &folder, &metadata, &Value::Null).await
     }
 
     /// Takes over a table whose metadata is at `url`, in some location. Its files stay where they are, and are
-    /// never deleted from there.
+    /// never deleted from there. A table of our own that was dropped without its files gets its folder back.
     pub async fn register_foreign(&self, name: &TableRef, url: &str) -> Result<ForeignTable> {
         check_name(&name.name)?;
         let files = &self.shared.files;
@@ -107,28 +114,47 @@ impl Catalog {
                 .take(LARGEST_METADATA_BYTES)
                 .read_to_end(&mut bytes)?;
         }
-        let json = serde_json::from_slice(&bytes);
-        let metadata = parse_metadata(&json.map_err(|_| {
-            ErrorKind::BadFile.with(format!("{url} is not the metadata of an Iceberg table"))
-        })?)?;
+        let json = checksum::parse_json(&bytes)
+            .map_err(|_| ErrorKind::BadFile.with(format!("{url} is not the metadata of an Iceberg table")))?;
+        let metadata = metadata::parse(&json)?;
+        if let Some(folder) = self.own_folder(&metadata) {
+            check_free(&self.shared.ledger.root(), folder)?;
+            self.check_new_snapshots(folder, None, &metadata).await?;
+            return self.add_foreign(name, folder, &metadata, &json).await;
+        }
+        Version::load(files, &metadata, None).await?;
+        let current = match metadata.current_snapshot() {
+            Some(snapshot) => self.files_added_by(snapshot, None).await?,
+            None => HashSet::new(),
+        };
         let lists = metadata.snapshots().map(|snapshot| snapshot.manifest_list());
-        if lists.chain([url, metadata.location()]).any(|url| files.own_path(url).is_some()) {
+        let mut urls = lists.chain([url, metadata.location()]).chain(current.iter().map(AsRef::as_ref));
+        if urls.any(|url| files.own_path(url).is_some()) {
             return Err(ErrorKind::Unsupported
                 .with("a table whose files belong to another of the cluster's cannot be registered"));
         }
-        Version::load(files, &metadata, None).await?;
-        self.add_foreign(name, &new_table_folder(), metadata).await
+        self.add_foreign(name, &new_table_folder(), &metadata, &json).await
     }
 
+    /// The folder that is the table's location, if that is one which we could have given it.
+    fn own_folder<'a>(&self, metadata: &'a TableMetadata) -> Option<&'a str> {
+        let is_id = |id: &str| id.len() == 32 && uuid::Uuid::parse_str(id).is_ok();
+        let path = self.shared.files.own_path(metadata.location());
+        path.filter(|path| path.split_once('/').is_some_and(|(_, id)| is_id(id)))
+    }
+
+    /// `source` is the JSON that `metadata` was read from, or null.
     async fn add_foreign(
         &self,
         name: &TableRef,
         folder: &str,
-        metadata: TableMetadata,
+        metadata: &TableMetadata,
+        source: &Value,
     ) -> Result<ForeignTable> {
         // A dry run, so that the usual refusals leave no file behind.
         claim(&mut Root::clone(&self.shared.ledger.root()), name, folder, "")?;
-        let path = self.shared.files.write_loose_metadata(folder, &metadata).await?;
+        let path = loose_metadata_path(folder);
+        let json = self.shared.files.write_metadata(&path, metadata, source).await?;
         let owner = self.requester.as_ref().map(|requester| requester.principal.id);
         let commit = self.shared.ledger.commit(|root| {
             self.check_requester(root)?;
@@ -136,7 +162,7 @@ impl Catalog {
             claim(root, name, folder, &path)
         });
         commit.await?;
-        Ok(self.foreign_table(&path, metadata))
+        Ok(self.foreign_table(&path, json))
     }
 
     /// The commit of a staged table has every update that builds it from nothing.
@@ -168,63 +194,95 @@ impl Catalog {
             built(empty.and_then(|empty| {
                 updates.into_iter().try_fold(empty, |builder, update| update.apply(builder))
             }))?;
-        self.check_manifest_lists(&metadata)?;
-        let is_folder = |path: &&str| {
-            path.split_once('/').is_some_and(|(_, id)| id.len() == 32 && uuid::Uuid::parse_str(id).is_ok())
-        };
-        let folder = files.own_path(metadata.location()).filter(is_folder).map(str::to_owned);
-        let folder = folder
+        let folder = self
+            .own_folder(&metadata)
             .ok_or_else(|| ErrorKind::Unsupported.with("a table cannot be given a location of its own"))?;
-        self.add_foreign(name, &folder, metadata).await
-    }
-
-    fn check_manifest_lists(&self, metadata: &TableMetadata) -> Result<()> {
-        metadata
-            .snapshots()
-            .try_for_each(|snapshot| self.shared.files.resolve(snapshot.manifest_list()).map(drop))
+        self.check_new_snapshots(folder, None, &metadata).await?;
+        self.add_foreign(name, folder, &metadata, &Value::Null).await
     }
 
     /// Fails with `Conflict` if the table is no longer as the client requires.
     pub async fn commit_foreign(&self, name: &TableRef, commit: ForeignCommit) -> Result<ForeignTable> {
-        if commit.requirements.contains(&TableRequirement::NotExist) {
-            return self.create_staged(name, commit.updates).await;
-        }
-        let update = self.update_table(name, EXPIRY_GRACE, |before, previous| {
-            for requirement in &commit.requirements {
-                requirement
-                    .check(Some(&before))
-                    .map_err(|error| ErrorKind::Conflict.with(error.message()))?;
-            }
-            let location = before.location().to_owned();
-            let after = built(
-                commit
-                    .updates
-                    .into_iter()
-                    .try_fold(changing(before, Some(previous))?, |builder, update| update.apply(builder)),
-            )?;
-            if after.location() != location {
-                return Err(ErrorKind::Unsupported.with("a table cannot be moved"));
-            }
-            self.check_manifest_lists(&after)?;
-            Ok(after)
-        });
-        let (path, metadata) = update.await?;
-        Ok(self.foreign_table(&path, metadata))
+        Ok(self.commit_foreign_together(vec![(name.clone(), commit)]).await?.remove(0))
     }
 
-    fn foreign_table(&self, path: &str, metadata: TableMetadata) -> ForeignTable {
+    /// Changes all of the tables or none. Returns them in the same order.
+    pub async fn commit_foreign_together(
+        &self,
+        mut commits: Vec<(TableRef, ForeignCommit)>,
+    ) -> Result<Vec<ForeignTable>> {
+        if commits.iter().any(|(_, commit)| commit.requirements.contains(&TableRequirement::NotExist)) {
+            let Some((name, commit)) = commits.pop().filter(|_| commits.is_empty()) else {
+                return Err(
+                    ErrorKind::Unsupported.with("a transaction that creates a table cannot change others")
+                );
+            };
+            return Ok(vec![self.create_staged(&name, commit.updates).await?]);
+        }
+        let names: Vec<_> = commits.iter().map(|(name, _)| name).collect();
+        if names.iter().collect::<HashSet<_>>().len() < names.len() {
+            return Err(ErrorKind::InvalidArgument.with("a transaction must name each table once"));
+        }
+        let (turn, pointers) = self.turn_at(&names).await?;
+        let mut checked = Vec::new();
+        for ((name, commit), pointer) in commits.into_iter().zip(&pointers) {
+            let update = self.begin_update(&name, pointer).await?;
+            let after = self.apply_foreign(&update, commit)?;
+            self.check_new_snapshots(&pointer.folder, Some(&update.before), &after).await?;
+            checked.push((update, after));
+        }
+        let mut updates = Vec::new();
+        for (mut update, after) in checked {
+            update.write(self, after).await?;
+            updates.push(update);
+        }
+        let paths: Vec<_> = updates.iter().map(|update| update.path.clone()).collect();
+        turn.commit(&paths, |root| {
+            updates.iter().try_for_each(|update| update.apply(self, root, EXPIRY_GRACE))
+        })
+        .await?;
+        Ok(updates.into_iter().map(|update| self.foreign_table(&update.path, update.json)).collect())
+    }
+
+    fn apply_foreign(&self, update: &Update, commit: ForeignCommit) -> Result<TableMetadata> {
+        for requirement in &commit.requirements {
+            requirement
+                .check(Some(&update.before))
+                .map_err(|error| ErrorKind::Conflict.with(error.message()))?;
+        }
+        let after = built(
+            commit
+                .updates
+                .into_iter()
+                .try_fold(update.builder(self)?, |builder, change| change.apply(builder)),
+        )?;
+        if after.location() != update.before.location() {
+            return Err(ErrorKind::Unsupported.with("a table cannot be moved"));
+        }
+        Ok(after)
+    }
+
+    fn foreign_table(&self, path: &str, metadata: Value) -> ForeignTable {
         let files = &self.shared.files;
-        let is_stored_here = files.own_path(metadata.location()).is_some();
+        let is_stored_here = metadata["location"].as_str().is_some_and(|url| files.own_path(url).is_some());
         ForeignTable { metadata_location: Some(files.storage.url_of(path)), metadata, is_stored_here }
     }
 }
 
-/// Adds a table in `folder`, which nothing else may be using. The sweeper would delete the files of a shared one.
 fn claim(root: &mut Root, name: &TableRef, folder: &str, metadata: &str) -> Result<()> {
-    if root.entry(name).is_none()
-        && (root.pointer_in(folder).is_some() || root.chores.keys().any(|path| path.starts_with(folder)))
-    {
-        return Err(ErrorKind::InvalidArgument.with("that location belongs to another table"));
+    if root.entry(name).is_none() {
+        check_free(root, folder)?;
     }
     root.swap_table(name, None, folder, metadata)
+}
+
+/// Fails if a table or a write is using `folder`. The sweeper would delete the files of a shared one.
+fn check_free(root: &Root, folder: &str) -> Result<()> {
+    let is_in_use = |(path, chore): (&String, &Chore)| {
+        path.starts_with(folder) && matches!(chore, Chore::Open { .. } | Chore::Dropped { .. })
+    };
+    if root.pointer_in(folder).is_some() || root.chores.iter().any(is_in_use) {
+        return Err(ErrorKind::Unsupported.with("that location belongs to another table"));
+    }
+    Ok(())
 }

@@ -15,8 +15,8 @@ use crate::files::Files;
 use crate::sweep::Chore;
 use crate::version::CONCURRENT_READS;
 
-/// Hashes of the URLs of every file that some version of a table needs.
-pub(crate) struct LiveFiles(HashSet<u64>);
+/// Hashes of files' names.
+pub(crate) struct FileSet(HashSet<u64>);
 
 impl Catalog {
     /// `path` lies in `table_folder`. Fails with `Forbidden` if the file is live.
@@ -26,6 +26,11 @@ impl Catalog {
         self.live_files_in(table_folder).await?;
         let _turn = self.shared.ledger.table_turn([table_folder.to_owned()].into()).await?;
         let live = self.live_files_in(table_folder).await?;
+        // A table that was dropped without its files has no versions, but a query may still be reading one.
+        let is_read = || self.shared.ledger.is_pinned_before(table_folder, u64::MAX);
+        if live.is_none() && is_read() {
+            return Ok(());
+        }
         if live.is_some_and(|live| live.contains(&files.storage.url_of(path))) {
             return Err(ErrorKind::Forbidden.with(format!("{path} belongs to a version of its table")));
         }
@@ -35,34 +40,44 @@ impl Catalog {
         if is_dropped || chores.values().any(|chore| chore.expiry_in(table_folder).is_some()) {
             return Ok(());
         }
+        // An open transaction may have yet to read the metadata of its snapshot.
+        if self.shared.ledger.is_pinned(path) {
+            self.shared.writers.forget_metadata(table_folder, vec![files.storage.url_of(path)]);
+            return Ok(());
+        }
         self.confirm_epoch().await?;
         files.storage.delete(path).await
     }
 
     /// `None` if no table is in that folder.
-    async fn live_files_in(&self, table_folder: &str) -> Result<Option<Arc<LiveFiles>>> {
+    async fn live_files_in(&self, table_folder: &str) -> Result<Option<Arc<FileSet>>> {
         let root = self.shared.ledger.root();
         let Some(pointer) = root.pointer_in(table_folder) else { return Ok(None) };
-        let load = LiveFiles::load(&self.shared.files, &pointer.metadata);
+        let load = FileSet::of_table(&self.shared.files, &pointer.metadata);
         self.shared.live_files.get_or_load(pointer.metadata.clone(), load).await.map(Some)
     }
 }
 
-impl LiveFiles {
-    async fn load(files: &Files, metadata_path: &str) -> Result<Arc<Self>> {
+impl FileSet {
+    pub fn of<'a>(names: impl Iterator<Item = &'a str>) -> Self {
+        Self(names.map(|name| xxh3_64(name.as_bytes())).collect())
+    }
+
+    /// The URLs of every file that some version of a table needs.
+    async fn of_table(files: &Files, metadata_path: &str) -> Result<Arc<Self>> {
         let metadata = files.metadata(metadata_path).await?;
         let mut live = Self(HashSet::new());
         live.insert(&files.storage.url_of(metadata_path));
         let mut lists = Vec::new();
         for snapshot in metadata.snapshots() {
             live.insert(snapshot.manifest_list());
-            lists.push(files.manifest_list(snapshot, metadata.format_version()));
+            lists.push(files.manifest_list(snapshot));
         }
         let mut lists = stream::iter(lists).buffer_unordered(CONCURRENT_READS);
         while let Some(list) = lists.try_next().await? {
             for listed in list {
                 if live.insert(&listed.manifest_path) {
-                    let manifest = files.manifest(&listed.manifest_path).await?;
+                    let manifest = files.manifest(&listed).await?;
                     manifest.files.iter().for_each(|file| _ = live.insert(&file.url));
                 }
             }
@@ -74,7 +89,7 @@ impl LiveFiles {
         self.0.insert(xxh3_64(url.as_bytes()))
     }
 
-    fn contains(&self, url: &str) -> bool {
+    pub fn contains(&self, url: &str) -> bool {
         self.0.contains(&xxh3_64(url.as_bytes()))
     }
 

@@ -5,11 +5,14 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
-use iceberg::spec::TableMetadata;
+use iceberg::spec::{TableMetadata, TableMetadataBuilder};
+use serde_json::Value;
 
+use crate::files::loose_metadata_path;
 use crate::layout::{built, changing, name_mapping, with_name_mapping};
+use crate::metadata::references;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
-use crate::root::Pointer;
+use crate::root::{Pointer, Root, TableTurn};
 use crate::{Catalog, Transaction};
 
 /// A table with this property forgets its older versions as it is written to, down to about this many.
@@ -32,27 +35,25 @@ impl Retention {
 
     /// The snapshots that are to go as one more is added. Finding their files means reading the lists of
     /// all that stay, so they go in batches of a quarter as many as those.
-    pub fn due(&self, metadata: &TableMetadata) -> Vec<i64> {
-        let expired = Self { versions: self.versions.saturating_sub(1), ..*self }.expired(metadata);
-        if expired.len() * 4 >= metadata.snapshots().len() - expired.len() { expired } else { Vec::new() }
+    pub fn due(&self, metadata: &TableMetadata) -> Result<Vec<i64>> {
+        let expired = Self { versions: self.versions.saturating_sub(1), ..*self }.expired(metadata)?;
+        Ok(if expired.len() * 4 >= metadata.snapshots().len() - expired.len() { expired } else { Vec::new() })
     }
 
-    fn expired(&self, metadata: &TableMetadata) -> Vec<i64> {
+    fn expired(&self, metadata: &TableMetadata) -> Result<Vec<i64>> {
         let mut snapshots: Vec<_> = metadata.snapshots().collect();
         if snapshots.len() <= self.versions {
-            return Vec::new();
+            return Ok(Vec::new());
         }
         snapshots
             .sort_by_key(|snapshot| std::cmp::Reverse((snapshot.sequence_number(), snapshot.timestamp_ms())));
-        let json = serde_json::json!(metadata);
-        let references = json["refs"].as_object().into_iter().flatten();
-        let named: Vec<_> = references.map(|(_, reference)| reference["snapshot-id"].as_i64()).collect();
+        let named: Vec<_> = references(metadata)?.into_values().map(|found| found.snapshot_id).collect();
         let cutoff = now_ms() - self.milliseconds;
         let recent = snapshots.iter().take_while(|snapshot| snapshot.timestamp_ms() > cutoff).count();
         // The one before the recent ones was still current at the cutoff.
         let kept = if self.milliseconds > 0 { self.versions.max(recent + 1) } else { self.versions };
         let older = snapshots.iter().skip(kept).map(|snapshot| snapshot.snapshot_id());
-        older.filter(|&id| !named.contains(&Some(id)) && metadata.current_snapshot_id() != Some(id)).collect()
+        Ok(older.filter(|&id| !named.contains(&id) && metadata.current_snapshot_id() != Some(id)).collect())
     }
 }
 
@@ -78,25 +79,25 @@ impl Transaction {
     ///
     /// It commits by itself, and acts on the table that `name` means in this transaction.
     pub async fn expire_versions(&self, name: &TableRef, keep: usize) -> Result<usize> {
-        let (folder, Some(pointer)) = self.locate(name)? else {
+        let (folder, Some(_)) = self.locate(name)? else {
             let message = format!("table {} has no versions, since it has not been committed", quoted(name));
             return Err(ErrorKind::UndefinedObject.with(message));
         };
-        let Catalog { shared, .. } = &self.catalog;
-        let uuid = shared.files.metadata(&pointer.metadata).await?.uuid();
-        drop(pointer);
-        let committed_name = shared.ledger.root().name_of(&folder).ok_or_else(|| changed_meanwhile(name))?;
-        let mut expired_count = 0;
-        let update = self.catalog.update_table(&committed_name, Duration::ZERO, |metadata, previous| {
-            if metadata.uuid() != uuid {
-                return Err(changed_meanwhile(name));
-            }
-            let expired = Retention { versions: keep, milliseconds: 0 }.expired(&metadata);
-            expired_count = expired.len();
-            built(Ok(changing(metadata, Some(previous))?.remove_snapshots(&expired)))
-        });
-        update.await?;
-        Ok(expired_count)
+        let catalog = &self.catalog;
+        let turn = catalog.shared.ledger.table_turn([folder.clone()].into()).await?;
+        let committed_name =
+            catalog.shared.ledger.root().name_of(&folder).ok_or_else(|| changed_meanwhile(name))?;
+        let pointer = catalog.pointer(&committed_name)?;
+        if pointer.folder != folder {
+            return Err(changed_meanwhile(name));
+        }
+        let mut update = catalog.begin_update(&committed_name, &pointer).await?;
+        let expired = Retention { versions: keep, milliseconds: 0 }.expired(&update.before)?;
+        let after = built(Ok(update.builder(catalog)?.remove_snapshots(&expired)))?;
+        update.write(catalog, after).await?;
+        turn.commit(std::slice::from_ref(&update.path), |root| update.apply(catalog, root, Duration::ZERO))
+            .await?;
+        Ok(expired.len())
     }
 }
 
@@ -132,38 +133,58 @@ impl Catalog {
         root.entry(name).ok_or_else(|| missing(name))?.pointer().cloned().ok_or_else(|| not_a_table(name))
     }
 
-    /// Changes a table's history, outside any transaction. `change` is given the current metadata and
-    /// its URL. Returns the new metadata and its path.
-    pub(crate) async fn update_table(
-        &self,
-        name: &TableRef,
-        expiry_grace: std::time::Duration,
-        change: impl FnOnce(TableMetadata, String) -> Result<TableMetadata>,
-    ) -> Result<(String, TableMetadata)> {
-        let files = &self.shared.files;
-        let folder = self.pointer(name)?.folder.clone();
-        let turn = self.shared.ledger.table_turn([folder.clone()].into()).await?;
-        let pointer = self.pointer(name)?;
-        if pointer.folder != folder {
-            return Err(changed_meanwhile(name));
-        }
-        let before = files.metadata(&pointer.metadata).await?;
-        let mut after = change(before.clone(), files.storage.url_of(&pointer.metadata))?;
-        if let Some(known) = name_mapping(&before)? {
+    /// Waits for the turn of some tables, to change them outside any transaction. Returns their pointers too.
+    pub(crate) async fn turn_at(&self, names: &[&TableRef]) -> Result<(TableTurn<'_>, Vec<Arc<Pointer>>)> {
+        let folders = names.iter().map(|name| Ok(self.pointer(name)?.folder.clone()));
+        let folders: Vec<_> = folders.collect::<Result<_>>()?;
+        let turn = self.shared.ledger.table_turn(folders.iter().cloned().collect()).await?;
+        let pointers = names.iter().zip(folders).map(|(name, folder)| match self.pointer(name)? {
+            pointer if pointer.folder == folder => Ok(pointer),
+            _ => Err(changed_meanwhile(name)),
+        });
+        Ok((turn, pointers.collect::<Result<_>>()?))
+    }
+
+    pub(crate) async fn begin_update(&self, name: &TableRef, pointer: &Arc<Pointer>) -> Result<Update> {
+        let (before, json) = self.shared.files.metadata_with_json(&pointer.metadata).await?;
+        let path = loose_metadata_path(&pointer.folder);
+        Ok(Update { name: name.clone(), pointer: pointer.clone(), before, json, path, has_expired: false })
+    }
+}
+
+/// A change to a table's metadata that needs no manifests of ours.
+pub(crate) struct Update {
+    name: TableRef,
+    pointer: Arc<Pointer>,
+    pub before: TableMetadata,
+    /// That of `before`, until the next metadata is written.
+    pub json: Value,
+    /// Where the next metadata goes.
+    pub path: String,
+    has_expired: bool,
+}
+
+impl Update {
+    pub fn builder(&self, catalog: &Catalog) -> Result<TableMetadataBuilder> {
+        changing(self.before.clone(), Some(catalog.shared.files.storage.url_of(&self.pointer.metadata)))
+    }
+
+    pub async fn write(&mut self, catalog: &Catalog, mut after: TableMetadata) -> Result<()> {
+        if let Some(known) = name_mapping(&self.before)? {
             after = with_name_mapping(after, Some(known))?;
         }
-        let path = files.write_loose_metadata(&pointer.folder, &after).await?;
-        let has_expired =
-            before.snapshots().any(|snapshot| after.snapshot_by_id(snapshot.snapshot_id()).is_none());
-        let commit = turn.commit(std::slice::from_ref(&path), |root| {
-            self.check_requester(root)?;
-            root.swap_table(name, Some(&pointer), &pointer.folder, &path)?;
-            if has_expired {
-                root.note_expiry(&pointer, &path, expiry_grace);
-            }
-            Ok(())
-        });
-        commit.await?;
-        Ok((path, after))
+        self.has_expired =
+            self.before.snapshots().any(|snapshot| after.snapshot_by_id(snapshot.snapshot_id()).is_none());
+        self.json = catalog.shared.files.write_metadata(&self.path, &after, &self.json).await?;
+        Ok(())
+    }
+
+    pub fn apply(&self, catalog: &Catalog, root: &mut Root, expiry_grace: Duration) -> Result<()> {
+        catalog.check_requester(root)?;
+        root.swap_table(&self.name, Some(&self.pointer), &self.pointer.folder, &self.path)?;
+        if self.has_expired {
+            root.note_expiry(&self.pointer, &self.path, expiry_grace);
+        }
+        Ok(())
     }
 }

@@ -117,7 +117,7 @@ impl TableDefinition {
         check_column_count(self.columns.len())?;
         let mut last_id = self.columns.len() as i32;
         let fields = (1..).zip(&self.columns).map(|(id, column)| column.to_field(id, &mut last_id));
-        let schema = schema_of(fields.collect::<Result<_>>()?)?;
+        let schema = schema_of(fields.collect::<Result<_>>()?, Vec::new())?;
         let mut spec = UnboundPartitionSpec::builder();
         for key in &self.partitioning {
             let (transform, column) = (to_iceberg_transform(key.transform), &self.columns[key.column].name);
@@ -142,17 +142,27 @@ impl TableDefinition {
 /// Begins a change to `metadata`, whose own URL is `previous`.
 ///
 /// The `iceberg` crate dates a change by this machine's clock, and then refuses it if the table's last change
-/// is more than a minute later. Adding a snapshot and removing it again is the only way to give it another date.
+/// is more than a minute later.
 pub(crate) fn changing(metadata: TableMetadata, previous: Option<String>) -> Result<TableMetadataBuilder> {
     let last_change = UNIX_EPOCH + Duration::from_millis(metadata.last_updated_ms().max(0) as u64);
     if last_change <= SystemTime::now() {
         return Ok(metadata.into_builder(previous));
     }
+    keeping_date(metadata, previous)
+}
+
+/// Begins a change that has the date of the last one. Adding a snapshot and removing it again is the only way
+/// to tell the `iceberg` crate so.
+pub(crate) fn keeping_date(
+    metadata: TableMetadata,
+    previous: Option<String>,
+) -> Result<TableMetadataBuilder> {
     let placeholder = Snapshot::builder()
         .with_snapshot_id(i64::MAX)
         .with_sequence_number(metadata.last_sequence_number())
         .with_timestamp_ms(metadata.last_updated_ms())
         .with_manifest_list("")
+        .with_row_range(metadata.next_row_id(), 0)
         .with_summary(Summary { operation: Operation::Append, additional_properties: HashMap::new() });
     let builder = metadata.into_builder(previous).add_snapshot(placeholder.build()).map_err(refused)?;
     Ok(builder.remove_snapshots(&[i64::MAX]))
@@ -171,7 +181,7 @@ pub(crate) fn check_column_count(count: usize) -> Result<()> {
     Ok(())
 }
 
-pub(crate) fn schema_of(fields: Vec<NestedFieldRef>) -> Result<Schema> {
+pub(crate) fn schema_of(fields: Vec<NestedFieldRef>, identifier_ids: Vec<i32>) -> Result<Schema> {
     let mut names = std::collections::HashSet::new();
     if let Some(field) = fields.iter().find(|field| !names.insert(&field.name)) {
         return Err(ErrorKind::DuplicateColumn.with(format!("column \"{}\" is named twice", field.name)));
@@ -179,7 +189,7 @@ pub(crate) fn schema_of(fields: Vec<NestedFieldRef>) -> Result<Schema> {
     if fields.is_empty() {
         return Err(ErrorKind::InvalidArgument.with("a table needs at least one column"));
     }
-    Schema::builder().with_fields(fields).build().map_err(refused)
+    Schema::builder().with_fields(fields).with_identifier_field_ids(identifier_ids).build().map_err(refused)
 }
 
 pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Vec<TableColumn>> {
@@ -244,7 +254,7 @@ fn column_of(field: &NestedField, siblings: Option<&[&MappedField]>) -> Result<T
     Ok(column)
 }
 
-fn children_of(field: &NestedField) -> Vec<&NestedFieldRef> {
+pub(crate) fn children_of(field: &NestedField) -> Vec<&NestedFieldRef> {
     match &*field.field_type {
         Type::Struct(members) => members.fields().iter().collect(),
         Type::List(list) => vec![&list.element_field],

@@ -27,11 +27,15 @@ mod files;
 mod fit;
 mod foreign;
 mod foreign_files;
+mod foreign_snapshots;
 mod history;
 mod layout;
 mod lineage;
 mod locks;
 mod manifest;
+mod manifest_list;
+mod manifest_writer;
+mod metadata;
 mod names;
 mod outline;
 mod partitions;
@@ -66,7 +70,7 @@ pub use crossdock_storage::TABLES_FOLDER;
 pub use definitions::Kind;
 use files::Files;
 pub use foreign::{ForeignCommit, ForeignCreation, ForeignTable};
-use foreign_files::LiveFiles;
+use foreign_files::FileSet;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join};
 pub use history::{KEEP_SECONDS, KEEP_VERSIONS, PastVersion};
@@ -78,7 +82,6 @@ pub use rights::{Acl, Actor, Object, PUBLIC, Principal, Privilege, READERS, WRIT
 pub use rollback::Awaited;
 pub use root::EPOCH_TRUSTED_FOR;
 use root::{Ledger, Pointer};
-pub use sources::TableSource;
 pub use sources::connections::{Connection, ConnectionKind};
 pub use sources::export::Export;
 pub use sources::folder::{hive, is_hidden};
@@ -112,9 +115,12 @@ struct Shared {
     files: Files,
     /// By metadata file, and by the version asked for.
     versions: Cache<(String, Option<AsOf>), Arc<Version>>,
-    /// By metadata file.
-    live_files: Cache<String, Arc<LiveFiles>>,
+    /// By metadata file: the files that its versions need.
+    live_files: Cache<String, Arc<FileSet>>,
+    /// By the metadata file from before an expiry: the files that it will delete.
+    expired_files: Cache<String, Arc<FileSet>>,
     writers: sweep::Writers,
+    stagings: sources::staging::Stagings,
     rewrites: locks::TableLocks,
 }
 
@@ -135,12 +141,15 @@ impl Catalog {
             files: Files::new(storage.clone(), Reader::new(storage, READER_CACHE_BYTES)),
             versions: Cache::new(VERSION_CACHE_BYTES, |version| version.memory_bytes()),
             live_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
+            expired_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
             writers: sweep::Writers::default(),
+            stagings: Default::default(),
             rewrites: locks::TableLocks::default(),
         });
         // No write that an earlier coordinator began can commit any more.
         sweep::abort_uploads_in(&shared, &[TABLES_FOLDER]).await;
         let background = join(sweep::run(shared.clone()), rollback::keep_root_current(shared.clone()));
+        let background = join(background, sources::staging::keep_cleaning(shared.clone()));
         let background = crossdock_resources::spawn(essential(background.map(drop)));
         let writer = shared.clone();
         let commits =

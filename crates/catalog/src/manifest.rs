@@ -8,12 +8,12 @@ use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use crossdock_datafile::prune::{Bounds, Outcomes};
 use crossdock_plan::{DeleteFile, Literal, Scan, TableColumn, Transform};
-use crossdock_protocol::{ErrorKind, FileVersion, Result};
+use crossdock_protocol::{FileVersion, Result};
 use datafusion_common::ScalarValue;
-use iceberg::spec::{NestedField, PartitionField, PrimitiveType, Schema, Type};
+use iceberg::spec::{ManifestStatus, NestedField, PartitionField, PrimitiveType, Schema, Type};
 
 use crate::avro::{Container, damaged};
-use crate::entry::{RawEntry, live_entries};
+use crate::entry::{RawEntry, entries};
 use crate::layout::from_iceberg_transform;
 use crate::partitions::PartitionBounds;
 use crate::types::{decode_values, from_iceberg};
@@ -35,6 +35,8 @@ pub(crate) struct File {
     pub rows: u64,
     /// `None` if it is that of the manifest.
     pub sequence: Option<i64>,
+    /// The snapshot that added the file. `None` if it is that of the manifest.
+    pub added_by: Option<i64>,
     /// Equal for two files of one partition spec exactly when they are in the same partition.
     pub partition: Box<[u8]>,
     pub content: Content,
@@ -76,14 +78,15 @@ pub(crate) struct Constants {
 impl Manifest {
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let container = Container::decode(bytes)?;
-        let schema: Schema = property(&container, "schema")?;
-        let spec: Vec<PartitionField> = property(&container, "partition-spec")?;
+        let schema: Schema = container.property("schema")?;
+        let spec: Vec<PartitionField> = container.property("partition-spec")?;
         let mut fields: Vec<_> =
             schema.as_struct().fields().iter().filter(|field| is_ordered(field)).collect();
         fields.sort_by_key(|field| field.id);
         // The bounds of a position delete file's paths come last, since no field has a greater id.
         let ids = fields.iter().map(|field| field.id).chain([DeleteFile::PATH_FIELD_ID]);
-        let entries = live_entries(&container, &ids.map(i64::from).collect::<Vec<_>>())?;
+        let mut entries = entries(&container, &ids.map(i64::from).collect::<Vec<_>>())?;
+        entries.retain(|entry| !entry.is(ManifestStatus::Deleted));
 
         let columns = fields.iter().enumerate();
         let columns =
@@ -189,17 +192,12 @@ impl File {
             rows: entry.rows.ok_or_else(damaged)?,
             version: None,
             sequence: entry.sequence,
+            added_by: entry.snapshot_id,
             partition: partition_key(entry, partition_types),
             content,
             foreign_format: (!is_readable).then(|| entry.format.escape_ascii().to_string().into()),
         })
     }
-}
-
-fn property<T: serde::de::DeserializeOwned>(container: &Container, name: &str) -> Result<T> {
-    let json = container.properties.get(name).ok_or_else(damaged)?;
-    serde_json::from_slice(json)
-        .map_err(|error| ErrorKind::Corrupt.with(format!("its {name} is damaged: {error}")))
 }
 
 /// Writers disagree on how UUIDs are ordered and spelled.

@@ -73,7 +73,7 @@ pub(crate) async fn of_snapshot(
         let url = manifest.manifest_path.as_str();
         match known.get(url) {
             Some(outline) => Ok((url, outline.clone())),
-            None => files.manifest(url).await.map(|manifest| (url, Outline::of(&manifest))),
+            None => files.manifest(manifest).await.map(|manifest| (url, Outline::of(&manifest))),
         }
     });
     let outlines: Vec<_> =
@@ -100,7 +100,7 @@ async fn of_sample(files: &Files, manifests: &[ManifestFile]) -> Result<Vec<Outl
                 let files = u64::from(added) + u64::from(existing);
                 Ok(Outline { files, rows: added_rows + existing_rows, bytes: 0, columns: BTreeMap::new() })
             }
-            _ => files.manifest(&listed.manifest_path).await.map(|manifest| Outline::of(&manifest)),
+            _ => files.manifest(listed).await.map(|manifest| Outline::of(&manifest)),
         }
     });
     // The first and the last must not wait for each other.

@@ -33,6 +33,7 @@ use crate::names::{already_exists, changed_meanwhile, missing_schema};
 use crate::rights::Acls;
 use crate::rollback::Witnesses;
 use crate::root_store::RootStore;
+use crate::sources::staging::Leftovers;
 use crate::stores::{self, Sequence, Stores};
 use crate::sweep::Chore;
 use crate::{DEFAULT_SCHEMA, View, checksum, takeover};
@@ -90,6 +91,9 @@ pub(crate) struct Root {
     pub acls: Acls,
     /// Where there may be files to delete, by path.
     pub chores: BTreeMap<String, Chore>,
+    /// The same for writes outside the cluster, by the write's id.
+    #[serde(default)]
+    pub leftovers: BTreeMap<Uuid, Leftovers>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -138,6 +142,7 @@ impl Root {
             values: BTreeMap::new(),
             acls: Acls::default(),
             chores: BTreeMap::new(),
+            leftovers: BTreeMap::new(),
         }
     }
 
@@ -222,7 +227,17 @@ impl Root {
 
     /// Whether no client could tell the two apart.
     fn looks_like(&self, other: &Self) -> bool {
-        self.schemas == other.schemas && self.values == other.values && self.acls == other.acls
+        // An export's files can be read once its record has no destination.
+        let exports = |root: &Self| -> Vec<_> {
+            root.leftovers
+                .iter()
+                .filter_map(|(&id, record)| record.destination.as_ref().and(Some(id)))
+                .collect()
+        };
+        self.schemas == other.schemas
+            && self.values == other.values
+            && self.acls == other.acls
+            && exports(self) == exports(other)
     }
 
     pub fn pointers(&self) -> impl Iterator<Item = &Arc<Pointer>> {

@@ -10,15 +10,17 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{
-    DataFile, FormatVersion, MAIN_BRANCH, ManifestContentType, ManifestEntry, ManifestFile, ManifestMetadata,
-    ManifestStatus, Operation, Snapshot, Summary, TableMetadata, TableMetadataBuilder,
+    FormatVersion, MAIN_BRANCH, ManifestContentType, ManifestFile, ManifestStatus, Operation, Snapshot,
+    SnapshotRef, Summary, TableMetadata, TableMetadataBuilder,
 };
+use serde_json::Value;
 use uuid::Uuid;
 
 use crate::draft::Draft;
 use crate::files::{Files, METADATA_SUFFIX, beside};
 use crate::history::now_ms;
 use crate::layout::{built, changing};
+use crate::manifest_writer::{Entry, Header, added_entries};
 use crate::names::quoted;
 use crate::outline;
 use crate::version::CONCURRENT_READS;
@@ -31,6 +33,7 @@ const MERGED_AT_ONCE: usize = 8;
 const LARGE_MANIFEST_FILES: u64 = 512;
 /// In the summary of a snapshot that was made from an exclusive draft.
 const EXCLUSIVE: &str = "crossdock.exclusive";
+const TOTAL_DELETE_FILES: &str = "total-delete-files";
 
 pub(crate) struct NewSnapshot<'a> {
     files: &'a Files,
@@ -48,6 +51,17 @@ struct ManifestWriter<'a> {
     format: FormatVersion,
     snapshot_id: i64,
     removed: &'a HashSet<Arc<str>>,
+    /// No entry that the draft has read has a greater sequence number.
+    last_read_sequence: i64,
+}
+
+/// What a table was when its rows were read in order to change them.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Reading {
+    /// That of the main branch.
+    snapshot: Option<SnapshotRef>,
+    /// That of the table, whose branches share one sequence.
+    last_sequence: i64,
 }
 
 impl<'a> NewSnapshot<'a> {
@@ -60,11 +74,13 @@ impl<'a> NewSnapshot<'a> {
         folder: &str,
     ) -> Result<Self> {
         let mut inherited = match base.current_snapshot() {
-            Some(parent) => files.manifest_list(parent, base.format_version()).await?,
+            Some(parent) => files.counted_manifest_list(parent).await?,
             None => Vec::new(),
         };
         inherited.retain(|manifest| manifest.has_added_files() || manifest.has_existing_files());
-        check_later_commits(draft, base, &inherited, name)?;
+        if !draft.readings.iter().all(|reading| reading.still_holds(draft, base, &inherited)) {
+            return Err(concurrent_update(name));
+        }
 
         let snapshot_id = new_snapshot_id();
         let writer = ManifestWriter {
@@ -73,6 +89,7 @@ impl<'a> NewSnapshot<'a> {
             format: base.format_version(),
             snapshot_id,
             removed: &draft.removed,
+            last_read_sequence: draft.readings.last().map_or(0, |reading| reading.last_sequence),
         };
         let (mut manifests, added) =
             tokio::try_join!(writer.carry_over(inherited, name), writer.add(draft, base))?;
@@ -90,6 +107,7 @@ impl<'a> NewSnapshot<'a> {
     pub async fn write(
         &self,
         base: TableMetadataBuilder,
+        previous: &Value,
         expired: &[i64],
     ) -> Result<(String, TableMetadata)> {
         let Self { files, snapshot, list_path, manifests, .. } = self;
@@ -104,7 +122,7 @@ impl<'a> NewSnapshot<'a> {
         live.retain(|manifest| manifest.content == ManifestContentType::Data && live_files(manifest) > 0);
         tokio::try_join!(
             files.write_manifest_list(snapshot, metadata.format_version(), manifests.clone()),
-            files.write_metadata(&path, &metadata),
+            files.write_metadata(&path, &metadata, previous),
             outline::of_snapshot(files, &with_parent, snapshot, &live),
         )?;
         Ok((path, metadata))
@@ -145,32 +163,62 @@ pub(crate) fn snapshot_after(
     snapshot.with_row_range(base.next_row_id(), rows).build()
 }
 
-/// Fails if a commit that the draft did not see would be undone by it, or has made its reasoning false.
-fn check_later_commits(
-    draft: &Draft,
-    base: &TableMetadata,
-    manifests: &[ManifestFile],
-    name: &TableRef,
-) -> Result<()> {
-    let Some(read_sequence) = draft.read_sequence else { return Ok(()) };
-    // Rewriting a file would bring back the rows that a later delete file took from it.
-    let has_later_deletes = manifests.iter().any(|manifest| {
-        manifest.content == ManifestContentType::Deletes && manifest.sequence_number > read_sequence
-    });
-    if has_later_deletes && !draft.removed.is_empty() {
-        return Err(concurrent_update(name));
-    }
-    if draft.is_exclusive {
-        let later: Vec<_> =
-            base.snapshots().filter(|snapshot| snapshot.sequence_number() > read_sequence).collect();
-        let some_have_expired = (later.len() as i64) < base.last_sequence_number() - read_sequence;
-        if some_have_expired
-            || later.iter().any(|snapshot| snapshot.summary().additional_properties.contains_key(EXCLUSIVE))
-        {
-            return Err(concurrent_update(name));
+impl Reading {
+    pub fn of(metadata: &TableMetadata) -> Self {
+        Self {
+            snapshot: metadata.current_snapshot().cloned(),
+            last_sequence: metadata.last_sequence_number(),
         }
     }
-    Ok(())
+
+    /// False if a commit that the draft did not see would be undone by it, or has made its reasoning false.
+    /// `manifests` are those of the current snapshot of `base`.
+    fn still_holds(&self, draft: &Draft, base: &TableMetadata, manifests: &[ManifestFile]) -> bool {
+        let read = self.snapshot.as_deref();
+        let newest_delete = manifests
+            .iter()
+            .filter(|manifest| manifest.content == ManifestContentType::Deletes)
+            .map(|manifest| manifest.sequence_number)
+            .max();
+        let had_deletes = read
+            .and_then(|read| read.summary().additional_properties.get(TOTAL_DELETE_FILES))
+            .is_some_and(|count| count != "0");
+        // If the versions in between have expired, a rollback cannot be ruled out. It matters only with
+        // delete files, since the data files that the draft removes are looked for one by one.
+        if !self.is_ancestor_of(base).unwrap_or(newest_delete.is_none() && !had_deletes) {
+            return false;
+        }
+        // Rewriting a file would bring back the rows that a later delete file took from it.
+        let has_later_deletes =
+            newest_delete.is_some_and(|newest| newest > read.map_or(0, Snapshot::sequence_number));
+        if has_later_deletes && !draft.removed.is_empty() {
+            return false;
+        }
+        if !draft.is_exclusive {
+            return true;
+        }
+        let later: Vec<_> =
+            base.snapshots().filter(|snapshot| snapshot.sequence_number() > self.last_sequence).collect();
+        let some_have_expired = (later.len() as i64) < base.last_sequence_number() - self.last_sequence;
+        !some_have_expired
+            && !later.iter().any(|snapshot| snapshot.summary().additional_properties.contains_key(EXCLUSIVE))
+    }
+
+    /// Whether the main branch has only moved forward since. `None` if expiry has hidden that.
+    fn is_ancestor_of(&self, base: &TableMetadata) -> Option<bool> {
+        let Some(read) = &self.snapshot else { return Some(true) };
+        let mut next = base.current_snapshot_id();
+        // Another writer's snapshots could name each other as parents.
+        for _ in 0..=base.snapshots().len() {
+            let Some(id) = next.filter(|&id| id != read.snapshot_id()) else { return Some(next.is_some()) };
+            let snapshot = base.snapshot_by_id(id)?;
+            if snapshot.sequence_number() <= read.sequence_number() {
+                break;
+            }
+            next = snapshot.parent_snapshot_id();
+        }
+        Some(false)
+    }
 }
 
 impl ManifestWriter<'_> {
@@ -189,17 +237,12 @@ impl ManifestWriter<'_> {
                 true => Some(base.default_partition_spec()),
                 false => base.partition_specs_iter().find(|spec| spec.fields().is_empty()),
             };
-            for files in added.chunks(FILES_IN_A_MANIFEST) {
+            for files in added.chunks(FILES_IN_A_MANIFEST).map(<[_]>::to_vec) {
                 let spec = spec.ok_or_else(|| ErrorKind::Internal.with("a partition spec was not added"))?;
-                let entries = files.iter().map(|&file| added_entry(file)).collect();
-                writes.push(self.files.write_manifest(
-                    self.new_url(),
-                    self.format,
-                    self.snapshot_id,
-                    base.current_schema(),
-                    spec,
-                    entries,
-                ));
+                writes.push(async move {
+                    let entries = added_entries(files, self.format, base.current_schema(), spec)?;
+                    self.files.write_manifest(self.new_url(), self.format, self.snapshot_id, entries).await
+                });
             }
         }
         stream::iter(writes).buffered(CONCURRENT_WRITES).try_collect().await
@@ -209,18 +252,18 @@ impl ManifestWriter<'_> {
     async fn carry_over(&self, inherited: Vec<ManifestFile>, name: &TableRef) -> Result<Vec<ManifestFile>> {
         let (data, deletes): (Vec<_>, Vec<_>) =
             inherited.into_iter().partition(|manifest| manifest.content == ManifestContentType::Data);
-        let counts =
-            stream::iter(data.iter().map(|manifest| self.count_removed(manifest)).collect::<Vec<_>>());
-        let counts: Vec<_> = counts.buffered(CONCURRENT_READS).try_collect().await?;
-        if counts.iter().sum::<usize>() < self.removed.len() {
+        let searches = data.iter().map(|manifest| self.find_removed(manifest, name));
+        let found: Vec<_> =
+            stream::iter(searches.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await?;
+        if found.iter().flatten().collect::<HashSet<_>>().len() < self.removed.len() {
             return Err(concurrent_update(name));
         }
         let mut kept = Vec::new();
         let mut rewrites = Vec::new();
         let mut small_by_size: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for (manifest, removed_count) in data.into_iter().zip(counts) {
+        for (manifest, removed) in data.into_iter().zip(found) {
             match live_files(&manifest) {
-                _ if removed_count > 0 => rewrites.push(vec![manifest]),
+                _ if !removed.is_empty() => rewrites.push(vec![manifest]),
                 // In version 3, moving an entry would have to keep the ids of its rows.
                 count @ 1..LARGE_MANIFEST_FILES if self.format == FormatVersion::V2 => {
                     let size_class = count.ilog(MERGED_AT_ONCE as u64);
@@ -242,12 +285,19 @@ impl ManifestWriter<'_> {
         Ok(kept)
     }
 
-    async fn count_removed(&self, manifest: &ManifestFile) -> Result<usize> {
+    /// The URLs of the removed files that a manifest names.
+    async fn find_removed(&self, listed: &ManifestFile, name: &TableRef) -> Result<Vec<Arc<str>>> {
         if self.removed.is_empty() {
-            return Ok(0);
+            return Ok(Vec::new());
         }
-        let manifest = self.files.manifest(&manifest.manifest_path).await?;
-        Ok(manifest.files.iter().filter(|file| self.removed.contains(&file.url)).count())
+        let manifest = self.files.manifest(listed).await?;
+        let found = manifest.files.iter().filter(|file| self.removed.contains(&file.url));
+        // Someone has added a file of that name since, and the draft has not read those rows.
+        if found.clone().any(|file| file.sequence.unwrap_or(listed.sequence_number) > self.last_read_sequence)
+        {
+            return Err(concurrent_update(name));
+        }
+        Ok(found.map(|file| file.url.clone()).collect())
     }
 
     /// Merges manifests of one partition spec, and marks the removed files as deleted. Each entry keeps
@@ -256,42 +306,27 @@ impl ManifestWriter<'_> {
         let reads =
             stream::iter(group.iter().map(|manifest| self.files.live_entries(manifest)).collect::<Vec<_>>());
         let mut reads = reads.buffered(CONCURRENT_READS);
-        let mut by_schema: HashMap<i32, (ManifestMetadata, Vec<ManifestEntry>)> = HashMap::new();
-        while let Some((metadata, mut entries)) = reads.try_next().await? {
-            for entry in &mut entries {
-                let is_removed = self.removed.contains(entry.file_path());
-                entry.status = if is_removed { ManifestStatus::Deleted } else { ManifestStatus::Existing };
+        let mut merged: Vec<(Header, Vec<Entry>)> = Vec::new();
+        while let Some((header, mut entries)) = reads.try_next().await? {
+            for entry in entries.iter_mut().filter(|entry| self.removed.contains(entry.url.as_str())) {
+                entry.status = ManifestStatus::Deleted;
             }
-            by_schema
-                .entry(metadata.schema().schema_id())
-                .or_insert((metadata, Vec::new()))
-                .1
-                .extend(entries);
+            match merged.iter_mut().find(|(other, _)| other.agrees_with(&header)) {
+                Some((_, others)) => others.extend(entries),
+                None => merged.push((header, entries)),
+            }
         }
         let mut written = Vec::new();
-        for (metadata, entries) in by_schema.into_values() {
+        for (header, entries) in merged {
             for entries in entries.chunks(FILES_IN_A_MANIFEST) {
-                let (schema, spec) = (metadata.schema(), metadata.partition_spec());
+                let entries = (header.clone(), entries.to_vec());
                 written.push(
-                    self.files
-                        .write_manifest(
-                            self.new_url(),
-                            self.format,
-                            self.snapshot_id,
-                            schema,
-                            spec,
-                            entries.to_vec(),
-                        )
-                        .await?,
+                    self.files.write_manifest(self.new_url(), self.format, self.snapshot_id, entries).await?,
                 );
             }
         }
         Ok(written)
     }
-}
-
-pub(crate) fn added_entry(file: &DataFile) -> ManifestEntry {
-    ManifestEntry::builder().status(ManifestStatus::Added).data_file(file.clone()).build()
 }
 
 fn live_files(manifest: &ManifestFile) -> u64 {
@@ -300,6 +335,7 @@ fn live_files(manifest: &ManifestFile) -> u64 {
 
 fn summary_of(draft: &Draft, manifests: &[ManifestFile], snapshot_id: i64) -> Summary {
     let data = || manifests.iter().filter(|manifest| manifest.content == ManifestContentType::Data);
+    let deletes = manifests.iter().filter(|manifest| manifest.content == ManifestContentType::Deletes);
     let ours = || data().filter(|manifest| manifest.added_snapshot_id == snapshot_id);
     let added_files: u64 = ours().filter_map(|manifest| manifest.added_files_count).map(u64::from).sum();
     let counts = [
@@ -308,6 +344,7 @@ fn summary_of(draft: &Draft, manifests: &[ManifestFile], snapshot_id: i64) -> Su
         ("deleted-data-files", draft.removed.len() as u64),
         ("deleted-records", ours().filter_map(|manifest| manifest.deleted_rows_count).sum()),
         ("total-data-files", data().map(live_files).sum()),
+        (TOTAL_DELETE_FILES, deletes.map(live_files).sum()),
         (
             "total-records",
             data()

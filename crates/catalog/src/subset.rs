@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crossdock_datafile::WrittenFile;
 use crossdock_datafile::prune::Outcomes;
 use crossdock_plan::{DeleteFile, FileSplit, Scan, SourceId, TableRef};
-use crossdock_protocol::{FileId, Result};
+use crossdock_protocol::{ErrorKind, FileId, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::Table;
@@ -100,6 +100,20 @@ impl Table {
             }
         }
         Ok(files)
+    }
+
+    /// Fails if the table names one of these files twice, as it does after a writer has repeated a commit.
+    /// A row to change is known by its file and position, which would then stand for two rows.
+    pub async fn check_named_once(&self, urls: &HashSet<Arc<str>>) -> Result<()> {
+        let mut seen = HashSet::new();
+        for file in self.data_files(None).await? {
+            if urls.contains(&file.url) && !seen.insert(file.url.clone()) {
+                let message = format!("the table names {} twice, so its rows cannot be changed", file.url);
+                let hint = "Write the table anew with CREATE OR REPLACE TABLE ... AS.";
+                return Err(ErrorKind::Unsupported.with(message).with_hint(hint));
+            }
+        }
+        Ok(())
     }
 
     pub fn only_files(&self, files: HashMap<Arc<str>, RowsToSkip>) -> Arc<Self> {

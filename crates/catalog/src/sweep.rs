@@ -18,7 +18,9 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use uuid::Uuid;
 
-use crate::expiry::{delete_expired, unless_gone};
+use crate::expiry::{Expired, unless_gone};
+use crate::files::Files;
+use crate::foreign_snapshots::is_in;
 use crate::history::now_ms;
 use crate::root::{Pointer, Root};
 use crate::{Shared, TABLES_FOLDER};
@@ -79,11 +81,14 @@ impl Chore {
 
 impl Root {
     /// For a table that has just left the root.
-    pub fn leave_to_sweeper(&mut self, pointer: &Pointer) {
+    pub fn leave_to_sweeper(&mut self, pointer: &Pointer, keeps_files: bool) {
         for chore in self.chores.values_mut() {
             if matches!(chore, Chore::Open { table_folder, .. } if *table_folder == pointer.folder) {
                 chore.abandon_if_open();
             }
+        }
+        if keeps_files {
+            return;
         }
         self.chores.retain(|_, chore| chore.expiry_in(&pointer.folder).is_none());
         self.chores.insert(pointer.folder.clone(), Chore::Dropped { revision: self.revision });
@@ -115,6 +120,9 @@ impl Root {
 #[derive(Default)]
 pub(crate) struct Writers {
     live: Mutex<HashSet<Uuid>>,
+    /// Their folders, and whether each may have been committed. A cursor over a transaction's own rows holds
+    /// its writers, and reads their files, even after the transaction has ended.
+    folders: Mutex<HashMap<String, bool>>,
     /// Folders of appends that never tried to commit. These are deleted without a word to the root,
     /// which a full store could not save.
     discarded: Mutex<Vec<String>>,
@@ -124,6 +132,15 @@ pub(crate) struct Writers {
 }
 
 impl Writers {
+    /// Whether `folder`, or one inside it, has a writer.
+    fn is_using(&self, folder: &str) -> bool {
+        self.folders.lock().keys().any(|held| held == folder || is_in(held, folder))
+    }
+
+    fn has_committed_in(&self, table_folder: &str) -> bool {
+        self.folders.lock().iter().any(|(held, is_committed)| *is_committed && is_in(held, table_folder))
+    }
+
     /// Each metadata file repeats the table's whole history, so keeping them all would take space that
     /// grows with the square of it. One that is missed here goes when its version expires.
     pub fn forget_metadata(&self, table_folder: &str, urls: Vec<String>) {
@@ -163,6 +180,7 @@ impl Writer {
             Ok(folder)
         });
         writer.folder = commit.await?;
+        shared.writers.folders.lock().insert(writer.folder.clone(), false);
         writer.discards_on_drop = true.into();
         Ok(Arc::new(writer))
     }
@@ -178,6 +196,7 @@ impl Writer {
     /// Call it before trying to commit the folder.
     pub fn leave_to_root(&self) {
         self.discards_on_drop.store(false, Ordering::Relaxed);
+        self.shared.writers.folders.lock().insert(self.folder.clone(), true);
     }
 }
 
@@ -185,6 +204,7 @@ impl Drop for Writer {
     fn drop(&mut self) {
         let writers = &self.shared.writers;
         writers.live.lock().remove(&self.id);
+        writers.folders.lock().remove(&self.folder);
         if *self.discards_on_drop.get_mut() {
             writers.discarded.lock().push(std::mem::take(&mut self.folder));
         }
@@ -272,15 +292,18 @@ impl Sweeper {
 
     async fn delete_unlisted_metadata(&self) -> Result<()> {
         let Shared { files, ledger, writers, .. } = &*self.shared;
-        let unlisted = std::mem::take(&mut *writers.unlisted.lock());
+        // What is still pinned stays in the list for a later pass.
+        let is_free = |(_, url): &mut (String, String)| {
+            !files.storage.path_of(url).is_some_and(|path| ledger.is_pinned(path))
+        };
+        let unlisted: Vec<_> = writers.unlisted.lock().extract_if(.., is_free).collect();
         let root = ledger.root();
         let waste = unlisted.iter().filter_map(|(table_folder, url)| {
             let path = files.storage.path_of(url)?;
-            let is_ours = path.strip_prefix(table_folder.as_str())?.starts_with('/');
             let expiry_needs_it = root.chores.iter().any(|(before, chore)| {
                 matches!(chore, Chore::Expired { successor, .. } if before == path || successor == path)
             });
-            (is_ours && !expiry_needs_it && !ledger.is_pinned(path)).then(|| path.to_owned())
+            (is_in(path, table_folder) && !expiry_needs_it).then(|| path.to_owned())
         });
         files.delete(waste.collect::<Vec<_>>()).await
     }
@@ -303,9 +326,10 @@ impl Sweeper {
 
     /// Whether to start watching the folder.
     async fn sweep(&self, path: &str, chore: &Chore) -> Result<bool> {
-        let Shared { files, ledger, .. } = &*self.shared;
+        let Shared { files, ledger, writers, .. } = &*self.shared;
         let waste = match chore {
             Chore::Open { .. } => return Ok(false),
+            _ if writers.is_using(path) => return Ok(false),
             Chore::Dropped { revision } if ledger.is_pinned_before(path, *revision) => return Ok(false),
             Chore::Expired { not_before, .. } if *not_before > now_ms() => return Ok(false),
             Chore::Expired { table_folder, successor, revision, .. } => {
@@ -313,10 +337,11 @@ impl Sweeper {
                 let is_earlier =
                     |other: &Chore| other.expiry_in(table_folder).is_some_and(|at| at < *revision);
                 if !ledger.is_pinned_before(table_folder, *revision)
+                    && !writers.has_committed_in(table_folder)
                     && !ledger.root().chores.values().any(is_earlier)
                 {
                     ledger.confirm_current().await?;
-                    delete_expired(files, table_folder, path, successor).await?;
+                    Expired::find(files, table_folder, path, successor).await?.delete(files).await?;
                     ledger.commit(|root| Ok(root.chores.remove(path))).await?;
                 }
                 return Ok(false);
@@ -324,14 +349,8 @@ impl Sweeper {
             Chore::Abandoned | Chore::Dropped { .. } => self.list(path).await?,
             Chore::Committed { manifests } => {
                 let mut waste = self.list(path).await?;
-                waste.retain(|path| path.ends_with(".parquet"));
-                for url in manifests {
-                    // If the manifest has expired since, we no longer know which files were wanted.
-                    let Some(manifest) = unless_gone(files.manifest(url).await)? else { return Ok(true) };
-                    for wanted in manifest.files.iter().filter_map(|file| files.storage.path_of(&file.url)) {
-                        waste.remove(wanted);
-                    }
-                }
+                let Some(wanted) = committed_files(files, manifests).await? else { return Ok(true) };
+                waste.retain(|path| path.ends_with(".parquet") && !wanted.contains(path));
                 waste
             }
         };
@@ -361,4 +380,17 @@ impl Sweeper {
         });
         commit.await
     }
+}
+
+/// The paths of the files that a write's `manifests` name. `None` if one has expired since, so that we no longer
+/// know which files were wanted.
+pub(crate) async fn committed_files(files: &Files, manifests: &[String]) -> Result<Option<HashSet<String>>> {
+    let mut wanted = HashSet::new();
+    for url in manifests {
+        let Some(manifest) = unless_gone(files.manifest_at(url, 0).await)? else { return Ok(None) };
+        wanted.extend(
+            manifest.files.iter().filter_map(|file| files.storage.path_of(&file.url)).map(str::to_owned),
+        );
+    }
+    Ok(Some(wanted))
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crossdock_datafile::prune::{Bounds, Outcomes};
 use crossdock_plan::{Codec, DeleteFile, FileFormat, FileSplit, PartitionKey, Scan, TableColumn, TableFiles};
-use crossdock_protocol::{ErrorKind, FileId, FileVersion, Result};
+use crossdock_protocol::{ErrorKind, FileId, Result};
 use datafusion_common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -215,7 +215,7 @@ impl Table {
             if let Some(manifest) = &listed.in_memory {
                 return Ok((listed, manifest.clone()));
             }
-            let manifest = self.files.manifest(&listed.url).await?;
+            let manifest = self.files.manifest_at(&listed.url, listed.added_by).await?;
             listed.check_count(manifest.files.len() as u64)?;
             Ok((listed, manifest))
         });
@@ -223,20 +223,18 @@ impl Table {
     }
 
     /// Fails if the file may not be read, or cannot be.
-    pub(crate) fn file_id(&self, file: &File) -> Result<FileId> {
+    pub(crate) fn file_id(&self, entry: Entry) -> Result<FileId> {
+        let file = entry.file();
         if let Some(format) = &file.foreign_format {
             return Err(ErrorKind::Unsupported
                 .with(format!("{} is in the {format} format, which cannot be read", file.url)));
         }
         self.files.admit(&file.url)?;
-        let version = match (&file.version, &self.files.version) {
-            (Some(own), _) => own.clone(),
-            // A table that was registered keeps its files where they were.
-            (None, FileVersion::Unique) if self.files.own_path(&file.url).is_none() => {
-                FileVersion::OfTable(self.version.uuid)
-            }
-            (None, shared) => shared.clone(),
-        };
+        let added_by = file.added_by.unwrap_or(entry.listed.added_by);
+        let version = file
+            .version
+            .clone()
+            .unwrap_or_else(|| self.files.version_of(&file.url, self.version.uuid, added_by));
         Ok(FileId { url: file.url.clone(), bytes: file.bytes, version })
     }
 
@@ -260,11 +258,7 @@ impl Table {
             _ => &[],
         });
         let constants = entry.manifest.constants_of(entry.position, scan.columns.iter().chain(compared))?;
-        Ok(FileSplit {
-            constants,
-            deletes,
-            ..FileSplit::whole(self.file_id(entry.file())?, entry.file().rows)
-        })
+        Ok(FileSplit { constants, deletes, ..FileSplit::whole(self.file_id(entry)?, entry.file().rows) })
     }
 
     async fn open(

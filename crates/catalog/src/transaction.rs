@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use crate::draft::Draft;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
 use crate::root::{Entry, Pointer, Root};
+use crate::sources::pins::Pins;
 use crate::{Acl, Actor, Catalog, Object, Table, View};
 
 /// Holds the temporary tables and views of whoever names it.
@@ -32,6 +33,8 @@ pub struct Transaction {
     pub(crate) catalog: Catalog,
     /// The root that reads see. Without one, each read sees the latest.
     snapshot: Option<Arc<Root>>,
+    /// What that snapshot has read outside the cluster.
+    pub(crate) pins: Option<Arc<Pins>>,
     pub(crate) changes: Arc<Changes>,
     /// By the folder of each table that a query has read, the path of the first metadata that was read.
     /// Clones share it, since a rollback to a savepoint does not make the client forget what it saw.
@@ -53,6 +56,7 @@ pub(crate) struct Changes {
     pub watched: BTreeMap<String, Watch>,
     /// The folders of temporary tables that were created `ON COMMIT DROP`.
     pub dropped_at_commit: BTreeSet<String>,
+    pub keeps_dropped_files: bool,
 }
 
 /// What stands in for the row locks of `SELECT ... FOR UPDATE` and `FOR SHARE`.
@@ -78,6 +82,7 @@ impl Catalog {
         Transaction {
             catalog: Self { reliances: Default::default(), ..self.clone() },
             snapshot: None,
+            pins: None,
             changes: Arc::default(),
             reads: Arc::default(),
             actor: None,
@@ -90,10 +95,12 @@ impl Transaction {
     /// every table's current version are kept until the snapshot is released.
     pub fn take_snapshot(&mut self) {
         self.snapshot = Some(self.catalog.shared.ledger.root());
+        self.pins = Some(Arc::default());
     }
 
     pub fn release_snapshot(&mut self) {
         self.snapshot = None;
+        self.pins = None;
     }
 
     pub fn has_snapshot(&self) -> bool {
@@ -216,6 +223,12 @@ impl Transaction {
         self.snapshot.iter().chain([&latest]).try_for_each(|root| self.changes.check_against(root))
     }
 
+    /// Leaves the files of the tables that this transaction drops where they are, for another catalog to take.
+    pub fn keep_dropped_files(&mut self) -> Result<()> {
+        self.changes_mut()?.keeps_dropped_files = true;
+        Ok(())
+    }
+
     pub fn value(&self, key: &str) -> Result<Option<String>> {
         let mut value = self.root().values.get(key).cloned();
         for (_, change) in self.changes.values.iter().filter(|(changed, _)| changed == key) {
@@ -275,7 +288,7 @@ impl Transaction {
     }
 
     pub(crate) fn changes_mut(&mut self) -> Result<&mut Changes> {
-        let Changes { schemas, names, drafts, values, watched, acls, dropped_at_commit: _ } = &*self.changes;
+        let Changes { schemas, names, drafts, values, watched, acls, .. } = &*self.changes;
         if schemas.len() + names.len().max(acls.len()) + drafts.len() + values.len() + watched.len()
             > MAX_CHANGES
         {

@@ -13,6 +13,7 @@ use uuid::Uuid;
 use crate::files::{Files, refused};
 use crate::layout::{columns_of, key_columns, partitioning_of};
 use crate::manifest::Manifest;
+use crate::metadata::references;
 use crate::outline::{self, Outline};
 use crate::partitions::{self, PartitionBounds};
 use crate::types::sql_literal;
@@ -23,6 +24,7 @@ pub(crate) const CONCURRENT_READS: usize = 32;
 #[derive(Default)]
 pub(crate) struct Version {
     pub uuid: Uuid,
+    pub snapshot_id: Option<i64>,
     pub format: FileFormat,
     /// Whether a text file that is not compressed may be cut at any line break.
     pub has_one_line_records: bool,
@@ -64,6 +66,8 @@ pub(crate) struct ListedManifest {
     pub spec_id: i32,
     /// Inherited by the files that have no number of their own.
     pub sequence: i64,
+    /// The snapshot that added it, which files inherit too.
+    pub added_by: i64,
 }
 
 impl Version {
@@ -72,7 +76,7 @@ impl Version {
         let layout = Self::without_rows(metadata, &schema)?;
         let columns = &layout.columns;
         let mut manifests = match snapshot {
-            Some(snapshot) => files.manifest_list(snapshot, metadata.format_version()).await?,
+            Some(snapshot) => files.manifest_list(snapshot).await?,
             None => Vec::new(),
         };
         manifests.retain(|manifest| manifest.has_added_files() || manifest.has_existing_files());
@@ -95,6 +99,7 @@ impl Version {
             }
         }
         Ok(Self {
+            snapshot_id: snapshot.map(|snapshot| snapshot.snapshot_id()),
             data: data_list,
             deletes: ManifestList::of(&deletes, metadata),
             key_columns: if deletes.is_empty() { HashMap::new() } else { key_columns(metadata)? },
@@ -189,6 +194,7 @@ impl ListedManifest {
             surviving_rows: 0,
             spec_id: listed.partition_spec_id,
             sequence: listed.sequence_number,
+            added_by: listed.added_snapshot_id,
         }
     }
 
@@ -236,8 +242,10 @@ fn snapshot_and_schema<'a>(
         return Ok((metadata.current_snapshot(), metadata.current_schema().clone()));
     };
     let snapshot = find_snapshot(metadata, as_of)?;
-    // The `iceberg` crate shows a reference's kind only in JSON.
-    let is_branch = matches!(as_of, AsOf::Reference(name) if serde_json::json!(metadata)["refs"][name]["type"] == "branch");
+    let is_branch = match as_of {
+        AsOf::Reference(name) => references(metadata)?.get(name).is_some_and(|found| found.is_branch()),
+        _ => false,
+    };
     let schema = if is_branch {
         metadata.current_schema().clone()
     } else {
@@ -247,12 +255,16 @@ fn snapshot_and_schema<'a>(
 }
 
 fn find_snapshot<'a>(metadata: &'a TableMetadata, as_of: &AsOf) -> Result<&'a SnapshotRef> {
+    // Versions count from 1, as Iceberg's sequence numbers do. A snapshot's id names it too.
+    let by_number = |number| {
+        let by_sequence =
+            || metadata.snapshots().find(|snapshot| number > 0 && snapshot.sequence_number() == number);
+        metadata.snapshot_by_id(number).or_else(by_sequence)
+    };
     let found = match as_of {
-        // Versions count from 1, as Iceberg's sequence numbers do. A snapshot's id names it too.
-        &AsOf::Number(number) => metadata.snapshot_by_id(number).or_else(|| {
-            metadata.snapshots().find(|snapshot| number > 0 && snapshot.sequence_number() == number)
-        }),
-        AsOf::Reference(name) => metadata.snapshot_for_ref(name),
+        &AsOf::Number(number) => by_number(number),
+        // A number in quotes is a version only if no branch or tag has that name.
+        AsOf::Reference(name) => metadata.snapshot_for_ref(name).or_else(|| by_number(name.parse().ok()?)),
         &AsOf::Time(moment) => {
             let entry = metadata.history().iter().rfind(|entry| entry.timestamp_ms <= moment);
             entry.and_then(|entry| metadata.snapshot_by_id(entry.snapshot_id))

@@ -19,12 +19,14 @@ pub struct FileId {
 /// What tells a file from others that have had the same URL.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum FileVersion {
-    /// The file belongs to one of the cluster's own tables, where no name is ever used twice.
+    /// The cluster wrote the file to one of its own tables, and never uses a name twice.
     Unique,
-    /// The Iceberg table that lists the file. Manifests have no ETags, but a table never rewrites a file.
+    /// A hash of the Iceberg table that lists the file, the snapshot that added it and the service that holds
+    /// it. Manifests have no ETags, but a file does not change while a table has it.
     OfTable(Uuid),
     /// From the listing of a folder. A read fails if the file no longer has this ETag.
-    ETag(Arc<str>),
+    /// `service` tells apart the services that have a bucket of the same name.
+    ETag { e_tag: Arc<str>, service: u64 },
 }
 
 impl FileId {

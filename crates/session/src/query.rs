@@ -344,7 +344,7 @@ impl Session {
                 restate: |query| pg_catalog::restate(query).map(drop),
             })));
         }
-        let Some(table) = self.catalog.source(&name.origin, self.is_administrator())?.pin(name).await? else {
+        let Some(table) = self.catalog.pin_anywhere(name, self.is_administrator()).await? else {
             return Ok(None);
         };
         let found = stored(&table, table.columns());

@@ -98,8 +98,9 @@ fn declared_columns(text: &str) -> Result<Vec<(String, DataType)>> {
         if !column.options.is_empty() || columns.iter().any(|(other, _)| *other == name) {
             return Err(invalid());
         }
-        columns
-            .push((name, data_type(&column.data_type).map_err(|error| Error { position: None, ..error })?));
+        // The types are part of the table's name, which must be the same in any session's time zone.
+        let declared = crate::typing::zone::within(None, || data_type(&column.data_type));
+        columns.push((name, declared.map_err(|error| Error { position: None, ..error })?));
     }
     Ok(columns)
 }

@@ -59,7 +59,9 @@ pub(crate) fn requested_version(
         None => Ok(None),
         Some(ast::TableVersion::VersionAsOf(version)) => {
             let text = files::literal(version).ok_or_else(unsupported)?;
-            Ok(Some(text.parse().map_or(AsOf::Reference(text), AsOf::Number)))
+            let is_number =
+                matches!(version, ast::Expr::Value(value) if matches!(value.value, ast::Value::Number(..)));
+            Ok(Some(text.parse().ok().filter(|_| is_number).map_or(AsOf::Reference(text), AsOf::Number)))
         }
         Some(ast::TableVersion::TimestampAsOf(moment)) => {
             match moment_of(moment, context)?.ok_or_else(unsupported)? {

@@ -1,10 +1,12 @@
 //! This node's own file system as a bucket. It serves where every node sees the same files, as on one machine.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path as FilePath, PathBuf};
 
 use async_trait::async_trait;
 use crossdock_protocol::{FOLDER_MARK, Grant};
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
@@ -43,9 +45,25 @@ fn without_links(path: &FilePath) -> PathBuf {
     resolved.unwrap_or_else(|| path.to_owned())
 }
 
-/// Adds uploads in parts to `object_store`'s local files.
-#[derive(Debug, Default)]
+/// Adds uploads in parts, and stronger ETags, to `object_store`'s local files.
+#[derive(Debug)]
 pub(crate) struct LocalFiles(LocalFileSystem);
+
+impl Default for LocalFiles {
+    fn default() -> Self {
+        Self(LocalFileSystem::new().with_fsync(true))
+    }
+}
+
+/// `object_store`'s ETag is of the inode, the size and the time of modification, all of which `cp -p` can keep.
+/// The time of the last change cannot be set. A file that has just gone keeps an ETag that no read will match.
+fn with_change_time(mut object: ObjectMeta) -> ObjectMeta {
+    let file = std::fs::metadata(format!("/{}", object.location));
+    if let Some((e_tag, file)) = object.e_tag.as_mut().zip(file.ok()) {
+        *e_tag = format!("\"{}-{:x}-{:x}\"", e_tag.trim_matches('"'), file.ctime(), file.ctime_nsec());
+    }
+    object
+}
 
 impl LocalFiles {
     /// Listings pass over a name that ends in `#` and a number.
@@ -78,9 +96,11 @@ impl MultipartStore for LocalFiles {
     }
 
     async fn complete_multipart(&self, path: &Path, id: &MultipartId, _: Vec<PartId>) -> Result<PutResult> {
-        tokio::fs::rename(self.unfinished(path, id)?, self.0.path_to_filesystem(path)?)
-            .await
-            .map_err(failed)?;
+        let (unfinished, name) = (self.unfinished(path, id)?, self.0.path_to_filesystem(path)?);
+        let sync = async |path: &FilePath| tokio::fs::File::open(path).await?.sync_all().await;
+        sync(&unfinished).await.map_err(failed)?;
+        tokio::fs::rename(&unfinished, &name).await.map_err(failed)?;
+        sync(name.parent().unwrap_or(&name)).await.map_err(failed)?;
         Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
     }
 
@@ -103,8 +123,11 @@ impl ObjectStore for LocalFiles {
         self.0.put_multipart_opts(path, options).await
     }
 
-    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        self.0.get_opts(path, options).await
+    async fn get_opts(&self, path: &Path, mut options: GetOptions) -> Result<GetResult> {
+        let condition = GetOptions { if_match: options.if_match.take(), ..GetOptions::default() };
+        let mut found = self.0.get_opts(path, options).await?;
+        found.meta = with_change_time(found.meta);
+        condition.check_preconditions(&found.meta).map(|()| found)
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
@@ -112,11 +135,13 @@ impl ObjectStore for LocalFiles {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.0.list(prefix)
+        self.0.list(prefix).map_ok(with_change_time).boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.0.list_with_delimiter(prefix).await
+        let mut listing = self.0.list_with_delimiter(prefix).await?;
+        listing.objects = listing.objects.into_iter().map(with_change_time).collect();
+        Ok(listing)
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {

@@ -104,6 +104,8 @@ impl Transport {
         if let Some(identity) = self.identity.get() {
             request.headers_mut().insert(IDENTITY_HEADER, HeaderValue::from(*identity));
         }
+        let is_listing =
+            request.uri().query().is_some_and(|query| query.split('&').any(|pair| pair == "list-type=2"));
         let response =
             self.client.call(request).await.map_err(|error| match is_ours && has_wrong_key(&error) {
                 true => HttpError::new(HttpErrorKind::Unknown, unproven(self.identity.get().is_some())),
@@ -117,7 +119,7 @@ impl Transport {
         let status = response.status();
         if !status.is_client_error() && !status.is_server_error() {
             self.contact.hear();
-            return Ok(response);
+            return if is_listing && !is_ours { checked_listing(response).await } else { Ok(response) };
         }
         let (head, body) = response.into_parts();
         let body = body.bytes().await?;
@@ -133,6 +135,28 @@ impl Transport {
     }
 }
 
+/// `object_store` takes any XML for a listing, and any listing without a continuation token for the last.
+async fn checked_listing(response: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (head, body) = response.into_parts();
+    let body = body.bytes().await?;
+    let text = String::from_utf8_lossy(&body);
+    let is_truncated =
+        element(&text, "IsTruncated").is_some_and(|flag| flag.trim().eq_ignore_ascii_case("true"));
+    let error = if !text.contains("ListBucketResult") {
+        ErrorKind::StoreUnavailable.with(element(&text, "Message").unwrap_or("its answer is not a listing"))
+    } else if is_truncated && element(&text, "NextContinuationToken").is_none_or(str::is_empty) {
+        ErrorKind::Unsupported.with("it gives only the start of a listing, since it lacks ListObjectsV2")
+    } else {
+        return Ok(HttpResponse::from_parts(head, body.into()));
+    };
+    Err(HttpError::new(HttpErrorKind::Unknown, error))
+}
+
+/// The text of the first XML element of that name.
+fn element<'a>(xml: &'a str, name: &str) -> Option<&'a str> {
+    Some(xml.split_once(&format!("<{name}>"))?.1.split_once('<')?.0)
+}
+
 fn has_wrong_key(error: &(dyn std::error::Error + 'static)) -> bool {
     // An I/O error's `source` skips the error that it wraps.
     let cause = match error.downcast_ref::<std::io::Error>() {
@@ -145,9 +169,8 @@ fn has_wrong_key(error: &(dyn std::error::Error + 'static)) -> bool {
 
 /// `None` for the answers that `object_store` has a type for: no such object, and a failed condition.
 fn refusal(status: StatusCode, body: &str) -> Option<Error> {
-    let element = |name: &str| Some(body.split_once(&format!("<{name}>"))?.1.split_once('<')?.0);
-    let code = element("Code").unwrap_or_default();
-    let detail = element("Message").or(element("Code")).unwrap_or(status.as_str());
+    let code = element(body, "Code").unwrap_or_default();
+    let detail = element(body, "Message").or(element(body, "Code")).unwrap_or(status.as_str());
     Some(match status {
         StatusCode::NOT_FOUND if code != "NoSuchBucket" => return None,
         StatusCode::PRECONDITION_FAILED => return None,

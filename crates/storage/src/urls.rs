@@ -81,6 +81,13 @@ impl Storage {
         }
     }
 
+    /// A hash of the endpoint through which this handle reaches `url`. A URL names only a bucket and a key.
+    pub fn service_of(&self, url: &str) -> u64 {
+        let grant = self.access.grant_for(&format!("{}/", canonical_url(url)));
+        let endpoint = grant.as_ref().and_then(|grant| grant.settings.get("endpoint"));
+        endpoint.map_or(0, |endpoint| xxhash_rust::xxh3::xxh3_64(endpoint.as_bytes()))
+    }
+
     /// The grant that covers `url`, unless that is in the cluster's own tables, and the path in its store.
     fn authorize<'a>(&self, url: &'a str) -> Result<(Option<Arc<Grant>>, &'a str)> {
         let is_covered = |path: &&str| match path.split('/').next() {
@@ -119,7 +126,7 @@ impl Storage {
     pub async fn read_file(&self, file: &FileId, range: Range<u64>) -> Result<Bytes> {
         let (store, path) = self.resolve(&file.url)?;
         match &file.version {
-            FileVersion::ETag(e_tag) => store.get_range_if(path, range, e_tag).await,
+            FileVersion::ETag { e_tag, .. } => store.get_range_if(path, range, e_tag).await,
             FileVersion::Unique | FileVersion::OfTable(_) => store.get_range(path, range).await,
         }
     }
@@ -131,13 +138,18 @@ impl Storage {
             return Ok(None);
         }
         let (shard, location) = store.locate(path)?;
+        let service = self.service_of(url);
         let head = || async {
             match shard.objects.head(&location).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
                 found => found.map(Some),
             }
         };
-        shard.retry(self.read(0), path, head).await?.map(|found| listed(&shard.root_url, found)).transpose()
+        shard
+            .retry(self.read(0), path, head)
+            .await?
+            .map(|found| listed(&shard.root_url, service, found))
+            .transpose()
     }
 
     pub async fn list_folder(&self, url: &str) -> Result<Listing> {
@@ -145,11 +157,12 @@ impl Storage {
         let (shard, location) = store.locate(path)?;
         let found =
             shard.retry(self.read(0), path, || shard.objects.list_with_delimiter(Some(&location))).await?;
+        let service = self.service_of(url);
         Ok(Listing {
             files: found
                 .objects
                 .into_iter()
-                .map(|found| listed(&shard.root_url, found))
+                .map(|found| listed(&shard.root_url, service, found))
                 .collect::<Result<_>>()?,
             folders: found
                 .common_prefixes
@@ -165,7 +178,8 @@ impl Storage {
         let (shard, location) = store.locate(path)?;
         let list = || shard.objects.list(Some(&location)).take(limit).try_collect::<Vec<_>>();
         let found = shard.retry(self.read(0), path, list).await?;
-        found.into_iter().map(|found| listed(&shard.root_url, found)).collect()
+        let service = self.service_of(url);
+        found.into_iter().map(|found| listed(&shard.root_url, service, found)).collect()
     }
 
     /// Has the store copy a file within its bucket, so that none of it passes through this node.
@@ -180,20 +194,24 @@ impl Storage {
         let (store, path) = self.resolve(url)?;
         store.delete_prefix(path).await?;
         if store.shards[0].root_url == local::BUCKET {
-            // It is not there if nothing was ever written to it.
-            tokio::fs::remove_dir(format!("/{path}")).await.ok();
+            // Listings pass over unfinished uploads. The folder is not there if nothing was ever written to it.
+            tokio::fs::remove_dir_all(format!("/{path}")).await.ok();
         }
         Ok(())
     }
 }
 
-fn listed(bucket: &str, object: ObjectMeta) -> Result<ListedFile> {
+fn listed(bucket: &str, service: u64, object: ObjectMeta) -> Result<ListedFile> {
     let url = format!("{bucket}/{}", object.location);
     let Some(e_tag) = object.e_tag else {
         return Err(ErrorKind::Unsupported
             .with(format!("the store gives no ETag for {url}, so a change to it would go unseen")));
     };
-    let id = FileId { url: url.into(), bytes: object.size, version: FileVersion::ETag(e_tag.into()) };
+    let id = FileId {
+        url: url.into(),
+        bytes: object.size,
+        version: FileVersion::ETag { e_tag: e_tag.into(), service },
+    };
     Ok(ListedFile { id, modified: object.last_modified.timestamp_millis() })
 }
 

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::folder::absolute_url;
 use super::rest::{AttachedCatalog, Client};
-use crate::Catalog;
 use crate::names::check_name;
+use crate::{Catalog, Shared};
 
 /// The key of the root's value that holds them.
 const VALUE: &str = "connections";
@@ -119,22 +119,11 @@ impl Catalog {
     }
 
     pub fn attached(&self, name: &str) -> Result<AttachedCatalog> {
-        let client = self.connections().clients.get(name).cloned().ok_or_else(|| {
-            let error = ErrorKind::UndefinedDatabase.with(format!("catalog \"{name}\" does not exist"));
-            error.with_hint("An administrator can attach one with CREATE CATALOG.")
-        })?;
-        Ok(AttachedCatalog::new(self.clone(), client?))
+        self.shared.attached(name)
     }
 
-    /// Those of the latest root.
     pub(crate) fn connections(&self) -> Arc<Connections> {
-        let files = &self.shared.files;
-        let mut current = files.connections.lock();
-        let root = self.shared.ledger.root();
-        if current.stored.as_ref() != root.values.get(VALUE) {
-            *current = Arc::new(Connections::of(root.values.get(VALUE).cloned(), &files.storage));
-        }
-        current.clone()
+        self.shared.connections()
     }
 
     async fn change_connections(
@@ -155,6 +144,26 @@ impl Catalog {
         update.await?;
         self.connections();
         Ok(())
+    }
+}
+
+impl Shared {
+    pub fn attached(self: &Arc<Self>, name: &str) -> Result<AttachedCatalog> {
+        let client = self.connections().clients.get(name).cloned().ok_or_else(|| {
+            let error = ErrorKind::UndefinedDatabase.with(format!("catalog \"{name}\" does not exist"));
+            error.with_hint("An administrator can attach one with CREATE CATALOG.")
+        })?;
+        Ok(AttachedCatalog::new(self.clone(), client?))
+    }
+
+    /// Those of the latest root.
+    pub fn connections(&self) -> Arc<Connections> {
+        let mut current = self.files.connections.lock();
+        let root = self.ledger.root();
+        if current.stored.as_ref() != root.values.get(VALUE) {
+            *current = Arc::new(Connections::of(root.values.get(VALUE).cloned(), &self.files.storage));
+        }
+        current.clone()
     }
 }
 

@@ -2,27 +2,36 @@
 //!
 //! A task may be attempted several times, and readers of a plain folder take every file in it. So attempts
 //! write to a hidden folder, and once the query has succeeded the store is asked to copy the winners' files out.
+//! They appear one by one, so our own queries pass over them until the root says that the export is complete.
+
+use std::sync::Arc;
 
 use crossdock_datafile::WrittenFile;
 use crossdock_plan::{FileFormat, PartitionKey, TableColumn, TableFiles, Transform, WriteTarget};
 use crossdock_protocol::{Access, ErrorKind, Result};
+use crossdock_storage::{ListedFile, Storage};
 use futures::{StreamExt, TryStreamExt, stream};
 use uuid::Uuid;
 
-use super::Staging;
 use super::connections::Options;
 use super::folder::options::{Given, format_of_name};
 use super::folder::{absolute_url, hive, is_hidden};
-use crate::Catalog;
+use super::in_doubt;
+use super::staging::{Leftovers, Staging};
+use crate::foreign_snapshots::is_in;
+use crate::root::Root;
 use crate::version::CONCURRENT_READS;
+use crate::{Catalog, Transaction};
 
 const OPTIONS: &[&str] =
     &["format", "header", "delimiter", "quote", "escape", "null", "compression", "partition_by", "append"];
 
+/// A folder with this many files is not empty, even if all of them are hidden.
+const MAX_LISTED: usize = 100_000;
+
 pub struct Export {
     destination: String,
-    /// Sets this export's files apart from any others in the same folder.
-    id: Uuid,
+    storage: Storage,
     target: WriteTarget,
     staging: Staging,
 }
@@ -56,35 +65,80 @@ impl Catalog {
         if !partitioning.is_empty() && (is_one_file || format != FileFormat::Parquet) {
             return Err(ErrorKind::Unsupported.with("partition_by needs a folder, and the Parquet format"));
         }
-        if !is_one_file && !given.flag("append", false)? {
-            let listing = storage.list_folder(&destination).await?;
-            let files = listing.files.iter().map(|file| (&*file.id.url, false));
-            let mut urls = files.chain(listing.folders.iter().map(|folder| (folder.as_str(), true)));
-            if urls.any(|(url, is_folder)| {
-                url.rsplit('/').next().is_some_and(|name| !is_hidden(name, is_folder))
-            }) {
-                let error = ErrorKind::AlreadyExists.with(format!("the folder {destination} is not empty"));
-                return Err(error.with_hint("To add to its files, give the option APPEND."));
-            }
-        }
+        let needs_empty_folder = !is_one_file && !given.flag("append", false)?;
 
-        let id = Uuid::new_v4();
+        let mut staging = Staging::new(&self.shared);
+        staging.storage = Some(storage.clone());
         let parent =
             destination.rsplit_once('/').filter(|_| is_one_file).map_or(&*destination, |(parent, _)| parent);
-        let folder = format!("{parent}/_temporary-{id}");
-        Ok(Export {
-            target: WriteTarget {
-                folder: folder.clone(),
-                files: TableFiles { access, format },
-                is_one_file,
-                columns,
-                partitioning,
-            },
-            staging: Staging { storage, url: folder, other_files: Vec::new(), is_kept: false },
-            destination,
-            id,
-        })
+        let folder = format!("{parent}/_temporary-{}", staging.id);
+        let leftovers = Leftovers {
+            folder: Some(folder.clone()),
+            destination: (!is_one_file).then(|| destination.clone()),
+            ..Leftovers::default()
+        };
+        // An export that is under way is found here, and one that has finished by the listing that follows.
+        let check = |other: &Leftovers| match &other.destination {
+            Some(other) if needs_empty_folder && (*other == destination || is_in(other, &destination)) => {
+                Err(ErrorKind::AlreadyExists
+                    .with(format!("another export is writing to the folder {destination}")))
+            }
+            _ => Ok(()),
+        };
+        staging.record_unless(&leftovers, check).await?;
+        if needs_empty_folder {
+            self.check_empty(&storage, &destination).await?;
+        }
+        let target =
+            WriteTarget { folder, files: TableFiles { access, format }, is_one_file, columns, partitioning };
+        Ok(Export { destination, storage, target, staging })
     }
+
+    /// What an export that failed has left does not count, since it is about to be deleted.
+    async fn check_empty(&self, storage: &Storage, folder: &str) -> Result<()> {
+        let exports = Exports::now(self);
+        let mut files = storage.list_files(folder, MAX_LISTED).await?;
+        let is_cut_short = files.len() == MAX_LISTED;
+        exports.leave_out_unfinished(&mut files);
+        // Consoles make a folder as an empty object of its name.
+        let is_visible = |file: &ListedFile| {
+            let mut names = file.id.url.get(folder.len()..).unwrap_or_default().rsplit('/').enumerate();
+            file.id.bytes > 0 && !names.any(|(depth, name)| is_hidden(name, depth > 0))
+        };
+        if is_cut_short || files.iter().any(is_visible) {
+            let error = ErrorKind::AlreadyExists.with(format!("the folder {folder} is not empty"));
+            return Err(error.with_hint("To add to its files, give the option APPEND."));
+        }
+        Ok(())
+    }
+}
+
+/// What was known of exports before a listing began.
+pub(super) struct Exports<'a> {
+    catalog: &'a Catalog,
+    before: Arc<Root>,
+}
+
+impl<'a> Exports<'a> {
+    pub fn now(catalog: &'a Catalog) -> Self {
+        Self { catalog, before: catalog.shared.ledger.root() }
+    }
+
+    /// Of an export that was not complete when the listing began, the listing may have found only a part.
+    pub fn leave_out_unfinished(&self, files: &mut Vec<ListedFile>) {
+        let after = self.catalog.shared.ledger.root();
+        let was_unfinished = |id| match self.before.leftovers.get(&id) {
+            Some(record) => record.destination.is_some(),
+            None => after.leftovers.contains_key(&id),
+        };
+        files.retain(|file| !author_of(&file.id.url).is_some_and(was_unfinished));
+    }
+}
+
+/// The id of the export that gave a file its name, if one did.
+pub(super) fn author_of(url: &str) -> Option<Uuid> {
+    let (_number, rest) = url.rsplit('/').next()?.strip_prefix("part-")?.split_once('-')?;
+    Uuid::try_parse(rest.split('.').next()?).ok()
 }
 
 fn partition_keys(names: Option<&str>, columns: &[TableColumn]) -> Result<Vec<PartitionKey>> {
@@ -104,7 +158,7 @@ impl Export {
     }
 
     /// `files` are the winners', in the order of the result. A folder gets a `_SUCCESS` file once it is complete.
-    pub async fn finish(mut self, files: Vec<WrittenFile>) -> Result<()> {
+    pub async fn finish(self, files: Vec<WrittenFile>, transaction: &Transaction) -> Result<()> {
         if self.target.is_one_file && files.len() != 1 {
             return Err(
                 ErrorKind::OutOfMemory.with("a task has too little memory to write these rows as one file")
@@ -112,23 +166,29 @@ impl Export {
         }
         let names = files.iter().enumerate().map(|(number, file)| self.name_of(number, file));
         let names = names.collect::<Result<Vec<_>>>()?;
-        // One file may replace another, which is not ours to delete if the copy fails.
-        if !self.target.is_one_file {
-            self.staging.other_files = names.clone();
-        }
-        let storage = &self.staging.storage;
+        transaction.catalog.confirm_epoch().await?;
+        transaction.unpin_folders_around(&self.destination);
         let copies: Vec<_> =
-            files.iter().zip(&names).map(|(file, name)| storage.copy_file(&file.url, name)).collect();
-        stream::iter(copies).buffer_unordered(CONCURRENT_READS).try_collect::<()>().await?;
-        if !self.target.is_one_file {
-            let marker = format!("{}/_SUCCESS", self.destination);
-            let (store, path) = storage.resolve(&marker)?;
-            store.put(path, Default::default()).await?;
+            files.iter().zip(&names).map(|(file, name)| self.storage.copy_file(&file.url, name)).collect();
+        let copied = stream::iter(copies).buffer_unordered(CONCURRENT_READS).try_collect::<()>().await;
+        if self.target.is_one_file {
+            // The file may have replaced another, and that cannot be undone.
+            copied.map_err(in_doubt)?;
+        } else {
+            copied?;
+            let leftovers = Leftovers { folder: Some(self.target.folder.clone()), ..Leftovers::default() };
+            self.staging.record(&leftovers).await?;
+            self.mark_success().await.map_err(in_doubt)?;
         }
-        self.staging.other_files.clear();
-        // If this fails, dropping the export tries again.
-        storage.delete_folder(&self.staging.url).await.ok();
+        // If this fails, it is tried again in the background.
+        self.storage.delete_folder(&self.target.folder).await.ok();
         Ok(())
+    }
+
+    async fn mark_success(&self) -> Result<()> {
+        let marker = format!("{}/_SUCCESS", self.destination);
+        let (store, path) = self.storage.resolve(&marker)?;
+        store.put(path, Default::default()).await
     }
 
     fn name_of(&self, number: usize, file: &WrittenFile) -> Result<String> {
@@ -139,6 +199,6 @@ impl Export {
         for (key, value) in self.target.partitioning.iter().zip(&file.partition) {
             url = format!("{url}/{}", hive::folder_name(&self.target.columns[key.column].name, &value.0)?);
         }
-        Ok(format!("{url}/part-{number:05}-{}{}", self.id, self.target.files.format.extension()))
+        Ok(format!("{url}/part-{number:05}-{}{}", self.staging.id, self.target.files.format.extension()))
     }
 }

@@ -68,9 +68,9 @@ pub fn transform(values: &ArrayRef, transform: Transform) -> Result<ArrayRef> {
         Transform::Year => part(DatePart::Year).map(|years| integers(years.unary(|year| year - 1970))),
         Transform::Month => months().map(integers),
         Transform::Day => days(),
-        Transform::Hour => {
-            timestamps.map(|values| integers(values.unary(|time| time.div_euclid(HOUR_MICROSECONDS) as i32)))
-        }
+        Transform::Hour => timestamps.map(|values| {
+            integers(values.unary_opt(|time| time.div_euclid(HOUR_MICROSECONDS).try_into().ok()))
+        }),
         Transform::Bucket(count @ 1..) => buckets(values, count).map(integers),
         Transform::Truncate(width @ 1..) => truncated(values, width),
         Transform::Bucket(0) | Transform::Truncate(0) => None,
@@ -79,7 +79,14 @@ pub fn transform(values: &ArrayRef, transform: Transform) -> Result<ArrayRef> {
         ErrorKind::InvalidArgument
             .with(format!("cannot partition values of type {} by {transform:?}", values.data_type()))
     };
-    result.filter(|result| result.null_count() == values.null_count()).ok_or_else(refusal)
+    let result = result.ok_or_else(refusal)?;
+    // A partition that wrapped around would be out of order, and its files would be skipped wrongly.
+    if result.null_count() > values.null_count() {
+        return Err(
+            ErrorKind::OutOfRange.with(format!("a value is out of range for partitioning by {transform:?}"))
+        );
+    }
+    Ok(result)
 }
 
 fn buckets(values: &ArrayRef, count: u32) -> Option<Int32Array> {
@@ -126,11 +133,13 @@ fn truncated(values: &ArrayRef, width: u32) -> Option<ArrayRef> {
                 .as_primitive::<Int64Type>()
                 .unary::<_, Int64Type>(|value| value.wrapping_sub(value.rem_euclid(width.into()))),
         ),
-        DataType::Decimal128(..) => {
+        &DataType::Decimal128(precision, _) => {
             let decimals = values
                 .as_primitive::<Decimal128Type>()
                 .unary::<_, Decimal128Type>(|value| value.wrapping_sub(value.rem_euclid(width.into())));
-            Arc::new(decimals.with_data_type(values.data_type().clone()))
+            Arc::new(
+                decimals.null_if_overflow_precision(precision).with_data_type(values.data_type().clone()),
+            )
         }
         DataType::Utf8View => {
             let end = |text: &str| text.char_indices().nth(length).map_or(text.len(), |(end, _)| end);

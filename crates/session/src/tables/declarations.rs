@@ -127,6 +127,28 @@ pub(super) fn default_zone_property(field_id: i32) -> String {
     format!("{DEFAULT_ZONE}{field_id}")
 }
 
+/// The properties of a new table whose columns, which were numbered from 1, have been given these field ids.
+pub(super) fn renumbered(properties: &HashMap<String, String>, ids: &[i32]) -> HashMap<String, String> {
+    let new_id = |old: i32| ids[old as usize - 1];
+    let properties = properties.iter().map(|(property, value)| {
+        for prefix in [DEFAULT, DEFAULT_ZONE] {
+            if let Some(Ok(id)) = property.strip_prefix(prefix).map(str::parse) {
+                return (format!("{prefix}{}", new_id(id)), value.clone());
+            }
+        }
+        match property.strip_prefix(KEY).zip(serde_json::from_str::<Key>(value).ok()) {
+            Some((name, key)) => Key {
+                name: name.to_owned(),
+                field_ids: key.field_ids.into_iter().map(new_id).collect(),
+                ..key
+            }
+            .to_property(),
+            None => (property.clone(), value.clone()),
+        }
+    });
+    properties.collect()
+}
+
 /// The text of a column's default value.
 pub(crate) fn default_of<'a>(table: &'a Table, column: &TableColumn) -> Option<&'a str> {
     table

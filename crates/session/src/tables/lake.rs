@@ -17,7 +17,7 @@ use crossdock_sql::{
 use datafusion_common::ScalarValue;
 use futures::TryStreamExt;
 
-use super::declarations::{literal, quoted};
+use super::declarations::{literal, quoted, renumbered};
 use super::write::{Insertion, writing, written_files};
 use super::{definition, unsupported};
 use crate::statement::parse_expression;
@@ -125,7 +125,7 @@ impl Session {
         let (query, pinned, files) = plan.await?;
         let written = run_for_files(handle, query, pinned).await?;
         let rows: u64 = written.iter().map(|file| file.rows).sum();
-        files.finish(written).await?;
+        files.finish(written, &self.catalog).await?;
         self.changed(format!("COPY {rows}"))
     }
 
@@ -163,7 +163,10 @@ impl Session {
             }
             Some(ast::Statement::Drop { if_exists, .. }) => match catalog.drop_table(name).await {
                 Err(error) if !(*if_exists && error.kind == ErrorKind::UndefinedTable) => return Err(error),
-                _ => "DROP TABLE".into(),
+                _ => {
+                    self.catalog.unpin(name);
+                    "DROP TABLE".into()
+                }
             },
             _ => return Err(unsupported("in another catalog, this form of the statement")),
         };
@@ -188,7 +191,8 @@ impl Session {
             Ok((append, given, bound.query, pinned))
         });
         let (append, given, query, pinned) = plan.await?;
-        self.fill(handle, append, &given, query, pinned).await
+        let append = self.fill(handle, append, &given, query, pinned).await?;
+        self.commit_attached(statement, &name, append).await
     }
 
     async fn create_attached(
@@ -202,7 +206,9 @@ impl Session {
         let mut columns = definition::declared_columns(create)?;
         if create.query.is_none() {
             let definition = self.table_definition(create, &name.name, columns).await?;
-            return catalog.begin_creation(name, &definition).await?.commit().await;
+            let append = catalog.begin_creation(name, &definition, false, renumbered).await?;
+            self.catalog.unpin(name);
+            return self.commit_attached(statement, name, append).await;
         }
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
@@ -213,13 +219,16 @@ impl Session {
             }
             let given: Vec<_> = (0..columns.len()).collect();
             let definition = self.table_definition(create, &name.name, columns).await?;
-            Ok((catalog.begin_creation(name, &definition).await?, given, bound.query, pinned))
+            let append = catalog.begin_creation(name, &definition, true, renumbered).await?;
+            Ok((append, given, bound.query, pinned))
         });
         let (append, given, query, pinned) = plan.await?;
-        self.fill(handle, append, &given, query, pinned).await
+        let append = self.fill(handle, append, &given, query, pinned).await?;
+        self.catalog.unpin(name);
+        self.commit_attached(statement, name, append).await
     }
 
-    /// Has the workers write the query's rows, and commits them. `given` has the position in the table of each
+    /// Has the workers write the query's rows. `given` has the position in the table of each
     /// of the query's columns.
     async fn fill(
         &self,
@@ -228,7 +237,7 @@ impl Session {
         given: &[usize],
         query: Query,
         pinned: Pinned,
-    ) -> Result<u64> {
+    ) -> Result<AttachedAppend> {
         let prepare = handle.attend(async {
             let table = append.layout()?;
             let columns = self.whole_row(&table, given, &query.root.types()).await?;
@@ -237,7 +246,25 @@ impl Session {
         });
         let query = prepare.await?;
         append.add_written_files(run_for_files(handle, query, pinned).await?).await?;
-        append.commit().await
+        Ok(append)
+    }
+
+    /// A catalog can keep a commit waiting for a minute. So it is a query of its own, which can be seen and cancelled.
+    async fn commit_attached(
+        &self,
+        statement: &Statement,
+        name: &TableRef,
+        mut append: AttachedAppend,
+    ) -> Result<u64> {
+        let (handle, _deadline) = self.begin_query(statement)?;
+        let rows = match handle.attend(append.commit()).await {
+            Ok(rows) => rows,
+            Err(failure) => return Err(append.give_up(failure)),
+        };
+        // A cancel that comes now is too late.
+        handle.succeed().ok();
+        self.catalog.note_insert(name, &append);
+        Ok(rows)
     }
 
     /// `CALL register_table(name, 'URL of its metadata file')`.

@@ -78,6 +78,9 @@ impl Session {
         let count = old_rows + changes.inserted_rows + emptied.values().sum::<u64>();
         let rewrite = if changes.inserted_rows > 0 { Rewrite::Exclusive } else { Rewrite::Rows };
         let removed: HashSet<_> = changes.old_rows.keys().chain(emptied.keys()).cloned().collect();
+        if !removed.is_empty() {
+            change.table.check_named_once(&removed).await?;
+        }
         if old_rows + changes.inserted_rows > 0 {
             let append = self.rewrite_files(statement, &change, changes).await?;
             self.catalog.replace(append, removed, rewrite)?;

@@ -47,13 +47,17 @@ pub(super) fn fixed_part(pattern: &str) -> &str {
     pattern.find(WILDCARDS).map_or(pattern, folder_before)
 }
 
-/// In order of name, and without hidden or empty files.
-pub(super) async fn files_matching(storage: &Storage, pattern: &str) -> Result<Vec<ListedFile>> {
+/// In order of name, and without hidden or empty files. A store may have both an object and a folder of one
+/// name. The object is meant, unless it is empty or the URL was given as that of a folder.
+pub(super) async fn files_matching(
+    storage: &Storage,
+    pattern: &str,
+    is_folder: bool,
+) -> Result<Vec<ListedFile>> {
     let base = fixed_part(pattern);
-    if base == pattern
-        && let Some(file) = storage.find_file(pattern).await?
-    {
-        return Ok(vec![file]);
+    let named = if base == pattern && !is_folder { storage.find_file(pattern).await? } else { None };
+    if named.as_ref().is_some_and(|file| file.id.bytes > 0) {
+        return Ok(Vec::from_iter(named));
     }
     let wanted = pattern.get(base.len() + 1..).unwrap_or("**");
     let mut files = candidates(storage, base, wanted).await?;
@@ -78,7 +82,7 @@ pub(super) async fn files_matching(storage: &Storage, pattern: &str) -> Result<V
         return Err(error.with_hint("Name the other folders, as an array of URLs."));
     }
     files.retain(|file| file.id.bytes > 0 && matcher.is_match(path_below(base, file)));
-    Ok(files)
+    Ok(if files.is_empty() { Vec::from_iter(named) } else { files })
 }
 
 fn path_below<'a>(base: &str, file: &'a ListedFile) -> &'a str {

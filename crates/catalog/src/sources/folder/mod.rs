@@ -17,7 +17,7 @@ use arrow::datatypes::DataType;
 use crossdock_datafile::Footer;
 use crossdock_datafile::prune::Bounds;
 use crossdock_datafile::text::{Conversion, infer};
-use crossdock_plan::{FileFormat, FileSet, TableColumn, TableRef, TextFormat};
+use crossdock_plan::{FileFormat, FileSet, TableColumn, TextFormat};
 use crossdock_protocol::{Access, ErrorKind, FileId, FileVersion, Result};
 use crossdock_storage::{ListedFile, Object};
 use futures::future::BoxFuture;
@@ -26,7 +26,7 @@ pub use listing::is_hidden;
 use options::{Given, format_of_name};
 use shape::Shape;
 
-use super::TableSource;
+use super::export::Exports;
 use crate::files::Files;
 use crate::manifest::{Constants, Content, File, Manifest, ManifestColumn};
 use crate::version::Version;
@@ -62,8 +62,8 @@ struct PathColumn {
     keys: Vec<Option<hive::Key>>,
 }
 
-impl TableSource for Folder {
-    fn pin<'a>(&'a self, _: &'a TableRef) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
+impl Folder {
+    pub fn pin(&self) -> BoxFuture<'_, Result<Arc<Table>>> {
         Box::pin(async move {
             let given = Given::check(&self.set.options, OPTIONS)?;
             let (files, listed) = self.list().await?;
@@ -83,7 +83,7 @@ impl TableSource for Folder {
             let statistics = statistics_of(&manifest, &shape, &columns);
             let version =
                 Version::of_files(columns, manifest, statistics, shape.format, shape.has_one_line_records);
-            Ok(Some(Arc::new(Table::new(Arc::new(version), files, Arc::new(())))))
+            Ok(Arc::new(Table::new(Arc::new(version), files, Arc::new(()))))
         })
     }
 }
@@ -113,6 +113,12 @@ impl Folder {
         Self { catalog: catalog.clone(), set, is_administrator }
     }
 
+    /// Whether a file that is written at or under `url` could be one of the set's.
+    pub fn overlaps(set: &FileSet, url: &str) -> bool {
+        let mut patterns = set.patterns.iter().flat_map(|pattern| absolute_url(pattern));
+        patterns.any(|pattern| url.starts_with(listing::fixed_part(&pattern)) || pattern.starts_with(url))
+    }
+
     /// There is at least one file.
     async fn list(&self) -> Result<(Files, Vec<ListedFile>)> {
         let patterns =
@@ -125,8 +131,10 @@ impl Folder {
         }
         let files = self.catalog.shared.files.with_access(&access, FileVersion::Unique);
         let mut listed = Vec::new();
-        for pattern in &patterns {
-            let found = listing::files_matching(&files.storage, pattern).await?;
+        let exports = Exports::now(&self.catalog);
+        for (pattern, given) in patterns.iter().zip(&self.set.patterns) {
+            let mut found = listing::files_matching(&files.storage, pattern, given.ends_with('/')).await?;
+            exports.leave_out_unfinished(&mut found);
             if found.is_empty() {
                 return Err(ErrorKind::UndefinedTable.with(format!("no files match {pattern}")));
             }
@@ -279,6 +287,7 @@ fn manifest_of(
         bytes: id.bytes,
         version: Some(id.version),
         sequence: None,
+        added_by: None,
         partition: Box::default(),
         content: Content::Data,
         foreign_format: None,

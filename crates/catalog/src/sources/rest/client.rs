@@ -1,6 +1,6 @@
 //! Requests to an Iceberg REST catalog: logging in, finding its routes, and giving its errors a kind.
 //!
-//! Only `StoreUnavailable` leaves it open whether a request was carried out.
+//! `StoreUnavailable` means that the catalog's own answer did not arrive, so the request may yet be carried out.
 
 use std::time::Duration;
 
@@ -108,11 +108,10 @@ impl Client {
         self.configuration.get_or_try_init(load).await
     }
 
-    /// A namespace of several levels has dots between them.
-    pub async fn route_of(&self, namespace: &str) -> Result<String> {
+    pub async fn route_of(&self, levels: &[String]) -> Result<String> {
         let separator = self.configuration().await?.get("namespace-separator").map_or("%1F", String::as_str);
         let separator = escaped(&percent_decode_str(separator).decode_utf8_lossy());
-        Ok(namespace.split('.').map(escaped).collect::<Vec<_>>().join(&separator))
+        Ok(levels.iter().map(|level| escaped(level)).collect::<Vec<_>>().join(&separator))
     }
 
     pub async fn get<T: DeserializeOwned + Send + 'static>(&self, route: &str) -> Result<T> {
@@ -269,6 +268,10 @@ impl Client {
         let kind = match status.as_u16() {
             401 | 419 => ErrorKind::Authentication,
             403 => ErrorKind::Forbidden,
+            // A gateway says this while it has no route to the catalog, and the table may well exist.
+            404 if !body["error"].is_object() && self.configuration.initialized() => {
+                ErrorKind::StoreUnavailable
+            }
             404 if exception.contains("Namespace") => ErrorKind::UndefinedObject,
             404 => ErrorKind::UndefinedTable,
             405 | 406 | 501 => ErrorKind::Unsupported,

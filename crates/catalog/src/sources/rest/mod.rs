@@ -4,10 +4,15 @@
 //! All that lies behind that answer never changes, and is cached as for the cluster's own tables.
 
 mod client;
+mod create;
 mod vending;
 mod write;
 
+use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
+
+use crossdock_storage::Storage;
 
 pub(crate) use client::Client;
 use client::escaped;
@@ -15,7 +20,6 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, FileVersion, Result};
 use futures::future::BoxFuture;
 use iceberg::spec::TableMetadata;
-use reqwest::Method;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use uuid::Uuid;
@@ -23,18 +27,20 @@ use vending::{Renewal, Vended, Vendor};
 pub use write::AttachedAppend;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::TableSource;
-use crate::files::{Files, parse_metadata};
+use super::in_doubt;
+use crate::files::Files;
 use crate::names::{missing, quoted};
 use crate::version::Version;
-use crate::{Catalog, Table};
+use crate::{Shared, Table, metadata};
 
 /// Namespaces and tables together, in one listing.
 const MAX_LISTED: usize = 100_000;
+/// The store's own patience would outlast that of a commit, which tries again by itself.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
 pub struct AttachedCatalog {
-    catalog: Catalog,
+    shared: Arc<Shared>,
     client: Arc<Client>,
 }
 
@@ -42,68 +48,64 @@ pub struct AttachedCatalog {
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case")]
 struct Loaded {
-    /// `None` while the table is only staged.
-    metadata_location: Option<String>,
     metadata: Value,
     #[serde(flatten)]
     vended: Vended,
 }
 
-impl TableSource for AttachedCatalog {
-    fn pin<'a>(&'a self, name: &'a TableRef) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
+impl AttachedCatalog {
+    pub(crate) fn new(shared: Arc<Shared>, client: Arc<Client>) -> Self {
+        Self { shared, client }
+    }
+
+    /// One version of a table, or `None` if there is no such table.
+    pub(crate) fn pin<'a>(&'a self, name: &'a TableRef) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
         Box::pin(async move {
             let Some(mut loaded) = self.load(name).await? else { return Ok(None) };
             let (files, renewal) = self.files_of(name, &mut loaded).await?;
             let load = async {
-                let metadata = parse_metadata(&loaded.metadata)?;
+                let metadata = metadata::parse(&loaded.metadata)?;
                 Version::load(&files, &metadata, name.version.as_ref()).await.map(Arc::new)
             };
-            let version = match &loaded.metadata_location {
-                Some(location) => {
-                    let key = (format!("{} {location}", self.client.url), name.version.clone());
-                    self.catalog.shared.versions.get_or_load(key, load).await
-                }
-                None => load.await,
-            };
+            // The metadata's location would not do as a key: a table that is made again may use the same one.
+            let content = xxh3_128(loaded.metadata.to_string().as_bytes());
+            let key = (format!("{} {content:x}", self.client.url), name.version.clone());
+            let version = self.shared.versions.get_or_load(key, load).await;
             let version = version.map_err(|error| error.context(format_args!("table {}", quoted(name))))?;
             Ok(Some(Arc::new(Table::new(version, files, Arc::new(renewal)))))
         })
     }
-}
-
-impl AttachedCatalog {
-    pub(crate) fn new(catalog: Catalog, client: Arc<Client>) -> Self {
-        Self { catalog, client }
-    }
 
     /// The namespace and the name of each table.
     pub async fn tables(&self) -> Result<Vec<(String, String)>> {
-        let namespace_of = |levels: &Value| {
-            Some(levels.as_array()?.iter().map(Value::as_str).collect::<Option<Vec<_>>>()?.join("."))
-        };
-        let mut namespaces: Vec<_> =
-            self.list("namespaces?", "namespaces").await?.iter().filter_map(namespace_of).collect();
+        let levels_of = |namespace: Value| Vec::<String>::deserialize(namespace).ok();
+        let mut pending: Vec<_> =
+            self.list("namespaces?", "namespaces").await?.into_iter().filter_map(levels_of).collect();
+        let mut visited = HashSet::new();
         let mut tables = Vec::new();
-        let mut visited = 0;
-        while let Some(namespace) = namespaces.pop() {
-            let route = self.client.route_of(&namespace).await?;
+        while let Some(levels) = pending.pop() {
+            // Some catalogs name namespaces of every depth when they are asked for those at the top.
+            if !visited.insert(levels.clone()) {
+                continue;
+            }
+            let route = self.client.route_of(&levels).await?;
             let found = self.list(&format!("namespaces/{route}/tables?"), "identifiers").await?;
-            tables.extend(
-                found
-                    .iter()
-                    .filter_map(|table| Some((namespace.clone(), table["name"].as_str()?.to_owned()))),
-            );
+            let names = found.iter().filter_map(|table| table["name"].as_str());
+            let names = names.filter(|name| !name.starts_with(create::TEMPORARY_PREFIX));
+            tables.extend(names.map(|name| (levels.join("."), name.to_owned())));
             // A catalog whose namespaces have one level may refuse this, or answer as if it had not been asked.
-            let inner =
-                self.list(&format!("namespaces?parent={route}&"), "namespaces").await.unwrap_or_default();
-            namespaces.extend(
-                inner
-                    .iter()
-                    .filter_map(namespace_of)
-                    .filter(|inner| inner.starts_with(&format!("{namespace}."))),
-            );
-            visited += 1;
-            if visited + namespaces.len() + tables.len() > MAX_LISTED {
+            let inner = match self.list(&format!("namespaces?parent={route}&"), "namespaces").await {
+                Err(error)
+                    if is_missing(&error)
+                        || matches!(error.kind, ErrorKind::Unsupported | ErrorKind::InvalidArgument) =>
+                {
+                    Vec::new()
+                }
+                inner => inner?,
+            };
+            pending
+                .extend(inner.into_iter().filter_map(levels_of).filter(|inner| inner.starts_with(&levels)));
+            if visited.len() + pending.len() + tables.len() > MAX_LISTED {
                 return Err(self.too_many());
             }
         }
@@ -111,29 +113,12 @@ impl AttachedCatalog {
         Ok(tables)
     }
 
-    pub async fn create_namespace(&self, namespace: &str) -> Result<()> {
-        let body = json!({"namespace": namespace.split('.').collect::<Vec<_>>(), "properties": {}});
-        self.client
-            .change::<Value>(Method::POST, "namespaces", Some(&body))
-            .await
-            .map(drop)
-            .map_err(as_existing)
-    }
-
-    /// Whether its files are deleted too is up to the catalog. We never ask for that.
-    pub async fn drop_table(&self, name: &TableRef) -> Result<()> {
-        match self.client.change::<Value>(Method::DELETE, &self.route_of(name).await?, None).await {
-            Err(error) if is_missing(&error) => Err(missing(name)),
-            outcome => outcome.map(drop),
-        }
-    }
-
     /// `route` ends where a parameter can follow.
     async fn list(&self, route: &str, key: &str) -> Result<Vec<Value>> {
         let mut items = Vec::new();
         let mut next = route.trim_end_matches(['?', '&']).to_owned();
         for _ in 0..MAX_LISTED {
-            let page: Value = self.client.get(&next).await?;
+            let page = Value::Object(self.client.get(&next).await?);
             items.extend(page[key].as_array().into_iter().flatten().cloned());
             match page["next-page-token"].as_str().filter(|token| !token.is_empty()) {
                 None => return Ok(items),
@@ -154,7 +139,57 @@ impl AttachedCatalog {
         if matches!(name.name.as_str(), "" | "." | "..") || name.schema.split('.').any(str::is_empty) {
             return Err(missing(name));
         }
-        Ok(format!("namespaces/{}/tables/{}", self.client.route_of(&name.schema).await?, escaped(&name.name)))
+        Ok(format!("namespaces/{}/tables/{}", self.namespace_route(&name.schema).await?, escaped(&name.name)))
+    }
+
+    async fn namespace_route(&self, namespace: &str) -> Result<String> {
+        self.client.route_of(&self.levels_of(namespace).await?).await
+    }
+
+    /// How the body of a request names a table.
+    async fn identifier(&self, name: &TableRef) -> Result<Value> {
+        Ok(json!({"namespace": self.levels_of(&name.schema).await?, "name": name.name}))
+    }
+
+    /// Dots separate the levels of a namespace, unless the catalog has only one with the dots in its name.
+    async fn levels_of(&self, namespace: &str) -> Result<Vec<String>> {
+        let levels: Vec<_> = namespace.split('.').map(str::to_owned).collect();
+        let whole = vec![namespace.to_owned()];
+        let is_whole =
+            levels.len() > 1 && !self.has_namespace(&levels).await? && self.has_namespace(&whole).await?;
+        Ok(if is_whole { whole } else { levels })
+    }
+
+    async fn has_namespace(&self, levels: &[String]) -> Result<bool> {
+        #[derive(Deserialize)]
+        struct Found {
+            #[serde(rename = "namespace")]
+            _levels: Vec<String>,
+        }
+        match self.client.get::<Found>(&format!("namespaces/{}", self.client.route_of(levels).await?)).await {
+            Ok(_) => Ok(true),
+            Err(error)
+                if matches!(
+                    error.kind,
+                    ErrorKind::StoreUnavailable | ErrorKind::Overloaded | ErrorKind::Configuration
+                ) =>
+            {
+                Err(error)
+            }
+            // A catalog may also refuse a name that it does not allow.
+            Err(_) => Ok(false),
+        }
+    }
+
+    /// The other catalog knows nothing of epochs, so this comes before each request that changes something.
+    async fn confirm_epoch(&self) -> Result<()> {
+        let silent = |_| {
+            ErrorKind::StoreUnavailable
+                .with("the store does not say whether this coordinator is still current")
+        };
+        tokio::time::timeout(CONFIRMATION_TIMEOUT, self.shared.ledger.confirm_current())
+            .await
+            .map_err(silent)?
     }
 
     async fn load(&self, name: &TableRef) -> Result<Option<Loaded>> {
@@ -165,7 +200,14 @@ impl AttachedCatalog {
     }
 
     async fn current_metadata(&self, name: &TableRef) -> Result<Option<TableMetadata>> {
-        self.load(name).await?.map(|loaded| parse_metadata(&loaded.metadata)).transpose()
+        self.load(name).await?.map(|loaded| metadata::parse(&loaded.metadata)).transpose()
+    }
+
+    /// The way to a folder of the table, which may not exist.
+    pub(crate) async fn storage_for(&self, name: &TableRef, folder: &str) -> Result<Storage> {
+        let unknown = || Loaded { metadata: json!({"location": folder}), vended: Vended::default() };
+        let mut loaded = self.load(name).await?.unwrap_or_else(unknown);
+        Ok(self.files_of(name, &mut loaded).await?.0.storage)
     }
 
     /// The way to the table's files. It works for as long as the second value is held.
@@ -173,7 +215,7 @@ impl AttachedCatalog {
         let text = |key: &str| loaded.metadata[key].as_str().unwrap_or_default();
         let vendor = Vendor {
             client: self.client.clone(),
-            connections: self.catalog.connections(),
+            connections: self.shared.connections(),
             route: self.route_of(name).await?,
             location: text("location").to_owned(),
         };
@@ -181,18 +223,10 @@ impl AttachedCatalog {
         let identity =
             Uuid::from_u128(xxh3_128(format!("{} {}", self.client.url, text("table-uuid")).as_bytes()));
         let (access, renewal) = vendor.open(std::mem::take(&mut loaded.vended)).await?;
-        Ok((self.catalog.shared.files.with_access(&access, FileVersion::OfTable(identity)), renewal))
+        Ok((self.shared.files.with_access(&access, FileVersion::OfTable(identity)), renewal))
     }
 }
 
 fn is_missing(error: &crossdock_protocol::Error) -> bool {
     matches!(error.kind, ErrorKind::UndefinedTable | ErrorKind::UndefinedObject)
-}
-
-/// For a request that creates something, whatever the catalog calls the conflict.
-fn as_existing(mut error: crossdock_protocol::Error) -> crossdock_protocol::Error {
-    if error.kind == ErrorKind::Conflict {
-        error.kind = ErrorKind::AlreadyExists;
-    }
-    error
 }

@@ -1,12 +1,14 @@
-//! `INSERT` and `CREATE TABLE` through another party's catalog.
+//! Commits new files to a table in another party's catalog.
 //!
 //! A commit requires that the table's branch is still where we saw it. If another writer came first, the same
-//! manifests are put on top of that writer's snapshot and the commit is sent again. If an answer is lost, we look
-//! for our snapshot in the table. Trying again is safe even then: of two commits on one parent only one can land.
+//! manifests are put on top of that writer's snapshot and the commit is sent again.
 //!
-//! Files are deleted only while it is certain that no commit has landed, and only those that this write made.
+//! No failure proves that a commit did not land: its answer may be lost, or be that of a second copy of the
+//! request. Nor does the absence of our snapshot, which may have expired since. So after each failure we read
+//! the table, and send the commit again or give its files up only if the table's history rules it out.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,30 +16,32 @@ use crossdock_datafile::WrittenFile;
 use crossdock_plan::{TableRef, WriteTarget};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use iceberg::spec::{
-    DataFile, MAIN_BRANCH, ManifestFile, Operation, Snapshot, SnapshotReference, SnapshotRetention, Summary,
-    TableMetadata,
+    DataFile, FormatVersion, MAIN_BRANCH, ManifestFile, NestedFieldRef, Operation, PartitionSpec, Snapshot,
+    SnapshotReference, SnapshotRetention, Summary, TableMetadata,
 };
 use iceberg::{TableRequirement, TableUpdate};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::Instant;
-use uuid::Uuid;
 
+use super::create::unconfirmed;
 use super::vending::Renewal;
-use super::{AttachedCatalog, Loaded, as_existing};
-use crate::files::{Files, parse_metadata};
-use crate::layout::{TableDefinition, columns_of};
-use crate::names::{missing, quoted};
-use crate::snapshot::{FILES_IN_A_MANIFEST, added_entry, new_snapshot_id, snapshot_after};
-use crate::sources::Staging;
+use super::{AttachedCatalog, Loaded, in_doubt};
+use crate::files::Files;
+use crate::layout::{built, changing, children_of, columns_of};
+use crate::manifest_writer::added_entries;
+use crate::names::{already_exists, missing, quoted};
+use crate::snapshot::{FILES_IN_A_MANIFEST, new_snapshot_id, snapshot_after};
+use crate::sources::staging::{Leftovers, Staging};
+use crate::types::from_iceberg;
 use crate::version::Version;
-use crate::{Table, fit};
+use crate::{Table, fit, metadata};
 
 /// How long a commit is tried again while other writers come first, or the catalog does not answer.
 const COMMIT_PATIENCE: Duration = Duration::from_secs(60);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
-/// Dropping it before it commits deletes its files.
+/// If it is dropped before it has tried to commit, its files are deleted.
 pub struct AttachedAppend {
     catalog: AttachedCatalog,
     name: TableRef,
@@ -45,87 +49,62 @@ pub struct AttachedAppend {
     /// The table as the files are made for it.
     planned: TableMetadata,
     creation: Creation,
-    id: Uuid,
+    /// Where the data files go.
+    folder: String,
     added: Vec<DataFile>,
+    snapshot_id: i64,
+    /// Those that name `added`.
+    manifests: Vec<ManifestFile>,
+    /// The tries that may have landed, or may yet.
+    undecided: Vec<Try>,
+    /// The snapshots on which any try was made.
+    parents: HashSet<Option<i64>>,
+    is_renaming: bool,
     staging: Staging,
+    /// All that is to be deleted if the write fails for certain.
+    leftovers: Leftovers,
     _renewal: Renewal,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Creation {
-    /// The table was there before.
+#[derive(Clone, PartialEq)]
+pub(super) enum Creation {
+    /// The table exists already.
     None,
     /// The commit creates the table.
     Staged,
-    /// The catalog cannot stage, so the table has been created empty. It is dropped again if the write fails.
-    Done,
+    /// The table has a temporary name, and is given this one after the commit.
+    Renamed(TableRef),
+}
+
+/// One request to commit.
+struct Try {
+    parent: Option<i64>,
+    sequence_number: i64,
+    /// The snapshots that the table had before.
+    earlier: HashSet<i64>,
+    /// `None` unless the catalog itself has refused it. Until then it may still be on its way.
+    refusal: Option<ErrorKind>,
+}
+
+/// What reading the table has shown.
+enum Found {
+    Committed,
+    /// No try has landed so far. The next can be made on this.
+    Base(Box<TableMetadata>),
 }
 
 impl AttachedCatalog {
     pub async fn begin_append(&self, name: &TableRef) -> Result<AttachedAppend> {
         let loaded = self.load(name).await?.ok_or_else(|| missing(name))?;
-        self.append_to(name, loaded, Creation::None).await
-    }
-
-    /// Where the catalog allows it, the table appears only once the append commits.
-    pub async fn begin_creation(
-        &self,
-        name: &TableRef,
-        definition: &TableDefinition,
-    ) -> Result<AttachedAppend> {
-        let layout = definition.to_metadata(String::new())?;
-        // Only our own catalog expires versions by a property.
-        let mut properties = layout.properties().clone();
-        properties.remove(crate::KEEP_VERSIONS);
-        let route = format!("namespaces/{}/tables", self.client.route_of(&name.schema).await?);
-        let create = async |is_staged: bool| {
-            let request = json!({
-                "name": name.name, "schema": layout.current_schema(), "partition-spec": layout.default_partition_spec(),
-                "properties": properties, "stage-create": is_staged,
-            });
-            self.client.change::<Loaded>(Method::POST, &route, Some(&request)).await.map_err(as_existing)
-        };
-        let mut loaded = match create(true).await {
-            Err(error) if matches!(error.kind, ErrorKind::Unsupported | ErrorKind::InvalidArgument) => {
-                create(false).await?
-            }
-            staged => staged?,
-        };
-        // Some catalogs create the table whatever they are asked, and some name a file for one that is only staged.
-        let existing = self.load(name).await?;
-        let creation = match existing {
-            Some(existing) if existing.metadata["table-uuid"] == loaded.metadata["table-uuid"] => {
-                loaded = existing;
-                Creation::Done
-            }
-            Some(_) => return Err(crate::names::already_exists(name)),
-            None => Creation::Staged,
-        };
-        self.append_to(name, loaded, creation).await
-    }
-
-    async fn append_to(
-        &self,
-        name: &TableRef,
-        mut loaded: Loaded,
-        creation: Creation,
-    ) -> Result<AttachedAppend> {
-        let planned = parse_metadata(&loaded.metadata)?;
-        let (files, renewal) = self.files_of(name, &mut loaded).await?;
-        let id = Uuid::new_v4();
-        let url = format!("{}/{id}", folder_for(&planned, "data"));
-        files.storage.check_access(&url)?;
-        Ok(AttachedAppend {
-            catalog: self.clone(),
-            name: name.clone(),
-            staging: Staging { storage: files.storage.clone(), url, other_files: Vec::new(), is_kept: false },
-            files,
-            planned,
-            creation,
-            id,
-            added: Vec::new(),
-            _renewal: renewal,
-        })
+        AttachedAppend::begin(
+            self,
+            name.clone(),
+            loaded,
+            Creation::None,
+            HashMap::new(),
+            Staging::new(&self.shared),
+        )
+        .await
     }
 }
 
@@ -138,6 +117,50 @@ fn folder_for(table: &TableMetadata, kind: &str) -> String {
 }
 
 impl AttachedAppend {
+    /// The commit gives a new table `properties`.
+    pub(super) async fn begin(
+        catalog: &AttachedCatalog,
+        name: TableRef,
+        mut loaded: Loaded,
+        creation: Creation,
+        properties: HashMap<String, String>,
+        mut staging: Staging,
+    ) -> Result<Self> {
+        let mut planned = metadata::parse(&loaded.metadata)?;
+        if !properties.is_empty() {
+            planned = built(changing(planned, None)?.set_properties(properties))?;
+        }
+        let (files, renewal) = catalog.files_of(&name, &mut loaded).await?;
+        let folder = format!("{}/{}", folder_for(&planned, "data"), staging.id);
+        files.storage.check_access(&folder)?;
+        let drops_table = matches!(creation, Creation::Renamed(_));
+        let leftovers = Leftovers {
+            folder: Some(folder.clone()),
+            table: Some(name.clone()),
+            drops_table,
+            ..Leftovers::default()
+        };
+        staging.storage = Some(files.storage.clone());
+        staging.record(&leftovers).await?;
+        Ok(Self {
+            catalog: catalog.clone(),
+            name,
+            files,
+            planned,
+            creation,
+            folder,
+            added: Vec::new(),
+            snapshot_id: new_snapshot_id(),
+            manifests: Vec::new(),
+            undecided: Vec::new(),
+            parents: HashSet::new(),
+            is_renaming: false,
+            staging,
+            leftovers,
+            _renewal: renewal,
+        })
+    }
+
     /// The table's columns and defaults, with none of its rows.
     pub fn layout(&self) -> Result<Table> {
         let version = Version::without_rows(&self.planned, self.planned.current_schema())?;
@@ -145,7 +168,7 @@ impl AttachedAppend {
     }
 
     pub fn target(&self) -> Result<WriteTarget> {
-        fit::target(self.staging.url.clone(), &self.files, &self.planned)
+        fit::target(self.folder.clone(), &self.files, &self.planned)
     }
 
     pub async fn add_written_files(&mut self, written: Vec<WrittenFile>) -> Result<()> {
@@ -154,133 +177,217 @@ impl AttachedAppend {
         Ok(())
     }
 
-    /// Returns the number of rows added.
-    pub async fn commit(mut self) -> Result<u64> {
+    /// Returns the number of rows added. If this fails or is dropped, call [`Self::give_up`].
+    pub async fn commit(&mut self) -> Result<u64> {
         let rows = self.added.iter().map(DataFile::record_count).sum();
-        if rows > 0 || self.creation == Creation::Staged {
-            self.commit_until_settled().await?;
+        if rows == 0 && self.creation == Creation::None {
+            return Ok(0);
         }
-        self.creation = Creation::None;
+        if !self.leftovers.drops_table {
+            // From here on only the other catalog can say whether the files are wanted.
+            self.staging.record(&Leftovers::default()).await?;
+        }
+        self.write_manifests().await?;
+        self.commit_until_settled().await?;
+        if let Creation::Renamed(name) = &self.creation {
+            // It stays safe to drop whatever has the temporary name, but not to delete its files.
+            self.staging.record(&Leftovers { folder: None, ..self.leftovers.clone() }).await?;
+            self.is_renaming = true;
+            let outcome = self.catalog.rename(&self.name, name, self.planned.uuid()).await?;
+            self.is_renaming = false;
+            outcome?;
+        }
         Ok(rows)
     }
 
-    async fn commit_until_settled(&mut self) -> Result<()> {
-        let snapshot_id = new_snapshot_id();
-        let manifests = self.write_manifests(snapshot_id).await?;
-        let began = Instant::now();
-        let mut may_have_landed = false;
-        let mut pause = Duration::from_millis(20);
-        for attempt in 1.. {
-            let failure = match self.try_commit(snapshot_id, &manifests, attempt, &mut may_have_landed).await
-            {
-                Ok(()) => break,
-                Err(failure) => failure,
+    /// Has the files deleted, if it is certain that no table has them. Returns what the client is to be told.
+    pub fn give_up(self, failure: Error) -> Error {
+        let may_have_landed = match self.creation {
+            Creation::Renamed(_) => self.is_renaming,
+            _ => !self.undecided.is_empty(),
+        };
+        if !may_have_landed {
+            // The client need not wait for the store, which may be the reason for the failure.
+            let note = async move {
+                if let Err(error) = self.staging.record(&self.leftovers).await {
+                    tracing::warn!(%error, folder = self.folder, "cannot note the files of a write that failed");
+                }
             };
-            let may_pass =
-                matches!(
-                    failure.kind,
-                    ErrorKind::Conflict | ErrorKind::StoreUnavailable | ErrorKind::Overloaded
-                ) || failure.kind == ErrorKind::AlreadyExists && self.staging.is_kept && !may_have_landed;
-            if !may_pass || began.elapsed() > COMMIT_PATIENCE {
-                return Err(if self.staging.is_kept { in_doubt(failure) } else { failure });
+            crossdock_resources::spawn(note).detach();
+            return failure;
+        }
+        // Another table has the name. The files stay all the same, since ours could have been renamed.
+        let has_lost_race = failure.kind == ErrorKind::AlreadyExists
+            && self.undecided.iter().all(|sent| sent.refusal.is_some());
+        if has_lost_race { failure } else { in_doubt(failure) }
+    }
+
+    /// After a commit, the snapshot that it added, if any.
+    pub(crate) fn committed_snapshot(&self) -> Option<i64> {
+        (!self.parents.is_empty()).then_some(self.snapshot_id)
+    }
+
+    /// Whether that snapshot is certain to be a child of `parent`.
+    pub(crate) fn follows(&self, parent: Option<i64>) -> bool {
+        self.parents.iter().all(|tried| *tried == parent)
+    }
+
+    async fn commit_until_settled(&mut self) -> Result<()> {
+        let may_pass = |error: &Error| {
+            matches!(error.kind, ErrorKind::Conflict | ErrorKind::StoreUnavailable | ErrorKind::Overloaded)
+        };
+        let began = Instant::now();
+        let mut pause = Duration::from_millis(20);
+        loop {
+            let Err(failure) = self.try_commit().await else { return Ok(()) };
+            let mut tries_again = may_pass(&failure);
+            if let Some(claimed) = self.undecided.last().map(|sent| sent.sequence_number) {
+                // Look at once, while the snapshots that can tell are still there.
+                match self.look().await {
+                    Ok(Found::Committed) => return Ok(()),
+                    // A commit to another branch meets every requirement, and takes our sequence number.
+                    Ok(Found::Base(table)) => {
+                        tries_again |= claimed > 0 && table.last_sequence_number() >= claimed
+                    }
+                    Err(error) if may_pass(&error) => tries_again = true,
+                    Err(error) => return Err(error),
+                }
+            }
+            if !tries_again || began.elapsed() > COMMIT_PATIENCE {
+                return Err(failure);
             }
             tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
             pause = (pause * 2).min(LONGEST_PAUSE);
         }
-        self.staging.is_kept = true;
+    }
+
+    async fn write_manifests(&mut self) -> Result<()> {
+        self.added.sort_by(|left, right| left.file_path().cmp(right.file_path()));
+        let (table, format) = (&self.planned, self.planned.format_version());
+        for (number, files) in self.added.chunks(FILES_IN_A_MANIFEST).enumerate() {
+            let url = format!("{}/{}-m{number}.avro", folder_for(table, "metadata"), self.staging.id);
+            self.leftovers.files.push(url.clone());
+            let entries =
+                added_entries(files, format, table.current_schema(), table.default_partition_spec())?;
+            self.manifests.push(self.files.write_manifest(url, format, self.snapshot_id, entries).await?);
+        }
         Ok(())
     }
 
-    async fn write_manifests(&mut self, snapshot_id: i64) -> Result<Vec<ManifestFile>> {
-        self.added.sort_by(|left, right| left.file_path().cmp(right.file_path()));
-        let table = &self.planned;
-        let mut manifests = Vec::new();
-        for (number, files) in self.added.chunks(FILES_IN_A_MANIFEST).enumerate() {
-            let url = format!("{}/{}-m{number}.avro", folder_for(table, "metadata"), self.id);
-            self.staging.other_files.push(url.clone());
-            let entries = files.iter().map(added_entry).collect();
-            let written = self.files.write_manifest(
-                url,
-                table.format_version(),
-                snapshot_id,
-                table.current_schema(),
-                table.default_partition_spec(),
-                entries,
-            );
-            manifests.push(written.await?);
+    /// Reads the table, and forgets the tries that can never land. Fails if it cannot rule out that one has.
+    async fn look(&mut self) -> Result<Found> {
+        let gone = || {
+            ErrorKind::UndefinedTable
+                .with(format!("table {} was dropped or renamed meanwhile", quoted(&self.name)))
+        };
+        let is_staged = self.creation == Creation::Staged;
+        let Some(table) = self.catalog.current_metadata(&self.name).await? else {
+            // A second copy of a creation that has landed is refused as a conflict, and in no other way.
+            let may_have_landed = |sent: &Try| {
+                matches!(sent.refusal, None | Some(ErrorKind::Conflict | ErrorKind::AlreadyExists))
+            };
+            if is_staged && !self.undecided.iter().any(may_have_landed) {
+                self.undecided.clear();
+                return Ok(Found::Base(Box::new(self.planned.clone())));
+            }
+            return Err(if is_staged { missing(&self.name) } else { gone() });
+        };
+        if table.snapshot_by_id(self.snapshot_id).is_some()
+            || is_staged && table.uuid() == self.planned.uuid()
+        {
+            return Ok(Found::Committed);
         }
-        Ok(manifests)
+        if table.uuid() != self.planned.uuid() {
+            return Err(if is_staged { already_exists(&self.name) } else { gone() });
+        }
+        if self.undecided.iter().all(|sent| sent.is_absent_from(&table)) {
+            self.undecided
+                .retain(|sent| sent.refusal.is_none() && sent.parent == table.current_snapshot_id());
+            return Ok(Found::Base(Box::new(table)));
+        }
+        if let Some(current) = table.current_snapshot() {
+            let listed = self.files.manifest_list(current).await?;
+            if listed.iter().any(|manifest| manifest.added_snapshot_id == self.snapshot_id) {
+                return Ok(Found::Committed);
+            }
+        }
+        let message = format!(
+            "the versions of {} that would show whether the commit landed have expired",
+            quoted(&self.name)
+        );
+        Err(ErrorKind::UndefinedObject.with(message))
     }
 
-    async fn try_commit(
-        &mut self,
-        snapshot_id: i64,
-        added: &[ManifestFile],
-        attempt: u32,
-        may_have_landed: &mut bool,
-    ) -> Result<()> {
-        let current = self.catalog.current_metadata(&self.name).await?;
-        if current.as_ref().is_some_and(|table| table.snapshot_by_id(snapshot_id).is_some()) {
-            return Ok(());
-        }
-        self.staging.is_kept = *may_have_landed;
-        let (base, requirements, mut updates) = match (current, self.creation) {
-            (None, Creation::Staged) => {
-                (self.planned.clone(), vec![TableRequirement::NotExist], creation_of(&self.planned))
-            }
-            (Some(_), Creation::Staged) => return Err(crate::names::already_exists(&self.name)),
-            (Some(current), _) if current.uuid() == self.planned.uuid() => {
-                self.check_still_fits(&current)?;
-                let requirements = requirements_of(&current);
-                (current, requirements, Vec::new())
-            }
-            _ => {
-                return Err(ErrorKind::UndefinedTable
-                    .with(format!("table {} was dropped meanwhile", quoted(&self.name))));
-            }
+    async fn try_commit(&mut self) -> Result<()> {
+        let Found::Base(base) = self.look().await? else { return Ok(()) };
+        self.check_still_fits(&base)?;
+        let (requirements, mut updates) = match self.creation {
+            Creation::None => (requirements_of(&base), Vec::new()),
+            Creation::Staged => (vec![TableRequirement::NotExist], creation_of(&base)),
+            Creation::Renamed(_) => (
+                requirements_of(&base),
+                vec![TableUpdate::SetProperties { updates: self.planned.properties().clone() }],
+            ),
         };
-        let mut manifests = added.to_vec();
-        if let Some(parent) = base.current_snapshot() {
-            manifests.extend(self.files.manifest_list(parent, base.format_version()).await?);
-        }
-        let list = format!("{}/snap-{snapshot_id}-{attempt}-{}.avro", folder_for(&base, "metadata"), self.id);
-        self.staging.other_files.push(list.clone());
-        let snapshot = snapshot_after(
-            &base,
-            snapshot_id,
-            list,
-            self.summary(base.current_snapshot().map(AsRef::as_ref)),
-            &manifests,
-        );
-        self.files.write_manifest_list(&snapshot, base.format_version(), manifests).await?;
+        let snapshot = self.write_snapshot(&base).await?;
+        let sent = Try {
+            parent: base.current_snapshot_id(),
+            sequence_number: snapshot.sequence_number(),
+            earlier: base.snapshots().map(|snapshot| snapshot.snapshot_id()).collect(),
+            refusal: None,
+        };
         updates.push(TableUpdate::AddSnapshot { snapshot });
         updates.push(TableUpdate::SetSnapshotRef {
             ref_name: MAIN_BRANCH.into(),
-            reference: main_branch(&base, snapshot_id),
+            reference: main_branch(&base, self.snapshot_id)?,
         });
-
-        let identifier =
-            json!({"namespace": self.name.schema.split('.').collect::<Vec<_>>(), "name": self.name.name});
+        let identifier = self.catalog.identifier(&self.name).await?;
         let request = json!({"identifier": identifier, "requirements": requirements, "updates": updates});
         let route = self.catalog.route_of(&self.name).await?;
-        // If this future is dropped from here on, nothing may be deleted.
-        self.staging.is_kept = true;
-        let outcome = self.catalog.client.change::<Value>(Method::POST, &route, Some(&request)).await;
-        let Err(failure) = outcome else { return Ok(()) };
-        *may_have_landed |= failure.kind == ErrorKind::StoreUnavailable;
-        // A proxy may have sent the commit twice, and reported the second one's conflict. The next try looks.
-        self.staging.is_kept =
-            *may_have_landed || matches!(failure.kind, ErrorKind::Conflict | ErrorKind::AlreadyExists);
-        Err(failure)
+        self.catalog.confirm_epoch().await?;
+
+        let number = self.undecided.len();
+        self.parents.insert(sent.parent);
+        self.undecided.push(sent);
+        match self.catalog.client.change::<Value>(Method::POST, &route, Some(&request)).await {
+            Ok(answer) if answer["metadata"]["current-snapshot-id"] == self.snapshot_id => Ok(()),
+            // Something in between may have answered in the catalog's place.
+            Ok(_) => Err(unconfirmed(&quoted(&self.name))),
+            Err(failure) => {
+                self.undecided[number].refusal =
+                    Some(failure.kind).filter(|&kind| kind != ErrorKind::StoreUnavailable);
+                Err(failure)
+            }
+        }
     }
 
-    /// Files are matched by field id, so most changes of schema do them no harm. A new `NOT NULL` might.
+    /// Writes the manifest list with which our files follow the current snapshot of `base`.
+    async fn write_snapshot(&mut self, base: &TableMetadata) -> Result<Snapshot> {
+        let parent = base.current_snapshot().map(AsRef::as_ref);
+        let mut manifests = self.manifests.clone();
+        if let Some(parent) = parent {
+            manifests.extend(self.files.counted_manifest_list(parent).await?);
+        }
+        let (folder, number) = (folder_for(base, "metadata"), self.leftovers.files.len());
+        let list = format!("{folder}/snap-{}-{number}-{}.avro", self.snapshot_id, self.staging.id);
+        self.leftovers.files.push(list.clone());
+        let snapshot = snapshot_after(base, self.snapshot_id, list, self.summary(parent), &manifests);
+        self.files.write_manifest_list(&snapshot, base.format_version(), manifests).await?;
+        Ok(snapshot)
+    }
+
+    /// Files are matched by field id, so most changes of schema do them no harm. But a table that is replaced
+    /// keeps its UUID, and may give an id another type.
     fn check_still_fits(&self, current: &TableMetadata) -> Result<()> {
-        let was_required =
-            |id| self.planned.current_schema().field_by_id(id).is_some_and(|field| field.required);
-        let fields = current.current_schema().as_struct().fields();
-        let has_spec = current.partition_spec_by_id(self.planned.default_partition_spec_id()).is_some();
-        if has_spec && fields.iter().all(|field| !field.required || was_required(field.id)) {
+        let keys = |spec: &PartitionSpec| -> Vec<_> {
+            spec.fields().iter().map(|key| (key.source_id, key.transform)).collect()
+        };
+        let spec = current.partition_spec_by_id(self.planned.default_partition_spec_id());
+        let [written, wanted] =
+            [&self.planned, current].map(|table| Vec::from_iter(table.current_schema().as_struct().fields()));
+        if spec.is_some_and(|spec| keys(spec) == keys(self.planned.default_partition_spec()))
+            && can_be_read_as(&written, &wanted)
+        {
             return Ok(());
         }
         Err(ErrorKind::TypeMismatch
@@ -310,28 +417,49 @@ impl AttachedAppend {
     }
 }
 
-/// A table that was created for a write that failed goes again, unless someone has written to it.
-impl Drop for AttachedAppend {
-    fn drop(&mut self) {
-        if self.creation != Creation::Done || self.staging.is_kept {
-            return;
+impl Try {
+    /// Whether the history of `table`, which lacks our snapshot, proves that it never had this one.
+    fn is_absent_from(&self, table: &TableMetadata) -> bool {
+        if self.sequence_number > 0 && table.format_version() != FormatVersion::V1 {
+            // Each number is given once, so ours is either still free or another snapshot's.
+            let is_taken =
+                table.snapshots().any(|snapshot| snapshot.sequence_number() == self.sequence_number);
+            return is_taken || table.last_sequence_number() < self.sequence_number;
         }
-        let catalog = self.catalog.clone();
-        let name = self.name.clone();
-        let uuid = self.planned.uuid();
-        let undo = async move {
-            match catalog.current_metadata(&name).await? {
-                Some(table) if table.uuid() == uuid && table.current_snapshot().is_none() => {
-                    catalog.drop_table(&name).await
-                }
-                _ => Ok(()),
+        // Version 1 has no sequence numbers. The branch must lead back to our parent through others' snapshots.
+        let mut next = table.current_snapshot_id();
+        for _ in 0..=table.snapshots().len() {
+            if next == self.parent {
+                return true;
+            }
+            let later = next.filter(|id| !self.earlier.contains(id)).and_then(|id| table.snapshot_by_id(id));
+            let Some(later) = later else { break };
+            next = later.parent_snapshot_id();
+        }
+        false
+    }
+}
+
+/// Whether files with the `written` fields are valid in a table, or a nested type, with the `wanted` ones.
+fn can_be_read_as(written: &[&NestedFieldRef], wanted: &[&NestedFieldRef]) -> bool {
+    wanted.iter().all(|wanted| {
+        let Some(written) = written.iter().find(|written| written.id == wanted.id) else {
+            return !wanted.required;
+        };
+        let (from, to) = (&*written.field_type, &*wanted.field_type);
+        let is_promoted = || match (from_iceberg(from), from_iceberg(to)) {
+            (Ok(narrow), Ok(wide)) => narrow != wide && fit::widens(&narrow, &wide),
+            _ => false,
+        };
+        let has_fitting_type = match from.is_primitive() {
+            true => from == to || is_promoted(),
+            false => {
+                discriminant(from) == discriminant(to)
+                    && can_be_read_as(&children_of(written), &children_of(wanted))
             }
         };
-        crossdock_resources::spawn(async move {
-            undo.await.inspect_err(|error| tracing::warn!(%error, "cannot drop an empty table"))
-        })
-        .detach();
-    }
+        has_fitting_type && (written.required || !wanted.required)
+    })
 }
 
 fn requirements_of(table: &TableMetadata) -> Vec<TableRequirement> {
@@ -362,17 +490,8 @@ fn creation_of(table: &TableMetadata) -> Vec<TableUpdate> {
 }
 
 /// The branch keeps whatever retention it has been given.
-fn main_branch(table: &TableMetadata, snapshot_id: i64) -> SnapshotReference {
-    let current = serde_json::from_value::<SnapshotReference>(json!(table)["refs"][MAIN_BRANCH].take());
-    SnapshotReference::new(
-        snapshot_id,
-        current.map_or(SnapshotRetention::branch(None, None, None), |branch| branch.retention),
-    )
-}
-
-/// It must not be taken for a conflict, after which a client may safely repeat the write.
-fn in_doubt(failure: Error) -> Error {
-    ErrorKind::StoreUnavailable
-        .with(failure.message)
-        .with_hint("The change may have been saved. Look before you repeat it.")
+fn main_branch(table: &TableMetadata, snapshot_id: i64) -> Result<SnapshotReference> {
+    let current = metadata::references(table)?.remove(MAIN_BRANCH);
+    let retention = current.map_or(SnapshotRetention::branch(None, None, None), |branch| branch.retention);
+    Ok(SnapshotReference::new(snapshot_id, retention))
 }

@@ -58,6 +58,14 @@ struct Listing {
 }
 
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Removal {
+    /// PyIceberg spells it `True`.
+    #[serde(default)]
+    purge_requested: String,
+}
+
+#[derive(Deserialize)]
 struct Namespace {
     namespace: [String; 1],
 }
@@ -226,19 +234,25 @@ async fn commit_table(
     Ok(Json(write(&database, &user, "commit", &name, commit).await?))
 }
 
-/// Several tables cannot be changed together, but some clients send every commit this way.
 async fn commit_transaction(
     State(database): State<Database>,
     LoggedIn(user): LoggedIn,
     Json(request): Json<TransactionRequest>,
 ) -> Answer<StatusCode> {
-    let Ok([TableChange { identifier, commit }]) = <[_; 1]>::try_from(request.table_changes) else {
-        return Err(ErrorKind::Unsupported.with("a transaction must change exactly one table").into());
+    let commits = request.table_changes.into_iter().map(|TableChange { identifier, commit }| {
+        let Identifier { namespace: [schema], name } = identifier;
+        (TableRef::current(schema, name), commit)
+    });
+    let commits: Vec<_> = commits.collect();
+    let begin =
+        |(name, _): &(TableRef, _)| database.audit().begin("commit", &user).of_object(Object::relation(name));
+    let entries: Vec<_> = commits.iter().map(begin).collect();
+    let rights = database.transaction(&user);
+    let outcome = match rights.require_trust_with_files() {
+        Ok(()) => rights.outside().commit_foreign_together(commits).await.map(drop),
+        refusal => refusal,
     };
-    let Identifier { namespace: [schema], name } = identifier;
-    let name = TableRef::current(schema, name);
-    let commit = async |catalog: &Catalog| catalog.commit_foreign(&name, commit).await;
-    write(&database, &user, "commit", &name, commit).await?;
+    entries.into_iter().fold(outcome, |outcome, mut entry| entry.note(outcome))?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -258,8 +272,12 @@ async fn drop_table(
     State(database): State<Database>,
     LoggedIn(user): LoggedIn,
     Path((schema, name)): Path<(String, String)>,
+    Query(removal): Query<Removal>,
 ) -> Answer<StatusCode> {
     change(&database, &user, "drop table", |transaction| {
+        if !removal.purge_requested.eq_ignore_ascii_case("true") {
+            transaction.keep_dropped_files()?;
+        }
         transaction.drop(Kind::Table, &[TableRef::current(schema, name)], false)
     })
     .await?;

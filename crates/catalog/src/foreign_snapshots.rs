@@ -1,0 +1,135 @@
+//! Checks the files that another client's snapshots bring into a table.
+//!
+//! The sweeper assumes that a file belongs to one table, and that waste is never needed again. Our own writes
+//! keep to that by their nature. Another client can name any file, so a commit that would break it is refused.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use crossdock_protocol::{ErrorKind, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use iceberg::spec::{ManifestFile, Snapshot, TableMetadata};
+
+use crate::Catalog;
+use crate::expiry::{Expired, unless_gone};
+use crate::foreign_files::FileSet;
+use crate::sweep::{Chore, committed_files};
+use crate::version::CONCURRENT_READS;
+
+impl Catalog {
+    /// For the table in `table_folder`, whose turn the caller holds if it exists already.
+    pub(crate) async fn check_new_snapshots(
+        &self,
+        table_folder: &str,
+        before: Option<&TableMetadata>,
+        after: &TableMetadata,
+    ) -> Result<()> {
+        let is_new = |snapshot: &Snapshot| {
+            before
+                .and_then(|before| before.snapshot_by_id(snapshot.snapshot_id()))
+                .is_none_or(|old| old.manifest_list() != snapshot.manifest_list())
+        };
+        let mut urls = HashSet::new();
+        let new: Vec<_> = after.snapshots().filter(|snapshot| is_new(snapshot)).collect();
+        for snapshot in new {
+            let parent = snapshot.parent_snapshot_id().and_then(|id| before?.snapshot_by_id(id));
+            let found = self.files_added_by(snapshot, parent.map(AsRef::as_ref)).await;
+            urls.extend(found.map_err(|error| match error.kind {
+                ErrorKind::Corrupt => ErrorKind::InvalidArgument.with(error.message),
+                _ => error,
+            })?);
+        }
+        if urls.is_empty() {
+            return Ok(());
+        }
+        // In this order, since the sweeper forgets what it has deleted.
+        self.check_not_waste(table_folder, &urls).await?;
+        let checks: Vec<_> = urls.iter().map(|url| self.check_exists(url)).collect();
+        stream::iter(checks).buffer_unordered(CONCURRENT_READS).try_collect().await
+    }
+
+    /// The URLs of the files that `snapshot` needs and `parent` does not: its list, manifests and data.
+    pub(crate) async fn files_added_by(
+        &self,
+        snapshot: &Snapshot,
+        parent: Option<&Snapshot>,
+    ) -> Result<HashSet<Arc<str>>> {
+        let files = &self.shared.files;
+        let mut added = files.manifest_list(snapshot).await?;
+        let mut dropped = match parent {
+            Some(parent) => unless_gone(files.manifest_list(parent).await)?.unwrap_or_default(),
+            None => Vec::new(),
+        };
+        let paths_of = |list: &[ManifestFile]| -> HashSet<_> {
+            list.iter().map(|listed| listed.manifest_path.clone()).collect()
+        };
+        let (listed, inherited) = (paths_of(&added), paths_of(&dropped));
+        added.retain(|manifest| !inherited.contains(&manifest.manifest_path));
+        dropped.retain(|manifest| !listed.contains(&manifest.manifest_path));
+
+        let mut urls = HashSet::from([snapshot.manifest_list().into()]);
+        urls.extend(added.iter().map(|manifest| manifest.manifest_path.as_str().into()));
+        let reads: Vec<_> = added.iter().map(|manifest| files.manifest(manifest)).collect();
+        let mut reads = stream::iter(reads).buffer_unordered(CONCURRENT_READS);
+        while let Some(manifest) = reads.try_next().await? {
+            urls.extend(manifest.files.iter().map(|file| file.url.clone()));
+        }
+        for listed in &dropped {
+            let Some(manifest) = unless_gone(files.manifest(listed).await)? else { continue };
+            manifest.files.iter().for_each(|file| _ = urls.remove(&file.url));
+        }
+        Ok(urls)
+    }
+
+    async fn check_not_waste(&self, table_folder: &str, urls: &HashSet<Arc<str>>) -> Result<()> {
+        let files = &self.shared.files;
+        let paths: Vec<_> = urls.iter().filter_map(|url| files.own_path(url)).collect();
+        if let Some(path) = paths.iter().find(|path| !is_in(path, table_folder)) {
+            let error = ErrorKind::Unsupported
+                .with(format!("{path} belongs to another table, and would be deleted with it"));
+            return Err(error.with_hint("Copy the file into this table's location first."));
+        }
+        let mut chores = self.shared.ledger.root().chores.clone();
+        chores.retain(|place, _| is_in(place, table_folder));
+        for (place, chore) in &chores {
+            let inside: Vec<_> = paths.iter().filter(|path| is_in(path, place)).collect();
+            let waste = match chore {
+                Chore::Expired { successor, .. } => {
+                    let load = async {
+                        Ok(Arc::new(FileSet::of(
+                            Expired::find(files, table_folder, place, successor).await?.paths(),
+                        )))
+                    };
+                    let expired = self.shared.expired_files.get_or_load(place.clone(), load).await?;
+                    paths.iter().find(|path| expired.contains(path))
+                }
+                Chore::Committed { manifests } if !inside.is_empty() => {
+                    let Some(wanted) = committed_files(files, manifests).await? else { continue };
+                    inside.into_iter().find(|path| path.ends_with(".parquet") && !wanted.contains(**path))
+                }
+                _ => inside.first().copied(),
+            };
+            if let Some(path) = waste {
+                let message =
+                    format!("{path} belongs to no version that is kept, and is about to be deleted");
+                return Err(ErrorKind::Conflict.with(message));
+            }
+        }
+        Ok(())
+    }
+
+    /// A file outside every location is not looked for. A query that needs it is refused.
+    async fn check_exists(&self, url: &str) -> Result<()> {
+        let Ok((store, path)) = self.shared.files.resolve(url) else { return Ok(()) };
+        match store.find(path).await? {
+            Some(_) => Ok(()),
+            None => {
+                Err(ErrorKind::InvalidArgument.with(format!("the commit names {url}, which does not exist")))
+            }
+        }
+    }
+}
+
+pub(crate) fn is_in(path: &str, folder: &str) -> bool {
+    path.strip_prefix(folder).is_some_and(|rest| rest.starts_with('/'))
+}

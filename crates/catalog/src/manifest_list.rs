@@ -1,0 +1,103 @@
+//! Reads a snapshot's manifest list, in any format version.
+//!
+//! A list keeps the form in which it was written when its table is upgraded, so what it holds is decided by
+//! its own Avro schema and not by the table's version.
+
+use crossdock_protocol::Result;
+use iceberg::spec::{FieldSummary, ManifestContentType, ManifestFile};
+
+use crate::avro::{Container, Input, Shape, damaged};
+
+const MAX_MANIFESTS: usize = 1 << 20;
+
+pub(crate) fn decode(bytes: &[u8]) -> Result<Vec<ManifestFile>> {
+    let container = Container::decode(bytes)?;
+    if container.count > MAX_MANIFESTS {
+        return Err(damaged());
+    }
+    let mut input = Input(&container.content);
+    let manifests = (0..container.count).map(|_| read_manifest(&mut input, &container.shape));
+    let manifests = manifests.collect::<Result<_>>()?;
+    if input.0.is_empty() { Ok(manifests) } else { Err(damaged()) }
+}
+
+/// An entry with the values that version 1 implies for the fields that it lacks.
+pub(crate) fn blank() -> ManifestFile {
+    ManifestFile {
+        manifest_path: String::new(),
+        manifest_length: 0,
+        partition_spec_id: 0,
+        content: ManifestContentType::Data,
+        sequence_number: 0,
+        min_sequence_number: 0,
+        added_snapshot_id: 0,
+        added_files_count: None,
+        existing_files_count: None,
+        deleted_files_count: None,
+        added_rows_count: None,
+        existing_rows_count: None,
+        deleted_rows_count: None,
+        partitions: None,
+        key_metadata: None,
+        first_row_id: None,
+    }
+}
+
+fn read_manifest(input: &mut Input, shape: &Shape) -> Result<ManifestFile> {
+    let (mut path, mut length, mut spec_id) = (None, None, None);
+    let mut listed = blank();
+    for (name, shape) in shape.fields()? {
+        match (name.as_str(), input.branch(shape)?) {
+            ("manifest_path", Shape::Bytes) => path = str::from_utf8(input.bytes()?).ok(),
+            ("manifest_length", Shape::Long) => length = Some(input.long()?),
+            ("partition_spec_id", Shape::Int) => spec_id = Some(input.number()?),
+            ("content", Shape::Int) => {
+                listed.content = input.number::<i32>()?.try_into().map_err(|_| damaged())?
+            }
+            ("sequence_number", Shape::Long) => listed.sequence_number = input.long()?,
+            ("min_sequence_number", Shape::Long) => listed.min_sequence_number = input.long()?,
+            ("added_snapshot_id", Shape::Long) => listed.added_snapshot_id = input.long()?,
+            // The specification renamed these three fields, and both names are in use.
+            ("added_files_count" | "added_data_files_count", Shape::Int) => {
+                listed.added_files_count = Some(input.number()?)
+            }
+            ("existing_files_count" | "existing_data_files_count", Shape::Int) => {
+                listed.existing_files_count = Some(input.number()?)
+            }
+            ("deleted_files_count" | "deleted_data_files_count", Shape::Int) => {
+                listed.deleted_files_count = Some(input.number()?)
+            }
+            ("added_rows_count", Shape::Long) => listed.added_rows_count = Some(input.number()?),
+            ("existing_rows_count", Shape::Long) => listed.existing_rows_count = Some(input.number()?),
+            ("deleted_rows_count", Shape::Long) => listed.deleted_rows_count = Some(input.number()?),
+            ("partitions", Shape::Array(summary)) => {
+                let summaries = listed.partitions.insert(Vec::new());
+                input.items(|input| read_summary(input, summary).map(|summary| summaries.push(summary)))?
+            }
+            ("key_metadata", Shape::Bytes) => listed.key_metadata = Some(input.bytes()?.to_vec()),
+            ("first_row_id", Shape::Long) => listed.first_row_id = Some(input.number()?),
+            (_, shape) => input.skip(shape)?,
+        }
+    }
+    Ok(ManifestFile {
+        manifest_path: path.ok_or_else(damaged)?.to_owned(),
+        manifest_length: length.ok_or_else(damaged)?,
+        partition_spec_id: spec_id.ok_or_else(damaged)?,
+        ..listed
+    })
+}
+
+fn read_summary(input: &mut Input, shape: &Shape) -> Result<FieldSummary> {
+    let mut contains_null = None;
+    let mut summary = FieldSummary::default();
+    for (name, shape) in shape.fields()? {
+        match (name.as_str(), input.branch(shape)?) {
+            ("contains_null", Shape::Fixed(1)) => contains_null = Some(input.take(1)? != [0]),
+            ("contains_nan", Shape::Fixed(1)) => summary.contains_nan = Some(input.take(1)? != [0]),
+            ("lower_bound", Shape::Bytes) => summary.lower_bound = Some(input.bytes()?.to_vec().into()),
+            ("upper_bound", Shape::Bytes) => summary.upper_bound = Some(input.bytes()?.to_vec().into()),
+            (_, shape) => input.skip(shape)?,
+        }
+    }
+    Ok(FieldSummary { contains_null: contains_null.ok_or_else(damaged)?, ..summary })
+}

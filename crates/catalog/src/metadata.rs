@@ -1,0 +1,144 @@
+//! A table's metadata file as JSON, read and written so that nothing in it is lost.
+//!
+//! The `iceberg` crate keeps only the members that it knows, forgets the order of snapshots and schemas, and
+//! has no place for the branches and tags of format version 1. So a new file is not simply what the crate
+//! encodes. It is the previous file, with the differences between the crate's two encodings applied to it.
+
+use std::collections::HashMap;
+
+use crossdock_protocol::{ErrorKind, Result};
+use iceberg::spec::{FormatVersion, MAIN_BRANCH, SnapshotReference, SnapshotRetention, TableMetadata};
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::files::refused;
+use crate::layout::{built, changing, keeping_date};
+
+/// The arrays whose order means nothing to the crate, and the member that identifies an item of each.
+const KEYED_ARRAYS: &[(&str, &str)] = &[
+    ("snapshots", "snapshot-id"),
+    ("schemas", "schema-id"),
+    ("partition-specs", "spec-id"),
+    ("sort-orders", "order-id"),
+    ("statistics", "snapshot-id"),
+    ("partition-statistics", "snapshot-id"),
+    ("encryption-keys", "key-id"),
+];
+
+/// Another party may have written it, and used parts of Iceberg that we do not know.
+pub(crate) fn parse(json: &Value) -> Result<TableMetadata> {
+    let metadata =
+        TableMetadata::deserialize(json).map_err(|error| match unknown_type(&json["schemas"]) {
+            Some(name) => ErrorKind::Unsupported.with(format!("the Iceberg type {name} cannot be read")),
+            None => ErrorKind::Unsupported.with(format!(
+                "its metadata, of format version {}, cannot be read: {error}",
+                json["format-version"]
+            )),
+        })?;
+    if metadata.format_version() != FormatVersion::V1 {
+        return Ok(metadata);
+    }
+    let mut lost = references_in(json)?;
+    // The crate has made up a main branch with no retention of its own.
+    lost.retain(|name, found| {
+        name != MAIN_BRANCH || found.retention != SnapshotRetention::branch(None, None, None)
+    });
+    if lost.is_empty() {
+        return Ok(metadata);
+    }
+    built(
+        lost.into_iter()
+            .try_fold(keeping_date(metadata, None)?, |builder, (name, found)| builder.set_ref(&name, found)),
+    )
+}
+
+/// `previous` is the file from which `metadata` was derived, or null.
+pub(crate) fn encode(metadata: &TableMetadata, previous: &Value) -> Result<Value> {
+    let after = known_members(metadata)?;
+    if previous.is_null() {
+        return Ok(after);
+    }
+    Ok(merge("", previous, &known_members(&parse(previous)?)?, after))
+}
+
+/// The table's branches and tags, which the crate shows only in JSON, and only from version 2 on.
+pub(crate) fn references(metadata: &TableMetadata) -> Result<HashMap<String, SnapshotReference>> {
+    if metadata.format_version() != FormatVersion::V1 {
+        return references_in(&to_json(metadata)?);
+    }
+    let upgraded =
+        changing(metadata.clone(), None)?.upgrade_format_version(FormatVersion::V2).map_err(refused)?;
+    references(&built(Ok(upgraded))?)
+}
+
+fn references_in(json: &Value) -> Result<HashMap<String, SnapshotReference>> {
+    let references = Option::deserialize(&json["refs"]).map(Option::unwrap_or_default);
+    references.map_err(|error| {
+        ErrorKind::Unsupported.with(format!("its branches and tags cannot be read: {error}"))
+    })
+}
+
+fn known_members(metadata: &TableMetadata) -> Result<Value> {
+    let mut json = to_json(metadata)?;
+    if metadata.format_version() == FormatVersion::V1 {
+        json["refs"] = to_json(&references(metadata)?)?;
+        // Giving the main branch its retention back has logged the current snapshot once more.
+        if let Some(Value::Array(log)) = json.get_mut("snapshot-log") {
+            log.dedup_by_key(|entry| entry["snapshot-id"].as_i64());
+        }
+    }
+    Ok(json)
+}
+
+fn to_json(value: &impl serde::Serialize) -> Result<Value> {
+    serde_json::to_value(value).map_err(|error| ErrorKind::InvalidArgument.with(error.to_string()))
+}
+
+/// A three-way merge of the member `name`: `original`, changed as `before` was changed into `after`.
+fn merge(name: &str, original: &Value, before: &Value, after: Value) -> Value {
+    let id = KEYED_ARRAYS.iter().find(|(array, _)| *array == name).map(|(_, id)| *id);
+    match (original, after, id) {
+        (Value::Object(original), Value::Object(after), _) => {
+            let mut merged = original.clone();
+            merged.retain(|name, _| before.get(name).is_none() || after.contains_key(name));
+            for (name, value) in after {
+                let value = merge(&name, original.get(&name).unwrap_or(&Value::Null), &before[&name], value);
+                merged.insert(name, value);
+            }
+            Value::Object(merged)
+        }
+        (Value::Array(original), Value::Array(mut after), Some(id)) => {
+            let before = before.as_array().map_or(&[][..], Vec::as_slice);
+            let places = |items: &[Value]| -> HashMap<Value, usize> {
+                items.iter().map(|item| item[id].clone()).zip(0..).collect()
+            };
+            let (in_original, in_before) = (places(original), places(before));
+            // New items go last, the oldest first.
+            after.sort_by_key(|item| {
+                let place = in_original.get(&item[id]).copied().unwrap_or(usize::MAX);
+                (place, item["sequence-number"].as_i64(), item["timestamp-ms"].as_i64(), item[id].as_i64())
+            });
+            let merged = after.into_iter().map(|item| {
+                match in_original.get(&item[id]).zip(in_before.get(&item[id])) {
+                    Some((&there, &here)) => merge("", &original[there], &before[here], item),
+                    None => item,
+                }
+            });
+            merged.collect()
+        }
+        (original, after, _) if after == *before && !original.is_null() => original.clone(),
+        (_, after, _) => after,
+    }
+}
+
+fn unknown_type(schema: &Value) -> Option<&str> {
+    match schema {
+        Value::Array(items) => items.iter().find_map(unknown_type),
+        Value::Object(members) => ["fields", "type", "element", "key", "value"]
+            .iter()
+            .find_map(|key| unknown_type(members.get(*key)?)),
+        Value::String(name) => Some(name.as_str())
+            .filter(|name| ["unknown", "geometry", "geography"].iter().any(|new| name.starts_with(new))),
+        _ => None,
+    }
+}

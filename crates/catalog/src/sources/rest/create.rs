@@ -1,0 +1,203 @@
+//! Creates and drops tables and namespaces in another party's catalog.
+//!
+//! An answer may be lost, may be that of a second copy of the request, or may not be the catalog's at all.
+//! So what became of a change is learned by looking afterwards.
+//!
+//! A new table must appear with its rows and its defaults, or not at all. It is staged if the catalog can do
+//! that. Otherwise it is made under a temporary name, filled, and renamed.
+
+use std::collections::HashMap;
+
+use crossdock_plan::TableRef;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use iceberg::spec::TableMetadata;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use super::write::Creation;
+use super::{AttachedAppend, AttachedCatalog, Loaded, in_doubt, is_missing};
+use crate::layout::TableDefinition;
+use crate::names::{already_exists, missing, quoted};
+use crate::sources::staging::{Leftovers, Staging};
+use crate::{KEEP_SECONDS, KEEP_VERSIONS, metadata};
+
+/// Begins the name of a table that is still being filled.
+pub(super) const TEMPORARY_PREFIX: &str = "crossdock_staging_";
+
+type Properties = HashMap<String, String>;
+
+impl AttachedCatalog {
+    /// The table appears once the append commits. A catalog may number the columns anew, so `renumber` is
+    /// given the definition's properties and the new field ids, and returns the properties for those ids.
+    pub async fn begin_creation(
+        &self,
+        name: &TableRef,
+        definition: &TableDefinition,
+        has_rows: bool,
+        renumber: fn(&Properties, &[i32]) -> Properties,
+    ) -> Result<AttachedAppend> {
+        if [KEEP_VERSIONS, KEEP_SECONDS].iter().any(|key| definition.properties.contains_key(*key)) {
+            return Err(ErrorKind::Unsupported
+                .with("a table in another catalog cannot have keep_versions or keep_seconds"));
+        }
+        let layout = definition.to_metadata(String::new())?;
+        let is_complete_at_once = !has_rows && layout.properties().keys().all(|key| key == KEEP_VERSIONS);
+        if self.load(name).await?.is_some() {
+            return Err(already_exists(name));
+        }
+        let staging = Staging::new(&self.shared);
+        let (target, loaded, creation) = match self.stage(name, &layout).await? {
+            Some(staged) => (name.clone(), staged, Creation::Staged),
+            None if is_complete_at_once => {
+                (name.clone(), self.create(name, &layout, false).await?, Creation::None)
+            }
+            None => {
+                let temporary =
+                    TableRef { name: format!("{TEMPORARY_PREFIX}{}", staging.id.simple()), ..name.clone() };
+                staging
+                    .record(&Leftovers {
+                        table: Some(temporary.clone()),
+                        drops_table: true,
+                        ..Leftovers::default()
+                    })
+                    .await?;
+                // Nobody else knows this name, so a table that has it is ours, whatever the answer was.
+                let loaded = match self.create(&temporary, &layout, false).await {
+                    Ok(loaded) => loaded,
+                    Err(error) => self.load(&temporary).await?.ok_or(Error { hint: None, ..error })?,
+                };
+                (temporary, loaded, Creation::Renamed(name.clone()))
+            }
+        };
+        let created = metadata::parse(&loaded.metadata)?;
+        let ids = definition.columns.iter().map(|column| {
+            let field =
+                created.current_schema().as_struct().fields().iter().find(|field| field.name == column.name);
+            let renamed = || {
+                ErrorKind::Unsupported
+                    .with(format!("the catalog has given column \"{}\" another name", column.name))
+            };
+            field.map(|field| field.id).ok_or_else(renamed)
+        });
+        let ids: Vec<_> = ids.collect::<Result<_>>()?;
+        let mut properties = renumber(&definition.properties, &ids);
+        properties
+            .extend(definition.columns.iter().zip(ids).filter_map(|(column, id)| column.type_property(id)));
+        AttachedAppend::begin(self, target, loaded, creation, properties, staging).await
+    }
+
+    /// `None` if the catalog cannot stage a table.
+    async fn stage(&self, name: &TableRef, layout: &TableMetadata) -> Result<Option<Loaded>> {
+        let outcome = match self.create(name, layout, true).await {
+            Err(error) if matches!(error.kind, ErrorKind::Unsupported | ErrorKind::InvalidArgument) => {
+                return Ok(None);
+            }
+            outcome => outcome,
+        };
+        // Some catalogs create the table whatever they are asked, and some name a file for one that is only staged.
+        match (outcome, self.current_metadata(name).await.map_err(in_doubt)?) {
+            (outcome, None) => outcome.map(Some).map_err(|error| Error { hint: None, ..error }),
+            (Err(error), Some(_)) => Err(error),
+            (Ok(staged), Some(found))
+                if staged.metadata["table-uuid"] == json!(found.uuid())
+                    && found.current_snapshot().is_none() =>
+            {
+                self.drop_table(name).await.map(|()| None)
+            }
+            (Ok(_), Some(_)) => Err(already_exists(name)),
+        }
+    }
+
+    /// Sends no properties, since ours are named by field id.
+    async fn create(&self, name: &TableRef, layout: &TableMetadata, is_staged: bool) -> Result<Loaded> {
+        let route = format!("namespaces/{}/tables", self.namespace_route(&name.schema).await?);
+        let request = json!({
+            "name": name.name, "schema": layout.current_schema(), "partition-spec": layout.default_partition_spec(),
+            "properties": {}, "stage-create": is_staged,
+        });
+        self.confirm_epoch().await?;
+        self.client.change(Method::POST, &route, Some(&request)).await.map_err(|error| match error.kind {
+            ErrorKind::StoreUnavailable => in_doubt(error),
+            ErrorKind::Conflict => Error { kind: ErrorKind::AlreadyExists, ..error },
+            _ => error,
+        })
+    }
+
+    /// Gives the table that has `uuid` its final name. The outer error means that it may have happened.
+    pub(super) async fn rename(
+        &self,
+        from: &TableRef,
+        to: &TableRef,
+        uuid: uuid::Uuid,
+    ) -> Result<Result<()>> {
+        let request =
+            json!({"source": self.identifier(from).await?, "destination": self.identifier(to).await?});
+        let outcome = self.client.change::<Value>(Method::POST, "tables/rename", Some(&request)).await;
+        if self.current_metadata(to).await?.is_some_and(|table| table.uuid() == uuid) {
+            return Ok(Ok(()));
+        }
+        let refusal = match outcome {
+            Ok(_) => return Err(unconfirmed(&quoted(to))),
+            Err(error) if error.kind == ErrorKind::StoreUnavailable || self.load(from).await?.is_none() => {
+                return Err(error);
+            }
+            Err(refusal) => refusal,
+        };
+        Ok(Err(match refusal.kind {
+            ErrorKind::Conflict | ErrorKind::AlreadyExists => already_exists(to),
+            ErrorKind::Unsupported => refusal.with_hint("This catalog can neither stage nor rename a table. Create an empty one without defaults, and then INSERT."),
+            _ => refusal,
+        }))
+    }
+
+    pub async fn create_namespace(&self, namespace: &str) -> Result<()> {
+        let levels = self.levels_of(namespace).await?;
+        if self.has_namespace(&levels).await? {
+            return Err(ErrorKind::AlreadyExists.with(format!("schema \"{namespace}\" already exists")));
+        }
+        self.confirm_epoch().await?;
+        let request = json!({"namespace": levels, "properties": {}});
+        let outcome = self.client.change::<Value>(Method::POST, "namespaces", Some(&request)).await;
+        match (outcome, self.has_namespace(&levels).await.map_err(in_doubt)?) {
+            (_, true) => Ok(()),
+            (Err(refusal), false) if refusal.kind != ErrorKind::StoreUnavailable => Err(refusal),
+            (Err(error), false) => Err(in_doubt(error)),
+            (Ok(_), false) => Err(in_doubt(unconfirmed(namespace))),
+        }
+    }
+
+    /// Whether its files are deleted too is up to the catalog. We never ask for that.
+    pub async fn drop_table(&self, name: &TableRef) -> Result<()> {
+        if self.drop_if_exists(name).await? { Ok(()) } else { Err(missing(name)) }
+    }
+
+    async fn uuid_of(&self, name: &TableRef) -> Result<Option<Value>> {
+        Ok(self.load(name).await?.map(|found| found.metadata["table-uuid"].clone()))
+    }
+
+    /// Returns whether there was such a table.
+    pub(crate) async fn drop_if_exists(&self, name: &TableRef) -> Result<bool> {
+        // A table that the catalog cannot load may still be dropped.
+        let before = self.uuid_of(name).await;
+        if before == Ok(None) {
+            return Ok(false);
+        }
+        let route = self.route_of(name).await?;
+        self.confirm_epoch().await?;
+        let failure = match self.client.change::<Value>(Method::DELETE, &route, None).await {
+            Err(refusal) if refusal.kind != ErrorKind::StoreUnavailable && !is_missing(&refusal) => {
+                return Err(refusal);
+            }
+            outcome => outcome.err(),
+        };
+        let after = self.uuid_of(name).await.map_err(in_doubt)?;
+        if after.is_none() || before.is_ok_and(|before| before != after) {
+            return Ok(true);
+        }
+        Err(in_doubt(failure.unwrap_or_else(|| unconfirmed(&quoted(name)))))
+    }
+}
+
+pub(super) fn unconfirmed(name: &str) -> Error {
+    ErrorKind::StoreUnavailable.with(format!("the catalog accepted a change of {name}, but does not show it"))
+}

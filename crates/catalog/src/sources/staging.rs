@@ -1,0 +1,228 @@
+//! Cleans up after writes outside the cluster: exports, and writes to other parties' catalogs.
+//!
+//! Before such a write puts anything anywhere, the root is told what to delete should it go no further. The
+//! write changes that record before each step that makes its files wanted. So whatever the record says once
+//! the writer has gone is waste, and a successor can finish what a crash interrupted.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossdock_plan::{Origin, TableRef};
+use crossdock_protocol::{Access, ErrorKind, Result};
+use crossdock_storage::Storage;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use uuid::Uuid;
+
+use super::export;
+use crate::Shared;
+use crate::root::Root;
+use crate::version::CONCURRENT_READS;
+
+const TICK: Duration = Duration::from_secs(1);
+/// A stalled attempt, or a copy that the store has begun, may finish a file long after its write has ended. So
+/// the place is cleaned again and again for this long, at first often.
+const WATCH: Duration = Duration::from_secs(60 * 60);
+const LONGEST_PAUSE: Duration = Duration::from_secs(10 * 60);
+/// Keeps the root small when writes are frequent: the oldest are then watched for less long.
+const MAX_WATCHED: usize = 256;
+
+/// What is to be deleted once a write has ended. The members are URLs.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Leftovers {
+    /// Nothing else writes to it.
+    pub folder: Option<String>,
+    pub files: Vec<String>,
+    /// The folder of an export that is not complete. Its files there have the write's id in their names.
+    pub destination: Option<String>,
+    /// The table in another catalog whose credentials reach the files. Without one, a location's do.
+    pub table: Option<TableRef>,
+    /// Whether that table is this write's own, under a temporary name, and is to be dropped too.
+    pub drops_table: bool,
+    /// Set once the writer has gone. Any change of the record that it sent has then landed, or never will.
+    pub has_ended: bool,
+}
+
+/// The writes of this process.
+#[derive(Default)]
+pub(crate) struct Stagings {
+    live: Mutex<HashSet<Uuid>>,
+    /// How writes that have ended reached their files. A table that was never created vends no credentials.
+    storages: Mutex<HashMap<Uuid, Storage>>,
+    ended: Notify,
+}
+
+/// Keeps a write's files from being deleted.
+pub(crate) struct Staging {
+    shared: Arc<Shared>,
+    pub id: Uuid,
+    /// The way to the files, once it is known.
+    pub storage: Option<Storage>,
+}
+
+impl Staging {
+    pub fn new(shared: &Arc<Shared>) -> Self {
+        let id = Uuid::new_v4();
+        shared.stagings.live.lock().insert(id);
+        Self { shared: shared.clone(), id, storage: None }
+    }
+
+    /// Replaces the write's record. Like any commit, this fails if the coordinator has been replaced.
+    pub async fn record(&self, leftovers: &Leftovers) -> Result<()> {
+        self.record_unless(leftovers, |_| Ok(())).await
+    }
+
+    /// `check` is given the record of each other write that is under way.
+    pub async fn record_unless(
+        &self,
+        leftovers: &Leftovers,
+        check: impl Fn(&Leftovers) -> Result<()>,
+    ) -> Result<()> {
+        let commit = self.shared.ledger.commit(|root| {
+            root.leftovers.remove(&self.id);
+            let live = self.shared.stagings.live.lock();
+            root.leftovers
+                .iter()
+                .filter(|(id, _)| live.contains(id))
+                .try_for_each(|(_, other)| check(other))?;
+            if *leftovers != Leftovers::default() {
+                root.leftovers.insert(self.id, leftovers.clone());
+            }
+            Ok(())
+        });
+        commit.await
+    }
+}
+
+impl Drop for Staging {
+    fn drop(&mut self) {
+        let stagings = &self.shared.stagings;
+        if self.shared.ledger.root().leftovers.contains_key(&self.id) {
+            stagings.storages.lock().extend(self.storage.take().map(|storage| (self.id, storage)));
+        }
+        stagings.live.lock().remove(&self.id);
+        stagings.ended.notify_one();
+    }
+}
+
+struct Watch {
+    since: Instant,
+    due: Instant,
+    /// Whether the last try succeeded.
+    is_clean: bool,
+}
+
+/// It runs apart from the sweeper, which a bucket that is away must not hold up.
+pub(crate) async fn keep_cleaning(shared: Arc<Shared>) {
+    let mut watched = HashMap::new();
+    loop {
+        if let Err(error) = pass(&shared, &mut watched).await {
+            tracing::warn!(%error, "cannot clean up after writes outside the cluster");
+        }
+        let _ = tokio::time::timeout(TICK, shared.stagings.ended.notified()).await;
+    }
+}
+
+async fn pass(shared: &Arc<Shared>, watched: &mut HashMap<Uuid, Watch>) -> Result<()> {
+    let orphans = |root: &Root| -> Vec<Uuid> {
+        let live = shared.stagings.live.lock();
+        root.leftovers
+            .iter()
+            .filter(|(id, record)| !record.has_ended && !live.contains(id))
+            .map(|(&id, _)| id)
+            .collect()
+    };
+    if !orphans(&shared.ledger.root()).is_empty() {
+        let commit = shared.ledger.commit(|root| {
+            for id in orphans(root) {
+                root.leftovers.entry(id).and_modify(|record| record.has_ended = true);
+            }
+            Ok(())
+        });
+        commit.await?;
+    }
+    let (records, now) = (shared.ledger.root().leftovers.clone(), Instant::now());
+    watched.retain(|id, _| records.contains_key(id));
+    let is_due = |id| watched.get(id).is_none_or(|watch: &Watch| watch.due <= now);
+    let due = records.iter().filter(|(id, record)| record.has_ended && is_due(*id));
+    let cleanings: Vec<_> =
+        due.map(|(&id, record)| async move { (id, clean(shared, id, record).await) }).collect();
+    let mut cleanings = stream::iter(cleanings).buffer_unordered(CONCURRENT_READS);
+    while let Some((id, outcome)) = cleanings.next().await {
+        let watch = watched.entry(id).or_insert(Watch { since: now, due: now, is_clean: false });
+        watch.due = Instant::now() + ((now - watch.since) / 2).clamp(TICK, LONGEST_PAUSE);
+        watch.is_clean = outcome
+            .inspect_err(
+                |error| tracing::warn!(%error, "cannot delete the files of a write that did not finish"),
+            )
+            .is_ok();
+    }
+    retire(shared, watched).await
+}
+
+/// Takes the records that have been watched for long enough out of the root. One whose files could not be
+/// deleted stays, unless there are too many of those.
+async fn retire(shared: &Shared, watched: &HashMap<Uuid, Watch>) -> Result<()> {
+    let mut watched: Vec<_> = watched.iter().collect();
+    watched.sort_unstable_by_key(|(_, watch)| (!watch.is_clean, watch.since));
+    let too_many = if watched.len() > MAX_WATCHED { watched.len() - MAX_WATCHED / 2 } else { 0 };
+    let done = watched.partition_point(|(_, watch)| watch.is_clean && watch.since.elapsed() > WATCH);
+    let retired = &watched[..done.max(too_many)];
+    if retired.is_empty() {
+        return Ok(());
+    }
+    shared.stagings.storages.lock().retain(|id, _| retired.iter().all(|(gone, _)| *gone != id));
+    let commit = shared.ledger.commit(|root| {
+        retired.iter().for_each(|(id, _)| _ = root.leftovers.remove(id));
+        Ok(())
+    });
+    commit.await
+}
+
+async fn clean(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<()> {
+    let attached = match &record.table {
+        Some(table @ TableRef { origin: Origin::Catalog(catalog), .. }) => {
+            Some((shared.attached(catalog)?, table))
+        }
+        _ => None,
+    };
+    if let Some(folder) = &record.folder {
+        // It is put back only if it works, since its credentials may have expired.
+        let remembered = shared.stagings.storages.lock().remove(&id);
+        let storage = match (&remembered, &attached) {
+            (Some(storage), _) => storage.clone(),
+            (None, Some((catalog, table))) => catalog.storage_for(table, folder).await?,
+            (None, None) => {
+                let gone =
+                    || ErrorKind::Forbidden.with(format!("{folder} is no longer in a writable location"));
+                let grant = shared.connections().grant_for(folder, true, true).ok_or_else(gone)?;
+                shared.files.storage.with_access(&Access::to(vec![grant]))
+            }
+        };
+        let mut files = record.files.clone();
+        if let Some(destination) = &record.destination {
+            let listed =
+                storage.list_files(destination, usize::MAX).await?.into_iter().map(|file| file.id.url);
+            files.extend(listed.filter(|url| export::author_of(url) == Some(id)).map(|url| url.to_string()));
+        }
+        let deletions = files.iter().map(|url| async {
+            let (store, path) = storage.resolve(url)?;
+            store.delete(path).await
+        });
+        stream::iter(deletions.collect::<Vec<_>>())
+            .buffer_unordered(CONCURRENT_READS)
+            .try_collect::<()>()
+            .await?;
+        storage.delete_folder(folder).await?;
+        shared.stagings.storages.lock().extend(remembered.map(|storage| (id, storage)));
+    }
+    match attached.filter(|_| record.drops_table) {
+        Some((catalog, table)) => catalog.drop_if_exists(table).await.map(drop),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,88 @@
+"""Another party's catalog and bucket, which a cluster reaches through proxies."""
+import re
+import secrets
+
+import psycopg
+import pyarrow as pa
+from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY
+from pyiceberg.catalog.rest import RestCatalog
+
+from .catalogs import KEYS, Warehouse
+from .proxy import Proxy
+
+
+class Lake:
+    """A cluster with SeaweedFS's Iceberg catalog attached as `lake`. `theirs` is PyIceberg, which goes around the proxies."""
+
+    def __init__(self, cluster, server):
+        self.cluster, self.server, self.warehouse = cluster, server, Warehouse(server)
+        self.bucket, self.theirs = self.warehouse.name, RestCatalog("theirs", **self.warehouse.properties)
+        self.theirs.create_namespace("sales")
+        self.catalog, self.files = Proxy(server.catalog_url), Proxy(server.url)
+        cluster.query(f"""CREATE CATALOG lake '{self.catalog.url}' WITH (warehouse = 's3://{self.bucket}', {KEYS},
+                          client_id = '{ACCESS_KEY}', client_secret = '{SECRET_KEY}', endpoint = '{self.files.url}')""")
+
+    def stop(self):
+        self.catalog.stop()
+        self.files.stop()
+
+    def make(self, numbers, name="sales.t", **options):
+        rows = pa.table({"n": pa.array(numbers, pa.int64())})
+        table = self.theirs.create_table(name, rows.schema, **options)
+        table.append(rows)
+        return table
+
+    def append(self, numbers, name="sales.t", **options):
+        self.theirs.load_table(name).append(pa.table({"n": pa.array(numbers, pa.int64())}), **options)
+
+    def their_numbers(self, name="sales.t"):
+        return sorted(self.theirs.load_table(name).scan().to_arrow()["n"].to_pylist())
+
+    def our_numbers(self, name="lake.sales.t"):
+        return [n for n, in self.cluster.query(f"SELECT n FROM {name} ORDER BY n")]
+
+
+class Place:
+    """A cluster with a writable location at `url`, which it reaches through `proxy`."""
+
+    def __init__(self, cluster, client, endpoint):
+        self.cluster, self.client, self.bucket = cluster, client, f"place-{secrets.token_hex(4)}"
+        client.create_bucket(Bucket=self.bucket)
+        self.url, self.proxy = f"s3://{self.bucket}", Proxy(endpoint)
+        cluster.query(f"CREATE LOCATION place '{self.url}' WITH ({KEYS}, endpoint = '{self.proxy.url}', region = '{REGION}', writable)")
+
+    def put(self, key, body):
+        self.client.put_object(Bucket=self.bucket, Key=key, Body=body)
+
+    def get(self, key):
+        return self.client.get_object(Bucket=self.bucket, Key=key)["Body"].read()
+
+    def keys(self):
+        pages = self.client.get_paginator("list_objects_v2").paginate(Bucket=self.bucket)
+        return sorted(item["Key"] for page in pages for item in page.get("Contents", []) if item["Size"])
+
+    def visible(self):
+        return [key for key in self.keys() if "_temporary" not in key]
+
+
+def error_of(cluster, sql):
+    """`None` if the statement succeeds."""
+    try:
+        cluster.query(sql)
+    except psycopg.Error as error:
+        return error
+
+
+def admits_doubt(error):
+    return "may have been saved" in str(error)
+
+
+def refuse_staging(lake):
+    """As a catalog does that has no `stage-create`."""
+    lake.catalog.always(lambda request: re.search(rb'"stage-create": ?true', request.body), lambda _: (400, {}, b"{}"))
+
+
+def kill_coordinator(cluster, is_dead):
+    """For a proxy's thread. The client may learn of the death before the harness does."""
+    cluster.coordinator.kill()
+    is_dead.set()

@@ -1,0 +1,434 @@
+"""Commits to another party's catalog when answers are lost, doubled or forged, and while its owner changes the table."""
+import json
+import os
+import random
+import secrets
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import psycopg
+import pyarrow as pa
+import pytest
+from harness import wait_until
+from harness.s3 import CREDENTIALS
+from lake.catalogs import KEYS
+from lake.parties import Lake, Place, admits_doubt, error_of, kill_coordinator, refuse_staging
+from lake.proxy import Proxy, is_commit, lose_the_answer, s3_error
+from pyiceberg.exceptions import CommitFailedException
+from pyiceberg.schema import Schema
+from pyiceberg.table.update import AddSchemaUpdate, RemoveSnapshotRefUpdate, SetCurrentSchemaUpdate
+from pyiceberg.types import NestedField, StringType
+
+SEEDS = range(*map(int, os.environ.get("FAULTY_RUNS", "0:2").split(":")))
+
+
+@pytest.fixture
+def lake(start_cluster, seaweedfs, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    lake = Lake(start_cluster(workers=1), seaweedfs)
+    yield lake
+    lake.stop()
+
+
+def expire_all_but_the_newest(lake, name="sales.t"):
+    table = lake.theirs.load_table(name)
+    older = [each.snapshot_id for each in table.snapshots() if each.snapshot_id != table.current_snapshot().snapshot_id]
+    table.maintenance.expire_snapshots().by_ids(older).commit()
+
+
+def wait_for_cleaning(lake):
+    """Failed writes are cleaned up in the order in which they end. So this fails one more, and waits for its files to go."""
+    lake.make([0], "sales.later")
+    before = lake.warehouse.keys()
+    lake.catalog.once(is_commit, lambda _: (403, {}, b"{}"))
+    assert error_of(lake.cluster, "INSERT INTO lake.sales.later VALUES (1)")
+    wait_until(lambda: lake.warehouse.keys() <= before, "the files of a refused write to be deleted")
+
+
+def test_an_insert_keeps_the_counts_in_a_version_1_manifest_list(lake):
+    lake.make([1], properties={"format-version": "1"})
+    lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
+    lake.theirs.load_table("sales.t").transaction().upgrade_table_version(2).commit_transaction()
+    assert lake.our_numbers() == [1, 2]
+    lake.append([3])
+    lake.cluster.query("INSERT INTO lake.sales.t VALUES (4)")
+    assert lake.their_numbers() == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("can_stage", [True, False])
+def test_defaults_and_types_stay_with_their_columns_when_the_catalog_numbers_them_anew(lake, can_stage):
+    can_stage or refuse_staging(lake)
+    lake.cluster.query("""CREATE TABLE lake.sales.t (tags text[], price int DEFAULT 100, discount int DEFAULT 5,
+                          exact timestamp, rough timestamp(0), id int PRIMARY KEY) PARTITION BY (discount)""")
+    table = lake.theirs.load_table("sales.t")
+    assert table.schema().find_field("price").field_id != 2, "the catalog kept our ids"
+    assert table.spec().fields[0].source_id == table.schema().find_field("discount").field_id
+    assert json.loads(table.properties["crossdock.key.t_pkey"])["field_ids"] == [table.schema().find_field("id").field_id]
+    lake.cluster.query("INSERT INTO lake.sales.t (id, exact, rough) VALUES (1, '2020-01-01 00:00:00.7', '2020-01-01 00:00:00.7')")
+    assert lake.cluster.query("SELECT price, discount, exact::text, rough::text FROM lake.sales.t") == [
+        (100, 5, "2020-01-01 00:00:00.7", "2020-01-01 00:00:01")]
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="keep_versions"):
+        lake.cluster.query("CREATE TABLE lake.sales.kept (n int) WITH (keep_versions = 3)")
+
+
+@pytest.mark.parametrize("format_version", ["1", "2"])
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_commit_whose_answer_was_lost_lands_once_though_its_snapshot_has_expired(lake, format_version, is_deleted):
+    lake.make([1], properties={"format-version": format_version})
+
+    def answer_late(request):
+        answer = lose_the_answer(request)
+        if is_deleted:
+            lake.theirs.load_table("sales.t").delete("n = 2")
+        lake.append([3])
+        expire_all_but_the_newest(lake)
+        return answer
+
+    lake.catalog.once(is_commit, answer_late)
+    error = error_of(lake.cluster, "INSERT INTO lake.sales.t VALUES (2)")
+    assert admits_doubt(error) if is_deleted else error is None
+    assert lake.their_numbers() == ([1, 3] if is_deleted else [1, 2, 3])
+
+
+@pytest.mark.parametrize("name", ["sales.t", "sales.renamed"])
+def test_the_files_of_a_commit_that_a_proxy_sent_twice_are_not_deleted(lake, name):
+    lake.make([1])
+
+    def send_twice(request):
+        first, second = request.forward(), request.forward()
+        assert (first[0], second[0]) == (200, 409)
+        if name != "sales.t":
+            lake.theirs.rename_table("sales.t", name)
+        return second
+
+    lake.catalog.once(is_commit, send_twice)
+    error = error_of(lake.cluster, "INSERT INTO lake.sales.t VALUES (2)")
+    wait_for_cleaning(lake)
+    assert lake.their_numbers(name) == [1, 2]
+    assert error is None or admits_doubt(error)
+
+
+FAILING_CREATION = "CREATE TABLE lake.sales.t AS SELECT 1 / (100 - n) AS n FROM generate_series(1::bigint, 100) g(n)"
+
+
+def test_a_table_that_is_created_after_a_failed_attempt_stays(lake):
+    refuse_staging(lake)
+    with lake.cluster.connect() as connection:
+        # The catalog takes a moment to drop a table.
+        lake.catalog.once(lambda request: request.method == "DELETE", lambda _: time.sleep(2))
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            connection.execute(FAILING_CREATION)
+        connection.execute("CREATE TABLE IF NOT EXISTS lake.sales.t (n bigint)")
+        connection.execute("INSERT INTO lake.sales.t VALUES (5)")
+    wait_until(lambda: lake.theirs.list_tables("sales") == [("sales", "t")], "the failed attempt's table to be dropped")
+    assert not lake.catalog.rules[1:], "nothing was dropped"
+    assert lake.their_numbers() == [5]
+
+
+def test_a_creation_that_was_cut_short_is_not_taken_for_a_finished_one(lake):
+    refuse_staging(lake)
+    create = "CREATE TABLE IF NOT EXISTS lake.sales.t AS SELECT 1::bigint AS n"
+    is_dead = threading.Event()
+    lake.files.once(lambda request: request.method == "PUT" and ".parquet" in request.path, lambda _: kill_coordinator(lake.cluster, is_dead))
+    assert error_of(lake.cluster, create) and is_dead.wait(10)
+    lake.cluster.restore()
+    lake.cluster.query(create)
+    assert lake.our_numbers() == [1]
+    wait_until(lambda: lake.theirs.list_tables("sales") == [("sales", "t")], "the successor to drop the unfinished table")
+
+
+def replace_table(lake, field, rows):
+    """What Spark's CREATE OR REPLACE TABLE commits. The table keeps its UUID, and a column of the same name its id."""
+    updates = (AddSchemaUpdate(schema=Schema(field, schema_id=1)), SetCurrentSchemaUpdate(schema_id=-1), RemoveSnapshotRefUpdate(ref_name="main"))
+    lake.theirs.commit_table(lake.theirs.load_table("sales.t"), (), updates)
+    table = lake.theirs.load_table("sales.t")
+    table.append(pa.Table.from_pylist(rows, table.schema().as_arrow()))
+
+
+def test_an_insert_does_not_put_files_of_the_old_type_into_a_table_that_was_replaced(lake):
+    lake.make([1])
+    lake.catalog.once(is_commit, lambda _: replace_table(lake, NestedField(1, "n", StringType()), [{"n": "x"}]))
+    error = error_of(lake.cluster, "INSERT INTO lake.sales.t VALUES (2)")
+    assert lake.their_numbers() == (["x"] if error else ["2", "x"])
+
+
+@pytest.mark.parametrize("body", [b"<html></html>", b"", b"{}"])
+def test_an_answer_that_is_not_the_catalogs_does_not_acknowledge_a_commit(lake, body):
+    """Something in between answers 200, and the request never reaches the catalog."""
+    lake.make([1])
+    lake.catalog.once(is_commit, lambda _: (200, {}, body))
+    error = error_of(lake.cluster, "INSERT INTO lake.sales.t VALUES (2)")
+    assert lake.their_numbers() == ([1] if error else [1, 2])
+
+
+def test_a_gateway_without_a_route_does_not_acknowledge_a_drop(lake):
+    lake.make([1])
+    lake.catalog.once(lambda request: request.method == "DELETE", lambda _: (404, {}, b"no route"))
+    assert error_of(lake.cluster, "DROP TABLE IF EXISTS lake.sales.t") or lake.theirs.list_tables("sales") == []
+
+
+def test_the_files_of_an_insert_whose_coordinator_dies_are_deleted(lake):
+    lake.make([1])
+    before, is_dead = lake.warehouse.keys(), threading.Event()
+
+    def store_and_die(request):
+        answer = request.forward()
+        kill_coordinator(lake.cluster, is_dead)
+        return answer
+
+    lake.files.once(lambda request: request.method == "PUT" and ".parquet" in request.path, store_and_die)
+    assert error_of(lake.cluster, "INSERT INTO lake.sales.t VALUES (2)") and is_dead.wait(10)
+    assert lake.warehouse.keys() > before
+    lake.cluster.restore()
+    wait_until(lambda: lake.warehouse.keys() == before, "the successor to delete the file")
+
+
+def test_a_commit_that_is_turned_away_can_be_cancelled_and_shows_as_failed(lake):
+    lake.make([1])
+    lake.catalog.always(is_commit, lambda _: (429, {}, b"{}"))
+    insert = "INSERT INTO lake.sales.t VALUES (2)"
+    with lake.cluster.connect() as connection, ThreadPoolExecutor(1) as threads:
+        running = threads.submit(connection.execute, insert)
+        wait_until(lambda: any(status == 429 for *_, status in lake.catalog.seen), "the commit to be turned away")
+        connection.cancel()
+        assert isinstance(running.exception(), psycopg.errors.QueryCanceled)
+    assert lake.cluster.value("SELECT count(*) FROM system.queries WHERE sql = %s AND state = 'cancelled'", [insert]) >= 1
+
+
+@pytest.mark.parametrize("sql", ["DROP TABLE lake.sales.t", "CREATE SCHEMA lake.reports", "CREATE TABLE lake.sales.u AS SELECT 1 AS n"],
+                         ids=["drop", "schema", "create"])
+def test_a_change_whose_answer_was_lost_does_not_end_in_a_plain_error(lake, sql):
+    lake.make([1])
+    before = lake.cluster.query("SELECT * FROM system.attached_tables"), lake.theirs.list_namespaces()
+    refuse_staging(lake)
+    lake.catalog.once(lambda request: request.method != "GET" and "/namespaces" in request.path, lose_the_answer)
+    error = error_of(lake.cluster, sql)
+    assert len(lake.catalog.rules) == 1, "no answer was lost"
+    after = lake.cluster.query("SELECT * FROM system.attached_tables"), lake.theirs.list_namespaces()
+    assert error is None or admits_doubt(error) or after == before, error
+
+
+@pytest.mark.parametrize("branch", ["main", "audit"])
+def test_an_insert_that_meets_a_writer_of_another_branch_tries_again(lake, branch):
+    table = lake.make([1])
+    table.manage_snapshots().create_branch(table.current_snapshot().snapshot_id, "audit").commit()
+    lake.catalog.once(is_commit, lambda _: lake.append([9], branch=branch))
+    lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
+    assert lake.their_numbers().count(2) == 1
+
+
+class Succession:
+    """A cluster whose coordinator can be cut off from its store, and from nothing else, and then be replaced."""
+
+    def __init__(self, start_cluster, server):
+        bucket, self.proxy = f"store-{secrets.token_hex(4)}", Proxy(server.url)
+        server.client.create_bucket(Bucket=bucket)
+        self.cluster = start_cluster(start=False, store_urls=[f"s3://{bucket}/crossdock"], environment=CREDENTIALS | {"AWS_ENDPOINT_URL": server.url})
+        self.cluster.coordinator.environment = self.cluster.environment | {"AWS_ENDPOINT_URL": self.proxy.url}
+        self.cluster.restore()
+
+    def replace(self):
+        """Returns once the successor has acknowledged a write."""
+        cluster = self.cluster
+        self.proxy.always(lambda _: True, lambda _: s3_error(500, "InternalError"))
+        cluster.coordinator.should_run = False
+        successor = cluster.add_node("coordinator", list(cluster.coordinator.options)).start()
+
+        def takes_a_write():
+            with suppress(psycopg.OperationalError), psycopg.connect(cluster.url().replace(cluster.host, successor.host), autocommit=True) as connection:
+                return connection.execute("CREATE SCHEMA IF NOT EXISTS later")
+
+        wait_until(takes_a_write, "the successor")
+
+
+def test_a_coordinator_that_was_replaced_commits_nothing_to_another_catalog(start_cluster, seaweedfs, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    succession = Succession(start_cluster, seaweedfs)
+    lake = Lake(succession.cluster, seaweedfs)
+    lake.make([1])
+
+    def turn_away(_):
+        """The first try is refused for certain. The next is sent after the successor has taken over."""
+        succession.replace()
+        # The old coordinator can reach its store again once it has begun that try.
+        lake.catalog.once(lambda _: True, lambda _: None)
+        lake.catalog.once(lambda _: True, lambda _: succession.proxy.rules.clear())
+        return 429, {}, b"{}"
+
+    lake.catalog.once(is_commit, turn_away)
+    assert error_of(lake.cluster, "INSERT INTO lake.sales.t VALUES (2)")
+    assert not lake.catalog.rules
+    assert lake.their_numbers() == [1]
+
+
+def tagged_table(lake, format_version, tag):
+    """The tag is on the second of three versions."""
+    lake.make([1], properties={"format-version": format_version})
+    lake.append([2])
+    table = lake.theirs.load_table("sales.t")
+    table.manage_snapshots().create_tag(table.current_snapshot().snapshot_id, tag).commit()
+    lake.append([3])
+    return lake.theirs.load_table("sales.t")
+
+
+@pytest.mark.parametrize("format_version, tag", [("1", "audited"), ("2", "1")])
+def test_a_tag_is_found_in_any_format_version_and_whatever_its_name(lake, format_version, tag):
+    table = tagged_table(lake, format_version, tag)
+    assert lake.our_numbers(f"lake.sales.t FOR VERSION AS OF '{tag}'") == [1, 2]
+    with lake.cluster.connect() as connection:
+        connection.execute(f"CREATE LOCATION theirs 's3://{lake.bucket}' WITH ({KEYS}, endpoint = '{lake.server.url}')")
+        connection.execute("CREATE SCHEMA private; SET search_path = private")
+        connection.execute(f"CALL register_table(adopted, '{table.metadata_location}')")
+        connection.execute("CALL expire_versions(adopted, 1)")
+    assert lake.our_numbers(f"private.adopted FOR VERSION AS OF '{tag}'") == [1, 2]
+
+
+def test_a_table_that_was_dropped_and_made_again_is_read_anew(lake):
+    """This catalog numbers its metadata files v1, v2 and so on, so both tables have the same metadata location."""
+    options = {"location": f"s3://{lake.bucket}/sales/t"}
+    lake.make([1, 2, 3], **options)
+    assert lake.our_numbers() == [1, 2, 3]
+    old_files = {item["Key"]: lake.server.client.get_object(Bucket=lake.bucket, Key=item["Key"])["Body"].read()
+                 for item in lake.server.client.list_objects_v2(Bucket=lake.bucket)["Contents"] if item["Key"].endswith((".avro", ".parquet"))}
+    lake.theirs.drop_table("sales.t")
+    lake.make([7, 8], **options)
+    # Most catalogs leave a dropped table's files. This one deletes them, and the query then fails with XX001.
+    for key, body in old_files.items():
+        lake.server.client.put_object(Bucket=lake.bucket, Key=key, Body=body)
+    assert lake.their_numbers() == [7, 8]
+    assert lake.our_numbers() == [7, 8]
+
+
+def test_repeatable_read_holds_for_an_attached_table_and_shows_its_own_inserts(lake):
+    lake.make([1])
+    with lake.cluster.connect() as connection:
+        numbers = lambda: [n for n, in connection.execute("SELECT n FROM lake.sales.t ORDER BY n")]
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert numbers() == [1]
+        connection.execute("INSERT INTO lake.sales.t VALUES (2)")
+        lake.append([3])
+        assert numbers() == numbers() == [1, 2]
+        connection.execute("INSERT INTO lake.sales.t VALUES (4)")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            numbers()
+        connection.close()
+    with lake.cluster.connect() as connection:
+        assert numbers() == [1, 2, 3, 4]
+        connection.execute("BEGIN")
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="cannot lock"):
+            connection.execute("SELECT * FROM lake.sales.t FOR UPDATE")
+
+
+def nested_table(lake):
+    lake.theirs.create_namespace(("sales", "eu"))
+    lake.make([1], ("sales", "eu", "t"))
+
+
+def test_a_table_of_a_nested_namespace_is_listed_once(lake):
+    """This catalog names namespaces of every depth when it is asked for those at the top."""
+    nested_table(lake)
+    assert lake.cluster.query("SELECT * FROM system.attached_tables") == [("lake", "sales.eu", "t")]
+
+
+def test_a_listing_that_fails_does_not_hide_tables(lake):
+    nested_table(lake)
+    lake.catalog.always(lambda request: request.path.endswith("/namespaces"), lambda _: (200, {}, b'{"namespaces": [["sales"]]}'))
+    assert lake.cluster.query("SELECT * FROM system.attached_tables") == [("lake", "sales.eu", "t")]
+    lake.catalog.always(lambda request: "parent=" in request.path, lambda _: (503, {}, b"{}"))
+    with suppress(psycopg.errors.IoError):
+        assert lake.cluster.query("SELECT * FROM system.attached_tables") == [("lake", "sales.eu", "t")]
+
+
+def test_a_namespace_of_one_level_may_have_a_dot_in_its_name(start_cluster):
+    """Our own catalog has such namespaces."""
+    cluster = start_cluster(workers=1)
+    cluster.query('CREATE SCHEMA "eu.sales"; CREATE TABLE "eu.sales".t AS SELECT 1 AS n')
+    cluster.query(f"CREATE CATALOG own '{cluster.http_url}/iceberg' WITH (user = 'admin', password = '{cluster.password}')")
+    assert cluster.query("SELECT * FROM system.attached_tables") == [("own", "eu.sales", "t")]
+    assert cluster.query('SELECT n FROM own."eu.sales".t') == [(1,)]
+
+
+class Mischief:
+    """Loses, delays, doubles and forges a share of the requests that pass through some proxies."""
+
+    def __init__(self, seed, *proxies):
+        self.random, self.done, self.late = random.Random(seed), Counter(), []
+        self.is_on = True
+        for proxy in proxies:
+            proxy.always(self.chooses, self.act)
+
+    def chooses(self, request):
+        is_change = request.method in ("POST", "DELETE") and "/v1/" in request.path
+        return self.is_on and self.random.random() < (0.4 if is_change else 0.04)
+
+    def act(self, request):
+        faults = ["lose the request", "lose the answer", "double", "delay", "deliver late"]
+        # An object store's word that it has stored a file is believed.
+        fault = self.random.choice(faults + ["forge", "no route"] * ("/v1/" in request.path))
+        self.done[fault] += 1
+        if fault == "delay":
+            return time.sleep(self.random.random() / 4)
+        if fault == "deliver late":
+            self.late.append(threading.Timer(self.random.random() / 2, request.forward))
+            self.late[-1].start()
+        if fault in ("lose the answer", "double"):
+            request.forward()
+        return {"double": None, "forge": (200, {}, b"{}"), "no route": (404, {}, b"")}.get(fault, (504, {}, b""))
+
+    def stop(self):
+        self.is_on = False
+        for delivery in self.late:
+            delivery.join()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_writes_through_a_faulty_proxy_land_once_or_say_that_they_did_not(lake, seaweedfs, seed):
+    """`FAULTY_RUNS=0:50` tries more seeds. Odd ones have a table of format version 1, in a catalog that cannot stage."""
+    cluster, place = lake.cluster, Place(lake.cluster, seaweedfs.client, seaweedfs.url)
+    lake.make([0], properties={"format-version": str(2 - seed % 2)})
+    if seed % 2:
+        refuse_staging(lake)
+    mischief, choices = Mischief(seed, lake.catalog, lake.files, place.proxy), random.Random(seed)
+    statements = {"insert": "INSERT INTO lake.sales.t VALUES ({n})",
+                  "create": "CREATE TABLE lake.sales.t{n} AS SELECT {n}::bigint AS n",
+                  "export": "COPY (SELECT i AS n, i % 3 AS k FROM generate_series(1, 9) g(i)) TO '{url}/out{n}' (PARTITION_BY (k))"}
+    writes = {n: choices.choice(["insert", "insert", "create", "export"]) for n in range(1, 61)}
+    appended, is_over = [0], threading.Event()
+
+    def write_as_the_owner():
+        while not is_over.wait(0.3):
+            with suppress(CommitFailedException):
+                lake.append([number := -len(appended)])
+                appended.append(number)
+                if number % 3 == 0:
+                    expire_all_but_the_newest(lake)
+
+    with ThreadPoolExecutor(4) as threads:
+        owner = threads.submit(write_as_the_owner)
+        try:
+            errors = dict(zip(writes, threads.map(lambda n: error_of(cluster, statements[writes[n]].format(n=n, url=place.url)), writes)))
+        finally:
+            is_over.set()
+        owner.result()
+    mischief.stop()
+    assert len(mischief.done) >= 6 and list(errors.values()).count(None) >= 15, (mischief.done, errors)
+    wait_for_cleaning(lake)
+
+    rows, tables = Counter(lake.their_numbers()), lake.theirs.list_tables("sales")
+    assert [rows.pop(number, 0) for number in appended] == [1] * len(appended)
+    for n, kind in writes.items():
+        if kind == "insert":
+            times = rows.pop(n, 0)
+        elif kind == "create":
+            times = ("sales", f"t{n}") in tables
+            assert not times or lake.their_numbers(f"sales.t{n}") == [n]
+        else:
+            read = f"SELECT n FROM '{place.url}/out{n}' ORDER BY n"
+            times = not isinstance(error_of(cluster, read), psycopg.errors.UndefinedTable)
+            assert not times or cluster.query(read) == [(number,) for number in range(1, 10)]
+        assert times in ([1] if errors[n] is None else [0, 1] if admits_doubt(errors[n]) else [0]), (kind, n, errors[n])
+    assert not rows
+    place.proxy.stop()

@@ -1,0 +1,250 @@
+"""Folders and exports in another party's bucket, when its service misbehaves or the coordinator dies."""
+import io
+import re
+import threading
+import time
+import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from harness import Running, wait_until
+from harness.cluster import preloading
+from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY
+from lake.catalogs import KEYS
+from lake.parties import Place, admits_doubt, error_of, kill_coordinator
+from lake.proxy import Proxy, lose_the_answer, s3_error
+
+
+@pytest.fixture
+def place(start_cluster, seaweedfs):
+    place = Place(start_cluster(workers=1), seaweedfs.client, seaweedfs.url)
+    yield place
+    place.proxy.stop()
+
+
+@pytest.fixture
+def flat_place(start_cluster, moto):
+    """On a service that, like AWS, has no folders: a key may also be the start of other keys."""
+    import boto3
+    from botocore.config import Config
+    client = boto3.client("s3", REGION, endpoint_url=moto, aws_access_key_id=ACCESS_KEY, aws_secret_access_key=SECRET_KEY,
+                          config=Config(proxies={}))
+    place = Place(start_cluster(workers=1), client, moto)
+    yield place
+    place.proxy.stop()
+
+
+def parquet_of(**columns):
+    pq.write_table(pa.table(columns), file := io.BytesIO())
+    return file.getvalue()
+
+
+def test_a_url_that_ends_in_a_slash_is_the_folder(flat_place):
+    cluster, url = flat_place.cluster, f"{flat_place.url}/report.parquet"
+    cluster.query(f"COPY (SELECT 'last year' AS made) TO '{url}'")
+    if error_of(cluster, f"COPY (SELECT 'today' AS made) TO '{url}/'") is None:
+        assert cluster.query(f"SELECT made FROM '{url}/'") == [("today",)]
+
+
+def test_an_empty_object_does_not_hide_the_folder_of_its_name(flat_place):
+    cluster = flat_place.cluster
+    flat_place.put("events/a.csv", b"n\n1\n")
+    cluster.query(f"CREATE EXTERNAL TABLE events (n int) STORED AS csv LOCATION '{flat_place.url}/events/'")
+    assert cluster.query("SELECT * FROM events") == [(1,)]
+    flat_place.put("events", b"")
+    assert cluster.query("SELECT * FROM events") == [(1,)]
+
+
+def test_a_query_that_names_a_file_twice_reads_one_version_of_it(place):
+    cluster = place.cluster
+    place.put("events/a.parquet", parquet_of(n=[1]))
+    cluster.query(f"CREATE EXTERNAL TABLE events LOCATION '{place.url}/events'")
+    both = f"SELECT (SELECT max(n) FROM events), (SELECT max(n) FROM '{place.url}/events/*.parquet')"
+    for _ in range(8):
+        assert cluster.query(both) == [(1, 1)]
+    is_listing = lambda request: "list-type" in request.path  # noqa: E731
+    place.proxy.once(is_listing, lambda _: None)
+    place.proxy.once(is_listing, lambda _: place.put("events/a.parquet", parquet_of(n=[2])) and None)
+    with suppress(psycopg.errors.DataCorrupted):
+        assert cluster.query(both) in ([(1, 1)], [(2, 2)])
+
+
+def test_a_listing_that_says_it_was_cut_short_is_not_taken_for_the_whole(flat_place):
+    """A service that has only the first version of ListObjects ignores `list-type`, and gives no continuation token."""
+    for number in range(1001):
+        flat_place.put(f"many/{number}.csv", b"n\n1\n")
+    count = f"SELECT count(*) FROM '{flat_place.url}/many'"
+    assert flat_place.cluster.value(count) == 1001
+
+    def as_version_1(request):
+        request.path = request.path.replace("list-type=2", "old=1")
+
+    flat_place.proxy.always(lambda request: "list-type" in request.path, as_version_1)
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="ListObjectsV2"):
+        flat_place.cluster.value(count)
+
+
+def test_an_error_that_comes_with_the_status_200_is_not_an_empty_listing(place):
+    place.put("events/a.csv", b"n\n1\n")
+    place.proxy.once(lambda request: "list-type" in request.path, lambda _: s3_error(200, "InternalError"))
+    assert place.cluster.query(f"SELECT n FROM '{place.url}/events'") == [(1,)]
+    assert not place.proxy.rules
+
+
+def test_repeatable_read_lists_a_folder_once_and_shows_its_own_exports(place):
+    place.put("events/a.csv", b"n\n1\n")
+    count = f"SELECT count(*) FROM '{place.url}/events'"
+    with place.cluster.connect() as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert connection.execute(count).fetchall() == [(1,)]
+        place.put("events/b.csv", b"n\n2\n")
+        assert connection.execute(count).fetchall() == [(1,)]
+        connection.execute(f"COPY (SELECT 3 AS n) TO '{place.url}/events' (FORMAT csv, HEADER, APPEND)")
+        assert connection.execute(count).fetchall() == [(3,)]
+
+
+def test_two_services_with_the_same_bucket_key_and_etag_do_not_share_a_cache(place, seaweedfs):
+    """The second service is a proxy that gives other bytes under the first one's ETag."""
+    first, second = (parquet_of(n=[value]) for value in (111, 222))
+    assert len(first) == len(second)
+    place.put("a.parquet", first)
+    read = f"SELECT n FROM '{place.url}/a.parquet' WHERE n > 0"
+    for _ in range(4):
+        assert place.cluster.query(read) == [(111,)]
+
+    def give_other_bytes(request):
+        status, headers, body = request.forward()
+        start = first.index(body) if status == 200 else int(headers["Content-Range"].split()[1].split("-")[0])
+        return status, headers, second[start:start + len(body)]
+
+    other = Proxy(seaweedfs.url)
+    other.always(lambda request: request.method == "GET", give_other_bytes)
+    place.cluster.query(f"CREATE OR REPLACE LOCATION place '{place.url}' WITH ({KEYS}, endpoint = '{other.url}', region = '{REGION}')")
+    assert place.cluster.query(read) == [(222,)]
+    other.stop()
+
+
+EXPORT = "COPY (SELECT i AS n, i % 4 AS k FROM generate_series(1, 100) g(i)) TO '{}/out' (PARTITION_BY (k))"
+
+
+def is_copy_to(folder):
+    return lambda request: request.is_copy and folder in request.path.replace("%3D", "=")
+
+
+def test_an_export_that_fails_in_an_outage_leaves_nothing(place):
+    """The service is away for 12 s, from the moment when three of the four files are in place."""
+    ends = []
+
+    def begin_outage(_):
+        wait_until(lambda: len(place.visible()) == 3, "the other copies")
+        ends.append(time.monotonic() + 12)
+        return s3_error(500, "InternalError")
+
+    place.proxy.always(lambda _: ends and time.monotonic() < ends[0], lambda _: s3_error(500, "InternalError"))
+    place.proxy.once(is_copy_to("k=3"), begin_outage)
+    error = error_of(place.cluster, EXPORT.format(place.url))
+    assert error
+    assert isinstance(error_of(place.cluster, f"SELECT * FROM '{place.url}/out'"), psycopg.Error)
+    wait_until(lambda: not place.keys(), "the files to be deleted")
+
+
+def test_a_copy_that_was_under_way_when_the_export_failed_leaves_nothing(place):
+    """A copy of a large file takes the service seconds, and goes on when its client has gone."""
+    has_begun, has_ended = threading.Event(), threading.Event()
+
+    def copy_slowly(request):
+        source = urllib.parse.unquote(next(value for name, value in request.headers.items() if name.lower() == "x-amz-copy-source"))
+        body = place.get(source.lstrip("/").split("/", 1)[1])
+        has_begun.set()
+        time.sleep(2)
+        place.put(urllib.parse.unquote(request.path).split("/", 2)[2], body)
+        has_ended.set()
+        return 200, {}, b'<CopyObjectResult><ETag>"0"</ETag></CopyObjectResult>'
+
+    place.proxy.once(is_copy_to("k=0"), copy_slowly)
+    place.proxy.always(is_copy_to("k=3"), lambda _: has_begun.wait(5) and s3_error(400, "InvalidRequest"))
+    assert error_of(place.cluster, EXPORT.format(place.url))
+    assert has_ended.wait(60)
+    wait_until(lambda: not place.keys(), "the late file to be deleted too")
+
+
+def test_an_export_whose_coordinator_dies_is_read_whole_or_not_at_all(place):
+    cluster, is_dead = place.cluster, threading.Event()
+
+    def die(_):
+        wait_until(lambda: len(place.visible()) == 3, "the other copies")
+        kill_coordinator(cluster, is_dead)
+        return s3_error(500, "InternalError")
+
+    place.proxy.once(is_copy_to("k=3"), die)
+    assert error_of(cluster, EXPORT.format(place.url)) and is_dead.wait(10)
+    place.proxy.always(lambda request: request.method in ("DELETE", "POST"), lambda _: s3_error(403, "AccessDenied"))
+    cluster.restore()
+    count = f"SELECT count(*) FROM '{place.url}/out'"
+    assert isinstance(error_of(cluster, count), psycopg.errors.UndefinedTable) and len(place.visible()) == 3
+    cluster.query(EXPORT.format(place.url))
+    assert cluster.value(count) == 100
+    place.proxy.rules.clear()
+    wait_until(lambda: len(place.keys()) == 4, "the first export's files to be deleted")
+    assert cluster.value(count) == 100
+
+
+def test_an_export_that_replaced_a_file_does_not_end_in_a_plain_error(place):
+    place.put("report.csv", b"n\n1\n")
+    place.proxy.always(lambda request: request.is_copy, lose_the_answer)
+    error = error_of(place.cluster, f"COPY (SELECT 2 AS n) TO '{place.url}/report.csv'")
+    assert error is None or admits_doubt(error) or place.get("report.csv") == b"n\n1\n", error
+
+
+def test_an_export_to_a_local_folder_leaves_nothing_when_its_coordinator_dies(start_cluster, tmp_path):
+    cluster, files = start_cluster(), lambda: [path for path in (tmp_path / "out").rglob("*") if path.is_file()]
+    cluster.query(f"CREATE LOCATION exports '{tmp_path}' WITH (writable)")
+    rows = "SELECT n, md5(md5(md5(n::text))) AS digest FROM generate_series(1, 300000000) AS s(n)"
+    export = Running(cluster, f"COPY ({rows}) TO '{tmp_path}/out'", {"crossdock.task_bytes": 4 << 20})
+    export.wait_until(lambda: len(files()) > 2, "some of its files were written")
+    cluster.coordinator.kill()
+    with pytest.raises(psycopg.Error):
+        export.rows()
+    cluster.restore()
+    wait_until(lambda: not files(), "the successor to delete the files")
+
+
+def test_of_two_exports_into_one_empty_folder_only_one_succeeds(flat_place):
+    """The folder was made in a console, as an empty object."""
+    place, is_copying, may_go_on = flat_place, threading.Event(), threading.Event()
+    place.put("out/", b"")
+    place.proxy.once(lambda request: request.is_copy, lambda _: is_copying.set() or may_go_on.wait(60) and None)
+    export = f"COPY (SELECT 1 AS n) TO '{place.url}/out'"
+    with ThreadPoolExecutor(1) as threads:
+        first = threads.submit(place.cluster.query, export)
+        assert is_copying.wait(60)
+        refusal = error_of(place.cluster, export)
+        may_go_on.set()
+        first.result()
+    assert isinstance(refusal, psycopg.errors.DuplicateTable)
+    assert place.cluster.value(f"SELECT count(*) FROM '{place.url}/out'") == 1
+
+
+LOGGED_SYNCS = r"""
+#include <stdio.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) {
+    char link[40], path[4096] = {0};
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0) dprintf(2, "synced %s\n", path);
+    return syscall(SYS_fsync, file);
+}
+"""
+
+
+def test_a_local_export_syncs_its_files_and_their_folder(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, environment=preloading(tmp_path, LOGGED_SYNCS))
+    cluster.query(f"CREATE LOCATION exports '{tmp_path}' WITH (writable)")
+    cluster.query(f"COPY (SELECT 1 AS n) TO '{tmp_path}/out'")
+    assert re.search(rf"synced {tmp_path}/out/_temporary.*\.parquet", cluster.workers[0].log())
+    assert f"synced {tmp_path}/out\n" in cluster.coordinator.log()

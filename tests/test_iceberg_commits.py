@@ -1,0 +1,208 @@
+"""What other tools do through our Iceberg catalog harms no version, transaction or cursor."""
+import json
+import secrets
+import time
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from harness import wait_until
+from harness.clients import http
+from pyiceberg.exceptions import CommitFailedException, RESTError
+from pyiceberg.manifest import DataFileContent
+from pyiceberg.table.update import SetSnapshotRefUpdate
+from test_iceberg import catalog_of, commit_deletes, no_proxy, write_parquet  # noqa: F401
+
+
+@pytest.fixture
+def s(cluster):
+    """The name of a new schema, which is dropped afterwards."""
+    cluster.query(f"CREATE SCHEMA {(name := f's{secrets.token_hex(4)}')}")
+    yield name
+    cluster.query(f"DROP SCHEMA {name} CASCADE")
+
+
+@pytest.fixture
+def session(cluster, s):
+    with cluster.connect() as connection:
+        connection.execute(f"SET search_path = {s}")
+        yield connection
+
+
+def rows(connection, sql):
+    return sorted(connection.execute(sql).fetchall(), key=repr)
+
+
+def add_files(table, source, snapshot_id=None):
+    """Appends the data files of `source` where they lie, as `add_files` does in Spark and PyIceberg."""
+    files = [task.file for task in source.scan(snapshot_id=snapshot_id).plan_files()]
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+        for file in files:
+            append.append_data_file(file)
+
+
+def move_branch(name, snapshot_id):
+    return SetSnapshotRefUpdate(ref_name=name, type="branch", snapshot_id=snapshot_id)
+
+
+def wait_for_a_sweep(cluster, s):
+    """The sweeper looks at everything in each pass. So once it has deleted two tables in turn, a whole pass has begun and ended."""
+    for _ in range(2):
+        cluster.query(f"CREATE TABLE {s}.swept AS SELECT 1 AS n")
+        table = catalog_of(cluster).load_table(f"{s}.swept")
+        cluster.query(f"DROP TABLE {s}.swept")
+        wait_until(lambda: not table.io.new_input(table.metadata_location).exists(), "the sweeper")
+
+
+def post(cluster, route, body):
+    return http(f"{cluster.http_url}/iceberg/v1/{route}", ("admin", cluster.password), json.dumps(body), {"Content-Type": "application/json"})
+
+
+def test_a_commit_cannot_take_in_a_file_of_another_table(cluster, session, s):
+    session.execute("CREATE TABLE staging AS SELECT 1::bigint AS id; CREATE TABLE facts (id bigint)")
+    catalog = catalog_of(cluster)
+    with pytest.raises(RESTError, match="belongs to another table"):
+        add_files(catalog.load_table(f"{s}.facts"), catalog.load_table(f"{s}.staging"))
+    assert rows(session, "SELECT * FROM facts") == []
+
+
+def test_a_commit_can_add_a_file_again_only_while_some_version_keeps_it(cluster, session, s):
+    session.execute("CREATE TABLE t AS SELECT 1::bigint AS id")
+    load = lambda: catalog_of(cluster).load_table(f"{s}.t")
+    first = load()
+    session.execute("DELETE FROM t")
+    add_files(load(), first)
+    assert rows(session, "SELECT * FROM t") == [(1,)]
+    session.execute("DELETE FROM t")
+    table = load()
+    table.maintenance.expire_snapshots().by_ids([old.snapshot_id for old in table.snapshots() if old != table.current_snapshot()]).commit()
+    with pytest.raises(CommitFailedException, match="about to be deleted"):
+        add_files(load(), first)
+    # Nor can a branch start from the version that has expired.
+    revived = first.current_snapshot().model_copy(update={"snapshot_id": 7, "sequence_number": 9, "timestamp_ms": int(time.time() * 1000)})
+    status, reply = post(cluster, f"namespaces/{s}/tables/t", {"requirements": [], "updates": [
+        {"action": "add-snapshot", "snapshot": json.loads(revived.model_dump_json())}]})
+    assert status == 409, reply
+
+
+def test_a_commit_that_names_a_missing_file_is_refused(cluster, session, s):
+    session.execute("CREATE TABLE t AS SELECT 1::bigint AS id")
+    table = catalog_of(cluster).load_table(f"{s}.t")
+    deletes = write_parquet(table, "deletes", {("id", 1): pa.array([1])})
+    deletes["file_path"] += ".absent"
+    with pytest.raises(RESTError, match="does not exist"):
+        commit_deletes(table, content=DataFileContent.EQUALITY_DELETES, equality_ids=[1], **deletes)
+    assert rows(session, "SELECT * FROM t") == [(1,)]
+
+
+@pytest.mark.parametrize("move", ["publish", "roll back"])
+def test_an_open_update_does_not_undo_a_move_of_the_main_branch(cluster, session, s, move):
+    """The delete file is committed before the UPDATE begins, and the branch is moved onto it, or off it, afterwards."""
+    session.execute("CREATE TABLE t AS SELECT n::bigint AS id, 0 AS v FROM generate_series(1, 2) AS s(n)")
+    table = catalog_of(cluster).load_table(f"{s}.t")
+    without = table.current_snapshot().snapshot_id
+    commit_deletes(table, content=DataFileContent.EQUALITY_DELETES, equality_ids=[1], **write_parquet(table, "deletes", {("id", 1): pa.array([1])}))
+    deleted = table.refresh().current_snapshot().snapshot_id
+    start, end = (without, deleted) if move == "publish" else (deleted, without)
+    table.catalog.commit_table(table, (), (move_branch("main", start),))
+    session.execute("BEGIN; UPDATE t SET v = 1 WHERE id = 2")
+    table.catalog.commit_table(table, (), (move_branch("main", end),))
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        session.execute("COMMIT")
+    assert rows(session, "SELECT id FROM t") == ([(2,)] if move == "publish" else [(1,), (2,)])
+
+
+def test_a_writer_deletes_no_metadata_that_an_open_transaction_needs(cluster, session, s):
+    """With this property PyIceberg and Spark delete the metadata files that leave the table's log."""
+    properties = {"write.metadata.delete-after-commit.enabled": "true", "write.metadata.previous-versions-max": "1"}
+    one = pa.table({"id": [1]})
+    table = catalog_of(cluster).create_table(f"{s}.t", one.schema, properties=properties)
+    table.append(one)
+    needed = table.io.new_input(table.metadata_location)
+    session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    for _ in range(3):
+        table.append(one)
+    assert rows(session, "SELECT id FROM t") == [(1,)]
+    session.execute("COMMIT")
+    wait_until(lambda: not needed.exists(), "the file to be deleted after all")
+
+
+def test_a_name_that_is_used_again_after_expiry_gives_the_new_rows(cluster, session, s):
+    session.execute("CREATE TABLE t (price bigint)")
+    for prices in [10, 20], [30, 40]:
+        table = catalog_of(cluster).load_table(f"{s}.t")
+        with table.io.new_output(url := f"{table.location()}/data/today.parquet").create() as output:
+            pq.write_table(pa.table({"price": prices}), output, compression="none")
+        table.add_files([url])
+        for _ in range(3):
+            assert rows(session, "SELECT price FROM t") == [(price,) for price in prices]
+        session.execute("TRUNCATE t")
+        session.execute("CALL expire_versions(t, 1)")
+        wait_until(lambda: not table.io.new_input(url).exists(), "the sweeper")
+        wait_for_a_sweep(cluster, s)
+
+
+@pytest.mark.parametrize("before_commit, after_commit", [
+    ([], ["DROP TABLE t"]), (["DELETE FROM t WHERE id = 1"], []), ([], ["TRUNCATE t", "CALL expire_versions(t, 1)"])])
+def test_a_cursor_over_a_transactions_own_rows_keeps_its_files(cluster, session, s, before_commit, after_commit):
+    session.execute("BEGIN; CREATE TABLE t (id int) PARTITION BY (id); INSERT INTO t VALUES (1), (2)")
+    session.execute("DECLARE c CURSOR WITH HOLD FOR SELECT id FROM t")
+    for statement in *before_commit, "COMMIT", *after_commit:
+        session.execute(statement)
+    wait_for_a_sweep(cluster, s)
+    assert rows(session, "FETCH ALL FROM c") == [(1,), (2,)]
+
+
+def test_a_commit_to_several_tables_changes_all_or_none(cluster, session, s):
+    session.execute("CREATE TABLE x (id int); CREATE TABLE y (id int)")
+    for batch, schema_of_y, expected in ("7", 0, 204), ("8", 5, 409):
+        changes = [{"identifier": {"namespace": [s], "name": name}, "updates": [{"action": "set-properties", "updates": {"batch": batch}}],
+                    "requirements": [{"type": "assert-current-schema-id", "current-schema-id": schema}]} for name, schema in [("x", 0), ("y", schema_of_y)]]
+        assert post(cluster, "transactions/commit", {"table-changes": changes})[0] == expected
+        assert [catalog_of(cluster).load_table(f"{s}.{name}").properties["batch"] for name in "xy"] == ["7", "7"]
+
+
+def test_a_drop_deletes_the_files_only_if_it_asks_for_a_purge(cluster, session, s):
+    session.execute("CREATE TABLE t AS SELECT 1 AS n")
+    catalog = catalog_of(cluster)
+    table = catalog.load_table(f"{s}.t")
+    catalog.drop_table(f"{s}.t")
+    wait_for_a_sweep(cluster, s)
+    assert table.scan().to_arrow()["n"].to_pylist() == [1]
+    catalog.register_table(f"{s}.again", table.metadata_location)
+    assert rows(session, "SELECT n FROM again") == [(1,)]
+    with pytest.raises(RESTError, match="another table"):
+        catalog.register_table(f"{s}.twice", table.metadata_location)
+    catalog.purge_table(f"{s}.again")
+    wait_until(lambda: not table.io.new_input(table.metadata_location).exists(), "the files to be deleted")
+
+
+def avro_file(schema, record):
+    def counted(data):
+        number, length = len(data) << 1, b""
+        while number > 127:
+            number, length = number >> 7, length + bytes([number & 127 | 128])
+        return length + bytes([number]) + data
+
+    sync = bytes(16)
+    return b"Obj\x01\x02" + counted(b"avro.schema") + counted(json.dumps(schema).encode()) + b"\0" + sync + b"\x02" + counted(record) + sync
+
+
+ENDLESS_SCHEMA = {"type": "record", "name": "manifest_file", "fields": [
+    {"name": "a", "type": {"type": "fixed", "name": "r", "namespace": "x", "size": 1}},
+    {"name": "b", "type": {"type": "record", "name": "r", "fields": [{"name": "inner", "type": "r"}]}}]}
+
+
+def test_a_manifest_list_whose_schema_holds_itself_stops_no_coordinator(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t (n int)")
+    table = catalog_of(cluster).load_table("public.t")
+    with table.io.new_output(url := f"{table.location()}/metadata/list.avro").create() as file:
+        file.write(avro_file(ENDLESS_SCHEMA, b"ab"))
+    snapshot = {"snapshot-id": 7, "sequence-number": 9, "timestamp-ms": int(time.time() * 1000), "manifest-list": url,
+                "summary": {"operation": "append"}, "schema-id": 0}
+    updates = [{"action": "add-snapshot", "snapshot": snapshot}, {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": 7}]
+    status, reply = post(cluster, "namespaces/public/tables/t", {"requirements": [], "updates": updates})
+    assert status == 400, reply
+    assert cluster.query("SELECT * FROM t") == []

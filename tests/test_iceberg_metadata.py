@@ -1,0 +1,192 @@
+"""Iceberg metadata that other engines wrote, or will read, keeps its meaning through our changes to the table."""
+import datetime
+import json
+import secrets
+import uuid
+from decimal import Decimal
+
+import duckdb
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from lake.metadata import check_kept, state_of
+from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.manifest import DataFileContent, ManifestFile, write_manifest_list
+from pyiceberg.schema import Schema
+from pyiceberg.table.sorting import SortField, SortOrder
+from pyiceberg.transforms import IdentityTransform
+from pyiceberg.typedef import Record
+from pyiceberg.types import IntegerType, NestedField
+from test_iceberg import catalog_of, commit_deletes, no_proxy, write_parquet  # noqa: F401
+
+
+@pytest.fixture
+def t(cluster):
+    """A name for a table, which is dropped afterwards."""
+    yield (name := f"t{secrets.token_hex(5)}")
+    cluster.query(f"DROP TABLE IF EXISTS {name}")
+
+
+@pytest.fixture
+def folder(cluster, tmp_path, t):
+    cluster.query(f"CREATE LOCATION {t} '{tmp_path}'")
+    yield tmp_path
+    cluster.query(f"DROP LOCATION {t}")
+
+
+def local_catalog(folder):
+    catalog = SqlCatalog("theirs", uri=f"sqlite:///{folder}/catalog.db", warehouse=f"file://{folder}")
+    catalog.create_namespace("n")
+    return catalog
+
+
+def partitioned_by(catalog, name, schema, columns, **options):
+    table = catalog.create_table(name, schema, **options)
+    with table.update_spec() as spec:
+        for column in columns:
+            spec.add_identity(column)
+    return table
+
+
+@pytest.mark.parametrize("written_in, changed_in", [(1, 1), (1, 2), (2, 2)])
+def test_what_we_do_not_mean_to_change_comes_out_as_pyiceberg_wrote_it(cluster, folder, t, written_in, changed_in):
+    keys = {"sales region": "north", "1st": datetime.date(2026, 1, 1), "año": Decimal("-1.50"), "rate": -0.5, "raw": b"\x00\xff", "sure": True}
+    rows = lambda *ids: pa.Table.from_pylist([{"id": id, **keys, "sales region": [None, "north"][id % 2]} for id in ids])
+    table = partitioned_by(local_catalog(folder), "n.t", rows(1).schema, keys, properties={"format-version": str(written_in), "owner": "them"})
+    for number in range(8):
+        table.append(rows(2 * number, 2 * number + 1))
+    first = table.snapshots()[0].snapshot_id
+    table.manage_snapshots().create_tag(first, "audited", max_ref_age_ms=10**12).create_branch(first, "draft", min_snapshots_to_keep=2).commit()
+    table.transaction().upgrade_table_version(changed_in).commit_transaction()
+    written = json.load(open(table.metadata_location.removeprefix("file://")))
+    # What a later version of the specification, or some vendor, might add.
+    for part in written, written["snapshots"][0], written["schemas"][0], written["refs"]["audited"]:
+        part["unknown-to-us"] = {"kept": [1, 2]}
+    written["refs"]["main"]["min-snapshots-to-keep"] = 5
+    (folder / "v1.metadata.json").write_text(json.dumps(written))
+    cluster.query(f"CALL register_table({t}, '{folder}/v1.metadata.json')")
+
+    def ours():
+        """The catalog gives keys to its own store only with a table that lies there."""
+        found = catalog_of(cluster).load_table(f"public.{t}")
+        found.io = catalog_of(cluster).load_table("public.orders").io
+        return found
+
+    changes = [f"ALTER TABLE {t} ADD COLUMN note text", f"INSERT INTO {t} SELECT * FROM {t} WHERE id = 5"]
+    if changed_in == 2:
+        changes += [f"DELETE FROM {t} WHERE id = 2", f"UPDATE {t} SET note = 'x' WHERE id = 7"]
+    before = state_of(table, written)
+    for change in changes:
+        cluster.query(change)
+        after = state_of(ours(), cluster=cluster)
+        check_kept(before, after)
+        before = after
+    assert changed_in == 1 or any(entry["status"] == 0 for entry in after.entries.values()), "no entry was rewritten"
+    assert cluster.value(f"""SELECT count(*) FROM {t} WHERE "sales region" = 'north' AND "año" = -1.5""") == 9
+    assert cluster.value(f"SELECT count(*) FROM {t} FOR VERSION AS OF 'audited'") == 2
+
+
+def test_a_delete_brings_back_no_row_that_was_deleted_in_a_partition_with_an_awkward_name(cluster, t):
+    rows = pa.table({"id": [1, 2, 3], "sales-region": ["north", "north", "south"]})
+    table = partitioned_by(catalog_of(cluster), f"public.{t}", rows.schema, ["sales-region"])
+    table.append(rows)
+    deletes = write_parquet(table, "deletes", {("id", 1): pa.array([1])}) | {"partition": Record("north")}
+    commit_deletes(table, content=DataFileContent.EQUALITY_DELETES, equality_ids=[1], **deletes)
+    cluster.query(f"DELETE FROM {t} WHERE id = 3")
+    assert cluster.query(f"SELECT id FROM {t}") == [(2,)]
+
+
+def test_a_table_takes_writes_whatever_its_partition_columns_are_called(cluster, t):
+    cluster.query(f"""CREATE TABLE {t} (id int, "Order Date" date, "año" numeric(4, 1), "2nd" numeric(4, 1))
+                      PARTITION BY (month("Order Date"), "año", "2nd")""")
+    for number in range(12):
+        cluster.query(f"INSERT INTO {t} VALUES ({number}, '2024-01-01', -1.5, 2)")
+    cluster.query(f"DELETE FROM {t} WHERE id < 2")
+    cluster.query(f"OPTIMIZE {t}")
+    assert cluster.value(f"""SELECT count(*) FROM {t} WHERE "Order Date" = '2024-01-01' AND "año" = -1.5""") == 10
+    [task] = catalog_of(cluster).load_table(f"public.{t}").scan().plan_files()
+    assert task.file.partition == Record(648, Decimal("-1.5"), Decimal("2.0"))
+
+
+def test_a_table_that_another_engine_partitioned_by_a_uuid_takes_writes(cluster, t):
+    partitioned_by(catalog_of(cluster), f"public.{t}", pa.schema({"n": pa.int64(), "id": pa.uuid()}), ["id"])
+    key = uuid.uuid4()
+    for number in range(10):
+        cluster.query(f"INSERT INTO {t} VALUES ({number}, '{key}')")
+    cluster.query(f"DELETE FROM {t} WHERE n = 0")
+    assert cluster.value(f"SELECT count(*) FROM {t} WHERE id = '{key}'") == 9
+    assert {task.file.partition[0] for task in catalog_of(cluster).load_table(f"public.{t}").scan().plan_files()} <= {key, key.bytes}
+
+
+def test_a_value_whose_partition_is_out_of_range_is_refused_and_a_far_bound_rules_out_no_hour(cluster, folder, t):
+    cluster.query(f"CREATE TABLE {t} (at timestamp, v numeric(2, 0)) PARTITION BY (hour(at), truncate(1000, v))")
+    duckdb.sql(f"COPY (SELECT TIMESTAMP 'infinity' AS far) TO '{folder}/far.parquet'")
+    for rows in f"SELECT far, 1 FROM '{folder}/far.parquet'", "VALUES ('2024-01-01', -1)":
+        with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+            cluster.query(f"INSERT INTO {t} {rows}")
+    cluster.query(f"INSERT INTO {t} VALUES ('2024-01-01', 1)")
+    assert cluster.value(f"SELECT count(*) FROM {t} WHERE at < '250000-01-01' AND v > -1") == 1
+
+
+def test_a_list_whose_counts_were_erased_is_read_and_then_mended(cluster, folder, t):
+    table = local_catalog(folder).create_table("n.t", pa.schema({"id": pa.int64()}), properties={"format-version": "1"})
+    table.append(pa.table({"id": [1, 2]}))
+    snapshot = table.current_snapshot()
+    [listed] = snapshot.manifests(table.io)
+    erased = {name: getattr(listed, name) for name in ["manifest_path", "manifest_length", "partition_spec_id", "added_snapshot_id"]}
+    table.io.delete(snapshot.manifest_list)
+    with write_manifest_list(1, table.io.new_output(snapshot.manifest_list), snapshot.snapshot_id, None, None, "null") as listing:
+        listing.add_manifests([ManifestFile.from_args(content=0, **erased)])
+    table.transaction().upgrade_table_version(2).commit_transaction()
+    cluster.query(f"CALL register_table({t}, '{table.metadata_location}')")
+    cluster.query(f"INSERT INTO {t} VALUES (3)")
+    assert cluster.value(f"SELECT sum(id) FROM {t}") == 6
+    assert catalog_of(cluster).load_table(f"public.{t}").current_snapshot().summary["total-records"] == "3"
+
+
+def test_a_branch_of_a_table_of_format_version_1_keeps_its_rows(cluster, t):
+    table = catalog_of(cluster).create_table(f"public.{t}", pa.schema({"n": pa.int64()}), properties={"format-version": "1"})
+    table.append(pa.table({"n": [1]}))
+    table.manage_snapshots().create_branch(table.current_snapshot().snapshot_id, "audit").commit()
+    table.append(pa.table({"n": [2]}), branch="audit")
+    cluster.query(f"INSERT INTO {t} VALUES (3)")
+    assert cluster.query(f"SELECT n FROM {t} FOR VERSION AS OF 'audit' ORDER BY n") == [(1,), (2,)]
+
+
+def test_altering_a_table_keeps_its_identifier_fields_and_its_sort_order(cluster, t):
+    """The identifier fields are the table's key to Flink and Kafka Connect, which upsert by them."""
+    schema = Schema(NestedField(1, "id", IntegerType(), required=True), NestedField(2, "rank", IntegerType()), identifier_field_ids=[1])
+    table = catalog_of(cluster).create_table(f"public.{t}", schema, sort_order=SortOrder(SortField(2, IdentityTransform())))
+    cluster.query(f"ALTER TABLE {t} ADD COLUMN note text")
+    assert table.refresh().schema().identifier_field_names() == {"id"}
+    for change in "DROP COLUMN id", "ALTER COLUMN id DROP NOT NULL", "DROP COLUMN rank":
+        with pytest.raises(psycopg.errors.DependentObjectsStillExist):
+            cluster.query(f"ALTER TABLE {t} {change}")
+
+
+def test_an_update_loses_no_row_of_a_file_that_the_table_names_twice(cluster, t):
+    """A writer that sends a commit again leaves a table so. Every reader then gives the file's rows twice."""
+    table = catalog_of(cluster).create_table(f"public.{t}", pa.schema({"id": pa.int64(), "v": pa.int64()}))
+    table.append(pa.table({"id": [1, 2], "v": [0, 0]}))
+    [task] = table.scan().plan_files()
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+        append.append_data_file(task.file)
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="twice"):
+        cluster.query(f"UPDATE {t} SET v = 1 WHERE id = 1")
+    cluster.query(f"OPTIMIZE {t}")
+    assert cluster.query(f"SELECT * FROM {t} ORDER BY id") == [(1, 0), (1, 0), (2, 0), (2, 0)]
+
+
+def test_a_registered_table_is_not_read_from_the_cache_of_one_that_was_dropped(cluster, folder, t):
+    """Its owner removes a file from the table, writes a new one of that name, and adds it."""
+    table = local_catalog(folder).create_table("n.t", pa.schema({"id": pa.int64()}))
+    table.append(pa.table({"id": [0]}))
+    for value in 111, 222:
+        table.delete()
+        pq.write_table(pa.table({"id": [value]}), folder / "today.parquet")
+        table.add_files([f"file://{folder}/today.parquet"])
+        cluster.query(f"CALL register_table({t}, '{table.metadata_location}')")
+        for _ in range(4):
+            assert cluster.query(f"SELECT id FROM {t}") == [(value,)]
+        cluster.query(f"DROP TABLE {t}")
