@@ -131,3 +131,14 @@ def test_an_as_of_join_is_divided_and_spills(start_cluster, large_harrowgate):
     assert cluster.value("SELECT sum(spilled_bytes) FROM system.tasks") > 0
     plan = "\n".join(line for line, in cluster.query("EXPLAIN " + sql.replace("GROUP", "WHERE e.event_type = 'lost' GROUP")))
     assert any("events" in line and "'lost'" in line for line in plan.splitlines()), plan
+
+
+def test_trailing_spaces_do_not_count_in_a_char_column(cluster):
+    """A dump from PostgreSQL has such values padded."""
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE padded_codes (code char(3), name text)")
+        with connection.cursor().copy("COPY padded_codes FROM STDIN") as copy:
+            copy.write("DE \tDE \n")
+        connection.execute("INSERT INTO padded_codes VALUES ('DE', 'DE')")
+        for condition, count in ("code = 'DE'", 2), ("code = 'DE '", 2), ("code IN ('FR ', 'DE ')", 2), ("name = 'DE'", 1):
+            assert connection.execute(f"SELECT count(*) FROM padded_codes WHERE {condition}").fetchone() == (count,), condition

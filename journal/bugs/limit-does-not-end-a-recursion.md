@@ -1,6 +1,6 @@
 # A `LIMIT` does not end an endless recursion that is correlated or numbered
 
-Hang. Fixed.
+Hang. Partly fixed.
 
 **How it showed.** Such queries ran until their time limit. PostgreSQL answers at once.
 
@@ -10,4 +10,4 @@ Hang. Fixed.
 can count only one round's. A window of `row_number` and `lag` answers as rows arrive. Refusing the correlated form would have
 broken the many such queries that do end.
 
-**Test.** `crates/sql/tests/logic/subqueries.slt`
+**Test.** `crates/sql/tests/logic/subqueries.slt`, and for what is left, `tests/known_issues/test_queries.py`

@@ -65,3 +65,16 @@ def test_sessions_are_listed_and_can_be_cancelled_and_ended_by_those_who_may(clu
         assert cluster.query(f"SELECT pg_terminate_backend({pid}), pg_terminate_backend(0)") == [(True, False)]
         wait_until(lambda: not cluster.query(activity), "the session to end")
         busy.close()
+
+
+def test_rewriting_for_the_catalog_changes_no_answer(cluster):
+    assert cluster.query("SELECT indkey, indkey[1], pg_catalog.abs(1) FROM (SELECT ARRAY[10, 20] AS indkey) t") == [([10, 20], 10, 1)]
+    assert cluster.value("""SELECT parse_ident('"a.b".C')""") == ["a.b", "c"]
+    assert cluster.query("SELECT pg_size_pretty(20000::numeric), pg_size_pretty(-20000), pg_size_pretty(1::bigint << 45)") == [
+        ("20 kB", "-20 kB", "32 TB")]
+    cluster.query("CREATE TABLE has_a_key (id int PRIMARY KEY)")
+    try:
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            cluster.query("SELECT conname FROM pg_constraint WHERE length(to_tsvector('simple', conname::text)) > 0")
+    finally:
+        cluster.query("DROP TABLE has_a_key")

@@ -36,13 +36,22 @@ pub struct NewColumn {
     pub not_null: bool,
     /// See [`TableColumn::second_digits`].
     pub second_digits: Option<u8>,
+    /// See [`TableColumn::char_length`].
+    pub char_length: Option<u64>,
     /// See [`TableColumn::has_derived_scale`].
     pub has_derived_scale: bool,
 }
 
 impl NewColumn {
     pub fn new(name: impl Into<String>, data_type: DataType) -> Self {
-        Self { name: name.into(), data_type, not_null: false, second_digits: None, has_derived_scale: false }
+        Self {
+            name: name.into(),
+            data_type,
+            not_null: false,
+            second_digits: None,
+            char_length: None,
+            has_derived_scale: false,
+        }
     }
 
     pub fn assignment(&self) -> Assignment {
@@ -66,6 +75,9 @@ impl NewColumn {
         if self.has_derived_scale {
             return Some((scale_property_name(id), true.to_string()));
         }
+        if let Some(length) = self.char_length {
+            return Some((length_property_name(id), length.to_string()));
+        }
         if let Some(digits) = self.second_digits {
             return Some((digits_property_name(id), digits.to_string()));
         }
@@ -82,13 +94,18 @@ fn digits_property_name(field_id: i32) -> String {
     format!("crossdock.second-digits.{field_id}")
 }
 
+fn length_property_name(field_id: i32) -> String {
+    format!("crossdock.char-length.{field_id}")
+}
+
 fn scale_property_name(field_id: i32) -> String {
     format!("crossdock.derived-scale.{field_id}")
 }
 
 /// All that [`NewColumn::type_property`] may have set.
-pub(crate) fn type_property_names(field_id: i32) -> [String; 3] {
-    [type_property_name, digits_property_name, scale_property_name].map(|name_of| name_of(field_id))
+pub(crate) fn type_property_names(field_id: i32) -> [String; 4] {
+    [type_property_name, digits_property_name, length_property_name, scale_property_name]
+        .map(|name_of| name_of(field_id))
 }
 
 fn second_digits_of(field: &NestedField, metadata: &TableMetadata) -> Option<u8> {
@@ -200,6 +217,9 @@ pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Ve
             .map(|column| TableColumn {
                 extension: extension_of(field, metadata),
                 second_digits: second_digits_of(field, metadata),
+                char_length: (metadata.properties().get(&length_property_name(field.id)))
+                    .filter(|_| column.data_type == DataType::Utf8View)
+                    .and_then(|length| length.parse().ok()),
                 has_derived_scale: metadata.properties().contains_key(&scale_property_name(field.id)),
                 ..column
             })

@@ -27,9 +27,10 @@ pub use cast::{
 };
 pub use evaluator::{Evaluator, Projection, fold};
 pub use functions::{
-    BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, Function, Functions, ORDER_BUCKET, Resolved,
-    SERIES_PART_VALUES, functions, with_second_digits,
+    AS_CHAR, AS_NUMERIC, AS_VARCHAR, BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, Function, Functions,
+    ORDER_BUCKET, Resolved, SERIES_PART_VALUES, WITH_SECOND_DIGITS, functions, with_second_digits,
 };
+pub use kernels::decimal::MIN_SIGNIFICANT_DIGITS;
 pub use kernels::membership::pack_long_list;
 pub use kernels::places::places;
 pub use kernels::take::take;

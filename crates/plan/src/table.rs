@@ -85,6 +85,9 @@ pub struct TableColumn {
     /// For `timestamp(0)` and its like, the digits after the point to which new values are rounded.
     #[serde(default)]
     pub second_digits: Option<u8>,
+    /// The `n` of `char(n)`. Trailing spaces count for nothing there, so new values are stored without them.
+    #[serde(default)]
+    pub char_length: Option<u64>,
     /// Whether the scale of its numbers came from a query, and was not declared. See [`Assignment`].
     #[serde(default)]
     pub has_derived_scale: bool,
@@ -144,6 +147,7 @@ impl TableColumn {
             data_type,
             extension: None,
             second_digits: None,
+            char_length: None,
             has_derived_scale: false,
             fixed_bytes: None,
             is_required: false,

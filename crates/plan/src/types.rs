@@ -55,8 +55,9 @@ impl Extension {
 
 /// A row value is a struct whose members are named for their places: `c0`, or `c0:name` in a table's row.
 pub fn is_row(data_type: &DataType) -> bool {
-    let is_first = |member: &Field| member.name() == "c0" || member.name().starts_with("c0:");
-    matches!(data_type, DataType::Struct(members) if members.first().is_some_and(|first| is_first(first)))
+    let is_placed =
+        |(place, member): (usize, &Arc<Field>)| member.name().split(':').next() == Some(&format!("c{place}"));
+    matches!(data_type, DataType::Struct(members) if !members.is_empty() && members.iter().enumerate().all(is_placed))
 }
 
 /// What SQL calls each member of a struct. A row's are `f1`, `f2` and so on, unless it is a table's.

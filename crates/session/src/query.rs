@@ -118,10 +118,8 @@ impl Session {
             self.pin_tables(statement, nulls.collect::<Result<_, _>>()?, Facts::without_relations()).await?;
         context.result_types = result_types;
         let statement = statement.clone();
-        let (found, _) = planning(&self.allowance(), move || {
-            statement.planned(|query| crossdock_sql::describe(query, &context))
-        })
-        .await?;
+        let (found, _) =
+            planning(&self.allowance(), move || statement.planned(&context, crossdock_sql::describe)).await?;
         Ok(found)
     }
 
@@ -224,7 +222,7 @@ impl Session {
         context.result_types = result_types;
         let statement = statement.clone();
         // The context comes back too, since freeing it there would hide as much of the plan from the count.
-        let bind = move || Ok((statement.planned(|query| crossdock_sql::bind(query, &context))?, context));
+        let bind = move || Ok((statement.planned(&context, crossdock_sql::bind)?, context));
         let ((bound, _), mut charge) = planning(&self.allowance(), bind).await?;
         charge.resize(charge.bytes() + rows_charge.bytes())?;
         handle.hold(charge);

@@ -8,7 +8,7 @@ use crossdock_catalog::Table;
 use crossdock_coordinator::{Allowance, Charge, Meter};
 use crossdock_plan::{Expression, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_sql::{ConnectionChange, StatementKind, UserChange, ast};
+use crossdock_sql::{ConnectionChange, Context, StatementKind, UserChange, ast};
 
 use crate::pg_catalog::{self, CatalogQuery};
 use crate::{Column, PostgresType, copy, set_config, shorthand, system};
@@ -136,13 +136,17 @@ impl Statement {
     }
 
     /// Applies `plan` to the statement's query, or failing that to one that asks less of the catalog.
-    pub(crate) fn planned<T>(&self, plan: impl Fn(&crossdock_sql::Statement) -> Result<T>) -> Result<T> {
-        plan(&self.parsed).or_else(|error| {
+    pub(crate) fn planned<T>(
+        &self,
+        context: &Context,
+        plan: fn(&crossdock_sql::Statement, &Context) -> Result<T>,
+    ) -> Result<T> {
+        plan(&self.parsed, context).or_else(|error| {
             let simpler = self
                 .catalog_query
                 .as_ref()
-                .and_then(|_| pg_catalog::without_incidentals(&self.parsed, &error));
-            simpler.and_then(|simpler| plan(&simpler).ok()).ok_or(error)
+                .and_then(|_| pg_catalog::without_incidentals(&self.parsed, &error, context));
+            simpler.and_then(|simpler| plan(&simpler, context).ok()).ok_or(error)
         })
     }
 

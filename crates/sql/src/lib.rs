@@ -31,7 +31,7 @@ pub use syntax::{ConnectionChange, ConnectionStatement, Export, ObjectKind, Righ
 pub use syntax::{Optimize, Statement, StatementKind, UserChange, parse, parse_stored_query, parse_within};
 pub use syntax::{Script, parse_name, split};
 pub use syntax::{default_placeholder, position_of_default, written_text};
-pub use typing::names::{data_type, second_digits};
+pub use typing::names::{char_length, data_type, second_digits};
 pub use typing::zone::in_zone;
 
 #[derive(Clone, Debug)]

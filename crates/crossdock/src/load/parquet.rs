@@ -64,7 +64,9 @@ impl ParquetFile {
             }
         }
         let changes_values = |column: &TableColumn| {
-            column.extension == Some(Extension::Jsonb) || column.second_digits.is_some()
+            column.extension == Some(Extension::Jsonb)
+                || column.second_digits.is_some()
+                || column.char_length.is_some()
         };
         let must_be_encoded = !local.footer.is_data_file_of(columns)
             || own.iter().any(changes_values)

@@ -4,7 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanBufferBuilder, FixedSizeBinaryArray, RecordBatch, make_array,
+    Array, ArrayRef, AsArray, BooleanBufferBuilder, FixedSizeBinaryArray, RecordBatch, StringViewArray,
+    make_array,
 };
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
@@ -13,12 +14,16 @@ use crossdock_plan::{TableColumn, batch_of, has_part};
 use crossdock_protocol::{ErrorKind, Result};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
-/// Takes the text or the bytes out of the values of extension types, and rounds times as their column asks.
+/// Takes the text or the bytes out of the values of extension types, and rounds times or drops padding as their column asks.
 /// `values` have the column's SQL type.
 pub fn as_stored(values: &ArrayRef, column: &TableColumn) -> Result<ArrayRef> {
     let stored = match (column.extension, column.second_digits) {
         (Some(_), _) => cast(values, &column.data_type)?,
         (_, Some(digits)) => with_second_digits(values, digits)?,
+        _ if column.char_length.is_some() => {
+            let texts = values.as_string_view().iter().map(|text| Some(text?.trim_end_matches(' ')));
+            Arc::new(texts.collect::<StringViewArray>())
+        }
         _ => values.clone(),
     };
     check_required_parts(&stored, column, &BooleanBuffer::new_set(stored.len()))

@@ -22,10 +22,13 @@ pub(super) fn convert(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
     Ok(match (array.data_type(), target) {
         (source, _) if source == target => array.clone(),
         (Decimal128(..), Decimal128(..)) => rescale(array.as_primitive(), target)?,
-        (Decimal128(_, scale), Float32 | Float64) => {
+        (Decimal128(_, scale), Float64) => {
             let decimals = array.as_primitive::<Decimal128Type>();
-            let doubles = decimals.unary::<_, Float64Type>(|value| decimal_to_float(value, (*scale).into()));
-            convert(&(Arc::new(doubles) as ArrayRef), target)?
+            Arc::new(decimals.unary::<_, Float64Type>(|value| decimal_to_float(value, (*scale).into())))
+        }
+        (Decimal128(_, scale), Float32) => {
+            let decimals = array.as_primitive::<Decimal128Type>();
+            Arc::new(decimals.unary::<_, Float32Type>(|value| decimal_to_real(value, (*scale).into())))
         }
         (Decimal128(..), _) => by_arrow(&rescale(array.as_primitive(), &Decimal128(38, 0))?)?,
         (Float32, Decimal128(..)) => {
@@ -87,6 +90,16 @@ fn rescale(decimals: &Decimal128Array, target: &DataType) -> Result<ArrayRef> {
         }),
     };
     Ok(Arc::new(rescaled.with_data_type(target.clone())))
+}
+
+/// The nearest `real`. Rounding twice gives another only if the double lies just halfway between two.
+fn decimal_to_real(value: i128, scale: i32) -> f32 {
+    const DROPPED_BITS: u32 = f64::MANTISSA_DIGITS - f32::MANTISSA_DIGITS;
+    let double = decimal_to_float(value, scale);
+    match double.to_bits().trailing_zeros() == DROPPED_BITS - 1 {
+        true => format!("{value}e{}", -scale).parse().unwrap_or(f32::NAN),
+        false => double as f32,
+    }
 }
 
 /// The nearest double.

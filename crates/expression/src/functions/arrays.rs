@@ -115,7 +115,12 @@ fn assemble_own<Indices: Iterator<Item = usize>>(
 fn make(arguments: &Arguments) -> Result<ArrayRef> {
     let sources: Vec<_> = arguments.values.iter().map(|value| &value.array).collect();
     assemble(arguments, &sources, |row, picked| {
-        picked.extend(arguments.values.iter().map(|value| value.index(row)).enumerate());
+        // An array of nothing but empty arrays has no element, and so no dimension.
+        let is_empty =
+            |value: &Value| matches!(value.data_type(), DataType::List(_)) && span(value, row).is_empty();
+        if !arguments.values.iter().all(is_empty) {
+            picked.extend(arguments.values.iter().map(|value| value.index(row)).enumerate());
+        }
         Ok(true)
     })
 }

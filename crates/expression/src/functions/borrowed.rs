@@ -19,14 +19,13 @@ const SIGNATURES: &[(&str, &[&[Parameter]], DataType)] = &[
     ("chr", &[&[Integer]], Utf8View),
     ("btrim ltrim rtrim", &[&[Text], &[Text, Text]], Utf8View),
     ("contains ends_with starts_with", &[&[Text, Text]], Boolean),
-    ("initcap reverse", &[&[Text]], Utf8View),
+    ("reverse", &[&[Text]], Utf8View),
     ("left repeat right", &[&[Text, Integer]], Utf8View),
     ("levenshtein", &[&[Text, Text]], Int32),
     ("md5", &[&[Text], &[Bytes]], Utf8View),
     ("sha224 sha256 sha384 sha512", &[&[Text], &[Bytes]], BinaryView),
     ("overlay", &[&[Text, Text, Integer], &[Text, Text, Integer, Integer]], Utf8View),
     ("replace translate", &[&[Text, Text, Text]], Utf8View),
-    ("split_part", &[&[Text, Text, Integer]], Utf8View),
 ];
 
 pub(super) fn all() -> Vec<Function> {

@@ -11,7 +11,7 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::{Arguments, Compiled};
 use super::calendar::{date_of, midnight, overflow, zoned_timestamp};
-use super::date_reading::parser;
+use super::date_reading::{Reading, parser};
 use super::number_format;
 use super::signature::Parameter::{Float, Interval, Numeric, Real, Text, Time, Timestamp};
 use super::signature::{Function, Returns, builtin, overload};
@@ -72,7 +72,7 @@ pub(super) fn all() -> Vec<Function> {
         builtin(
             "to_date",
             [overload(&[Text, Text], Returns::Always(DataType::Date32), |arguments| {
-                let mut parse = parser(arguments);
+                let mut parse = parser(arguments, Reading::local);
                 arguments.map::<Date32Type>(|row| Ok(parse(row)?.div_euclid(DAY_MICROSECONDS) as i32))
             })],
         ),
@@ -90,7 +90,7 @@ pub(super) fn all() -> Vec<Function> {
                     })
                 }),
                 overload(&[Text, Text], Returns::Always(zoned_timestamp()), |arguments| {
-                    arguments.map::<TimestampMicrosecondType>(parser(arguments))
+                    arguments.map::<TimestampMicrosecondType>(parser(arguments, Reading::instant))
                 }),
             ],
         ),
@@ -171,7 +171,11 @@ impl Parts {
             "YYYY" | "Y,YYY" => self.year,
             "YYY" | "YY" | "Y" => self.year % 10_i64.pow(code.len() as u32),
             "IYY" | "IY" | "I" => self.number("IYYY")? % 10_i64.pow(code.len() as u32),
-            "CC" => (self.year + 99) / 100,
+            "CC" => match self.date {
+                Some(date) if date.year_ce().0 => (self.year + 99) / 100,
+                Some(_) => -((self.year + 99) / 100),
+                None => self.year / 100,
+            },
             "J" => (self.date?.num_days_from_ce() + JULIAN_OFFSET).into(),
             "IDDD" => (self.number("IW")? - 1) * 7 + self.number("ID")?,
             "TZM" => self.offset_seconds().abs() / 60 % 60,
@@ -189,7 +193,10 @@ impl Parts {
             "SSSS" | "SSSSS" => seconds,
             "MS" => self.microseconds / 1000 % 1000,
             "US" => self.microseconds % 1_000_000,
-            "IYYY" => self.date?.iso_week().year().into(),
+            "IYYY" => match self.date?.iso_week().year() {
+                year @ 1.. => year.into(),
+                before_christ => (1 - before_christ).into(),
+            },
             "IW" => self.date?.iso_week().week().into(),
             "WW" => self.date?.ordinal().div_ceil(7).into(),
             "DDD" => self.date?.ordinal().into(),
@@ -237,6 +244,8 @@ impl Parts {
                 Token::Code { code, digits, padded, ordinal, .. } => {
                     let number = self.number(code)?;
                     let is_negative = self.number(if code.starts_with("HH") { "HH24" } else { code })? < 0;
+                    // The zeros that begin a fraction are not padding.
+                    let padded = padded || ["MS", "US"].contains(&code) || code.starts_with("FF");
                     let width = if padded { digits + usize::from(is_negative && code != "DD") } else { 0 };
                     match code {
                         "Y,YYY" => write!(text, "{},{:03}", number / 1000, number % 1000).ok()?,

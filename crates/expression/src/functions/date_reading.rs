@@ -8,7 +8,10 @@ use super::calendar::overflow;
 use super::date_format::{MONTHS, Token, WEEKDAYS, tokens};
 use crate::cast::Zone;
 
-pub(super) fn parser(arguments: &Arguments) -> impl FnMut(usize) -> Result<i64> {
+pub(super) fn parser(
+    arguments: &Arguments,
+    finish: fn(&Reading, Zone) -> Option<i64>,
+) -> impl FnMut(usize) -> Result<i64> {
     let (text, template, mut templates) = (arguments.text(0), arguments.text(1), Compiled::new());
     let zone = Zone::of(&arguments.result);
     move |row| {
@@ -17,7 +20,7 @@ pub(super) fn parser(arguments: &Arguments) -> impl FnMut(usize) -> Result<i64> 
         };
         let mut reading = Reading { month: 1, day: 1, ..Reading::default() };
         reading.read(text(row), templates.get(template(row), readable_tokens)?).ok_or_else(invalid)?;
-        reading.timestamp(zone).ok_or_else(overflow)
+        finish(&reading, zone).ok_or_else(overflow)
     }
 }
 
@@ -48,7 +51,7 @@ fn is_separator(letter: char) -> bool {
 }
 
 #[derive(Default)]
-struct Reading {
+pub(super) struct Reading {
     year: u32,
     is_before_christ: bool,
     month: u32,
@@ -176,14 +179,26 @@ impl Reading {
             }
             "MI" => self.clock[1] = number,
             "SS" => self.clock[2] = number,
-            "MS" | "US" => self.microseconds = number * 10u32.pow(6u32.checked_sub(digits)?),
+            "MS" | "US" => {
+                let fraction = number * 10u32.pow(6u32.checked_sub(digits)?);
+                self.microseconds = Some(self.microseconds + fraction).filter(|&sum| sum < 1_000_000)?;
+            }
             "Q" | "D" => {}
             _ => return None,
         }
         Some(())
     }
 
-    fn timestamp(&self, zone: Zone) -> Option<i64> {
+    pub fn instant(&self, zone: Zone) -> Option<i64> {
+        Some(
+            self.zone
+                .map_or(zone, |(sign, minutes)| Zone::Fixed(sign * minutes * 60))
+                .instant(self.local(zone)?),
+        )
+    }
+
+    /// The time as it was written, in whatever zone.
+    pub fn local(&self, _: Zone) -> Option<i64> {
         let year = if self.is_before_christ { 1 - self.year as i32 } else { self.year as i32 };
         let date = match (self.day_of_year, self.iso_week) {
             (Some(day), _) => NaiveDate::from_yo_opt(year, day)?,
@@ -196,8 +211,9 @@ impl Reading {
         let hour = self.afternoon.map_or(Some(hour), |afternoon| {
             (1..=12).contains(&hour).then_some(hour % 12 + 12 * u32::from(afternoon))
         })?;
-        let local = date.and_hms_opt(hour, minute, second)?.and_utc().timestamp_micros()
-            + i64::from(self.microseconds);
-        Some(self.zone.map_or(zone, |(sign, minutes)| Zone::Fixed(sign * minutes * 60)).instant(local))
+        Some(
+            date.and_hms_opt(hour, minute, second)?.and_utc().timestamp_micros()
+                + i64::from(self.microseconds),
+        )
     }
 }

@@ -3,6 +3,9 @@
 //! In Perl each quantifier has its way in turn. In PostgreSQL the first one decides for the whole
 //! pattern, so `(.*?)(\d+)` is lazy and finds `ab1` in `ab123`. The others only divide that match.
 
+use std::cmp::Reverse;
+
+use itertools::Itertools;
 use regex_syntax::ast::{Ast, RepetitionKind, RepetitionRange};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -50,4 +53,33 @@ fn parts(pattern: &Ast) -> &[Ast] {
         Ast::Concat(sequence) => &sequence.asts,
         _ => &[],
     }
+}
+
+/// The same pattern, with the longest first in each choice among plain words. A group in PostgreSQL takes the
+/// longest of its alternatives that lets the rest match, and in Perl the first.
+pub(super) fn with_longest_words_first(text: &str, pattern: &Ast) -> String {
+    fn reorder(original: &str, pattern: &Ast, text: &mut String) {
+        let word_length = |branch: &Ast| match branch {
+            Ast::Empty(_) => Some(0),
+            Ast::Literal(_) => Some(1),
+            Ast::Concat(word) => {
+                word.asts.iter().all(|part| matches!(part, Ast::Literal(_))).then_some(word.asts.len())
+            }
+            _ => None,
+        };
+        let place = |part: &Ast| part.span().start.offset..part.span().end.offset;
+        match pattern {
+            Ast::Alternation(choice) if choice.asts.iter().all(|branch| word_length(branch).is_some()) => {
+                let branches = choice.asts.iter().sorted_by_key(|branch| Reverse(word_length(branch)));
+                text.replace_range(
+                    place(pattern),
+                    &branches.map(|branch| &original[place(branch)]).join("|"),
+                );
+            }
+            _ => parts(pattern).iter().rev().for_each(|part| reorder(original, part, text)),
+        }
+    }
+    let mut reordered = text.to_owned();
+    reorder(text, pattern, &mut reordered);
+    reordered
 }

@@ -87,7 +87,9 @@ fn powers() -> Vec<Function> {
     ];
     let exp = [
         overload(&[Decimal], powers::RESULT, powers::exp),
-        overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(value.exp()))),
+        overload(&[Float], DOUBLE, |arguments| {
+            doubles(arguments, |value, _| not_underflowed(value.exp(), &[value]))
+        }),
     ];
     let sqrt = [
         overload(&[Decimal], powers::RESULT, powers::sqrt),
@@ -277,7 +279,17 @@ fn power(base: f64, exponent: f64) -> Result<f64> {
         return Err(ErrorKind::InvalidPower
             .with("a negative number raised to a non-integer power yields a complex result"));
     }
-    Ok(base.powf(exponent))
+    if base == 0.0 {
+        Ok(base.powf(exponent))
+    } else {
+        not_underflowed(base.powf(exponent), &[base, exponent])
+    }
+}
+
+/// For a result that is truly zero only if one of `arguments` is infinite.
+fn not_underflowed(result: f64, arguments: &[f64]) -> Result<f64> {
+    let has_underflowed = result == 0.0 && arguments.iter().all(|argument| argument.is_finite());
+    if has_underflowed { Err(out_of_range(&DataType::Float64)) } else { Ok(result) }
 }
 
 fn positive(value: f64) -> Result<f64> {

@@ -8,6 +8,7 @@ mod borrowed;
 mod bytes;
 mod calendar;
 mod call;
+mod conversions;
 mod date_format;
 mod date_reading;
 mod effort;
@@ -31,9 +32,11 @@ use std::sync::{Arc, LazyLock};
 
 pub use calendar::with_second_digits;
 pub(crate) use call::Call;
+pub use conversions::{AS_CHAR, AS_NUMERIC, AS_VARCHAR, WITH_SECOND_DIGITS};
 pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, ORDER_BUCKET};
 pub(crate) use pattern::Pattern;
 pub use series::SERIES_PART_VALUES;
+pub(crate) use strings::in_case;
 
 pub use signature::{Function, Resolved};
 
@@ -53,6 +56,7 @@ pub fn functions() -> &'static Functions {
             calendar::all,
             date_format::all,
             fields::all,
+            conversions::all,
             internal::all,
             json::all,
             matching::all,

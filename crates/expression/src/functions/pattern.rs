@@ -95,6 +95,13 @@ impl Pattern {
         } else {
             translate(source, options.stops_at_newline)?
         };
+        let parse = |text: &str| {
+            ParserBuilder::new().ignore_whitespace(options.ignore_whitespace).build().parse(text).ok()
+        };
+        let text = match (text.contains('|') && !options.ignore_whitespace).then(|| parse(&text)).flatten() {
+            Some(tree) => greed::with_longest_words_first(&text, &tree),
+            None => text,
+        };
         let syntax = syntax::Config::new()
             .case_insensitive(options.ignore_case)
             .ignore_whitespace(options.ignore_whitespace)
@@ -103,11 +110,10 @@ impl Pattern {
         let build = |kind| Automaton::new(&text, syntax, kind);
         let first = build(MatchKind::LeftmostFirst)?;
         let longest = || build(MatchKind::All).map(Box::new).map(Ending::Longest);
-        let mut parser = ParserBuilder::new().ignore_whitespace(options.ignore_whitespace).build();
         let groups = first.create_captures();
         let has_groups = groups.group_info().group_len(PatternID::ZERO) > 1;
         let has_choices = ["|", "?", ")*", ")+", "){"].iter().any(|choice| text.contains(choice));
-        let ending = match has_choices.then(|| parser.parse(&text).ok()).flatten() {
+        let ending = match has_choices.then(|| parse(&text)).flatten() {
             Some(tree) if has_groups && greed::has_mixed_group(&tree) => Ending::Unknown,
             _ if let Some(head) = before_the_rest(&text, syntax) => {
                 Ending::WithTheRest(Box::new(Automaton::new(head, syntax, MatchKind::LeftmostFirst)?))

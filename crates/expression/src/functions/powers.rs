@@ -13,7 +13,7 @@ use num_bigint::{BigInt, Sign};
 
 use super::arguments::Arguments;
 use super::signature::Returns;
-use crate::kernels::decimal::Shape;
+use crate::kernels::decimal::{Shape, vanished};
 use crate::kernels::{division_by_zero, out_of_range};
 use crate::stop;
 
@@ -47,7 +47,7 @@ pub(super) fn sqrt(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 pub(super) fn exp(arguments: &Arguments) -> Result<ArrayRef> {
-    apply(arguments, |value, _| Ok(exponential(value)))
+    apply(arguments, |value, _| not_vanished(exponential(value), arguments))
 }
 
 pub(super) fn ln(arguments: &Arguments) -> Result<ArrayRef> {
@@ -64,7 +64,21 @@ pub(super) fn log(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 pub(super) fn power(arguments: &Arguments) -> Result<ArrayRef> {
-    apply(arguments, |base, exponent| match (base.sign(), exponent.sign()) {
+    apply(arguments, |base, exponent| match base.sign() {
+        Sign::NoSign => raised(base, exponent),
+        _ => not_vanished(raised(base, exponent)?, arguments),
+    })
+}
+
+/// For a result that is not zero, and must not be rounded to that.
+fn not_vanished(value: BigInt, arguments: &Arguments) -> Result<BigInt> {
+    let shape = Shape::of(&arguments.result)?;
+    let doubled_units = &value * BigInt::from(10).pow(shape.scale.unsigned_abs()) * 2_u8;
+    if doubled_units.bits() > u64::from(BITS) { Ok(value) } else { Err(vanished(shape)) }
+}
+
+fn raised(base: BigInt, exponent: BigInt) -> Result<BigInt> {
+    match (base.sign(), exponent.sign()) {
         (_, Sign::NoSign) => Ok(ONE.clone()),
         (Sign::NoSign, Sign::Plus) => Ok(base),
         (Sign::NoSign, _) => {
@@ -81,7 +95,7 @@ pub(super) fn power(arguments: &Arguments) -> Result<ArrayRef> {
             let magnitude = exponential((logarithm(-base) * exponent) >> BITS);
             Ok(if is_odd { -magnitude } else { magnitude })
         }
-    })
+    }
 }
 
 /// An exponent for which to multiply is faster than to take a logarithm.

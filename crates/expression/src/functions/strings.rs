@@ -31,6 +31,8 @@ pub(super) fn all() -> Vec<Function> {
                 change_case(arguments, str::make_ascii_lowercase, char::to_lowercase)
             })],
         ),
+        builtin("initcap", [overload(&[Text], TEXT, capitalize_words)]),
+        builtin("split_part", [overload(&[Text, Text, Integer], TEXT, split_part)]),
         builtin("numeric_text", [overload(&[Text], TEXT, numeric_text)]),
         builtin(
             "substring",
@@ -90,22 +92,61 @@ pub(super) fn skip_characters(text: &str, count: usize) -> usize {
 }
 
 /// As in PostgreSQL, a letter is always changed to one letter, so `ß` has no capital.
+pub(crate) fn in_case<Letters: ExactSizeIterator<Item = char>>(
+    letter: char,
+    change: impl Fn(char) -> Letters,
+) -> char {
+    match change(letter) {
+        mut changed if changed.len() == 1 || letter == 'İ' => changed.next().unwrap_or(letter),
+        _ => letter,
+    }
+}
+
+fn capitalize_words(arguments: &Arguments) -> Result<ArrayRef> {
+    let text = arguments.text(0);
+    arguments.map_text(|row, result| {
+        let mut is_in_word = false;
+        for letter in text(row).chars() {
+            result.push(if is_in_word {
+                in_case(letter, char::to_lowercase)
+            } else {
+                in_case(letter, char::to_uppercase)
+            });
+            is_in_word = letter.is_alphabetic() || letter.is_ascii_digit();
+        }
+        Ok(true)
+    })
+}
+
+/// The text is split from its start, even if its fields are counted from the end.
+fn split_part(arguments: &Arguments) -> Result<ArrayRef> {
+    let ([text, separator], number) =
+        ([0, 1].map(|index| arguments.text(index)), arguments.read::<Int64Type>(2));
+    arguments.map_text(|row, result| {
+        let most = if separator(row).is_empty() { 1 } else { usize::MAX };
+        let mut fields = text(row).splitn(most, separator(row));
+        let skipped = match number(row) {
+            0 => return Err(ErrorKind::InvalidArgument.with("field position must not be zero")),
+            from_end @ ..0 => fields.clone().count() as i64 + from_end,
+            number => number - 1,
+        };
+        result.extend(usize::try_from(skipped).ok().and_then(|skipped| fields.nth(skipped)));
+        Ok(true)
+    })
+}
+
 fn change_case<Letters: ExactSizeIterator<Item = char>>(
     arguments: &Arguments,
     change_ascii: impl Fn(&mut str),
     change: impl Fn(char) -> Letters,
 ) -> Result<ArrayRef> {
     let text = arguments.text(0);
-    let simple = |letter: char| match change(letter) {
-        mut changed if changed.len() == 1 || letter == 'İ' => changed.next().unwrap_or(letter),
-        _ => letter,
-    };
     arguments.map_text(|row, result| {
         if text(row).is_ascii() {
             result.push_str(text(row));
             change_ascii(result);
         } else {
-            result.extend(text(row).chars().map(simple));
+            result.extend(text(row).chars().map(|letter| in_case(letter, &change)));
         }
         Ok(true)
     })

@@ -93,7 +93,10 @@ pub(super) fn reword(error: ArrowError, data_type: &DataType) -> Error {
 
 fn floats(pair: Pair, kernel: impl Fn(f64, f64) -> f64) -> Result<ArrayRef> {
     let results = pair.map_all::<Float64Type>(&kernel)?;
-    if results.values().iter().fold(true, |finite, result| finite & result.is_finite()) {
+    // Only a product or a quotient can be too small to hold, and only those make 1 of 1 and 1.
+    let scales = kernel(1.0, 1.0) == 1.0;
+    let is_usual = |result: f64| result.is_finite() & !(scales & (result == 0.0));
+    if results.values().iter().fold(true, |usual, &result| usual & is_usual(result)) {
         return Ok(Arc::new(results));
     }
     // Only a division or a remainder makes something that is not finite of 1 and 0.
@@ -102,6 +105,9 @@ fn floats(pair: Pair, kernel: impl Fn(f64, f64) -> f64) -> Result<ArrayRef> {
         match kernel(left, right) {
             _ if divides && right == 0.0 && !left.is_nan() => Err(division_by_zero()),
             result if result.is_infinite() && left.is_finite() && right.is_finite() => {
+                Err(out_of_range(&DataType::Float64))
+            }
+            0.0 if scales && left != 0.0 && right != 0.0 && right.is_finite() => {
                 Err(out_of_range(&DataType::Float64))
             }
             result => Ok(result),

@@ -104,7 +104,12 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result_type: &DataType) 
             let result = in_general(operator, left, right, shapes).filter(|&result| shapes[2].holds(result));
             match result {
                 None => Err(out_of_range(result_type)),
-                Some(0) if left != 0 && right != 0 && matches!(operator, Multiply | Divide) => {
+                Some(0) if left != 0 && right != 0 && operator == Multiply => Err(vanished(shapes[2])),
+                Some(result)
+                    if operator == Divide
+                        && !has_enough_digits(result)
+                        && is_rounded(left, right, result, shapes) =>
+                {
                     Err(vanished(shapes[2]))
                 }
                 Some(result) => Ok(result),
@@ -114,8 +119,24 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result_type: &DataType) 
     Ok(Arc::new(results.with_data_type(result_type.clone())))
 }
 
-/// PostgreSQL would keep the significant digits of such a result, so zero would be another answer.
-fn vanished(result: Shape) -> Error {
+/// A number that we round, where PostgreSQL would add digits after the point, must keep at least this many.
+pub const MIN_SIGNIFICANT_DIGITS: i8 = 7;
+
+pub fn has_enough_digits(units: i128) -> bool {
+    units.unsigned_abs() >= POWERS_OF_TEN[MIN_SIGNIFICANT_DIGITS as usize - 1] as u128
+}
+
+fn is_rounded(dividend: i128, divisor: i128, quotient: i128, [left, right, result]: [Shape; 3]) -> bool {
+    let scaled = |value: i256, exponent: i32| {
+        value.checked_mul(i256::from_i128(10).checked_pow(exponent.max(0) as u32)?)
+    };
+    let shift = result.scale + right.scale - left.scale;
+    scaled(i256::from_i128(quotient).wrapping_mul(i256::from_i128(divisor)), -shift)
+        != scaled(i256::from_i128(dividend), shift)
+}
+
+/// PostgreSQL would keep the significant digits of such a result, so ours would be another answer.
+pub fn vanished(result: Shape) -> Error {
     let hint = format!(
         "This value has {} digits after the point. Cast an operand to double precision, or to a numeric with more.",
         result.scale

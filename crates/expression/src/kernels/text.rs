@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, GenericByteViewArray, GenericByteViewBuilder};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, GenericByteViewArray, GenericByteViewBuilder, StringViewArray,
+};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::comparison;
 use arrow::datatypes::{ByteViewType, DataType};
@@ -10,7 +12,7 @@ use crossdock_protocol::Result;
 
 use super::Room;
 use crate::cast::cast;
-use crate::functions::Pattern;
+use crate::functions::{Pattern, in_case};
 use crate::stop::{self, MAX_UNCHECKED_STEPS};
 use crate::value::{Pair, Value};
 
@@ -100,6 +102,10 @@ fn join<T: ByteViewType, Joined: Default + AsRef<T::Native>>(
 pub fn like(text: &Value, pattern: &Value, ignore_case: bool) -> Result<Value> {
     let text = text.map(|array| cast(array, &DataType::Utf8View))?;
     let pattern = pattern.map(|array| cast(array, &DataType::Utf8View))?;
+    // Libraries fold case, which makes more letters equal than PostgreSQL does by lowering it. In ASCII the two agree.
+    if ignore_case && [&text, &pattern].iter().any(|side| !side.array.as_string_view().is_ascii()) {
+        return like(&text.map(lowered)?, &pattern.map(lowered)?, false);
+    }
     let rows = Pair { left: &text, right: &pattern }.rows();
     let steps = |both: &[Value], rows| like_steps(&both[0], &both[1], ignore_case, rows);
     stop::in_slices(&[text, pattern], rows, &steps, &|both, rows| {
@@ -120,6 +126,13 @@ pub fn like(text: &Value, pattern: &Value, ignore_case: bool) -> Result<Value> {
     })
 }
 
+fn lowered(texts: &ArrayRef) -> Result<ArrayRef> {
+    let lower =
+        |text: &str| text.chars().map(|letter| in_case(letter, char::to_lowercase)).collect::<String>();
+    let texts = texts.as_string_view().iter().map(|text| stop::check().map(|()| text.map(lower)));
+    Ok(Arc::new(texts.collect::<Result<StringViewArray>>()?))
+}
+
 fn like_row_by_row(text: &Value, pattern: &Value, ignore_case: bool, rows: usize) -> BooleanArray {
     let (texts, patterns) = (text.array.as_string_view(), pattern.array.as_string_view());
     let is_match = |row| is_like(texts.value(text.index(row)), patterns.value(row), ignore_case);
@@ -131,11 +144,8 @@ fn like_row_by_row(text: &Value, pattern: &Value, ignore_case: bool, rows: usize
 
 /// On a mismatch, only the latest `%` need take one more character, so the steps are at most the product of the lengths.
 fn is_like(text: &str, pattern: &str, ignore_case: bool) -> bool {
-    let is_same = |left: char, right: char| match ignore_case {
-        _ if left == right => true,
-        true if left.is_ascii() && right.is_ascii() => left.eq_ignore_ascii_case(&right),
-        _ => ignore_case && left.to_lowercase().eq(right.to_lowercase()),
-    };
+    let is_same =
+        |left: char, right: char| left == right || (ignore_case && left.eq_ignore_ascii_case(&right));
     let (mut text, mut pattern) = (text.chars(), pattern.chars());
     let mut retry = None;
     loop {

@@ -37,9 +37,13 @@ pub(crate) fn restate(statement: &mut Statement) -> Result<Option<CatalogQuery>>
     {
         let syntax = Arc::make_mut(syntax);
         let found = CatalogQuery { wire_types: WireTypes::of(syntax), signals: Signals::take_from(syntax) };
-        spell_vectors(syntax)?;
+        // A user's column may have the name of one of the catalog's.
+        let mut expander = Expander { sees_catalog_columns: reads_catalog, ..Expander::default() };
+        if reads_catalog {
+            spell_vectors(syntax)?;
+        }
         emptiness::prune(syntax, super::is_always_empty);
-        return expand(syntax).map(|()| Some(found));
+        return syntax.visit(&mut expander).break_value().map_or(Ok(Some(found)), Err);
     }
     Ok(None)
 }
@@ -64,7 +68,10 @@ fn spell_vectors(statement: &mut ast::Statement) -> Result<()> {
 }
 
 pub(super) fn expand(syntax: &mut impl VisitMut) -> Result<()> {
-    syntax.visit(&mut Expander::default()).break_value().map_or(Ok(()), Err)
+    syntax
+        .visit(&mut Expander { sees_catalog_columns: true, ..Expander::default() })
+        .break_value()
+        .map_or(Ok(()), Err)
 }
 
 /// Whether this is a call or a cast that [`Expander`] may have to restate.
@@ -116,7 +123,7 @@ enum CatalogType {
 fn catalog_type(data_type: &DataType) -> Option<CatalogType> {
     let name = match data_type {
         DataType::Regclass => "regclass".to_owned(),
-        DataType::Custom(name, _) => local_name(name)?,
+        DataType::Custom(name, modifiers) if modifiers.is_empty() => local_name(name)?,
         DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) => {
             let CatalogType::Plain(element) = catalog_type(element)? else { return None };
             return Some(CatalogType::Plain(DataType::Array(ArrayElemTypeDef::SquareBracket(
@@ -152,6 +159,7 @@ struct Expander {
     copied_expressions: usize,
     /// Whether a call of `_pg_expandarray` has been seen.
     expands_arrays: bool,
+    sees_catalog_columns: bool,
 }
 
 impl Expander {
@@ -170,7 +178,9 @@ impl Expander {
                 return Ok(Some((**expr).clone()));
             }
 
-            Expr::BinaryOp { left, op: BinaryOperator::Eq | BinaryOperator::NotEq, right } => {
+            Expr::BinaryOp { left, op: BinaryOperator::Eq | BinaryOperator::NotEq, right }
+                if self.sees_catalog_columns =>
+            {
                 compare_by_name(left, right);
                 compare_by_name(right, left);
             }
@@ -217,7 +227,9 @@ impl Expander {
             _ => root,
         };
         match last {
-            Subscript(ast::Subscript::Index { index }) if is_one_of(owner, &VECTOR_COLUMNS) => {
+            Subscript(ast::Subscript::Index { index })
+                if self.sees_catalog_columns && is_one_of(owner, &VECTOR_COLUMNS) =>
+            {
                 *index = self.substitute(&functions::expression("$1 + 1"), &[index])?;
             }
             Dot(field) if self.expands_arrays && before.is_empty() && is_one_of(field, &["x"]) => {

@@ -35,7 +35,9 @@ const FUNCTIONS: &[(&str, &str)] = &[
     ("obj_description", "(SELECT min(_comment) FROM pg_catalog._comments WHERE _oid = $1 AND _number = 0)"),
     (
         "parse_ident",
-        "string_to_array(CASE WHEN strpos($1, '\"') > 0 THEN replace($1, '\"', '') ELSE lower($1) END, '.')",
+        r#"CASE WHEN $1 IS NOT NULL THEN ARRAY(
+             SELECT coalesce(replace(_part[1], '""', '"'), translate(_part[2], 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz'))
+             FROM regexp_matches($1, '"((?:[^"]|"")+)"|([^."\s]+)', 'g') AS _part) END"#,
     ),
     ("pg_backend_pid", "(SELECT CAST(_pid AS integer) FROM pg_catalog._session)"),
     ("pg_collation_is_visible", "true"),
@@ -63,10 +65,12 @@ const FUNCTIONS: &[(&str, &str)] = &[
     ("pg_is_in_recovery", "false"),
     (
         "pg_size_pretty",
-        "CASE WHEN $1 < 10240 THEN CAST($1 AS text) || ' bytes'
-           WHEN $1 < 10485760 THEN CAST(($1 + 512) / 1024 AS text) || ' kB'
-           WHEN $1 < 10737418240 THEN CAST(($1 + 524288) / 1048576 AS text) || ' MB'
-           ELSE CAST(($1 + 536870912) / 1073741824 AS text) || ' GB' END",
+        "CASE WHEN abs($1) < 10240 THEN $1 || ' bytes'
+           WHEN abs($1) < 10485248 THEN round($1 / 1024.0) || ' kB'
+           WHEN abs($1) < 10736893952 THEN round($1 / 1048576.0) || ' MB'
+           WHEN abs($1) < 10994579406848 THEN round($1 / 1073741824.0) || ' GB'
+           WHEN abs($1) < 11258449312612352 THEN round($1 / 1099511627776.0) || ' TB'
+           ELSE round($1 / 1125899906842624.0) || ' PB' END",
     ),
     ("pg_table_is_visible", "$1 IN (SELECT _oid FROM pg_catalog._relations WHERE _is_visible)"),
     ("pg_type_is_visible", "true"),

@@ -18,7 +18,7 @@ use std::sync::{Arc, LazyLock};
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind};
-use crossdock_sql::{StatementKind, ast, table_name};
+use crossdock_sql::{Context, StatementKind, Table, ast, table_name};
 pub(crate) use dialect::restate;
 pub(crate) use facts::Facts;
 
@@ -30,14 +30,13 @@ pub(crate) struct CatalogQuery {
     pub signals: signals::Signals,
 }
 
-/// These describe keys, indexes and functions, on which no answer here depends.
-const INCIDENTAL: [&str; 4] = ["pg_constraint", "pg_index", "pg_indexes", "pg_proc"];
-
 /// What to plan in place of a catalog query that could not be. Tools ask about keys and functions in
-/// SQL that only PostgreSQL has, and then show nothing at all if that fails. They are told of none.
+/// SQL that only PostgreSQL has, and then show nothing at all if that fails. They are told of none,
+/// unless there are keys.
 pub(crate) fn without_incidentals(
     statement: &crossdock_sql::Statement,
     error: &Error,
+    context: &Context,
 ) -> Option<crossdock_sql::Statement> {
     use ErrorKind::{TypeMismatch, UndefinedFunction, UndefinedObject, UndefinedTable, Unsupported};
     let StatementKind::Sql(syntax) = &statement.kind else { return None };
@@ -47,11 +46,18 @@ pub(crate) fn without_incidentals(
     ) {
         return None;
     }
+    let keys = context.tables.get(&TableRef::current(SCHEMAS[0], "_keys"));
+    let has_keys = matches!(keys, Some(Table::Rows(keys)) if keys.num_rows() > 0);
+    fn is_among(name: &ast::ObjectName, tables: &[&str]) -> bool {
+        table_name(name).is_ok_and(|name| name.schema == SCHEMAS[0] && tables.contains(&name.name.as_str()))
+    }
     let mut pruned = ast::Statement::clone(syntax);
-    emptiness::prune(&mut pruned, |name| {
-        table_name(name)
-            .is_ok_and(|name| name.schema == SCHEMAS[0] && INCIDENTAL.contains(&name.name.as_str()))
-    });
+    match has_keys {
+        true => emptiness::prune(&mut pruned, |name| is_among(name, &["pg_proc"])),
+        false => emptiness::prune(&mut pruned, |name| {
+            is_among(name, &["pg_constraint", "pg_index", "pg_indexes", "pg_proc"])
+        }),
+    }
     let mut simpler = statement.clone();
     simpler.kind = StatementKind::Sql(Arc::new(pruned));
     Some(simpler)

@@ -91,7 +91,9 @@ impl Session {
         let change = |change| vec![TableChange::Column { name: column.name.clone(), change }];
         Ok(match operation {
             SetDataType { data_type: wider, using: None, .. } => {
-                if crossdock_sql::second_digits(wider).is_some() {
+                if crossdock_sql::second_digits(wider).is_some()
+                    || crossdock_sql::char_length(wider).is_some()
+                {
                     return Err(unsupported(format_args!("changing a column's type to {wider}")));
                 }
                 change(ColumnChange::Widen(data_type(wider)?))

@@ -6,7 +6,7 @@ use crossdock_catalog::{NewColumn, TableDefinition};
 use crossdock_plan::{PartitionKey, TableColumn, Transform};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::helpers::stmt_create_table::CreateTableBuilder;
-use crossdock_sql::{Bound, ast, data_type, identifier, second_digits};
+use crossdock_sql::{Bound, ast, char_length, data_type, identifier, second_digits};
 
 use super::declarations::{Key, KeyKind, properties_of};
 use super::unsupported;
@@ -60,6 +60,7 @@ pub(super) fn column(column: &ast::ColumnDef) -> Result<NewColumn> {
     Ok(NewColumn {
         not_null,
         second_digits: second_digits(&column.data_type),
+        char_length: char_length(&column.data_type),
         ..NewColumn::new(identifier(&column.name), data_type(&column.data_type)?)
     })
 }

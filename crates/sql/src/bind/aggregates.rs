@@ -10,6 +10,7 @@ use super::scope::Clause;
 use super::select::{Direction, sortable};
 use super::{Binder, refuse};
 use crate::tree::{Column, ColumnSet, Scalar, safety, scalar};
+use crate::typing::arrays;
 use crate::typing::calls::{self, scalar_call};
 
 impl Binder<'_> {
@@ -36,6 +37,7 @@ impl Binder<'_> {
                 data_type => AggregateCall { function: "first_value".to_owned(), data_type, ..list },
             })
         })?;
+        refuse([(arrays::dimensions(&value.data_type) > 1, "one subscript of array_agg of arrays")])?;
         match value.data_type.is_nested() {
             true => scalar_call("array_element", vec![value, scalar::bigint(1)]).map(Some),
             false => Ok(Some(value)),

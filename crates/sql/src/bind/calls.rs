@@ -118,6 +118,13 @@ fn interval_parts(arguments: &[FunctionArg]) -> Result<Vec<&Expr>> {
     Ok(parts.map(|part| part.unwrap_or(&ZERO)).into())
 }
 
+fn without_collation(value: &Expr) -> &Expr {
+    match unbracketed(value) {
+        Expr::Collate { expr, .. } => without_collation(expr),
+        value => value,
+    }
+}
+
 pub fn not_allowed(what: &str, clause: Clause) -> Error {
     let place =
         if let Clause::Grouped(place) | Clause::Plain(place) = clause { place } else { "a select list" };
@@ -157,7 +164,7 @@ impl Binder<'_> {
                 );
             }
             ("pg_typeof", [value])
-                if let Expr::Value(literal) = unbracketed(value)
+                if let Expr::Value(literal) = without_collation(value)
                     && let ast::Value::Null | ast::Value::SingleQuotedString(_) = literal.value =>
             {
                 return Ok(typing::settled(scalar::text("unknown")));

@@ -1,21 +1,19 @@
 //! Casts, and the literals that are written with a type.
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, Expression};
+use crossdock_expression::{AS_CHAR, AS_NUMERIC, AS_VARCHAR, WITH_SECOND_DIGITS};
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind};
 use crossdock_protocol::Result;
-use sqlparser::ast::{self, DateTimeField, ExactNumberInfo};
+use sqlparser::ast::{self, ArrayElemTypeDef, DateTimeField, ExactNumberInfo};
 
 use super::{Binder, unsupported};
-use crate::tree::scalar;
+use crate::tree::{Scalar, scalar};
 use crate::typing::calls::scalar_call;
-use crate::typing::{self, INTERVAL, TEXT, arrays, literals, names, operators};
+use crate::typing::{self, INTERVAL, arrays, literals, names, operators};
 
 impl Binder<'_> {
     pub(super) fn cast(&self, mut value: Expression, name: &ast::DataType) -> Result<Expression> {
-        use ast::DataType::{
-            Char, CharVarying, Character, CharacterVarying, Dec, Decimal, Interval, Numeric, Time, Timestamp,
-            Varchar,
-        };
+        use ast::DataType::{Dec, Decimal, Interval, Numeric, Timestamp};
         let mut data_type = names::data_type(name)?;
         if data_type.is_temporal() {
             value = self.relative_moment(&value)?.unwrap_or(value);
@@ -38,41 +36,53 @@ impl Binder<'_> {
                 data_type = typing::list_of(DataType::Decimal128(precision, scale));
             }
         }
-        let shortened = |value, length: String| {
-            scalar_call("left", vec![typing::convert(value, &TEXT)?, literals::number(&length)?])
-        };
         match name {
             Numeric(ExactNumberInfo::None) | Decimal(ExactNumberInfo::None) | Dec(ExactNumberInfo::None) => {
                 literals::read_as_number(&mut value)?;
                 let value = literals::decimal_of_float(&value).unwrap_or(value);
                 let exact = typing::digits(&value.data_type)
                     .map(|(precision, scale)| DataType::Decimal128(precision, scale));
-                typing::convert(value, &exact.unwrap_or(data_type))
+                let number = typing::convert(value.clone(), exact.as_ref().unwrap_or(&data_type))?;
+                let is_whole = exact.is_some() || value.is_null_literal();
+                Ok(if is_whole { number } else { scalar::call(AS_NUMERIC, vec![value], data_type) })
             }
-            Varchar(Some(length)) | CharVarying(Some(length)) | CharacterVarying(Some(length)) => {
-                shortened(value, length.to_string())
-            }
-            // PostgreSQL pads it with spaces, which then count for nothing.
-            Char(length) | Character(length) => scalar_call(
-                "rtrim",
-                vec![shortened(value, length.map_or("1".into(), |length| length.to_string()))?],
-            ),
             Interval { fields: Some(_), .. } => Err(unsupported(format!("a cast to {name}"))),
             Timestamp(None, _) if typing::zone::local_type(&value.data_type) == data_type => Ok(value),
-            Timestamp(digits, _) | Time(digits, _) | Interval { precision: digits, .. } => {
-                with_precision(typing::convert(value, &data_type)?, *digits)
+            _ => with_modifier(typing::convert(value, &data_type).map(typing::settled)?, name),
+        }
+    }
+
+    /// `TRY_CAST`, which gives null for a value that is not one of the type.
+    pub(super) fn try_cast(&mut self, value: &ast::Expr, name: &ast::DataType) -> Result<Expression> {
+        let operand = typing::zone::local(typing::settled(self.value(value)?));
+        let data_type = typing::convert(operand.clone(), &names::data_type(name)?)?.data_type;
+        let kind = ExpressionKind::Cast { null_on_failure: true };
+        with_modifier(Expression { kind, operands: vec![operand], data_type }, name)
+    }
+
+    /// Whether `value` is a `char(n)`, beside which the trailing spaces of a literal do not count.
+    pub(super) fn is_blank_padded(&self, value: &Expression) -> bool {
+        match &value.kind {
+            ExpressionKind::Call { function, .. } => function == AS_CHAR,
+            _ => value.identity().is_some_and(|column| self.blank_padded.contains(&column)),
+        }
+    }
+
+    /// Readies values to be compared with each other.
+    pub(super) fn without_padding(&self, values: &mut [&mut Expression]) {
+        if values.iter().any(|value| self.is_blank_padded(value)) {
+            for value in values {
+                if let Some(text) = typing::untyped_text(value) {
+                    **value = scalar::text(text.trim_end_matches(' '));
+                }
             }
-            _ => typing::convert(value, &data_type).map(typing::settled),
         }
     }
 
     /// In `ARRAY[1, 'NaN']::float8[]` each element is cast by itself, so they need have no type in common.
     pub(super) fn cast_syntax(&mut self, value: &ast::Expr, name: &ast::DataType) -> Result<Expression> {
         let value = match (crate::syntax::unbracketed(value), name) {
-            (
-                ast::Expr::Array(array),
-                ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _)),
-            ) => {
+            (ast::Expr::Array(array), ast::DataType::Array(ArrayElemTypeDef::SquareBracket(element, _))) => {
                 let elements = self.values(&array.elem)?;
                 let cast_element = |value| match value {
                     Expression { data_type: DataType::List(_), .. } => self.cast(value, name),
@@ -154,6 +164,49 @@ pub fn unit_or_alias(mut item: &ast::Expr) -> Option<&DateTimeField> {
         matches!(&*interval.value, ast::Expr::Value(text) if text.clone().into_string().is_some());
     let is_standard = |unit: &DateTimeField| matches!(unit, Year | Month | Day | Hour | Minute | Second);
     interval.leading_field.as_ref().filter(|unit| is_quoted && !is_standard(unit))
+}
+
+/// Cuts or rounds a value of the type `name`, as that says in brackets.
+fn with_modifier(value: Expression, name: &ast::DataType) -> Result<Expression> {
+    use ast::DataType::{Array, Interval, Time, Timestamp};
+    let is_array = arrays::dimensions(&value.data_type) > 0;
+    let modified = |function, modifier: u64| {
+        let modifier = scalar::bigint(modifier.try_into().unwrap_or(i64::MAX));
+        Ok(scalar::call(function, vec![value.clone(), modifier], value.data_type.clone()))
+    };
+    match name {
+        Array(ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::Qualified(element, _)) => {
+            with_modifier(value, element)
+        }
+        _ if let Some(length) = names::varchar_length(name) => modified(AS_VARCHAR, length),
+        _ if let Some(length) = names::char_length(name) => modified(AS_CHAR, length),
+        Timestamp(digits, _) | Time(digits, _) | Interval { precision: digits, fields: None }
+            if !is_array =>
+        {
+            with_precision(value, *digits)
+        }
+        _ if let Some(digits) = names::second_digits(name) => modified(WITH_SECOND_DIGITS, digits.into()),
+        _ if has_modifier(name) => Err(unsupported(format!("a cast to {name} here"))),
+        _ => Ok(value),
+    }
+}
+
+fn has_modifier(name: &ast::DataType) -> bool {
+    use ast::DataType::{Array, Interval, Map, Struct};
+    match name {
+        Array(
+            ArrayElemTypeDef::SquareBracket(element, _)
+            | ArrayElemTypeDef::Qualified(element, _)
+            | ArrayElemTypeDef::AngleBracket(element),
+        ) => has_modifier(element),
+        Map(key, value, _) => has_modifier(key) || has_modifier(value),
+        Struct(members, _) => members.iter().any(|member| has_modifier(&member.field_type)),
+        Interval { fields, precision } => fields.is_some() || precision.is_some_and(|digits| digits < 6),
+        _ => {
+            names::varchar_length(name).or(names::char_length(name)).is_some()
+                || names::second_digits(name).is_some()
+        }
+    }
 }
 
 fn with_precision(moment: Expression, digits: Option<u64>) -> Result<Expression> {

@@ -12,6 +12,7 @@ mod grouping;
 mod hypothetical;
 mod joins;
 mod limit;
+mod numeric_text;
 mod patterns;
 mod pivot;
 mod predicates;
@@ -48,6 +49,7 @@ const MAX_PARAMETERS: usize = u16::MAX as usize;
 pub fn bind(statement: &Statement, context: &Context) -> Result<(Tree, Vec<String>, Vec<bool>)> {
     let mut binder = Binder::new(context, &context.parameters);
     let (names, derived_scales) = binder.statement(statement)?;
+    numeric_text::drop_added_zeros(&mut binder.tree);
     Ok((binder.tree, names, derived_scales))
 }
 
@@ -90,6 +92,8 @@ struct Binder<'a> {
     named_columns: ColumnSet,
     /// For the columns of tables and of select lists.
     scales: BTreeMap<Column, scales::Scale>,
+    /// The columns of tables that were declared as `char(n)`.
+    blank_padded: ColumnSet,
     parameters: Vec<Expression>,
     /// While describing: a made-up column for each parameter whose type is to be found.
     untyped: Option<BTreeMap<usize, Column>>,
@@ -134,6 +138,7 @@ impl<'a> Binder<'a> {
             starred_names: BTreeSet::new(),
             named_columns: ColumnSet::new(),
             scales: BTreeMap::new(),
+            blank_padded: ColumnSet::new(),
             parameters: parameters.iter().map(canonical).collect(),
             untyped: None,
             consumed: Vec::new(),

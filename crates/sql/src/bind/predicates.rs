@@ -145,7 +145,9 @@ impl Binder<'_> {
             _ => self.row(right)?,
         };
         // Comparing rows by their order reads a field twice.
-        let [left, right] = [left, right].map(|row| if row.len() > 1 { self.repeatable(row) } else { row });
+        let [mut left, mut right] =
+            [left, right].map(|row| if row.len() > 1 { self.repeatable(row) } else { row });
+        left.iter_mut().zip(&mut right).for_each(|(left, right)| self.without_padding(&mut [left, right]));
         let is_one_row = |side: &[Expression]| matches!(side, [value] if typing::is_row(&value.data_type));
         let as_one = |fields| scalar_call("struct", fields).map(|row| vec![row]);
         match (left.len(), right.len()) {
@@ -176,7 +178,9 @@ impl Binder<'_> {
     fn in_list(&mut self, value: &Expr, list: &[Expr]) -> Result<Expression> {
         let row = self.repeatable_row(value)?;
         if row.len() == 1 {
-            return operators::in_list([row, self.values(list)?].concat());
+            let mut operands = [row, self.values(list)?].concat();
+            self.without_padding(&mut operands.iter_mut().collect::<Vec<_>>());
+            return operators::in_list(operands);
         }
         let matches = list
             .iter()

@@ -12,8 +12,9 @@ use super::predicates::comparison;
 use super::{Binder, unsupported};
 use crate::references::name_parts;
 use crate::sugar::{pending::Pending, subqueries};
+use crate::syntax::unbracketed;
 use crate::tree::{Node, Output, Tree, scalar};
-use crate::typing::{self, calls::scalar_call, literals, names, operators};
+use crate::typing::{self, calls::scalar_call, literals, operators};
 use crate::{identifier, limits};
 
 impl Binder<'_> {
@@ -53,7 +54,7 @@ impl Binder<'_> {
                     .iter()
                     .zip(&row.operands)
                     .map(|(field, value)| (identifier(&field.key), value.data_type.clone()));
-                Ok(Expression { data_type: typing::struct_of(members.collect())?, ..row })
+                Ok(Expression { data_type: typing::written_struct(members.collect())?, ..row })
             }
             Expr::Array(array) => scalar_call("make_array", self.values(&array.elem)?),
             Expr::Cast {
@@ -62,15 +63,7 @@ impl Binder<'_> {
                 data_type,
                 format: None,
             } => self.cast_syntax(expr, data_type),
-            Expr::Cast { expr, data_type, format: None, .. } => {
-                let operand = typing::zone::local(typing::settled(self.value(expr)?));
-                let data_type = typing::convert(operand.clone(), &names::data_type(data_type)?)?.data_type;
-                Ok(Expression {
-                    kind: ExpressionKind::Cast { null_on_failure: true },
-                    operands: vec![operand],
-                    data_type,
-                })
-            }
+            Expr::Cast { expr, data_type, format: None, .. } => self.try_cast(expr, data_type),
             Expr::Collate { expr, collation } => {
                 match name_parts(collation).pop().unwrap_or_default().as_str() {
                     "C" | "POSIX" | "default" | "ucs_basic" => self.value(expr),
@@ -111,20 +104,22 @@ impl Binder<'_> {
             _ if let Some(value) = self.first_of_array_agg(root, chain)? => (value, &chain[1..]),
             _ => (self.value(root)?, chain),
         };
-        for access in rest {
+        let mut checked = check_subscripts(&value, rest);
+        for (place, access) in rest.iter().enumerate() {
             value = match access {
                 ast::AccessExpr::Subscript(ast::Subscript::Index { index }) => {
                     typing::subscript(value, self.value(index)?)?
                 }
-                ast::AccessExpr::Dot(Expr::Identifier(field)) => typing::member(value, &identifier(field))?,
+                ast::AccessExpr::Dot(Expr::Identifier(field)) => {
+                    let member = typing::member(value, &identifier(field))?;
+                    checked = checked.and_then(|()| check_subscripts(&member, &rest[place + 1..]));
+                    member
+                }
                 ast::AccessExpr::Subscript(ast::Subscript::Slice {
                     lower_bound,
                     upper_bound,
                     stride: None,
                 }) => {
-                    if rest.len() > 1 && typing::arrays::dimensions(&value.data_type) > 1 {
-                        return Err(unsupported("a slice of several dimensions"));
-                    }
                     let mut bound = |bound: &Option<Expr>, default| {
                         bound.as_ref().map_or(Ok(scalar::bigint(default)), |bound| self.subscript(bound))
                     };
@@ -137,7 +132,7 @@ impl Binder<'_> {
             };
             limits::check_expression(&value)?;
         }
-        Ok(value)
+        checked.map(|()| value)
     }
 
     fn subscript(&mut self, index: &Expr) -> Result<Expression> {
@@ -184,7 +179,16 @@ impl Binder<'_> {
         let has_parameter = [left, right].into_iter().any(|side| {
             matches!(side, Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(_), .. }))
         });
-        let (left, right) = (self.value(left)?, self.value(right)?);
+        let (written, left, right) = ([left, right], self.value(left)?, self.value(right)?);
+        let are_beyond = [is_beyond_numeric(written[0], &left), is_beyond_numeric(written[1], &right)];
+        let has_float = [&left, &right]
+            .iter()
+            .zip(are_beyond)
+            .any(|(side, is_beyond)| side.data_type.is_floating() && !is_beyond);
+        if are_beyond.contains(&true) && !has_float {
+            let error = ErrorKind::OutOfRange.with("an operand has more digits than a numeric can hold");
+            return Err(error.with_hint("A numeric has at most 38. Cast the number to double precision."));
+        }
         match operator {
             // A parameter that is text is an element of the array, whatever it looks like.
             Sql::StringConcat
@@ -306,6 +310,36 @@ impl Binder<'_> {
             *rows = tree.materialize(rows.take());
         }
         Ok(value)
+    }
+}
+
+/// PostgreSQL has no arrays of arrays, only of several dimensions. It reads all the subscripts that begin `chain`
+/// together, and taking them one by one comes to the same only in the usual cases.
+fn check_subscripts(value: &Expression, chain: &[ast::AccessExpr]) -> Result<()> {
+    let is_slice = |access: &ast::AccessExpr| match access {
+        ast::AccessExpr::Subscript(subscript) => Some(matches!(subscript, ast::Subscript::Slice { .. })),
+        _ => None,
+    };
+    let slices = chain.iter().map_while(is_slice).collect_vec();
+    let dimensions = typing::arrays::dimensions(&value.data_type);
+    if dimensions > 0 && slices.len() > 1 && slices.contains(&true) {
+        return Err(unsupported("a slice of several dimensions"));
+    }
+    if !slices.is_empty() && slices.len() < dimensions && !slices[0] {
+        let error = unsupported("fewer subscripts than an array has dimensions");
+        return Err(error.with_hint("element_at(array, n) gives the inner array."));
+    }
+    Ok(())
+}
+
+/// Whether `value` is a double only because no `numeric` holds the number that is written.
+fn is_beyond_numeric(syntax: &Expr, value: &Expression) -> bool {
+    match unbracketed(syntax) {
+        Expr::UnaryOp { expr, .. } => is_beyond_numeric(expr, value),
+        Expr::Value(literal) => {
+            matches!(literal.value, ast::Value::Number(..)) && value.data_type.is_floating()
+        }
+        _ => false,
     }
 }
 

@@ -31,9 +31,16 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     // Simplifying first shows which subqueries are never looked at.
     each_output(tree, |node, _| simplify::simplify(node));
     prune::prune(tree);
-    each_output(tree, recursion_limits::stop_at_limits);
+    if tree.outputs().any(|output| recursion_limits::has_correlated_recursion(&output.node)) {
+        // It may never end for an outer row that is not wanted, so filters and limits must reach those rows first.
+        sharing::inline(tree, |node| {
+            recursion_limits::has_correlated_recursion(node) && !node.is_unrepeatable()
+        })?;
+        each_output(tree, |node, _| first_rows::limit_inputs(node));
+        each_output(tree, recursion_limits::stop_at_limits);
+    }
     decorrelate::decorrelate(tree)?;
-    sharing::inline(tree)?;
+    sharing::inline(tree, |_| true)?;
     // What a needless sort reads would keep filters from moving down.
     prune::prune(tree);
     each_output(tree, sorts::drop_needless_sorts);

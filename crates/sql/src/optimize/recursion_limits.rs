@@ -9,6 +9,10 @@ use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, 
 
 use crate::tree::{Column, Columns, Node, Operator, Scalar, Source, scalar};
 
+pub fn has_correlated_recursion(node: &Node) -> bool {
+    node.nodes().any(|node| matches!(node.operator, Operator::Recursion { .. }) && !node.free().is_empty())
+}
+
 pub fn stop_at_limits(node: Node, columns: &mut Columns) -> Node {
     node.rewrite(&mut |mut node| {
         match &node.operator {

@@ -34,7 +34,8 @@ pub fn readers_first(tree: &Tree) -> Vec<SharedId> {
     finished
 }
 
-pub fn inline(tree: &mut Tree) -> Result<()> {
+/// Only a definition that `may_copy` allows is considered.
+pub fn inline(tree: &mut Tree, may_copy: impl Fn(&Node) -> bool) -> Result<()> {
     let live = readers_first(tree);
     let nodes = live.iter().map(|id| &tree.shared[id.0].output.node).chain([&tree.root.node]);
     let mut readers: HashMap<SharedId, usize> = HashMap::new();
@@ -48,7 +49,8 @@ pub fn inline(tree: &mut Tree) -> Result<()> {
     for &id in live.iter().rev() {
         let mut output = std::mem::take(&mut tree.shared[id.0].output);
         copy_in(&mut output, &copied, tree)?;
-        if !tree.shared[id.0].materialized && (readers[&id] == 1 || is_cheap(&output.node)) {
+        let pays = readers[&id] == 1 || is_cheap(&output.node);
+        if pays && !tree.shared[id.0].materialized && may_copy(&output.node) {
             copied.insert(id, output);
         } else {
             tree.shared[id.0].output = output;

@@ -249,6 +249,10 @@ impl Grammar {
             self.expect(")")?;
             DataType::Map(key, value, ast::MapBracketKind::Parentheses)
         } else if self.at_name(0) {
+            // The library knows what a modifier means only after a bare name.
+            if self.at("pg_catalog .") && self.at_one_of(3, "(") {
+                self.expect("pg_catalog .")?;
+            }
             return self.borrow(Parser::parse_data_type);
         } else {
             return Err(self.expected("a type"));

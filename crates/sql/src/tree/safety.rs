@@ -5,6 +5,7 @@
 //! - For one value in place of another that equals it: [`tells_variants_apart`].
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use crossdock_expression::MIN_SIGNIFICANT_DIGITS;
 use crossdock_keys::has_variants;
 use crossdock_plan::cardinality::number;
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension, UnaryOperator};
@@ -40,7 +41,7 @@ pub fn step_cannot_fail(value: &Expression) -> bool {
     }
 }
 
-/// Dividing a decimal by a constant of at least one makes it no larger, and it must not round to zero either.
+/// Dividing a decimal by a constant of at least one makes it no larger, and it must keep enough digits too.
 fn quotient_fits(quotient: &Expression) -> bool {
     let (dividend, divisor) =
         (&quotient.operands[0].data_type, quotient.operands[1].as_literal().and_then(number));
@@ -49,7 +50,9 @@ fn quotient_fits(quotient: &Expression) -> bool {
         return false;
     };
     cast_cannot_fail(dividend, &quotient.data_type)
-        && divisor.is_some_and(|divisor| (1.0..=10_f64.powi((to - from).into())).contains(&divisor))
+        && divisor.is_some_and(|divisor| {
+            (1.0..=10_f64.powi((to - from - MIN_SIGNIFICANT_DIGITS).into())).contains(&divisor)
+        })
 }
 
 fn cast_cannot_fail(from: &DataType, to: &DataType) -> bool {

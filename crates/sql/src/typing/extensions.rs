@@ -6,7 +6,7 @@ use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, 
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::calls::{scalar_call, undefined};
-use super::{TEXT, convert, is_untyped, list_of, operators, settled};
+use super::{TEXT, arrays, convert, is_untyped, list_of, operators, settled};
 use crate::tree::scalar;
 
 /// Takes text or bytes that are known to be in the right form for a value of the type.
@@ -30,6 +30,12 @@ pub fn comparable(value: Expression) -> Result<Expression> {
             .with("values of type json cannot be compared")
             .with_hint("Cast them to jsonb.")),
         Some(Jsonb) => scalar_call("json.sort_key", vec![unwrap(value)]),
+        // Such arrays go by their elements, and only then by their shapes.
+        None if arrays::dimensions(&value.data_type) > 1 && !value.is_volatile() => {
+            let length = scalar_call("array_length", vec![value.clone(), scalar::bigint(1)])?;
+            let key = scalar_call("struct", vec![arrays::flattened(value.clone())?, length, value.clone()])?;
+            Ok(scalar::when(scalar::is_null(value), scalar::null(&key.data_type), key))
+        }
         _ => Ok(unwrap(value)),
     }
 }

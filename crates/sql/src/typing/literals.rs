@@ -1,13 +1,12 @@
 //! The types of numbers as they are written.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use crossdock_expression::fold;
+use crossdock_expression::{AS_NUMERIC, fold};
 use crossdock_plan::{Expression, ExpressionKind};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
-use super::names::NUMERIC;
-use super::{TEXT, arrays, calls, convert, digits, list_of, unify};
+use super::{TEXT, arrays, convert, digits, list_of, unify};
 use crate::tree::scalar;
 
 const MAX_DOUBLE_DIGITS: usize = 17;
@@ -96,19 +95,16 @@ pub fn decimal_of_float(value: &Expression) -> Option<Expression> {
     exact(&format!("{}e{exponent}", mantissa.trim_end_matches('0'))).map(Expression::literal)
 }
 
-/// The text of `text::numeric` or `float::numeric`, without the zeros that our one scale would add to it.
+/// What a cast to plain `numeric` was made of, if `value` is one whose digits must be checked.
+pub fn source_of_plain_numeric(value: &Expression) -> Option<&Expression> {
+    matches!(&value.kind, ExpressionKind::Call { function, .. } if function == AS_NUMERIC)
+        .then(|| &value.operands[0])
+}
+
+/// The text of `text::numeric`, which has as many digits after the point as were written.
 pub fn text_of_plain_numeric(value: &Expression) -> Option<Expression> {
-    let (ExpressionKind::Cast { null_on_failure: false }, [source], &NUMERIC) =
-        (&value.kind, &value.operands[..], &value.data_type)
-    else {
-        return None;
-    };
-    let trim = |text, set| calls::scalar_call("rtrim", vec![text, scalar::text(set)]).ok();
-    match source.data_type {
-        TEXT => Some(scalar::call("numeric_text", vec![source.clone()], TEXT)),
-        DataType::Float32 | DataType::Float64 => trim(trim(scalar::cast(value.clone(), &TEXT), "0")?, "."),
-        _ => None,
-    }
+    let source = source_of_plain_numeric(value).filter(|source| source.data_type == TEXT)?;
+    Some(scalar::call("numeric_text", vec![source.clone()], TEXT))
 }
 
 /// A constant's value, roughly.

@@ -43,6 +43,13 @@ pub fn struct_of(members: Vec<(String, DataType)>) -> Result<DataType> {
     ))
 }
 
+/// The type of a struct whose members the statement names.
+pub fn written_struct(members: Vec<(String, DataType)>) -> Result<DataType> {
+    let refusal =
+        || ErrorKind::Unsupported.with("a struct whose members are just c0, c1 and so on is not supported");
+    Some(struct_of(members)?).filter(|written| !is_row(written)).ok_or_else(refusal)
+}
+
 /// Reads one field of a struct or a row.
 pub fn member(value: Expression, written: &str) -> Result<Expression> {
     let (DataType::Struct(members), None) = (&value.data_type, Extension::of(&value.data_type)) else {

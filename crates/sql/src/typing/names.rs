@@ -6,7 +6,7 @@ use crossdock_plan::{Extension, map_of, type_name};
 use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::ast::{self, ArrayElemTypeDef, ExactNumberInfo, TimezoneInfo};
 
-use super::{INTERVAL, TEXT, TIME, TIMESTAMP, list_of, struct_of, timestamp_with_zone};
+use super::{INTERVAL, TEXT, TIME, TIMESTAMP, list_of, timestamp_with_zone, written_struct};
 use crate::references::{identifier, name_parts};
 
 /// The digits after the point that a time or a timestamp keeps, if they are fewer than six.
@@ -17,6 +17,22 @@ pub fn second_digits(name: &ast::DataType) -> Option<u8> {
         }
         _ => None,
     }
+}
+
+fn length(length: &ast::CharacterLength) -> Option<u64> {
+    if let ast::CharacterLength::IntegerLength { length, .. } = length { Some(*length) } else { None }
+}
+
+pub fn varchar_length(name: &ast::DataType) -> Option<u64> {
+    use ast::DataType::{CharVarying, CharacterVarying, Varchar};
+    let (Varchar(written) | CharVarying(written) | CharacterVarying(written)) = name else { return None };
+    length(written.as_ref()?)
+}
+
+/// The `n` of `char(n)`.
+pub fn char_length(name: &ast::DataType) -> Option<u64> {
+    let (ast::DataType::Char(written) | ast::DataType::Character(written)) = name else { return None };
+    written.as_ref().map_or(Some(1), length)
 }
 
 /// The type that stands for a SQL type name.
@@ -58,9 +74,9 @@ pub fn data_type(name: &ast::DataType) -> Result<DataType> {
                 let name = member.field_name.as_ref().ok_or_else(unsupported)?;
                 Ok((identifier(name), data_type(&member.field_type)?))
             };
-            struct_of(members.iter().map(member).collect::<Result<_>>()?)?
+            written_struct(members.iter().map(member).collect::<Result<_>>()?)?
         }
-        Sql::Custom(custom, _) => {
+        Sql::Custom(custom, modifiers) if modifiers.is_empty() => {
             name_parts(custom).last().and_then(|name| by_internal_name(name)).ok_or_else(unsupported)?
         }
         _ => return Err(unsupported()),

@@ -90,11 +90,18 @@ fn comparable(operands: Vec<Expression>) -> Result<Vec<Expression>> {
 }
 
 /// If the values have no type in common, each is compared with the first by itself.
-pub fn in_list(operands: Vec<Expression>) -> Result<Expression> {
+pub fn in_list(mut operands: Vec<Expression>) -> Result<Expression> {
     let mut types = operands.iter().filter(|operand| !is_untyped(operand)).map(|operand| &operand.data_type);
     if types.try_fold(DataType::Null, |common, next| common_type(&common, next)).is_none() {
         let tests = operands[1..].iter().map(|other| binary(operands[0].clone(), Equal, other.clone()));
         return tests.collect::<Result<Vec<_>>>().map(scalar::any);
+    }
+    // The items have a type in common, but the operator takes a `real` and an exact number as doubles.
+    if digits(&operands[0].data_type).is_some()
+        && operands.iter().any(|item| item.data_type == DataType::Float32)
+    {
+        let items = unify(operands.split_off(1), "IN")?;
+        operands.extend(items.into_iter().map(|item| scalar::cast(item, &DataType::Float64)));
     }
     let operands = comparable(operands.try_into().map_or_else(|several| several, widened))?;
     Ok(Expression { kind: ExpressionKind::InList, operands, data_type: DataType::Boolean })

@@ -1,0 +1,89 @@
+//! What a cast does beyond changing a value's type. The binder gives each of these calls its type.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, ListArray, StringViewArray};
+use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
+use crossdock_protocol::Result;
+
+use super::arguments::Arguments;
+use super::calendar::with_second_digits;
+use super::signature::Parameter::{Any, Integer};
+use super::signature::{Function, Returns, builtin, overload};
+use super::strings::skip_characters;
+use crate::cast::{cast, cast_exactly};
+use crate::kernels::decimal::has_enough_digits;
+
+/// `(value, length)`: a cast to `varchar(length)`, or to an array of that.
+pub const AS_VARCHAR: &str = "cast.varchar";
+/// The same for `char(length)`. PostgreSQL pads it with spaces that count for nothing, and here it has none.
+pub const AS_CHAR: &str = "cast.char";
+/// `(value, digits)`: rounds the seconds of the times in an array.
+pub const WITH_SECOND_DIGITS: &str = "cast.second_digits";
+/// `(value)`: text, JSON or a float as a plain `numeric`, which has only so many digits after the point.
+pub const AS_NUMERIC: &str = "cast.numeric";
+
+/// A number with more digits than this is not a printed double, so all of them are meant.
+const MAX_DOUBLE_DIGITS: usize = 17;
+
+pub(super) fn all() -> Vec<Function> {
+    const SAME: Returns = Returns::SameAs(0);
+    vec![
+        builtin(
+            AS_VARCHAR,
+            [overload(&[Any, Integer], SAME, |texts| modify(texts, |texts, most| cut(texts, most, &[])))],
+        ),
+        builtin(
+            AS_CHAR,
+            [overload(&[Any, Integer], SAME, |texts| modify(texts, |texts, most| cut(texts, most, &[' '])))],
+        ),
+        builtin(
+            WITH_SECOND_DIGITS,
+            [overload(&[Any, Integer], SAME, |times| {
+                modify(times, |times, digits| with_second_digits(times, digits as u8))
+            })],
+        ),
+        builtin(AS_NUMERIC, [overload(&[Any], SAME, plain_numeric)]),
+    ]
+}
+
+/// Applies a type's modifier to values, or to the elements of arrays.
+fn modify(arguments: &Arguments, apply: fn(&ArrayRef, usize) -> Result<ArrayRef>) -> Result<ArrayRef> {
+    fn elements(values: &ArrayRef, apply: &dyn Fn(&ArrayRef) -> Result<ArrayRef>) -> Result<ArrayRef> {
+        let Some(lists) = values.as_list_opt::<i32>() else { return apply(values) };
+        let (field, offsets, values, nulls) = lists.clone().into_parts();
+        Ok(Arc::new(ListArray::try_new(field, offsets, elements(&values, apply)?, nulls)?))
+    }
+    let modifier = arguments.read::<Int64Type>(1)(0) as usize;
+    elements(&arguments.values[0].clone().into_array(arguments.rows)?, &|values| apply(values, modifier))
+}
+
+fn cut(texts: &ArrayRef, characters: usize, padding: &[char]) -> Result<ArrayRef> {
+    let texts = texts.as_string_view().iter();
+    let kept = texts
+        .map(|text| text.map(|text| text[..skip_characters(text, characters)].trim_end_matches(padding)));
+    Ok(Arc::new(kept.collect::<StringViewArray>()))
+}
+
+/// Only the last digits of a double may be rounded away, and only while enough are left.
+fn plain_numeric(arguments: &Arguments) -> Result<ArrayRef> {
+    let mut given = arguments.values[0].clone().into_array(arguments.rows)?;
+    let numbers = cast(&given, &arguments.result)?;
+    if given.data_type().is_nested() {
+        given = cast(&given, &DataType::Utf8View)?;
+    }
+    let is_long = |text: &str| {
+        let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
+        mantissa.trim_matches(|letter| !matches!(letter, '1'..='9')).replace('.', "").len()
+            > MAX_DOUBLE_DIGITS
+    };
+    for (row, units) in numbers.as_primitive::<Decimal128Type>().iter().enumerate() {
+        let Some(units) = units else { continue };
+        if !has_enough_digits(units)
+            || given.as_string_view_opt().is_some_and(|texts| is_long(texts.value(row)))
+        {
+            cast_exactly(&given.slice(row, 1), &arguments.result, false)?;
+        }
+    }
+    Ok(numbers)
+}

@@ -1,0 +1,15 @@
+# Arrays of several dimensions are taken for lists of lists
+
+Wrong answer. Fixed.
+
+**How it showed.** `a[1]` gave a row of the array, where PostgreSQL gives null. `a[2:3][1]`, an array of empty arrays, and the
+order of such arrays differed too.
+
+**Cause.** They are lists of lists in Arrow.
+
+**Fix.** Too few subscripts, and a slice among several, are refused; `element_at` gives an inner array. An array of empty arrays
+is empty. Comparisons and sorts go by the elements, and then by the shape.
+
+**Cost.** `a[1]` of a nested list must be written `element_at(a, 1)`.
+
+**Test.** `crates/sql/tests/logic/syntax.slt`

@@ -1,0 +1,14 @@
+# Rewriting for the catalog changes what it should not
+
+Wrong answer. Partly fixed.
+
+**How it showed.** One call of a `pg_catalog` function changed a user's column called `indkey`. `parse_ident` and `pg_size_pretty`
+were rough. A question about keys that could not be planned got no rows.
+
+**Cause.** Columns were recognised by their names alone, and keys were taken to be absent.
+
+**Fix.** Those names count only in a statement that reads the catalog. The two functions follow PostgreSQL. If there are keys,
+such a question is an error. One about functions is still answered as if there were none, since users have none, and tools
+otherwise show no tables.
+
+**Test.** `tests/clients/test_catalog_views.py::test_rewriting_for_the_catalog_changes_no_answer`
