@@ -247,8 +247,11 @@ fn spare_uncorrelated(
 
 /// A join loses the order of its input, which a subquery in an expression must not. If nothing can
 /// tell the order, the sort is pruned.
-fn stack(input: Node, mut step: Node) -> Node {
+fn stack(mut input: Node, mut step: Node) -> Node {
     let order = if step.inputs.is_empty() { Vec::new() } else { input.order().to_vec() };
+    if !order.is_empty() && matches!(input.operator, Operator::Sort(_)) {
+        input = input.inputs.remove(0);
+    }
     step.inputs.insert(0, input);
     step.sort(order)
 }
