@@ -131,6 +131,7 @@ impl Footer {
         self.checksums.is_some()
     }
 
+    /// `bytes` must have passed [`check_footer_limits`].
     pub(crate) fn decode(file: FileId, checksums: Option<BlockChecksums>, bytes: &[u8]) -> Result<Self> {
         let damaged = |error| ErrorKind::Corrupt.with(format!("its footer is damaged: {error}"));
         let metadata = ParquetMetaDataReader::decode_metadata(bytes).map(with_row_count).map_err(damaged)?;

@@ -21,6 +21,7 @@ use parquet::schema::types::Type;
 use crate::Footer;
 use crate::decode::{evolved, field_id};
 use crate::footer::footer_length;
+use crate::limits::check_footer_limits;
 
 const BATCH_ROWS: usize = 4096;
 
@@ -40,8 +41,9 @@ impl LocalFile {
             Ok(bytes)
         };
         let tail = last(footer_length(&last(FOOTER_SIZE as u64)?, file_bytes)?)?;
-        let footer =
-            Footer::decode(FileId::unique(name, file_bytes), None, &tail[..tail.len() - FOOTER_SIZE])?;
+        let encoded = &tail[..tail.len() - FOOTER_SIZE];
+        check_footer_limits(encoded)?;
+        let footer = Footer::decode(FileId::unique(name, file_bytes), None, encoded)?;
         Ok(Self { file, footer })
     }
 

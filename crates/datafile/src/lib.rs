@@ -33,7 +33,7 @@ use crossdock_storage::{Priority, Storage};
 pub use decode::{PageCache, PageFiller, widens};
 pub use footer::Footer;
 pub use import::LocalFile;
-pub use limits::{check_column_count, check_footer_limits};
+pub use limits::check_column_count;
 pub use scan::RARE_VALUE_BYTES;
 pub use write::{
     ParquetWriter, WrittenFile, as_stored, file_batch, file_schema, parquet_writer, transform, write,

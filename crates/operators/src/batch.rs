@@ -125,7 +125,9 @@ pub(crate) fn detach(batch: &RecordBatch) -> Result<RecordBatch> {
 pub fn detach_column(column: &ArrayRef) -> Result<ArrayRef> {
     let bytes = column_bytes(column);
     let is_snug = |column: &ArrayRef| column.get_buffer_memory_size() <= bytes + bytes / 16;
-    let column = if is_snug(column) { column.clone() } else { own_strings(column.clone())? };
+    // A slice of lists is cut out first, or the strings of all the other rows would be copied too.
+    let is_left = is_snug(column) || column.data_type().is_nested();
+    let column = if is_left { column.clone() } else { own_strings(column.clone())? };
     if is_snug(&column) {
         return Ok(column);
     }

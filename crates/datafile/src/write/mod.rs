@@ -144,10 +144,29 @@ impl Writer {
                 self.encode(&key)?;
             }
         }
-        while !self.memory.try_resize(self.partitions.values().map(Partition::memory_bytes).sum()) {
+        while !self.memory.try_resize(self.memory_bytes()) {
+            if self.target.is_one_file {
+                return self.relieve_only_file();
+            }
             self.relieve_largest()?;
         }
         Ok(())
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.partitions.values().map(Partition::memory_bytes).sum()
+    }
+
+    /// This file cannot be ended early. If ending its row group is not enough, the task needs a larger share.
+    fn relieve_only_file(&mut self) -> Result<()> {
+        self.encode(&[])?;
+        for file in self.partitions.values_mut().filter_map(|partition| partition.file.as_mut()) {
+            file.encoder.end_row_group()?;
+            file.send(&self.resources)?;
+        }
+        // With no room to spare, every batch would become a row group.
+        let bytes = self.memory_bytes();
+        self.memory.resize(bytes + self.resources.memory_bytes() / 8)
     }
 
     fn as_stored(&self, batch: &RecordBatch) -> Result<RecordBatch> {
